@@ -77,13 +77,20 @@ func (srv *Server) Stats() Stats {
 	return Stats{Sessions: len(srv.sessions), Unauthorized: srv.unauthorized.Load(), Malformed: srv.malformed.Load()}
 }
 
-// Pace returns conf with its handshakes giving way to the viewers who are watching.
+// Pace returns conf with its handshakes giving way to the viewers who are watching,
+// and refused early for viewers who would be turned away afterwards.
 func (srv *Server) Pace(conf *tls.Config) *tls.Config {
-	conf = conf.Clone()
-	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, srv.hub.AwaitHandshake(hello.Context())
-	}
-	return conf
+	door := &transport.Door{Busy: srv.busy, OnRefusal: func() {}, Pause: func() time.Duration {
+		_ = srv.hub.AwaitHandshake(context.Background())
+		return 0
+	}}
+	return door.Guard(conf)
+}
+
+func (srv *Server) busy(bool) bool {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	return srv.emptied != nil || len(srv.sessions) >= MaxSessions
 }
 
 // Serve takes over a session. It returns soon, and the session goes on until either end closes it.

@@ -61,11 +61,17 @@ type target struct {
 	addr      string
 	tls       *tls.Config
 	protocols []string
+	purpose   Purpose
 }
 
 // Dial opens a session. The context bounds only the handshake. Errors never
 // contain the URL's query, which may hold a token.
 func (d *Dialer) Dial(ctx context.Context, rawURL string) (Session, error) {
+	return d.DialFor(ctx, rawURL, Unstated)
+}
+
+// DialFor is Dial for a client that tells the relay its purpose.
+func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (Session, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Hostname() == "" {
 		return nil, errors.New("a relay's URL must have the form SCHEME://HOST:PORT/PATH")
@@ -74,13 +80,13 @@ func (d *Dialer) Dial(ctx context.Context, rawURL string) (Session, error) {
 	if u.Scheme == "ws" {
 		port = "80"
 	}
-	t := &target{url: u, addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), protocols: d.Protocols}
+	t := &target{url: u, addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), protocols: d.Protocols, purpose: purpose}
 	if t.protocols == nil {
 		t.protocols = []string{Lite05}
 	}
 	t.tls = cmp.Or(d.TLS.Clone(), new(tls.Config))
 	t.tls.ServerName = cmp.Or(t.tls.ServerName, u.Hostname())
-	t.tls.NextProtos = t.protocols
+	t.tls.NextProtos = purpose.offer(t.protocols...)
 	t.tls.DynamicRecordSizingDisabled = true
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -93,6 +99,9 @@ func (d *Dialer) Dial(ctx context.Context, rawURL string) (Session, error) {
 		s, err = d.dialUDP(ctx, t)
 	default:
 		err = errors.New("the scheme must be tls, wss, ws, moqt, moql or https")
+	}
+	if refusedAsBusy(err) {
+		err = fmt.Errorf("%w (%w)", ErrBusy, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s://%s: %w", u.Scheme, u.Host, cmp.Or(ctx.Err(), err))
@@ -127,7 +136,7 @@ func (t *target) handshake(ctx context.Context, sock *socket.Conn) (qmux.Config,
 	case "ws":
 		return t.upgrade(sock)
 	case "wss":
-		t.tls.NextProtos = []string{"http/1.1"}
+		t.tls.NextProtos = t.purpose.offer("http/1.1")
 		return t.upgrade(tls.Client(sock, t.tls))
 	}
 	conn := tls.Client(sock, t.tls)
@@ -146,7 +155,7 @@ var errNotLite = errors.New("the server does not speak moq-lite")
 func (d *Dialer) dialUDP(ctx context.Context, t *target) (Session, error) {
 	web := t.url.Scheme == "https"
 	if web {
-		t.tls.NextProtos = []string{http3.NextProtoH3}
+		t.tls.NextProtos = t.purpose.offer(http3.NextProtoH3)
 	}
 	conn, err := d.dialQUIC(ctx, t)
 	if err != nil {

@@ -4,4 +4,6 @@ package transport
 
 import "net"
 
-func shortOfFiles(net.Conn) bool { return false }
+func shortOfFiles(net.Conn, float64) bool { return false }
+
+func abandoned(net.Conn) bool { return false }

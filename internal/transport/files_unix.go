@@ -3,21 +3,37 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 )
 
-// shortOfFiles reports whether conn took one of the process's last files, which
+// withFile runs f on conn's socket, if it has one to itself.
+func withFile(conn net.Conn, f func(fd uintptr)) {
+	if sock, ok := conn.(syscall.Conn); ok {
+		if raw, err := sock.SyscallConn(); err == nil {
+			_ = raw.Control(f)
+		}
+	}
+}
+
+// shortOfFiles reports whether over share of the process's files are open. The last
 // are kept for peers: a relay full of viewers must still be able to mend its links.
 // The kernel gives out the lowest free number, so a high one means that few are left.
-func shortOfFiles(conn net.Conn) (short bool) {
-	sock, ok := conn.(syscall.Conn)
+func shortOfFiles(conn net.Conn, share float64) (short bool) {
 	var limit syscall.Rlimit
-	if !ok || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return false
-	}
-	if raw, err := sock.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { short = float64(fd) >= clientShareOfFiles*float64(limit.Cur) })
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
+		withFile(conn, func(fd uintptr) { short = float64(fd) >= share*float64(limit.Cur) })
 	}
 	return short
+}
+
+// abandoned reports whether a TCP client has hung up since its hello. A QUIC
+// client that gives up a handshake says nothing.
+func abandoned(conn net.Conn) (gone bool) {
+	withFile(conn, func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
+		gone = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+	})
+	return gone
 }

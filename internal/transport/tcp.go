@@ -24,10 +24,9 @@ const (
 	// handshakeGrace is how long a handshake is safe from being evicted for a
 	// newer one. Without eviction, silent connections could lock everyone out;
 	// without the grace, a crowd would evict its own members.
-	handshakeGrace     = 2 * time.Second
-	clientShareOfFiles = 0.95 // see shortOfFiles
-	acceptPause        = 20 * time.Millisecond
-	tlsHandshake       = 0x16 // the first byte from a TLS client
+	handshakeGrace = 2 * time.Second
+	acceptPause    = 20 * time.Millisecond
+	tlsHandshake   = 0x16 // the first byte from a TLS client
 )
 
 // tcpServer sorts TCP connections into sessions, peers and HTTP.
@@ -73,8 +72,8 @@ func isMesh(alpn string) bool { return strings.HasPrefix(alpn, MeshALPN) }
 func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
-		if shortOfFiles(hello.Conn) {
-			return nil, errors.New("the relay is nearly out of open files, and keeps the rest for peers")
+		if shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files) {
+			return nil, errors.New("the relay is nearly out of open files, and keeps the rest for peers and sources")
 		}
 		if ask := t.cfg.TLS.GetConfigForClient; ask != nil {
 			if _, err := ask(hello); err != nil {

@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quic-go/quic-go"
+)
+
+// ErrBusy is matched by the error of a dial that the relay refused before the key
+// exchange. The relay is alive, and full or behind.
+var ErrBusy = errors.New("the relay is too busy to take this connection")
+
+// busyAlert is internal_error, which crypto/tls sends for any refused hello.
+const busyAlert = tls.AlertError(80)
+
+// refusedAsBusy recognises a Door's refusal, and a QUIC listener's.
+func refusedAsBusy(err error) bool {
+	if e, ok := errors.AsType[*quic.TransportError](err); ok {
+		const cryptoError = 0x100
+		return e.Remote && (e.ErrorCode == quic.ConnectionRefused || e.ErrorCode == cryptoError+quic.TransportErrorCode(busyAlert))
+	}
+	e, ok := errors.AsType[*net.OpError](err) // an alert's type is not exported
+	return ok && e.Op == "remote error" && e.Err.Error() == busyAlert.Error()
+}
+
+// Door stands between a client's hello and the key exchange, where a refusal costs
+// one small packet and no cryptography. Peers do not pass through it.
+//
+// A handshake and the join after it cost as much as dozens of sends, and Go's
+// scheduler knows no priorities: with a thousand handshakes runnable, a send that
+// yields, or a preempted holder of a lock, waits for them all. So handshakes wait
+// here instead, in a lane for each Purpose, where no crowd of another can hold them up.
+type Door struct {
+	// Busy reports whether the relay would turn a viewer away. It is asked only
+	// for Join and Move, so it can never lock out a source.
+	Busy func(mover bool) bool
+	// Pause is how long each core should rest between handshakes just now.
+	Pause func() time.Duration
+	// OnRefusal is called for each client that is refused.
+	OnRefusal func()
+
+	waiting atomic.Int64
+	lanes   [len(terms)]lane
+}
+
+// Guard returns conf with its handshakes passing through d. Call it once.
+func (d *Door) Guard(conf *tls.Config) *tls.Config {
+	for i := range d.lanes {
+		d.lanes[i].turns = make(chan struct{}, runtime.GOMAXPROCS(0))
+	}
+	conf = conf.Clone()
+	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		err := d.enter(hello.Context(), purposeOf(hello.SupportedProtos), hello.Conn)
+		if errors.Is(err, ErrBusy) {
+			d.OnRefusal()
+		}
+		return nil, err
+	}
+	return conf
+}
+
+func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
+	full := func() bool { return p.watches() && d.Busy(p == Move) }
+	l, t := &d.lanes[p], &terms[p]
+	defer d.waiting.Add(-1)
+	if d.waiting.Add(1) > t.places || full() || !l.await(ctx, t.patience) {
+		return ErrBusy
+	}
+	defer l.leave()
+	// Those who have left, or for whom no room is left, do not use up a turn.
+	if abandoned(conn) {
+		return net.ErrClosed
+	}
+	if full() {
+		return ErrBusy
+	}
+	// Each core lets one in for each pass through the runnable goroutines.
+	time.Sleep(d.Pause())
+	runtime.Gosched()
+	return nil
+}
+
+// lane is a queue, first come first served, that knows how fast it moves.
+type lane struct {
+	turns chan struct{} // a place for each core
+
+	mu      sync.Mutex
+	waiting int
+	moved   time.Time     // when the queue formed, or last moved
+	step    time.Duration // the usual time between moves
+}
+
+// await waits for a turn. It reports false at once if that would take longer than
+// patience, so that the client still has time to go elsewhere.
+func (l *lane) await(ctx context.Context, patience time.Duration) bool {
+	select {
+	case l.turns <- struct{}{}:
+		return true
+	default:
+	}
+	l.mu.Lock()
+	if l.waiting == 0 {
+		l.moved, l.step = time.Now(), 0
+	}
+	if time.Duration(l.waiting)*l.step > patience {
+		l.mu.Unlock()
+		return false
+	}
+	l.waiting++
+	l.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	served := false
+	select {
+	case l.turns <- struct{}{}:
+		served = true
+	case <-ctx.Done():
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting--
+	if served {
+		// One long step is a hiccup, and must not turn a whole crowd away.
+		const smoothing, longest = 64, 25 * time.Millisecond
+		now := time.Now()
+		l.step += (min(now.Sub(l.moved), longest) - l.step) / smoothing
+		l.moved = now
+	}
+	return served
+}
+
+func (l *lane) leave() { <-l.turns }
