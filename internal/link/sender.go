@@ -16,6 +16,10 @@ const (
 	// to linger for company, unless it is pressing.
 	worthWriting = 1200
 	linger       = 10 * time.Millisecond
+	// thinSpacing is the least time between writes on the thin lane, short of a fault
+	// or a full write. Hundreds of feeds would otherwise make a packet, and an
+	// acknowledgement, of every few frames and of each group's end.
+	thinSpacing = 5 * time.Millisecond
 
 	maxControlBytes = 64 << 20
 )
@@ -103,15 +107,17 @@ type mediaSender struct {
 	dirty    atomic.Bool // something was queued since the last flush
 	timer    *time.Timer // ends the lingering, or a wait for the governor
 	governor *governor   // shared by the link's lanes
+	spacing  time.Duration
 
-	mu        sync.Mutex
-	queue     queue
-	window    window
-	taken     uint64 // messages that have left the queue
-	urgent    bool   // what is queued shouldn't linger
-	lingering bool
-	wrote     bool // since the last tick
-	idle      bool // an Idle is due, unless there is something else to write
+	mu      sync.Mutex
+	queue   queue
+	window  window
+	taken   uint64        // messages that have left the queue
+	haste   haste         // of the most pressing that is queued
+	wakeAt  time.Duration // when the timer fires; 0 if it is not set
+	wroteAt time.Duration
+	wrote   bool // since the last tick
+	idle    bool // an Idle is due, unless there is something else to write
 }
 
 // newMediaSender returns a sender that warms its lane up after a delay.
@@ -127,20 +133,43 @@ func (s *mediaSender) send(id wire.FeedID, m wire.Message) (taken bool, err erro
 	if s.queue.notices >= maxNotices {
 		return true, errOverflow
 	}
-	s.urgent = s.urgent || pressing(m)
+	s.haste = max(s.haste, hasteOf(m))
 	s.dirty.Store(true)
 	return s.queue.push(id, m, s.lane.clock.now()), nil
 }
 
-// pressing reports whether a delay to m would delay a whole group or a failover.
-func pressing(m wire.Message) bool {
+// haste is how long a message may wait for company.
+type haste uint8
+
+const (
+	mayLinger haste = iota
+	soon            // a delay would delay a whole group
+	atOnce          // a delay would delay a failover
+)
+
+func hasteOf(m wire.Message) haste {
 	switch m := m.(type) {
-	case wire.End, wire.Abort:
-		return true
+	case wire.End:
+		return soon
+	case wire.Abort:
+		return atOnce
 	case wire.Progress:
-		return m.State != wire.Live || m.Doubt
+		if m.State != wire.Live || m.Doubt {
+			return atOnce
+		}
+	}
+	return mayLinger
+}
+
+// wait returns how long what is queued should wait. The caller holds s.mu.
+func (s *mediaSender) wait(now time.Duration) time.Duration {
+	switch {
+	case s.haste == atOnce || s.queue.bytes >= writeSize:
+		return 0
+	case s.haste == soon || s.queue.bytes >= worthWriting:
+		return s.wroteAt + s.spacing - now
 	default:
-		return false
+		return linger
 	}
 }
 
@@ -151,12 +180,19 @@ func (s *mediaSender) flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dirty.Store(false)
-	switch {
-	case s.urgent || s.queue.bytes >= worthWriting:
+	now := s.lane.clock.now()
+	if wait := s.wait(now); wait <= 0 {
 		s.wake.raise()
-	case !s.lingering:
-		s.lingering = true
-		s.timer.Reset(linger)
+	} else {
+		s.wakeBy(now, wait)
+	}
+}
+
+// wakeBy sets the timer, unless it will fire sooner. The caller holds s.mu.
+func (s *mediaSender) wakeBy(now, wait time.Duration) {
+	if s.wakeAt == 0 || now+wait < s.wakeAt {
+		s.wakeAt = now + wait
+		s.timer.Reset(wait)
 	}
 }
 
@@ -209,7 +245,8 @@ func (s *mediaSender) queued() int {
 func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lingering {
+	if s.wakeAt != 0 {
+		s.wakeAt = 0
 		s.timer.Stop()
 	}
 	now := s.lane.clock.now()
@@ -217,7 +254,7 @@ func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
 	if s.queue.bursts.len() > 0 {
 		s.window.burst(now)
 		if held = !s.governor.admit(now); held {
-			s.timer.Reset(governorPoll)
+			s.wakeBy(now, governorPoll)
 		}
 	}
 	out = s.queue.take(out[:0], writeSize, !held)
@@ -225,13 +262,13 @@ func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
 	warming := s.window.warming(now) && !held
 	switch {
 	case len(out) > 0:
-		s.wrote = true
+		s.wrote, s.wroteAt = true, now
 	case warming:
 		out = append(out, s.window.pad())
 	case s.idle:
 		out = append(out, wire.Idle{})
 	}
-	s.urgent, s.lingering, s.idle = false, held, false
+	s.haste, s.idle = mayLinger, false
 	return out, s.queue.live.len() > 0 || s.queue.entries > 0 && !held || warming
 }
 

@@ -38,6 +38,7 @@ func newSpreader(lanes []*lane) *spreader {
 	for i, n := range lanes {
 		p.senders = append(p.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
 	}
+	p.senders[0].spacing = thinSpacing
 	return p
 }
 

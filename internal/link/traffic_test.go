@@ -170,3 +170,29 @@ func TestOnlySmallNewsLingers(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyThinFeedsShareWrites(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		const groups = 1000
+		a, b := n.pair()
+		began := time.Now()
+		for id := range wire.FeedID(groups) {
+			a.post("b", frame(id, 80), wire.End{ID: id})
+			time.Sleep(time.Millisecond)
+		}
+		a.post("b", wire.Abort{ID: 1})
+		time.Sleep(time.Second)
+		_, at := b.received()
+		for i := range groups {
+			if wait := at[2*i+1].Sub(began) - time.Duration(i)*time.Millisecond - oneWay; wait > thinSpacing {
+				t.Fatalf("the end of group %d waited %v", i, wait)
+			}
+		}
+		if wait := at[2*groups].Sub(began) - groups*time.Millisecond - oneWay; wait > 0 {
+			t.Errorf("a fault waited %v", wait)
+		}
+		if writes := len(slices.Compact(at)); writes > groups/4 {
+			t.Errorf("%d groups took %d writes", groups, writes)
+		}
+	})
+}
