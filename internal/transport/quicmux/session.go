@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -82,11 +83,33 @@ func Raw(conn *quic.Conn, info mux.Info) mux.Session {
 	return s
 }
 
-// Accept releases each stream's credit at once. Holding it is a setting that the
-// listener needs for WebTransport, which shares its socket.
-func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
-	go acceptAll(s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
+// creditBatch is how many unidirectional streams are credited to the peer together.
+// Each update is a packet, and another to acknowledge it, and each group is a stream.
+const creditBatch = 16
+
+// credit holds streams until there are enough to be worth an update.
+type credit struct {
+	mu   sync.Mutex
+	held []*quic.ReceiveStream
+}
+
+func (c *credit) add(str *quic.ReceiveStream) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held = append(c.held, str); len(c.held) < creditBatch {
+		return
+	}
+	for _, str := range c.held {
 		str.ReleaseStreamCredit()
+	}
+	c.held = nil
+}
+
+// Accept needs the connection to have been made with RequireStreamCreditRelease.
+func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
+	var owed credit
+	go acceptAll(s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
+		owed.add(str)
 		uni(newReceiver(&s.session, str))
 	})
 	go acceptAll(s.conn.AcceptStream, func(str *quic.Stream) {
