@@ -256,7 +256,8 @@ func (s *Session) handleData(kind uint64, r *record) error {
 		st.wakeReader()
 	}
 	if st != nil && kind&flagFin != 0 {
-		st.final = true
+		s.fins++
+		st.final, st.rank = true, s.fins
 		if st.recvErr == nil {
 			st.recvErr = io.EOF
 		}

@@ -87,6 +87,7 @@ type Session struct {
 	recv     intake
 	opened   [2]window // by direction
 	accepted [2]intake
+	fins     uint64 // streams that the peer has finished
 
 	onUni   func(mux.RecvStream)
 	onBidi  func(mux.Stream)

@@ -34,8 +34,9 @@ type stream struct {
 
 	recv       intake
 	chunks     []chunk
-	final      bool  // the peer finished or reset its side
-	recvErr    error // what Read returns once chunks is empty
+	final      bool   // the peer finished or reset its side
+	rank       uint64 // see FinishRank
+	recvErr    error  // what Read returns once chunks is empty
 	readable   sync.Cond
 	onReadable func()
 	readBy     deadline
@@ -184,6 +185,14 @@ func (st *stream) ReadByte() (byte, error) {
 	var b [1]byte
 	_, err := st.Read(b[:])
 	return b[0], err
+}
+
+// FinishRank is the place of the peer's FIN among the session's, from 1, or 0 before
+// it has come. Streams' readers race, so only this tells the order on the wire.
+func (st *stream) FinishRank() uint64 {
+	st.session.mu.Lock()
+	defer st.session.mu.Unlock()
+	return st.rank
 }
 
 func (st *stream) SetReadDeadline(t time.Time) error {
