@@ -27,6 +27,8 @@ type (
 	RecvStream = mux.RecvStream
 	// Stream is a bidirectional stream.
 	Stream = mux.Stream
+	// Progress tells whether the network answers what a session sends.
+	Progress = mux.Progress
 	// Kind names what a session runs over.
 	Kind = mux.Kind
 	// Code is an application's reason for ending a stream or session.

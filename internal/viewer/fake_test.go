@@ -168,6 +168,7 @@ var devAuth = sync.OnceValue(func() *auth.Store { return auth.Dev("test") })
 func (c *client) Kind() transport.Kind         { return c.kind }
 func (*client) Hold()                          {}
 func (*client) Flush()                         {}
+func (c *client) Progress() transport.Progress { return transport.Progress{} }
 func (c *client) RTT() time.Duration           { return c.rtt }
 func (c *client) Context() context.Context     { return c.ctx }
 func (c *client) Close(transport.Code, string) { c.cancel() }

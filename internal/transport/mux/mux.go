@@ -49,6 +49,14 @@ func (i *Info) Protocol() string { return i.Speaks }
 // URL implements Session.
 func (i *Info) URL() *url.URL { return i.Request }
 
+// Progress tells, from two readings, whether the network has answered what was
+// sent between them. It is all zero where the system does not say.
+type Progress struct {
+	Sent     uint64 // grows when a packet leaves
+	Answered uint64 // grows when one is acknowledged
+	MinRTT   time.Duration
+}
+
 // Session is one connection. Its methods may be called from any goroutine.
 type Session interface {
 	Kind() Kind
@@ -60,6 +68,8 @@ type Session interface {
 	RemoteAddr() net.Addr
 	// RTT is the smoothed round-trip time, or 0 if it is unknown.
 	RTT() time.Duration
+	// Progress reads the counters of the connection under the session.
+	Progress() Progress
 
 	// Accept has each stream that the peer opens, or has opened, handed to uni or
 	// bidi on a new goroutine. Call it once; it returns at once. A stream outlives

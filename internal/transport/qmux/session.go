@@ -143,6 +143,9 @@ func (s *Session) RemoteAddr() net.Addr { return s.sock.RemoteAddr() }
 // RTT implements mux.Session.
 func (s *Session) RTT() time.Duration { return s.sock.RTT() }
 
+// Progress implements mux.Session.
+func (s *Session) Progress() mux.Progress { return s.sock.Progress() }
+
 // Context implements mux.Session.
 func (s *Session) Context() context.Context { return s.ctx }
 

@@ -37,6 +37,11 @@ func (s *session) RemoteAddr() net.Addr     { return s.conn.RemoteAddr() }
 func (s *session) RTT() time.Duration       { return s.conn.ConnectionStats().SmoothedRTT }
 func (s *session) Context() context.Context { return s.ctx }
 
+func (s *session) Progress() mux.Progress {
+	stats := s.conn.ConnectionStats()
+	return mux.Progress{Sent: stats.PacketsSent, Answered: stats.PacketsReceived, MinRTT: stats.MinRTT}
+}
+
 // Hold and Flush do nothing: the library already packs what is written together.
 func (s *session) Hold()  {}
 func (s *session) Flush() {}

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hitless/hitless/internal/transport/mux"
 )
 
 // kernel makes the system calls of the hot path. None of them can block, so they
@@ -124,11 +126,21 @@ func (c *Conn) waitUnsent(n int) error {
 }
 
 // RTT is the kernel's smoothed round-trip time, or 0.
-func (c *Conn) RTT() (rtt time.Duration) {
+func (c *Conn) RTT() time.Duration { return time.Duration(c.info().Rtt) * time.Microsecond }
+
+// Progress reads the kernel's counters.
+func (c *Conn) Progress() mux.Progress {
+	info := c.info()
+	return mux.Progress{
+		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked, MinRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+	}
+}
+
+func (c *Conn) info() (info unix.TCPInfo) {
 	c.kernel.control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			rtt = time.Duration(info.Rtt) * time.Microsecond
+		if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *read
 		}
 	})
-	return rtt
+	return info
 }

@@ -5,6 +5,8 @@ package socket
 import (
 	"net"
 	"time"
+
+	"github.com/hitless/hitless/internal/transport/mux"
 )
 
 // Elsewhere than on Linux every write goes through Drain, and the kernel's own
@@ -25,3 +27,6 @@ func (*Conn) RTT() time.Duration { return 0 }
 
 // Parallel returns c.
 func Parallel(c *net.UDPConn) net.PacketConn { return c }
+
+// Progress reads the kernel's counters.
+func (*Conn) Progress() mux.Progress { return mux.Progress{} }
