@@ -165,7 +165,7 @@ func (c *conn) receive(stream transport.RecvStream, r *lite.Reader, header lite.
 			}
 			return
 		}
-		l.trace(Trace{Kind: TraceGroupFinished, ID: header.Subscription, Seq: seq, Frames: frames, Source: f.source})
+		l.trace(Trace{Kind: TraceGroupFinished, ID: header.Subscription, Seq: seq, Place: stream.FinishRank(), Frames: frames, Source: f.source})
 		if !f.finished {
 			l.sub.show(f, stream, frames)
 			f.finished = true

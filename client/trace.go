@@ -13,6 +13,7 @@ type Trace struct {
 	ID             uint64 // unique within Conn
 
 	Seq    uint64  // the group; for TraceSubscribed the first one asked for, or 0
+	Place  uint64  // for TraceGroupFinished, its rank among Conn's finished streams; 0 over QUIC
 	Source string  // for TraceGroupFinished, if the relay has named it by then
 	Frames []Frame // for TraceGroupFinished and TraceGroupReset; read-only
 	Signal Signal  // for TraceSignal
@@ -32,4 +33,5 @@ const (
 	TraceGroupFinished           // the relay finished it
 	TraceGroupReset              // the relay reset it, or the connection or subscription went first
 	TraceSignal                  // the relay said ended, unavailable and so on
+	TraceRefused                 // the relay turned the connection or the subscription away as full
 )

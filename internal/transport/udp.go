@@ -86,7 +86,9 @@ func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
 	}
 	conf := l.cfg.TLS.Clone()
 	conf.NextProtos = append(slices.Clone(served), http3.NextProtoH3)
-	listener, err := u.transport.Listen(conf, quicConfig(relayLimits))
+	settings := quicConfig(relayLimits)
+	settings.Tracer = quicmux.Trace
+	listener, err := u.transport.Listen(conf, settings)
 	if err != nil {
 		return nil, err
 	}

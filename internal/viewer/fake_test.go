@@ -141,6 +141,7 @@ type client struct {
 	drained time.Time // when the application will have read all that was written
 	opened  []*stream
 	nextID  uint64
+	lanes   map[uint64]*stream // the last in each
 
 	kind transport.Kind
 	rtt  time.Duration
@@ -150,7 +151,7 @@ type client struct {
 
 // connect adds a client whose line carries so many times the bitrate.
 func (r *rig) connect(line float64, streaming bool) *client {
-	c := &client{rig: r, rate: line * bitrate, kind: transport.TLS}
+	c := &client{rig: r, rate: line * bitrate, kind: transport.TLS, lanes: map[uint64]*stream{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	grant, err := devAuth().Authorize("/", "")
 	if err != nil {
@@ -258,6 +259,7 @@ type stream struct {
 	data     []byte
 	deadline time.Time
 	repaired time.Duration
+	follows  *stream       // in its lane
 	end      string        // "fin", or the reset's code
 	endedAt  time.Duration // when the application sees that
 }
@@ -289,8 +291,20 @@ func (s *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 	}
 	if fin {
 		s.end, s.endedAt = "fin", max(c.drained.Sub(c.rig.start), s.repaired)
+		if s.follows != nil {
+			s.endedAt = max(s.endedAt, s.follows.endedAt+1)
+		}
 	}
 	return nil
+}
+
+func (s *stream) JoinLane(lane uint64, _ transport.Code) {
+	c := s.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.kind == transport.QUIC {
+		s.follows, c.lanes[lane] = c.lanes[lane], s
+	}
 }
 
 func (s *stream) WriteConfirmed(head []byte, frames []media.Frame) error {

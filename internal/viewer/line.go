@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // Bytes that have been written cannot be taken back. So where a slow line would
@@ -86,30 +88,37 @@ func (s *subscription) tryLine(g *media.Group) error {
 // smallGroup is a size in bytes that holds up no line for long.
 const smallGroup = 16 << 10
 
-// keepOrder reports whether g comes so soon after the last group that it could
-// overtake it. On QUIC one lost packet is enough for that, and nothing says when
-// it is repaired. So g's frames go at once, which shows up the loss, and its end
-// waits for as long as a repair takes, or as still lets a viewer catch up.
-func (s *subscription) keepOrder(g *media.Group) (crowded bool) {
-	const longestGap = 300 * time.Millisecond
-	c, gap := &s.cursor, min(3*s.rtt+30*time.Millisecond, longestGap)
-	if s.joining || s.track.isState || time.Since(s.served) >= gap {
-		return false
+// trustsLine reports whether a group may be finished without a round trip to a viewer
+// that checks ages itself: the line has been quick, or there is time to spare for a
+// mover's first group or a small one.
+func (s *subscription) trustsLine(g *media.Group) bool {
+	const untried = 250 * time.Millisecond
+	took := s.cursor.took
+	if s.joining && (s.terms.Start != 0 || g.Size <= smallGroup) {
+		took = untried
 	}
+	return s.viewer.notices.Load() != nil && took > 0 && took < time.Until(s.deadline(g.Born))/4
+}
+
+// keepOrder makes a new group finish after the last. On QUIC that holds the end of a
+// group shorter than a round trip for up to two, which a client that takes notices
+// is spared: it puts groups in order itself.
+func (s *subscription) keepOrder(stream transport.SendStream) {
+	if s.viewer.notices.Load() == nil || !s.shortGroups() {
+		stream.JoinLane(s.id, transport.Code(lite.CodeStale))
+	}
+}
+
+func (s *subscription) shortGroups() bool {
 	period := s.track.look().period
-	if !s.overQUIC() {
-		return period >= 2*longestGap // the round trip that this costs would hold back short groups
-	}
-	wait := min(gap, period*3/4) - time.Since(s.served)
-	c.finishFrom = time.Now().Add(min(wait, time.Until(s.deadline(g.Born))/2))
-	return wait > 0
+	return period > 0 && period < 2*s.rtt
 }
 
 // earnCredit follows a confirmed group. A round trip for each would hold back groups
 // that are shorter than one, so on a line that keeps up the next few share it.
 func (s *subscription) earnCredit() {
 	c, period := &s.cursor, s.track.look().period
-	if c.credit = 0; period > 0 && period < 2*s.rtt && !s.overQUIC() && c.took < s.rtt+period {
+	if c.credit = 0; s.shortGroups() && c.took < s.rtt+period {
 		c.credit = int(2 * s.rtt / period)
 	}
 }

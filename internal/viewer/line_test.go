@@ -140,3 +140,17 @@ func TestJoinerOnATightLineLosesNoGroupThatItCouldHaveHad(t *testing.T) {
 		c.expect("0:stale@4s 1:stale@5.2s 2:fin@7.7s 3:fin@9.7s")
 	})
 }
+
+func TestMoverWithNoticesHasItsBacklogWithoutARoundTrip(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		terms := lite.Terms{MaxLatency: 10 * time.Second, Start: lite.At(0)}
+		r.connect(0, false).subscribe("video", terms)
+		play(sink, 0, 1)
+		c.rtt = 200 * ms
+		c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+		c.subscribe("video", terms)
+		sleep(time.Second)
+		c.expect("0:fin@4s 1:fin@4s")
+	})
+}

@@ -36,19 +36,18 @@ type cursor struct {
 	attempt uint64
 	sent    int // frames
 
-	pace       float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
-	took       time.Duration // to finish the last group; 0 if that says nothing about the next
-	wroteAt    time.Time     // when the latest write began
-	wrote      int           // and its size
-	credit     int           // groups that may be finished without a round trip
-	failures   int           // groups given up since one was finished
-	again      bool          // a group was cut, and the line has not been tried since
-	stalled    time.Time     // when the cut group had last been added to
-	finishFrom time.Time     // the group under way may not be finished before
-	clogged    bool          // a group was given up, and its bytes may still be on the line
-	unfit      time.Time     // since when groups have been too old to send, with none finished since
-	timer      *time.Timer
-	head       [20]byte
+	pace     float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
+	took     time.Duration // to finish the last group; 0 if that says nothing about the next
+	wroteAt  time.Time     // when the latest write began
+	wrote    int           // and its size
+	credit   int           // groups that may be finished without a round trip
+	failures int           // groups given up since one was finished
+	again    bool          // a group was cut, and the line has not been tried since
+	stalled  time.Time     // when the cut group had last been added to
+	clogged  bool          // a group was given up, and its bytes may still be on the line
+	unfit    time.Time     // since when groups have been too old to send, with none finished since
+	timer    *time.Timer
+	head     [20]byte
 }
 
 func (c *cursor) recheck(wait time.Duration, s *subscription) {
@@ -184,15 +183,12 @@ func (s *subscription) sendOpen(o *opening, due time.Time) {
 // it if it will arrive in time.
 func (s *subscription) sendWhole(g *media.Group, due time.Time) {
 	c := &s.cursor
-	crowded := s.keepOrder(g)
 	fresh, began := c.stream == nil, time.Now()
 	s.viewer.Session.Hold() // the notice rides in the group's first write
 	defer s.viewer.Session.Flush()
 	s.markFirst(g.Seq)
-	// A viewer that takes notices checks the age itself, so it is spared the round
-	// trip once its line has proved quick.
 	how := finishConfirmed
-	if s.track.isState || s.viewer.notices.Load() != nil && !crowded && c.took > 0 && c.took < s.deadline(g.Born).Sub(began)/4 || s.spendCredit(g) {
+	if s.track.isState || s.trustsLine(g) || s.spendCredit(g) {
 		how = finishAtOnce
 	}
 	if !due.IsZero() {

@@ -41,6 +41,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.
 		if err != nil {
 			return err
 		}
+		s.keepOrder(stream)
 		s.setStream(stream)
 		head = lite.GroupHeader{Subscription: s.id, Seq: seq}.Append(c.head[:0])
 	}
@@ -121,7 +122,6 @@ func (s *subscription) writeConfirmed(head []byte, frames []media.Frame, deadlin
 		return err
 	}
 	took := time.Since(began)
-	time.Sleep(time.Until(s.cursor.finishFrom))
 	now := time.Now()
 	if s.viewer.writers.Load() > 1 {
 		// The FIN will queue behind another track's bytes, for no longer than these took.

@@ -108,11 +108,16 @@ type SendStream interface {
 	// packets and system calls as it can. The buffers are only read, and not
 	// retained. After an error the stream can no longer be finished: call Reset.
 	WriteFrames(head []byte, frames []media.Frame, fin bool) error
-	// WriteConfirmed is WriteFrames without fin that, on QMux, also waits until the
-	// peer has taken those bytes from its socket. That costs a round trip, and
-	// keeps a later Close from waiting behind them. QUIC has no such buffer, and
-	// QMux draft 00 no way to ask.
+	// WriteConfirmed is WriteFrames without fin that also waits until the peer has
+	// those bytes. That costs a round trip, and keeps a later Close from waiting
+	// behind them. QMux draft 00 has no way to ask. On QUIC it takes a stream in a
+	// lane, and does not wait for so few bytes that any line meets the deadline.
 	WriteConfirmed(head []byte, frames []media.Frame) error
+	// JoinLane, before the first write, makes the peer see this stream finished only
+	// after those that joined the lane before it, which QMux does anyway. On QUIC
+	// the stream is also reset with the code late, finished or not, if the peer
+	// lacks any of it at its last write deadline. Only an accepted session has lanes.
+	JoinLane(lane uint64, late Code)
 	// SetWriteDeadline makes current and later writes fail at t with an error that
 	// matches os.ErrDeadlineExceeded. The session stays usable. The zero time
 	// removes the deadline.
@@ -134,6 +139,9 @@ type RecvStream interface {
 	// It lets an idle stream wait without a goroutine. Do not Read until then.
 	WhenReadable(f func())
 	SetReadDeadline(t time.Time) error
+	// FinishRank is the place of the stream's FIN among those that the session has
+	// received, from 1. It is 0 before the FIN, and on QUIC, where it is not known.
+	FinishRank() uint64
 	// Stop discards what is unread, asks the peer to reset its side, and fails a
 	// Read in progress. It may be called at any time, and does not block.
 	Stop(code Code)

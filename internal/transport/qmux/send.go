@@ -158,6 +158,8 @@ func (st *stream) WriteConfirmed(head []byte, frames []media.Frame) error {
 	}
 }
 
+func (st *stream) JoinLane(uint64, mux.Code) {}
+
 func (s *Session) queuePing() {
 	s.queue(framePing, s.pings)
 	s.pings++

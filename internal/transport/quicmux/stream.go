@@ -25,6 +25,7 @@ type (
 	writer interface {
 		io.WriteCloser
 		SetWriteDeadline(t time.Time) error
+		StreamID() quic.StreamID
 	}
 	sendSide[C code] interface {
 		writer
@@ -73,6 +74,9 @@ func (s *session) translate(err error) error {
 // A caller avoids both by joining a group's frames once, for all its viewers.
 const batch = 64 << 10
 
+// fewPackets is how many bytes a connection may owe its peer with no write waiting.
+const fewPackets = 16 << 10
+
 var batches = sync.Pool{New: func() any { return new([batch]byte) }}
 
 // The states of a sender.
@@ -87,10 +91,24 @@ type sender[C code] struct {
 	str     sendSide[C]
 	state   atomic.Int32
 	torn    error // why WriteFrames failed
+
+	deadline atomic.Pointer[time.Time]
+
+	// These are set if the stream is in a lane.
+	ledger *ledger
+	entry  *entry
+	late   mux.Code
 }
 
 func newSender[C code](s *session, str sendSide[C]) *sender[C] {
 	return &sender[C]{session: s, str: str}
+}
+
+// JoinLane does nothing on a connection that was made without Trace.
+func (w *sender[C]) JoinLane(lane uint64, late mux.Code) {
+	if l, ok := w.session.conn.QlogTrace().(*ledger); ok {
+		w.ledger, w.entry, w.late = l, l.join(w.str.StreamID(), lane, w.str.Close), late
+	}
 }
 
 func (w *sender[C]) cannotWrite() error {
@@ -107,8 +125,24 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
+	if w.entry != nil && w.ledger.write(w.entry, len(p)) <= fewPackets && w.queue(p) {
+		return len(p), nil
+	}
 	n, err := w.str.Write(p)
 	return n, w.session.translate(err)
+}
+
+// queue hands p over without waiting for it to be sent, if the library can do that.
+// Otherwise the last packet leaves before the write returns, and a FIN needs another.
+func (w *sender[C]) queue(p []byte) bool {
+	raw, ok := w.str.(interface{ TryWriteAll(p []byte) error })
+	return ok && w.check() == nil && raw.TryWriteAll(p) == nil
+}
+
+// check reports a passed deadline, a reset or a stop, which only a write tells.
+func (w *sender[C]) check() error {
+	_, err := w.str.Write(nil)
+	return w.session.translate(err)
 }
 
 func (w *sender[C]) WriteFrames(head []byte, frames []media.Frame, fin bool) error {
@@ -145,10 +179,41 @@ func (w *sender[C]) writeAll(head []byte, frames []media.Frame) error {
 }
 
 func (w *sender[C]) WriteConfirmed(head []byte, frames []media.Frame) error {
-	return w.WriteFrames(head, frames, false)
+	if err := w.WriteFrames(head, frames, false); err != nil || w.entry == nil {
+		return err
+	}
+	// The latest round trip includes the queue on a slow line, which may still be growing.
+	deadline := w.writeBy()
+	confirmed := w.ledger.await(w.entry, deadline.Add(-4*w.session.conn.ConnectionStats().LatestRTT))
+	if confirmed == nil {
+		return nil
+	}
+	var passed <-chan time.Time
+	if !deadline.IsZero() {
+		passed = time.After(time.Until(deadline))
+	}
+	select {
+	case <-confirmed:
+		w.torn = w.check()
+	case <-passed:
+		w.torn = os.ErrDeadlineExceeded
+	case <-w.session.ctx.Done():
+		w.torn = context.Cause(w.session.ctx)
+	}
+	return w.torn
 }
 
-func (w *sender[C]) SetWriteDeadline(t time.Time) error { return w.str.SetWriteDeadline(t) }
+func (w *sender[C]) writeBy() time.Time {
+	if t := w.deadline.Load(); t != nil {
+		return *t
+	}
+	return time.Time{}
+}
+
+func (w *sender[C]) SetWriteDeadline(t time.Time) error {
+	w.deadline.Store(&t)
+	return w.str.SetWriteDeadline(t)
+}
 
 func (w *sender[C]) Close() error {
 	if w.state.Load() == finished {
@@ -157,13 +222,20 @@ func (w *sender[C]) Close() error {
 	if err := w.cannotWrite(); err != nil {
 		return err
 	}
-	if w.state.CompareAndSwap(open, finished) && w.str.Close() == nil {
+	if w.state.CompareAndSwap(open, finished) && w.finish() == nil {
 		return nil
 	}
-	// The stream was reset or stopped, and only a write says which.
 	w.state.Store(reset)
-	_, err := w.str.Write(nil)
-	return w.session.translate(err)
+	return w.check()
+}
+
+func (w *sender[C]) finish() error {
+	if w.entry == nil {
+		return w.str.Close()
+	}
+	// A reset after the FIN still stops whatever the library would send again.
+	w.ledger.close(w.entry, w.writeBy(), func() { w.str.CancelWrite(C(w.late)) })
+	return nil
 }
 
 func (w *sender[C]) Reset(code mux.Code) {
@@ -244,6 +316,8 @@ func (r *receiver[C]) WhenReadable(f func()) {
 		f()
 	}()
 }
+
+func (r *receiver[C]) FinishRank() uint64 { return 0 }
 
 func (r *receiver[C]) SetReadDeadline(t time.Time) error { return r.str.SetReadDeadline(t) }
 
