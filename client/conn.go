@@ -61,9 +61,13 @@ func (w *Watcher) dial(relay string, now time.Time) *conn {
 	if w.cfg.Delivery == DeliveryStream {
 		params = url.Values{"delivery": {"stream"}}
 	}
+	purpose := transport.Join
+	if w.playing(now) {
+		purpose = transport.Move
+	}
 	go func() {
 		defer cancel()
-		sess, err := w.cfg.connect(ctx, relay, lite.RoleSubscriber, params)
+		sess, err := w.cfg.connect(ctx, relay, purpose, params)
 		w.update(func(now time.Time) {
 			switch {
 			case err != nil:
@@ -98,11 +102,20 @@ func (c *conn) fail(err error, now time.Time) {
 		return
 	}
 	c.w.cfg.Logger.Warn("lost a relay", "relay", withoutQuery(c.relay), "error", err)
-	c.w.roster.failed(c.relay, c.dialled, now, turnedAway(err))
+	c.blame(err, c.dialled, now)
 	for _, l := range slices.Clone(c.legs) {
 		l.sub.lost(l, err)
 	}
 	c.close(err)
+}
+
+// blame backs off from the relay, whose connection or request, begun at since, has failed.
+func (c *conn) blame(err error, since, now time.Time) {
+	c.w.roster.failed(c.relay, since, now, turnedAway(err))
+	if full(err) {
+		c.trace(Trace{Kind: TraceRefused})
+		c.w.refused(now)
+	}
 }
 
 // close ends a connection that has no legs left.

@@ -203,7 +203,7 @@ func (l *leg) conclude(code lite.Code, now time.Time, err error) {
 	s := l.sub
 	kind, ok := signalKinds[code]
 	if !ok {
-		l.conn.w.roster.failed(l.conn.relay, l.sent, now, turnedAway(err))
+		l.conn.blame(err, l.sent, now)
 		s.lost(l, fmt.Errorf("subscription ended as %q: %w", code, err))
 		return
 	}

@@ -64,6 +64,7 @@ func (s *search) jittered(d time.Duration) time.Duration {
 
 // flowing records that l brought a fresh group, and ends the search if it is sound.
 func (s *Subscription) flowing(l *leg, born, now time.Time) {
+	s.w.crowding = crowding{played: now}
 	s.deadline, s.due = now.Add(unavailableAfter), l.promise
 	if s.state != nil {
 		s.deadline = time.Time{}

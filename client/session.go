@@ -42,7 +42,7 @@ type session struct {
 }
 
 // connect opens a session. params add to the query of the relay's URL.
-func (m *Mesh) connect(ctx context.Context, relay string, role lite.Role, params url.Values) (*session, error) {
+func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purpose, params url.Values) (*session, error) {
 	u, err := url.Parse(relay)
 	if err != nil {
 		return nil, err
@@ -60,12 +60,15 @@ func (m *Mesh) connect(ctx context.Context, relay string, role lite.Role, params
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := dialer.Dial(ctx, u.String())
+	conn, err := dialer.DialFor(ctx, u.String(), purpose)
 	if err != nil {
 		return nil, err
 	}
 	s := &session{Session: conn}
-	setup := lite.Setup{Role: role}
+	setup := lite.Setup{Role: lite.RoleSubscriber}
+	if purpose == transport.Publish {
+		setup.Role = lite.RolePublisher
+	}
 	if kind := conn.Kind(); kind == transport.TLS || kind == transport.QUIC {
 		setup.Path = u.RequestURI()
 	}
@@ -188,8 +191,12 @@ func rejected(err error) bool {
 
 // turnedAway reports whether the relay works, but does not want this client now.
 func turnedAway(err error) bool {
-	code := codeOf(err)
-	return rejected(err) || code == lite.CodeOverloaded || code == lite.CodeLimit
+	return rejected(err) || full(err) || codeOf(err) == lite.CodeLimit
+}
+
+// full reports whether the relay has no room or no time for this client.
+func full(err error) bool {
+	return errors.Is(err, transport.ErrBusy) || codeOf(err) == lite.CodeOverloaded
 }
 
 // quorum is how many of n relays must reject a client before it gives up. One

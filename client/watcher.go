@@ -73,6 +73,7 @@ type Watcher struct {
 	closed   bool
 
 	handshake time.Duration // the least that a relay has taken to answer a dial
+	crowding
 
 	timer  *time.Timer
 	alarm  time.Time // when it is set for, or zero
@@ -243,6 +244,9 @@ func (w *Watcher) pick(s *Subscription, now time.Time) (*conn, time.Time) {
 			return c, time.Time{}
 		}
 		again = earlier(again, until)
+	}
+	if now.Before(w.nextDial) {
+		return nil, earlier(again, w.nextDial)
 	}
 	relay, at := w.roster.take(now, w.connected)
 	if relay == "" {

@@ -19,6 +19,7 @@ import (
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/session"
+	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -109,9 +110,13 @@ func (w *world) dial(_ context.Context, _, addr string) (net.Conn, error) {
 	r.conns = append(r.conns, nearWire, farWire)
 	go r.carry(w.ctx, nearWire, farWire)
 	go r.carry(w.ctx, farWire, nearWire)
+	conf := w.tls
+	if r.full {
+		conf = (&transport.Door{Busy: func(bool) bool { return true }, OnRefusal: func() {}}).Guard(conf)
+	}
 	go func() {
 		sock := socket.New(far)
-		conn := tls.Server(sock, w.tls)
+		conn := tls.Server(sock, conf)
 		if conn.Handshake() == nil {
 			r.server.Serve(qmux.Start(qmux.Config{
 				Info: mux.Info{Over: mux.TLS, Speaks: "moq-lite-05"}, Socket: sock, Conn: conn,
@@ -133,6 +138,7 @@ type relay struct {
 	thaw    time.Time // until then the network holds everything
 	conns   []net.Conn
 	rejects bool
+	full    bool // it refuses handshakes
 
 	sinks     map[*demand]bool
 	condition port.Condition

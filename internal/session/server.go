@@ -80,14 +80,14 @@ func (srv *Server) Stats() Stats {
 // Pace returns conf with its handshakes giving way to the viewers who are watching,
 // and refused early for viewers who would be turned away afterwards.
 func (srv *Server) Pace(conf *tls.Config) *tls.Config {
-	door := &transport.Door{Busy: srv.busy, OnRefusal: func() {}, Pause: func() time.Duration {
-		_ = srv.hub.AwaitHandshake(context.Background())
-		return 0
-	}}
+	door := &transport.Door{Busy: srv.busy, Pause: srv.hub.HandshakePause, OnRefusal: srv.hub.CountRefusal}
 	return door.Guard(conf)
 }
 
-func (srv *Server) busy(bool) bool {
+func (srv *Server) busy(mover bool) bool {
+	if srv.hub.Busy(mover) {
+		return true
+	}
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
 	return srv.emptied != nil || len(srv.sessions) >= MaxSessions

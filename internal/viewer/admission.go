@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"sync"
-	"time"
 
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -18,8 +17,6 @@ const (
 	newcomerShare = 0.8
 	// burstShare is how much of a group's period the burst may take.
 	burstShare = 0.4
-	// maxWindow refuses viewers on a machine that is slower than its capacity says.
-	maxWindow = 800 * time.Millisecond
 	// groupCost is the fixed cost of sending a group, as so many bits of payload.
 	groupCost = 8 * 30_000
 )
@@ -72,6 +69,12 @@ func (a *admission) headroom() float64 {
 	return min(max(0, 1-a.used()), 1)
 }
 
+func (a *admission) traffic() float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.total.traffic
+}
+
 // edit changes a share, and the total with it.
 func (a *admission) edit(s *share, price load, weights, viewers float64) {
 	a.total.work -= s.price.work * s.weights
@@ -95,32 +98,19 @@ func (a *admission) reprice(s *share, v *view) {
 	a.edit(s, priceOf(v), 0, 0)
 }
 
-// strained reports whether the sends are already too late to take another viewer,
-// whatever the capacity says.
-func (h *Hub) strained(mover bool) bool {
-	// On a lightly loaded relay a long wait is a hiccup or a storm of handshakes,
-	// and refusals would only bring more handshakes.
-	const light = 0.25
-	if 1-h.admission.headroom() < light {
-		return false
-	}
-	longest, lasting := h.slots.window(time.Now())
+func allowedShare(mover bool) float64 {
 	if mover {
-		return lasting > maxWindow
+		return 1
 	}
-	return longest > maxWindow || lasting.Seconds() > newcomerShare*maxWindow.Seconds()
+	return newcomerShare
 }
 
 // admit adds a viewer of the track v if there is room.
 func (a *admission) admit(s *share, v *view, weight float64, mover bool) bool {
-	allowed := newcomerShare
-	if mover {
-		allowed = 1
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.edit(s, priceOf(v), weight, 1)
-	if a.used() > allowed {
+	if a.used() > allowedShare(mover) {
 		a.edit(s, s.price, -weight, -1)
 		return false
 	}

@@ -35,6 +35,7 @@ type rig struct {
 	directory *viewer.Directory
 	start     time.Time
 	clients   []*client
+	uplink    uplink
 
 	mu      sync.Mutex
 	sinks   map[string]port.Sink
@@ -142,6 +143,8 @@ type client struct {
 	opened  []*stream
 	nextID  uint64
 	lanes   map[uint64]*stream // the last in each
+	acks    []time.Time        // when each write is acknowledged
+	deaf    bool               // none is
 
 	kind transport.Kind
 	rtt  time.Duration
@@ -169,7 +172,6 @@ var devAuth = sync.OnceValue(func() *auth.Store { return auth.Dev("test") })
 func (c *client) Kind() transport.Kind         { return c.kind }
 func (*client) Hold()                          {}
 func (*client) Flush()                         {}
-func (c *client) Progress() transport.Progress { return transport.Progress{} }
 func (c *client) RTT() time.Duration           { return c.rtt }
 func (c *client) Context() context.Context     { return c.ctx }
 func (c *client) Close(transport.Code, string) { c.cancel() }
@@ -280,6 +282,7 @@ func (s *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 		s.data = media.AppendFrame(s.data, 0, nil)
 		before -= len(f)
 	}
+	c.acks = append(c.acks, c.rig.uplink.carry(len(s.data)-before))
 	if now := time.Now(); c.drained.Before(now) {
 		c.drained = now
 	}

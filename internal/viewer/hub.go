@@ -31,14 +31,14 @@ const linger = 3 * time.Second
 
 var errHubClosed = errors.New("this relay is shutting down")
 
-// Options size a Hub. The zero value suits a relay whose network outruns its cores.
+// Options size a Hub. With the zero value it finds out for itself.
 type Options struct {
 	// Capacity is the most that viewers may be sent, in bit/s over TLS, room for a
 	// dead neighbour's viewers included. Costlier transports count for more.
 	// 0 means CapacityPerCore for each of GOMAXPROCS.
 	Capacity uint64
 	// Egress is the rate of the network towards viewers, in bit/s. Bursts are
-	// paced to it, and admission keeps them short enough. 0 means no limit.
+	// paced to it, and admission keeps them short enough. A lower rate is learnt.
 	Egress uint64
 }
 
@@ -49,6 +49,8 @@ type Stats struct {
 	Tracks        int
 	Headroom      float64       // share of the capacity that is free
 	Window        time.Duration // the longest wait for a slot lately
+	Pace          float64       // that sends are held to, in bit/s; 0 if none
+	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
 	Groups  uint64 // sent whole
 	Bytes   uint64
@@ -65,7 +67,6 @@ type Hub struct {
 	directory *Directory
 	slots     *slots
 	admission *admission
-	door      chan struct{} // a place for each core
 	cores     int
 	hop       uint64
 	started   time.Time // zero of the clock in notices
@@ -87,12 +88,12 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	if opts.Capacity == 0 {
 		opts.Capacity = CapacityPerCore * uint64(cores)
 	}
+	admission := newAdmission(opts)
 	return &Hub{
 		edge:      edge,
 		directory: directory,
-		slots:     newSlots(cores, opts.Egress),
-		admission: newAdmission(opts),
-		door:      make(chan struct{}, cores),
+		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}),
+		admission: admission,
 		cores:     cores,
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),
@@ -110,9 +111,10 @@ func (h *Hub) Stats() Stats {
 	tracks := len(h.tracks)
 	h.mu.Unlock()
 	window, _ := h.slots.window(time.Now())
+	pace, jam, _ := h.slots.network.state(time.Now())
 	return Stats{
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks,
-		Headroom: h.admission.headroom(), Window: window,
+		Headroom: h.admission.headroom(), Window: window, Pace: pace, Jam: jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Refused: h.refused.Load(),
 	}

@@ -18,6 +18,10 @@ const (
 	// once the failover has plainly not been quick.
 	overdueInterval = 200 * time.Millisecond
 	longestPromise  = 3 * time.Second
+	// A crowded relay speaks less often. When every channel is late at once, its
+	// signs of life could otherwise fill the network that the groups need.
+	signsPerSecond     = 10_000
+	maxOverdueInterval = 1500 * time.Millisecond
 )
 
 // serveNotices serves a subscription to the reserved track.
@@ -107,11 +111,12 @@ func (s *subscription) notify(n *lite.Notice, born, due time.Time) bool {
 // a group, and sees to it that it does.
 func (s *subscription) promise(due time.Time) time.Time {
 	wait := time.Until(due) + dueGrace
+	rationed := min(time.Duration(s.viewer.hub.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
 	switch {
 	case wait < -time.Second && !due.IsZero():
-		wait = 2 * overdueInterval
+		wait = max(2*overdueInterval, rationed)
 	case wait < dueGrace || due.IsZero():
-		wait = overdueInterval
+		wait = max(overdueInterval, rationed)
 	}
 	wait = min(max(wait, overdueInterval/2), longestPromise)
 	s.mu.Lock()

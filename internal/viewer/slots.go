@@ -15,14 +15,15 @@ import (
 // the channels finish in. A channel that a failover made late overtakes the
 // burst, and under overload it is the newest viewers who wait.
 //
-// The pace is set by the cores themselves. A runner for each core waits behind all other
+// The pace is set by the network, if that is slower, or by the cores themselves.
+// A runner for each core waits behind all other
 // runnable goroutines. One that gets a core starts its successor and then sends;
 // the successor runs when that send finishes or blocks, or another core is idle.
 // So the window is as long as the work takes, sends that wait for the network
 // hold no place, and links and sources never queue behind thousands of sends.
 type slots struct {
 	maxRunners int
-	egress     float64 // bit/s; 0 is unlimited
+	network    *network
 	started    time.Time
 	rushUntil  atomic.Int64 // since started
 
@@ -33,11 +34,8 @@ type slots struct {
 	arrivals uint64
 	due      int       // waiting turns of viewers who are watching
 	dueSince time.Time // when there was last none
-	free     time.Time // when the network will have carried what was let through
-	packed   time.Time // when the cores will have made QUIC packets of it
-
-	waits   [3]time.Duration // the longest in this interval and the two before
-	rotated time.Time
+	packed   time.Time // when the cores will have made QUIC packets of what was let through
+	waits    recent    // for a slot
 }
 
 // quicPerCore is about what a core sends over QUIC, in bit/s. That work is done
@@ -45,14 +43,11 @@ type slots struct {
 // Unpaced, they start every viewer at once, and each holds its packets in flight.
 const quicPerCore = 2_400_000_000
 
-// waitInterval is long enough to hold one burst of groups of the usual length.
-const waitInterval = 2 * time.Second
-
 // behindAfter is how long turns may have been due before newcomers give way.
 const behindAfter = 100 * time.Millisecond
 
-func newSlots(cores int, egress uint64) *slots {
-	return &slots{maxRunners: cores, egress: float64(egress), started: time.Now(), rotated: time.Now()}
+func newSlots(cores int, network *network) *slots {
+	return &slots{maxRunners: cores, network: network, started: time.Now()}
 }
 
 // urgency orders turns before rank does.
@@ -133,6 +128,10 @@ func (s *slots) run() {
 		if sub == nil {
 			return
 		}
+		if sub.viewer.hub.subscriptions.Load() >= crowd {
+			now := time.Now()
+			s.network.watch(sub.viewer.Session, s.lag(now), now)
+		}
 		sub.run()
 		if !s.rest(call) || !<-call {
 			return
@@ -180,7 +179,7 @@ func (s *slots) take() *subscription {
 	}
 	// Timers are no finer than this, so the pace is kept in steps of this much.
 	const step = 2 * time.Millisecond
-	if ahead := max(s.free.Sub(now), s.packed.Sub(now)); ahead > step {
+	if ahead := max(s.network.ahead(now), s.packed.Sub(now)); ahead > step {
 		time.AfterFunc(ahead-step/2, s.run)
 		return nil
 	}
@@ -193,9 +192,9 @@ func (s *slots) take() *subscription {
 	} else {
 		s.stopRunner()
 	}
-	if s.egress > 0 && !sub.streams {
+	if !sub.streams {
 		sub.prepaid = int(sub.track.size.Load())
-		s.book(sub.prepaid, now)
+		s.network.book(sub.prepaid, now)
 	}
 	if !sub.streams && sub.overQUIC() {
 		need := 8 * float64(sub.track.size.Load()) / quicPerCore / float64(s.maxRunners)
@@ -203,48 +202,24 @@ func (s *slots) take() *subscription {
 	}
 	sub.waited = now.Sub(sub.queuedAt)
 	if !sub.joining {
-		s.rotate(now)
-		s.waits[0] = max(s.waits[0], sub.waited)
+		s.waits.note(sub.waited, now)
 	}
 	return sub
 }
 
 // settle corrects what take booked for a turn, now that it is known to send n bytes.
 func (s *slots) settle(sub *subscription, n int) {
-	if s.egress == 0 || n == sub.prepaid {
-		sub.prepaid = 0
-		return
+	if n != sub.prepaid {
+		s.network.book(n-sub.prepaid, time.Now())
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.book(n-sub.prepaid, time.Now())
 	sub.prepaid = 0
 }
 
-// book holds back later sends for the time that the network needs for n bytes.
-func (s *slots) book(n int, now time.Time) {
-	if s.free.Before(now) {
-		s.free = now
-	}
-	s.free = s.free.Add(time.Duration(8 * float64(n) / s.egress * float64(time.Second)))
-}
-
-func (s *slots) rotate(now time.Time) {
-	if n := int64(now.Sub(s.rotated) / waitInterval); n > 0 {
-		s.rotated = s.rotated.Add(time.Duration(n) * waitInterval)
-		for range min(n, 3) {
-			s.waits = [3]time.Duration{0, s.waits[0], s.waits[1]}
-		}
-	}
-}
-
-// window returns the longest recent wait for a slot, and the longest that has
-// lasted for two intervals, which a single hiccup does not raise.
+// window returns the longest recent wait for a slot, and the longest that has lasted.
 func (s *slots) window(now time.Time) (longest, lasting time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rotate(now)
-	return max(s.waits[0], s.waits[1]), min(s.waits[1], max(s.waits[0], s.waits[2]))
+	return s.waits.read(now)
 }
 
 // queue is a heap of subscriptions by place.

@@ -1,0 +1,138 @@
+package viewer_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/viewer"
+)
+
+// uplink is a queue that every viewer's packets share.
+type uplink struct {
+	mu      sync.Mutex
+	rate    float64 // bit/s; 0 is unlimited
+	free    time.Time
+	longest time.Duration // that anything has queued
+}
+
+// carry returns when size bytes will have passed.
+func (u *uplink) carry(size int) time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	now := time.Now()
+	if u.rate == 0 {
+		return now
+	}
+	if u.free.Before(now) {
+		u.free = now
+	}
+	u.free = u.free.Add(time.Duration(8 * float64(size) / u.rate * float64(time.Second)))
+	u.longest = max(u.longest, u.free.Sub(now))
+	return u.free
+}
+
+func (u *uplink) takeLongest() time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	defer func() { u.longest = 0 }()
+	return u.longest
+}
+
+func (c *client) Progress() (p transport.Progress) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, at := range c.acks {
+		if p.Sent++; !c.deaf && !at.After(time.Now()) {
+			p.Answered++
+		}
+	}
+	return p
+}
+
+const smallSize = 5000
+
+// inCrowd runs f with viewers who get small groups through an uplink that takes so
+// many of them a second. The cores, for which Egress stands in, manage 10,000.
+func inCrowd(t *testing.T, groupsPerSecond float64, f func(r *rig, join func(n int) []*client, play func(n int))) {
+	t.Helper()
+	inRig(t, viewer.Options{Egress: 8 * smallSize * 10_000}, func(r *rig) {
+		r.uplink.rate = 8 * smallSize * groupsPerSecond
+		sink, seq := r.sink("video"), media.Seq(0)
+		small := media.Frame(media.AppendFrame(nil, 0, make([]byte, smallSize)))
+		f(r, func(n int) (joined []*client) {
+			for range n {
+				c := r.connect(0, false)
+				c.subscribe("video", lite.Terms{})
+				c.subscribe(lite.NoticeTrack, lite.Terms{})
+				joined = append(joined, c)
+			}
+			return joined
+		}, func(n int) {
+			for range n {
+				sink.Deliver(&media.Group{Seq: seq, Born: time.Now(), Frames: []media.Frame{small}, Size: len(small)})
+				seq++
+				sleep(period)
+			}
+		})
+	})
+}
+
+func TestBurstsArePacedToWhatTheNetworkTakes(t *testing.T) {
+	inCrowd(t, 2500, func(r *rig, join func(int) []*client, play func(int)) {
+		join(1000) // unpaced, they would queue for 300 ms
+		play(6)
+		r.uplink.takeLongest()
+		play(10)
+		if queued, s := r.uplink.takeLongest(), r.hub.Stats(); queued > 50*time.Millisecond || s.Window > 500*time.Millisecond || r.hub.Busy(false) {
+			r.Errorf("packets queued for %v: %+v", queued, s)
+		}
+
+		r.uplink.rate *= 2
+		play(10)
+		if s := r.hub.Stats(); s.Window > 250*time.Millisecond {
+			r.Errorf("a faster network went unused: %+v", s)
+		}
+	})
+}
+
+func TestAFullNetworkRefusesNewcomersFirst(t *testing.T) {
+	inCrowd(t, 1000, func(r *rig, join func(int) []*client, play func(int)) {
+		for range 40 {
+			join(50)
+			play(2)
+		}
+		s := r.hub.Stats()
+		if s.Subscriptions < 500 || s.Subscriptions > 850 || s.Stale != 0 || !r.hub.Busy(false) {
+			r.Errorf("of 2,000 viewers, on a network that takes 800 in time: %+v", s)
+		}
+	})
+}
+
+func TestViewersPoorLinesSlowNobodyElse(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		for i, c := range join(1000) {
+			c.deaf = i%3 == 0
+		}
+		play(10)
+		if s := r.hub.Stats(); s.Window > 110*time.Millisecond || r.hub.Busy(false) {
+			r.Errorf("with a third of the viewers gone silent: %+v", s)
+		}
+	})
+}
+
+func TestSignsOfLifeAreRationed(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		const viewers, stall = 6000, 6
+		c := join(viewers)[0]
+		play(3)
+		before := len(c.notices())
+		sleep(stall * time.Second)
+		if signs := (len(c.notices()) - before) * viewers / stall; signs == 0 || signs > 10_000 {
+			r.Errorf("%d signs of life a second", signs)
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package viewer
+
+import "time"
+
+const (
+	// maxWindow is the longest that viewers may wait for their slots.
+	maxWindow = 800 * time.Millisecond
+	// maxJam is the longest that the network may delay them all, in spite of the pace.
+	maxJam = 400 * time.Millisecond
+	// With fewer subscriptions than a crowd, they may all be behind one poor line.
+	crowd = 200
+	// Under lightLoad of the capacity and without a crowd, a long wait is a hiccup.
+	lightLoad = 0.25
+)
+
+// strained reports whether the sends are already too late to take another viewer,
+// on a machine or a network that is slower than the capacity says.
+func (h *Hub) strained(mover bool) bool {
+	if 1-h.admission.headroom() < lightLoad && h.subscriptions.Load() < crowd {
+		return false
+	}
+	over := func(longest, lasting, limit time.Duration) bool {
+		return lasting.Seconds() > allowedShare(mover)*limit.Seconds() || !mover && longest > limit
+	}
+	now := time.Now()
+	longestWait, lastingWait := h.slots.window(now)
+	_, longestJam, lastingJam := h.slots.network.state(now)
+	return over(longestWait, lastingWait, maxWindow) || over(longestJam, lastingJam, maxJam)
+}
+
+// Busy reports whether a viewer would be refused, whatever it asked for. A mover
+// comes from another relay, and may use the room that is kept from newcomers.
+func (h *Hub) Busy(mover bool) bool {
+	return 1-h.admission.headroom() >= allowedShare(mover) || h.strained(mover)
+}
+
+// CountRefusal counts a client that was refused before it could subscribe.
+func (h *Hub) CountRefusal() { h.refused.Add(1) }
+
+// HandshakePause is how long each core should rest between handshakes, so that
+// they give way to sends that are overdue. They never stop, since sources and a
+// dead neighbour's viewers need them too.
+func (h *Hub) HandshakePause() time.Duration {
+	// At 200 ms behind, a core takes 1,000 a second: about half of what it could.
+	const slowdown, longest = 200, 20 * time.Millisecond
+	if lag := h.slots.lag(time.Now()); lag > behindAfter {
+		return min(lag/slowdown, longest)
+	}
+	return 0
+}
