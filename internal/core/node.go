@@ -71,7 +71,9 @@ func New(cfg Config) *Node {
 		Finish: n.Routes.Finish, Lost: n.Routes.Lost,
 	})
 	n.Feeds = feed.NewTable(feed.Config{Name: cfg.Name, Send: cfg.Send, Open: n.Sources.Open, Close: n.Sources.Close})
-	n.host = splice.Host{Feeds: n.Feeds, Detour: n.Routes.Detour, Lost: n.Routes.Lost, Wake: n.wake, OnSwitch: cfg.OnSwitch}
+	n.host = splice.Host{
+		Feeds: n.Feeds, Detour: n.Routes.Detour, Lost: n.Routes.Lost, Absent: n.Routes.Absent, Wake: n.wake, OnSwitch: cfg.OnSwitch,
+	}
 	return n
 }
 
@@ -101,7 +103,9 @@ func (n *Node) Receive(now time.Time, peer string, m wire.Message) error {
 // Tick runs the timers. Settle must follow.
 func (n *Node) Tick(now time.Time) {
 	n.noticePause(now)
-	n.awake = now
+	if n.awake = now; n.host.Started.IsZero() {
+		n.host.Started = now
+	}
 	n.Routes.Tick(now)
 	n.Sources.Tick(now)
 	n.Feeds.Tick(now)
@@ -116,6 +120,7 @@ func (n *Node) Tick(now time.Time) {
 func (n *Node) noticePause(now time.Time) {
 	if asleep := now.Sub(n.awake); !n.awake.IsZero() && asleep > pauseAfter {
 		n.awake = now
+		n.Sources.Woke(now, asleep)
 		for _, w := range n.watches {
 			w.splicer.Woke(now, asleep)
 		}

@@ -32,7 +32,7 @@ func (c *cadence) finish(g *group) (short bool) {
 		short = c.exact() && !g.seamless || span < c.period*9/10
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
-	if span <= 0 || span < c.period/2 && g.arrived.Sub(g.born) > c.period+lateAt {
+	if span <= 0 || g.frames > 1 && span < time.Duration(g.frames)*minFrameStep || span < c.period/2 && g.arrived.Sub(g.born) > c.period+lateAt {
 		return short
 	}
 	if len(c.spans) == cadenceGroups {

@@ -91,7 +91,7 @@ func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 
 // begin takes a group's first frame, and returns when the group was born.
 func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
-	if c.fresh && g.seq < c.seq && (g.seq <= 1 || c.seq-g.seq > maxReplay) {
+	if c.fresh && g.seq <= c.seq && (g.seq <= 1 || c.seq-g.seq > maxReplay) {
 		c.seqAt = time.Time{} // the new life counts afresh
 	}
 	if c.fresh && now.Sub(c.heardAt) > LateForGood {

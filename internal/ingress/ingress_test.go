@@ -179,6 +179,19 @@ func TestFirstGroupStampedAsSentIsDatedByItsLaterFrames(t *testing.T) {
 	b.wantAge(b.now.Sub(b.hold.Copy(10).Born), period)
 }
 
+func TestABacklogStampedAsSentTeachesNoPeriod(t *testing.T) {
+	b := newBench(t)
+	b.play(9, 10)
+	for seq := media.Seq(10); seq < 14; seq++ {
+		b.source.Begin(b.now, "video", seq)
+		b.sendStamped(seq, new(int64), frames, time.Millisecond)
+		b.source.End(b.now, "video", seq)
+	}
+	if b.wait(time.Second); b.hold.Report().Period != period {
+		t.Fatalf("groups last %v", b.hold.Report().Period)
+	}
+}
+
 func TestSoundTellsABacklogFromAMute(t *testing.T) {
 	const step = 20 * time.Millisecond
 	for pace, want := range map[time.Duration]time.Duration{0: 9 * time.Second, step: 0} {

@@ -146,6 +146,18 @@ func (t *Table) Tick(now time.Time) {
 	})
 }
 
+// Woke says that this relay was not running for a while. A subscription that had
+// shown nothing before has no measure of how long its first data waited.
+func (t *Table) Woke(now time.Time, asleep time.Duration) {
+	for _, tracks := range t.tracks {
+		for _, k := range tracks {
+			if k.pulling && (k.firstData.IsZero() || now.Sub(k.firstData) <= asleep) {
+				k.woke, k.waited = now, asleep
+			}
+		}
+	}
+}
+
 // Source is one life of one source. Calls after it has left are ignored, so its
 // frames can never finish a successor's group.
 type Source struct {

@@ -20,6 +20,8 @@ const (
 	// backlogWindow: a new subscription may open with a burst of old groups, and
 	// only the newest shows how old the others are. None is finished until then.
 	backlogWindow = 40 * time.Millisecond
+	// wakeWindow is how long a relay may take to read what waited while it was paused.
+	wakeWindow = 500 * time.Millisecond
 )
 
 // track supplies one feed, from whichever life of its source is connected.
@@ -34,7 +36,9 @@ type track struct {
 	repullAt time.Time
 
 	open      []*group
-	firstData time.Time // of this subscription
+	firstData time.Time     // of this subscription
+	woke      time.Time     // from a pause that its first data may have waited through,
+	waited    time.Duration // of this length
 	order     order
 	cadence   cadence
 	clock     clock
@@ -65,7 +69,7 @@ type group struct {
 func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
 
 func (k *track) pull(now time.Time, s *Source) {
-	k.source, k.pulling, k.firstData = s, true, time.Time{}
+	k.source, k.pulling, k.firstData, k.woke = s, true, time.Time{}, time.Time{}
 	k.order = order{}
 	k.clock.newLife()
 	k.report = wire.Report{Info: media.Info{Timescale: 1000}}
@@ -231,6 +235,9 @@ func (k *track) finish(now time.Time, g *group) {
 	k.reportCadence(now)
 	if g.seq == r.Head {
 		r.Whole, r.Born = true, g.born
+	}
+	if now.Sub(k.woke) < wakeWindow {
+		g.born = g.born.Add(-k.waited)
 	}
 	// The report goes first, so that whoever gets the group knows its cadence.
 	k.sendSoon(now)

@@ -58,11 +58,21 @@ func (f Frame) Split() (delta int64, payload []byte, ok bool) {
 	return int64(zigzag>>1) ^ -int64(zigzag&1), f[n+m:], true
 }
 
+// onTimeWithin is what a group that is on time needs after its end, to reach a viewer.
+const onTimeWithin = 500 * time.Millisecond
+
+// Margin is what to hold back of a budget for doubt about a group's age: all of the
+// doubt, or as much as still lets a group that is on time through.
+func Margin(doubt, budget, period time.Duration) time.Duration {
+	return max(min(doubt, budget-period-onTimeWithin), 0)
+}
+
 // Group is a whole group from one source. It is never changed once built.
 type Group struct {
 	Seq    Seq
-	Born   time.Time // first frame at the earlier source, on this process's monotonic clock
-	Source string    // name of the source that supplied it
+	Born   time.Time     // first frame at the earlier source, on this process's monotonic clock
+	Doubt  time.Duration // how much earlier than Born it may have begun, at a source that was not seen
+	Source string        // name of the source that supplied it
 	Frames []Frame
 	Size   int // sum of the frames' encoded lengths
 }

@@ -28,6 +28,18 @@ func (t *Table) Lost(channel string) bool {
 	return d != nil && len(d.lost) > 0
 }
 
+// Absent names a channel's lost sources, and those that finished if any source has left after since.
+func (t *Table) Absent(channel string, since time.Time) []string {
+	switch d := t.departed[channel]; {
+	case d == nil:
+		return nil
+	case d.at.Before(since):
+		return d.lost
+	default:
+		return slices.Concat(d.lost, d.finished)
+	}
+}
+
 func (c *channel) has(source string) bool {
 	return slices.ContainsFunc(c.records, func(r *record) bool { return r.source == source })
 }

@@ -65,20 +65,30 @@ func (w *world) survey() {
 			if !s.healthy(t) {
 				s.tracks[t].failedAt = now
 			}
+			if k := &s.tracks[t]; k.muted+k.omitted > 0 {
+				k.mutedAt = now
+			}
 		}
 	}
 	healed := func(at time.Duration) bool { return now-at >= countsAfter }
 	for _, r := range w.relays {
-		if r.Node == nil || r.viewers == nil {
-			continue
-		}
 		dist := w.Shortest(r.Host, func(l *simnet.Link) bool {
 			return healed(w.linkFailed[l]) && healed(w.relays[l.Hosts[0].Index].failedAt) && healed(w.relays[l.Hosts[1].Index].failedAt)
 		})
+		counts := func(s *source, track int) bool {
+			return healed(r.failedAt) && dist[s.host.Index].Hops >= 0 && healed(s.tracks[track].failedAt)
+		}
+		for _, s := range w.sources {
+			for t := range s.tracks {
+				if counts(s, t) {
+					s.tracks[t].countedAt[r.Index], s.knownLife[r.Index] = now, s.life
+				}
+			}
+		}
 		for _, v := range r.viewers {
-			v.survey(func(s *source) bool {
-				return healed(r.failedAt) && dist[s.host.Index].Hops >= 0 && healed(s.tracks[v.track].failedAt)
-			})
+			if r.Node != nil {
+				v.survey(func(s *source) bool { return counts(s, v.track) })
+			}
 		}
 	}
 }
@@ -104,14 +114,21 @@ func (v *viewer) survey(counts func(*source) bool) {
 		v.checkResumed()
 	}
 	// Sources may have nothing to say on one track while they go on with another.
-	resting := v.track == catalog && v.last != nil || slices.ContainsFunc(v.sources, func(s *source) bool {
-		return s.tracks[v.track].muted+s.tracks[v.track].omitted > 0
+	resting := v.track == catalog && v.last != nil || v.siblingFlows() && slices.ContainsFunc(v.sources, func(s *source) bool {
+		return now-s.tracks[v.track].mutedAt <= v.period // it resumes at a group's start
 	})
 	if v.condition > port.CutOff || !v.relay.Working() || resting {
 		v.heardAt = now
 	} else if now-v.heardAt > signalWithin {
 		v.failf("P4 silence", "neither a group nor a signal since %v", v.heardAt)
 	}
+}
+
+// siblingFlows reports whether the relay has just delivered a group of another media track.
+func (v *viewer) siblingFlows() bool {
+	return slices.ContainsFunc(v.relay.viewers, func(o *viewer) bool {
+		return o != v && o.track != catalog && o.last != nil && v.Elapsed()-o.last.at <= surveyEvery
+	})
 }
 
 func (v *viewer) checkResumed() {
@@ -200,31 +217,39 @@ func (v *viewer) judgeWhole(d *delivery) {
 	}
 	began := v.startOf(d.group)
 	v.After(v.endOf(d.group)+surveyEvery-d.at, func() {
-		if since(v.struck, began-shadow) == 1 && v.anotherCountedSince(d.source, began) {
+		if v.anotherCountedSince(d.source, began) {
 			v.failf("P1 truncated", "group %d from %s was short, and another source has it whole", d.seq, d.source.name)
 		}
 	})
 }
 
 // judgeAge holds a relay to the budget whenever anything could tell it the live
-// edge: a source that counts, or a group on time within lateForGood, here or at the
-// ingress. Only the first of these shows how early the earliest source is.
+// edge: a source that counts, or a group on time within lateForGood, here or at the ingress.
 func (v *viewer) judgeAge(d *delivery) {
-	age := d.at - v.startOf(d.group)
-	allowed := v.budget + v.latest - v.earliest
-	// No source has counted for a joiner yet, but before any fault all of them do.
-	calm := len(v.struck) == 0 && d.group > 0
-	if calm || slices.ContainsFunc(v.sources, func(s *source) bool { return s.skew == v.earliest && v.countedSince(s, d.at-time.Second) }) {
-		allowed = v.budget
-	}
+	age, calm := d.at-v.frameTime(d.group*v.frames)-v.leadingSkew(d), len(v.struck) == 0
 	known := calm || v.anotherCountedSince(d.source, d.at-time.Second) && !v.anyRenumbered() ||
 		d.at-v.onTimeAt < lateForGood-2*v.period || v.datable[d.final]
-	if known && age > allowed {
+	if known && age > v.budget {
 		v.failf("P3 stale", "group %d from %s is %v old", d.seq, d.source.name, age)
 	}
 	if d.at-v.endOf(d.group) < 100*time.Millisecond && (d.final.frame+1)%v.frames == 0 && !v.anyRenumbered() {
 		v.onTimeAt = d.at
 	}
+}
+
+// leadingSkew is the skew of the source that sets the live edge for a group. One that
+// has stopped goes on setting it until the others have been without it for lateForGood.
+func (v *viewer) leadingSkew(d *delivery) time.Duration {
+	skew, dist := v.latest, v.Shortest(v.relay.Host, (*simnet.Link).Working)
+	for _, s := range v.sources {
+		counted := s.tracks[v.track].countedAt
+		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood-2*v.period
+		calm := len(v.struck) == 0 && dist[s.host.Index].Hops >= 0
+		if s == d.source && s.healthy(v.track) || (lately || calm) && s.numberOf(d.group) == int(d.seq) {
+			skew = min(skew, s.skew)
+		}
+	}
+	return skew
 }
 
 func (w *world) anyRenumbered() bool {
@@ -243,9 +268,9 @@ func (v *viewer) judgeCut() {
 func (v *viewer) judgeSignal(c port.Condition) {
 	switch c {
 	case port.Ended:
-		for i, s := range v.sources {
-			if seen := v.counts[i]; seen.to-seen.from > time.Second && s.exitedAt < seen.to-surveyEvery {
-				v.failf("P4 ended", "%s was there at %v, and has not finished", s.name, seen.to)
+		for _, s := range v.sources {
+			if s.knownLife[v.relay.Index] > s.exitedLife {
+				v.failf("P4 ended", "%s has not finished", s.name)
 			}
 		}
 	case port.TooLong:
@@ -264,7 +289,7 @@ func (v *viewer) judgeSignal(c port.Condition) {
 
 // judgeRefusal fails a relay that gives up on a channel that it could serve.
 func (v *viewer) judgeRefusal(how string) {
-	if v.servedSince != never && v.Elapsed()-v.servedSince > time.Second {
+	if v.servedSince != never {
 		v.failf("P4 unavailable", "%s, though it could be served since %v", how, v.servedSince)
 	}
 }

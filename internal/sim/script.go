@@ -55,6 +55,7 @@ func (w *world) statement(a *args) {
 		if a.flag("jitter") {
 			s.wobble = a.duration()
 		}
+		s.unstamped = a.flag("unstamped")
 		w.sources = append(w.sources, s)
 	case a.flag("expect"):
 		w.expected = append(w.expected, expectation{a.relay(), strings.Join(a.words, " ")})

@@ -47,13 +47,14 @@ func stampOf(f media.Frame) stamp {
 // time, and frame k is due at skew + k frame intervals.
 type source struct {
 	*world
-	index  int
-	name   string
-	host   *relay
-	cost   uint32
-	skew   time.Duration
-	wobble time.Duration // the most that a frame is late by
-	batch  int           // frames that it sends at a time
+	index     int
+	name      string
+	host      *relay
+	cost      uint32
+	skew      time.Duration
+	wobble    time.Duration // the most that a frame is late by
+	batch     int           // frames that it sends at a time
+	unstamped bool          // its frames are stamped as they arrive, as lite-04's are
 
 	// Faults.
 	dead, offline, stalled, halved int
@@ -66,28 +67,35 @@ type source struct {
 	oldest    int // that a new subscription may get
 	stampZero int // the frame whose timestamp is 0
 
-	conn     *ingress.Source
-	life     int // counts connections
-	hostLife int
-	tracks   [catalog + 1]sourceTrack
-	exitedAt time.Duration // cleanly
+	conn       *ingress.Source
+	life       int // counts connections
+	hostLife   int
+	tracks     [catalog + 1]sourceTrack
+	exitedLife int   // the last connection that it left cleanly
+	knownLife  []int // by relay, the last connection that counted there
 }
 
 // sourceTrack is the state of one subscription.
 type sourceTrack struct {
 	muted, omitted int
 	pulled, open   bool
-	seq            media.Seq // of the open group
-	next           int       // frame to send
+	seq            media.Seq     // of the open group
+	next           int           // frame to send
+	stamp          time.Duration // of the latest frame
 
 	// For the judge.
-	pulledAt time.Duration
-	onTimeAt time.Duration // when this subscription last had a frame on time
-	failedAt time.Duration // when the track was last anything but healthy
+	pulledAt  time.Duration
+	onTimeAt  time.Duration   // when this subscription last had a frame on time
+	failedAt  time.Duration   // when the track was last anything but healthy
+	mutedAt   time.Duration   // or refused, last
+	countedAt []time.Duration // by relay, when it last counted there
 }
 
 func (s *source) start() {
-	s.exitedAt, s.due = never, -1
+	s.due, s.knownLife = -1, make([]int, len(s.relays))
+	for t := range s.tracks {
+		s.tracks[t].mutedAt, s.tracks[t].countedAt = never, slices.Repeat([]time.Duration{never}, len(s.relays))
+	}
 	s.After(s.skew, s.tick)
 }
 
@@ -146,7 +154,7 @@ func (s *source) forgetConnection() {
 
 func (s *source) leave(clean bool) {
 	if clean && s.conn != nil {
-		s.exitedAt = s.Elapsed()
+		s.exitedLife = s.life
 	}
 	s.send(func(conn *ingress.Source, now time.Time) { conn.Leave(now, clean) })
 	s.forgetConnection()
@@ -207,14 +215,10 @@ func (s *source) refuse(t int) {
 func (s *source) pump(t int) {
 	k := &s.tracks[t]
 	for ; k.pulled && k.muted == 0 && k.next < s.next; k.next++ {
-		ms := func(frame int) int64 { return (s.frameTime(frame) - s.frameTime(s.stampZero)).Milliseconds() }
-		delta := ms(k.next)
 		if k.next%s.frames == 0 {
 			s.openGroup(t, media.Seq(s.numberOf(k.next/s.frames)))
-		} else {
-			delta -= ms(k.next - 1)
 		}
-		s.sendFrame(t, delta, k.next)
+		s.sendFrame(t, k.next)
 		if k.next == s.due {
 			k.onTimeAt = s.Elapsed()
 		}
@@ -237,9 +241,23 @@ func (s *source) openGroup(t int, seq media.Seq) {
 	s.send(func(conn *ingress.Source, now time.Time) { conn.Begin(now, trackNames[t], seq) })
 }
 
-func (s *source) sendFrame(t int, delta int64, frame int) {
-	f, seq := media.AppendFrame(nil, delta, stamp{s.index, s.life, t, frame}.payload()), s.tracks[t].seq
-	s.send(func(conn *ingress.Source, now time.Time) { conn.Frame(now, trackNames[t], seq, f) })
+// readTime is how long an ingress takes over each frame of a burst.
+const readTime = 20 * time.Microsecond
+
+func (s *source) sendFrame(t, frame int) {
+	k := &s.tracks[t]
+	at, seq, payload := (s.frameTime(frame) - s.frameTime(s.stampZero)), k.seq, stamp{s.index, s.life, t, frame}.payload()
+	s.send(func(conn *ingress.Source, now time.Time) {
+		if s.unstamped {
+			at = max(s.Elapsed(), k.stamp+readTime)
+		}
+		delta := at.Microseconds()
+		if frame%s.frames > 0 {
+			delta -= k.stamp.Microseconds()
+		}
+		k.stamp = at
+		conn.Frame(now, trackNames[t], seq, media.AppendFrame(nil, delta, payload))
+	})
 }
 
 // subscribed answers a subscription, from the latest group on.
@@ -250,10 +268,10 @@ func (s *source) subscribed(t int) {
 		return
 	}
 	k.pulled, k.open, k.pulledAt, k.onTimeAt = true, false, s.Elapsed(), never
-	s.send(func(conn *ingress.Source, _ time.Time) { conn.Info(trackNames[t], media.Info{Timescale: 1000}) })
+	s.send(func(conn *ingress.Source, _ time.Time) { conn.Info(trackNames[t], media.Info{Timescale: 1e6}) })
 	if t == catalog {
 		s.openGroup(t, 0)
-		s.sendFrame(t, 0, 0)
+		s.sendFrame(t, 0)
 		s.closeGroup(t, (*ingress.Source).End)
 		return
 	}

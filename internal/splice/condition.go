@@ -16,8 +16,10 @@ const (
 	// cutOffAfter is the least silence that goes with doubt about every path.
 	cutOffAfter = 200 * time.Millisecond
 	// A track with long groups is unavailable this long after one was due.
-	afterDue  = 4 * time.Second
-	maxLedger = 32
+	afterDue = 4 * time.Second
+	// lastChance is the further wait for a group that is on its way. It ends before
+	// the 8 s at which viewer libraries give up by themselves.
+	lastChance = 1800 * time.Millisecond
 )
 
 // condition is what viewers have been told, and the grounds for it.
@@ -27,41 +29,21 @@ type condition struct {
 	since    time.Time // the last sign that the track works
 	pathLost bool      // a route vanished because its path did
 	endedAt  time.Time
-	// ledger has the sources that have supplied the track, by name, so that one
-	// may come back at another ingress. An entry that is neither live nor
-	// finished was lost, and while there is one the channel has not ended.
-	ledger []entry
-}
-
-type entry struct {
-	name     string
+	exists   bool // some source has supplied the track
+	// finished: the last source to stop said that it had finished. Whether any other
+	// was lost is for routing to say, at this relay or at that source's ingress.
 	finished bool
 }
 
 // note records a change in a candidate's report.
 func (k *condition) note(c *candidate, was wire.State) {
-	state := c.report.State
-	if state == was || state != wire.Live && state != wire.Ended {
-		return
+	switch state := c.report.State; {
+	case state == was:
+	case state == wire.Live || state == wire.Ended:
+		k.exists, k.finished = true, state == wire.Ended
+	case state == wire.Away && was == wire.Live:
+		k.finished = false
 	}
-	e := entry{c.route.Source, state == wire.Ended}
-	i := slices.IndexFunc(k.ledger, func(old entry) bool { return old.name == e.name })
-	if i < 0 && !e.finished {
-		// A newcomer takes the place of a source that has gone.
-		i = slices.IndexFunc(k.ledger, func(old entry) bool { return !c.splicer.connected(old.name) })
-	}
-	switch {
-	case i >= 0:
-		k.ledger[i] = e
-	case len(k.ledger) < maxLedger:
-		k.ledger = append(k.ledger, e)
-	}
-}
-
-func (s *Splicer) connected(name string) bool {
-	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c.route.Source == name && (c.live() || c.waiting())
-	})
 }
 
 func (c *candidate) cutOff() bool { return c.report.State == wire.Broken || c.report.Doubt }
@@ -70,7 +52,7 @@ func (c *candidate) cutOff() bool { return c.report.State == wire.Broken || c.re
 func (s *Splicer) Condition() port.Condition { return s.condition.now }
 
 // Exists reports whether any source has ever had this track.
-func (s *Splicer) Exists() bool { return len(s.condition.ledger) > 0 }
+func (s *Splicer) Exists() bool { return s.condition.exists }
 
 func (s *Splicer) setCondition(now time.Time, c port.Condition, detail string) {
 	k := &s.condition
@@ -104,7 +86,7 @@ func (s *Splicer) judge(now time.Time) {
 	} else if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) {
 		k.since = s.channel.flowing
 	}
-	starved := now.Sub(k.since) > max(unavailableAfter, s.edge.period+afterDue)
+	starved := s.starved(now)
 	switch {
 	case (starved || k.now == port.Ended) && s.countsAfresh(now):
 		s.renumber(now)
@@ -121,11 +103,18 @@ func (s *Splicer) judge(now time.Time) {
 	}
 }
 
+// starved reports whether viewers have waited too long for a group.
+func (s *Splicer) starved(now time.Time) bool {
+	over := now.Sub(s.condition.since) - max(unavailableAfter, s.edge.period+afterDue)
+	return over > lastChance || over > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return !s.isState && !c.soundFor.IsZero() && s.offered(now, c, false) != nil
+	})
+}
+
 func (s *Splicer) ended(now time.Time) bool {
 	k := &s.condition
-	if len(k.ledger) == 0 || slices.ContainsFunc(k.ledger, func(e entry) bool { return !e.finished }) ||
-		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.live() || c.waiting() && c.role == planned }) ||
-		k.now != port.Ended && s.host.Lost(s.path) {
+	unfinished := func(c *candidate) bool { return c.live() || c.role == planned && c.report.State != wire.Ended }
+	if !k.finished || slices.ContainsFunc(s.candidates, unfinished) || k.now != port.Ended && s.host.Lost(s.path) {
 		k.endedAt = time.Time{}
 		return false
 	}
@@ -203,7 +192,7 @@ func (s *Splicer) renumber(now time.Time) {
 	for _, k := range s.edge.clocks {
 		k.misaligned = false
 	}
-	s.active, s.switchFrom, s.condition.since, s.channel.renumbers = c, nil, now, now
+	s.active, s.switchFrom, s.condition.since, s.channel.renumbers, s.edge.since = c, nil, now, now, now
 	s.setCondition(now, port.Flowing, "")
 	s.host.Wake(s)
 }

@@ -59,13 +59,17 @@ func (o *output) cut(sink port.Sink) {
 	o.open, o.from, o.sent = nil, nil, 0
 }
 
-// bornOf returns when a copy's group began at the earliest source.
+// date returns when a copy's group began at the earliest source that is known, and
+// how much earlier it may have begun at another.
+func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
+	born = s.edge.born(g.Seq, g.Born.Add(-c.report.Lag))
+	return born, s.edge.doubt(c, g.Born, born)
+}
+
+// bornOf returns the time from which a copy's age counts against the budget.
 func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
-	lag := c.report.Lag
-	if s.skewUnknown(c, g.Seq) && s.budget > s.edge.period+3*maxSkew {
-		lag = max(lag, maxSkew)
-	}
-	return s.edge.born(g.Seq, g.Born.Add(-lag))
+	born, doubt := s.date(c, g)
+	return born.Add(-media.Margin(doubt, s.budget, s.edge.likelyPeriod()))
 }
 
 func (s *Splicer) fresh(now, born time.Time) bool { return now.Sub(born) <= s.budget-sendMargin }
@@ -174,7 +178,8 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		return false
 	}
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		if c.source == from.source || !c.aligned() || !s.progressing(now, c) {
+		// A path that has broken, or is new, says nothing against its source.
+		if c.source == from.source || !c.aligned() || !s.progressing(now, c) && !c.waiting() && !c.cutOff() {
 			return false
 		}
 		theirs := c.hold.Copy(g.Seq)
@@ -183,11 +188,12 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 }
 
 func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
-	o, born := &s.output, s.bornOf(c, g)
+	o := &s.output
+	born, doubt := s.date(c, g)
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born)
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born, Source: c.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born, Doubt: doubt, Source: c.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
 
 	s.host.Counters.Delivered++
 	if o.started {
@@ -200,15 +206,6 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.condition.since, s.condition.pathLost = now, false
 	s.channel.lead, s.channel.flowing = c.source, now
 	s.moveAtBoundary(now)
-}
-
-// skewUnknown reports whether another source has only just been subscribed to,
-// and is ahead of c's, or may be, by an amount that it has not shown yet.
-func (s *Splicer) skewUnknown(c *candidate, seq media.Seq) bool {
-	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		r := &other.report
-		return !r.Steady && (other.waiting() || r.Head > seq) && other.source != c.source && other.usable()
-	})
 }
 
 // describe gives the sink the track's description, before its first group.
@@ -239,7 +236,8 @@ func (s *Splicer) stream(now time.Time) {
 	}
 	g := s.offered(now, c, false)
 	if g != nil && !g.Whole && c.live() && s.condition.now <= port.CutOff && (!o.started || !s.skipsFresh(now, c, g)) {
-		o.show(s.sink, c, g, s.bornOf(c, g))
+		born, _ := s.date(c, g)
+		o.show(s.sink, c, g, born)
 		return
 	}
 	// Another path to the same source can go on from the next frame, so wait for it.

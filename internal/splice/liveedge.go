@@ -42,6 +42,7 @@ type clock struct {
 	period     time.Duration
 	steady     bool
 	misaligned bool
+	sighted    bool // it has been seen within the allowed skew of the live edge
 }
 
 // liveEdge knows when each group began at the earliest source. A source's own
@@ -52,11 +53,16 @@ type liveEdge struct {
 	period   time.Duration // 0 until some source has finished a group
 	steady   bool
 	supplier wire.Life // of the last group delivered
+
+	since, latest time.Time // the run of progress that has been watched without a break
+	unsighted     []string  // sources that may be the earliest, for all that has been seen
 }
 
 func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock {
 	i := slices.IndexFunc(e.clocks, func(k *clock) bool { return k.source == source && k.life == r.Life })
 	if i < 0 {
+		// A life that counts from nothing is not late by its predecessor's numbers.
+		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return k.source.name == source.name && r.Head <= min(k.seq, 1) })
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}
@@ -69,6 +75,12 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 	k := e.clocks[i]
 	if r.Head > k.seq {
 		k.progress = now
+	}
+	if now.Sub(e.latest) > 2*e.likelyPeriod()+workingSlack {
+		e.since = now
+	}
+	if k.progress.After(e.latest) {
+		e.latest = k.progress
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.period, k.steady = mark{r.Head, r.Born}, r.Period, r.Steady
@@ -101,8 +113,10 @@ func (e *liveEdge) learnPeriod(active *clock) {
 }
 
 // span is the usual time from the start of one group to the start of another.
-func (e *liveEdge) span(from, to media.Seq) time.Duration {
-	d := float64(int64(to-from)) * float64(e.period)
+func (e *liveEdge) span(from, to media.Seq) time.Duration { return periods(from, to, e.period) }
+
+func periods(from, to media.Seq, period time.Duration) time.Duration {
+	d := float64(int64(to-from)) * float64(period)
 	return time.Duration(max(min(d, float64(forever)), -float64(forever)))
 }
 
@@ -112,7 +126,10 @@ func (e *liveEdge) project(m mark, seq media.Seq) time.Time { return m.born.Add(
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 	switch {
-	case k.steady || e.steady && seq <= k.seq:
+	case k.steady:
+		// By its own period: a small error in another's would grow with each group since k stopped.
+		return k.born.Add(periods(k.seq, seq, k.period)), true
+	case e.steady:
 		return e.project(k.mark, seq), true
 	case seq+1 < k.seq && k.period >= time.Second && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.

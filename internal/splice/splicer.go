@@ -11,6 +11,7 @@
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
 //	liveedge.go   how old a group is; whose numbers count
+//	unsighted.go  the margin for a source that may be earlier
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble, and the hedge
@@ -37,6 +38,10 @@ type Host struct {
 	Detour func(r route.Route, shun []route.Route) (route.Route, bool)
 	// Lost reports whether routing has seen a source of a channel vanish unfinished.
 	Lost func(channel string) bool
+	// Absent names the sources that a channel has lost, or that finished after since.
+	Absent func(channel string, since time.Time) []string
+	// Started is when this relay did. Routing knows of no source that left earlier.
+	Started time.Time
 	// Wake asks for Step to be called soon.
 	Wake     func(*Splicer)
 	OnSwitch func(status.Switch)
@@ -205,6 +210,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 		return
 	}
 	s.align(now)
+	s.survey(now)
 	for s.deliverNext(now) {
 	}
 	s.hedge(now)
