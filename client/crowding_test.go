@@ -3,6 +3,8 @@ package client_test
 import (
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/port"
 )
 
 func TestAViewerThatFitsNowhereAsksLessAndLessOften(t *testing.T) {
@@ -34,4 +36,32 @@ func TestAMoverPassesFullRelaysWithoutWaiting(t *testing.T) {
 		v.expect(6*time.Second, "100@a, 101@e, 102@e")
 		v.expectLateness(250 * time.Millisecond)
 	})
+}
+
+func TestABriefCutOffSendsNobodyAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to time.Duration
+		dials    int
+	}{
+		"long before the group is due": {3600 * time.Millisecond, 3900 * time.Millisecond, 1},
+		"when it is due":               {5300 * time.Millisecond, 5450 * time.Millisecond, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 8, func(w *world) {
+				tell := func(c port.Condition) {
+					w.all(func(r *relay) { r.with(func() { r.tell(func(s port.Sink) { s.Signal(c, "scripted") }) }) })
+				}
+				v := w.watch()
+				w.until(c.from)
+				tell(port.CutOff)
+				w.until(c.to)
+				tell(port.Flowing)
+				w.until(10 * time.Second)
+				v.expectLateness(50 * time.Millisecond)
+				if n := w.dialled(); n != c.dials {
+					t.Errorf("%d dials, want %d", n, c.dials)
+				}
+			})
+		})
+	}
 }

@@ -164,6 +164,8 @@ func (l *leg) notice(n lite.Notice, now time.Time) {
 	case lite.NoticeMove:
 		l.cutOff = earlier(l.cutOff, now)
 		return
+	case lite.NoticeStay:
+		l.cutOff, n.Kind = time.Time{}, lite.NoticeAlive
 	case lite.NoticeSignal:
 		l.detail, l.promise = n.Text, time.Time{}
 		return

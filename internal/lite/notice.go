@@ -34,6 +34,8 @@ const (
 	NoticeMove
 	// NoticeSignal explains why a subscription is being ended: Code, Text.
 	NoticeSignal
+	// NoticeStay takes back a NoticeMove about one track: Next.
+	NoticeStay
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

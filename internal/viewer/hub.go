@@ -73,6 +73,7 @@ type Hub struct {
 
 	ranks                              atomic.Uint64
 	viewers, subscriptions, streaming  atomic.Int64
+	cutOff                             atomic.Int64 // subscriptions that had groups, and whose track is now cut off
 	groups, bytes, stale, cut, refused atomic.Uint64
 
 	mu      sync.Mutex

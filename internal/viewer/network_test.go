@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/viewer"
 )
@@ -133,6 +134,20 @@ func TestSignsOfLifeAreRationed(t *testing.T) {
 		sleep(stall * time.Second)
 		if signs := (len(c.notices()) - before) * viewers / stall; signs == 0 || signs > 10_000 {
 			r.Errorf("%d signs of life a second", signs)
+		}
+	})
+}
+
+func TestARelayThatIsCutOffRefusesMovers(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		join(300)
+		play(2)
+		for _, c := range []port.Condition{port.CutOff, port.Flowing} {
+			r.sink("video").Signal(c, "scripted")
+			sleep(100 * time.Millisecond)
+			if r.hub.Busy(true) != (c == port.CutOff) {
+				r.Errorf("in condition %d, Busy is %v", c, r.hub.Busy(true))
+			}
 		}
 	})
 }

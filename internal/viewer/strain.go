@@ -31,6 +31,10 @@ func (h *Hub) strained(mover bool) bool {
 // Busy reports whether a viewer would be refused, whatever it asked for. A mover
 // comes from another relay, and may use the room that is kept from newcomers.
 func (h *Hub) Busy(mover bool) bool {
+	// A relay that is sending most of a crowd away is no use to its neighbours' crowds.
+	if cutOff := h.cutOff.Load(); mover && cutOff >= crowd && 2*cutOff > h.subscriptions.Load() {
+		return true
+	}
 	return 1-h.admission.headroom() >= allowedShare(mover) || h.strained(mover)
 }
 

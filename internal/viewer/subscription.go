@@ -8,7 +8,6 @@ import (
 
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -49,7 +48,7 @@ type subscription struct {
 	rtt      time.Duration
 	rttAt    time.Time
 	admitted bool
-	moved    bool // it has been told of the present cut-off
+	advice   advice
 	cursor   cursor
 
 	mu      sync.Mutex
@@ -167,6 +166,7 @@ func (s *subscription) cleanUp() {
 	if s.admitted {
 		s.viewer.hub.admission.leave(&s.track.audience.share, s.weight())
 	}
+	s.forgetAdvice()
 	s.count(-1)
 	s.hold.release()
 	s.viewer.remove(s)
@@ -229,13 +229,4 @@ func (s *subscription) admit(v *view) bool {
 		s.viewer.admitted.Store(true)
 	}
 	return s.admitted
-}
-
-// advise tells the viewer, once for each cut-off, that another relay may do better.
-func (s *subscription) advise(v *view) {
-	cutOff := v.condition == port.CutOff && s.viewer.notices.Load() != nil
-	if cutOff && !s.moved {
-		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.detail}, time.Time{}, v.due)
-	}
-	s.moved = cutOff
 }

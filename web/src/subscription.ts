@@ -68,6 +68,7 @@ export class Subscription {
       this.#explained.resolve(undefined);
     }
     if (notice.kind === Kind.move) this.cutOff = true;
+    if (notice.kind === Kind.stay) this.cutOff = false;
     if (notice.kind !== Kind.group) return;
     this.cutOff = false;
     this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: written - notice.age });

@@ -1,0 +1,68 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/port"
+)
+
+const (
+	// Viewers of a track that is cut off are told to move from adviceLead to
+	// adviceLead+adviceSpread before their next group is due.
+	adviceLead, adviceSpread = 100 * time.Millisecond, 300 * time.Millisecond
+	// stateAdviceDelay is how long those of a state track are left alone.
+	stateAdviceDelay = time.Second
+)
+
+// advice is what a subscription has made of its track's being cut off.
+type advice struct {
+	at      time.Time // when to tell the viewer; zero while the track is not cut off
+	told    bool
+	counted bool // in Hub.cutOff
+}
+
+// advise tells the viewer that another relay may do better, and takes that back
+// if the paths return. A gateway that is slow for a moment looks like a cut to its
+// whole region, so nobody is told before it matters.
+func (s *subscription) advise(v *view) {
+	a, now := &s.advice, time.Now()
+	if v.condition != port.CutOff || s.viewer.notices.Load() == nil {
+		if a.told && v.condition == port.Flowing {
+			s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.due)
+		}
+		s.forgetAdvice()
+		return
+	}
+	if a.at.IsZero() {
+		if a.at = s.adviceTime(v, now); a.at.After(now) {
+			time.AfterFunc(a.at.Sub(now), s.wake)
+		}
+		if a.counted = !s.joining; a.counted {
+			s.viewer.hub.cutOff.Add(1)
+		}
+	}
+	if !a.told && !now.Before(a.at) {
+		a.told = true
+		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.detail}, time.Time{}, v.due)
+	}
+}
+
+func (s *subscription) adviceTime(v *view, now time.Time) time.Time {
+	switch {
+	case s.joining:
+		return now
+	case s.track.isState:
+		return now.Add(stateAdviceDelay)
+	case s.streams || v.due.IsZero():
+		return now // its line may need all the time there is for a second copy
+	}
+	return v.due.Add(-adviceLead - time.Duration(s.viewer.rank)*time.Millisecond%adviceSpread)
+}
+
+func (s *subscription) forgetAdvice() {
+	if s.advice.counted {
+		s.viewer.hub.cutOff.Add(-1)
+	}
+	s.advice = advice{}
+}
