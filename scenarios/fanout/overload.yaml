@@ -1,8 +1,9 @@
 about: >
-  Half as many again as the relay's capacity ask to watch. Those who are refused
-  count as breaches, so read the others' figures.
+  Half as many again as the relay's capacity ask to watch. Newcomers may be refused, and
+  those who are watching must not suffer.
   Run it with bench/pinned-drill 2.
 duration: 40s
+over_capacity: true
 metrics: [hitless_send_window_seconds, hitless_viewers, hitless_headroom]
 mesh:
   relays: [in-a, in-b, edge]

@@ -18,6 +18,8 @@ type outcome struct {
 	late    time.Duration
 	gap     time.Duration // since the delivery before
 	froze   bool
+	relay   int  // the viewer's, when it began to wait for the group
+	aside   bool // the load ran late while it waited
 }
 
 // measure takes the join time, the lateness and the hits, and checks the skips.
@@ -29,7 +31,7 @@ func (t *trial) measure() {
 	byWindow := map[*window][]outcome{}
 	elsewhere := map[plan.Edge]*window{}
 	for _, o := range outcomes {
-		t.froze[t.Viewer.ID] = t.froze[t.Viewer.ID] || o.froze
+		t.count(o)
 		w := o.window
 		if edge, ok := t.world.lastEdge(o.due); w == nil && ok && o.due <= edge.At+hitWindow {
 			if elsewhere[edge] == nil {
@@ -39,7 +41,7 @@ func (t *trial) measure() {
 		}
 		if w != nil {
 			byWindow[w] = append(byWindow[w], o)
-		} else if !o.skipped {
+		} else if !o.skipped && !o.aside {
 			t.record.Lateness.Add(o.late)
 		}
 	}
@@ -49,8 +51,33 @@ func (t *trial) measure() {
 	t.checkSkips(outcomes)
 }
 
+// count adds one group's outcome to the sums and the timeline.
+func (t *trial) count(o outcome) {
+	var trouble record.Trouble
+	if o.skipped {
+		trouble.Skipped++
+	} else {
+		t.step(o.due).Lateness.Add(o.late)
+	}
+	if o.froze {
+		trouble.Froze++
+	}
+	if o.skipped || o.froze {
+		t.trouble(o.due, o.relay, trouble)
+	}
+	if aside := &t.record.Aside; o.aside {
+		aside.Groups++
+		aside.Skipped += trouble.Skipped
+		aside.Froze += trouble.Froze
+		return
+	}
+	t.record.Missed += trouble.Skipped
+	t.skipped[t.Viewer.ID] = t.skipped[t.Viewer.ID] || o.skipped
+	t.froze[t.Viewer.ID] = t.froze[t.Viewer.ID] || o.froze
+}
+
 func (t *trial) measureJoin() {
-	if len(t.deliveries) == 0 || t.windowAt(t.asked) != nil || !t.servable(t.asked, t.deliveries[0].At) {
+	if len(t.deliveries) == 0 || t.windowAt(t.asked) != nil || !t.servable(t.asked, t.deliveries[0].At) || t.ranLate(t.asked, t.deliveries[0].At) {
 		return
 	}
 	took := t.deliveries[0].At - t.asked - t.Viewer.Audience.Rate.Time(t.Channel.GroupSize())
@@ -64,7 +91,7 @@ func (t *trial) measureJoin() {
 // outcomes goes through the groups from the viewer's first to the last whose
 // budget ran out before it left.
 func (t *trial) outcomes() (outcomes []outcome) {
-	first, _ := t.Channel.GroupAt(t.From + joinTime + t.Channel.Group)
+	first := t.firstOwed()
 	if len(t.deliveries) > 0 {
 		first = min(first, int(t.deliveries[0].Group))
 	}
@@ -80,6 +107,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			continue
 		}
 		var supplier *plan.Source
+		waitedAt := relay
 		if delivered {
 			relay, supplier = int(t.deliveries[i].Relay), t.Channel.Sources[t.deliveries[i].Source]
 		}
@@ -90,8 +118,9 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			}
 			continue
 		}
-		o := outcome{group: group, due: t.due(group, relay, supplier), skipped: !delivered}
+		o := outcome{group: group, due: t.due(group, relay, supplier), skipped: !delivered, relay: waitedAt}
 		o.window = t.windowAt(o.due)
+		o.aside = t.ranLate(o.due-inFlight, born(t.Channel, t.track, group)+t.Viewer.Audience.Budget)
 		if delivered {
 			e := t.deliveries[i]
 			if i == 0 || o.due < t.asked {
@@ -99,8 +128,9 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			}
 			offset := e.At - time.Duration(group)*t.Channel.Group
 			o.late, o.gap, o.froze = e.At-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
+			o.aside = t.ranLate(min(o.due, e.At)-inFlight, e.At)
 			earliest = min(earliest, offset)
-			if t.owed(group - 1) {
+			if !o.aside && t.owed(group-1) {
 				t.record.Gaps.Add(o.gap)
 			} else {
 				o.gap = 0
@@ -115,7 +145,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 func usualLateness(outcomes []outcome) time.Duration {
 	var quiet []time.Duration
 	for _, o := range outcomes {
-		if !o.skipped && (o.window == nil || o.window.class <= planned) {
+		if !o.skipped && !o.aside && (o.window == nil || o.window.class <= planned) {
 			quiet = append(quiet, o.late)
 		}
 	}
@@ -138,20 +168,30 @@ func (t *trial) score(w *window, outcomes []outcome, usual time.Duration) {
 		key.Tenth, fetch = int(position*10), t.world.refetch(w.Fault)
 	}
 	row := t.record.Hit(key)
-	hit, worst, froze := -plan.Never, outcome{}, false
+	hit, worst, froze, aside := -plan.Never, outcome{}, false, false
 	for _, o := range outcomes {
 		score := o.late - usual - fetch.time
 		if o.skipped {
 			score = skipScore
-			row.Skipped++
 		}
 		if score > hit {
 			hit, worst = score, o
+		}
+		if aside = aside || o.aside; o.aside {
+			continue
+		}
+		if o.skipped {
+			row.Skipped++
 		}
 		row.Gap, froze = max(row.Gap, o.gap), froze || o.froze
 	}
 	if froze {
 		row.Froze++
+	}
+	// The worst of the groups that are left would flatter the mesh.
+	if aside {
+		row.Aside.Add(hit)
+		return
 	}
 	if fetch.time > row.Refetch {
 		row.Refetch, row.RefetchRate = fetch.time, float64(fetch.rate)
@@ -171,20 +211,18 @@ func (t *trial) checkSkips(outcomes []outcome) {
 		if !o.skipped {
 			continue
 		}
-		t.record.Missed++
-		t.skipped[t.Viewer.ID] = true
 		i := slices.IndexFunc(t.windows, func(w *window) bool {
 			return w.class > planned && !spent[w] && w.At-inFlight <= o.due && o.due <= w.At+hitWindow
 		})
 		switch seq := plan.FirstSeq + o.group; {
 		case t.signalled(o.due + playerMargin):
-			t.breach(4, o.due, "playback did not return after a signal: group %d could be served", seq)
+			t.breach(4, o.due, o.aside, "playback did not return after a signal: group %d could be served", seq)
 		case i >= 0:
-			spent[t.windows[i]] = true
+			spent[t.windows[i]] = !o.aside
 		case o.window != nil && o.window.class > planned:
-			t.breach(2, o.due, "group %d is the second skipped in one failover", seq)
+			t.breach(2, o.due, o.aside, "group %d is the second skipped in one failover", seq)
 		default:
-			t.breach(2, o.due, "group %d was skipped with no failover to explain it", seq)
+			t.breach(2, o.due, o.aside, "group %d was skipped with no failover to explain it", seq)
 		}
 	}
 }

@@ -42,13 +42,22 @@ type Judge struct {
 	record  *record.Record
 	froze   map[int]bool // by viewer
 	skipped map[int]bool
+	refused map[int]bool
+
+	// These are the times that a late process of the load spoilt.
+	viewersLate record.Periods
+	sourcesLate map[int]record.Periods // by the sources' first relay
 }
 
 // New returns a judge that writes into r.
 func New(p *plan.Plan, r *record.Record) *Judge {
 	w := newWorld(p)
 	w.census = takeCensus(p)
-	return &Judge{world: w, record: r, froze: map[int]bool{}, skipped: map[int]bool{}}
+	r.Timeline.Merge(record.NewTimeline(p.Duration))
+	return &Judge{
+		world: w, record: r, froze: map[int]bool{}, skipped: map[int]bool{}, refused: map[int]bool{},
+		sourcesLate: map[int]record.Periods{},
+	}
 }
 
 // Left counts a viewer whose subscriptions have all been judged.
@@ -65,6 +74,7 @@ func (j *Judge) Left(v *plan.Viewer) {
 	count(&j.record.Outside, j.world.Outside(v.Stays[0].Channel, v.Relays[0]))
 	count(&j.record.Froze, j.froze[v.ID])
 	count(&j.record.Skipped, j.skipped[v.ID])
+	count(&j.record.Refused, j.refused[v.ID])
 }
 
 // Subscription judges one finished subscription.
@@ -72,6 +82,8 @@ func (j *Judge) Subscription(s *record.Subscription) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	t := newTrial(j, s)
+	t.chart()
+	t.checkRefusals()
 	t.checkOrder()
 	t.checkAges()
 	t.checkSignals()

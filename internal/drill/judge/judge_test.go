@@ -46,6 +46,8 @@ const (
 type run struct {
 	*record.Subscription
 	plan *plan.Plan
+	// These say when the load ran late.
+	viewerLate, sourceLate []record.Period
 }
 
 func perfect(t *testing.T, faults string) *run {
@@ -59,7 +61,7 @@ func perfect(t *testing.T, faults string) *run {
 		t.Fatal(err)
 	}
 	v := p.Viewer(p.Audiences[0], 0)
-	r := &run{&record.Subscription{Viewer: v, Stay: v.Stays[0]}, p}
+	r := &run{Subscription: &record.Subscription{Viewer: v, Stay: v.Stays[0], Newcomer: true}, plan: p}
 	r.add(record.Asked, v.Stays[0].From)
 	for group := 1; group < 29; group++ {
 		for _, s := range p.Sources {
@@ -94,6 +96,12 @@ func (r *run) verdict() *judge.Report {
 	slices.SortStableFunc(r.Events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
 	sum := &record.Record{Counts: record.Counts{Sources: 2}}
 	j := judge.New(r.plan, sum)
+	for _, late := range r.viewerLate {
+		j.ViewersLate(late)
+	}
+	for _, late := range r.sourceLate {
+		j.SourceLate(r.plan.Sources[0], late)
+	}
 	j.Subscription(r.Subscription)
 	j.Left(r.Viewer)
 	return judge.Verdict(r.plan, sum)
@@ -245,18 +253,12 @@ func TestSkipScoresTwoSeconds(t *testing.T) {
 	}
 }
 
-func TestRunIsVoid(t *testing.T) {
+func TestRunWithARecordMissingIsVoid(t *testing.T) {
 	p := perfect(t, "").plan
-	late := &record.Record{Counts: record.Counts{Viewers: 1, Sources: 2}}
-	if void := judge.Verdict(p, late).Void; len(void) > 0 {
-		t.Fatalf("a complete record is void: %v", void)
+	if void := judge.Verdict(p, &record.Record{Counts: record.Counts{Viewers: 1, Sources: 2}}).Void; len(void) > 0 {
+		t.Errorf("a complete record is void: %v", void)
 	}
-	var lag record.Histogram
-	lag.Add(time.Second)
-	late.AddLag("viewers 0/1", lag)
-	for name, r := range map[string]*record.Record{"the load ran late": late, "a record is missing": {}} {
-		if len(judge.Verdict(p, r).Void) == 0 {
-			t.Errorf("not void, though %s", name)
-		}
+	if len(judge.Verdict(p, new(record.Record)).Void) == 0 {
+		t.Error("an empty record is not void")
 	}
 }

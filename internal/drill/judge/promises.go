@@ -24,11 +24,11 @@ func (t *trial) checkOrder() {
 			continue
 		}
 		if flaw := t.Flaws[i]; flaw != "" {
-			t.breach(1, e.At, "group %d was %v, but %s", e.Seq, e.Kind, flaw)
+			t.breach(1, e.At, false, "group %d was %v, but %s", e.Seq, e.Kind, flaw)
 		}
 		key := stream{e.Kind, e.Wire}
 		if seq, seen := last[key]; seen && e.Seq <= seq {
-			t.breach(1, e.At, "group %d was %v after group %d", e.Seq, e.Kind, seq)
+			t.breach(1, e.At, false, "group %d was %v after group %d", e.Seq, e.Kind, seq)
 		}
 		last[key] = e.Seq
 	}
@@ -44,7 +44,7 @@ func (t *trial) checkResumption() {
 		if t.couldResume(w.At) && !slices.ContainsFunc(t.deliveries, func(e record.Event) bool {
 			return e.At <= limit && t.ended(e) > w.At
 		}) {
-			t.breach(2, limit, "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), resumeTime)
+			t.breach(2, limit, t.ranLate(w.At, limit), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), resumeTime)
 		}
 	}
 }
@@ -78,7 +78,7 @@ func (t *trial) checkAges() {
 			continue
 		}
 		birth := born(t.Channel, t.track, int(e.Group))
-		limit := budget + t.world.ClockError + time.Duration(e.LagMS)*time.Millisecond
+		limit := budget + t.world.ClockError
 		if e.Kind == record.Finished {
 			limit += inFlight // the relay leaves the last moments to the library's own check
 		}
@@ -90,8 +90,12 @@ func (t *trial) checkAges() {
 			!t.relayLives(int(e.Relay), birth, e.At)) {
 			continue
 		}
-		if began, ok := t.newLiveEdge(e); !ok || e.At-began > limit {
-			t.breach(3, e.At, "group %d was %v at the age of %v; the budget is %v", e.Seq, e.Kind, (e.At - birth).Round(time.Millisecond), budget)
+		if began, ok := t.newLiveEdge(e); ok {
+			birth = began
+		}
+		if over := e.At - birth - limit; over > 0 {
+			aside := over <= max(time.Duration(e.LagMS)*time.Millisecond, t.late.Within(birth, e.At))
+			t.breach(3, e.At, aside, "group %d was %v at the age of %v; the budget is %v", e.Seq, e.Kind, (e.At - birth).Round(time.Millisecond), budget)
 		}
 	}
 }
@@ -122,7 +126,7 @@ func (t *trial) checkSignals() {
 		limit := since + signalTime
 		excused := t.paused(since, limit) || t.Viewer.Stock && !t.relayLives(t.relays[0], since, limit)
 		if !told && until > limit && !excused {
-			t.breach(4, limit, "neither a group nor a signal came for %v", (until - since).Round(time.Millisecond))
+			t.breach(4, limit, until-limit <= t.late.Within(since, until), "neither a group nor a signal came for %v", (until - since).Round(time.Millisecond))
 		}
 	}
 	for _, e := range t.Events {
@@ -130,6 +134,11 @@ func (t *trial) checkSignals() {
 		case record.Delivered:
 			wait(e.At)
 			since, told = e.At, false
+		case record.Refused:
+			if t.Viewer.Stock && e.At <= t.admitted { // its application reads the code
+				wait(e.At)
+				told = true
+			}
 		case record.Unavailable, record.Ended:
 			wait(e.At)
 			told = true
@@ -147,18 +156,20 @@ func (t *trial) checkSignal(e record.Event) {
 			if !slices.ContainsFunc(s.Faults, func(f *plan.Fault) bool {
 				return f.Do == scenario.Exit && f.At <= e.At && e.At < f.Undo+settleTime
 			}) {
-				t.breach(4, e.At, "ended was signalled, but source %s had not finished cleanly", s.Name)
+				t.breach(4, e.At, false, "ended was signalled, but source %s had not finished cleanly", s.Name)
 				return
 			}
 		}
 		return
 	}
-	possible := t.keepsUp() && t.Channel.Group < t.Viewer.Audience.Budget && !t.hindered(e.At-signalTime, e.At)
+	// A newcomer who was refused may not hear of groups until the first that it is owed.
+	waiting := t.admitted > t.From && e.At <= t.admitted+joinTime+2*t.Channel.Group
+	possible := !waiting && t.keepsUp() && t.Channel.Group < t.Viewer.Audience.Budget && !t.hindered(e.At-signalTime, e.At)
 	// A source that returns in the middle of a group needs two to finish one. A path needs no such time.
 	if possible && slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.world.live(s, t.track, t.relays, e.At-inFlight, e.At)
 	}) {
-		t.breach(4, e.At, "unavailable was signalled for a channel that could be served")
+		t.breach(4, e.At, t.ranLate(e.At-signalTime, e.At), "unavailable was signalled for a channel that could be served")
 	}
 }
 
@@ -166,11 +177,12 @@ func (t *trial) checkSignal(e record.Event) {
 // world explains one switch away and one back.
 func (t *trial) checkSwitches() {
 	var cause *window
-	switches := 0
+	switches, since := 0, t.From
 	for i := 1; i < len(t.deliveries); i++ {
 		from, to := t.deliveries[i-1], t.deliveries[i]
 		if from.Relay != to.Relay {
 			t.record.Moves++
+			t.trouble(to.At, int(from.Relay), record.Trouble{Moves: 1})
 			switches = 0
 			continue
 		}
@@ -189,13 +201,18 @@ func (t *trial) checkSwitches() {
 		// A channel's tracks prefer one source, so a fault of one can move the others.
 		lasting := cause != nil && len(t.Channel.Tracks) > 1 && to.At < cause.Fault.Undo
 		if cost(from) < unreachable && cost(to) >= cost(from) && !lasting && (cause == nil || to.At > cause.At+hitWindow) {
-			if t.record.Needless++; t.record.Needless == 1 {
+			if t.channelLate.Within(to.At-hitWindow, to.At) > 0 {
+				t.record.Aside.Needless++
+			} else if t.record.Needless++; t.record.Needless == 1 {
 				t.record.NeedlessSwitch = t.example(to.At, "the source changed for no reason")
 			}
 		}
+		if switches == 0 {
+			since = from.At
+		}
 		// A viewer's first group may be from a source that merely came first.
 		if switches++; switches > 3 {
-			t.breach(5, to.At, "the source changed %d times with no fault in between", switches)
+			t.breach(5, to.At, t.channelLate.Within(since, to.At) > 0, "the source changed %d times with no fault in between", switches)
 		}
 	}
 }

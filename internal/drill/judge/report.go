@@ -3,18 +3,11 @@ package judge
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/record"
-)
-
-// A load generator whose own timers ran later than this measured itself.
-const (
-	voidLagP99 = 50 * time.Millisecond
-	voidLagMax = 250 * time.Millisecond
 )
 
 // targets holds the name, p99 and maximum of each class's hit, in ms.
@@ -42,16 +35,21 @@ type Report struct {
 	TargetsMet bool      `json:"targets_met"`
 	Promises   []Promise `json:"promises"`
 	record.Counts
-	NeedlessSwitch record.Example  `json:"needless_switch,omitzero"`
-	Hits           []Hit           `json:"hits"`
-	Targets        []Target        `json:"targets"`
-	Gap            float64         `json:"longest_gap_ms"`
-	GapP99         float64         `json:"gap_p99_ms"`
-	LoadLag        float64         `json:"load_generator_lag_ms"`
-	Relays         []*record.Relay `json:"relays"`
-	Links          record.Links    `json:"links"`
-	BusiestLink    string          `json:"busiest_link"`
-	Seconds        float64         `json:"seconds"`
+	NeedlessSwitch record.Example         `json:"needless_switch,omitzero"`
+	Hits           []Hit                  `json:"hits"`
+	Targets        []Target               `json:"targets"`
+	Gap            float64                `json:"longest_gap_ms"`
+	GapP99         float64                `json:"gap_p99_ms"`
+	LoadLag        float64                `json:"load_generator_lag_ms"`
+	LoadLagP99     float64                `json:"load_generator_lag_p99_ms"` // of the worst process
+	Late           []LatePart             `json:"late"`
+	Aside          record.Aside           `json:"aside"`
+	Timeline       []Step                 `json:"timeline"`
+	Spots          map[string]record.Spot `json:"trouble_by_relay"`
+	Relays         []*record.Relay        `json:"relays"`
+	Links          record.Links           `json:"links"`
+	BusiestLink    string                 `json:"busiest_link"`
+	Seconds        float64                `json:"seconds"`
 }
 
 // Promise is the verdict on one promise.
@@ -59,6 +57,7 @@ type Promise struct {
 	Name     string   `json:"name"`
 	Held     bool     `json:"held"`
 	Breaches []Breach `json:"breaches"` // earliest first
+	Aside    []Breach `json:"aside"`    // those near which the load ran late
 }
 
 // Breach is the first of the breaches that followed one entry's faults.
@@ -73,6 +72,9 @@ type Hit struct {
 	Fault   string `json:"fault"`
 	Class   string `json:"class"`
 	Samples int64  `json:"samples"`
+	// Aside more were set aside, the worst of them AsideMax.
+	Aside    int64   `json:"aside"`
+	AsideMax float64 `json:"aside_max_ms"`
 	// P99 is taken at the tenth of the group where it is worst, which starts at Position.
 	P99         float64        `json:"p99_ms"`
 	Position    int            `json:"position_percent"`
@@ -105,10 +107,11 @@ func ms(d time.Duration) float64 {
 func Verdict(p *plan.Plan, r *record.Record) *Report {
 	w := New(p, r).world
 	report := &Report{
-		Scenario: p.Path, Held: len(r.Breaches)+len(r.Failures) == 0, Failures: r.Failures,
+		Scenario: p.Path, Failures: r.Failures, Aside: r.Aside, Timeline: w.timeline(r), Spots: r.Spots,
 		Counts: r.Counts, NeedlessSwitch: r.NeedlessSwitch, Promises: w.promises(r), Hits: w.hits(r), Targets: w.targets(r),
 		Gap: ms(r.Gaps.Max), GapP99: ms(r.Gaps.Quantile(0.99)), Relays: r.Relays, Seconds: p.Duration.Seconds(),
 	}
+	report.Held = len(r.Failures) == 0 && !slices.ContainsFunc(report.Promises, func(p Promise) bool { return !p.Held })
 	if r.Links.Bytes > 0 {
 		l := p.Links[r.Links.PeakLink]
 		report.Links, report.BusiestLink = r.Links, p.Relays[l.From].Name+" - "+p.Relays[l.To].Name
@@ -119,13 +122,7 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 		report.Void = append(report.Void, fmt.Sprintf("the records cover %d of %d viewers and %d of %d sources",
 			r.Viewers, w.census.viewers, r.Sources, len(p.Sources)))
 	}
-	for _, part := range slices.Sorted(maps.Keys(r.Lags)) {
-		lag := r.Lags[part]
-		report.LoadLag = max(report.LoadLag, ms(lag.Max))
-		if p99 := lag.Quantile(0.99); p99 > voidLagP99 || lag.Max > voidLagMax {
-			report.Void = append(report.Void, fmt.Sprintf("%s ran late: p99 %.0f ms, at most %.0f ms", part, ms(p99), ms(lag.Max)))
-		}
-	}
+	report.judgeLoad(r)
 	return report
 }
 
@@ -138,14 +135,18 @@ func (w *world) entryName(entry int, none string) string {
 
 func (w *world) promises(r *record.Record) []Promise {
 	promises := make([]Promise, 5)
+	inOrder := slices.SortedFunc(slices.Values(r.Breaches), func(a, b *record.Breach) int { return cmp.Compare(a.First.At, b.First.At) })
 	for i := range promises {
 		p := &promises[i]
-		for _, b := range r.Breaches {
+		for _, b := range inOrder {
+			list := &p.Breaches
+			if b.Aside {
+				list = &p.Aside
+			}
 			if b.Promise == i+1 {
-				p.Breaches = append(p.Breaches, Breach{w.entryName(b.Entry, "no fault"), b.Count, b.First})
+				*list = append(*list, Breach{w.entryName(b.Entry, "no fault"), b.Count, b.First})
 			}
 		}
-		slices.SortFunc(p.Breaches, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 		p.Name, p.Held = fmt.Sprintf("P%d", i+1), len(p.Breaches) == 0
 	}
 	return promises
@@ -171,7 +172,7 @@ func (w *world) hits(r *record.Record) (hits []Hit) {
 			Fault: w.entryName(row.Entry, "faults on other channels"), Class: target.name, Samples: row.Hits.Count,
 			P99: ms(worst.Hits.Quantile(0.99)), Position: worst.Tenth * 10, P50: ms(row.Hits.Quantile(0.5)), Max: ms(row.Hits.Max),
 			TargetP99: target.p99, TargetMax: target.max, Gap: ms(row.Gap), Skipped: row.Skipped, Froze: row.Froze,
-			Refetch: ms(row.Refetch), RefetchRate: row.RefetchRate, Worst: row.Worst,
+			Refetch: ms(row.Refetch), RefetchRate: row.RefetchRate, Worst: row.Worst, Aside: row.Aside.Count, AsideMax: ms(row.Aside.Max),
 		}
 		if row.Undo {
 			h.Fault += ", undone"

@@ -20,12 +20,15 @@ func (r *Report) String() string {
 		r.Scenario, r.Seconds, r.Sources, r.Viewers, r.Stock, r.Outside)
 	fmt.Fprintf(&b, "%d groups delivered, %d skipped, %d that nobody could serve; gap between deliveries p99 %.0f ms, max %.0f ms\n",
 		r.Groups, r.Missed, r.Excused, r.GapP99, r.Gap)
-	fmt.Fprintf(&b, "%d source switches, %d moves between relays, %d signals; the load generator was at most %.0f ms late\n",
-		r.Switches, r.Moves, r.Signals, r.LoadLag)
+	fmt.Fprintf(&b, "%d source switches, %d moves between relays, %d signals; the load generator's timers were late by %.0f ms at p99, %.0f ms at most\n",
+		r.Switches, r.Moves, r.Signals, r.LoadLagP99, r.LoadLag)
+	if r.Refusals > 0 {
+		fmt.Fprintf(&b, "%d refusals by relays that were full, which kept %d newcomers waiting\n", r.Refusals, r.Refused)
+	}
 	if l := r.Links; l.Bytes > 0 {
 		fmt.Fprintf(&b, "%.1f MB between relays; the peak was %.1f Mbit/s on %s, at %.1fs\n", float64(l.Bytes)/1e6, l.Peak/1e6, r.BusiestLink, l.PeakAt.Seconds())
 	}
-	for _, section := range []func() []string{r.hitRows, r.targetRows, r.relayRows, r.promiseRows} {
+	for _, section := range []func() []string{r.timelineRows, r.spotRows, r.hitRows, r.targetRows, r.relayRows, r.asideRows, r.promiseRows} {
 		if rows := section(); len(rows) > 1 {
 			table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 			_, _ = table.Write([]byte("\n" + strings.Join(rows, "\n") + "\n")) // a Builder takes everything
@@ -43,6 +46,14 @@ func (r *Report) String() string {
 	return b.String()
 }
 
+// more returns a row that says how much of a list of n was left out, if any was.
+func more(n int) []string {
+	if n <= maxListed {
+		return nil
+	}
+	return []string{fmt.Sprintf("  and %d more, which --json lists", n-maxListed)}
+}
+
 func choose(ok bool, yes, no string) string {
 	if ok {
 		return yes
@@ -54,6 +65,9 @@ func (r *Report) hitRows() []string {
 	rows := []string{"FAULT\tCLASS\tSAMPLES\tHIT P50\tP99\tMAX\tTARGET\tGAP\tSKIPS\tFROZE\t"}
 	for _, h := range r.Hits {
 		note := choose(h.Met, "met", fmt.Sprintf("MISSED, most by %s at %.1fs", h.Worst.Who, h.Worst.At.Seconds()))
+		if h.Aside > 0 {
+			note += fmt.Sprintf(" (%d more set aside, of up to %.0f ms)", h.Aside, h.AsideMax)
+		}
 		if h.Refetch > 0 {
 			note += fmt.Sprintf(" (after %.0f ms to fetch again at %g Mbit/s)", h.Refetch, h.RefetchRate/1e6)
 		}
@@ -116,6 +130,9 @@ func (r *Report) promiseRows() (rows []string) {
 					rows = append(rows, "      "+line)
 				}
 			}
+		}
+		for _, b := range p.Aside[:min(len(p.Aside), maxListed)] {
+			rows = append(rows, fmt.Sprintf("  set aside: %d after %s; first at %.3fs, %s: %s", b.Count, b.After, b.At.Seconds(), b.Who, b.What))
 		}
 	}
 	return rows

@@ -19,7 +19,11 @@ type trial struct {
 	relays     []int          // those that the viewer can use
 	deliveries []record.Event // of sound groups
 	asked      time.Duration  // when a relay was first asked
+	admitted   time.Duration  // when it joined, or got in after being refused
 	windows    []*window      // in order of time
+
+	channelLate record.Periods // spoilt by a late source
+	late        record.Periods // or by the viewer's own process
 }
 
 // window is the time after a fault, or its undoing, that concerns the channel.
@@ -42,7 +46,7 @@ const (
 )
 
 func newTrial(j *Judge, s *record.Subscription) *trial {
-	t := &trial{Judge: j, Subscription: s, track: s.Channel.Tracks[s.Track], relays: s.Viewer.Relays, asked: plan.Never}
+	t := &trial{Judge: j, Subscription: s, track: s.Channel.Tracks[s.Track], relays: s.Viewer.Relays, asked: plan.Never, admitted: s.From}
 	if s.Viewer.Stock {
 		t.relays = t.relays[:1]
 	}
@@ -55,6 +59,7 @@ func newTrial(j *Judge, s *record.Subscription) *trial {
 		}
 	}
 	t.findWindows()
+	t.findLateness()
 	return t
 }
 
@@ -188,15 +193,16 @@ func (t *trial) relayLives(relay int, from, to time.Duration) bool {
 	return t.world.settled.always(from, to, func(e *epoch) bool { return !e.relayDown[relay] })
 }
 
-// breach records a breach, under the fault that most likely caused it.
-func (t *trial) breach(promise int, at time.Duration, format string, args ...any) {
+// breach records a breach, under the fault that most likely caused it. It is set
+// aside if the load's own lateness could explain it.
+func (t *trial) breach(promise int, at time.Duration, aside bool, format string, args ...any) {
 	entry := record.NoEntry
 	for _, w := range t.windows {
 		if w.At <= at+inFlight && (w.class != untouched || entry == record.NoEntry) {
 			entry = w.Fault.Entry
 		}
 	}
-	t.record.AddBreach(record.Breach{Promise: promise, Entry: entry, Count: 1, First: t.example(at, fmt.Sprintf(format, args...))})
+	t.record.AddBreach(record.Breach{Promise: promise, Entry: entry, Aside: aside, Count: 1, First: t.example(at, fmt.Sprintf(format, args...))})
 }
 
 func (t *trial) example(at time.Duration, what string) record.Example {

@@ -15,6 +15,7 @@ type libraryPlayer struct {
 	*viewer
 	urls    []string
 	watcher *client.Watcher
+	open    []int // the connections that are up; under the viewer's lock
 }
 
 func newLibraryPlayer(v *viewer) (player, error) {
@@ -85,23 +86,43 @@ func (p *libraryPlayer) group(s *record.Subscription, e record.Event, frames []c
 	p.noteGroup(s, e, &check)
 }
 
+// traced gives the events that a trace stands for.
+var traced = map[client.TraceKind]record.Kind{
+	client.TraceDisconnected: record.Disconnected, client.TraceRefused: record.Refused,
+	client.TraceSubscribed: record.Asked, client.TraceGroupFinished: record.Finished,
+}
+
 func (p *libraryPlayer) trace(t client.Trace) {
-	if t.Kind != client.TraceDisconnected && t.Kind != client.TraceSubscribed && t.Kind != client.TraceGroupFinished {
+	if t.Kind == client.TraceConnected || t.Kind == client.TraceDisconnected {
+		p.countDial(t)
+	}
+	kind, ok := traced[t.Kind]
+	if !ok {
 		return
 	}
-	e := record.Event{Seq: t.Seq, Relay: p.relay(t.Relay), Wire: uint32(t.Conn)<<16 + uint32(t.ID)}
+	e := record.Event{Kind: kind, Seq: t.Seq, Relay: p.relay(t.Relay), Wire: uint32(t.Conn)<<16 + uint32(t.ID), Place: uint16(t.Place)}
 	for _, s := range p.watching() {
 		switch {
-		case t.Kind == client.TraceDisconnected:
-			e.Kind = record.Disconnected
-			p.note(s, e, "")
-		case t.Channel != s.Channel.Path || t.Track != s.Channel.Tracks[s.Track]:
-		case t.Kind == client.TraceSubscribed:
-			e.Kind = record.Asked
-			p.note(s, e, "")
-		default:
-			e.Kind = record.Finished
+		case t.Channel != "" && (t.Channel != s.Channel.Path || t.Track != s.Channel.Tracks[s.Track]):
+		case kind == record.Finished:
 			p.group(s, e, t.Frames)
+		default:
+			p.note(s, e, "")
 		}
 	}
+}
+
+// countDial counts a connection that came up, or that ended without having done so.
+func (p *libraryPlayer) countDial(t client.Trace) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := slices.Index(p.open, t.Conn); i >= 0 {
+		p.open = slices.Delete(p.open, i, i+1)
+		return
+	}
+	up := t.Kind == client.TraceConnected
+	if up {
+		p.open = append(p.open, t.Conn)
+	}
+	p.ledger.dialled(p.Clock.Now(), up)
 }

@@ -50,7 +50,9 @@ func (m *Mesh) Sources(ctx context.Context, shard plan.Shard, spawn Spawn, r *re
 			})
 		}
 	}
-	r.AddLag("sources "+shard.String(), m.measureLag(ctx))
+	lag, steps := m.takePulse(ctx, func(record.Period) {})
+	r.AddLag("sources "+shard.String(), lag)
+	r.Timeline.Merge(steps)
 	return lives.Wait()
 }
 
@@ -130,7 +132,7 @@ func (m *Mesh) live(ctx context.Context, s *plan.Source, n int, life plan.Life) 
 		if err != nil {
 			return err
 		}
-		label := probe.Label{Channel: uint32(s.Channel.Index), Track: uint8(i), Source: uint8(s.Rank), Life: uint32(n)}
+		label := probe.Label{Channel: uint32(s.Channel.Index), Track: uint8(i), Source: uint8(s.Rank), Life: uint16(n)}
 		running.Go(func() { m.emit(alive, s, life.From, track, label) })
 	}
 	select {
@@ -159,7 +161,8 @@ func (m *Mesh) emit(ctx context.Context, s *plan.Source, from time.Duration, tra
 		if s.Nominal(group, 0) < from {
 			continue
 		}
-		label.Group, label.Seq = uint32(group), s.Seq(group)
+		seq := s.Seq(group)
+		label.Group, label.Seq = uint32(group), uint32(seq)
 		for frame := range c.Frames {
 			at, sent := s.Emit(c.Tracks[label.Track], group, frame)
 			if !m.Clock.Wait(ctx, at) {
@@ -173,10 +176,10 @@ func (m *Mesh) emit(ctx context.Context, s *plan.Source, from time.Duration, tra
 				break
 			}
 			if frame == 0 {
-				_ = track.Begin(label.Seq)
+				_ = track.Begin(seq)
 			}
-			timestamp := time.Duration(label.Seq)*c.Group + s.Nominal(group, frame) - s.Nominal(group, 0)
-			_ = track.Write(timestamp.Microseconds(), label.Frame(c, frame))
+			timestamp := time.Duration(seq)*c.Group + s.Nominal(group, frame) - s.Nominal(group, 0)
+			_ = track.Write(timestamp.Microseconds(), label.Frame(c, frame, m.latest()))
 			if frame == c.Frames-1 {
 				_ = track.Finish()
 			}

@@ -62,9 +62,13 @@ func (p *stockPlayer) play(ctx context.Context, s *record.Subscription) error {
 			switch lite.Code(reset.Code) {
 			case lite.CodeUnavailable, lite.CodeRenumbered, lite.CodeTooLong:
 				kind = record.Unavailable
+			case lite.CodeOverloaded:
+				kind = record.Refused
 			case lite.CodeUnauthorized:
 				return err
 			}
+		} else if closed, ok := errors.AsType[*transport.SessionError](err); ok && closed.Remote && lite.Code(closed.Code) == lite.CodeOverloaded {
+			kind = record.Refused
 		}
 		p.note(s, p.event(kind), "")
 		if !plan.SleepUntil(ctx, time.Now().Add(stockRetry)) {
@@ -88,6 +92,7 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 		}
 	}
 	session, err := p.dialer.Dial(ctx, p.url(p.Relays[0], p.Transport)+"?"+query.Encode())
+	p.ledger.dialled(p.Clock.Now(), err == nil)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +113,9 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 func (p *stockPlayer) subscribe(ctx context.Context, s *record.Subscription, start uint64) error {
 	session, err := p.connect(ctx)
 	if err != nil {
+		if _, closed := errors.AsType[*transport.SessionError](err); closed {
+			return err
+		}
 		return errors.New(err.Error()) // it must not pass for the end of a subscription
 	}
 	stream, err := session.OpenBidi(ctx)
@@ -179,7 +187,7 @@ func (p *stockPlayer) receive(stream transport.RecvStream) {
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		e := p.event(record.Delivered)
-		e.Seq = uint64(header.Seq)
+		e.Seq, e.Place = uint64(header.Seq), uint16(stream.FinishedAs())
 		p.noteGroup(s, e, &check)
 	}
 }

@@ -6,13 +6,11 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/drill/judge"
 	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/probe"
 	"github.com/hitless/hitless/internal/drill/record"
@@ -23,20 +21,23 @@ const (
 	progressEvery = 10 * time.Second
 	// udpSockets is enough that a burst of groups overflows no socket's buffer.
 	udpSockets = 512
-	// sameBurst is how close together two groups can be read, each on a
+	// sameBurst is how close together two groups can be read from QUIC, each on a
 	// goroutine of its own, without that telling their order on the wire.
 	sameBurst = 25 * time.Millisecond
+	// hindsight is how long a stay waits to be judged, for word that its sources ran late.
+	hindsight = 5 * time.Second
 )
 
 // viewer is one viewer's state, whichever client it uses.
 type viewer struct {
 	*Mesh
 	*plan.Viewer
-	line      *line // nil if nothing ever slows or pauses it
-	delivered *atomic.Int64
+	line   *line // nil if nothing ever slows or pauses it
+	ledger *ledger
 
 	mu     sync.Mutex
 	tracks []*record.Subscription // of the channel now watched
+	played bool                   // it has had a group
 }
 
 // player is a client with a connection that outlasts changes of channel.
@@ -48,37 +49,40 @@ type player interface {
 
 // Viewers plays a shard of the viewers, and judges what they get.
 func (m *Mesh) Viewers(ctx context.Context, shard plan.Shard, progress func(string), r *record.Record) error {
-	j := judge.New(m.Plan, r)
+	book := newLedger(m.Plan, r)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.sockets = client.NewSockets(udpSockets, m.TLS)
 	defer m.sockets.Close()
 	lines := m.viewerLines(ctx)
 	viewers, playing := errgroup.WithContext(ctx)
-	var delivered, joined atomic.Int64
 	all := slices.Collect(m.Plan.EachViewer(shard))
 	reserveHeap(ctx, all)
 	progress(fmt.Sprintf("viewers %v: %d are ready", shard, len(all)))
 	for _, planned := range all {
-		v := &viewer{Mesh: m, Viewer: planned, line: lines[planned.Audience], delivered: &delivered}
+		v := &viewer{Mesh: m, Viewer: planned, line: lines[planned.Audience], ledger: book}
 		viewers.Go(func() error {
 			if !m.Clock.Wait(playing, v.Stays[0].From) {
 				return nil
 			}
-			joined.Add(1)
-			return v.run(playing, j)
+			book.count(func(recent *record.Tally) { recent.Joined++ })
+			return v.run(playing)
 		})
 	}
 	viewers.Go(func() error {
 		for t := progressEvery; t < m.Plan.Duration && m.Clock.Wait(playing, t); t += progressEvery {
-			progress(fmt.Sprintf("viewers %v: %d joined, %d groups in the last %v, %d MB held of which %d in use",
-				shard, joined.Load(), delivered.Swap(0), progressEvery, readMemory(heldMemory)>>20, usedMemory()>>20))
+			recent := book.takeRecent()
+			progress(fmt.Sprintf("viewers %v: %d joined, %d groups in the last %v, %d dials (%d failed), %d refusals, %d MB held of which %d in use",
+				shard, recent.Joined, recent.Delivered, progressEvery, recent.Dials, recent.Failed, recent.Refusals, readMemory(heldMemory)>>20, usedMemory()>>20))
 		}
 		return nil
 	})
-	lag := m.measureLag(playing)
+	// The judge may be busy, and the pulse must not wait for it.
+	lag, steps := m.takePulse(playing, func(late record.Period) { go book.judge.ViewersLate(late) })
 	err := viewers.Wait()
 	r.AddLag("viewers "+shard.String(), lag)
+	r.Timeline.Merge(steps)
+	book.count(func(*record.Tally) { r.Timeline.Merge(book.steps) })
 	return err
 }
 
@@ -106,7 +110,7 @@ func (m *Mesh) viewerLines(ctx context.Context) map[*plan.Audience]*line {
 	return lines
 }
 
-func (v *viewer) run(ctx context.Context, j *judge.Judge) error {
+func (v *viewer) run(ctx context.Context) error {
 	connect := newLibraryPlayer
 	if v.Stock {
 		connect = newStockPlayer
@@ -124,14 +128,14 @@ func (v *viewer) run(ctx context.Context, j *judge.Judge) error {
 		}
 		judging.Go(func() {
 			// Those who stay to the end must not take the processor from each other.
-			v.Clock.Wait(ctx, stay.To+Overrun/4)
+			v.Clock.Wait(ctx, min(stay.To+hindsight, v.Plan.Duration+Overrun/4))
 			for _, s := range tracks {
-				j.Subscription(s)
+				v.ledger.judge.Subscription(s)
 			}
 		})
 	}
 	judging.Wait()
-	j.Left(v.Viewer)
+	v.ledger.judge.Left(v.Viewer)
 	return nil
 }
 
@@ -159,6 +163,9 @@ func (v *viewer) setTracks(tracks []*record.Subscription) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.tracks = tracks
+	for _, s := range tracks {
+		s.Newcomer = !v.played
+	}
 }
 
 // watching returns the records of the tracks now watched.
@@ -177,29 +184,51 @@ func (v *viewer) note(s *record.Subscription, e record.Event, flaw string) {
 	}
 	e.LagMS = uint16(min(v.lag(e.At).Milliseconds(), math.MaxUint16))
 	s.Add(e, flaw)
-	if e.Kind == record.Delivered {
-		v.delivered.Add(1)
+	switch e.Kind {
+	case record.Delivered:
+		v.played = true
+		v.ledger.count(func(recent *record.Tally) { recent.Delivered++ })
+	case record.Refused:
+		v.ledger.count(func(recent *record.Tally) { recent.Refusals++ })
 	}
 	if onWire := e.Kind == record.Finished || e.Kind == record.Delivered && v.Stock; onWire && s.Flaws == nil {
-		sortBurst(s.Events)
+		restoreOrder(s.Events, v.Transport)
 	}
 }
 
-// sortBurst moves the last event's group before higher ones of the same burst.
-func sortBurst(events []record.Event) {
+// restoreOrder moves the last event's group before those that followed it on the
+// wire. Each stream is read on a goroutine of its own, and those run in any order.
+// QMux tells in which order streams finished. QUIC doesn't, so there the groups
+// of one burst are taken to have come in the order of their numbers.
+func restoreOrder(events []record.Event, over plan.Transport) {
 	last := &events[len(events)-1]
-	window := sameBurst + time.Duration(last.LagMS)*time.Millisecond
-	for i := len(events) - 2; i >= 0 && last.At-events[i].At < window; i-- {
-		if e := &events[i]; e.Kind == last.Kind && e.Wire == last.Wire && e.Seq > last.Seq {
-			*e, *last = *last, *e
-			e.At, last.At, last = last.At, e.At, e
+	burst := last.At - sameBurst - time.Duration(last.LagMS)*time.Millisecond
+	for i := len(events) - 2; i >= 0; i-- {
+		e := &events[i]
+		if e.Kind == record.Restarted {
+			return // a stock viewer may be on a new connection, which counts anew
 		}
+		if e.Kind != last.Kind || e.Wire != last.Wire {
+			continue
+		}
+		overtook := int16(e.Place-last.Place) > 0
+		if over == plan.QUIC {
+			overtook = e.At > burst && e.Seq > last.Seq
+		}
+		if !overtook {
+			return
+		}
+		*e, *last = *last, *e
+		e.At, last.At, last = last.At, e.At, e
 	}
 }
 
 func (v *viewer) noteGroup(s *record.Subscription, e record.Event, check *probe.Check) {
 	e.Group, e.Source = int32(check.Label.Group), check.Label.Source
 	v.note(s, e, check.Flaw())
+	if check.Late.To > 0 && check.Flaw() == "" {
+		v.ledger.sourceLate(s.Channel.Sources[e.Source], check.Late)
+	}
 }
 
 // start returns the first group to ask for, or 0 for the newest.

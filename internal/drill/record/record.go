@@ -31,10 +31,13 @@ type Record struct {
 	WarmJoin Histogram `json:"warm_join"`
 	ColdJoin Histogram `json:"cold_join"`
 
-	// Lags tell how late each part's own timers ran.
-	Lags   map[string]Histogram `json:"lags"`
-	Relays []*Relay             `json:"relays"`
-	Links  Links                `json:"links"`
+	Timeline Timeline        `json:"timeline"`
+	Spots    map[string]Spot `json:"spots"` // by relay
+	Aside    Aside           `json:"aside"`
+
+	Lags   map[string]Lag `json:"lags"` // by part
+	Relays []*Relay       `json:"relays"`
+	Links  Links          `json:"links"`
 	// Failures are outside the promises, such as a relay that exited by itself.
 	Failures []string `json:"failures"`
 }
@@ -54,6 +57,10 @@ type Counts struct {
 	Switches int `json:"source_switches"`
 	Needless int `json:"needless_source_switches"`
 	Signals  int `json:"signals"`
+	Refusals int `json:"refusals"`
+	// Refused are the newcomers who went without a group, or got a signal, because relays were full.
+	Refused    int           `json:"viewers_refused"`
+	ViewerTime time.Duration `json:"viewer_ns"`
 }
 
 // Example is one thing that happened to one viewer, or on one relay.
@@ -71,6 +78,7 @@ const NoEntry = -1
 type Breach struct {
 	Promise int     `json:"promise"`
 	Entry   int     `json:"entry"`
+	Aside   bool    `json:"aside"` // the load ran late near them
 	Count   int     `json:"count"`
 	First   Example `json:"first"`
 }
@@ -87,6 +95,7 @@ type HitKey struct {
 type Hit struct {
 	HitKey
 	Hits    Histogram     `json:"hits"`
+	Aside   Histogram     `json:"aside"` // those near which the load ran late
 	Worst   Example       `json:"worst"`
 	Gap     time.Duration `json:"gap"` // the longest between two deliveries
 	Skipped int           `json:"skipped"`
@@ -129,7 +138,7 @@ type Usage struct {
 // AddBreach adds breaches, and keeps the earliest example of their kind.
 func (r *Record) AddBreach(b Breach) {
 	for _, have := range r.Breaches {
-		if have.Promise == b.Promise && have.Entry == b.Entry {
+		if have.Promise == b.Promise && have.Entry == b.Entry && have.Aside == b.Aside {
 			have.Count += b.Count
 			if b.First.At < have.First.At {
 				have.First = b.First
@@ -160,6 +169,7 @@ func (h *Hit) Merge(other *Hit) {
 		h.Refetch, h.RefetchRate = other.Refetch, other.RefetchRate
 	}
 	h.Hits.Merge(other.Hits)
+	h.Aside.Merge(other.Aside)
 	h.Gap = max(h.Gap, other.Gap)
 	h.Skipped += other.Skipped
 	h.Froze += other.Froze
@@ -182,6 +192,11 @@ func (r *Record) Merge(o *Record) {
 	r.Gaps.Merge(o.Gaps)
 	r.WarmJoin.Merge(o.WarmJoin)
 	r.ColdJoin.Merge(o.ColdJoin)
+	r.Timeline.Merge(o.Timeline)
+	for relay, spot := range o.Spots {
+		r.AddSpot(relay, spot)
+	}
+	r.Aside.add(o.Aside)
 	for part, lag := range o.Lags {
 		r.AddLag(part, lag)
 	}
@@ -191,9 +206,9 @@ func (r *Record) Merge(o *Record) {
 }
 
 // AddLag notes how late a part's timers ran.
-func (r *Record) AddLag(part string, lag Histogram) {
+func (r *Record) AddLag(part string, lag Lag) {
 	if r.Lags == nil {
-		r.Lags = map[string]Histogram{}
+		r.Lags = map[string]Lag{}
 	}
 	r.Lags[part] = lag
 }
@@ -212,6 +227,9 @@ func (c *Counts) add(o Counts) {
 	c.Switches += o.Switches
 	c.Needless += o.Needless
 	c.Signals += o.Signals
+	c.Refusals += o.Refusals
+	c.Refused += o.Refused
+	c.ViewerTime += o.ViewerTime
 }
 
 // Write saves the record as compressed JSON.

@@ -11,8 +11,10 @@ import (
 type Subscription struct {
 	Viewer *plan.Viewer
 	plan.Stay
-	Track  int
-	Events []Event // in order of time
+	Track int
+	// Newcomer: the viewer had never had a group before this stay.
+	Newcomer bool
+	Events   []Event // in order of time
 	// Flaws says what was wrong with a group, by its index in Events.
 	Flaws map[int]string
 }
@@ -36,6 +38,7 @@ type Event struct {
 	Wire   uint32 // tells the viewer's subscriptions on the wire apart
 	Relay  int16
 	LagMS  uint16 // how late the viewer's process was running
+	Place  uint16 // among its connection's finished streams, on TCP; it wraps
 	Source uint8  // rank
 	Kind   Kind
 }
@@ -53,6 +56,8 @@ const (
 	Asked
 	// Disconnected: the connection to a relay ended, or could not be made.
 	Disconnected
+	// Refused: a relay said that it was full.
+	Refused
 	// Restarted: the application subscribed anew, so numbers may fall.
 	Restarted
 	Unavailable
@@ -60,5 +65,5 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"delivered", "on the wire", "asked", "disconnected", "subscribed anew", "unavailable", "ended"}[k]
+	return [...]string{"delivered", "on the wire", "asked", "disconnected", "refused", "subscribed anew", "unavailable", "ended"}[k]
 }

@@ -13,6 +13,8 @@ type Scenario struct {
 	Sample time.Duration `yaml:"sample"`
 	// ClockError is how far the machines' clocks may disagree. It is forgiven in ages.
 	ClockError time.Duration `yaml:"clock_error"`
+	// OverCapacity declares more viewers than the relays can take, so newcomers may be refused.
+	OverCapacity bool `yaml:"over_capacity"`
 	// Metrics are the prefixes of the relays' metrics to report.
 	Metrics  []string   `yaml:"metrics"`
 	Mesh     Mesh       `yaml:"mesh"`

@@ -1,0 +1,66 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// TooLate is how late a process of the load must run before what it saw is set
+// aside. Anything less counts against the mesh.
+const TooLate = 250 * time.Millisecond
+
+// Period is a stretch of a drill's time.
+type Period struct {
+	From time.Duration `json:"from_ns"`
+	To   time.Duration `json:"to_ns"`
+}
+
+// Periods are disjoint and in order of time.
+type Periods []Period
+
+// With returns the union with more periods, and leaves ps as it is.
+func (ps Periods) With(more ...Period) (union Periods) {
+	all := slices.Concat(ps, more)
+	slices.SortFunc(all, func(a, b Period) int { return cmp.Compare(a.From, b.From) })
+	for _, p := range all {
+		if last := len(union) - 1; last >= 0 && p.From <= union[last].To {
+			union[last].To = max(union[last].To, p.To)
+		} else {
+			union = append(union, p)
+		}
+	}
+	return union
+}
+
+// Within returns how much of a stretch of time the periods cover.
+func (ps Periods) Within(from, to time.Duration) (sum time.Duration) {
+	for _, p := range ps {
+		sum += max(min(p.To, to)-max(p.From, from), 0)
+	}
+	return sum
+}
+
+// Lag tells how late one process of the load ran its timers.
+type Lag struct {
+	Timers Histogram `json:"timers"`
+	// Late is when they were overdue by TooLate or more.
+	Late Periods `json:"late"`
+}
+
+// Aside sums up what was seen while the load ran late, and so proves nothing.
+type Aside struct {
+	ViewerTime time.Duration `json:"viewer_ns"`
+	Groups     int           `json:"groups"` // owed, whatever became of them
+	Skipped    int           `json:"groups_skipped"`
+	Froze      int           `json:"freezes"`
+	Needless   int           `json:"needless_source_switches"`
+}
+
+func (a *Aside) add(o Aside) {
+	a.ViewerTime += o.ViewerTime
+	a.Groups += o.Groups
+	a.Skipped += o.Skipped
+	a.Froze += o.Froze
+	a.Needless += o.Needless
+}
