@@ -1,9 +1,9 @@
 about: >
   Half an hour with some 6,000 faults of sources and constant changes of channel.
-  Compare the relays' memory and goroutines in the two halves.
+  The relays' memory and goroutines must stay flat.
 duration: 30m
 sample: 5s
-metrics: [go_memstats_heap_inuse_bytes]
+flat: true
 mesh:
   relays: [in-a, in-b, transit-a, transit-b, edge-a, edge-b]
   links:

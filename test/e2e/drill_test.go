@@ -38,13 +38,10 @@ func runDrill(t *testing.T, args ...string) *judge.Report {
 	return report
 }
 
-// requireHeld fails the test for a breach. On a machine too busy to play the
-// load on time, only a failed relay, a broken group or no playback at all is evidence.
+// requireHeld fails the test for a breach, in a void run too: what a late load
+// can explain has been set aside already.
 func requireHeld(t *testing.T, report *judge.Report) {
 	t.Helper()
-	if !report.Held && len(report.Void) > 0 && len(report.Failures) == 0 && report.Promises[0].Held && report.Groups > 0 {
-		t.Skipf("the run is void:\n%v", report)
-	}
 	if !report.Held || report.Groups == 0 {
 		t.Fatal(report)
 	}
@@ -57,7 +54,7 @@ func TestDrillSIGKILLCostsNoGroup(t *testing.T) {
 			t.Parallel()
 			report := runDrill(t, ciScenarios+"kill-"+victim+".yaml")
 			requireHeld(t, report)
-			if len(report.Hits) == 0 || report.Hits[0].Class != class || report.Missed > 0 && len(report.Void) == 0 {
+			if len(report.Hits) == 0 || report.Hits[0].Class != class || report.Missed > 0 {
 				t.Errorf("want viewers hit by a %q, and no group skipped:\n%v", class, report)
 			}
 			for _, relay := range report.Relays {

@@ -19,9 +19,6 @@ import (
 	"github.com/hitless/hitless/internal/localmesh"
 )
 
-// starvePeriod is the cycle in which a starved relay runs and is stopped.
-const starvePeriod = 200 * time.Millisecond
-
 // relay is one relay through all its lives. Only follow changes life, under mu,
 // and only watch changes summary.
 type relay struct {
@@ -162,10 +159,10 @@ func logTail(p *localmesh.Process) string {
 
 // starve lets the relay run for only a share of the time.
 func (r *relay) starve(ctx context.Context, share scenario.Share) {
-	running := time.Duration(float64(share) * float64(starvePeriod))
+	running := time.Duration(float64(share) * float64(scenario.StarvePeriod))
 	for process := r.current().process; ctx.Err() == nil; {
 		process.Pause()
-		plan.SleepUntil(ctx, time.Now().Add(starvePeriod-running))
+		plan.SleepUntil(ctx, time.Now().Add(scenario.StarvePeriod-running))
 		process.Resume()
 		plan.SleepUntil(ctx, time.Now().Add(running))
 	}

@@ -118,6 +118,8 @@ func (r *relay) addMetrics(at time.Duration, earlier, now map[string]float64) {
 		}
 	}
 	if len(s.Usage) == 0 || at-s.Usage[len(s.Usage)-1].At >= p.Duration/usagePoints {
-		s.Usage = append(s.Usage, record.Usage{At: at, Memory: now["process_resident_memory_bytes"], Goroutines: now["go_goroutines"]})
+		// The collector's next goal is what survived its last run, grown by GOGC.
+		heap := now["go_memstats_next_gc_bytes"] * 100 / (100 + max(now["go_gc_gogc_percent"], 0))
+		s.Usage = append(s.Usage, record.Usage{At: at, Memory: now["process_resident_memory_bytes"], Heap: heap, Goroutines: now["go_goroutines"]})
 	}
 }

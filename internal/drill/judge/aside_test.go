@@ -33,7 +33,7 @@ func TestOnlyWhatALateLoadExplainsIsSetAside(t *testing.T) {
 			r.deliver(10, 0, 40*time.Second)
 			r.Events = append(r.Events[:r.index(10)], r.Events[len(r.Events)-1])
 			r.To, r.viewerLate = 40*time.Second, stall(39*time.Second, 300*ms)
-		}, "P2 P3 P4", ""},
+		}, "P2 P3 P4", "P2"},
 		{"switches from a late source", func(r *run) { oscillate(r); r.sourceLate = stall(21*time.Second, 300*ms) }, "", "P5"},
 		{"a late viewer switches no source", func(r *run) { oscillate(r); r.viewerLate = stall(21*time.Second, 300*ms) }, "P5", ""},
 	} {

@@ -128,7 +128,9 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			}
 			offset := e.At - time.Duration(group)*t.Channel.Group
 			o.late, o.gap, o.froze = e.At-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
-			o.aside = t.ranLate(min(o.due, e.At)-inFlight, e.At)
+			// A short stall of the load doesn't explain a long freeze.
+			spoilt := t.late.Within(min(o.due, e.At)-inFlight, e.At)
+			o.aside = spoilt > 0 && o.late-spoilt <= playerMargin
 			earliest = min(earliest, offset)
 			if !o.aside && t.owed(group-1) {
 				t.record.Gaps.Add(o.gap)

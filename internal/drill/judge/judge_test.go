@@ -40,6 +40,9 @@ const (
 	killA     = "  - {do: kill, sources: {}, at: 20s}\n"
 	killBoth  = "  - {do: kill, sources: {role: both}, at: 20s, for: 20s}\n"
 	stallBoth = "  - {do: stall, sources: {role: both}, at: 20s}\n"
+	slowPaths = "  - {do: slow, links: [[in-a, edge], [in-b, edge], [in-a, spare], [in-b, spare]], at: 20s, "
+	// The channel is left with one path to edge, from in-a through spare and in-b.
+	onlyTransitDrains = "  - {do: kill, sources: {role: standby}, at: 8s}\n  - {do: cut, links: [[in-a, edge]], at: 8s}\n  - {do: drain, relays: [in-b], at: 20s}\n"
 )
 
 // run is a viewer's record that starts out perfect, for a test to spoil.
@@ -118,6 +121,7 @@ func breached(r *judge.Report) string {
 }
 
 func TestPlantedBreachesAreCaught(t *testing.T) {
+	staleStock := func(r *run) { r.Viewer.Stock = true; r.deliver(0, 0, 4505*ms) }
 	for _, c := range []struct {
 		name, faults string
 		plant        func(*run)
@@ -173,6 +177,26 @@ func TestPlantedBreachesAreCaught(t *testing.T) {
 		{"a slowed viewer is left in silence", "  - {do: slow, viewers: all, rate: 10kbit, at: 20s}\n", func(r *run) { r.drop(10, 30) }, "P4"},
 		{"a paused viewer hears nothing", "  - {do: pause, viewers: all, at: 20s}\n", func(r *run) { r.drop(10, 30) }, ""},
 		{"playback never returns", killBoth, func(r *run) { r.add(record.Unavailable, 26*time.Second); r.drop(10, 30) }, "P4"},
+
+		{"nothing over a slow path", slowPaths + "by: 500ms}\n", func(r *run) { r.drop(13, 14) }, "P2"},
+		{"a path too slow for the budget", slowPaths + "by: 2s}\n", func(r *run) { r.drop(13, 14) }, ""},
+		{"nothing over a narrow path", slowPaths + "rate: 40kbit}\n", func(r *run) { r.drop(13, 14) }, "P2"},
+		{"a path too narrow for the channel", slowPaths + "rate: 15kbit}\n", func(r *run) { r.drop(13, 14) }, ""},
+		{"unavailable over a slow path", slowPaths + "by: 500ms}\n", func(r *run) { r.add(record.Unavailable, 31*time.Second) }, "P4"},
+		{"nothing from starved relays", "  - {do: starve, relays: [in-a, in-b], at: 20s}\n", func(r *run) { r.drop(13, 14) }, "P2"},
+		{"relays that hardly run", "  - {do: starve, speed: 5%, relays: [in-a, in-b], at: 20s}\n", func(r *run) { r.drop(13, 14) }, ""},
+		{"a stale group from a starved relay", "  - {do: starve, relays: [edge], at: 1s}\n", staleStock, "P3"},
+		{"a stale group from a draining relay", "  - {do: drain, relays: [edge], at: 4s}\n", staleStock, "P3"},
+		{"nothing through a last resort that drains", onlyTransitDrains, func(r *run) {
+			r.Viewer.Stock = true
+			r.drop(12, 30)
+			r.add(record.Unavailable, 30*time.Second)
+		}, "P2"},
+		{"a last resort that has drained", onlyTransitDrains, func(r *run) {
+			r.Viewer.Stock = true
+			r.drop(13, 30)
+			r.add(record.Unavailable, 30*time.Second)
+		}, ""},
 
 		{"failback oscillates", "", func(r *run) {
 			r.Events[r.index(10)].Source, r.Events[r.index(12)].Source = 1, 1
@@ -250,6 +274,29 @@ func TestSkipScoresTwoSeconds(t *testing.T) {
 	r.drop(11, 11)
 	if report := r.verdict(); report.Hits[0].Max != 2000 || report.Skipped != 1 || report.TargetsMet {
 		t.Errorf("want a hit of 2000 ms and a missed target:\n%v", report)
+	}
+}
+
+func TestLeaksAreCaught(t *testing.T) {
+	p := perfect(t, "").plan
+	p.Flat = true
+	for want, spoil := range map[string]func(i int, u *record.Usage){
+		"": func(i int, u *record.Usage) {
+			u.Memory *= min(float64(i)/10, 1)
+			u.Goroutines += float64(i % 7 / 6 * 500)
+		},
+		"heap":       func(i int, u *record.Usage) { u.Heap += float64(i) * 2e5 },
+		"resident":   func(i int, u *record.Usage) { u.Memory += float64(i) * 1e6 },
+		"goroutines": func(i int, u *record.Usage) { u.Goroutines += float64(i) * 4 },
+	} {
+		relay := &record.Relay{Name: "edge", Usage: slices.Repeat([]record.Usage{{Memory: 100e6, Heap: 30e6, Goroutines: 800}}, 60)}
+		for i := range relay.Usage {
+			spoil(i, &relay.Usage[i])
+		}
+		report := judge.Verdict(p, &record.Record{Relays: []*record.Relay{relay}})
+		if report.Held != (want == "") || !strings.Contains(strings.Join(report.Failures, ""), want) {
+			t.Errorf("want a leak of %q:\n%v", want, report)
+		}
 	}
 }
 

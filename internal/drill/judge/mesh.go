@@ -15,13 +15,18 @@ type history struct {
 	linger time.Duration   // how long after its undoing a fault still counts
 	starts []time.Duration // of the epochs after the first
 	epochs []*epoch        // built when first needed
+
+	// delays, if set, reports whether a fault only delays what it strikes, and by how much.
+	delays   func(*plan.Fault) (time.Duration, bool)
+	quickest bool // paths are chosen by delay, not by cost
 }
 
 // epoch is a time in which nothing goes down or comes up.
 type epoch struct {
-	plan      *plan.Plan
+	*history
 	relayDown []bool
-	linksAt   [][]int // the working links at each relay
+	extra     []time.Duration // by link
+	linksAt   [][]int         // the working links at each relay
 	trees     map[int]*tree
 }
 
@@ -88,11 +93,17 @@ func (h *history) epoch(i int) *epoch {
 		return h.epochs[i]
 	}
 	p := h.plan
-	e := &epoch{p, make([]bool, len(p.Relays)), make([][]int, len(p.Relays)), map[int]*tree{}}
+	e := &epoch{h, make([]bool, len(p.Relays)), make([]time.Duration, len(p.Links)), make([][]int, len(p.Relays)), map[int]*tree{}}
 	linkDown := make([]bool, len(p.Links))
 	for _, f := range h.faults {
 		if i == 0 || h.starts[i-1] < f.At || h.starts[i-1] >= f.Undo+h.linger {
 			continue
+		}
+		if h.delays != nil {
+			if by, only := h.delays(f); only {
+				e.delay(f, by)
+				continue
+			}
 		}
 		for _, way := range f.Links {
 			linkDown[way.Link] = true
@@ -109,6 +120,16 @@ func (h *history) epoch(i int) *epoch {
 	}
 	h.epochs[i] = e
 	return e
+}
+
+// delay slows a fault's links, and those of its relays.
+func (e *epoch) delay(f *plan.Fault, by time.Duration) {
+	for n, l := range e.plan.Links {
+		if slices.Contains(f.Relays, l.From) || slices.Contains(f.Relays, l.To) ||
+			slices.ContainsFunc(f.Links, func(way plan.Way) bool { return way.Link == n }) {
+			e.extra[n] += by
+		}
+	}
 }
 
 func (e *epoch) joins(a, b int) bool { return e.tree(a).cost[b] < unreachable }
@@ -130,7 +151,10 @@ func (e *epoch) tree(root int) *tree {
 		from := queue[0]
 		for _, link := range e.linksAt[from] {
 			l := e.plan.Links[link]
-			to, cost, delay := l.From+l.To-from, t.cost[from]+l.Cost, t.delay[from]+l.RTT/2
+			to, cost, delay := l.From+l.To-from, t.cost[from]+l.Cost, t.delay[from]+l.RTT/2+e.extra[link]
+			if e.quickest {
+				cost = 0
+			}
 			if cost < t.cost[to] || cost == t.cost[to] && delay < t.delay[to] {
 				t.cost[to], t.delay[to], t.via[to] = cost, delay, link
 				queue = append(queue, to)

@@ -87,7 +87,7 @@ func (t *trial) checkAges() {
 		}
 		onWire := e.Kind == record.Finished || t.Viewer.Stock
 		if onWire && (t.paused(birth, e.At) || e.Kind == record.Finished && t.hindered(birth, e.At) ||
-			!t.relayLives(int(e.Relay), birth, e.At)) {
+			!t.relayRuns(int(e.Relay), birth, e.At)) {
 			continue
 		}
 		if began, ok := t.newLiveEdge(e); ok {
@@ -115,7 +115,7 @@ func (t *trial) newLiveEdge(e record.Event) (time.Duration, bool) {
 // servable reports whether some source was live for the viewer throughout a time.
 func (t *trial) servable(from, to time.Duration) bool {
 	return slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
-		return t.world.live(s, t.track, t.relays, from, to)
+		return t.reaches(s, from, to)
 	})
 }
 
@@ -167,7 +167,7 @@ func (t *trial) checkSignal(e record.Event) {
 	possible := !waiting && t.keepsUp() && t.Channel.Group < t.Viewer.Audience.Budget && !t.hindered(e.At-signalTime, e.At)
 	// A source that returns in the middle of a group needs two to finish one. A path needs no such time.
 	if possible && slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
-		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.world.live(s, t.track, t.relays, e.At-inFlight, e.At)
+		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.reaches(s, e.At-inFlight, e.At)
 	}) {
 		t.breach(4, e.At, t.ranLate(e.At-signalTime, e.At), "unavailable was signalled for a channel that could be served")
 	}

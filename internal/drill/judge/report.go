@@ -50,6 +50,8 @@ type Report struct {
 	Links          record.Links           `json:"links"`
 	BusiestLink    string                 `json:"busiest_link"`
 	Seconds        float64                `json:"seconds"`
+
+	flat bool // the scenario asks for that
 }
 
 // Promise is the verdict on one promise.
@@ -109,9 +111,12 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 	report := &Report{
 		Scenario: p.Path, Failures: r.Failures, Aside: r.Aside, Timeline: w.timeline(r), Spots: r.Spots,
 		Counts: r.Counts, NeedlessSwitch: r.NeedlessSwitch, Promises: w.promises(r), Hits: w.hits(r), Targets: w.targets(r),
-		Gap: ms(r.Gaps.Max), GapP99: ms(r.Gaps.Quantile(0.99)), Relays: r.Relays, Seconds: p.Duration.Seconds(),
+		Gap: ms(r.Gaps.Max), GapP99: ms(r.Gaps.Quantile(0.99)), Relays: r.Relays, Seconds: p.Duration.Seconds(), flat: p.Flat,
 	}
-	report.Held = len(r.Failures) == 0 && !slices.ContainsFunc(report.Promises, func(p Promise) bool { return !p.Held })
+	if p.Flat {
+		report.judgeLeaks()
+	}
+	report.Held = len(report.Failures) == 0 && !slices.ContainsFunc(report.Promises, func(p Promise) bool { return !p.Held })
 	if r.Links.Bytes > 0 {
 		l := p.Links[r.Links.PeakLink]
 		report.Links, report.BusiestLink = r.Links, p.Relays[l.From].Name+" - "+p.Relays[l.To].Name

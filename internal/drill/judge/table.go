@@ -100,13 +100,18 @@ func (r *Report) relayRows() []string {
 	}
 	for _, relay := range r.Relays {
 		add("CPU, % of a core", relay, 100*relay.CPU/r.Seconds)
-		for half, usage := range map[string][]record.Usage{"first": relay.Usage[:len(relay.Usage)/2], "second": relay.Usage[len(relay.Usage)/2:]} {
-			var peak record.Usage
-			for _, u := range usage {
-				peak.Memory, peak.Goroutines = max(peak.Memory, u.Memory), max(peak.Goroutines, u.Goroutines)
+		n := len(relay.Usage)
+		var peak record.Usage
+		for _, u := range relay.Usage {
+			peak.Memory, peak.Goroutines = max(peak.Memory, u.Memory), max(peak.Goroutines, u.Goroutines)
+		}
+		add("Memory, peak MB", relay, peak.Memory/1e6)
+		add("Goroutines, peak", relay, peak.Goroutines)
+		for _, g := range gauges {
+			if r.flat {
+				add("Flat: "+g.name+", quarter 2", relay, median(relay.Usage[n/4:n/2], g.read))
+				add("Flat: "+g.name+", quarter 4", relay, median(relay.Usage[n-n/4:], g.read))
 			}
-			add("Memory, peak MB in the "+half+" half", relay, peak.Memory/1e6)
-			add("Goroutines, peak in the "+half+" half", relay, peak.Goroutines)
 		}
 		for name, v := range relay.Metrics {
 			add(name, relay, v)

@@ -158,8 +158,13 @@ func (t *trial) windowAt(due time.Duration) (found *window) {
 
 // due returns the earliest that a group can be with the viewer, through a relay.
 func (t *trial) due(group, relay int, supplier *plan.Source) time.Duration {
+	return t.world.arrival(t.Channel, t.track, group, relay, supplier) + t.lineTime(relay)
+}
+
+// lineTime returns how long a group takes from a relay to the viewer.
+func (t *trial) lineTime(relay int) time.Duration {
 	line := t.Viewer.Audience.Rate.Time(t.Channel.GroupSize() * len(t.Channel.Tracks))
-	return t.world.arrival(t.Channel, t.track, group, relay, supplier) + max(line, t.world.Mesh.Egress.Time(t.world.census.burst[relay]))
+	return max(line, t.world.Mesh.Egress.Time(t.world.census.burst[relay]))
 }
 
 // owed reports whether a group could reach the viewer within its budget.
@@ -167,7 +172,7 @@ func (t *trial) owed(group int) bool {
 	birth, due := born(t.Channel, t.track, group), t.due(group, t.relays[0], nil)
 	return due < birth+t.Viewer.Audience.Budget && !t.hindered(birth-settleTime, due+playerMargin) &&
 		slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
-			return t.world.live(s, t.track, t.relays, s.Nominal(group, 0), end(s, group)+inFlight)
+			return t.reaches(s, s.Nominal(group, 0), end(s, group)+inFlight)
 		})
 }
 
@@ -188,9 +193,16 @@ func (t *trial) paused(from, to time.Duration) bool {
 	})
 }
 
-// relayLives reports whether a relay's process is untouched during a time.
+// relayRuns reports whether a relay's process, if it exists, runs well enough during a time.
+func (t *trial) relayRuns(relay int, from, to time.Duration) bool {
+	return t.world.carrying.always(from, to, func(e *epoch) bool { return !e.relayDown[relay] })
+}
+
+// relayLives reports whether it also has no reason to exit.
 func (t *trial) relayLives(relay int, from, to time.Duration) bool {
-	return t.world.settled.always(from, to, func(e *epoch) bool { return !e.relayDown[relay] })
+	return t.relayRuns(relay, from, to) && !slices.ContainsFunc(t.world.meshFaults, func(f *plan.Fault) bool {
+		return f.Do == scenario.Drain && stops(f, relay) && f.At <= to && f.Undo+settleTime > from
+	})
 }
 
 // breach records a breach, under the fault that most likely caused it. It is set

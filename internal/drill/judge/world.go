@@ -11,9 +11,10 @@ import (
 // world answers, from the schedule alone, what a perfect mesh could have done.
 type world struct {
 	*plan.Plan
-	working *history // what can carry media
-	settled *history // what has been able to for long enough to count
-	alive   *history // what passes anything at all
+	working  *history // what can carry media
+	settled  *history // what has been able to for long enough to count
+	alive    *history // what passes anything at all
+	carrying *history // what is settled, or slow or starved but enough
 
 	meshFaults []*plan.Fault
 	edges      []plan.Edge
@@ -32,7 +33,7 @@ func newWorld(p *plan.Plan) *world {
 	w := &world{
 		Plan: p, edges: plan.Edges(p.Faults),
 		working: newHistory(p, 0, impairs), settled: newHistory(p, settleTime, impairs), alive: newHistory(p, 0, severs),
-		moves: map[*plan.Source][]move{}, refetches: map[*plan.Fault]refetch{},
+		carrying: newCarrying(p), moves: map[*plan.Source][]move{}, refetches: map[*plan.Fault]refetch{},
 	}
 	for _, f := range p.Faults {
 		if inMesh(f) {
@@ -71,14 +72,16 @@ func healthy(s *plan.Source, track string, from, to time.Duration) bool {
 	})
 }
 
-// live reports whether a source could feed one of the relays throughout a time,
-// counting nothing that healed less than settleTime before.
+// sending reports whether a source works, at one ingress, from settleTime before a time to its end.
+func (w *world) sending(s *plan.Source, track string, from, to time.Duration) bool {
+	return healthy(s, track, from-settleTime, to) && w.ingress(s, from-settleTime) == w.ingress(s, to)
+}
+
+// live reports whether a source could feed one of the relays throughout a time, over
+// a path that no fault strikes, counting nothing that healed less than settleTime before.
 func (w *world) live(s *plan.Source, track string, relays []int, from, to time.Duration) bool {
 	ingress := w.ingress(s, to)
-	if !healthy(s, track, from-settleTime, to) || w.ingress(s, from-settleTime) != ingress {
-		return false
-	}
-	return slices.ContainsFunc(relays, func(r int) bool {
+	return w.sending(s, track, from, to) && slices.ContainsFunc(relays, func(r int) bool {
 		return w.settled.always(from, to, func(e *epoch) bool { return e.joins(ingress, r) })
 	})
 }
@@ -107,7 +110,7 @@ func (w *world) arrival(c *plan.Channel, track string, group, relay int, supplie
 			}
 		}
 	}
-	if latest == 0 {
+	if latest = max(latest, w.detour(c, track, group, relay)); latest == 0 {
 		return anyEnd
 	}
 	return latest

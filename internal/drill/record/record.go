@@ -132,6 +132,7 @@ type Links struct {
 type Usage struct {
 	At         time.Duration `json:"at_ns"`
 	Memory     float64       `json:"resident_bytes"`
+	Heap       float64       `json:"live_heap_bytes"`
 	Goroutines float64       `json:"goroutines"`
 }
 

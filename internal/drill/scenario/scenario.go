@@ -15,6 +15,8 @@ type Scenario struct {
 	ClockError time.Duration `yaml:"clock_error"`
 	// OverCapacity declares more viewers than the relays can take, so newcomers may be refused.
 	OverCapacity bool `yaml:"over_capacity"`
+	// Flat fails the drill if a relay's memory or goroutines grow.
+	Flat bool `yaml:"flat"`
 	// Metrics are the prefixes of the relays' metrics to report.
 	Metrics  []string   `yaml:"metrics"`
 	Mesh     Mesh       `yaml:"mesh"`
@@ -206,6 +208,9 @@ const (
 	CutOneWay Action = "cut-one-way"
 	Reset     Action = "reset"
 )
+
+// StarvePeriod is the cycle in which a starved relay runs and is stopped.
+const StarvePeriod = 200 * time.Millisecond
 
 // How a source that fell behind recovers.
 const (
