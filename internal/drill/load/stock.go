@@ -187,7 +187,7 @@ func (p *stockPlayer) receive(stream transport.RecvStream) {
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		e := p.event(record.Delivered)
-		e.Seq, e.Place = uint64(header.Seq), uint16(stream.FinishedAs())
+		e.Seq, e.Place = uint64(header.Seq), uint16(stream.FinishRank())
 		p.noteGroup(s, e, &check)
 	}
 }
