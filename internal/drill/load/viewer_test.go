@@ -11,7 +11,7 @@ import (
 
 func TestGroupsAreRecordedInTheOrderOfTheWire(t *testing.T) {
 	type read struct {
-		ms    time.Duration
+		ms    int
 		seq   uint64
 		place uint16
 	}
@@ -29,7 +29,7 @@ func TestGroupsAreRecordedInTheOrderOfTheWire(t *testing.T) {
 	} {
 		var events []record.Event
 		for _, r := range c.reads {
-			events = append(events, record.Event{Kind: record.Finished, At: time.Second + r.ms*time.Millisecond, Seq: r.seq, Place: r.place})
+			events = append(events, record.Event{Kind: record.Finished, At: time.Second + time.Duration(r.ms)*time.Millisecond, Seq: r.seq, Place: r.place})
 			restoreOrder(events, c.over)
 		}
 		if !slices.EqualFunc(events, c.want, func(e record.Event, seq uint64) bool { return e.Seq == seq }) {

@@ -9,7 +9,7 @@ const maxSteps = 60
 // number of seconds, so that each holds as many groups of the usual length.
 func StepLength(drill time.Duration) time.Duration {
 	const unit = 2 * time.Second
-	return (drill + maxSteps*unit - 1) / (maxSteps * unit) * unit
+	return (drill/maxSteps + unit - 1).Truncate(unit)
 }
 
 // Timeline has a Step for each StepLength of a drill.
