@@ -64,21 +64,25 @@ func (l *line) counted(c *count, write func([]byte) (int, error)) func([]byte) (
 	}
 }
 
-// dial opens the TCP connection, which takes a round trip too.
+// dial opens a TCP connection with the delay, which opening it takes too.
 func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	time.Sleep(rtt)
-	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
-		return c.Control(func(fd uintptr) { check(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, mss)) })
-	}}
-	far, err := dialer.DialContext(ctx, network, addr)
-	if err != nil {
-		return nil, err
-	}
-	l.tcp = far.(*net.TCPConn)
-	viewer, near := net.Pipe()
+	far := must(l.dialDirect(ctx, network, addr))
+	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer proxy.Close()
+	viewer, near := must(net.Dial("tcp", proxy.Addr().String())), must(proxy.Accept())
 	go delay(near.Read, far.Write)
 	go delay(far.Read, near.Write)
 	return viewer, nil
+}
+
+// dialDirect opens the TCP connection whose packets are counted.
+func (l *line) dialDirect(ctx context.Context, network, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { check(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, mss)) })
+	}}
+	l.tcp = must(dialer.DialContext(ctx, network, addr)).(*net.TCPConn)
+	return l.tcp, nil
 }
 
 // delay writes what it reads, half a round trip later.
@@ -117,9 +121,7 @@ func (l *line) counts() (up, down count) {
 }
 
 func (l *line) close() {
-	if l.tcp != nil {
-		check(l.tcp.Close())
-	} else {
+	if l.udp != nil {
 		check(l.udp.Close())
 	}
 }

@@ -64,6 +64,9 @@ func measureLine(r *relay, scheme string) {
 	w := arrive(r.mesh(scheme+"://"+l.addr, l.dial))
 	defer w.Close()
 	took := time.Since(began)
+	if l.tcp != nil { // a proxy has acknowledgements of its own, so count without one
+		defer arrive(r.mesh(scheme+"://"+l.addr, l.dialDirect)).Close()
+	}
 	time.Sleep(4 * rtt) // for acknowledgements and probes
 	up, down := l.counts()
 	fmt.Printf(" %.1f round trips, packets %d up %d down, bytes %d up %d down,",

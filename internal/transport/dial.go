@@ -26,6 +26,15 @@ var (
 	stockLimits  = qmux.Limits{Session: 1 << 20, Stream: 256 << 10, Streams: 100, Idle: 30 * time.Second}
 )
 
+// viewerCurves leaves out the post-quantum key exchange, which adds half to a
+// handshake's CPU and a packet each way. Viewers dial in crowds, and what they
+// receive is broadcast. Sources, peers and whoever sets CurvePreferences keep it.
+var viewerCurves = []tls.CurveID{tls.CurveP256}
+
+// presumedLimits are what a client with a purpose takes a relay to allow, until it
+// has said. They let the first requests follow the handshake with no round trip.
+var presumedLimits = qmux.Limits{Session: 16 << 10, Stream: 8 << 10, Streams: 8}
+
 // Dialer opens sessions. Its zero value is ready to use. The URL's scheme picks
 // the transport:
 //
@@ -88,6 +97,9 @@ func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (S
 	t.tls.ServerName = cmp.Or(t.tls.ServerName, u.Hostname())
 	t.tls.NextProtos = purpose.offer(t.protocols...)
 	t.tls.DynamicRecordSizingDisabled = true
+	if purpose.watches() && len(t.tls.CurvePreferences) == 0 {
+		t.tls.CurvePreferences = viewerCurves
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -118,6 +130,7 @@ func (d *Dialer) dialTCP(ctx context.Context, t *target) (Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	withFile(conn, delayAcks)
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	cfg, err := t.handshake(ctx, socket.New(conn))
 	if !stop() || err != nil {
@@ -128,10 +141,25 @@ func (d *Dialer) dialTCP(ctx context.Context, t *target) (Session, error) {
 	if d.StockWindows {
 		cfg.Limits = stockLimits
 	}
+	if t.purpose != Unstated {
+		cfg.Presumed = presumedLimits
+	}
+	if cfg.Over == WebSocket {
+		gather(cfg.Socket)
+	}
 	return qmux.Start(cfg), nil
 }
 
 func (t *target) handshake(ctx context.Context, sock *socket.Conn) (qmux.Config, error) {
+	// This is the last call before the handshake's end, which the first requests can join.
+	verify := t.tls.VerifyConnection
+	t.tls.VerifyConnection = func(state tls.ConnectionState) error {
+		defer gather(sock)
+		if verify == nil {
+			return nil
+		}
+		return verify(state)
+	}
 	switch t.url.Scheme {
 	case "ws":
 		return t.upgrade(sock)
@@ -193,6 +221,7 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	conf := quicConfig(clientLimits)
 	// The relay's keep-alives are enough while it lives, so these come later.
 	conf.KeepAlivePeriod = quicIdle / 2
+	conf.DisablePathMTUDiscovery = t.purpose.watches() // a viewer sends nothing large
 	if d.SharedSockets <= 0 {
 		return quic.DialAddr(ctx, t.addr, t.tls, conf)
 	}

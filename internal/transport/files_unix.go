@@ -8,15 +8,6 @@ import (
 	"syscall"
 )
 
-// withFile runs f on conn's socket, if it has one to itself.
-func withFile(conn net.Conn, f func(fd uintptr)) {
-	if sock, ok := conn.(syscall.Conn); ok {
-		if raw, err := sock.SyscallConn(); err == nil {
-			_ = raw.Control(f)
-		}
-	}
-}
-
 // shortOfFiles reports whether over share of the process's files are open. The last
 // are kept for peers: a relay full of viewers must still be able to mend its links.
 // The kernel gives out the lowest free number, so a high one means that few are left.

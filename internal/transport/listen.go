@@ -104,6 +104,7 @@ func bind(addr string) (net.Listener, *net.UDPConn, error) {
 		if err != nil {
 			return nil, nil, err
 		}
+		withFile(tcp, delayAcks) // for the connections that it accepts
 		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcp.Addr().(*net.TCPAddr).AddrPort()))
 		if err == nil {
 			return tcp, udp, nil

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	maxHandshakes = 4096 // in progress at once, on TCP and again on UDP
+	maxHandshakes = 4096 // pending on TCP, and in progress on UDP
 	// handshakeGrace is how long a handshake is safe from being evicted for a
 	// newer one. Without eviction, silent connections could lock everyone out;
 	// without the grace, a crowd would evict its own members.
@@ -38,8 +39,11 @@ type tcpServer struct {
 	forHTTP  chan net.Conn
 
 	pendingMu sync.Mutex
-	pending   list.List // of handshake, oldest first
+	pending   list.List // of handshake, oldest first: peers, and clients that have sent no hello
 }
+
+// entryKey finds a connection's place in pending, in its handshake's context.
+type entryKey struct{}
 
 type handshake struct {
 	conn  net.Conn
@@ -72,6 +76,8 @@ func isMesh(alpn string) bool { return strings.HasPrefix(alpn, MeshALPN) }
 func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
+		// From here the files and the Door bound it, and both can say why they refuse.
+		t.release(hello.Context().Value(entryKey{}).(*list.Element))
 		if shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files) {
 			return nil, errors.New("the relay is nearly out of open files, and keeps the rest for peers and sources")
 		}
@@ -128,11 +134,18 @@ func (t *tcpServer) makeRoom() bool {
 	return true
 }
 
-func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
-	secure, err := t.handshake(sock)
+// release takes a connection out of pending, if it is still there.
+func (t *tcpServer) release(entry *list.Element) {
 	t.pendingMu.Lock()
+	defer t.pendingMu.Unlock()
 	t.pending.Remove(entry)
-	t.pendingMu.Unlock()
+}
+
+func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
+	stop := context.AfterFunc(t.ctx, func() { _ = sock.Close() })
+	secure, err := t.handshake(context.WithValue(context.Background(), entryKey{}, entry), sock)
+	stop()
+	t.release(entry)
 	if err != nil || t.ctx.Err() != nil {
 		if err != nil && !hungUp(err) {
 			t.complain("handshake failed", sock.RemoteAddr().String(), err)
@@ -149,6 +162,7 @@ func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
 		t.cfg.OnMesh(secure)
 	case slices.Contains(served, alpn):
 		info := mux.Info{Over: TLS, Speaks: alpn}
+		gather(sock)
 		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits}))
 	default:
 		t.passToHTTP(secure)
@@ -163,7 +177,7 @@ func hungUp(err error) bool {
 }
 
 // handshake returns nil for a plaintext connection that may be served.
-func (t *tcpServer) handshake(sock *socket.Conn) (*tls.Conn, error) {
+func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn, error) {
 	_ = sock.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = sock.SetDeadline(time.Time{}) }()
 	first, err := sock.Peek()
@@ -175,7 +189,7 @@ func (t *tcpServer) handshake(sock *socket.Conn) (*tls.Conn, error) {
 		return nil, errors.New("the client did not use TLS")
 	}
 	conn := tls.Server(sock, t.tls)
-	return conn, conn.Handshake() // the deadline bounds it without a goroutine
+	return conn, conn.HandshakeContext(ctx) // the deadline bounds it without a goroutine
 }
 
 func (t *tcpServer) passToHTTP(conn net.Conn) {
@@ -203,13 +217,7 @@ func (t *tcpServer) serveHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (t *tcpServer) close() error {
-	err := t.listener.Close()
-	t.pendingMu.Lock()
-	for e := t.pending.Front(); e != nil; e = e.Next() {
-		_ = e.Value.(handshake).conn.Close()
-	}
-	t.pendingMu.Unlock()
-	return errors.Join(err, t.http.Close())
+	return errors.Join(t.listener.Close(), t.http.Close())
 }
 
 // httpListener feeds the HTTP server the connections that are meant for it.

@@ -22,9 +22,10 @@ import (
 
 const (
 	// A dead relay sends no reset on UDP, so a stock client notices only by the
-	// idle timeout that the relay asked for.
-	quicIdle      = 3 * time.Second
-	quicKeepAlive = time.Second
+	// idle timeout that the relay asked for. This is the shortest whose keep-alives,
+	// at half of it, are not needed between 2 s groups.
+	quicIdle      = 5 * time.Second
+	quicKeepAlive = 2300 * time.Millisecond
 	// acceptors is how many goroutines wait for connections. The library refuses
 	// a connection when 32 are waiting to be accepted, which a busy relay reaches
 	// before one goroutine gets its turn; each waiting goroutine is one more place.

@@ -76,6 +76,7 @@ func acceptWebSocket(w http.ResponseWriter, r *http.Request) (Session, error) {
 	}
 	cfg := webSocketConfig(conn, rw.Reader, chosen)
 	cfg.Request, cfg.Limits = r.URL, relayLimits
+	cfg.Greeted = func() { gather(cfg.Socket) } // the first requests come with the greeting
 	return qmux.Start(cfg), nil
 }
 

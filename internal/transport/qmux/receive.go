@@ -146,14 +146,26 @@ func (s *Session) raise(w *window, limit uint64) {
 	s.writable.Broadcast()
 }
 
-func (s *Session) handleParameters(b []byte) (err error) {
-	if s.peer, err = parseParameters(b); err != nil {
-		return err
+// allow takes in what the peer lets this end send.
+func (s *Session) allow(peer parameters) {
+	s.peer = peer
+	for _, st := range s.streams { // opened here, on presumed limits
+		st.send.limit = max(st.send.limit, peer[[]int{bidi: paramBidiRemote, uni: paramUni}[direction(st.id)]])
 	}
-	s.greeted = true
 	s.raise(&s.send, s.peer[paramData])
 	s.raise(&s.opened[bidi], min(s.peer[paramStreamsBidi], maxStreams))
 	s.raise(&s.opened[uni], min(s.peer[paramStreamsUni], maxStreams))
+}
+
+func (s *Session) handleParameters(b []byte) error {
+	peer, err := parseParameters(b)
+	if err != nil {
+		return err
+	}
+	if s.greeted = true; s.onGreet != nil {
+		s.onGreet()
+	}
+	s.allow(peer)
 	if ms := s.peer[paramIdle]; ms > 0 && ms < uint64(s.limits.Idle.Milliseconds()) {
 		s.tick = max(time.Duration(ms)*time.Millisecond, minIdle) / idleTicks
 		s.ticker.Reset(s.tick)

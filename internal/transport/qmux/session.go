@@ -41,6 +41,11 @@ type Config struct {
 	// Draft00 leaves out pings and the idle timeout, which that draft lacks.
 	Draft00 bool
 	Limits  Limits
+	// Presumed is what this end may send before the peer's parameters have come.
+	// The peer must allow at least as much.
+	Presumed Limits
+	// Greeted, if set, is called when they have. It must not use the session.
+	Greeted func()
 }
 
 // window is flow control in one direction, in bytes or in streams.
@@ -70,6 +75,7 @@ type Session struct {
 	mux.Info
 	sock    *socket.Conn
 	framing framing
+	onGreet func()
 	side    uint64 // the lowest bit of the ids of streams that this end opens
 	limits  Limits
 	ctx     context.Context
@@ -111,6 +117,7 @@ func Start(cfg Config) *Session {
 		sock:    cfg.Socket,
 		framing: framing{conn: cfg.Conn, websocket: cfg.Over == mux.WebSocket, client: cfg.Client},
 		limits:  cfg.Limits,
+		onGreet: cfg.Greeted,
 		streams: map[uint64]*stream{},
 	}
 	if !cfg.Client {
@@ -127,6 +134,8 @@ func Start(cfg Config) *Session {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	presumed, _ := parseParameters(cfg.Presumed.appendParameters(nil))
+	s.allow(presumed)
 	params := s.limits.appendParameters(nil)
 	s.queueRaw(ws.OpBinary, append(appendVarints(nil, frameParameters, uint64(len(params))), params...))
 	s.flush()

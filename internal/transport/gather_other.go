@@ -1,0 +1,7 @@
+//go:build !linux
+
+package transport
+
+func cork(uintptr, int) {}
+
+func delayAcks(uintptr) {}
