@@ -180,7 +180,7 @@ func (o *options) compare() error {
 				fmt.Printf("  the hop adds %s ms (p50/p99) to a frame\n", quantiles(r.hop, "%.2f/%.2f"))
 			}
 			if r.missing > 0 {
-				fmt.Printf("  first problem: %q\n", r.problem)
+				fmt.Printf("  first problem: %q\n%s\n", r.problem, r.log)
 				failed = append(failed, s.name)
 			}
 		}

@@ -85,10 +85,9 @@ func (t *trial) startRelays(topology string) (*localmesh.Relay, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 	defer cancel()
 	for _, r := range t.mesh.Relays() {
-		cores := t.loadCores
-		if r == measured {
-			cores = t.serverCores
-		}
+		cores := map[string][]int{
+			"measured": t.serverCores, "ingress": t.sourceCores, "edge": t.viewerCores, "before": t.probeCores, "after": t.probeCores,
+		}[r.Name]
 		// Admission by capacity keeps a reserve that this measurement has no use for.
 		args := append([]string{t.hitless}, append(r.Args, "--capacity", "1000Gbit/s")...)
 		var err error
@@ -133,8 +132,12 @@ func (t *trial) routed() error {
 const probeChannels = 8
 
 // startTransit puts the measured relay between the sources' and the viewers'.
-// Two idle edges, one on each side of the loaded hop, time the same frames.
+// Two idle edges, one on each side of the loaded hop, time the same frames. They
+// and the sources keep off the viewers' cores, or they would time the viewers' burst.
 func startTransit(t *trial) (*localmesh.Process, string, error) {
+	if n := len(t.loadCores); n >= 8 {
+		t.viewerCores, t.sourceCores, t.probeCores = t.loadCores[:n/2], t.loadCores[n/2:n-n/8], t.loadCores[n-n/8:]
+	}
 	r, err := t.startRelays("ingress-measured measured-edge before-ingress after-measured")
 	if err != nil {
 		return nil, "", err
@@ -146,7 +149,7 @@ func startTransit(t *trial) (*localmesh.Process, string, error) {
 		return nil, "", err
 	}
 	for _, name := range []string{"before", "after"} {
-		w, err := t.startWorker(job{
+		w, err := t.startWorker(t.probeCores, job{
 			Role: "viewers", URL: "tls://" + t.mesh.Relay(name).Addr + "/?delivery=stream",
 			Viewers: min(probeChannels, t.Channels), Groups: t.groups, TimeFrames: true,
 		})

@@ -39,16 +39,18 @@ type trial struct {
 	mesh      *localmesh.Mesh
 	dir, addr string
 	probes    []*worker // before and after the measured hop, if it is timed
+	// The load's cores, by use. They are all the same ones unless a hop is timed.
+	sourceCores, probeCores, viewerCores []int
 }
 
 // result is what a trial measured.
 type result struct {
-	viewers   int
-	cores     float64         // of the server, kernel time included
-	memory    float64         // bytes of resident memory that each viewer added
-	late, hop []time.Duration // sorted
-	missing   int             // groups
-	problem   string
+	viewers      int
+	cores        float64         // of the server, kernel time included
+	memory       float64         // bytes of resident memory that each viewer added
+	late, hop    []time.Duration // sorted
+	missing      int             // groups
+	problem, log string
 }
 
 func pinned(cores []int, args ...string) *exec.Cmd {
@@ -70,8 +72,8 @@ type worker struct {
 	out *json.Decoder
 }
 
-func (t *trial) startWorker(j job) (*worker, error) {
-	cmd := pinned(t.loadCores, t.child(j)...)
+func (t *trial) startWorker(cores []int, j job) (*worker, error) {
+	cmd := pinned(cores, t.child(j)...)
 	in, _ := cmd.StdinPipe()
 	out, _ := cmd.StdoutPipe()
 	p, err := t.mesh.Run(j.Role, cmd)
@@ -86,7 +88,7 @@ func (w *worker) report(into any) error {
 }
 
 func (t *trial) startSources(addr string) error {
-	w, err := t.startWorker(job{Role: "sources", URL: "wss://" + addr + "/"})
+	w, err := t.startWorker(t.sourceCores, job{Role: "sources", URL: "wss://" + addr + "/"})
 	if err != nil {
 		return err
 	}
@@ -99,7 +101,7 @@ func (t *trial) startViewers(s *subject, addr string, viewers int) ([]*worker, e
 	var workers []*worker
 	for i := range processes {
 		first := viewers * i / processes
-		w, err := t.startWorker(job{
+		w, err := t.startWorker(t.viewerCores, job{
 			Role: "viewers", URL: fmt.Sprintf(s.urls[i%len(s.urls)], addr), Notices: s.notices,
 			Viewers: viewers*(i+1)/processes - first, FirstViewer: first, Groups: t.groups,
 		})
@@ -128,6 +130,7 @@ func (o *options) run(s *subject) (*result, error) {
 	}
 	defer claim.Close()
 	t := &trial{options: o, mesh: localmesh.New(o.hitless, dir), dir: dir, addr: addr}
+	t.sourceCores, t.probeCores, t.viewerCores = o.loadCores, o.loadCores, o.loadCores
 	defer t.mesh.Close()
 	server, addr, err := s.start(t)
 	if err != nil {
@@ -182,6 +185,9 @@ func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*re
 	}
 	slices.Sort(r.late)
 	r.missing = r.viewers*int(t.groups) - len(r.late)
+	if r.missing > 0 {
+		r.log = server.Log()
+	}
 	r.hop, err = t.hopTimes()
 	return r, err
 }
