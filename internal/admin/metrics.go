@@ -70,7 +70,7 @@ func (c collector) collectChannels(out samples) {
 	}
 	n := c.relay.Counters()
 	out.counter("groups_spliced_total", "Whole groups handed to a track's viewers.", n.Delivered)
-	out.counter("groups_skipped_total", "Groups that no source supplied in time.", n.Skipped)
+	out.counter("groups_skipped_total", "Groups that no source supplied in time, and that a viewer went without.", n.Skipped)
 	out.counter("groups_stale_total", "Whole groups dropped for their age before any viewer got them.", n.Stale)
 	out.counter("groups_shed_total", "Groups dropped at a full link.", n.Shed)
 	out.counter("hedges_total", "Times that a standby was asked to carry.", n.Hedges)

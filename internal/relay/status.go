@@ -35,8 +35,12 @@ func (r *Relay) Routes(channel string) []status.Route {
 // Tracks describes the tracks that the relay splices.
 func (r *Relay) Tracks() []status.Track { return read(r.engine, (*core.Node).Tracks) }
 
-// Counters returns the core's totals.
-func (r *Relay) Counters() status.Counters { return read(r.engine, (*core.Node).Counters) }
+// Counters returns the relay's totals.
+func (r *Relay) Counters() status.Counters {
+	c := read(r.engine, (*core.Node).Counters)
+	c.Skipped = r.hub.Stats().Skipped
+	return c
+}
 
 // Switches returns the latest switches, oldest first.
 func (r *Relay) Switches() []status.Switch { return r.switches.list() }

@@ -196,9 +196,6 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born, Doubt: doubt, Source: c.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
 
 	s.host.Counters.Delivered++
-	if o.started {
-		s.host.Counters.Skipped += uint64(g.Seq - o.next)
-	}
 	s.reportSwitch(now, c, g.Seq)
 	s.learnPace(now, g)
 	o.open, o.from, o.sent, o.gap = nil, nil, 0, time.Time{}

@@ -49,7 +49,7 @@ type Switch struct {
 // Counters only rise.
 type Counters struct {
 	Delivered uint64 `json:"delivered"` // groups spliced
-	Skipped   uint64 `json:"skipped"`   // groups that no source supplied in time
+	Skipped   uint64 `json:"skipped"`   // groups that no source supplied in time, and that a viewer went without
 	Stale     uint64 `json:"stale"`     // whole groups dropped for their age
 	Hedges    uint64 `json:"hedges"`    // times that a standby was asked to carry
 	Shed      uint64 `json:"shed"`      // groups dropped at a full link

@@ -227,3 +227,48 @@ func TestDoomedSecondCopyLeavesTheLineToTheNextGroup(t *testing.T) {
 		c.expect("0:cut@2.6s 0:stale@2.9s 1:fin@4.8s")
 	})
 }
+
+func TestOnlyGroupsThatAViewerWentWithoutCountAsSkipped(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		expect := func(want uint64) {
+			t.Helper()
+			if got := r.hub.Stats().Skipped; got != want {
+				r.Errorf("%d groups count as skipped, want %d", got, want)
+			}
+		}
+		left := r.connect(0, false)
+		left.subscribe("video", lite.Terms{})
+		sink := r.sinks["video"]
+		sink.Info(media.Info{Timescale: 1000})
+		play(sink, 0, 0)
+		left.Close(0, "")
+		play(sink, 4, 4)
+		r.connect(0, false).subscribe("video", lite.Terms{})
+		r.connect(0, true).subscribe("video", lite.Terms{Start: lite.At(4)})
+		play(sink, 5, 5)
+		expect(0)
+		play(sink, 8, 9)
+		expect(2)
+		r.sink("video") // as HLS does
+		play(sink, 11, 11)
+		expect(3)
+	})
+}
+
+func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, tight, joiner := r.sink("video"), r.connect(0, false), r.connect(0, false)
+		tight.subscribe("video", lite.Terms{MaxLatency: 2500 * ms})
+		time.AfterFunc(3700*ms, func() {
+			joiner.Subscribe(&stream{client: joiner}, lite.Subscribe{ID: 1, Path: "news", Track: "video"})
+		})
+		for seq := range media.Seq(2) {
+			g := open(sink, seq, frames)
+			g.Doubt = 500 * ms
+			sink.Deliver(g)
+		}
+		sleep(0)
+		tight.expect("0:fin@2s 1:fin@4s")
+		joiner.expect("1:fin@4s")
+	})
+}

@@ -56,6 +56,7 @@ type Stats struct {
 	Bytes   uint64
 	Stale   uint64 // skipped or reset for a viewer's budget
 	Cut     uint64 // reset in stream delivery because the source failed
+	Skipped uint64 // that no source supplied in time and some viewer went without, counted once
 	Refused uint64 // subscriptions and handshakes refused as overload
 }
 
@@ -75,11 +76,11 @@ type Hub struct {
 	viewers, subscriptions, streaming  atomic.Int64
 	cutOff                             atomic.Int64 // subscriptions that had groups, and whose track is now cut off
 	groups, bytes, stale, cut, refused atomic.Uint64
+	skipped                            atomic.Uint64
 
 	mu      sync.Mutex
 	tracks  map[trackKey]*track
-	guesses map[string][]*track // by channel, oldest first
-	guessed int                 // in all channels
+	guesses guesses
 	closed  bool
 }
 
@@ -99,7 +100,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),
 		tracks:    make(map[trackKey]*track),
-		guesses:   make(map[string][]*track),
+		guesses:   guesses{byChannel: map[string][]*track{}, known: map[string]struct{}{}},
 	}
 }
 
@@ -117,7 +118,7 @@ func (h *Hub) Stats() Stats {
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks,
 		Headroom: h.admission.headroom(), Window: window, Pace: pace, Jam: jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
-		Stale: h.stale.Load(), Cut: h.cut.Load(), Refused: h.refused.Load(),
+		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
 	}
 }
 
@@ -138,7 +139,7 @@ type hold struct {
 }
 
 // acquire holds a track, and starts it if nobody else has. asker is nil for the relay itself.
-func (h *Hub) acquire(asker *Viewer, channel, name string, budget time.Duration) (hold, error) {
+func (h *Hub) acquire(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
 	// A short budget is one viewer's problem, and must not make the core give up on the track.
 	budget = min(max(budget, media.DefaultBudget), media.MaxBudget)
 	key := trackKey{channel, name}
@@ -149,7 +150,7 @@ func (h *Hub) acquire(asker *Viewer, channel, name string, budget time.Duration)
 	case h.closed:
 		return hold{}, errHubClosed
 	case t == nil:
-		if err := h.makeRoom(asker, channel); err != nil {
+		if err := h.makeRoom(asker, key); err != nil {
 			return hold{}, err
 		}
 		t = newTrack(h, key, budget)

@@ -52,7 +52,7 @@ func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, bo
 	}
 	deadline := s.deadline(born)
 	rest, err := s.trial(seq, part, size, deadline)
-	doubt := rest / 8
+	doubt := rest / 16
 	if next := born.Add(2*s.track.look().period + nextLate); next.Sub(s.cursor.stalled) > resumeWithin {
 		doubt = -doubt
 	}

@@ -28,7 +28,8 @@ type cursor struct {
 	next   media.Seq // the lowest number that may still be sent
 	placed bool      // false until next means something: a joiner starts at the newest group
 
-	opened lite.Bound // the last group that had a stream
+	opened  lite.Bound // the last group that had a stream
+	awaited lite.Bound // the one after the last that was finished, or the first that was asked for
 
 	// The group under way, if stream is set.
 	stream  transport.SendStream
@@ -69,7 +70,7 @@ func (s *subscription) deadline(born time.Time) time.Time {
 	if s.track.isState {
 		return time.Now().Add(patience)
 	}
-	return born.Add(s.terms.MaxLatency - s.rtt/2 - lastMile)
+	return born.Add(s.terms.MaxLatency - s.rtt/2 - lastMile - s.doubt)
 }
 
 func (s *subscription) wants(seq media.Seq) bool {
@@ -212,6 +213,10 @@ func (s *subscription) sendWhole(g *media.Group, due time.Time) {
 		return
 	}
 	s.viewer.hub.groups.Add(1)
+	if awaited, ok := c.awaited.Seq(); ok && awaited < g.Seq {
+		s.track.countGaps(awaited, g.Seq)
+	}
+	c.awaited = lite.At(g.Seq + 1)
 	s.setStream(nil)
 	if c.took = max(time.Since(began), 1); how == finishConfirmed {
 		s.earnCredit()

@@ -14,6 +14,9 @@ import (
 // rttLifetime is how long a reading of the round trip is used, since each costs a system call.
 const rttLifetime = 5 * time.Second
 
+// usualPeriod stands for a group's length until that is known.
+const usualPeriod = 2 * time.Second
+
 // The states of a subscription's turn.
 const (
 	idle    int32 = iota
@@ -47,6 +50,7 @@ type subscription struct {
 	served   time.Time // it subscribed, or last had a group finished
 	rtt      time.Duration
 	rttAt    time.Time
+	doubt    time.Duration // held back from the budget, since groups may be older than is known
 	admitted bool
 	advice   advice
 	cursor   cursor
@@ -179,10 +183,10 @@ func (s *subscription) setTerms(terms lite.Terms) {
 		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
 	}
 	if start, ok := terms.Start.Seq(); ok {
-		s.cursor.next, s.cursor.placed = max(s.cursor.next, start), true
+		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
 	}
 	if max(terms.MaxLatency, media.DefaultBudget) != s.hold.budget {
-		if held, err := s.viewer.hub.acquire(s.viewer, s.track.key.channel, s.track.key.name, terms.MaxLatency); err == nil {
+		if held, err := s.viewer.hub.acquire(&s.viewer.guesser, s.track.key.channel, s.track.key.name, terms.MaxLatency); err == nil {
 			s.hold.release()
 			s.hold = held
 		}
@@ -196,6 +200,9 @@ func (s *subscription) step() (more bool) {
 		s.rtt, s.rttAt = s.viewer.Session.RTT(), s.queuedAt
 	}
 	v := s.track.look()
+	if g := v.latest(); g != nil {
+		s.doubt = media.Margin(g.Doubt, s.terms.MaxLatency, cmp.Or(v.period, usualPeriod))
+	}
 	switch {
 	case v.epoch != s.epoch:
 		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))

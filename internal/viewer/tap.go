@@ -32,6 +32,7 @@ func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
 	if err != nil {
 		return nil, err
 	}
+	held.taps.Add(1)
 	return &Tap{hold: held}, nil
 }
 
@@ -42,4 +43,9 @@ func (t *Tap) Snapshot() Snapshot {
 }
 
 // Close lets go of the track.
-func (t *Tap) Close() { t.once.Do(t.hold.release) }
+func (t *Tap) Close() {
+	t.once.Do(func() {
+		t.hold.taps.Add(-1)
+		t.hold.release()
+	})
+}

@@ -36,7 +36,7 @@ func (r *rescaler) group(g *media.Group) *media.Group {
 	if r.ratio == 0 {
 		return g
 	}
-	converted := &media.Group{Seq: g.Seq, Born: g.Born, Source: g.Source}
+	converted := &media.Group{Seq: g.Seq, Born: g.Born, Doubt: g.Doubt, Source: g.Source}
 	for _, f := range g.Frames {
 		f = r.frame(f)
 		converted.Frames, converted.Size = append(converted.Frames, f), converted.Size+len(f)

@@ -23,11 +23,12 @@ type track struct {
 	demand    port.Demand
 	holds     map[time.Duration]int // by budget
 	lingering *time.Timer
-	isGuess   bool
-	asker     *Viewer // who started it, while it is a guess
+	asked     time.Time // when it was started, while it is a guess
+	asker     *guesser  // and by whom
 
 	audience audience
 	size     atomic.Int64 // of the latest group
+	taps     atomic.Int32
 
 	// The latest group that a QUIC viewer was sent, with its frames in one buffer.
 	joinedMu   sync.Mutex
@@ -41,6 +42,7 @@ type track struct {
 	scale  rescaler      // of the open group
 	rhythm rhythm
 	view   view
+	gaps   gaps
 }
 
 // view is a track at one moment. A copy stays valid: the slices in it are only
@@ -90,7 +92,7 @@ func newTrack(h *Hub, key trackKey, budget time.Duration) *track {
 	return &track{
 		hub: h, key: key, isState: h.edge.IsState(key.name),
 		poked: make(chan struct{}, 1), dropped: make(chan struct{}),
-		holds: make(map[time.Duration]int), budget: budget,
+		holds: make(map[time.Duration]int), budget: budget, gaps: gaps{},
 		rhythm: rhythm{started: time.Now()},
 		view:   view{changed: make(chan struct{})},
 	}
@@ -178,7 +180,8 @@ func (t *track) Deliver(g *media.Group) {
 			v.groups = []*media.Group{g}
 			return
 		}
-		t.rhythm.observe(g, v.latest(), v.info, now)
+		previous := v.latest()
+		t.rhythm.observe(g, previous, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
 		kept := v.groups
 		for len(kept) > 0 && now.Sub(kept[0].Born) > t.budget {
@@ -186,6 +189,7 @@ func (t *track) Deliver(g *media.Group) {
 		}
 		// Copied, so that no array keeps a dropped group alive.
 		v.groups = append(slices.Clip(kept), g)
+		t.noteGap(v.groups, previous)
 	})
 }
 
@@ -197,6 +201,7 @@ func (t *track) Signal(c port.Condition, detail string) {
 			v.epoch++
 			v.groups, v.info = nil, t.source
 			v.open.cut()
+			clear(t.gaps)
 			t.rhythm = rhythm{started: time.Now()}
 		}
 	})

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
@@ -49,8 +47,8 @@ type Viewer struct {
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
-	misses    *rate.Limiter // guarded by Hub.mu; nil until it has had one
-	listeners []*listener   // guarded by Directory.mu
+	guesser   guesser     // guarded by Hub.mu
+	listeners []*listener // guarded by Directory.mu
 
 	mu   sync.Mutex
 	subs map[uint64]*subscription
@@ -92,7 +90,7 @@ func (v *Viewer) acquire(path, name string, budget time.Duration) (hold, lite.Co
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return hold{}, lite.CodeLimit, errors.New("the channel's path is empty, or it or the track's name is too long")
 	}
-	held, err := v.hub.acquire(v, channel, name, budget)
+	held, err := v.hub.acquire(&v.guesser, channel, name, budget)
 	if errors.Is(err, errHubClosed) {
 		return hold{}, lite.CodeDraining, err
 	}
