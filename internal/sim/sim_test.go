@@ -104,6 +104,18 @@ func TestAnEdgeThatIsCutOffSoonSaysSo(t *testing.T) {
 	}
 }
 
+func TestASlowAnswerIsNoCutOff(t *testing.T) {
+	r := pass(t, `links edge-left-a edge-mid:2 mid-right-a edge-far:5 far-a:5
+		source main a
+		1s watch edge
+		12s delay edge far 200ms for 5s
+		12.5s crash left
+		12.5s crash right`)
+	if r.CutOff != 0 {
+		t.Errorf("at %v, with a path whose links are all heard", r.CutOff)
+	}
+}
+
 func TestASeedRepeatsExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		var traces [2]strings.Builder

@@ -15,6 +15,8 @@ const (
 	endedAfter = 400 * time.Millisecond
 	// cutOffAfter is the least silence that goes with doubt about every path.
 	cutOffAfter = 200 * time.Millisecond
+	// slowAnswer is how long a new route may take to answer while all its links are heard.
+	slowAnswer = 600 * time.Millisecond
 	// A track with long groups is unavailable this long after one was due.
 	afterDue = 4 * time.Second
 	// lastChance is the further wait for a group that is on its way. It ends before
@@ -143,11 +145,11 @@ func (s *Splicer) isCutOff(now time.Time) bool {
 		if c.usable() && !c.report.Doubt && !c.waiting() || c.answered && !c.report.Doubt && c.live() {
 			return false
 		}
-		if c.usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.waiting() && !c.report.Doubt && now.Sub(c.created) < cutOffAfter) {
+		if c.usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.waiting() && !c.report.Doubt && now.Sub(c.created) < slowAnswer) {
 			s.lookAgain(now)
 			return s.condition.now == port.CutOff && !c.answered
 		}
-		lost = lost || c.cutOff()
+		lost = lost || c.cutOff() || c.waiting() && s.condition.now == port.CutOff // only an answer ends it
 	}
 	return lost
 }
