@@ -15,6 +15,9 @@ type burst struct {
 // minFrameStep is less than any real frame lasts.
 const minFrameStep = 2 * time.Millisecond
 
+// undated reports whether the group's start can only be estimated.
+func (b *burst) undated() bool { return b.frames > 1 }
+
 func (b *burst) frame(g *group, opening bool) {
 	if opening && g.last-g.first <= time.Duration(b.frames)*minFrameStep+backlogWindow/4 {
 		b.frames, b.span = b.frames+1, g.last-g.first

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,8 +29,15 @@ const cadenceGroups = 7
 func (c *cadence) finish(g *group) (short bool) {
 	span := c.span(g)
 	c.lastSeq, c.lastFirst, c.lastAt = g.seq, g.first, g.arrived
+	if g.opening && g.frames > 1 {
+		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
+	}
 	if c.steady && c.frames > 1 && g.frames < c.frames {
-		short = c.exact() && !g.seamless || span < c.period*9/10
+		short = c.exact() && !g.seamless || cmp.Or(g.length(), span) < c.period*9/10
+	}
+	if g.burst.undated() {
+		c.period = cmp.Or(c.period, span) // a guess, until there is a measure
+		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
 	if span <= 0 || g.frames > 1 && span < time.Duration(g.frames)*minFrameStep || span < c.period/2 && g.arrived.Sub(g.born) > c.period+lateAt {
@@ -62,19 +70,26 @@ func (c *cadence) exact() bool {
 // frameSized reports whether the track has a group for each frame, as sound often does.
 func (c *cadence) frameSized() bool { return c.frames < 2 && c.period < minNumberPeriod }
 
-// span is how long g lasts, or 0 if that can't be told.
+// span measures the length of a group, or returns 0. From one start to the next is best,
+// as the errors of frames that were stamped on arrival then don't add up.
 func (c *cadence) span(g *group) time.Duration {
-	if g.last > g.first {
-		inside := g.last - g.first
-		return inside + inside/time.Duration(g.frames-1)
+	follows := !c.lastAt.IsZero() && g.seq == c.lastSeq+1 && g.frames > 0
+	switch step := g.first - c.lastFirst; {
+	case follows && step > 0:
+		return step
+	case follows && g.length() == 0:
+		return g.arrived.Sub(c.lastAt) // the timestamps say nothing
+	default:
+		return g.length()
 	}
-	if c.lastAt.IsZero() || g.seq != c.lastSeq+1 || g.frames == 0 {
+}
+
+// length is how long g lasts by its own frames, or 0 if they don't tell.
+func (g *group) length() time.Duration {
+	if g.moves == 0 {
 		return 0
 	}
-	if step := g.first - c.lastFirst; step > 0 {
-		return step
-	}
-	return g.arrived.Sub(c.lastAt) // the timestamps say nothing
+	return g.last - g.first + (g.last-g.first)/time.Duration(g.moves)
 }
 
 func median[T int | time.Duration](values []T) T {

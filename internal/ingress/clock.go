@@ -139,7 +139,9 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 		born = at
 	}
 	if g.seq == c.seq {
-		c.seqAt, c.frames = born, g.frames
+		if c.frames = g.frames; !g.burst.undated() { // an estimate that errs must not make later groups late
+			c.seqAt = born
+		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
 	}
 	return born

@@ -181,10 +181,13 @@ func TestFirstGroupStampedAsSentIsDatedByItsLaterFrames(t *testing.T) {
 
 func TestABacklogStampedAsSentTeachesNoPeriod(t *testing.T) {
 	b := newBench(t)
-	b.play(9, 10)
-	for seq := media.Seq(10); seq < 14; seq++ {
+	for seq := media.Seq(9); seq < 14; seq++ {
+		step := time.Millisecond
+		if seq == 9 {
+			step = interval
+		}
 		b.source.Begin(b.now, "video", seq)
-		b.sendStamped(seq, new(int64), frames, time.Millisecond)
+		b.sendStamped(seq, new(int64), frames, step)
 		b.source.End(b.now, "video", seq)
 	}
 	if b.wait(time.Second); b.hold.Report().Period != period {

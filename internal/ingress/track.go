@@ -54,7 +54,9 @@ type track struct {
 type group struct {
 	seq       media.Seq
 	frames    int
+	moves     int // of its frames, those stamped apart from the one before, and so not in its batch
 	burst     burst
+	opening   bool // it came in a subscription's opening burst
 	announced bool // Begin has gone out, which waits for the first timestamp
 	ended     bool // End is waiting for the backlog window, or until heldUntil
 	heldUntil time.Time
@@ -136,6 +138,9 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	}
 	g.ticks += delta
 	stamp := toDuration(g.ticks, k.report.Info.Timescale)
+	if g.frames > 0 && toDuration(delta, k.report.Info.Timescale).Abs() >= minFrameStep/2 {
+		g.moves++
+	}
 	if g.frames++; g.frames == 1 {
 		g.first, g.last = stamp, stamp
 		k.closeSeam(now, g)
@@ -162,6 +167,7 @@ func (k *track) announce(now time.Time, g *group) {
 	if k.firstData.IsZero() {
 		k.firstData = now
 	}
+	g.opening = now.Sub(k.firstData) < backlogWindow
 	if k.report.Life == 0 && (g.seq < k.debt.seq || now.Sub(k.debt.at) > LateForGood) {
 		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
 	}

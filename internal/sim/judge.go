@@ -240,13 +240,13 @@ func (v *viewer) judgeAge(d *delivery) {
 // leadingSkew is the skew of the source that sets the live edge for a group. One that
 // has stopped goes on setting it until the others have been without it for lateForGood.
 func (v *viewer) leadingSkew(d *delivery) time.Duration {
-	skew, dist := v.latest, v.Shortest(v.relay.Host, (*simnet.Link).Working)
+	skew, dist := max(v.latest, d.source.shownSkew()), v.Shortest(v.relay.Host, (*simnet.Link).Working)
 	for _, s := range v.sources {
 		counted := s.tracks[v.track].countedAt
 		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood-2*v.period
 		calm := len(v.struck) == 0 && dist[s.host.Index].Hops >= 0
 		if s == d.source && s.healthy(v.track) || (lately || calm) && s.numberOf(d.group) == int(d.seq) {
-			skew = min(skew, s.skew)
+			skew = min(skew, s.shownSkew())
 		}
 	}
 	return skew

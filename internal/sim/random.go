@@ -13,7 +13,9 @@ import (
 // Random returns the script for a seed: 3 to 8 relays, 1 to 3 sources, viewers
 // who come and go, and up to 6 faults, alone, at once or during another's recovery.
 func Random(seed uint64) string {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), unstamped: map[string]bool{}}
+	// A stream of its own, so that the rest of a seed's script stays as it was.
+	kinds := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 	relays := 3 + g.IntN(6)
 	// Even the longest path of such links is within the targets' 80 ms round trip.
 	g.top = simnet.Random(g.Rand, relays, g.IntN(2*relays), 40*time.Millisecond/time.Duration(relays-1))
@@ -22,12 +24,17 @@ func Random(seed uint64) string {
 	}
 	g.line("jitter %v", pick(g, 0, 2*time.Millisecond, 10*time.Millisecond))
 	g.audio = g.IntN(4) == 0
-	g.line("groups %s%s", pick(g, "2s 20", "2s 20", "2s 50", "1s 10", "500ms 10"), map[bool]string{true: " audio"}[g.audio])
+	shape := pick(g, shape{2 * time.Second, 20}, shape{2 * time.Second, 20}, shape{2 * time.Second, 50}, shape{time.Second, 10}, shape{time.Second / 2, 10})
+	g.line("groups %v %d%s", shape.period, shape.frames, only(g.audio, " audio"))
 	g.sources = []string{"main", "spare", "third"}[:pick(g, 1, 2, 2, 2, 2, 2, 2, 3)]
 	for _, name := range g.sources {
-		g.line("source %s %s cost %d skew %v%s%s", name, g.relay(), g.IntN(3),
-			pick(g, 0, g.between(0, 500*time.Millisecond)), pick(g, "", "", "", "", "", " batch 2", " batch 5", " batch 10"),
-			pick(g, "", "", " jitter 10ms", " jitter 35ms"))
+		host, cost, skew := g.relay(), g.IntN(3), pick(g, 0, g.between(0, maxSkew))
+		batch, jitter := pick(g, 1, 1, 1, 1, 1, 2, 5, 10), pick(g, 0, 0, 10*time.Millisecond, 35*time.Millisecond)
+		// Without timestamps, the wait for a batch is part of the skew.
+		unstamped := kinds.IntN(4) == 0 && skew+jitter+shape.period*time.Duration(batch-1)/time.Duration(shape.frames) <= maxSkew
+		g.unstamped[name] = unstamped
+		g.line("source %s %s cost %d skew %v%s%s%s", name, host, cost, skew,
+			only(batch > 1, fmt.Sprint(" batch ", batch)), only(jitter > 0, fmt.Sprint(" jitter ", jitter)), only(unstamped, " unstamped"))
 	}
 	for i, r := range g.Perm(relays)[:1+g.IntN(3)] {
 		if i == 0 {
@@ -45,13 +52,30 @@ func Random(seed uint64) string {
 	return g.script.String()
 }
 
+// maxSkew is how far apart the targets allow sources to be.
+const maxSkew = 500 * time.Millisecond
+
+// shape is a group's length and frames.
+type shape struct {
+	period time.Duration
+	frames int
+}
+
+func only(wanted bool, text string) string {
+	if wanted {
+		return text
+	}
+	return ""
+}
+
 type generator struct {
 	*rand.Rand
-	script  strings.Builder
-	top     simnet.Topology
-	sources []string
-	audio   bool
-	counts  int
+	script    strings.Builder
+	top       simnet.Topology
+	sources   []string
+	unstamped map[string]bool
+	audio     bool
+	counts    int
 }
 
 func pick[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
@@ -90,6 +114,10 @@ func (g *generator) fault() string {
 	if g.audio {
 		track = pick(g, "video", "audio")
 	}
+	halve := "halve "
+	if g.unstamped[source] {
+		halve = "stall " // without timestamps, half speed can't be told from longer groups
+	}
 	span := g.span()
 	maybeForGood, jump := pick(g, span, span, span, ""), pick(g, "", " jump")
 	return pick(g,
@@ -97,7 +125,7 @@ func (g *generator) fault() string {
 		"drop "+source+span,
 		"exit "+source+maybeForGood,
 		"stall "+source+jump+maybeForGood,
-		"halve "+source+jump+span,
+		halve+source+jump+span,
 		fmt.Sprint("lag ", source, " ", pick(g, g.between(0, 3*time.Second), g.between(3*time.Second, 12*time.Second)), jump, maybeForGood),
 		"truncate "+source+pick(g, "", " finish"),
 		"flap "+source+" for "+g.between(5*time.Second, 40*time.Second).String(),

@@ -229,6 +229,15 @@ func (s *source) pump(t int) {
 	}
 }
 
+// shownSkew is when the source's groups can be seen to begin. Without timestamps that
+// is when their first frames are sent.
+func (s *source) shownSkew() time.Duration {
+	if s.unstamped {
+		return s.skew + s.frameTime(s.batch-1) + s.wobble
+	}
+	return s.skew
+}
+
 func (s *source) numberOf(group int) int {
 	if s.offset == 0 {
 		return firstSeq + group

@@ -26,6 +26,7 @@ type output struct {
 	next    media.Seq // lower numbers are settled for good
 	last    mark
 	at      time.Time // when last was delivered
+	frames  int       // in the latest group that was not short
 	info    media.Info
 	gap     time.Time // since when a later group has been waiting for next
 	stale   media.Seq // one past the highest group counted as stale
@@ -140,7 +141,7 @@ func (s *Splicer) better(c *candidate, g *feed.Copy, from *candidate, best *feed
 // short reports whether a copy was finished early. An ingress can't tell until
 // it has seen a few of its source's groups.
 func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
-	return g.Short || g.Whole && s.edge.steady && !c.report.Steady && s.frameTime > 0 && time.Duration(len(g.Frames)+1)*s.frameTime < s.edge.period
+	return g.Short || g.Whole && s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames
 }
 
 // skipsFresh reports whether going on with g would pass over a group that could still be
@@ -198,6 +199,9 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
 	s.learnPace(now, g)
+	if !s.short(c, g) {
+		o.frames = len(g.Frames)
+	}
 	o.open, o.from, o.sent, o.gap = nil, nil, 0, time.Time{}
 	o.started, o.next, o.last, o.at, s.edge.supplier = true, g.Seq+1, mark{g.Seq, born}, now, g.Life
 	s.condition.since, s.condition.pathLost = now, false
