@@ -132,7 +132,7 @@ func (t *trial) classify(f *plan.Fault, detour bool) class {
 		return untouched
 	case f.Do == scenario.Exit || f.Do == scenario.Drain:
 		return planned
-	case inMesh(f) && w.best(t.Channel, t.track, relay, f.At) == nil:
+	case inMesh(f) && severs(f) && w.best(t.Channel, t.track, relay, f.At) == nil:
 		return ownSilent
 	}
 	switch f.Do {
