@@ -1,9 +1,33 @@
 // The example page of web/, whose own relay fails.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Page } from "playwright-core";
 import { startBrowser, transports } from "./harness/browser.ts";
 import { followVideo } from "./harness/playback.ts";
-import { channel, startStudio } from "./harness/studio.ts";
+import { within } from "./harness/process.ts";
+import { channel, groupSeconds, startStudio } from "./harness/studio.ts";
+
+/** The promises assume a player with this margin. The example's own can be half a second more. */
+const marginMs = 1000;
+
+/** Starts noting when the page lists each group of video, and returns a function that reads their spread against the channel's clock. */
+async function timeGroups(page: Page): Promise<() => Promise<number>> {
+  const offsets = await within("the page to answer", page.evaluateHandle((groupMs) => {
+    const offsets: number[] = [];
+    new MutationObserver((changes) => {
+      for (const line of changes.flatMap(({ addedNodes }) => [...addedNodes])) {
+        const sequence = /^video.*group (\d+)/.exec(line.textContent ?? "")?.[1];
+        if (sequence) offsets.push(Date.now() - Number(sequence) * groupMs);
+      }
+    }).observe(document.body, { childList: true, subtree: true });
+    return offsets;
+  }, groupSeconds * 1000));
+  return async () => {
+    const all = await within("the page to answer", offsets.jsonValue());
+    assert.ok(all.length >= 3, "groups were timed");
+    return Math.max(...all) - Math.min(...all);
+  };
+}
 
 for (const [fault, signal] of [["killed", "SIGKILL"], ["paused", "SIGSTOP"], ["drained", "SIGTERM"]] as const) {
   test(`the example plays on when its relay is ${fault}`, async (t) => {
@@ -13,7 +37,7 @@ for (const [fault, signal] of [["killed", "SIGKILL"], ["paused", "SIGSTOP"], ["d
     const path = `web/example/?channel=${channel}&relays=${relays.map(({ listen }) => `http://${listen}`).join("+")}`;
     const players = await Promise.all(transports.map(async (name) => {
       const page = await open(name, path, name);
-      return { name, page, playOn: await followVideo(t, name, page) };
+      return { name, page, playOn: await followVideo(t, name, page), spread: await timeGroups(page) };
     }));
     await midGroup();
     // A page that had to wait for the channel has asked several relays, and kept the quickest.
@@ -22,9 +46,11 @@ for (const [fault, signal] of [["killed", "SIGKILL"], ["paused", "SIGSTOP"], ["d
     for (const victim of victims) victim.process.kill(signal);
     const failed = (relay?: string): boolean => victims.some(({ listen }) => listen === relay);
 
-    await Promise.all(players.map(async ({ name, page, playOn }) => {
+    await Promise.all(players.map(async ({ name, page, spread, playOn }) => {
       await playOn(7);
-      const events = (await page.locator("li").allTextContents()).reverse();
+      const late = await spread();
+      assert.ok(late <= marginMs, `a group came ${late} ms later than the earliest`);
+      const events = (await within("the page to answer", page.locator("li").allTextContents())).reverse();
       for (const track of ["video", "audio"]) {
         const groups = events.filter((line) => line.startsWith(track)).map((line) => {
           const [, sequence, relay, age] = /group (\d+) from \w+ via (\S+), (\d+) ms old/.exec(line) ?? assert.fail(line);

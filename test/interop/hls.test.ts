@@ -9,14 +9,15 @@ import { until } from "./harness/process.ts";
 import { channel, sourceFaults, startStudio } from "./harness/studio.ts";
 
 const url = (relay: Relay, file: string): string => `http://${relay.listen}/hls/${channel}/${file}`;
-const text = async (relay: Relay, file: string): Promise<string> => (await fetch(url(relay, file))).text();
+const get = (relay: Relay, file: string): Promise<Response> => fetch(url(relay, file), { signal: AbortSignal.timeout(40_000) });
+const text = async (relay: Relay, file: string): Promise<string> => (await get(relay, file)).text();
 
 /** A relay that has never carried the channel serves what the other has listed. */
 async function assertColdRelayAnswers(warm: Relay, cold: Relay): Promise<void> {
   const segments = (await text(warm, "video.list.m3u8")).split("\n").filter((line) => line.endsWith(".m4s"));
   assert.equal(segments.length, 5);
   for (const segment of segments) {
-    const response = await fetch(url(cold, segment));
+    const response = await get(cold, segment);
     assert.equal(response.status, 200, segment);
     assert.equal(Buffer.from(await response.arrayBuffer()).toString("latin1", 4, 8), "moof");
   }

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Relay, startMesh, untilRoutes } from "./harness/mesh.ts";
-import { hitless, jsonLines, start, until } from "./harness/process.ts";
+import { hitless, jsonLines, start, until, within } from "./harness/process.ts";
 import type { Line } from "./peers/library.ts";
 
 const channel = "news/one";
@@ -68,7 +68,7 @@ describe("the library", { concurrency: 4 }, () => {
     await sleep(500);
     const last = Math.floor(Date.now() / groupMs);
     source.kill("SIGTERM");
-    await once(viewer, "close");
+    await within("the viewer to exit", once(viewer, "close"));
     assert.deepEqual(lines.slice(-2).map(({ type }) => type), ["group", "ended"]);
     assert.ok((lines.at(-2)?.sequence ?? 0) >= last);
   });

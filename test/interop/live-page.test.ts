@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { launch } from "./harness/browser.ts";
 import { type Relay, startMesh, untilRoutes } from "./harness/mesh.ts";
-import { artifact, hitless, type Process, start } from "./harness/process.ts";
+import { artifact, hitless, type Process, start, within } from "./harness/process.ts";
 
 test("the live page follows a failover, and keeps names as text", async (t) => {
   const mesh = await startMesh(t);
@@ -17,28 +17,28 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await untilRoutes(mesh.edge, "news/one", 2);
   const viewer = start(t, "viewer", hitless, ["watch", "--lines", "--relay", `ws://${mesh.edge.listen}`, "news/one"]);
   // There is no switch to show unless main has supplied a group.
-  assert.match(String(await once(viewer.stdout, "data")), /source=main/);
+  assert.match(String(await within("a first group", once(viewer.stdout, "data"))), /source=main/);
 
-  const browser = await launch();
-  t.after(() => browser.close());
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
+  const browser = await launch(t);
+  const page = await within("a new page", browser.newPage({ viewport: { width: 1280, height: 900 } }));
   const [errors, origins] = [[] as string[], new Set<string>()];
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("request", (request) => origins.add(new URL(request.url()).host));
   await page.goto(`http://${mesh.edge.admin}/`);
   const sees = (selector: string, text?: string): Promise<void> => page.locator(selector, { hasText: text }).first().waitFor({ state: "attached" });
+  const count = (selector: string): Promise<number> => within("the page to answer", page.locator(selector).count());
 
   await sees(".channel:has(.no_standby)", hostile);
   await sees("#map .source", hostile);
-  assert.equal(await page.locator("img").count(), 0);
+  assert.equal(await count("img"), 0);
 
   await page.locator(".channel", { hasText: "news/one" }).click();
   await sees("#map .source.active", "main");
   await sees(".channel .route:has(.active)", "ingressA → transitA → edge");
   await sees(".channel .route:has(.standby)", "ingressB → transitB → edge");
-  assert.equal(await page.locator("#map .relay").count(), 6);
-  assert.equal(await page.locator("#map .link").count(), 8);
-  assert.equal(await page.locator("#map .route").count(), 2);
+  assert.equal(await count("#map .relay"), 6);
+  assert.equal(await count("#map .link"), 8);
+  assert.equal(await count("#map .route"), 2);
 
   main.kill("SIGKILL");
   await sees("#switches tr", "main → backup");

@@ -1,7 +1,7 @@
 // The stock browser publisher, which speaks moq-lite-04 over WebTransport, seen by the stock player across the mesh.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startBrowser } from "./harness/browser.ts";
+import { inPage, startBrowser } from "./harness/browser.ts";
 import { startMesh } from "./harness/mesh.ts";
 import { artifact, until } from "./harness/process.ts";
 
@@ -13,7 +13,7 @@ test("moq-publish reaches moq-watch", async (t) => {
   const player = await open("player", `test/interop/pages/watch.html?url=http://${mesh.edge.listen}/?delivery=stream&name=camera`);
 
   const span = (timestamps: number[]): number => (timestamps.at(-1) ?? 0) - (timestamps[0] ?? 0);
-  const decoded = () => player.evaluate(() => observed.decoded);
+  const decoded = () => inPage(player, () => observed.decoded);
   await until("5 s of picture and sound", async () => Object.values(await decoded()).every((kind) => span(kind) > 5000));
   await player.screenshot({ path: artifact(t, "player.png") });
   const { video, audio } = await decoded();

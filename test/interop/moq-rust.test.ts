@@ -6,7 +6,7 @@ import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { decode, type Decoder } from "./harness/decode.ts";
 import { startMesh, untilRoutes } from "./harness/mesh.ts";
-import { type Process, start } from "./harness/process.ts";
+import { type Process, start, within } from "./harness/process.ts";
 import { channel, sourceFaults, startEncoder, startStudio } from "./harness/studio.ts";
 
 const skip = spawnSync("moq", ["--version"]).error && "moq is not on PATH";
@@ -51,7 +51,7 @@ describe("the Rust client", { skip, concurrency: true }, () => {
       const { viewer, ffmpeg } = watch(t, `${scheme}://${mesh.edge.listen}/`);
       await sleep(7000);
       encoder.stdin.write("q");
-      assert.deepEqual(await once(viewer, "exit"), [0, null]);
+      assert.deepEqual(await within("the viewer to exit", once(viewer, "exit")), [0, null]);
       await ffmpeg.assertWhole(6);
     });
   }

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
-import { sourceOnScreen, startBrowser, transports } from "./harness/browser.ts";
+import { inPage, sourceOnScreen, startBrowser, transports } from "./harness/browser.ts";
 import { artifact, until } from "./harness/process.ts";
 import { channel, frameRate, sourceFaults, startStudio } from "./harness/studio.ts";
 
@@ -13,11 +13,11 @@ const inStepMs = 200;
 const audioFrameMs = 1024 / 48;
 
 const steps = (values: number[]): number[] => values.slice(1).map((value, i) => value - (values[i] ?? NaN));
-const position = (page: Page): Promise<number> => page.evaluate(() => observed.shown.at(-1)?.video ?? 0);
+const position = (page: Page): Promise<number> => inPage(page, () => observed.shown.at(-1)?.video ?? 0);
 
 async function check(t: TestContext, name: string, page: Page, from: number): Promise<void> {
   await until("8 s more of pictures", async () => (await position(page)) > from + 8000);
-  const all = await page.evaluate(() => observed);
+  const all = await inPage(page, () => observed);
   await page.screenshot({ path: artifact(t, `${name}.png`) });
   const [video, audio] = [all.decoded.video.filter((ts) => ts >= from), all.decoded.audio.filter((ts) => ts >= from)];
   const shown = all.shown.filter((picture) => picture.video >= from);
@@ -43,7 +43,7 @@ for (const [fault, inflict] of Object.entries(sourceFaults)) {
     const path = `test/interop/pages/watch.html?url=http://${studio.mesh.edge.listen}/&name=${channel}`;
     const players = await Promise.all(transports.map(async (name) => ({ name, page: await open(name, path, name) })));
     for (const { name, page } of players) {
-      await until(`${name} to play`, () => page.evaluate(() => observed.shown.length > 15 && !!observed.shown.at(-1)?.audio));
+      await until(`${name} to play`, () => inPage(page, () => observed.shown.length > 15 && !!observed.shown.at(-1)?.audio));
       await until(`${name} to show source a`, async () => (await sourceOnScreen(page)) === "a");
     }
     await studio.midGroup();

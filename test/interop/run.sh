@@ -20,4 +20,5 @@ if (($# == 0)); then
 fi
 
 # A browser test plays in real time, and needs about two cores to do so.
-node --test --test-reporter=spec --test-timeout=180000 --test-concurrency="$((($(nproc) + 1) / 2))" "$@"
+# Every wait is bounded, and a test that timed out may leave a browser that must not keep Node alive.
+node --test --test-reporter=spec --test-timeout=180000 --test-force-exit --test-concurrency="$((($(nproc) + 1) / 2))" "$@"

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import type { TestContext } from "node:test";
 import * as esbuild from "esbuild";
 import { type Browser, chromium, type Page } from "playwright-core";
-import { artifact } from "./process.ts";
+import { artifact, within } from "./process.ts";
 
 export const transports = ["webtransport", "websocket"] as const;
 export type Transport = (typeof transports)[number];
@@ -20,34 +20,43 @@ export async function startBrowser(t: TestContext, scripts: string[]): Promise<O
   const bundler = await esbuild.context({
     absWorkingDir: root, entryPoints: scripts, bundle: true, format: "esm", outbase: ".", outdir: ".", write: false, logLevel: "error",
   });
-  t.after(() => bundler.dispose());
-  const { port } = await bundler.serve({ host: "127.0.0.1", port: 0, servedir: root });
-  const browser = await launch();
-  t.after(() => browser.close());
+  // Hooks run in order, and the browser must let go of the server first.
+  const browser = await launch(t);
+  t.after(() => within("the bundler to stop", bundler.dispose()));
+  const { port } = await within("the bundler to serve", bundler.serve({ host: "127.0.0.1", port: 0, servedir: root }));
 
   return async (name, path, transport) => {
-    const page = await browser.newPage({ viewport: { width: 800, height: 720 } });
+    const page = await within("a new page", browser.newPage({ viewport: { width: 800, height: 720 } }));
     const log = createWriteStream(artifact(t, `${name}.log`));
     page.on("console", (message) => log.write(`${new Date().toISOString()} ${message.text()}\n`));
+    page.on("crash", () => t.diagnostic(`the page ${name} crashed`));
     page.on("pageerror", (error) => log.write(`uncaught: ${error.message}\n`));
     // Each stands for a browser or network that has only the other, so the test knows which was used.
-    if (transport === "websocket") await page.addInitScript("delete globalThis.WebTransport");
-    if (transport === "webtransport") await page.addInitScript("delete globalThis.WebSocket; delete globalThis.WebSocketStream");
+    if (transport === "websocket") await within("a script", page.addInitScript("delete globalThis.WebTransport"));
+    if (transport === "webtransport") await within("a script", page.addInitScript("delete globalThis.WebSocket; delete globalThis.WebSocketStream"));
     await page.goto(`http://127.0.0.1:${port}/${path}`);
     return page;
   };
 }
 
-export function launch(): Promise<Browser> {
-  return chromium.launch({
+/** Starts a browser that ends with the test. */
+export async function launch(t: TestContext): Promise<Browser> {
+  const browser = await chromium.launch({
     executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
     args: ["--autoplay-policy=no-user-gesture-required", "--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"],
   });
+  t.after(() => within("the browser to close", browser.close()));
+  return browser;
+}
+
+/** Runs a function in a page. Playwright would wait for a frozen one for ever. */
+export function inPage<T>(page: Page, run: () => T): Promise<T> {
+  return within("the page to answer", page.evaluate(run));
 }
 
 /** Which source the page's picture is from, by the colour of its corner. Undefined while there is no picture. */
 export function sourceOnScreen(page: Page): Promise<"a" | "b" | undefined> {
-  return page.evaluate(() => {
+  return inPage(page, () => {
     const picture = document.querySelector<HTMLVideoElement | HTMLCanvasElement>("video, canvas");
     const context = new OffscreenCanvas(8, 8).getContext("2d");
     if (!picture || !context) return undefined;
@@ -70,7 +79,7 @@ export interface Playback {
 
 /** Starts recording a page's video element, and returns a function that reads the record. */
 export async function recordVideo(page: Page): Promise<() => Promise<Playback>> {
-  const read = await page.locator("video").evaluateHandle((video: HTMLVideoElement) => {
+  const read = await within("the page to answer", page.locator("video").evaluateHandle((video: HTMLVideoElement) => {
     const interruptions: string[] = [];
     for (const type of ["waiting", "seeking", "error"]) video.addEventListener(type, () => interruptions.push(type));
     const [time, frames] = [video.currentTime, video.getVideoPlaybackQuality().totalVideoFrames];
@@ -80,8 +89,8 @@ export async function recordVideo(page: Page): Promise<() => Promise<Playback>> 
       interruptions,
       ranges: video.buffered.length,
     });
-  });
-  return () => read.evaluate((get) => get());
+  }));
+  return () => within("the page to answer", read.evaluate((get) => get()));
 }
 
 /** Whether a page's video element is playing, and has been for a second. */

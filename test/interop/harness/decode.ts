@@ -1,7 +1,7 @@
 // ffmpeg as the judge of a stream: it must decode without complaint, and lack no frame.
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
-import { finish, type Process, start } from "./process.ts";
+import { finish, type Process, start, within } from "./process.ts";
 import { frameRate } from "./studio.ts";
 
 export interface Decoder {
@@ -18,7 +18,7 @@ export function decode(t: TestContext, input: string): Decoder {
   return {
     process,
     assertWhole: async (seconds) => {
-      const { code, stdout, stderr } = await finished;
+      const { code, stdout, stderr } = await within("ffmpeg to exit", finished);
       assert.deepEqual({ code, stderr }, { code: 0, stderr: "" });
       const [video, audio] = [timestamps(stdout, 0), timestamps(stdout, 1)];
       t.diagnostic(`ffmpeg: ${video.length} pictures, ${audio.length} audio frames`);

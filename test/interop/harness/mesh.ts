@@ -4,7 +4,7 @@ import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { createServer } from "node:net";
 import type { TestContext } from "node:test";
-import { hitless, type Process, start, until } from "./process.ts";
+import { hitless, type Process, start, until, within } from "./process.ts";
 
 export interface Relay {
   process: Process;
@@ -64,8 +64,8 @@ async function freeAddress(): Promise<string> {
 
 /** A channel's routes at a relay, best first. */
 export async function routes(relay: Relay, channel: string): Promise<Route[]> {
-  const response = await fetch(`http://${relay.admin}/routes?channel=${channel}`);
-  return (await response.json()) as Route[];
+  const response = await within("routes", fetch(`http://${relay.admin}/routes?channel=${channel}`));
+  return (await within("routes", response.json())) as Route[];
 }
 
 /** Waits until a relay lists that many routes for the channel. */

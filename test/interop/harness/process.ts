@@ -1,6 +1,5 @@
 // Child processes that end with the test that started them.
 import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
-import { once } from "node:events";
 import { createWriteStream, mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -21,7 +20,10 @@ export function artifact(t: TestContext, name: string): string {
 
 /** Starts a program. Its standard error goes to NAME.log among the test's artifacts. */
 export function start(t: TestContext, name: string, command: string, args: string[]): Process {
-  const child = spawn(command, args);
+  const child = spawn(command, args, { signal: t.signal, killSignal: "SIGKILL" }); // An earlier hook that fails skips the one below.
+  child.on("error", (error) => {
+    if (!t.signal.aborted) throw error;
+  });
   child.stderr.pipe(createWriteStream(artifact(t, `${name}.log`)));
   child.stdin.on("error", () => undefined); // Tests kill the readers of pipes.
   t.after(() => child.kill("SIGKILL"));
@@ -33,7 +35,7 @@ export async function finish(child: Process): Promise<{ code: number | null; std
   const output = { stdout: "", stderr: "" };
   child.stdout.on("data", (chunk: Buffer) => (output.stdout += chunk.toString()));
   child.stderr.on("data", (chunk: Buffer) => (output.stderr += chunk.toString()));
-  await once(child, "close");
+  await new Promise((resolve) => child.once("close", resolve));
   return { code: child.exitCode, ...output };
 }
 
@@ -44,10 +46,26 @@ export function jsonLines<T>(child: Process): T[] {
   return lines;
 }
 
-/** Polls until check holds. The limit only ends a test that has already failed. */
-export async function until(what: string, check: () => boolean | Promise<boolean>, limit = 40_000): Promise<void> {
-  const deadline = performance.now() + limit;
-  while (!(await check())) {
+/** How long anything may take. It only ends a test that has already failed. */
+const patience = 40_000;
+
+/** Bounds a wait that has no limit of its own, and names it if that is reached. */
+export async function within<T>(what: string, wait: Promise<T>, limit = patience): Promise<T> {
+  const over = new AbortController();
+  const timeout = sleep(limit, undefined, { signal: over.signal }).then(() => {
+    throw new Error(`timed out waiting for ${what}`);
+  });
+  try {
+    return await Promise.race([wait, timeout]);
+  } finally {
+    over.abort();
+  }
+}
+
+/** Polls until check holds. A check that never answers is held to the same limit. */
+export async function until(what: string, check: () => boolean | Promise<boolean>): Promise<void> {
+  const deadline = performance.now() + patience;
+  while (!(await within(what, Promise.resolve(check()), Math.max(deadline - performance.now(), 0)))) {
     if (performance.now() > deadline) throw new Error(`timed out waiting for ${what}`);
     await sleep(50);
   }
