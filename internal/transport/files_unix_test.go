@@ -5,6 +5,7 @@ package transport_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -14,7 +15,7 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-func TestTheLastFilesAreKeptForPeers(t *testing.T) {
+func TestTheLastFilesAreKeptForPeersAndSources(t *testing.T) {
 	// The limit is the whole process's, so the test lowers it in one of its own.
 	const child = "HITLESS_TEST_FEW_FILES"
 	if os.Getenv(child) == "" {
@@ -25,7 +26,7 @@ func TestTheLastFilesAreKeptForPeers(t *testing.T) {
 		}
 		return
 	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 200, Max: 200}); err != nil {
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 400, Max: 400}); err != nil {
 		t.Fatal(err)
 	}
 	store, peers := auth.Dev("dev"), make(chan *tls.Conn, 1)
@@ -41,10 +42,13 @@ func TestTheLastFilesAreKeptForPeers(t *testing.T) {
 	admitted := -1
 	for err == nil {
 		admitted++
-		_, err = dialer.Dial(context.Background(), "tls://"+l.Addr().String())
+		_, err = dialer.DialFor(context.Background(), "tls://"+l.Addr().String(), transport.Move)
 	}
-	if admitted < 80 {
+	if admitted < 170 || !errors.Is(err, transport.ErrBusy) {
 		t.Fatalf("only %d viewers were admitted: %v", admitted, err)
+	}
+	if _, err := dialer.DialFor(context.Background(), "tls://"+l.Addr().String(), transport.Publish); err != nil {
+		t.Fatalf("a source was kept out by %d viewers: %v", admitted, err)
 	}
 	conf := auth.Dev("peer").PeerClientTLS()
 	conf.NextProtos = mesh.NextProtos

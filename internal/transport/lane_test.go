@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -40,4 +41,32 @@ func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
 			t.Errorf("%d passed, %d were refused at once, and %d after waiting", passed.Load(), atOnce.Load(), late.Load())
 		}
 	})
+}
+
+func TestTheLastQUICHandshakesAreKeptForSources(t *testing.T) {
+	sessions := make(chan Session, 4)
+	l, err := Listen("127.0.0.1:0", Config{Dev: true, OnSession: func(s Session) { sessions <- s }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	url := "moql://" + l.Addr().String()
+	if _, err := new(Dialer).DialFor(t.Context(), url, Publish); err == nil {
+		t.Fatal("an unknown certificate was trusted")
+	}
+	d := Dialer{TLS: &tls.Config{InsecureSkipVerify: true}}
+	l.udp.handshakes.Add(udpPlaces * terms[Move].places)
+	if _, err := d.DialFor(t.Context(), url, Move); !errors.Is(err, ErrBusy) {
+		t.Errorf("a viewer got %v", err)
+	}
+	if _, err := d.DialFor(t.Context(), url, Publish); err != nil {
+		t.Fatalf("a source got %v", err)
+	}
+	if <-sessions; len(sessions) > 0 {
+		t.Error("a handshake that failed made a session")
+	}
+	l.udp.handshakes.Add(udpPlaces * maxHandshakes)
+	if _, err := d.DialFor(t.Context(), url, Publish); !errors.Is(err, ErrBusy) {
+		t.Errorf("past the limit: %v", err)
+	}
 }

@@ -126,6 +126,18 @@ func (l *Listener) complain(what, remote string, err error) {
 	}
 }
 
+// screen puts a client's hello to the application, unless the listener is itself
+// short of room for its purpose.
+func (l *Listener) screen(hello *tls.ClientHelloInfo, short bool) (err error) {
+	if short {
+		return errors.New("the relay keeps its last open files and handshakes for peers and sources")
+	}
+	if ask := l.cfg.TLS.GetConfigForClient; ask != nil {
+		_, err = ask(hello)
+	}
+	return err
+}
+
 const closingReason = "the relay is stopping"
 
 // admit hands a new session to the application.

@@ -78,15 +78,7 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
 		// From here the files and the Door bound it, and both can say why they refuse.
 		t.release(hello.Context().Value(entryKey{}).(*list.Element))
-		if shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files) {
-			return nil, errors.New("the relay is nearly out of open files, and keeps the rest for peers and sources")
-		}
-		if ask := t.cfg.TLS.GetConfigForClient; ask != nil {
-			if _, err := ask(hello); err != nil {
-				return nil, err
-			}
-		}
-		return t.tls, nil
+		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files))
 	}
 	if mesh.GetConfigForClient != nil {
 		if conf, err := mesh.GetConfigForClient(hello); conf != nil || err != nil {

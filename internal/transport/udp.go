@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -30,6 +31,9 @@ const (
 	// a connection when 32 are waiting to be accepted, which a busy relay reaches
 	// before one goroutine gets its turn; each waiting goroutine is one more place.
 	acceptors = 256
+	// udpPlaces scales the limits on handshakes, which on UDP count those that the
+	// client has given up as well, until they time out.
+	udpPlaces = 2
 )
 
 func quicConfig(limits qmux.Limits) *quic.Config {
@@ -89,7 +93,12 @@ func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
 	conf.NextProtos = append(slices.Clone(served), http3.NextProtoH3)
 	settings := quicConfig(relayLimits)
 	settings.Tracer = quicmux.Trace
-	listener, err := u.transport.Listen(conf, settings)
+	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, l.screen(hello, u.handshakes.Load() > udpPlaces*terms[purposeOf(hello.SupportedProtos)].places)
+	}
+	// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
+	// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.
+	listener, err := u.transport.ListenEarly(conf, settings)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +117,7 @@ func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
 }
 
 func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-	if u.handshakes.Load() >= maxHandshakes {
+	if u.handshakes.Load() >= udpPlaces*maxHandshakes {
 		return nil, errors.New("too many handshakes in progress")
 	}
 	u.handshakes.Add(1)
@@ -119,12 +128,23 @@ func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Con
 
 func (u *udpServer) serve(conn *quic.Conn) {
 	a := arrivalOf(conn.Context())
-	a.handshakeOver()
-	if alpn := conn.ConnectionState().TLS.NegotiatedProtocol; alpn != http3.NextProtoH3 {
-		u.admit(quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn}))
-		return
+	alpn := conn.ConnectionState().TLS.NegotiatedProtocol
+	if alpn == http3.NextProtoH3 {
+		a.conn = conn
+		go u.serveWeb(a)
 	}
-	a.conn = conn
+	select {
+	case <-conn.Context().Done():
+	case <-conn.HandshakeComplete():
+		a.handshakeOver()
+		if alpn != http3.NextProtoH3 {
+			u.admit(quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn}))
+		}
+	}
+}
+
+func (u *udpServer) serveWeb(a *arrival) {
+	conn := a.conn
 	// Keep-alives would hold a connection that never asks for a session for ever.
 	time.AfterFunc(handshakeTimeout, func() {
 		if !a.hasSession.Load() {
