@@ -23,6 +23,7 @@ type rig struct {
 	*testing.T
 	server  *session.Server
 	addr    string
+	stock   bool // peers have a stock client's limits
 	calls   chan string
 	pullers chan port.Puller
 	sinks   chan port.Sink
@@ -118,8 +119,9 @@ type peer struct {
 
 func (r *rig) dial(scheme, target string, version lite.Version, role lite.Role) *peer {
 	dialer := transport.Dialer{
-		TLS:       &tls.Config{InsecureSkipVerify: true},
-		Protocols: []string{version.String()},
+		TLS:          &tls.Config{InsecureSkipVerify: true},
+		Protocols:    []string{version.String()},
+		StockWindows: r.stock,
 	}
 	p := &peer{
 		Session: must(dialer.Dial(r.Context(), scheme+"://"+r.addr+target)), rig: r, version: version,

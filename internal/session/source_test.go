@@ -1,6 +1,8 @@
 package session_test
 
 import (
+	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -149,4 +151,43 @@ func TestRefusedTrackIsAskedForAgainOnlySoOften(t *testing.T) {
 	if took := time.Since(began); took < 450*time.Millisecond {
 		t.Errorf("the source was asked 49 times in %v", took)
 	}
+}
+
+// The publisher allows 100 streams, and leaves requests for tracks that it lacks unanswered.
+func TestJunkNamesDoNotUseUpAPublishersStreams(t *testing.T) {
+	r := newRig(t, nil)
+	r.stock = true
+	p := r.publish("ws", lite.V05)
+	p.begin()
+	puller := receive(t, r.pullers)
+	for i := range media.MaxTracks {
+		puller.Pull(fmt.Sprint("junk", i))
+	}
+	asked, full := make(chan struct{}), make(chan struct{})
+	go func() {
+		for n := 1; ; n++ {
+			select {
+			case s := <-p.bidi:
+				reader := lite.NewReader(s, lite.V05)
+				if typ, _ := reader.Type(); typ == lite.StreamSubscribe {
+					if m, _ := reader.Subscribe(); m.Track == "audio" {
+						close(asked)
+					}
+				}
+				if n == 97 { // besides the three for announcements and video
+					close(full)
+				}
+				go func() {
+					_, _ = io.Copy(io.Discard, s) // until the relay gives up
+					s.Reset(0)
+				}()
+			case <-p.Context().Done():
+				return
+			}
+		}
+	}()
+	receive(t, full)
+	puller.Pull("audio")
+	receive(t, asked)
+	r.expect("over false") // a junk name, and not the track that flows
 }

@@ -29,6 +29,9 @@ type pull struct {
 	done     chan struct{}
 	// interrupted: it had groups, and was let go before it ended. Read it after done.
 	interrupted bool
+	repeated    bool // the source refused the track last time
+
+	inVain time.Time // since when it has been asked for and has brought nothing; guarded by Session.mu
 
 	// Guarded by life.gate.
 	open map[media.Seq]transport.RecvStream
@@ -62,7 +65,7 @@ func (p *pull) run() {
 		}
 	}
 	clear(p.open)
-	switch released := p.ctx.Err() != nil; {
+	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut); {
 	case released || l.ingest == nil:
 		p.interrupted = p.next > 0
 		return
@@ -84,8 +87,7 @@ func (p *pull) run() {
 
 // request opens a stream that is reset when the pull ends.
 func (p *pull) request(message []byte) (transport.Stream, *lite.Reader, error) {
-	s := p.life.session
-	stream, err := s.request(p.ctx, message)
+	stream, err := p.openStream()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,17 +98,16 @@ func (p *pull) request(message []byte) (transport.Stream, *lite.Reader, error) {
 		}
 		hangUp(stream, code)
 	})
-	return stream, lite.NewReader(stream, s.Version), nil
+	return stream, lite.NewReader(stream, p.life.session.Version), ask(stream, message)
 }
 
 // subscribe returns nil when the publisher has finished the track and its last groups are in.
 func (p *pull) subscribe() error {
-	retry := false
 	p.life.tell(func(port.Ingest) {
-		_, retry = p.life.refused[p.track]
+		_, p.repeated = p.life.refused[p.track]
 		delete(p.life.refused, p.track)
 	})
-	if retry {
+	if p.repeated {
 		if err := p.life.retries.Wait(p.ctx); err != nil {
 			return err
 		}
@@ -117,6 +118,7 @@ func (p *pull) subscribe() error {
 	if err != nil {
 		return err
 	}
+	p.setInVain(time.Now())
 	info, err := p.info(replies)
 	if err != nil {
 		return fmt.Errorf("track info: %w", err)
@@ -194,6 +196,7 @@ func (p *pull) awaitTrailing(end lite.Bound) {
 
 // receive passes a group to the core, and returns the code to stop its stream with.
 func (p *pull) receive(stream transport.RecvStream, seq media.Seq) lite.Code {
+	p.setInVain(time.Time{})
 	select {
 	case <-p.informed:
 	case <-p.ctx.Done():

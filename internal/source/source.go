@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
@@ -48,6 +49,9 @@ type Session struct {
 	Config
 	started time.Time // zero of the timestamps given to lite-04 frames
 
+	opening chan struct{} // full while a pull opens a stream
+	starved atomic.Bool   // and that has to wait
+
 	// The core takes mu with its own lock held, so it is never held in a call to the core.
 	mu       sync.Mutex
 	channels map[string]*life // by the path on the wire
@@ -56,7 +60,9 @@ type Session struct {
 }
 
 // New returns a Session that does nothing until Discover.
-func New(cfg Config) *Session { return &Session{Config: cfg, started: time.Now()} }
+func New(cfg Config) *Session {
+	return &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
+}
 
 // Channels returns how many channels the session publishes.
 func (s *Session) Channels() int {
@@ -65,20 +71,14 @@ func (s *Session) Channels() int {
 	return len(s.channels)
 }
 
-// request opens a stream with a message.
-func (s *Session) request(ctx context.Context, message []byte) (transport.Stream, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	stream, err := s.Session.OpenBidi(ctx)
-	if err != nil {
-		return nil, err
-	}
+// ask writes the message that opens a stream.
+func ask(stream transport.Stream, message []byte) error {
 	_ = stream.SetWriteDeadline(time.Now().Add(requestTimeout))
-	if _, err := stream.Write(message); err != nil {
+	_, err := stream.Write(message)
+	if err != nil {
 		hangUp(stream, lite.CodeCancel)
-		return nil, err
 	}
-	return stream, nil
+	return err
 }
 
 func hangUp(stream transport.Stream, code lite.Code) {
@@ -96,8 +96,10 @@ func (s *Session) check(err error) {
 // Discover asks the peer what it publishes, and follows the answers. It keeps no
 // goroutine between them, since most peers are viewers with nothing to say.
 func (s *Session) Discover() {
-	stream, err := s.request(context.Background(), lite.AnnounceRequest{ExcludeHop: s.Hop}.Append(nil))
-	if err == nil {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	stream, err := s.Session.OpenBidi(ctx)
+	if err == nil && ask(stream, lite.AnnounceRequest{ExcludeHop: s.Hop}.Append(nil)) == nil {
 		s.await(stream, s.Version >= lite.V05)
 	}
 }
