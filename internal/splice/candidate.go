@@ -18,7 +18,7 @@ type role uint8
 
 const (
 	planned role = iota
-	detour       // tried because every planned route failed
+	detour       // the witness, or tried because every planned route failed
 	retired      // no longer in the plan
 )
 
@@ -38,8 +38,6 @@ type candidate struct {
 	role    role
 	created time.Time
 	needed  time.Time
-	left    time.Time // when it last stopped being the active route
-	dropped time.Time // when it last failed as the active route
 
 	report   wire.Report // as last observed
 	clock    *clock      // of report.Life
@@ -47,22 +45,23 @@ type candidate struct {
 	doneAt   time.Time   // when we learnt that
 	soundFor time.Time   // working without a break since then; zero if not working
 
-	want       wire.Want
-	rests      int  // hedges in a row that did no good
-	askedSound bool // it was working when last hedged
-	restUntil  time.Time
-	hedged     bool
-	excused    time.Time // it had no chance to send before then
-	heard      time.Time // its latest frame, or excused
-	answered   bool      // a frame has come since it was asked to carry
-	jitter     jitter
-	skew       time.Duration // how long after this route the active one usually finishes
+	want     wire.Want
+	hedged   bool
+	excused  time.Time // it had no chance to send before then
+	heard    time.Time // its latest frame, or excused
+	answered bool      // a frame has come since it was asked to carry
+
+	jitter   jitter
+	transit  time.Duration // how long after its end a group is usually here
+	lateBy   time.Duration // how much later than that the latest was
+	usualGap time.Duration // between the source's frames, when all is well
+	skew     time.Duration // how long after this route the active one usually finishes
 }
 
 func (s *Splicer) newCandidate(now time.Time, r route.Route) *candidate {
 	c := &candidate{
 		splicer: s, route: r, source: sourceID{r.Hops[len(r.Hops)-1], r.Source},
-		created: now, needed: now, skew: unknownSkew,
+		created: now, needed: now, skew: unknownSkew, transit: firstTransit, usualGap: forever,
 	}
 	c.hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.track}, r.Hops, c)
 	return c
@@ -116,12 +115,18 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		old := c.report
 		c.report = *r
 		s.condition.note(c, old.State)
+		if c.role == detour && old.Life == 0 && r.Life != 0 {
+			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
+		}
 		if r.Life != old.Life {
 			c.clock, c.doneAt = nil, time.Time{}
 		}
 		if c.live() && !s.isState {
 			c.clock = s.edge.update(now, c.source, r)
-			c.noteDone(now)
+			if c.noteDone(now) && r.Whole && r.Steady {
+				c.learnTransit(now)
+				s.verdict.hear(now, c)
+			}
 		}
 	}
 	if !s.working(now, c) {
@@ -131,12 +136,13 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 	}
 }
 
-func (c *candidate) noteDone(now time.Time) {
+// noteDone reports whether the source has just finished a group.
+func (c *candidate) noteDone(now time.Time) bool {
 	r := &c.report
 	done, ended := r.Head, r.Born.Add(r.Period)
 	if !r.Whole {
 		if done == 0 {
-			return
+			return false
 		}
 		done, ended = done-1, r.Born
 	}
@@ -145,8 +151,13 @@ func (c *candidate) noteDone(now time.Time) {
 		c.done, c.doneAt = done, ended // old news: we have only just subscribed
 	case c.doneAt.IsZero() || done > c.done:
 		c.done, c.doneAt = done, now
+		return true
 	}
+	return false
 }
+
+// finished reports whether the route has brought word that its source is past a group.
+func (c *candidate) finished(seq media.Seq) bool { return !c.doneAt.IsZero() && c.done >= seq }
 
 // workingSlack is how far behind the live edge a working route may finish
 // groups: the sources' skew, the path, and jitter.
@@ -196,7 +207,7 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == detour {
 			keep = detourFor
 		}
-		if c.usable() && (c == s.active && !c.soundFor.IsZero() || c.role == detour && s.failover.stuck()) {
+		if c.usable() && (c == s.active && !c.soundFor.IsZero() || c.role == detour && s.failover.stuck()) || c == s.failover.witness {
 			c.needed = now
 		}
 		if c.role == planned || now.Sub(c.needed) < keep {

@@ -118,7 +118,7 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		if own := s.offered(now, s.active, true); cause == "" && own != nil {
 			cause = causeIncomplete
 		}
-		if cause == "" || (cause == causeSilent || cause == causeLate) && s.mayRecover(now) || s.tooSoonBack(now, from, group, cause) {
+		if cause == "" || s.keepsGroup(now, from, group, cause) {
 			return false
 		}
 		s.promote(now, from, cause)
@@ -127,7 +127,8 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 	return true
 }
 
-// better orders whole copies: by number, then the longer, then the active route's.
+// better orders whole copies: by number, then the longer, then the active route's,
+// then the active source's.
 func (s *Splicer) better(c *candidate, g *feed.Copy, from *candidate, best *feed.Copy) bool {
 	if g.Seq != best.Seq {
 		return g.Seq < best.Seq
@@ -135,7 +136,7 @@ func (s *Splicer) better(c *candidate, g *feed.Copy, from *candidate, best *feed
 	if short := s.short(from, best); short != s.short(c, g) {
 		return short
 	}
-	return c == s.active
+	return c == s.active || c.source == s.active.source && from.source != c.source
 }
 
 // short reports whether a copy was finished early. An ingress can't tell until

@@ -23,6 +23,10 @@ const (
 	trialTime   = 3 * time.Second
 	trialSlack  = 620 * time.Millisecond
 
+	// A relay starts trials for one in trialShare of its tracks in a trialTime, or for leastTrials.
+	trialShare  = 16
+	leastTrials = 8
+
 	// unfitFor is how long one track's complaint about a source holds for the others.
 	unfitFor = time.Second
 )
@@ -30,6 +34,7 @@ const (
 // failback moves the track to a better route, with no hurry and no risk.
 type failback struct {
 	failures  map[string]failure
+	displaced bool       // the active route has its place through a failure
 	successor *candidate // on trial
 	since     time.Time
 	awaited   media.Seq // the trial's next group
@@ -52,7 +57,7 @@ func (f *failback) blame(now time.Time, c *candidate) {
 	maps.DeleteFunc(f.failures, func(_ string, old failure) bool { return now.Sub(old.at) > forgiveAfter })
 	key := c.key()
 	f.failures[key] = failure{f.failures[key].count + 1, now}
-	c.soundFor, c.dropped = time.Time{}, now
+	c.soundFor = time.Time{}
 }
 
 func (f *failback) rested(now time.Time, c *candidate) bool {
@@ -110,6 +115,8 @@ func (s *Splicer) planMove(now time.Time) {
 	switch {
 	case c == s.active:
 		f.successor = nil
+	case c != f.successor && !s.replacesPath(c) && !s.mayStartTrial(now, c):
+		f.successor = nil
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
 	case s.replacesPath(c):
@@ -122,6 +129,27 @@ func (s *Splicer) planMove(now time.Time) {
 	}
 }
 
+// mayStartTrial reports whether the links can spare a second copy of the track, and
+// books it. After a mass failover, trials all at once would double their load.
+func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
+	h := s.host
+	// At the start of a group there is nothing to catch up on.
+	if !s.output.at.Equal(now) || s.delay(now, c) > lateAllowance {
+		return false
+	}
+	if !s.failback.displaced {
+		return true // a drain, say, which can't wait
+	}
+	if h.trialsUntil.Before(now) {
+		h.trialsUntil = now
+	}
+	if h.trialsUntil.Sub(now) >= trialTime {
+		return false
+	}
+	h.trialsUntil = h.trialsUntil.Add(trialTime / time.Duration(max(h.tracks/trialShare, leastTrials)))
+	return true
+}
+
 func (s *Splicer) followTrial(now time.Time, c *candidate) {
 	f, o := &s.failback, &s.output
 	for _, g := range c.hold.Since(f.awaited) {
@@ -131,7 +159,7 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 		f.awaited = g.Seq + 1
 		f.passed++
 		took := g.Grew.Sub(g.Born)
-		if s.edge.steady && f.passed > 1 && took > s.edge.period+s.transit+overdueAfter {
+		if s.edge.steady && f.passed > 1 && took > s.edge.period+c.transit+overdueAfter {
 			f.blame(now, c) // it would be dropped again as overdue
 			f.successor = nil
 			return
@@ -157,6 +185,9 @@ func (s *Splicer) moveAtBoundary(now time.Time) {
 	c := f.successor
 	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || c.soundFor.IsZero() || s.silent(now, c) {
 		return
+	}
+	if c.report.Gap > c.usualGap+gapAllowance {
+		return // its frames have become jerky, as when its ingress is short of CPU
 	}
 	if c.source == s.active.source || s.active.role == retired {
 		s.promote(now, c, causeReroute)

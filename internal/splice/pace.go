@@ -1,77 +1,38 @@
 package splice
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/feed"
 )
 
-// jitter learns the gaps that a route recovers from, such as those of a lossy
-// link's retransmissions.
+// jitter learns the gaps that recur on a route, such as those of a lossy link's
+// retransmissions. They are not worth a hedge.
 type jitter struct {
-	recent peaks // what recurs here is not worth a hedge
-	rare   peaks // what has happened here is not worth a switch
-}
-
-// peaks holds the longest gap in the current window, and in the two before.
-type peaks struct {
-	longest [3]time.Duration
+	longest [3]time.Duration // in the current window, and in the two before
 	since   time.Time
 }
 
-func (p *peaks) add(now time.Time, gap, window time.Duration) {
-	if now.Sub(p.since) > window {
-		p.longest, p.since = [3]time.Duration{0, p.longest[0], p.longest[1]}, now
-	}
-	p.longest[0] = max(p.longest[0], gap)
-}
-
 const (
-	recentWindow = 2500 * time.Millisecond
-	rareWindow   = 30 * time.Second
-	// maxRecovery keeps the wait for a lossy route within the target for a silent failure.
-	maxRecovery = 220 * time.Millisecond
+	jitterWindow = 2500 * time.Millisecond
 	// gapAllowance is what a gap may exceed the usual by. With a round trip to
 	// the standby it makes up the hit of a silent failure.
 	gapAllowance = 55 * time.Millisecond
 	// patience is the further silence allowed while the group's end is far off,
 	// when waiting costs the viewer nothing.
 	patience = 300 * time.Millisecond
+	// firstTransit is the most that a path is taken to need until it has shown more.
+	firstTransit = 150 * time.Millisecond
 	// maxSkew is how far aligned sources may be apart; unknownSkew allows for their paths too.
 	maxSkew     = 500 * time.Millisecond
-	unknownSkew = maxSkew + 150*time.Millisecond
+	unknownSkew = maxSkew + firstTransit
 )
 
 func (j *jitter) heard(now time.Time, gap time.Duration) {
-	j.recent.add(now, gap, recentWindow)
-	j.rare.add(now, gap, rareWindow)
-}
-
-// mayRecover reports whether the active route has come back from as long a
-// delay as this. The standby's copy is then kept at hand a little longer.
-func (s *Splicer) mayRecover(now time.Time) bool {
-	c := s.active
-	g, quiet := c.hold.Copy(s.output.next), now.Sub(c.heard)
-	if g == nil || !c.paced() || c.report.Doubt || quiet <= c.report.Gap || c.longSilent(now) {
-		return false
+	if now.Sub(j.since) > jitterWindow {
+		j.longest, j.since = [3]time.Duration{0, j.longest[0], j.longest[1]}, now
 	}
-	known := max(slices.Max(c.jitter.rare.longest[:])-c.report.Gap, 0)
-	return now.Sub(g.Born) < s.edge.period+s.transit+min(2*known, maxRecovery)
-}
-
-// tooSoonBack keeps two routes that suffer alike, from a backlog or a busy link,
-// from taking turns. One that was dropped lately wins a group back only if the
-// active route is gone, or the group has waited as long as players can spare.
-func (s *Splicer) tooSoonBack(now time.Time, c *candidate, g *feed.Copy, cause string) bool {
-	since := now.Sub(c.dropped)
-	if cause == causeLate {
-		since = now.Sub(c.left) // nor does a little lateness undo a failback
-	}
-	if !s.active.usable() || since > firstHold*2 {
-		return false
-	}
-	return since < gapAllowance || now.Sub(g.Born) < s.edge.period+s.transit+overdueAfter && s.fresh(now.Add(lastCall), s.bornOf(c, g))
+	j.longest[0] = max(j.longest[0], gap)
 }
 
 // paced reports whether the source's frames are known to come at regular times.
@@ -79,23 +40,94 @@ func (c *candidate) paced() bool { return c.report.Steady && c.report.Gap > 0 }
 
 // tolerated is the longest silence that is not yet evidence of anything.
 func (c *candidate) tolerated() time.Duration {
-	recurring := min(c.jitter.recent.longest[1], c.jitter.recent.longest[2], c.report.Gap+patience)
+	recurring := min(c.jitter.longest[1], c.jitter.longest[2], c.report.Gap+patience)
 	return max(c.report.Gap, recurring) + gapAllowance
 }
 
 // longSilent reports whether the route has been silent for too long, wherever in its group it is.
 func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c.tolerated()+patience }
 
+// learnTransit takes the report of a finished group, which has just arrived. What is
+// usual is slow to rise, so that a route that slows down can't teach us to wait for
+// it, and falls by halves, since the group may have been a short one.
+func (c *candidate) learnTransit(now time.Time) {
+	r := &c.report
+	took := now.Sub(r.Born) - r.Period
+	took = max(took, -c.splicer.frameTime)
+	c.transit = min(max(took, (took+c.transit)/2), c.transit+r.Period/50, unknownSkew)
+	c.lateBy = max(took-c.transit, 0)
+	if c.usualGap += r.Period / 200; r.Gap > 0 {
+		c.usualGap = min(c.usualGap, r.Gap)
+	}
+}
+
+// began returns when c's source began the next group, of which c has g, or should have.
+func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool) {
+	switch {
+	case !s.output.started && (g == nil || c.excused.Before(g.Born)):
+		return c.excused, true // any group since it was asked would have done
+	case g != nil:
+		return g.Born, true
+	case c.clock != nil:
+		return s.edge.project(c.clock.mark, s.output.next), true
+	default:
+		return time.Time{}, false
+	}
+}
+
+// dueBy returns when a group is usually whole by way of c.
+func (s *Splicer) dueBy(c *candidate, born time.Time) time.Time {
+	return born.Add(s.edge.period + c.transit)
+}
+
+// lastFrame returns when c's source should send the next group's last frame, or zero.
+func (s *Splicer) lastFrame(c *candidate) time.Time {
+	if c.clock == nil {
+		return time.Time{}
+	}
+	return s.edge.project(c.clock.mark, s.output.next+1).Add(-s.frameTime)
+}
+
+// reached returns when the latest frame of a carrying route should have come.
+func (s *Splicer) reached(c *candidate) time.Time {
+	if g := c.hold.Copy(s.output.next); g != nil && s.stamped && s.edge.steady {
+		if at := g.Born.Add(playTime(c, g) + s.frameTime + c.transit); at.Before(c.heard) {
+			return at
+		}
+	}
+	return c.heard
+}
+
+// playTime returns how far a copy's timestamps have got beyond its first.
+func playTime(c *candidate, g *feed.Copy) time.Duration {
+	var ticks, highest int64
+	for _, f := range g.Frames[min(len(g.Frames), 1):] {
+		delta, _, _ := f.Split()
+		ticks += delta
+		highest = max(highest, ticks)
+	}
+	return time.Duration(min(float64(highest)/float64(max(c.report.Info.Timescale, 1))*float64(time.Second), float64(forever)))
+}
+
+// delay returns how much later than usual a route's reports are coming. They
+// share its links' queues, so that tells how a route is doing before it carries.
+func (s *Splicer) delay(now time.Time, c *candidate) time.Duration {
+	if !s.edge.steady || c.clock == nil {
+		return 0
+	}
+	r := &c.report
+	return max(c.lateBy, now.Sub(s.dueBy(c, s.edge.project(mark{r.Head, r.Born}, c.inProgress()))))
+}
+
 // learnPace takes a group that the active route has just supplied.
 func (s *Splicer) learnPace(now time.Time, g *feed.Copy) {
 	if !s.short(s.active, g) {
 		s.frameTime = s.edge.period / time.Duration(max(len(g.Frames), 1))
+		s.stamped = len(g.Frames) > 1 && (playTime(s.active, g)+s.frameTime-s.edge.period).Abs() < s.edge.period/10
 	}
-	// Quick to fall and slow to rise, so that a route that slows down can't teach us to wait for it.
-	s.transit = max(min(g.Grew.Sub(g.Born)-s.edge.period, s.transit+s.edge.period/50, unknownSkew), 0)
 	for _, c := range s.candidates {
 		var lead time.Duration
-		if !c.doneAt.IsZero() && c.done >= g.Seq {
+		if c.finished(g.Seq) {
 			// One late group is no reason to wait longer for the next.
 			lead = min(now.Sub(s.finishedAt(c, g.Seq)), c.skew+s.edge.period/50)
 		}

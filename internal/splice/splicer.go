@@ -14,7 +14,9 @@
 //	unsighted.go  the margin for a source that may be earlier
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
-//	failover.go   what counts as trouble, and the hedge
+//	failover.go   what counts as trouble
+//	hedge.go      which other routes are asked then
+//	verdict.go    when one of them takes over
 //	failback.go   planned moves
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
@@ -46,6 +48,9 @@ type Host struct {
 	Wake     func(*Splicer)
 	OnSwitch func(status.Switch)
 	Counters status.Counters
+
+	tracks      int
+	trialsUntil time.Time // trials are booked up to then
 }
 
 // Channel is what the splicers of one channel share. The zero value is ready.
@@ -74,9 +79,10 @@ type Splicer struct {
 	active         *candidate
 	edge           liveEdge
 	output         output
-	transit        time.Duration // how long after its end a group is usually here
+	stamped        bool          // timestamps tell how far a group has got
 	frameTime      time.Duration // a group's length over its frames
 	failover       failover
+	verdict        verdict
 	failback       failback
 	condition      condition
 	latestOfState  *stateGroup
@@ -87,6 +93,7 @@ type Splicer struct {
 
 // New returns a splicer with no routes.
 func New(now time.Time, host *Host, channel *Channel, path, track string, isState bool) *Splicer {
+	host.tracks++
 	return &Splicer{
 		host: host, channel: channel, path: path, track: track, isState: isState,
 		sink: discard{}, budget: media.DefaultBudget, created: now, condition: condition{since: now},
@@ -141,6 +148,7 @@ func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
 		next = append(next, c)
 	}
 	s.candidates = next
+	s.replanned(now)
 	s.host.Wake(s)
 }
 
@@ -149,6 +157,7 @@ func (s *Splicer) Close() {
 	for _, c := range s.candidates {
 		c.hold.Release()
 	}
+	s.host.tracks--
 	s.candidates, s.active, s.sink = nil, nil, discard{}
 }
 
@@ -214,6 +223,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	for s.deliverNext(now) {
 	}
 	s.hedge(now)
+	s.keepWitness(now)
 	s.planMove(now)
 	s.stream(now)
 }
@@ -239,10 +249,17 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	if s.switchFrom == nil && s.output.started {
 		s.switchFrom, s.switchCause = old, cause
 	}
-	if s.output.started && cause != causeFailback && cause != causeReroute {
+	if cause == causeFailback || cause == causeReroute {
+		s.failback.displaced = false
+	} else if s.output.started {
+		s.failback.displaced = true
 		s.failback.blame(now, old)
+		if c.source != old.source {
+			s.verdict.open(old, s.output.next, cause)
+		}
 	}
-	s.active, s.failback.successor, old.needed, old.left = c, nil, now, now
+	s.active, s.failback.successor, old.needed = c, nil, now
+	s.replanned(now)
 	for _, other := range s.candidates {
 		other.skew = unknownSkew
 	}

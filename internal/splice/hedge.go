@@ -1,0 +1,203 @@
+package splice
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/route"
+	"github.com/hitless/hitless/internal/wire"
+)
+
+const (
+	// hedgeFor is the least time for which a hedge is kept.
+	hedgeFor = 100 * time.Millisecond
+
+	detourEvery   = 400 * time.Millisecond
+	detourRounds  = 4
+	maxCandidates = 16
+
+	// The witness is chosen between one and two of these after a change of routes,
+	// so that the searches of many tracks neither coincide nor hold up a failover.
+	witnessAfter = 500 * time.Millisecond
+	// witnessExtraHops bounds what a witness costs the mesh.
+	witnessExtraHops = 2
+)
+
+// failover is the state of the response to trouble.
+type failover struct {
+	troubleAt time.Time // when the active route was last in trouble
+	rounds    int       // of detours since every route failed
+	detourAt  time.Time
+
+	// witness is a second path to the active source, which is only watched. Its
+	// reports tell a fault of the path from one of the source.
+	witness   *candidate
+	witnessAt time.Time // when to choose it again; zero if there is no need
+}
+
+func (f *failover) stuck() bool { return f.rounds > 0 }
+
+// replanned takes note that other paths may now be the right ones to try.
+func (s *Splicer) replanned(now time.Time) {
+	f := &s.failover
+	f.rounds = min(f.rounds, 1)
+	if f.witnessAt.IsZero() {
+		f.witnessAt = now.Add(witnessAfter + time.Duration(crc32.ChecksumIEEE([]byte(s.path)))%witnessAfter)
+	}
+}
+
+// otherPath reports whether c is a working way to the active source, besides the active one.
+func (s *Splicer) otherPath(c *candidate) bool {
+	return c != s.active && c.source == s.active.source && !c.soundFor.IsZero()
+}
+
+// keepWitness watches a second path to the active source, unless the plan has one.
+func (s *Splicer) keepWitness(now time.Time) {
+	f, active := &s.failover, s.active
+	if f.witness != nil && f.witness.report.State == wire.Broken {
+		f.witness = nil
+		s.replanned(now)
+	}
+	if f.witnessAt.IsZero() || now.Before(f.witnessAt) {
+		return
+	}
+	f.witness, f.witnessAt = nil, time.Time{}
+	if len(active.route.Hops) == 1 || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c != active && c.role == planned && c.source == active.source
+	}) {
+		return
+	}
+	if r, ok := s.host.Detour(active.route, []route.Route{active.route}); ok && len(r.Hops) <= len(active.route.Hops)+witnessExtraHops {
+		if f.witness = s.find(r); f.witness == nil {
+			f.witness = s.addDetour(now, r)
+		}
+		f.witness.role = detour
+	}
+}
+
+func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
+	d := s.newCandidate(now, r)
+	d.role = detour
+	s.candidates = append(s.candidates, d)
+	s.observe(now, d)
+	return d
+}
+
+// hedge asks standbys to carry while the active route is in trouble. The active
+// route keeps its place if it recovers in time.
+func (s *Splicer) hedge(now time.Time) {
+	f := &s.failover
+	cause := s.trouble(now, s.active)
+	if cause == "" {
+		f.rounds = 0
+		if s.output.at.After(f.troubleAt) && now.Sub(f.troubleAt) > hedgeFor {
+			for _, c := range s.candidates {
+				c.hedged = false
+			}
+		}
+		return
+	}
+	f.troubleAt, s.failback.successor = now, nil
+	if now.Sub(s.condition.since) < unavailableAfter {
+		s.lookAgain(now)
+	}
+	standby := s.askStandbys(now, cause)
+	if standby == nil && s.tryDetours(now) {
+		standby = s.askStandbys(now, cause)
+	}
+	// A route that is gone, or long silent while the standby flows, won't win the
+	// race. Giving it up now lets streaming viewers start again sooner.
+	if standby != nil && (!s.active.usable() || cause == causeSilent && s.output.started && standby.answered &&
+		s.active.longSilent(now) && (standby.source == s.active.source || s.hopeless(now))) {
+		s.promote(now, standby, cause)
+		s.host.Wake(s)
+	}
+}
+
+// askStandbys has routes carry until it comes to one that can be counted on, which
+// it returns. If the path is at fault, other paths to the same source go first, and
+// then the routes that are known to work.
+func (s *Splicer) askStandbys(now time.Time, cause string) *candidate {
+	// A path may have broken at the ingress, and near the group's end there is no time to find out.
+	pathAtFault := mayPass(cause) && s.vouchedFor() || s.active.cutOff() && now.Before(s.lastFrame(s.active).Add(-patience))
+	const sameSource, working, doubtful = 0, 1, 2
+	turn := func(c *candidate) int {
+		switch {
+		case c.soundFor.IsZero():
+			return doubtful
+		case c.source != s.active.source:
+			return working
+		case pathAtFault:
+			return sameSource
+		default:
+			return doubtful
+		}
+	}
+	for t := sameSource; t <= doubtful; t++ {
+		for _, c := range s.candidates {
+			if c == s.active || !c.usable() || turn(c) != t {
+				continue
+			}
+			ask := s.worthAsking(now, c, cause)
+			if ask && !c.hedged {
+				s.host.Counters.Hedges++
+			}
+			c.hedged = ask
+			// A route known to be behind may come good, but is nothing to count on.
+			hopeful := !c.soundFor.IsZero() || c.waiting() && !c.report.Doubt || c.answered && s.offered(now, c, false) != nil
+			if ask && hopeful && s.trouble(now, c) == "" {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+// worthAsking keeps hedges from feeding the congestion that may have caused the
+// trouble: a route carries only while its reports show less delay than the active
+// route's frames do. When queues build up everywhere, nothing more is fetched.
+func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
+	active := s.active
+	if !mayPass(cause) || s.offered(now, c, true) != nil {
+		return true
+	}
+	quiet := now.Sub(active.heard)
+	if c.source == active.source && !active.report.Doubt && !c.finished(s.output.next) && !active.longSilent(now) && s.output.started {
+		return c.hedged && c.answered // the source may be no further on, and would only send the same frames again
+	}
+	if c.source != active.source && active.report.Lag > c.report.Lag+maxSkew {
+		return true // the active source itself is behind
+	}
+	return s.delay(now, c) < max(2*quiet, now.Sub(s.reached(active))-lateAllowance, gapAllowance)
+}
+
+// tryDetours adds paths that avoid the failed ones. Their links may well still
+// pass heartbeats, so routing will not do this for us.
+func (s *Splicer) tryDetours(now time.Time) (added bool) {
+	f := &s.failover
+	if f.rounds >= detourRounds || f.stuck() && now.Sub(f.detourAt) < detourEvery {
+		return false
+	}
+	f.rounds, f.detourAt = f.rounds+1, now
+	tried := map[sourceID]bool{}
+	for _, c := range s.candidates {
+		reachable := c.usable() || c.report.State == wire.Broken
+		if c.role != planned || tried[c.source] || !reachable || len(s.candidates) >= maxCandidates {
+			continue
+		}
+		tried[c.source] = true
+		var shun []route.Route
+		for _, failed := range s.candidates {
+			// At first another source's silence is taken to be its own, not its path's.
+			if failed.source == c.source || f.rounds > 1 {
+				shun = append(shun, failed.route)
+			}
+		}
+		if r, ok := s.host.Detour(c.route, shun); ok && s.find(r) == nil {
+			s.addDetour(now, r)
+			added = true
+		}
+	}
+	return added
+}

@@ -1,0 +1,103 @@
+package splice
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/feed"
+	"github.com/hitless/hitless/internal/media"
+)
+
+// One rule says when a route that is silent or late loses a group to another source:
+// when the group is more than a grace past due. The grace is short only if the source
+// looks dead: it sends nothing, no other path has word from it, and the last change
+// of source was not a false alarm.
+//
+// So between two real failures there is at most one false alarm an hour, whatever
+// the delays are, and the source changes at most twice: away, and back. A delay that
+// outlasts the long grace counts as a failure, since players could not wait it out.
+const (
+	shortGrace = 190 * time.Millisecond
+	longGrace  = overdueAfter
+	// playersWait bounds a grace. It runs from the group's end at the earliest source.
+	playersWait = 800 * time.Millisecond
+	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
+	hopelessAfter = 700 * time.Millisecond
+	waryFor       = time.Hour
+)
+
+// verdict follows the source that was last dropped, to learn whether that was needed.
+type verdict struct {
+	accused   *candidate
+	awaited   media.Seq // the group that it is to finish next
+	dropped   media.Seq // the group that it lost
+	waryUntil time.Time
+}
+
+// open starts the case of a route that has lost a group to another source.
+func (v *verdict) open(c *candidate, seq media.Seq, cause string) {
+	*v = verdict{}
+	if mayPass(cause) {
+		v.accused, v.awaited, v.dropped = c, seq, seq
+	}
+}
+
+// hear takes the news that c has finished a group. The alarm was false if the
+// accused kept within the long grace until it was on time again.
+func (v *verdict) hear(now time.Time, c *candidate) {
+	switch {
+	case c != v.accused || c.done < v.awaited:
+	case c.lateBy > longGrace || c.done > v.awaited && c.report.Period > lateAllowance:
+		v.accused = nil
+	case c.done > v.dropped && c.lateBy < lateAllowance:
+		v.accused, v.waryUntil = nil, now.Add(waryFor)
+	default:
+		v.awaited = c.done + 1
+	}
+}
+
+// mayPass reports whether trouble of this kind can end by itself.
+func mayPass(cause string) bool { return cause == causeSilent || cause == causeLate }
+
+// keepsGroup reports whether the active route, though in trouble, still has time
+// to finish the group that a rival has whole.
+func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy, cause string) bool {
+	c, earliest := s.active, s.bornOf(rival, theirs)
+	if !mayPass(cause) || !s.output.started || !s.fresh(now.Add(lastCall), earliest) {
+		return false
+	}
+	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
+		// Both are late, from a backlog or a busy link. Being first once proves little.
+		return now.Before(theirs.Grew.Add(longGrace))
+	}
+	if rival.source == c.source {
+		return false // viewers get the same bytes either way
+	}
+	grace := shortGrace
+	if now.Sub(c.heard) < shortGrace || s.wary(now) {
+		grace = longGrace
+	}
+	if !s.edge.steady {
+		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
+	}
+	born, known := s.began(c, s.awaited(c))
+	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait))
+}
+
+// wary reports whether leaving a silent source would likely be a mistake.
+func (s *Splicer) wary(now time.Time) bool { return s.vouchedFor() || now.Before(s.verdict.waryUntil) }
+
+// hopeless reports whether the active route is too far behind to be waited for.
+func (s *Splicer) hopeless(now time.Time) bool {
+	return now.Sub(s.reached(s.active)) > s.active.report.Gap+hopelessAfter
+}
+
+// vouchedFor reports whether another path has brought word that the active source
+// finished the next group in good time. Then only the active path is at fault.
+func (s *Splicer) vouchedFor() bool {
+	for _, c := range s.candidates {
+		if s.otherPath(c) && c.finished(s.output.next) && c.lateBy < longGrace {
+			return true
+		}
+	}
+	return false
+}
