@@ -43,6 +43,12 @@ const settledAfter = 7000;
 const maxFeeds = 3;
 /** The pause after each feed opened since the last group. The last one repeats. */
 const pauses = [0, 0, 100, 250, 500, 1000, 1000, 1000, 2000];
+/** The same, after each refusal by a full relay. Every refusal costs it a handshake, and all who don't fit go on asking. */
+const refusedPauses = [0, 0, 0, 500, 1000, 2000, 4000, 8000, 16_000, 40_000];
+
+function pauseAfter(count: number, table: number[]): number {
+  return (table[Math.min(count, table.length - 1)] ?? 0) * (0.5 + Math.random() / 2);
+}
 
 const endings = new Map<number | undefined, Signal["type"]>([
   [Code.ended, "ended"],
@@ -73,6 +79,7 @@ export class Watcher implements Watch {
   readonly #attempts = new Map<URL, Attempt>();
   #turn = 0;
   #tries = 0;
+  #refusals = 0;
   #nextTry = -Infinity;
   /** The time between the last two groups; until there are two, the usual one. */
   #period = 2000;
@@ -147,8 +154,7 @@ export class Watcher implements Watch {
     const [, spare] = this.#attempts.keys();
     if (spare && this.#attempts.size >= maxFeeds) this.#drop(spare);
     this.#turn = relays.indexOf(relay) + 1;
-    const pause = pauses[Math.min(this.#tries++, pauses.length - 1)] ?? 0;
-    this.#nextTry = now + pause * (0.5 + Math.random() / 2);
+    this.#nextTry = now + pauseAfter(this.#tries++, pauses);
 
     // After an outage nothing is left to resume, and naming a start would hide sources that count from lower down.
     const start = this.#last && this.#kind !== "state" && !this.#unavailable ? this.#last.sequence + 1 : undefined;
@@ -183,7 +189,8 @@ export class Watcher implements Watch {
       return; // This relay is behind, and has proved nothing yet.
     }
     if (attempt.feed.troubled) return;
-    this.#tries = 0;
+    this.#tries = this.#refusals = 0;
+    this.#nextTry = -Infinity;
     // If this relay fails, it is the last to be tried again.
     this.#turn = this.#world.relays.indexOf(relay) + 1;
     for (const other of this.#attempts.keys()) if (other !== relay) this.#drop(other);
@@ -204,6 +211,9 @@ export class Watcher implements Watch {
       this.#finish(ending, detail);
     } else {
       this.#lastFailure = `${relay.host}: ${detail}`;
+      if (code === Code.overloaded) {
+        this.#nextTry = Math.max(this.#nextTry, this.#world.now() + pauseAfter(this.#refusals++, refusedPauses));
+      }
       this.tick();
     }
   }

@@ -170,6 +170,15 @@ test("attempts are few and slow while every relay is in trouble", () => {
   assert.ok(scene.feeds.length >= 15 && scene.feeds.length <= 27, `${scene.feeds.length} attempts in 20 s`);
 });
 
+test("relays that are full are asked less and less often", () => {
+  const scene = new Scene("a b c d e f");
+  for (let i = 0; i < 2400; i++) {
+    for (const feed of scene.feeds) if (!feed.closed) feed.listener.over(Code.overloaded, "this relay is full");
+    scene.wait(50);
+  }
+  assert.ok(scene.feeds.length >= 10 && scene.feeds.length <= 16, `${scene.feeds.length} attempts in 120 s`);
+});
+
 test("endings are typed and final", async () => {
   const endings = { ended: Code.ended, renumbered: Code.renumbered, unauthorized: Code.unauthorized, "too-long": Code.tooLong };
   for (const [type, code] of Object.entries(endings)) {
