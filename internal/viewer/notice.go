@@ -14,6 +14,9 @@ const (
 
 	// dueGrace lets a group be a little late without costing a sign of life.
 	dueGrace = 40 * time.Millisecond
+	// maxSlotGrace bounds what is added to that for the length of the burst. The longer
+	// it is, the more a slot varies, and the less room there is for signs of life.
+	maxSlotGrace = 250 * time.Millisecond
 	// While a group is overdue the relay speaks this often, and half as often
 	// once the failover has plainly not been quick.
 	overdueInterval = 200 * time.Millisecond
@@ -110,8 +113,9 @@ func (s *subscription) notify(n *lite.Notice, born, due time.Time) bool {
 // promise returns when the relay will next speak, given when it expects to send
 // a group, and sees to it that it does.
 func (s *subscription) promise(due time.Time) time.Time {
-	wait := time.Until(due) + dueGrace
-	rationed := min(time.Duration(s.viewer.hub.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
+	hub := s.viewer.hub
+	wait := time.Until(due) + dueGrace + min(time.Duration(hub.slots.longest.Load()), maxSlotGrace)
+	rationed := min(time.Duration(hub.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
 	switch {
 	case wait < -time.Second && !due.IsZero():
 		wait = max(2*overdueInterval, rationed)

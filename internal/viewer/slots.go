@@ -26,6 +26,7 @@ type slots struct {
 	network    *network
 	started    time.Time
 	rushUntil  atomic.Int64 // since started
+	longest    atomic.Int64 // of waits, when it was last added to
 
 	mu       sync.Mutex
 	waiting  queue
@@ -203,6 +204,8 @@ func (s *slots) take() *subscription {
 	sub.waited = now.Sub(sub.queuedAt)
 	if !sub.joining {
 		s.waits.note(sub.waited, now)
+		longest, _ := s.waits.read(now)
+		s.longest.Store(int64(longest))
 	}
 	return sub
 }
