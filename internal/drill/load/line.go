@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hitless/hitless/internal/drill/plan"
@@ -29,14 +30,25 @@ func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if !l.gate.Pass(ctx) || l.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	raw, err := new(net.Dialer).DialContext(ctx, network, addr)
+	var dialer net.Dialer
+	if l.slow {
+		dialer.Control = narrow
+	}
+	raw, err := dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
-	if tcp, ok := raw.(*net.TCPConn); ok && l.slow {
-		_ = tcp.SetReadBuffer(slowBuffer) // a larger one only makes the judging stricter
-	}
 	return &conn{Conn: raw, line: l, release: context.AfterFunc(l.ctx, func() { raw.Close() })}, nil
+}
+
+// narrow gives a socket a small buffer and ordinary segments, before it connects. With
+// loopback's 64 KB segments, or a buffer that shrinks after its window was offered, TCP
+// stalls for 200 ms at a time, and the line carries much less than its rate.
+func narrow(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, slowBuffer)
+		_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1460)
+	})
 }
 
 type conn struct {
