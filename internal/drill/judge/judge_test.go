@@ -277,6 +277,13 @@ func TestSkipScoresTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestMedianCountsRelaysWhoseMetricStayedAtZero(t *testing.T) {
+	sum := &record.Record{Relays: []*record.Relay{{Name: "a"}, {Name: "b", Metrics: map[string]float64{"skips": 511}}, {Name: "c"}}}
+	if table := judge.Verdict(perfect(t, "").plan, sum).String(); !strings.Contains(strings.Join(strings.Fields(table), " "), "skips 0.0 511.0 b") {
+		t.Errorf("want a median of 0, and 511 at b:\n%s", table)
+	}
+}
+
 func TestLeaksAreCaught(t *testing.T) {
 	p := perfect(t, "").plan
 	p.Flat = true

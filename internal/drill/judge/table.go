@@ -119,7 +119,8 @@ func (r *Report) relayRows() []string {
 	}
 	rows := []string{fmt.Sprintf("%d RELAYS\tMEDIAN\tMAX\t", len(r.Relays))}
 	for _, name := range slices.Sorted(maps.Keys(figures)) {
-		values := slices.Sorted(slices.Values(figures[name]))
+		// Records leave out the metrics that stayed at 0.
+		values := append(make([]float64, len(r.Relays)-len(figures[name])), slices.Sorted(slices.Values(figures[name]))...)
 		rows = append(rows, fmt.Sprintf("%s\t%.1f\t%.1f\t%s", name, values[len(values)/2], values[len(values)-1], most[name]))
 	}
 	return rows
