@@ -74,6 +74,10 @@ func (s *session) translate(err error) error {
 // A caller avoids both by joining a group's frames once, for all its viewers.
 const batch = 64 << 10
 
+// besideHeader is a first write that joins WebTransport's stream header in one packet.
+// Before a larger one, the header leaves in a packet of its own.
+const besideHeader = 1200
+
 // fewPackets is how many bytes a connection may owe its peer with no write waiting.
 const fewPackets = 16 << 10
 
@@ -171,8 +175,12 @@ func (w *sender[C]) writeAll(head []byte, frames []media.Frame) error {
 	}
 	buf := batches.Get().(*[batch]byte)
 	defer batches.Put(buf)
-	for data := mux.NewGather(head, frames); ; {
-		if _, err := w.Write(data.Append(buf[:0], min(data.Len(), batch))); err != nil || data.Len() == 0 {
+	size := batch
+	if w.session.Over == mux.WebTransport && len(head) > 0 {
+		size = besideHeader
+	}
+	for data := mux.NewGather(head, frames); ; size = batch {
+		if _, err := w.Write(data.Append(buf[:0], min(data.Len(), size))); err != nil || data.Len() == 0 {
 			return err
 		}
 	}
