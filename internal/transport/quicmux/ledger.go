@@ -73,13 +73,13 @@ func (l *ledger) Close() error                     { return nil }
 func (l *ledger) RecordEvent(event qlogwriter.Event) {
 	switch p := event.(type) {
 	case qlog.PacketSent:
-		l.record(p.Header, p.Frames, true)
+		l.record(&p.Header, p.Frames, true)
 	case qlog.PacketReceived:
-		l.record(p.Header, p.Frames, false)
+		l.record(&p.Header, p.Frames, false)
 	}
 }
 
-func (l *ledger) record(header qlog.PacketHeader, frames []qlog.Frame, sent bool) {
+func (l *ledger) record(header *qlog.PacketHeader, frames []qlog.Frame, sent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if header.PacketType != qlog.PacketType1RTT || len(l.entries) == 0 {
@@ -128,27 +128,18 @@ func (l *ledger) send(e *entry, packet qlog.PacketNumber, f *qlog.StreamFrame) {
 }
 
 func (l *ledger) acknowledge(ack *qlog.AckFrame) {
-	n := 0
-	for n < len(l.flying) && l.flying[n].packet <= ack.LargestAcked() {
-		n++
-	}
-	// What stays of the first n moves to their end, so that the later ones need not move.
-	touched, kept := make([]uint64, 0, 4), n
-	for _, p := range slices.Backward(l.flying[:n]) {
-		if !ack.AcksPacket(p.packet) {
-			kept--
-			l.flying[kept] = p
-			continue
+	touched, largest := make([]uint64, 0, 4), ack.LargestAcked()
+	l.flying = slices.DeleteFunc(l.flying, func(p piece) bool {
+		if p.packet > largest || !ack.AcksPacket(p.packet) {
+			return false
 		}
 		p.entry.unacked -= p.to - p.from
 		l.owed -= p.to - p.from
 		if !slices.Contains(touched, p.entry.lane) {
 			touched = append(touched, p.entry.lane)
 		}
-	}
-	if l.flying = l.flying[kept:]; len(l.flying) == 0 {
-		l.flying = nil
-	}
+		return true
+	})
 	for _, lane := range touched {
 		l.advance(lane)
 	}
@@ -192,7 +183,9 @@ func (l *ledger) forget(e *entry) {
 	if e.unacked > 0 {
 		l.flying = slices.DeleteFunc(l.flying, func(p piece) bool { return p.entry == e })
 	}
-	delete(l.entries, e.id)
+	if delete(l.entries, e.id); len(l.entries) == 0 {
+		l.flying = nil
+	}
 	if l.lanes[e.lane] = slices.DeleteFunc(l.lanes[e.lane], func(other *entry) bool { return other == e }); len(l.lanes[e.lane]) == 0 {
 		delete(l.lanes, e.lane)
 	}
