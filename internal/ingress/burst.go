@@ -6,10 +6,8 @@ import "time"
 // timestamps only say when frames were sent. Its first frames then all came at
 // once, and seem to have taken no time.
 type burst struct {
-	frames  int           // that came at once
-	span    time.Duration // of their timestamps
-	stamp   time.Duration // the latest frame's
-	longest time.Duration // step between the later frames, which may be a stall
+	frames int           // that came at once
+	span   time.Duration // of their timestamps
 }
 
 // minFrameStep is less than any real frame lasts.
@@ -21,10 +19,7 @@ func (b *burst) undated() bool { return b.frames > 1 }
 func (b *burst) frame(g *group, opening bool) {
 	if opening && g.last-g.first <= time.Duration(b.frames)*minFrameStep+backlogWindow/4 {
 		b.frames, b.span = b.frames+1, g.last-g.first
-	} else {
-		b.longest = max(b.longest, g.last-b.stamp)
 	}
-	b.stamp = g.last
 }
 
 // date gives the first frames as long each as the rest took. It reports false
@@ -37,7 +32,7 @@ func (b *burst) date(g *group) bool {
 	if rest < 3 {
 		return false
 	}
-	missing := (g.last - g.first - b.span - b.longest) / time.Duration(rest-1) * time.Duration(b.frames-1)
+	missing := (g.last - g.first - b.span - g.longest) / time.Duration(rest-1) * time.Duration(b.frames-1)
 	g.first, g.born = g.first-missing, g.born.Add(-missing)
 	return true
 }

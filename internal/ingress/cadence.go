@@ -36,7 +36,6 @@ func (c *cadence) finish(g *group) (short bool) {
 		short = c.exact() && !g.seamless || cmp.Or(g.length(), span) < c.period*9/10
 	}
 	if g.burst.undated() {
-		c.period = cmp.Or(c.period, span) // a guess, until there is a measure
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -58,7 +57,9 @@ func (c *cadence) finish(g *group) (short bool) {
 	}
 	// One group may have been cut short, and groups of one frame may be events,
 	// which are regular only by chance.
-	c.steady = near*2 > len(c.spans) && (c.frames > 1 && near >= 2 || near >= 4)
+	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 || near >= 4)
+	// span was the group before, which may have been counted already. This one must agree.
+	c.steady = regular && (c.steady || near > 2 || (cmp.Or(g.length(), span)-c.period).Abs() <= c.period/10)
 	return short
 }
 
@@ -84,12 +85,17 @@ func (c *cadence) span(g *group) time.Duration {
 	}
 }
 
-// length is how long g lasts by its own frames, or 0 if they don't tell.
+// length is how long g lasts by its own frames, or 0 if they don't tell. One step
+// far longer than the others is left out: on arrival times, it is a stall.
 func (g *group) length() time.Duration {
-	if g.moves == 0 {
+	played, moves := g.last-g.first, time.Duration(g.moves)
+	if moves == 0 {
 		return 0
 	}
-	return g.last - g.first + (g.last-g.first)/time.Duration(g.moves)
+	if rest := played - g.longest; moves > 1 && g.longest > minSilence && g.longest > 4*rest/(moves-1) {
+		return rest + 2*rest/(moves-1)
+	}
+	return played + played/moves
 }
 
 func median[T int | time.Duration](values []T) T {

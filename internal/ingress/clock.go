@@ -82,7 +82,11 @@ func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 	}
 	since := time.Duration(steps) * k.period
 	if steps > 0 {
-		since += since/stampDrift + time.Duration(steps)*min(k.spread, k.period/numberDrift)
+		doubt := time.Duration(steps) * min(k.spread, k.period/numberDrift)
+		if c.lastLate >= lateAt {
+			doubt = -doubt // a source that is late already gets no benefit of it
+		}
+		since += since/stampDrift + doubt
 		// A group with more frames than usual really was longer.
 		since += k.period * time.Duration(max(c.frames-k.frames, 0)) / time.Duration(k.frames)
 	}

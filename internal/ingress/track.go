@@ -66,6 +66,7 @@ type group struct {
 	ticks     int64         // the latest frame's timestamp, as sent
 	first     time.Duration // the first frame's timestamp
 	last      time.Duration // the highest
+	longest   time.Duration // step between frames
 }
 
 func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
@@ -146,7 +147,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.closeSeam(now, g)
 		k.announce(now, g)
 	} else if stamp > g.last && stamp-g.last < maxFrameStep {
-		g.last = stamp
+		g.last, g.longest = stamp, max(g.longest, stamp-g.last)
 		k.clock.frame(now, stamp)
 	}
 	g.burst.frame(g, now.Sub(k.firstData) < backlogWindow)
@@ -156,7 +157,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	// A group that outlasts every budget is never delivered, so say how long it is getting.
 	// One with no more frames than usual has only stalled.
 	outgrown := g.frames > k.cadence.frames*3/2
-	if span := g.last - g.first; outgrown && span > max(k.report.Period, 2*time.Second)+time.Second {
+	if span := g.length(); outgrown && span > max(k.report.Period, 2*time.Second)+time.Second {
 		k.report.Period, k.report.Steady = span.Truncate(time.Microsecond), false
 		k.send(now)
 	}

@@ -79,9 +79,9 @@ type source struct {
 type sourceTrack struct {
 	muted, omitted int
 	pulled, open   bool
-	seq            media.Seq     // of the open group
-	next           int           // frame to send
-	stamp          time.Duration // of the latest frame
+	seq            media.Seq      // of the open group
+	next           int            // frame to send
+	stamp          *time.Duration // of the latest frame that its ingress has read
 
 	// For the judge.
 	pulledAt  time.Duration
@@ -254,17 +254,17 @@ func (s *source) openGroup(t int, seq media.Seq) {
 const readTime = 20 * time.Microsecond
 
 func (s *source) sendFrame(t, frame int) {
-	k := &s.tracks[t]
+	k := s.tracks[t] // as it is now, since the ingress may be paused
 	at, seq, payload := (s.frameTime(frame) - s.frameTime(s.stampZero)), k.seq, stamp{s.index, s.life, t, frame}.payload()
 	s.send(func(conn *ingress.Source, now time.Time) {
 		if s.unstamped {
-			at = max(s.Elapsed(), k.stamp+readTime)
+			at = max(s.Elapsed(), *k.stamp+readTime)
 		}
 		delta := at.Microseconds()
 		if frame%s.frames > 0 {
 			delta -= k.stamp.Microseconds()
 		}
-		k.stamp = at
+		*k.stamp = at
 		conn.Frame(now, trackNames[t], seq, media.AppendFrame(nil, delta, payload))
 	})
 }
@@ -276,7 +276,7 @@ func (s *source) subscribed(t int) {
 		s.refuse(t)
 		return
 	}
-	k.pulled, k.open, k.pulledAt, k.onTimeAt = true, false, s.Elapsed(), never
+	k.pulled, k.open, k.pulledAt, k.onTimeAt, k.stamp = true, false, s.Elapsed(), never, new(time.Duration)
 	s.send(func(conn *ingress.Source, _ time.Time) { conn.Info(trackNames[t], media.Info{Timescale: 1e6}) })
 	if t == catalog {
 		s.openGroup(t, 0)

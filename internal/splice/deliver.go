@@ -64,7 +64,10 @@ func (o *output) cut(sink port.Sink) {
 // how much earlier it may have begun at another.
 func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
 	born = s.edge.born(g.Seq, g.Born.Add(-c.report.Lag))
-	return born, s.edge.doubt(c, g.Born, born)
+	if s.edge.inDoubt {
+		doubt = max(maxSkew-g.Born.Sub(born), 0)
+	}
+	return born, doubt
 }
 
 // bornOf returns the time from which a copy's age counts against the budget.

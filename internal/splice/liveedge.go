@@ -42,7 +42,7 @@ type clock struct {
 	period     time.Duration
 	steady     bool
 	misaligned bool
-	sighted    bool // it has been seen within the allowed skew of the live edge
+	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
 }
 
 // liveEdge knows when each group began at the earliest source. A source's own
@@ -55,7 +55,7 @@ type liveEdge struct {
 	supplier wire.Life // of the last group delivered
 
 	since, latest time.Time // the run of progress that has been watched without a break
-	unsighted     []string  // sources that may be the earliest, for all that has been seen
+	inDoubt       bool      // a source whose lead is unknown may be the earliest
 }
 
 func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock {

@@ -11,7 +11,7 @@
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
 //	liveedge.go   how old a group is; whose numbers count
-//	unsighted.go  the margin for a source that may be earlier
+//	unsighted.go  whether a source that was never seen may be earlier
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
@@ -42,7 +42,7 @@ type Host struct {
 	Lost func(channel string) bool
 	// Absent names the sources that a channel has lost, or that finished after since.
 	Absent func(channel string, since time.Time) []string
-	// Started is when this relay did. Routing knows of no source that left earlier.
+	// Started is when this relay did.
 	Started time.Time
 	// Wake asks for Step to be called soon.
 	Wake     func(*Splicer)
@@ -219,7 +219,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 		return
 	}
 	s.align(now)
-	s.survey(now)
+	s.edge.inDoubt = s.leadUnknown(now)
 	for s.deliverNext(now) {
 	}
 	s.hedge(now)
