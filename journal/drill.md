@@ -14,7 +14,7 @@ One tool has to judge 15 viewers in CI and 1.5 million on a hundred machines, wi
 | Judge each viewer where it ran, and ship sums | 21 KB a process with 15 kinds of fault, measured | Chosen. |
 
 Judging in place needs every viewer process to know what the sources sent. So sources follow a script that is a pure function of the
-scenario (`Source.Emit`), and the judge reads the same function. A source that falls behind its script makes the run void. The price is that
+scenario (`Source.Emit`), and the judge reads the same function. What a source sends while it is behind its script is set aside. The price is that
 a run cannot be judged again under new rules; each counter-example carries its viewer's twelve nearest events instead.
 
 The one-machine drill starts its sources and viewers as child processes with the same subcommands, so the code for many machines runs in
@@ -42,10 +42,32 @@ source from its last delivery before the fault, which cannot depend on who suffe
 | `unavailable` 3.5 s after a source returned | It returned mid-group, so no whole group existed yet. | A returning source gets two groups. |
 | A hit of 417 ms for draining an ingress | The draining relay counted as down, so the due time came from the standby, which led by 417 ms. | The source that supplied the group counts too. |
 | P2's clock missed in a random schedule | The group had ended before the fault at the source that supplied it, and after it at the other. | The group must end after the fault at both. |
-| Groups out of order on the wire, on an overloaded machine | Each stream is read on its own goroutine, and the transport doesn't tell their order. | Groups read within 25 ms, plus the process's own lag, are sorted first. |
+| Groups out of order on the wire, on an overloaded machine | Each stream is read on its own goroutine, and the transport doesn't tell their order. | At first, groups read within 25 ms, plus the process's own lag, were sorted. That still reported P1 over TLS at scale: one goroutine can wait while the timer that measures lag runs on time. It also hid a real swap within 25 ms. QMux now numbers the streams as they finish, which is exact. Only QUIC keeps the window. |
 | `ended` 165 ms after one of two finished sources returned, in the soak | The judge looked for the exit at two instants, and this one lay between them. | Any exit that lasted into the previous 3 s counts. |
 | The crash of one edge touched 125,000 of 150,000 viewers, which diluted the p99 and loosened their target | After any earlier detour, every relay counted as on the path. | Not one whose neighbours are all linked to each other. |
 | The viewer's own relay survives seven faults well | Viewers had moved away at the first and stayed. | The scenario alternates between the edges. |
+| Every relay's count of skips rose | The median was over the relays whose count was not 0. | The others count as 0. |
+| Skips on a line of 1.3 times the bitrate | The line's buffer was shrunk after connecting, under loopback's 64 KB segments, and TCP stalled for 200 ms at a time. | Both are set before connecting. |
+
+## When the load runs late
+
+Any timer over 250 ms late used to void a run. With 150 processes and 275 s that always happened, so no large run said anything.
+
+| Option | Verdict |
+|---|---|
+| A higher limit | It would count the load's stalls against the mesh, or excuse everything. |
+| Set aside from 100 ms | A hot channel's burst is 4,000 viewers × 77 µs, so a process on 4 cores comes near that every 2 s. Not built. |
+| Set aside from 250 ms, near the stall only; void by share | Chosen. Smaller lags count against the mesh, which can't flatter it. |
+
+A late source is harder, since viewers are judged where they ran and the parts never talk. Keeping each finding by channel and time, to
+subtract at the end, makes a record grow with the trouble, and can't undo a maximum or a count of distinct viewers. Instead each frame
+says when its process last ran late, in six bytes taken from the label, so frames kept their size. One viewer's frame informs its whole
+process about every source at that ingress. If no such frame arrives, nothing is set aside.
+
+The first rule was too kind: a stall of 300 ms excused a freeze of 17 s that it merely overlapped. Now the spoilt time must cover the
+excess. A hit is set aside whole, since the window's quiet groups would otherwise score it.
+
+Stopping the sources' process for 2.5 s, and later the viewers', gave 24 skips and 40 freezes. All were set aside, and the run was void at 31%.
 
 ## What it found in the relay
 
@@ -62,6 +84,19 @@ was a fifth of the profile, mostly as assists inside the burst, so viewer proces
 3 s a gigabyte there, and three load machines stalled for seconds. A viewer process now touches its heap before the start, and collects only at that limit. The burst
 decides the number of machines: one channel's viewers are all due at one instant, and every other channel of the largest scenarios is
 staggered for that reason.
+
+A profile of 10,000 viewers on TLS, with 5 KB groups of 60 frames, on 4 cores of a busy machine:
+
+| | Cost | Of which |
+|---|---|---|
+| A group | 77 µs | Reading frames in the library 20%, TLS and the socket 17%, the scheduler 17%, checking every byte twice 8% |
+| A dial | 0.73 ms | Key exchange 36%, two signatures 18%, connecting 15% |
+| A viewer | 44 KB, stacks included | Its record is 64 bytes a group |
+
+So the drill's own share is small, and the rest is what a real viewer does. Remembering that a certificate's chain was verified would save a
+tenth of a dial, but the hook for that isn't told an IP address, so the load would no longer check whom it sends its token to. Sharing
+session tickets or key shares would flatter the relay. Neither was done. When 3,300 viewers moved at once, their dials alone took 0.6 s
+of 4 cores, and the hit was 662 ms: a load machine needs cores for the moves, not for the groups.
 
 ## What cannot be drilled on one machine
 

@@ -35,7 +35,7 @@ The documents promise more than those five. This says where each claim is tested
 |---|---|---|
 | The hits, by class; lateness, join times, bytes between relays, no needless switch | guarantees | Drills, as targets. A miss doesn't fail one. |
 | Nobody freezes or skips at peak load; newcomers are refused first | guarantees, moq-lite | `scenarios/fanout`, outside CI; `internal/viewer`'s tests |
-| Memory and goroutines don't grow | drills | `scenarios/soak.yaml`, read by eye |
+| Memory and goroutines don't grow | drills | `scenarios/soak.yaml` |
 | A drain, a rolling restart, or a change of the mesh file or credentials costs nothing | deployment | `test/e2e`, `rolling-restart.yaml` |
 | No wall clock is trusted | architecture | `faults/clock.yaml`, which needs machines whose clocks may be stepped. Not run here. |
 | The browser library keeps all five; HLS keeps P1 and P5, P2 and P4 in part, and not P3 | playing | `test/interop`, `internal/hls`'s tests |
@@ -95,11 +95,11 @@ Each excuse was read against the promise. In the simulator, each was also remove
 |---|---|---|
 | Drill: `unavailable` is allowed for two groups after a source returns | Needed for a source, but a healed path got it too: 4.5 s, not 3. | A path gets 3 s, and 0.5 s for the signal to travel. |
 | Drill: a viewer with any fault of its own is owed no signal, nor a fresh group if it is a stock one | A slowed viewer still reads, and slow readers are no excuse. | Only a paused one is excused. |
-| Drill: a draining relay's source counts for the due time | It is the later source, as the target says. | Kept. A path through a draining, starved or slow relay or link still makes no group owed. |
+| Drill: a draining relay's source counts for the due time | It is the later source, as the target says. | Kept. A path through a draining, starved or slow relay or link made no group owed; see the third review. |
 | Drill: P2's clock needs a group that ended after the fault at both sources | With 2 s groups and 500 ms of skew there always is one. | Kept. |
-| Drill: the viewer's own lag is added to the budget | Over 250 ms voids the run, which bounds it. | Kept. |
+| Drill: the viewer's own lag is added to the budget | It was silent. | Such an age is listed as set aside. |
 | Drill: 0.5 s more age on the wire under our library | The promise is to the application, which gets none; nor do stock viewers. | Kept. |
-| `test/e2e` skips a void drill that breaches P2 to P5 | It skipped one with no playback at all, too. | That fails. A starved machine still checks only P1 and that relays live. |
+| `test/e2e` skips a void drill that breaches P2 to P5 | It skipped one with no playback at all, too. | Nothing is skipped. What a late load doesn't explain fails the test, void or not. |
 | `faults/edge.yaml` alternates its victim | Stricter, but a starved edge keeps its viewers, so the isolation that followed struck 3 viewers' own relay. | It strikes 83. |
 | `scenarios/fanout` went from 1,200 to 900 viewers a core | The default capacity fell with it, and the time allowed for the burst stayed 0.6 s. That time is declared, not measured. The flash crowd went from 3 to 1 Mbit/s after it failed, and the movers from 650 to 375. | Kept. They show less than they did. |
 | Simulator: a slow link takes turns, and drops a closed feed's backlog | The real link has a test of each. Without the drop no seed fails. | Kept. |
@@ -109,6 +109,23 @@ Each excuse was read against the promise. In the simulator, each was also remove
 
 Two of the drills' missed targets come from how the judge counts. "Starved of CPU, undone" scores a group that was due 0.2 s before the
 starving ended. The needless switches in `faults/ingress.yaml` begin with a failback to a starved ingress whose groups were on time.
+
+## A third review
+
+| Excuse or change | Finding | Now |
+|---|---|---|
+| Drill: nothing is owed over a slow, starved or draining path | Any working path counts. No scenario had such a path as the only one, either. | Groups are owed over a slowed link that carries 1.5 copies of every channel, a relay that runs a fifth of the time, and for 8 s a draining transit relay that is the last resort, if 250 ms of the budget would be left. `faults/last-resort.yaml` has each. |
+| Drill: a starved or draining relay may send a stale group | It lives, so P3 binds on its wire. | It binds. |
+| Drill: a slow link with no alternative counted as the viewer's relay going silent | That allowed 700 and 950 ms. | It is gray. |
+| `test/promises` (not the simulator) lets a restarting relay's route be | As strict, but for the moments from its start to being ready. A dead life's route is caught in the samples before, and a planted one is. | Kept. |
+| `TestSlowLineSkipsAndRecovers` slows the line 1.5 s later | The same expectations, to the millisecond. Group 1 still crosses the slow line whole; only group 0 no longer races the change. | Kept. |
+| The alarm's test starts the main source first | The same assertions, on a narrower case: of two misaligned sources that start together, either may set the count. | Kept. |
+| The ffmpeg tests wait for all three tracks, and 3 s | As strict: the fault comes later, and no check was changed. | Kept. |
+| The RTMP test starts both receivers first | As strict for a pair that can be aligned. A receiver that joins late is still tested, on UDP. | Kept. |
+| The example player's `ageSlack` | **Looser.** Where the first age is right, the margin became 1.5 s, so `example.test.ts` passed a hit that freezes the player of the promises. | The test times the groups itself, against 1 s. |
+
+Left as they are: a due time doesn't model a slow link's first and last moments, so those hits are overstated; a relay that runs under a
+fifth of the time owes nothing; and a draining ingress or edge owes nothing to those who can't leave it.
 
 ## The last round
 
