@@ -328,6 +328,13 @@ func (s *stream) WriteConfirmed(head []byte, frames []media.Frame) error {
 	return nil
 }
 
+func (s *stream) FinishConfirmed(head []byte, frames []media.Frame) error {
+	if err := s.WriteConfirmed(head, frames); err != nil {
+		return err
+	}
+	return s.Close()
+}
+
 func (s *stream) SetWriteDeadline(t time.Time) error {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()

@@ -39,7 +39,7 @@ func (s *subscription) trial(seq media.Seq, part []media.Frame, size int, deadli
 // secondCopyInDoubt reports whether a group that was cut has too little of its
 // budget left for a line that only just carries the track.
 func (s *subscription) secondCopyInDoubt(born time.Time) bool {
-	return s.cursor.again && !s.track.isState && !s.overQUIC() && time.Until(s.deadline(born)) < s.track.look().period*5/4
+	return s.cursor.again && !s.track.isState && time.Until(s.deadline(born)) < s.track.look().period*5/4
 }
 
 // tryResend fails if a streaming viewer's line is better left to the next group.
@@ -68,10 +68,10 @@ func (s *subscription) tryLine(g *media.Group) error {
 	const margin = time.Second
 	c, deadline := &s.cursor, s.deadline(g.Born)
 	switch {
-	case c.stream != nil || s.track.isState || s.overQUIC():
+	case c.stream != nil || s.track.isState:
 	case s.streams && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)):
 		return s.tryResend(g.Seq, g.Frames[:len(g.Frames)/resendTrial], g.Size, g.Born)
-	case s.owedSignal() && c.took == 0 && g.Size > smallGroup:
+	case s.owedSignal() && c.took == 0 && g.Size > smallGroup && !s.overQUIC(): // there a reset takes the bytes back
 		part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/signalTrial)
 		if part == 0 {
 			break
@@ -118,7 +118,7 @@ func (s *subscription) shortGroups() bool {
 // that are shorter than one, so on a line that keeps up the next few share it.
 func (s *subscription) earnCredit() {
 	c, period := &s.cursor, s.track.look().period
-	if c.credit = 0; s.shortGroups() && c.took < s.rtt+period {
+	if c.credit = 0; period > 0 && s.shortGroups() && c.took < s.rtt+period {
 		c.credit = int(2 * s.rtt / period)
 	}
 }

@@ -17,9 +17,6 @@ const lastMile = 50 * time.Millisecond
 // left. The line is still unknown, and with less the next group is as close.
 const joinSlack = 150 * time.Millisecond
 
-// behindOthers is the most that is allowed for a FIN to wait behind a session's other tracks.
-const behindOthers = 500 * time.Millisecond
-
 // errTooSlow: another group would hold up the signal that the viewer is about to be owed.
 var errTooSlow = errors.New("the viewer's line is too slow for this track")
 
@@ -169,8 +166,6 @@ func (s *subscription) sendOpen(o *opening, due time.Time) {
 	} else if c.sent == len(o.frames) {
 		return
 	}
-	s.viewer.writers.Add(1)
-	defer s.viewer.writers.Add(-1)
 	err := s.tryResend(o.seq, o.frames[:part], int(s.track.size.Load()), o.born)
 	if err == nil {
 		err = s.write(o.seq, o.frames, s.deadline(o.born), leaveOpen)
@@ -195,8 +190,6 @@ func (s *subscription) sendWhole(g *media.Group, due time.Time) {
 	if !due.IsZero() {
 		due = due.Add(s.waited + s.waited/8) // a slot far into the burst varies more
 	}
-	s.viewer.writers.Add(1)
-	defer s.viewer.writers.Add(-1)
 	err := context.DeadlineExceeded
 	if s.vouch(g, due) {
 		err = s.tryLine(g)

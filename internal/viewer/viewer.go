@@ -43,7 +43,6 @@ type Viewer struct {
 
 	notices  atomic.Pointer[outbox]
 	requests atomic.Int32 // streams being served
-	writers  atomic.Int32 // subscriptions with bytes on their way
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 

@@ -62,7 +62,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.
 	var err error
 	switch how {
 	case finishConfirmed:
-		err = s.writeConfirmed(head, frames, deadline)
+		err = s.finishConfirmed(head, frames, deadline)
 	case leaveOpenConfirmed:
 		err = c.stream.WriteConfirmed(head, frames)
 	case leaveOpen, finishAtOnce:
@@ -116,21 +116,20 @@ func (s *subscription) unclog(head []byte, size int, deadline time.Time) error {
 	return nil
 }
 
-func (s *subscription) writeConfirmed(head []byte, frames []media.Frame, deadline time.Time) error {
-	began := time.Now()
-	if err := s.cursor.stream.WriteConfirmed(head, frames); err != nil {
+// finishConfirmed makes no other track wait for short groups: they come so often that
+// the others would have little of the line left. Their FIN is allowed what their frames took.
+func (s *subscription) finishConfirmed(head []byte, frames []media.Frame, deadline time.Time) error {
+	c := &s.cursor
+	if !s.shortGroups() {
+		return c.stream.FinishConfirmed(head, frames)
+	}
+	if err := c.stream.WriteConfirmed(head, frames); err != nil {
 		return err
 	}
-	took := time.Since(began)
-	now := time.Now()
-	if s.viewer.writers.Load() > 1 {
-		// The FIN will queue behind another track's bytes, for no longer than these took.
-		now = now.Add(min(took, behindOthers))
-	}
-	if !now.Before(deadline) {
+	if time.Until(deadline) < time.Since(c.wroteAt)-s.rtt {
 		return context.DeadlineExceeded
 	}
-	return s.cursor.stream.Close()
+	return c.stream.Close()
 }
 
 // framesOf returns a whole group in the shape that is cheapest to send. QUIC copies

@@ -113,6 +113,10 @@ type SendStream interface {
 	// behind them. QMux draft 00 has no way to ask. On QUIC it takes a stream in a
 	// lane, and does not wait for so few bytes that any line meets the deadline.
 	WriteConfirmed(head []byte, frames []media.Frame) error
+	// FinishConfirmed is WriteConfirmed and then Close, unless the FIN could miss the
+	// deadline behind what other streams have written meanwhile. On QMux that takes
+	// a second round trip, for which their large writes wait.
+	FinishConfirmed(head []byte, frames []media.Frame) error
 	// JoinLane, before the first write, makes the peer see this stream finished only
 	// after those that joined the lane before it, which QMux does anyway. On QUIC
 	// the stream is also reset with the code late, finished or not, if the peer

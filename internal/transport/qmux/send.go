@@ -16,7 +16,7 @@ import (
 // in the kernel cannot be taken back, and would deliver the group however late.
 const tail = 8 << 10
 
-// smallWrite is how much a Hold keeps back.
+// smallWrite is how much a Hold keeps back, and the largest write that a FIN may wait behind.
 const smallWrite = 1 << 10
 
 // queue adds a frame made of integers to what the next flush sends.
@@ -139,37 +139,12 @@ func (st *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error
 	return st.torn
 }
 
-func (st *stream) WriteConfirmed(head []byte, frames []media.Frame) error {
-	s := st.session
-	if s.limits.Idle == 0 {
-		return st.WriteFrames(head, frames, false)
-	}
-	data := mux.NewGather(head, frames)
-	if st.torn = st.write(&data, ping); st.torn != nil {
-		return st.torn
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for {
-		if st.torn = st.cannotWriteNow(); st.torn != nil || s.pongs >= st.pings {
-			return st.torn
-		}
-		st.writeBy.wait(&s.writable)
-	}
-}
-
-func (st *stream) JoinLane(uint64, mux.Code) {}
-
-func (s *Session) queuePing() {
-	s.queue(framePing, s.pings)
-	s.pings++
-}
-
 func (st *stream) write(data *mux.Gather, then sequel) error {
 	s := st.session
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.leaveLine(st)
+	bulk := data.Len() > smallWrite
 	slow := false // the line made this write wait, and it has a deadline to keep
 	for {
 		if err := st.cannotWriteNow(); err != nil {
@@ -180,7 +155,7 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			return nil
 		}
 		credit := min(st.send.room(), s.send.room(), uint64(left))
-		if left > 0 && credit == 0 {
+		if left > 0 && (credit == 0 || bulk && s.hushed > 0) {
 			s.leaveLine(st)
 			s.release()
 			st.writeBy.wait(&s.writable)
@@ -204,6 +179,9 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 		n := min(int(credit), socket.MaxWrite-unsent)
 		if left == 0 {
 			n = 0
+		}
+		if bulk && n > 0 {
+			s.bulkAfter = s.pings
 		}
 		if n < left || left > 0 && slow && then == finish {
 			st.emit(data, n, nothing)

@@ -108,6 +108,8 @@ type Session struct {
 	heard, spoke bool   // since the last tick
 	silent       int    // ticks since the peer was heard
 	pings, pongs uint64 // how many were sent, and how many of those answered
+	bulkAfter    uint64 // how many had been sent before the latest bytes of a large write
+	hushed       int    // streams for whose FINs large writes wait
 }
 
 // Start begins a session, which owns the socket from now on.

@@ -111,7 +111,7 @@ func (l *line) send(seq, size int, deadline time.Time) {
 	s := must(l.relay.OpenUni(l.Context()))
 	s.JoinLane(1, late)
 	_ = s.SetWriteDeadline(deadline)
-	if s.WriteConfirmed(append(binary.BigEndian.AppendUint16(nil, uint16(seq)), make([]byte, size)...), nil) != nil || s.Close() != nil {
+	if s.FinishConfirmed(append(binary.BigEndian.AppendUint16(nil, uint16(seq)), make([]byte, size)...), nil) != nil {
 		s.Reset(late)
 	}
 }

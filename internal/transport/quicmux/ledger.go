@@ -212,6 +212,12 @@ func (l *ledger) write(e *entry, n int) int64 {
 	return l.owed
 }
 
+func (l *ledger) total() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.owed
+}
+
 // await returns a channel that is closed once e's bytes are sure to arrive by a time, or nil if they are now.
 func (l *ledger) await(e *entry, by time.Time) <-chan struct{} {
 	l.mu.Lock()

@@ -211,6 +211,23 @@ func (w *sender[C]) WriteConfirmed(head []byte, frames []media.Frame) error {
 	return w.torn
 }
 
+func (w *sender[C]) FinishConfirmed(head []byte, frames []media.Frame) error {
+	if err := w.WriteConfirmed(head, frames); err != nil {
+		return err
+	}
+	// Other streams' bytes are a queue, which in slow start doubles with each round trip.
+	if w.entry != nil && w.ledger.total() > fewPackets && !w.writeBy().IsZero() && time.Until(w.writeBy()) < 2*w.queueing() {
+		w.torn = os.ErrDeadlineExceeded
+	}
+	return w.Close()
+}
+
+// queueing is how much of the latest round trip was spent in queues.
+func (w *sender[C]) queueing() time.Duration {
+	stats := w.session.conn.ConnectionStats()
+	return stats.LatestRTT - stats.MinRTT
+}
+
 func (w *sender[C]) writeBy() time.Time {
 	if t := w.deadline.Load(); t != nil {
 		return *t

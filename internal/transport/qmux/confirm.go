@@ -1,0 +1,62 @@
+package qmux
+
+import (
+	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport/mux"
+)
+
+// A ping is answered when the peer has read all that was before it. Draft 00 has none.
+
+func (s *Session) queuePing() {
+	s.queue(framePing, s.pings)
+	s.pings++
+}
+
+// JoinLane does nothing: one connection keeps every FIN in order.
+func (st *stream) JoinLane(uint64, mux.Code) {}
+
+func (st *stream) WriteConfirmed(head []byte, frames []media.Frame) error {
+	return st.confirm(head, frames, false)
+}
+
+func (st *stream) FinishConfirmed(head []byte, frames []media.Frame) error {
+	return st.confirm(head, frames, true)
+}
+
+func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
+	s := st.session
+	if s.limits.Idle == 0 {
+		return st.WriteFrames(head, frames, fin)
+	}
+	data := mux.NewGather(head, frames)
+	if st.torn = st.write(&data, ping); st.torn != nil {
+		return st.torn
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if st.torn = st.awaitPong(); st.torn != nil || !fin {
+		return st.torn
+	}
+	if s.bulkAfter >= st.pings {
+		// The FIN would queue behind another stream's bytes. So ask again, and let no more in.
+		s.hushed++
+		s.queuePing()
+		st.pings = s.pings
+		s.flush()
+		st.torn = st.awaitPong()
+		s.hushed--
+		s.writable.Broadcast()
+	}
+	if st.torn == nil {
+		st.emit(new(mux.Gather), 0, finish)
+	}
+	return st.torn
+}
+
+func (st *stream) awaitPong() error {
+	for s := st.session; ; st.writeBy.wait(&s.writable) {
+		if err := st.cannotWriteNow(); err != nil || s.pongs >= st.pings {
+			return err
+		}
+	}
+}
