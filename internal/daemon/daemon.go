@@ -18,6 +18,7 @@ import (
 	"github.com/hitless/hitless/internal/admin"
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/config"
+	"github.com/hitless/hitless/internal/garbage"
 	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/relay"
 	"github.com/hitless/hitless/internal/viewer"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	defer switches.Flush()
 	d.relay, err = relay.Start(relay.Config{
 		Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
-		StateTracks: s.StateTracks, Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
+		StateTracks: s.StateTracks, Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress, Lull: new(garbage.Collector).Lull},
 		Log: d.log, OnSwitch: switches.Record,
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,7 @@ type rig struct {
 	start     time.Time
 	clients   []*client
 	uplink    uplink
+	lulls     *atomic.Int64
 
 	mu      sync.Mutex
 	sinks   map[string]port.Sink

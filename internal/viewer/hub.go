@@ -40,6 +40,8 @@ type Options struct {
 	// Egress is the rate of the network towards viewers, in bit/s. Bursts are
 	// paced to it, and admission keeps them short enough. A lower rate is learnt.
 	Egress uint64
+	// Lull, if set, is called when a period's main burst ends. It must not block.
+	Lull func()
 }
 
 // Stats describes a Hub. Counts of groups are summed over viewers.
@@ -94,7 +96,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	return &Hub{
 		edge:      edge,
 		directory: directory,
-		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}),
+		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}, opts.Lull),
 		admission: admission,
 		cores:     cores,
 		hop:       1 + rand.Uint64N(1<<52),

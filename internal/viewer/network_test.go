@@ -2,6 +2,7 @@ package viewer_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,7 +61,9 @@ const smallSize = 5000
 // many of them a second. The cores, for which Egress stands in, manage 10,000.
 func inCrowd(t *testing.T, groupsPerSecond float64, f func(r *rig, join func(n int) []*client, play func(n int))) {
 	t.Helper()
-	inRig(t, viewer.Options{Egress: 8 * smallSize * 10_000}, func(r *rig) {
+	var lulls atomic.Int64
+	inRig(t, viewer.Options{Egress: 8 * smallSize * 10_000, Lull: func() { lulls.Add(1) }}, func(r *rig) {
+		r.lulls = &lulls
 		r.uplink.rate = 8 * smallSize * groupsPerSecond
 		sink, seq := r.sink("video"), media.Seq(0)
 		small := media.Frame(media.AppendFrame(nil, 0, make([]byte, smallSize)))
@@ -148,6 +151,17 @@ func TestARelayThatIsCutOffRefusesMovers(t *testing.T) {
 			if r.hub.Busy(true) != (c == port.CutOff) {
 				r.Errorf("in condition %d, Busy is %v", c, r.hub.Busy(true))
 			}
+		}
+	})
+}
+
+func TestEachBurstIsFollowedByOneLull(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		join(500)
+		play(2)
+		r.lulls.Store(0)
+		if play(5); r.lulls.Load() != 5 {
+			r.Errorf("%d lulls after 5 bursts", r.lulls.Load())
 		}
 	})
 }

@@ -24,6 +24,7 @@ import (
 type slots struct {
 	maxRunners int
 	network    *network
+	lull       func()
 	started    time.Time
 	rushUntil  atomic.Int64 // since started
 	longest    atomic.Int64 // of waits, when it was last added to
@@ -44,11 +45,14 @@ type slots struct {
 // Unpaced, they start every viewer at once, and each holds its packets in flight.
 const quicPerCore = 2_400_000_000
 
+// shortestBurst is the least time for which turns must have been due to count as a burst.
+const shortestBurst = 25 * time.Millisecond
+
 // behindAfter is how long turns may have been due before newcomers give way.
 const behindAfter = 100 * time.Millisecond
 
-func newSlots(cores int, network *network) *slots {
-	return &slots{maxRunners: cores, network: network, started: time.Now()}
+func newSlots(cores int, network *network, lull func()) *slots {
+	return &slots{maxRunners: cores, network: network, lull: lull, started: time.Now()}
 }
 
 // urgency orders turns before rank does.
@@ -186,7 +190,9 @@ func (s *slots) take() *subscription {
 	}
 	sub, _ := heap.Pop(&s.waiting).(*subscription)
 	if sub.isDue() {
-		s.due--
+		if s.due--; s.due == 0 && s.lull != nil && now.Sub(s.dueSince) > max(shortestBurst, time.Duration(s.longest.Load())/2) {
+			s.lull()
+		}
 	}
 	if len(s.waiting) > 0 {
 		s.startRunner()
