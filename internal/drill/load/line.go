@@ -16,6 +16,9 @@ import (
 // no real line yet, so it is kept small.
 const slowBuffer = 16 << 10
 
+// readTime bounds how long one read occupies a slow line.
+const readTime = 20 * time.Millisecond
+
 // line lies under the TCP connections of a source, or of a set of viewers. Its
 // gate freezes them, as if their process were paused, and its context's end
 // closes them, as if it had died.
@@ -61,7 +64,8 @@ type conn struct {
 func (c *conn) Read(b []byte) (int, error) {
 	rate := scenario.Rate(c.line.rate.Load())
 	if rate > 0 {
-		b = b[:min(len(b), slowBuffer/4)]
+		// The first byte of a read waits for the last, so it takes little of the line's time.
+		b = b[:min(len(b), slowBuffer/4, max(int(float64(rate)/8*readTime.Seconds()), 1))]
 	}
 	n, err := c.Conn.Read(b)
 	if rate > 0 {
