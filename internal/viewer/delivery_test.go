@@ -259,6 +259,8 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink, tight, joiner := r.sink("video"), r.connect(0, false), r.connect(0, false)
 		tight.subscribe("video", lite.Terms{MaxLatency: 2500 * ms})
+		slow := r.connect(1.25, false)
+		slow.subscribe("video", lite.Terms{})
 		time.AfterFunc(3700*ms, func() {
 			joiner.Subscribe(&stream{client: joiner}, lite.Subscribe{ID: 1, Path: "news", Track: "video"})
 		})
@@ -267,7 +269,8 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 			g.Doubt = 500 * ms
 			sink.Deliver(g)
 		}
-		sleep(0)
+		sleep(period)
+		slow.expect("0:fin@3.6s 1:fin@5.6s")
 		tight.expect("0:fin@2s 1:fin@4s")
 		joiner.expect("1:fin@4s")
 	})

@@ -68,6 +68,7 @@ func TestSessionThatKeepsMissingIsSlowedButKeepsItsTracks(t *testing.T) {
 
 // junkSessions connects sessions that each ask for one name of their own.
 func (r *rig) junkSessions(n int) (all []*client) {
+	sleep(0) // for the directory
 	for range n {
 		c := r.connect(0, false)
 		c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 1, Path: "news", Track: fmt.Sprint("junk", len(r.clients))})

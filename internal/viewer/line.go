@@ -13,7 +13,7 @@ import (
 // make them hold up something that matters more, one part in so many goes first.
 const (
 	resendTrial = 4
-	signalTrial = 8
+	firstTrial  = 8
 )
 
 // framesFor returns how many frames it takes to pass size bytes, or 0 if they all do not.
@@ -62,25 +62,33 @@ func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, bo
 	return err
 }
 
-// tryLine fails if a whole group would be late and would hold up the next group of
-// a streaming viewer, or the signal that a stock viewer will be owed.
+// tryLine fails if a whole group would be late and would hold up what matters more: the
+// next group of a joiner or of a streaming viewer, or the signal that a stock viewer will be owed.
 func (s *subscription) tryLine(g *media.Group) error {
 	const margin = time.Second
 	c, deadline := &s.cursor, s.deadline(g.Born)
-	switch {
-	case c.stream != nil || s.track.isState:
-	case s.streams && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)):
+	if c.stream != nil || s.track.isState {
+		return nil
+	}
+	if s.streams && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)) {
 		return s.tryResend(g.Seq, g.Frames[:len(g.Frames)/resendTrial], g.Size, g.Born)
-	case s.owedSignal() && c.took == 0 && g.Size > smallGroup && !s.overQUIC(): // there a reset takes the bytes back
-		part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/signalTrial)
-		if part == 0 {
-			break
-		}
-		rest, err := s.trial(g.Seq, g.Frames[:part], g.Size, deadline)
-		if err == nil && rest > max(time.Until(deadline), signalLimit-margin-time.Since(s.served)) {
-			return errTooSlow
-		}
+	}
+	if c.took > 0 || g.Size <= smallGroup || s.overQUIC() { // there a reset takes the bytes back
+		return nil
+	}
+	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*5/8
+	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
+	if part == 0 || !lateJoiner && !s.owedSignal() {
+		return nil
+	}
+	rest, err := s.trial(g.Seq, g.Frames[:part], g.Size, deadline)
+	switch {
+	case err != nil || rest <= time.Until(deadline):
 		return err
+	case s.owedSignal() && rest > signalLimit-margin-time.Since(s.served):
+		return errTooSlow
+	case lateJoiner:
+		return context.DeadlineExceeded
 	}
 	return nil
 }

@@ -137,7 +137,7 @@ func TestJoinerOnATightLineLosesNoGroupThatItCouldHaveHad(t *testing.T) {
 		})
 		play(sink, 1, 3)
 		sleep(period)
-		c.expect("0:stale@4s 1:stale@5.2s 2:fin@7.7s 3:fin@9.7s")
+		c.expect("0:stale@3.8s 1:fin@5.7s 2:fin@7.7s 3:fin@9.7s")
 	})
 }
 

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -32,7 +33,8 @@ type cursor struct {
 	stream  transport.SendStream
 	seq     media.Seq
 	attempt uint64
-	sent    int // frames
+	sent    int           // frames
+	doubt   time.Duration // held back from its budget
 
 	pace     float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
 	took     time.Duration // to finish the last group; 0 if that says nothing about the next
@@ -67,7 +69,18 @@ func (s *subscription) deadline(born time.Time) time.Time {
 	if s.track.isState {
 		return time.Now().Add(patience)
 	}
-	return born.Add(s.terms.MaxLatency - s.rtt/2 - lastMile - s.doubt)
+	return born.Add(s.terms.MaxLatency - s.rtt/2 - lastMile - s.cursor.doubt)
+}
+
+// doubtAbout is what to hold back of the budget for a group that may be older than is known.
+// One that starts out on time keeps all of it, or a tight line would carry none.
+func (s *subscription) doubtAbout(g *media.Group, period time.Duration, now time.Time) time.Duration {
+	const usualPeriod, onTime = 2 * time.Second, 500 * time.Millisecond
+	period = cmp.Or(period, usualPeriod)
+	if now.Sub(g.Born) < period+onTime {
+		return 0
+	}
+	return media.Margin(g.Doubt, s.terms.MaxLatency, period)
 }
 
 func (s *subscription) wants(seq media.Seq) bool {
@@ -97,6 +110,7 @@ func (s *subscription) send(v *view) (more bool) {
 		s.sendWhole(g, v.due)
 		return s.behind(v)
 	}
+	c.doubt = 0
 	if o := &v.open; s.streams && len(o.frames) > 0 && o.seq >= c.next && s.wants(o.seq) && time.Now().Before(s.deadline(o.born)) {
 		s.sendOpen(o, v.due)
 	}
@@ -123,6 +137,7 @@ func (s *subscription) pick(v *view) *media.Group {
 			c.next = g.Seq
 			return nil
 		}
+		c.doubt = s.doubtAbout(g, v.period, now)
 		// The newest group is worth a try, since the line may have got faster, unless
 		// the try would take the line from frames that are streaming behind it.
 		need := 0.0

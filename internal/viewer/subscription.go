@@ -14,9 +14,6 @@ import (
 // rttLifetime is how long a reading of the round trip is used, since each costs a system call.
 const rttLifetime = 5 * time.Second
 
-// usualPeriod stands for a group's length until that is known.
-const usualPeriod = 2 * time.Second
-
 // The states of a subscription's turn.
 const (
 	idle    int32 = iota
@@ -50,7 +47,6 @@ type subscription struct {
 	served   time.Time // it subscribed, or last had a group finished
 	rtt      time.Duration
 	rttAt    time.Time
-	doubt    time.Duration // held back from the budget, since groups may be older than is known
 	admitted bool
 	advice   advice
 	cursor   cursor
@@ -200,9 +196,6 @@ func (s *subscription) step() (more bool) {
 		s.rtt, s.rttAt = s.viewer.Session.RTT(), s.queuedAt
 	}
 	v := s.track.look()
-	if g := v.latest(); g != nil {
-		s.doubt = media.Margin(g.Doubt, s.terms.MaxLatency, cmp.Or(v.period, usualPeriod))
-	}
 	switch {
 	case v.epoch != s.epoch:
 		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))
