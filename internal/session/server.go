@@ -100,7 +100,7 @@ func (srv *Server) Serve(conn transport.Session) {
 		conn.Close(transport.Code(lite.CodeUnsupported), "this relay speaks moq-lite-05 and moq-lite-04")
 		return
 	}
-	s := &session{server: srv, conn: conn, version: version, ready: make(chan struct{})}
+	s := &session{server: srv, conn: conn, version: version, ready: make(chan struct{}), first: make(chan struct{})}
 	srv.mu.Lock()
 	draining, full := srv.emptied != nil, len(srv.sessions) >= MaxSessions
 	if !draining && !full {

@@ -19,6 +19,9 @@ import (
 // requestTimeout bounds the wait for the setup message, and for the message that opens a stream.
 const requestTimeout = 10 * time.Second
 
+// overtaking is the longest that subscription 1 waits for subscription 0.
+const overtaking = 20 * time.Millisecond
+
 var errNoSetup = errors.New("no setup message came")
 
 // session is one connection, which may both publish and watch.
@@ -31,6 +34,9 @@ type session struct {
 	ready  chan struct{}
 	viewer *viewer.Viewer
 	source *source.Session // nil unless it may publish
+
+	first       chan struct{} // closed once subscription 0 has been served
+	servedFirst sync.Once
 
 	mu       sync.Mutex
 	hasSetup bool
@@ -229,11 +235,27 @@ func (s *session) dispatchBidi(stream transport.Stream) error {
 	case typ == lite.StreamAnnounce:
 		return dispatch(stream, r.AnnounceRequest, s.viewer.Announcements)
 	case typ == lite.StreamSubscribe:
-		return dispatch(stream, r.Subscribe, s.viewer.Subscribe)
+		return dispatch(stream, r.Subscribe, s.subscribe)
 	case typ == lite.StreamTrack && s.version >= lite.V05:
 		return dispatch(stream, r.TrackRequest, s.viewer.TrackInfo)
 	}
 	return errors.ErrUnsupported
+}
+
+// subscribe keeps the first two subscriptions in order. Our libraries ask for notices
+// and for a track in one packet, and a first group that overtook the notices would
+// be sent as to a stock client, a round trip later.
+func (s *session) subscribe(stream transport.Stream, m lite.Subscribe) {
+	switch m.ID {
+	case 0:
+		defer s.servedFirst.Do(func() { close(s.first) })
+	case 1:
+		select {
+		case <-s.first:
+		case <-time.After(overtaking):
+		}
+	}
+	s.viewer.Subscribe(stream, m)
 }
 
 func (s *session) serveUni(stream transport.RecvStream) {
