@@ -96,7 +96,11 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 		// With no pace to go by, only a path that says nothing at all is silent.
 		return (c.waiting() || c.report.Doubt) && s.passed(now, c.heard.Add(answerWithin))
 	}
-	return s.unaffordable(now, c, c.heard.Add(c.tolerated()))
+	tolerated := c.tolerated()
+	if c == s.active && s.witnessOverdue(now) {
+		tolerated = c.report.Gap + gapAllowance // two paths seldom stall at once
+	}
+	return s.unaffordable(now, c, c.heard.Add(tolerated))
 }
 
 // slow reports whether the active route's frames have fallen behind their timestamps.

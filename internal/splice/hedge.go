@@ -52,6 +52,14 @@ func (s *Splicer) otherPath(c *candidate) bool {
 	return c != s.active && c.source == s.active.source && !c.soundFor.IsZero()
 }
 
+// witnessOverdue reports whether another path has no word of the next group's end either.
+func (s *Splicer) witnessOverdue(now time.Time) bool {
+	return s.edge.steady && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		born, known := s.began(c, nil)
+		return s.otherPath(c) && known && !c.finished(s.output.next) && s.passed(now, s.dueBy(c, born).Add(gapAllowance))
+	})
+}
+
 // keepWitness watches a second path to the active source, unless the plan has one.
 func (s *Splicer) keepWitness(now time.Time) {
 	f, active := &s.failover, s.active
