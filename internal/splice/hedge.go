@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ import (
 const (
 	// hedgeFor is the least time for which a hedge is kept.
 	hedgeFor = 100 * time.Millisecond
+	// giveWay is how long a track with time to spare waits after a crash. The groups that
+	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
+	giveWay = 100 * time.Millisecond
 
 	detourEvery   = 400 * time.Millisecond
 	detourRounds  = 4
@@ -26,6 +30,7 @@ const (
 
 // failover is the state of the response to trouble.
 type failover struct {
+	since     time.Time // when the present trouble began
 	troubleAt time.Time // when the active route was last in trouble
 	rounds    int       // of detours since every route failed
 	detourAt  time.Time
@@ -98,7 +103,7 @@ func (s *Splicer) hedge(now time.Time) {
 	f := &s.failover
 	cause := s.trouble(now, s.active)
 	if cause == "" {
-		f.rounds = 0
+		f.rounds, f.since = 0, time.Time{}
 		if s.output.at.After(f.troubleAt) && now.Sub(f.troubleAt) > hedgeFor {
 			for _, c := range s.candidates {
 				c.hedged = false
@@ -109,6 +114,9 @@ func (s *Splicer) hedge(now time.Time) {
 	f.troubleAt, s.failback.successor = now, nil
 	if now.Sub(s.condition.since) < unavailableAfter {
 		s.lookAgain(now)
+	}
+	if f.since = cmp.Or(f.since, now); !s.active.usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
+		return
 	}
 	standby := s.askStandbys(now, cause)
 	if standby == nil && s.tryDetours(now) {
@@ -123,12 +131,15 @@ func (s *Splicer) hedge(now time.Time) {
 	}
 }
 
+// urgent reports whether the next group is nearly due at a time, or may be.
+func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.active).Add(-patience)) }
+
 // askStandbys has routes carry until it comes to one that can be counted on, which
 // it returns. If the path is at fault, other paths to the same source go first, and
 // then the routes that are known to work.
 func (s *Splicer) askStandbys(now time.Time, cause string) *candidate {
 	// A path may have broken at the ingress, and near the group's end there is no time to find out.
-	pathAtFault := mayPass(cause) && s.vouchedFor() || s.active.cutOff() && now.Before(s.lastFrame(s.active).Add(-patience))
+	pathAtFault := mayPass(cause) && s.vouchedFor() || s.active.cutOff() && !s.urgent(now)
 	const sameSource, working, doubtful = 0, 1, 2
 	turn := func(c *candidate) int {
 		switch {
