@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// The runtime starts a collection at about this share of the way to its goal.
-	triggerShare = 0.8
+	// The runtime starts a collection between these shares of the way to its goal.
+	earliestTrigger, latestTrigger = 0.7, 0.95
 	// afterglow lets a burst's last packets and their acknowledgements pass first.
 	afterglow = 100 * time.Millisecond
 	// spacing bounds the cost where bursts come often.
@@ -32,10 +32,13 @@ func readHeap() heap {
 	return heap{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64()}
 }
 
-// fillsUp reports whether allocating as much again as since before would set a collection off.
+// fillsUp reports whether allocating as much again as since before could set a
+// collection off, and none has been set off yet.
 func (h heap) fillsUp(before heap) bool {
-	trigger := float64(h.live) + triggerShare*(float64(h.goal)-float64(h.live))
-	return float64(h.inUse+h.allocated-before.allocated) > trigger
+	share := func(size uint64) float64 {
+		return (float64(size) - float64(h.live)) / (float64(h.goal) - float64(h.live))
+	}
+	return share(h.inUse) < latestTrigger && share(h.inUse+h.allocated-before.allocated) > earliestTrigger
 }
 
 // Collector collects early. Its zero value is ready.
