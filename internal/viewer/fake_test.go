@@ -139,14 +139,15 @@ type client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu      sync.Mutex
-	rate    float64   // bit/s; 0 is unlimited
-	drained time.Time // when the application will have read all that was written
-	opened  []*stream
-	nextID  uint64
-	lanes   map[uint64]*stream // the last in each
-	acks    []time.Time        // when each write is acknowledged
-	deaf    bool               // none is
+	mu       sync.Mutex
+	rate     float64   // bit/s; 0 is unlimited
+	drained  time.Time // when the application will have read all that was written
+	opened   []*stream
+	nextID   uint64
+	lanes    map[uint64]*stream // the last in each
+	acks     []time.Time        // when each write is acknowledged
+	ackDelay time.Duration      // beyond that
+	deaf     bool               // none is
 
 	kind transport.Kind
 	rtt  time.Duration

@@ -12,16 +12,22 @@ const (
 	probeInterval = 2 * time.Millisecond
 	// queueAllowance is how much later than on an empty network that may come.
 	queueAllowance = 20 * time.Millisecond
+	// A late one is looked for every recheck or so. One that has not come by maxDelay
+	// says nothing: the viewer may have gone.
+	recheck, maxDelay = 5 * time.Millisecond, time.Second
 	// jamRun late answers in a row, from as many viewers, are not their own lines' doing.
-	jamRun = 8
+	jamRun     = 8
+	longestGap = 200 * time.Millisecond
 	// drainTime is how long a lower pace takes to shorten a queue.
 	drainTime = 40 * time.Millisecond
 
-	paceCut = 0.8
+	paceCut = 0.85
 	// The pace grows by these shares a second: while it holds sends back, and otherwise.
-	busyGrowth, idleGrowth = 0.5, 0.02
+	busyGrowth, idleGrowth = 0.5, 0.1
 	// leastPace is how far above the viewers' mean traffic the pace always stays.
 	leastPace = 1.25
+	// A pace that has grown to this many bit/s is dropped.
+	unbounded = 1e12
 )
 
 // network paces a relay's sends to what its network takes.
@@ -36,12 +42,14 @@ type network struct {
 
 	mu     sync.Mutex
 	learnt float64   // bit/s; 0 until the network has been filled
+	grown  time.Time // when it last grew
 	free   time.Time // when it will have carried what was let through
 	booked float64   // bits, ever
 
 	probed time.Time
-	run    int   // late answers in a row
-	first  probe // of that run
+	run    int       // late answers in a row
+	first  probe     // of that run
+	last   time.Time // of its latest send
 	cutAt  time.Time
 	jams   recent // how long answers have been late without a break
 }
@@ -51,6 +59,7 @@ type probe struct {
 	at      time.Time
 	booked  float64
 	backlog time.Duration // how long sends had been waiting without a break
+	delay   time.Duration // of its answer, beyond the allowance
 }
 
 func (n *network) pace() float64 {
@@ -67,11 +76,25 @@ func (n *network) book(size int, now time.Time) {
 	defer n.mu.Unlock()
 	bits := 8 * float64(size)
 	n.booked += bits
+	n.grow(now)
 	if pace := n.pace(); pace > 0 {
 		if n.free.Before(now) {
 			n.free = now
 		}
 		n.free = n.free.Add(time.Duration(bits / pace * float64(time.Second)))
+	}
+}
+
+// grow raises the pace for the time that has passed, so that a wrong one is soon forgotten.
+func (n *network) grow(now time.Time) {
+	if !now.After(n.grown) {
+		return
+	}
+	elapsed := now.Sub(n.grown)
+	busy := min(max(n.free.Sub(n.grown), 0), elapsed)
+	n.learnt *= 1 + busyGrowth*busy.Seconds() + idleGrowth*(elapsed-busy).Seconds()
+	if n.grown = now; n.learnt > unbounded {
+		n.learnt = 0
 	}
 }
 
@@ -85,7 +108,7 @@ func (n *network) ahead(now time.Time) time.Duration {
 // watch may take the send that is about to begin on session for a probe.
 func (n *network) watch(session transport.Session, backlog time.Duration, now time.Time) {
 	n.mu.Lock()
-	p, due := probe{now, n.booked, backlog}, now.Sub(n.probed) >= probeInterval
+	p, due := probe{at: now, booked: n.booked, backlog: backlog}, now.Sub(n.probed) >= probeInterval
 	if due {
 		n.probed = now
 	}
@@ -94,26 +117,33 @@ func (n *network) watch(session transport.Session, backlog time.Duration, now ti
 		return
 	}
 	before := session.Progress()
-	time.AfterFunc(2*before.MinRTT+queueAllowance, func() {
-		// Nothing left if there was nothing to send, or if the viewer isn't reading.
-		if after := session.Progress(); after.Sent > before.Sent {
-			n.answered(p, after.Answered > before.Answered, time.Now())
+	var look func()
+	look = func() {
+		switch after := session.Progress(); {
+		case after.Sent == before.Sent: // there was nothing to send, or the viewer isn't reading
+		case after.Answered > before.Answered:
+			n.answered(p, time.Now())
+		case p.delay < maxDelay:
+			wait := recheck + p.delay/8
+			p.delay += wait
+			time.AfterFunc(wait, look)
 		}
-	})
+	}
+	time.AfterFunc(2*before.MinRTT+queueAllowance, look)
 }
 
-func (n *network) answered(p probe, inTime bool, now time.Time) {
+func (n *network) answered(p probe, now time.Time) {
 	least := leastPace * n.demand()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if inTime {
-		growth := idleGrowth
-		if p.backlog > probeInterval {
-			growth = busyGrowth
-		}
-		if n.run = 0; n.learnt > 0 {
-			n.learnt = max(n.learnt*(1+growth*probeInterval.Seconds()), least)
-		}
+	if p.at.Before(n.last) && p.delay > 0 {
+		return // a later send got through sooner
+	}
+	// Two runs are not one just because nothing was sent between them.
+	if p.delay == 0 || p.at.Sub(n.last) > longestGap {
+		n.run = 0
+	}
+	if n.last = p.at; p.delay == 0 {
 		return
 	}
 	if n.run++; n.run == 1 {
@@ -122,16 +152,20 @@ func (n *network) answered(p probe, inTime bool, now time.Time) {
 	if n.run < jamRun {
 		return
 	}
-	n.jams.note(p.at.Sub(n.first.at), now)
-	// Sending more slowly helps only if sends were going as fast as they could.
 	span := p.at.Sub(n.first.at)
-	if span <= 0 || p.backlog < jamRun*probeInterval || p.at.Before(n.cutAt.Add(drainTime)) {
+	n.jams.note(span, now)
+	// Sending more slowly helps only if sends were going as fast as they could.
+	if p.backlog < jamRun*probeInterval {
 		return
 	}
-	if n.learnt == 0 || n.cutAt.Before(n.first.at) {
-		n.learnt = (p.booked - n.first.booked) / span.Seconds()
+	// The answers came at the rate at which the network took the sends. A queue that
+	// drops them hides that, so one that outlasts a cut brings another.
+	pace := paceCut * (p.booked - n.first.booked) / (span + max(p.delay-n.first.delay, 0)).Seconds()
+	if n.cutAt.Before(n.first.at) {
+		n.learnt, n.cutAt = max(pace, least), now
+	} else if p.at.After(n.cutAt.Add(drainTime)) {
+		n.learnt, n.cutAt = max(min(pace, paceCut*n.learnt), least), now
 	}
-	n.learnt, n.cutAt = max(paceCut*n.learnt, least), now
 }
 
 // state returns the pace, and for how long the network has been jammed at a stretch.

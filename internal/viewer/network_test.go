@@ -48,7 +48,7 @@ func (c *client) Progress() (p transport.Progress) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, at := range c.acks {
-		if p.Sent++; !c.deaf && !at.After(time.Now()) {
+		if p.Sent++; !c.deaf && !at.Add(c.ackDelay).After(time.Now()) {
 			p.Answered++
 		}
 	}
@@ -116,14 +116,26 @@ func TestAFullNetworkRefusesNewcomersFirst(t *testing.T) {
 	})
 }
 
-func TestViewersPoorLinesSlowNobodyElse(t *testing.T) {
+func TestViewersWhoHaveGoneSlowNobodyElse(t *testing.T) {
 	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
-		for i, c := range join(1000) {
-			c.deaf = i%3 == 0
+		for _, c := range join(1000)[:900] {
+			c.deaf = true
 		}
 		play(10)
 		if s := r.hub.Stats(); s.Window > 110*time.Millisecond || r.hub.Busy(false) {
-			r.Errorf("with a third of the viewers gone silent: %+v", s)
+			r.Errorf("with most viewers gone silent: %+v", s)
+		}
+	})
+}
+
+func TestViewersPoorLinesSlowNobodyElse(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		for i, c := range join(1000) {
+			c.ackDelay = time.Duration(i%3) * 100 * time.Millisecond
+		}
+		play(10)
+		if s := r.hub.Stats(); s.Window > 110*time.Millisecond || r.hub.Busy(false) {
+			r.Errorf("with two thirds of the viewers on congested lines: %+v", s)
 		}
 	})
 }

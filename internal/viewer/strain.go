@@ -19,13 +19,12 @@ func (h *Hub) strained(mover bool) bool {
 	if 1-h.admission.headroom() < lightLoad && h.subscriptions.Load() < crowd {
 		return false
 	}
-	over := func(longest, lasting, limit time.Duration) bool {
-		return lasting.Seconds() > allowedShare(mover)*limit.Seconds() || !mover && longest > limit
-	}
+	// One long burst is a hiccup, which keeps newcomers out only while it lasts.
 	now := time.Now()
-	longestWait, lastingWait := h.slots.window(now)
-	_, longestJam, lastingJam := h.slots.network.state(now)
-	return over(longestWait, lastingWait, maxWindow) || over(longestJam, lastingJam, maxJam)
+	_, wait := h.slots.window(now)
+	_, _, jam := h.slots.network.state(now)
+	return max(wait.Seconds()/maxWindow.Seconds(), jam.Seconds()/maxJam.Seconds()) > allowedShare(mover) ||
+		!mover && h.slots.lag(now) > maxWindow
 }
 
 // Busy reports whether a viewer would be refused, whatever it asked for. A mover
