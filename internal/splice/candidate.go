@@ -46,7 +46,7 @@ type candidate struct {
 	soundFor time.Time   // working without a break since then; zero if not working
 
 	want     wire.Want
-	hedged   bool
+	askedAt  time.Time // when it was asked to carry as a hedge; zero if it is none
 	excused  time.Time // it had no chance to send before then
 	heard    time.Time // its latest frame, or excused
 	answered bool      // a frame has come since it was asked to carry
@@ -94,6 +94,7 @@ func (c *candidate) Heard(now time.Time) {
 	}
 }
 
+func (c *candidate) hedged() bool  { return !c.askedAt.IsZero() }
 func (c *candidate) live() bool    { return c.report.State == wire.Live }
 func (c *candidate) waiting() bool { return c.report.State == wire.Waiting }
 func (c *candidate) aligned() bool { return c.clock == nil || !c.clock.misaligned }
@@ -183,7 +184,7 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 	want := wire.Want{Carry: true}
 	if !s.isState {
 		want = wire.Want{Keep: s.budget, Lag: s.edge.lag(now, c.clock, c.want.Lag)}
-		want.Carry = c.aligned() && (c == s.active || c.hedged || c == s.failback.successor)
+		want.Carry = c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor)
 	}
 	switch {
 	case want.Carry && c.want.Carry:

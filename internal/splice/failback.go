@@ -23,10 +23,6 @@ const (
 	trialTime   = 3 * time.Second
 	trialSlack  = 620 * time.Millisecond
 
-	// A relay starts trials for one in trialShare of its tracks in a trialTime, or for leastTrials.
-	trialShare  = 16
-	leastTrials = 8
-
 	// unfitFor is how long one track's complaint about a source holds for the others.
 	unfitFor = time.Second
 )
@@ -132,22 +128,9 @@ func (s *Splicer) planMove(now time.Time) {
 // mayStartTrial reports whether the links can spare a second copy of the track, and
 // books it. After a mass failover, trials all at once would double their load.
 func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
-	h := s.host
-	// At the start of a group there is nothing to catch up on.
-	if !s.output.at.Equal(now) || s.delay(now, c) > lateAllowance {
-		return false
-	}
-	if !s.failback.displaced {
-		return true // a drain, say, which can't wait
-	}
-	if h.trialsUntil.Before(now) {
-		h.trialsUntil = now
-	}
-	if h.trialsUntil.Sub(now) >= trialTime {
-		return false
-	}
-	h.trialsUntil = h.trialsUntil.Add(trialTime / time.Duration(max(h.tracks/trialShare, leastTrials)))
-	return true
+	// At the start of a group there is nothing to catch up on. A move that no failure
+	// called for may be a drain's, which can't wait its turn.
+	return s.output.at.Equal(now) && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
 }
 
 func (s *Splicer) followTrial(now time.Time, c *candidate) {

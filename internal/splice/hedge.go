@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// hedgeFor is the least time for which a hedge is kept.
-	hedgeFor = 100 * time.Millisecond
+	// A hedge lasts until a group is delivered, within these bounds. It is never
+	// withdrawn sooner, since each new request sends the cached groups again.
+	shortestHedge = 100 * time.Millisecond
+	longestHedge  = 2 * time.Second
 	// giveWay is how long a track with time to spare waits after a crash. The groups that
 	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
 	giveWay = 100 * time.Millisecond
@@ -101,14 +103,15 @@ func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 // route keeps its place if it recovers in time.
 func (s *Splicer) hedge(now time.Time) {
 	f := &s.failover
+	for _, c := range s.candidates {
+		age := now.Sub(c.askedAt)
+		if (age > longestHedge || age > shortestHedge && s.output.at.After(c.askedAt)) && c.hedged() {
+			c.askedAt = time.Time{}
+		}
+	}
 	cause := s.trouble(now, s.active)
 	if cause == "" {
 		f.rounds, f.since = 0, time.Time{}
-		if s.output.at.After(f.troubleAt) && now.Sub(f.troubleAt) > hedgeFor {
-			for _, c := range s.candidates {
-				c.hedged = false
-			}
-		}
 		return
 	}
 	f.troubleAt, s.failback.successor = now, nil
@@ -158,14 +161,13 @@ func (s *Splicer) askStandbys(now time.Time, cause string) *candidate {
 			if c == s.active || !c.usable() || turn(c) != t {
 				continue
 			}
-			ask := s.worthAsking(now, c, cause)
-			if ask && !c.hedged {
+			if !c.hedged() && s.worthAsking(now, c, cause) {
+				c.askedAt = now
 				s.host.Counters.Hedges++
 			}
-			c.hedged = ask
 			// A route known to be behind may come good, but is nothing to count on.
 			hopeful := !c.soundFor.IsZero() || c.waiting() && !c.report.Doubt || c.answered && s.offered(now, c, false) != nil
-			if ask && hopeful && s.trouble(now, c) == "" {
+			if c.hedged() && hopeful && s.trouble(now, c) == "" {
 				return c
 			}
 		}
@@ -174,21 +176,31 @@ func (s *Splicer) askStandbys(now time.Time, cause string) *candidate {
 }
 
 // worthAsking keeps hedges from feeding the congestion that may have caused the
-// trouble: a route carries only while its reports show less delay than the active
-// route's frames do. When queues build up everywhere, nothing more is fetched.
+// trouble. A route must promise better than the active one, and the ration allow it.
 func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
-	active := s.active
-	if !mayPass(cause) || s.offered(now, c, true) != nil {
+	if !s.active.usable() || s.offered(now, c, true) != nil {
 		return true
 	}
-	quiet := now.Sub(active.heard)
+	if mayPass(cause) && !s.promisesBetter(now, c) {
+		return false
+	}
+	if !c.finished(s.output.next) {
+		return s.host.takeHedge(now, blindHedges)
+	}
+	return s.host.takeHedge(now, informedHedges) || s.delay(now, c) < lateAllowance && (!mayPass(cause) || s.overdue(now, s.active, s.awaited(s.active)))
+}
+
+// promisesBetter reports whether a route's reports show less delay than the active
+// route's frames do. When queues build up everywhere, none does.
+func (s *Splicer) promisesBetter(now time.Time, c *candidate) bool {
+	active := s.active
 	if c.source == active.source && !active.report.Doubt && !c.finished(s.output.next) && !active.longSilent(now) && s.output.started {
-		return c.hedged && c.answered // the source may be no further on, and would only send the same frames again
+		return false // the source may be no further on, and would only send the same frames again
 	}
 	if c.source != active.source && active.report.Lag > c.report.Lag+maxSkew {
 		return true // the active source itself is behind
 	}
-	return s.delay(now, c) < max(2*quiet, now.Sub(s.reached(active))-lateAllowance, gapAllowance)
+	return s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
 }
 
 // tryDetours adds paths that avoid the failed ones. Their links may well still
@@ -196,6 +208,9 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	f := &s.failover
 	if f.rounds >= detourRounds || f.stuck() && now.Sub(f.detourAt) < detourEvery {
+		return false
+	}
+	if (s.active == nil || s.active.usable()) && !s.host.takeHedge(now, blindHedges) {
 		return false
 	}
 	f.rounds, f.detourAt = f.rounds+1, now

@@ -17,6 +17,7 @@
 //	failover.go   what counts as trouble
 //	hedge.go      which other routes are asked then
 //	verdict.go    when one of them takes over
+//	ration.go     how many second copies a relay fetches
 //	failback.go   planned moves
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
@@ -49,8 +50,8 @@ type Host struct {
 	OnSwitch func(status.Switch)
 	Counters status.Counters
 
-	tracks      int
-	trialsUntil time.Time // trials are booked up to then
+	tracks         int
+	hedges, trials ration
 }
 
 // Channel is what the splicers of one channel share. The zero value is ready.
@@ -246,6 +247,10 @@ func (s *Splicer) settled(now time.Time) bool {
 // promote starts a new segment at the next group.
 func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	old := s.active
+	if c.hedged() {
+		c.askedAt = time.Time{}
+		s.host.hedges.giveBack()
+	}
 	if s.switchFrom == nil && s.output.started {
 		s.switchFrom, s.switchCause = old, cause
 	}

@@ -24,7 +24,7 @@ func (s *Splicer) Status() status.Track {
 	}
 	disjoint := false
 	for _, c := range s.candidates {
-		if c != s.active && (c.role == retired || c.role == detour && !c.hedged) {
+		if c != s.active && (c.role == retired || c.role == detour && !c.hedged()) {
 			continue
 		}
 		t.Feeds = append(t.Feeds, s.describeRoute(c))
