@@ -2,12 +2,12 @@ package ingress
 
 import "time"
 
-// burst dates a group that was under way when the subscription began, if its
-// timestamps only say when frames were sent. Its first frames then all came at
-// once, and seem to have taken no time.
+// burst dates a group that was under way when the subscription began, or when a stall
+// ended, if its timestamps only say when frames were sent. Its first frames then all
+// came at once, and seem to have taken no time.
 type burst struct {
 	frames int           // that came at once
-	span   time.Duration // of their timestamps
+	live   time.Duration // the timestamp of the next
 }
 
 // minFrameStep is less than any real frame lasts.
@@ -17,22 +17,26 @@ const minFrameStep = 2 * time.Millisecond
 func (b *burst) undated() bool { return b.frames > 1 }
 
 func (b *burst) frame(g *group, opening bool) {
-	if opening && g.last-g.first <= time.Duration(b.frames)*minFrameStep+backlogWindow/4 {
-		b.frames, b.span = b.frames+1, g.last-g.first
+	switch {
+	case g.frames > b.frames+1:
+	case opening && g.last-g.first <= time.Duration(b.frames)*minFrameStep+backlogWindow/4:
+		b.frames, g.moves = b.frames+1, 0
+	default:
+		b.live, g.moves = g.last, 1
 	}
 }
 
 // date gives the first frames as long each as the rest took. It reports false
 // if too few are left to tell, and nothing else has dated the group.
 func (b *burst) date(g *group) bool {
-	rest := g.frames - b.frames
-	if b.frames < 3 || g.born.Before(g.arrived.Add(-backlogWindow)) {
+	if !b.undated() || g.born.Before(g.arrived.Add(-backlogWindow)) {
 		return true
 	}
-	if rest < 3 {
-		return false
+	if g.moves < 3 {
+		return b.frames < 3
 	}
-	missing := (g.last - g.first - b.span - g.longest) / time.Duration(rest-1) * time.Duration(b.frames-1)
+	batchTime := (g.last - b.live) / time.Duration(g.moves-1)
+	missing := max(batchTime*time.Duration(g.moves*b.frames)/time.Duration(g.frames-b.frames)-(b.live-g.first), 0)
 	g.first, g.born = g.first-missing, g.born.Add(-missing)
 	return true
 }

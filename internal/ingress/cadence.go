@@ -18,9 +18,10 @@ type cadence struct {
 	spans  []time.Duration
 	counts []int
 
-	lastSeq   media.Seq
-	lastFirst time.Duration
-	lastAt    time.Time
+	lastSeq    media.Seq
+	lastFirst  time.Duration
+	lastLength time.Duration
+	lastAt     time.Time
 }
 
 const cadenceGroups = 7
@@ -28,7 +29,7 @@ const cadenceGroups = 7
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group) (short bool) {
 	span := c.span(g)
-	c.lastSeq, c.lastFirst, c.lastAt = g.seq, g.first, g.arrived
+	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
 	if g.opening && g.frames > 1 {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
@@ -76,7 +77,7 @@ func (c *cadence) frameSized() bool { return c.frames < 2 && c.period < minNumbe
 func (c *cadence) span(g *group) time.Duration {
 	follows := !c.lastAt.IsZero() && g.seq == c.lastSeq+1 && g.frames > 0
 	switch step := g.first - c.lastFirst; {
-	case follows && step > 0:
+	case follows && step > 0 && (g.moves == 0 || step <= max(c.lastLength, g.length())*3/2): // more was a stall
 		return step
 	case follows && g.length() == 0:
 		return g.arrived.Sub(c.lastAt) // the timestamps say nothing

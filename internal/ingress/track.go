@@ -20,6 +20,9 @@ const (
 	// backlogWindow: a new subscription may open with a burst of old groups, and
 	// only the newest shows how old the others are. None is finished until then.
 	backlogWindow = 40 * time.Millisecond
+	// reopenAfter: until numbers tell the time, what follows such a silence is
+	// treated like a subscription's opening burst.
+	reopenAfter = 2500 * time.Millisecond
 	// wakeWindow is how long a relay may take to read what waited while it was paused.
 	wakeWindow = 500 * time.Millisecond
 )
@@ -36,7 +39,8 @@ type track struct {
 	repullAt time.Time
 
 	open      []*group
-	firstData time.Time     // of this subscription
+	firstData time.Time     // of this subscription, or since it was reopened
+	paced     bool          // the frames of a group have been seen to come one by one
 	woke      time.Time     // from a pause that its first data may have waited through,
 	waited    time.Duration // of this length
 	order     order
@@ -137,6 +141,9 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.abort(now, g)
 		return
 	}
+	if k.paced && !k.cadence.steady && now.Sub(k.clock.heardAt) > reopenAfter {
+		k.firstData = now
+	}
 	g.ticks += delta
 	stamp := toDuration(g.ticks, k.report.Info.Timescale)
 	if g.frames > 0 && toDuration(delta, k.report.Info.Timescale).Abs() >= minFrameStep/2 {
@@ -151,6 +158,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.clock.frame(now, stamp)
 	}
 	g.burst.frame(g, now.Sub(k.firstData) < backlogWindow)
+	k.paced = k.paced || g.moves > 2
 	k.gaps.frame(now, k.firstData.Add(backlogWindow))
 	k.feed.Apply(now, wire.Frame{Slot: g.slot(), Data: f})
 

@@ -269,7 +269,9 @@ func (v *viewer) judgeSignal(c port.Condition) {
 	switch c {
 	case port.Ended:
 		for _, s := range v.sources {
-			if s.knownLife[v.relay.Index] > s.exitedLife {
+			// Relays keep nothing on disk, so one of those concerned must have lived to see it.
+			knew := func(r *relay) bool { return s.knownLife[r.Index] > s.exitedLife }
+			if knew(v.relay) || v.lastExit != nil && knew(v.lastExit) {
 				v.failf("P4 ended", "%s has not finished", s.name)
 			}
 		}

@@ -47,6 +47,9 @@ func (w *world) addRelay(name string) *relay {
 func (r *relay) boot() simnet.Node {
 	w := r.world
 	r.viewers, r.announced = nil, false
+	for _, s := range w.sources {
+		s.knownLife[r.Index] = 0
+	}
 	r.upstream, r.downstream = map[feedKey][]string{}, map[feedKey][]string{}
 	r.node = core.New(core.Config{
 		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Directory: r,

@@ -58,6 +58,7 @@ type world struct {
 	// For the judge.
 	struck, undone []time.Duration // faults
 	lasting        int
+	lastExit       *relay // the ingress of the latest source to leave cleanly
 	surveyedAt     time.Duration
 	delayed        map[*simnet.Link]int
 	linkFailed     map[*simnet.Link]time.Duration
@@ -110,17 +111,17 @@ func (w *world) play() {
 	for _, l := range w.Links {
 		l.Jitter = w.jitter
 	}
-	for _, r := range w.relays {
-		if r.down == 0 {
-			r.Start()
-		}
-	}
 	for i, s := range w.sources {
 		if i == 0 || s.skew < w.earliest {
 			w.earliest = s.skew
 		}
 		w.latest = max(w.latest, s.skew)
 		s.start()
+	}
+	for _, r := range w.relays {
+		if r.down == 0 {
+			r.Start()
+		}
 	}
 	w.pass(w.lastEvent)
 	w.checkSettled()

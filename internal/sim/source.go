@@ -154,7 +154,7 @@ func (s *source) forgetConnection() {
 
 func (s *source) leave(clean bool) {
 	if clean && s.conn != nil {
-		s.exitedLife = s.life
+		s.exitedLife, s.lastExit = s.life, s.host
 	}
 	s.send(func(conn *ingress.Source, now time.Time) { conn.Leave(now, clean) })
 	s.forgetConnection()

@@ -29,6 +29,7 @@ type condition struct {
 	now      port.Condition
 	detail   string
 	since    time.Time // the last sign that the track works
+	rested   time.Time // the last time that this was only a sibling's group
 	pathLost bool      // a route vanished because its path did
 	endedAt  time.Time
 	exists   bool // some source has supplied the track
@@ -85,8 +86,8 @@ func (s *Splicer) judge(now time.Time) {
 	}
 	if s.latestOfState != nil && anyLive {
 		k.since = now
-	} else if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) {
-		k.since = s.channel.flowing
+	} else {
+		s.allowRest(now)
 	}
 	starved := s.starved(now)
 	switch {
@@ -116,7 +117,11 @@ func (s *Splicer) starved(now time.Time) bool {
 func (s *Splicer) ended(now time.Time) bool {
 	k := &s.condition
 	unfinished := func(c *candidate) bool { return c.live() || c.role == planned && c.report.State != wire.Ended }
-	if !k.finished || slices.ContainsFunc(s.candidates, unfinished) || k.now != port.Ended && s.host.Lost(s.path) {
+	over := k.finished && !slices.ContainsFunc(s.candidates, unfinished)
+	if over && k.now != port.Ended && s.host.Lost(s.path) {
+		over, k.finished = false, false // routing forgets a channel that has long had no source
+	}
+	if !over {
 		k.endedAt = time.Time{}
 		return false
 	}
@@ -124,6 +129,21 @@ func (s *Splicer) ended(now time.Time) bool {
 		k.endedAt = now
 	}
 	return now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
+// allowRest keeps a track that has nothing to say from being unavailable, and takes
+// that back if it turns out that its news was only slow to come.
+func (s *Splicer) allowRest(now time.Time) {
+	k := &s.condition
+	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) {
+		k.since, k.rested = s.channel.flowing, s.channel.flowing
+	}
+	for _, c := range s.candidates {
+		if born := c.report.Born; k.since.Equal(k.rested) && c.live() && c.aligned() && c.report.Head > s.output.next &&
+			born.Before(k.since) && born.After(s.output.at) {
+			k.since = born
+		}
+	}
 }
 
 // restingBesideSibling reports whether the sources just have nothing to say on

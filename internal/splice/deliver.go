@@ -14,6 +14,8 @@ import (
 const (
 	// sendMargin is the least time that a group needs to reach a viewer.
 	sendMargin = 30 * time.Millisecond
+	// joinMargin is the same for a first group, whose viewers' lines are still unknown.
+	joinMargin = 200 * time.Millisecond
 	// gapWait is how long a whole group waits for a missing one before it.
 	gapWait = 700 * time.Millisecond
 	// shortWait is how long past its usual end a short group waits for a longer copy.
@@ -76,7 +78,12 @@ func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
 	return born.Add(-media.Margin(doubt, s.budget, s.edge.likelyPeriod()))
 }
 
-func (s *Splicer) fresh(now, born time.Time) bool { return now.Sub(born) <= s.budget-sendMargin }
+func (s *Splicer) fresh(now, born time.Time) bool {
+	if !s.output.started {
+		return now.Sub(born) <= s.budget-joinMargin
+	}
+	return now.Sub(born) <= s.budget-sendMargin
+}
 
 // offered returns c's lowest copy that could still be delivered, or nil. A copy
 // that outruns the source's reports waits for them, as they may disown it.
@@ -152,7 +159,11 @@ func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
 // in time for ordinary viewers. One viewer's long budget doesn't make the rest wait.
 func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool {
 	ordinary := min(s.budget, max(media.DefaultBudget, 2*s.edge.period))
-	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, s.bornOf(from, g)) <= ordinary-sendMargin
+	before := s.bornOf(from, g)
+	if g.Seq == from.clock.first { // a source that has just come back has no pace yet to go by
+		before = before.Add(-s.edge.period)
+	}
+	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= ordinary-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.
