@@ -13,6 +13,9 @@ import (
 // copied, which bounds the memory held for each unread byte.
 const adoptSize = len(buffer{}) / 4
 
+// keepSize is the largest payload whose copy a stream keeps for the next one.
+const keepSize = 1 << 10
+
 // chunk is received data that has not been read.
 type chunk struct {
 	data  []byte
@@ -34,6 +37,7 @@ type stream struct {
 
 	recv       intake
 	chunks     []chunk
+	small      []byte // reused when chunks is empty
 	final      bool   // the peer finished or reset its side
 	rank       uint64 // see FinishRank
 	recvErr    error  // what Read returns once chunks is empty
@@ -88,6 +92,11 @@ func (st *stream) store(data []byte, record *buffer) bool {
 	if record != nil && len(data) >= adoptSize {
 		st.chunks = append(st.chunks, chunk{data, record})
 		return true
+	}
+	if len(st.chunks) == 0 && len(data) <= keepSize {
+		st.small = append(st.small[:0], data...)
+		st.chunks = append(st.chunks, chunk{data: st.small})
+		return false
 	}
 	if n := len(st.chunks); n == 0 || st.chunks[n-1].owner != nil || len(st.chunks[n-1].data) >= adoptSize {
 		st.chunks = append(st.chunks, chunk{})
