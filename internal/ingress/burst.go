@@ -21,7 +21,7 @@ func (b *burst) frame(g *group, opening bool) {
 	case g.frames > b.frames+1:
 	case opening && g.last-g.first <= time.Duration(b.frames)*minFrameStep+backlogWindow/4:
 		b.frames, g.moves = b.frames+1, 0
-	default:
+	case b.frames > 0:
 		b.live, g.moves = g.last, 1
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// sendMargin is the least time that a group needs to reach a viewer.
 	sendMargin = 30 * time.Millisecond
-	// joinMargin is the same for a first group, whose viewers' lines are still unknown.
+	// joinMargin is the same for viewers who join or come back, whose lines are still unknown.
 	joinMargin = 200 * time.Millisecond
 	// gapWait is how long a whole group waits for a missing one before it.
 	gapWait = 700 * time.Millisecond
@@ -79,7 +79,7 @@ func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
 }
 
 func (s *Splicer) fresh(now, born time.Time) bool {
-	if !s.output.started {
+	if !s.output.started || s.condition.now == port.Unavailable {
 		return now.Sub(born) <= s.budget-joinMargin
 	}
 	return now.Sub(born) <= s.budget-sendMargin
