@@ -114,8 +114,8 @@ func (c *conn) blame(err error, since, now time.Time) {
 	c.w.roster.failed(c.relay, since, now, turnedAway(err))
 	if full(err) {
 		c.trace(Trace{Kind: TraceRefused})
-		c.w.refused(now)
 	}
+	c.w.failed(err, now)
 }
 
 // close ends a connection that has no legs left.

@@ -1,15 +1,19 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
+	"syscall"
 	"time"
 )
 
 const (
 	// A viewer that has just lost its picture may ask this many full relays at once,
-	// and any other this many. After that each refusal doubles its wait.
+	// and any other this many. After that each refusal triples its wait.
 	moverTries, newcomerTries = 4, 1
-	firstWait, longestWait    = 250 * time.Millisecond, 30 * time.Second
+	firstWait, longestWait    = 400 * time.Millisecond, 30 * time.Second
+	// For this long after a refusal, a relay that doesn't answer is taken to be full too.
+	refusalMemory = 20 * time.Second
 )
 
 // crowding keeps a Watcher from adding to a mesh's overload. Every refusal costs
@@ -17,6 +21,8 @@ const (
 type crowding struct {
 	played   time.Time // when the last group came
 	refusals int       // since then
+	refused  time.Time // the last of those
+	wait     time.Duration
 	nextDial time.Time
 }
 
@@ -26,13 +32,24 @@ func (c *crowding) playing(now time.Time) bool {
 	return !c.played.IsZero() && now.Sub(c.played) < unavailableAfter
 }
 
-func (c *crowding) refused(now time.Time) {
+// crowded reports whether the mesh has lately been full, so that dials go one at a time.
+func (c *crowding) crowded(now time.Time) bool {
+	return c.refusals > 0 && now.Sub(c.refused) < refusalMemory
+}
+
+// failed counts a connection or a request that failed with err.
+func (c *crowding) failed(err error, now time.Time) {
+	if full(err) {
+		c.refused = now
+	} else if !c.crowded(now) || errors.Is(err, syscall.ECONNREFUSED) {
+		return
+	}
 	free := newcomerTries
 	if c.playing(now) {
 		free = moverTries
 	}
-	if c.refusals++; c.refusals > free {
-		wait := min(firstWait<<min(c.refusals-free-1, 8), longestWait)
-		c.nextDial = later(c.nextDial, now.Add(wait/2+rand.N(wait)))
+	if c.refusals++; c.refusals > free && !now.Before(c.nextDial) {
+		c.wait = min(max(3*c.wait, firstWait), longestWait)
+		c.nextDial = now.Add(c.wait/2 + rand.N(c.wait))
 	}
 }

@@ -221,7 +221,7 @@ func (s *Subscription) seek(now time.Time) time.Time {
 		return at
 	}
 	wave := 1
-	if s.urgent && s.tries < urgentTries {
+	if s.urgent && s.tries < urgentTries && !s.w.crowded(now) {
 		wave = min(s.tries+1, urgentTries-s.tries)
 	}
 	for i := range wave {

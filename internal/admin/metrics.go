@@ -83,6 +83,7 @@ func (c collector) collectViewers(out samples) {
 	out.gauge("subscriptions", "Viewers' subscriptions.", float64(v.Subscriptions))
 	out.gauge("headroom_ratio", "Share of the capacity for viewers that is free.", v.Headroom)
 	out.gauge("send_window_seconds", "The longest wait for a send slot lately.", v.Window.Seconds())
+	out.gauge("core_use_ratio", "Share of the cores that was lately busy, handshakes aside.", v.CoreUse)
 	out.gauge("send_pace_bits_per_second", "The rate that sends are held to, as set or as learnt from the network; 0 if none.", v.Pace)
 	out.gauge("network_jam_seconds", "The longest that the network has lately delayed every viewer.", v.Jam.Seconds())
 	out.counter("viewer_bytes_total", "Bytes sent to viewers.", v.Bytes)

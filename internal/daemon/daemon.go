@@ -18,7 +18,6 @@ import (
 	"github.com/hitless/hitless/internal/admin"
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/config"
-	"github.com/hitless/hitless/internal/garbage"
 	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/relay"
 	"github.com/hitless/hitless/internal/viewer"
@@ -75,7 +74,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	defer switches.Flush()
 	d.relay, err = relay.Start(relay.Config{
 		Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
-		StateTracks: s.StateTracks, Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress, Lull: new(garbage.Collector).Lull},
+		StateTracks: s.StateTracks, Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
 		Log: d.log, OnSwitch: switches.Record,
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/hls"
 	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/session"
@@ -62,6 +63,8 @@ func Start(cfg Config) (*Relay, error) {
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
 		Send: r.links.Send, Directory: directory, OnSwitch: r.switches.add,
 	})
+	var meter cores.Meter
+	cfg.Viewers.Cores, cfg.Viewers.Lull = meter.Read, new(cores.Collector).Lull
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
 
@@ -81,6 +84,7 @@ func Start(cfg Config) (*Relay, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	r.running.Go(func() { r.engine.run(ctx) })
+	r.running.Go(func() { meter.Run(ctx) })
 	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch) })
 	r.SetPeers(cfg.Peers)
 	return r, nil

@@ -42,6 +42,8 @@ type Options struct {
 	Egress uint64
 	// Lull, if set, is called when a period's main burst ends. It must not block.
 	Lull func()
+	// Cores, if set, returns for how long the cores have been busy, and been observed.
+	Cores func() (busy, observed time.Duration)
 }
 
 // Stats describes a Hub. Counts of groups are summed over viewers.
@@ -51,6 +53,7 @@ type Stats struct {
 	Tracks        int
 	Headroom      float64       // share of the capacity that is free
 	Window        time.Duration // the longest wait for a slot lately
+	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
@@ -70,6 +73,7 @@ type Hub struct {
 	directory *Directory
 	slots     *slots
 	admission *admission
+	usage     *usage
 	cores     int
 	hop       uint64
 	started   time.Time // zero of the clock in notices
@@ -98,6 +102,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		directory: directory,
 		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}, opts.Lull),
 		admission: admission,
+		usage:     &usage{read: opts.Cores, cores: cores},
 		cores:     cores,
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),
@@ -118,7 +123,7 @@ func (h *Hub) Stats() Stats {
 	pace, jam, _ := h.slots.network.state(time.Now())
 	return Stats{
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks,
-		Headroom: h.admission.headroom(), Window: window, Pace: pace, Jam: jam,
+		Headroom: h.admission.headroom(), Window: window, CoreUse: h.coreUse(), Pace: pace, Jam: jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
 	}

@@ -7,6 +7,9 @@ const (
 	maxWindow = 800 * time.Millisecond
 	// maxJam is the longest that the network may delay them all, in spite of the pace.
 	maxJam = 400 * time.Millisecond
+	// maxCoreUse is the share of the cores above which newcomers are refused. The rest
+	// is for the bursts, and for a dead neighbour's viewers and feeds, which come at once.
+	maxCoreUse = 0.4
 	// With fewer subscriptions than a crowd, they may all be behind one poor line.
 	crowd = 200
 	// Under lightLoad of the capacity and without a crowd, a long wait is a hiccup.
@@ -24,8 +27,10 @@ func (h *Hub) strained(mover bool) bool {
 	_, wait := h.slots.window(now)
 	_, _, jam := h.slots.network.state(now)
 	return max(wait.Seconds()/maxWindow.Seconds(), jam.Seconds()/maxJam.Seconds()) > allowedShare(mover) ||
-		!mover && h.slots.lag(now) > maxWindow
+		!mover && (h.slots.lag(now) > maxWindow || h.coreUse() > maxCoreUse)
 }
+
+func (h *Hub) coreUse() float64 { return h.usage.share(h.ranks.Load(), h.refused.Load()) }
 
 // Busy reports whether a viewer would be refused, whatever it asked for. A mover
 // comes from another relay, and may use the room that is kept from newcomers.

@@ -2,6 +2,7 @@ package viewer_test
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,5 +40,30 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 		sleep(5 * time.Second)
 		last.expect("0:fin@5s 1:fin@1h0m5s")
 		joiner.expect("1:fin@1h0m6s")
+	})
+}
+
+func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var busy, observed atomic.Int64
+	read := func() (time.Duration, time.Duration) {
+		return time.Duration(busy.Load()), time.Duration(observed.Load())
+	}
+	inRig(t, viewer.Options{Cores: read}, func(r *rig) {
+		r.sink("video")
+		for _, step := range []struct {
+			joins int
+			busy  time.Duration // of 2 s
+			full  bool
+		}{{1000, 1400 * time.Millisecond, false}, {0, 600 * time.Millisecond, false}, {0, time.Second, true}, {0, 0, false}} {
+			for range step.joins {
+				r.connect(0, false).subscribe("video", lite.Terms{})
+			}
+			busy.Add(int64(step.busy))
+			observed.Add(int64(2 * time.Second))
+			if r.hub.Busy(false) != step.full || r.hub.Busy(true) {
+				r.Errorf("after %+v: %+v", step, r.hub.Stats())
+			}
+		}
 	})
 }

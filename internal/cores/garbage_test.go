@@ -1,4 +1,4 @@
-package garbage
+package cores
 
 import "testing"
 

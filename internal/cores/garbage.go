@@ -1,8 +1,4 @@
-// Package garbage moves the Go runtime's collections out of a relay's bursts.
-//
-// A burst allocates, so left alone it is what sets a collection off, and it then
-// takes three times as long. Between bursts the cores are idle.
-package garbage
+package cores
 
 import (
 	"runtime"
@@ -41,7 +37,9 @@ func (h heap) fillsUp(before heap) bool {
 	return share(h.inUse) < latestTrigger && share(h.inUse+h.allocated-before.allocated) > earliestTrigger
 }
 
-// Collector collects early. Its zero value is ready.
+// Collector moves the runtime's collections out of a relay's bursts. A burst
+// allocates, so left alone it is what sets a collection off, and it then takes three
+// times as long. Between bursts the cores are idle. The zero value is ready.
 type Collector struct {
 	busy sync.Mutex
 	last heap
