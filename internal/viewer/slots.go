@@ -36,14 +36,9 @@ type slots struct {
 	arrivals uint64
 	due      int       // waiting turns of viewers who are watching
 	dueSince time.Time // when there was last none
-	packed   time.Time // when the cores will have made QUIC packets of what was let through
-	waits    recent    // for a slot
+	packing  packing
+	waits    recent // for a slot
 }
-
-// quicPerCore is about what a core sends over QUIC, in bit/s. That work is done
-// later, on the connections' own goroutines, so it does not hold the runners back.
-// Unpaced, they start every viewer at once, and each holds its packets in flight.
-const quicPerCore = 2_400_000_000
 
 // shortestBurst is the least time for which turns must have been due to count as a burst.
 const shortestBurst = 25 * time.Millisecond
@@ -52,7 +47,7 @@ const shortestBurst = 25 * time.Millisecond
 const behindAfter = 100 * time.Millisecond
 
 func newSlots(cores int, network *network, lull func()) *slots {
-	return &slots{maxRunners: cores, network: network, lull: lull, started: time.Now()}
+	return &slots{maxRunners: cores, network: network, lull: lull, packing: newPacking(cores), started: time.Now()}
 }
 
 // urgency orders turns before rank does.
@@ -184,9 +179,15 @@ func (s *slots) take() *subscription {
 	}
 	// Timers are no finer than this, so the pace is kept in steps of this much.
 	const step = 2 * time.Millisecond
-	if ahead := max(s.network.ahead(now), s.packed.Sub(now)); ahead > step {
+	if ahead := s.network.ahead(now); ahead > step {
 		time.AfterFunc(ahead-step/2, s.run)
 		return nil
+	}
+	if next := s.waiting[0]; !next.streams && next.overQUIC() {
+		if wait := s.packing.admit(next.track.size.Load(), now); wait > 0 {
+			time.AfterFunc(wait, s.run)
+			return nil
+		}
 	}
 	sub, _ := heap.Pop(&s.waiting).(*subscription)
 	if sub.isDue() {
@@ -202,10 +203,6 @@ func (s *slots) take() *subscription {
 	if !sub.streams {
 		sub.prepaid = int(sub.track.size.Load())
 		s.network.book(sub.prepaid, now)
-	}
-	if !sub.streams && sub.overQUIC() {
-		need := 8 * float64(sub.track.size.Load()) / quicPerCore / float64(s.maxRunners)
-		s.packed = now.Add(max(s.packed.Sub(now), -2*step) + time.Duration(need*float64(time.Second)))
 	}
 	sub.waited = now.Sub(sub.queuedAt)
 	if !sub.joining {
