@@ -1,4 +1,5 @@
 import * as Moq from "@moq/net";
+import { WebSocketStream } from "@moq/web-socket-stream";
 import { wakefulClock } from "./clock.ts";
 import type { Feed, Listener, Request } from "./feed.ts";
 import { Session } from "./session.ts";
@@ -37,6 +38,8 @@ export class Viewer {
     for (const { protocol, host } of relays) {
       if (!/^(http|ws)s?:$/.test(protocol)) throw new TypeError(`relay ${protocol}//${host} must be https, wss, http or ws`);
     }
+    // Chromium 156's own can crash the tab when its connection breaks. @moq/net takes whichever is global.
+    if ("WebSocketStream" in globalThis) Object.assign(globalThis, { WebSocketStream });
     this.#options = options;
     this.#world = {
       relays: options.inOrder ? relays : shuffled(relays),
