@@ -206,6 +206,26 @@ func TestStreamLimitIsReplenished(t *testing.T) {
 	})
 }
 
+func TestLaneCarriesConfirmedAndCrowdedStreams(t *testing.T) {
+	overAll(t, func(t *testing.T, a, b end) {
+		frames, joined := randomFrames(1, 10, 10_000)
+		for i := range 12 {
+			out := must(a.OpenUni(t.Context()))
+			out.JoinLane(1, 2)
+			if i%4 == 0 {
+				must(0, out.FinishConfirmed(nil, frames))
+			} else {
+				must(0, out.WriteFrames(nil, frames, true))
+			}
+		}
+		for range 12 {
+			if got := must(io.ReadAll(await(t, b.uni))); !bytes.Equal(got, joined) {
+				t.Fatalf("got %d bytes of %d", len(got), len(joined))
+			}
+		}
+	})
+}
+
 func TestResetReachesTheReader(t *testing.T) {
 	overAll(t, func(t *testing.T, a, b end) {
 		out := must(a.OpenUni(t.Context()))

@@ -91,14 +91,12 @@ func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
 	}
 	conf := l.cfg.TLS.Clone()
 	conf.NextProtos = append(slices.Clone(served), http3.NextProtoH3)
-	settings := quicConfig(relayLimits)
-	settings.Tracer = quicmux.Trace
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, l.screen(hello, u.handshakes.Load() > udpPlaces*terms[purposeOf(hello.SupportedProtos)].places)
 	}
 	// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
 	// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.
-	listener, err := u.transport.ListenEarly(conf, settings)
+	listener, err := u.transport.ListenEarly(conf, quicConfig(relayLimits))
 	if err != nil {
 		return nil, err
 	}

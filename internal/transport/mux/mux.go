@@ -117,10 +117,10 @@ type SendStream interface {
 	// deadline behind what other streams have written meanwhile. On QMux that takes
 	// a second round trip, for which their large writes wait.
 	FinishConfirmed(head []byte, frames []media.Frame) error
-	// JoinLane, before the first write, makes the peer see this stream finished only
-	// after those that joined the lane before it, which QMux does anyway. On QUIC
-	// the stream is also reset with the code late, finished or not, if the peer
-	// lacks any of it at its last write deadline. Only an accepted session has lanes.
+	// JoinLane, before the first write to a unidirectional stream, makes the peer see
+	// it finished only after those that joined the lane before it, which QMux does
+	// anyway. On QUIC it is also reset with the code late, finished or not, if the
+	// peer lacks any of it at its last write deadline.
 	JoinLane(lane uint64, late Code)
 	// SetWriteDeadline makes current and later writes fail at t with an error that
 	// matches os.ErrDeadlineExceeded. The session stays usable. The zero time

@@ -87,7 +87,7 @@ func onLine(t *testing.T, seed uint64, f func(*line)) {
 		near, far := simnet.NewSimConn(relayAddr, l), simnet.NewSimConn(viewerAddr, l)
 		defer near.Close()
 		defer far.Close()
-		listener := must(quic.Listen(near, conf, &quic.Config{Tracer: quicmux.Trace, DisablePathMTUDiscovery: true}))
+		listener := must(quic.Listen(near, conf, &quic.Config{DisablePathMTUDiscovery: true}))
 		defer listener.Close()
 		viewer := quicmux.Raw(must(quic.Dial(t.Context(), far, relayAddr, conf, nil)), mux.Info{Over: mux.QUIC})
 		l.relay = quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC})

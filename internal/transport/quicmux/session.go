@@ -24,12 +24,13 @@ const linger = time.Second
 type session struct {
 	mux.Info
 	conn   *quic.Conn
+	lanes  lanes
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 }
 
 func (s *session) init(conn *quic.Conn, info mux.Info) {
-	s.Info, s.conn = info, conn
+	s.Info, s.conn, s.lanes.conn = info, conn, conn
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 }
 

@@ -25,7 +25,6 @@ type (
 	writer interface {
 		io.WriteCloser
 		SetWriteDeadline(t time.Time) error
-		StreamID() quic.StreamID
 	}
 	sendSide[C code] interface {
 		writer
@@ -97,22 +96,16 @@ type sender[C code] struct {
 	torn    error // why WriteFrames failed
 
 	deadline atomic.Pointer[time.Time]
-
-	// These are set if the stream is in a lane.
-	ledger *ledger
-	entry  *entry
-	late   mux.Code
+	entry    *entry // if the stream is in a lane
+	late     mux.Code
 }
 
 func newSender[C code](s *session, str sendSide[C]) *sender[C] {
 	return &sender[C]{session: s, str: str}
 }
 
-// JoinLane does nothing on a connection that was made without Trace.
 func (w *sender[C]) JoinLane(lane uint64, late mux.Code) {
-	if l, ok := w.session.conn.QlogTrace().(*ledger); ok {
-		w.ledger, w.entry, w.late = l, l.join(w.str.StreamID(), lane, w.str.Close), late
-	}
+	w.entry, w.late = w.session.lanes.join(lane, w.str), late
 }
 
 func (w *sender[C]) cannotWrite() error {
@@ -129,18 +122,22 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
-	if w.entry != nil && w.ledger.write(w.entry, len(p)) <= fewPackets && w.queue(p) {
+	if w.queue(p) {
 		return len(p), nil
 	}
 	n, err := w.str.Write(p)
 	return n, w.session.translate(err)
 }
 
-// queue hands p over without waiting for it to be sent, if the library can do that.
+// queue hands p over without waiting for it to be sent, if little is owed and the library can.
 // Otherwise the last packet leaves before the write returns, and a FIN needs another.
 func (w *sender[C]) queue(p []byte) bool {
 	raw, ok := w.str.(interface{ TryWriteAll(p []byte) error })
-	return ok && w.check() == nil && raw.TryWriteAll(p) == nil
+	if !ok || w.entry == nil || len(p) > fewPackets {
+		return false
+	}
+	_, owed := w.session.lanes.behind(w.entry)
+	return owed+len(p) <= fewPackets && w.check() == nil && raw.TryWriteAll(p) == nil
 }
 
 // check reports a passed deadline, a reset or a stop, which only a write tells.
@@ -190,23 +187,15 @@ func (w *sender[C]) WriteConfirmed(head []byte, frames []media.Frame) error {
 	if err := w.WriteFrames(head, frames, false); err != nil || w.entry == nil {
 		return err
 	}
-	// The latest round trip includes the queue on a slow line, which may still be growing.
-	deadline := w.writeBy()
-	confirmed := w.ledger.await(w.entry, deadline.Add(-4*w.session.conn.ConnectionStats().LatestRTT))
-	if confirmed == nil {
-		return nil
-	}
-	var passed <-chan time.Time
-	if !deadline.IsZero() {
-		passed = time.After(time.Until(deadline))
-	}
-	select {
-	case <-confirmed:
-		w.torn = w.check()
-	case <-passed:
-		w.torn = os.ErrDeadlineExceeded
-	case <-w.session.ctx.Done():
-		w.torn = context.Cause(w.session.ctx)
+	lanes, deadline := &w.session.lanes, w.writeBy()
+	for began := time.Now(); w.torn == nil; w.torn = w.check() {
+		// The latest round trip includes the queue on a slow line, which may still be growing.
+		left := time.Until(deadline) - 4*w.session.conn.ConnectionStats().LatestRTT
+		if own, all := lanes.behind(w.entry); own == 0 || float64(all) < slowestLine*left.Seconds() {
+			w.torn = w.check()
+			break
+		}
+		time.Sleep(lanes.pause(time.Since(began)))
 	}
 	return w.torn
 }
@@ -216,8 +205,10 @@ func (w *sender[C]) FinishConfirmed(head []byte, frames []media.Frame) error {
 		return err
 	}
 	// Other streams' bytes are a queue, which in slow start doubles with each round trip.
-	if w.entry != nil && w.ledger.total() > fewPackets && !w.writeBy().IsZero() && time.Until(w.writeBy()) < 2*w.queueing() {
-		w.torn = os.ErrDeadlineExceeded
+	if deadline := w.writeBy(); w.entry != nil && !deadline.IsZero() && time.Until(deadline) < 2*w.queueing() {
+		if _, all := w.session.lanes.behind(w.entry); all > fewPackets {
+			w.torn = os.ErrDeadlineExceeded
+		}
 	}
 	return w.Close()
 }
@@ -258,8 +249,14 @@ func (w *sender[C]) finish() error {
 	if w.entry == nil {
 		return w.str.Close()
 	}
-	// A reset after the FIN still stops whatever the library would send again.
-	w.ledger.close(w.entry, w.writeBy(), func() { w.str.CancelWrite(C(w.late)) })
+	w.session.lanes.close(w.entry)
+	if deadline := w.writeBy(); !deadline.IsZero() {
+		time.AfterFunc(time.Until(deadline), func() {
+			if w.session.lanes.expire(w.entry) {
+				w.str.CancelWrite(C(w.late)) // after a FIN too, this stops what would be sent again
+			}
+		})
+	}
 	return nil
 }
 

@@ -1,0 +1,64 @@
+package quicmux
+
+import (
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/webtransport-go"
+)
+
+// quic-go knows what a peer has acknowledged, and tells it only to a tracer, which costs
+// a fifth of a relay's capacity. So this file, and no other, reads its private fields,
+// under their own lock. If a new release changes them, the tests of lanes fail.
+
+// fullPacket is the most that one frame carries.
+const fullPacket = 1452
+
+func field(owner any, name string) reflect.Value {
+	return reflect.ValueOf(owner).Elem().FieldByName(name)
+}
+
+// expose returns a pointer to a private field, and so checks its type.
+func expose(v reflect.Value) reflect.Value { return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()) }
+
+func mutexIn(v reflect.Value) *sync.Mutex { return expose(v).Interface().(*sync.Mutex) }
+
+// underlying returns the QUIC stream of either library's unidirectional stream.
+func underlying(str writer) *quic.SendStream {
+	if web, ok := str.(*webtransport.SendStream); ok {
+		return expose(field(web, "str")).Elem().Interface().(*quic.SendStream)
+	}
+	return str.(*quic.SendStream)
+}
+
+// peek returns at most how many of a stream's bytes the peer lacks, those of a write in
+// progress aside, and whether the stream is over: acknowledged to its FIN, or reset.
+func peek(str *quic.SendStream) (owed int, over bool) {
+	mu := mutexIn(field(str, "mutex"))
+	mu.Lock()
+	defer mu.Unlock()
+	if field(str, "completed").Bool() || !field(str, "resetErr").IsNil() {
+		return 0, true
+	}
+	owed = fullPacket * (int(field(str, "numOutstandingFrames").Int()) + field(str, "retransmissionQueue").Len())
+	owed = min(owed, int(field(str, "writeOffset").Int()))
+	if unsent := field(str, "nextFrame"); !unsent.IsNil() {
+		owed += unsent.Elem().FieldByName("Data").Len()
+	}
+	return owed, false
+}
+
+// holdPackets keeps a connection from making packets until release is called. It lets
+// go by itself soon, so that no order of locks in the library can make that a deadlock.
+func holdPackets(conn *quic.Conn) (release func()) {
+	mu := mutexIn(field(conn, "framer").Elem().FieldByName("controlFrameMutex"))
+	mu.Lock()
+	unlock := sync.OnceFunc(mu.Unlock)
+	timer := time.AfterFunc(100*time.Millisecond, unlock)
+	return func() {
+		timer.Stop()
+		unlock()
+	}
+}
