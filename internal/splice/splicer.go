@@ -260,7 +260,7 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 		s.failback.displaced = true
 		s.failback.blame(now, old)
 		if c.source != old.source {
-			s.verdict.open(old, s.output.next, cause)
+			s.verdict.open(now, old, s.output.next, cause)
 		}
 	}
 	s.active, s.failback.successor, old.needed = c, nil, now

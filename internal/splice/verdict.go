@@ -27,6 +27,7 @@ const (
 
 // verdict follows the source that was last dropped, to learn whether that was needed.
 type verdict struct {
+	changed   time.Time // when it was dropped
 	accused   *candidate
 	awaited   media.Seq // the group that it is to finish next
 	dropped   media.Seq // the group that it lost
@@ -34,8 +35,8 @@ type verdict struct {
 }
 
 // open starts the case of a route that has lost a group to another source.
-func (v *verdict) open(c *candidate, seq media.Seq, cause string) {
-	*v = verdict{}
+func (v *verdict) open(now time.Time, c *candidate, seq media.Seq, cause string) {
+	*v = verdict{changed: now}
 	if mayPass(cause) {
 		v.accused, v.awaited, v.dropped = c, seq, seq
 	}
@@ -62,6 +63,9 @@ func mayPass(cause string) bool { return cause == causeSilent || cause == causeL
 // to finish the group that a rival has whole.
 func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy, cause string) bool {
 	c, earliest := s.active, s.bornOf(rival, theirs)
+	if rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
+		return true // two backlogs, draining side by side, would take turns with every group
+	}
 	if !mayPass(cause) || !s.output.started || !s.fresh(now.Add(lastCall), earliest) {
 		return false
 	}
