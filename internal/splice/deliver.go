@@ -111,7 +111,7 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 	var from *candidate
 	var group *feed.Copy
 	for _, c := range s.candidates {
-		if g := s.offered(now, c, true); g != nil && (group == nil || s.better(c, g, from, group)) {
+		if g := s.offered(now, c, true); g != nil && !s.passedOver(now, c, g) && (group == nil || s.better(c, g, from, group)) {
 			from, group = c, g
 		}
 	}

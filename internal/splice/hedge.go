@@ -48,7 +48,7 @@ func (f *failover) stuck() bool { return f.rounds > 0 }
 // replanned takes note that other paths may now be the right ones to try.
 func (s *Splicer) replanned(now time.Time) {
 	f := &s.failover
-	f.rounds = min(f.rounds, 1)
+	f.rounds = 0
 	if f.witnessAt.IsZero() {
 		f.witnessAt = now.Add(witnessAfter + time.Duration(crc32.ChecksumIEEE([]byte(s.path)))%witnessAfter)
 	}

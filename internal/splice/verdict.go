@@ -87,6 +87,13 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait))
 }
 
+// passedOver reports whether a rival's copy is not worth a second change of source: it
+// is too late for players, and the source that has just taken over has more to go on with.
+func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
+	return rival.source != s.active.source && now.Sub(s.verdict.changed) < firstHold &&
+		now.After(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) && s.offered(now, s.active, true) != nil
+}
+
 // wary reports whether leaving a silent source would likely be a mistake.
 func (s *Splicer) wary(now time.Time) bool { return s.vouchedFor() || now.Before(s.verdict.waryUntil) }
 
