@@ -13,11 +13,21 @@ import (
 const (
 	// sampleEvery divides no usual frame or group time.
 	sampleEvery = 13 * time.Millisecond
-	// A sample that is this late found the cores full.
-	late = 3 * time.Millisecond
-	// One that is this late found the process paused, which says nothing of its load.
+	// A sample that is this late found the process paused, which says nothing of its load.
 	paused = time.Second
+
+	running  = "/sched/goroutines/running:goroutines"
+	runnable = "/sched/goroutines/runnable:goroutines"
 )
+
+// Waiting returns how many goroutines wait for a core.
+func Waiting() int { return count(runnable) }
+
+func count(name string) int {
+	sample := [1]metrics.Sample{{Name: name}}
+	metrics.Read(sample[:])
+	return int(sample[0].Value.Uint64())
+}
 
 // Meter samples the scheduler. Unlike the process's CPU time, that includes what
 // the kernel, other programs and the hypervisor take from it while it has work.
@@ -35,13 +45,11 @@ func (m *Meter) Read() (busy, observed time.Duration) {
 
 // Run samples until ctx is done.
 func (m *Meter) Run(ctx context.Context) {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
 	cores := float64(runtime.GOMAXPROCS(0))
 	for ctx.Err() == nil {
 		began := time.Now()
 		time.Sleep(sampleEvery)
-		metrics.Read(sample)
-		others := float64(sample[0].Value.Uint64()+sample[1].Value.Uint64()) - 1
+		others := float64(count(running) + Waiting() - 1)
 		m.add(time.Since(began), min(max(others/cores, 0), 1))
 	}
 }
@@ -53,6 +61,5 @@ func (m *Meter) add(took time.Duration, share float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.observed += took
-	full := max(took-sampleEvery-late, 0)
-	m.busy += full + time.Duration(share*float64(took-full))
+	m.busy += time.Duration(share * float64(took))
 }

@@ -8,13 +8,13 @@ import (
 	"time"
 )
 
-func TestLateSamplesCountAsBusyAndPausesNotAtAll(t *testing.T) {
+func TestSamplesCountForTheirTimeAndPausesNotAtAll(t *testing.T) {
 	var m Meter
 	m.add(sampleEvery, 0)
 	m.add(sampleEvery, 0.5)
-	m.add(sampleEvery+late+50*time.Millisecond, 0)
+	m.add(50*time.Millisecond, 1)
 	m.add(time.Minute, 1)
-	if busy, observed := m.Read(); busy != sampleEvery/2+50*time.Millisecond || observed != 3*sampleEvery+late+50*time.Millisecond {
+	if busy, observed := m.Read(); busy != sampleEvery/2+50*time.Millisecond || observed != 2*sampleEvery+50*time.Millisecond {
 		t.Errorf("busy for %v of %v", busy, observed)
 	}
 }

@@ -1,8 +1,9 @@
 package viewer
 
 import (
-	"runtime/metrics"
 	"time"
+
+	"github.com/hitless/hitless/internal/cores"
 )
 
 const (
@@ -26,13 +27,7 @@ type packing struct {
 	done     time.Time  // when the slowest cores would have packed what was let through
 }
 
-func newPacking(cores int) packing {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	return packing{cores: cores, runnable: func() int {
-		metrics.Read(sample)
-		return int(sample[0].Value.Uint64())
-	}}
-}
+func newPacking(n int) packing { return packing{cores: n, runnable: cores.Waiting} }
 
 // admit books a send of size bytes, or returns how long to wait before asking again.
 func (p *packing) admit(size int64, now time.Time) (wait time.Duration) {

@@ -1,6 +1,10 @@
 package viewer
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/cores"
+)
 
 const (
 	// maxWindow is the longest that viewers may wait for their slots.
@@ -30,7 +34,9 @@ func (h *Hub) strained(mover bool) bool {
 		!mover && (h.slots.lag(now) > maxWindow || h.coreUse() > maxCoreUse)
 }
 
-func (h *Hub) coreUse() float64 { return h.usage.share(h.ranks.Load(), h.refused.Load()) }
+func (h *Hub) coreUse() float64 {
+	return h.usage.share(h.ranks.Load(), h.refused.Load(), h.subscriptions.Load())
+}
 
 // Busy reports whether a viewer would be refused, whatever it asked for. A mover
 // comes from another relay, and may use the room that is kept from newcomers.
@@ -46,13 +52,13 @@ func (h *Hub) Busy(mover bool) bool {
 func (h *Hub) CountRefusal() { h.refused.Add(1) }
 
 // HandshakePause is how long each core should rest between handshakes, so that
-// they give way to sends that are overdue. They never stop, since sources and a
-// dead neighbour's viewers need them too.
+// they give way to sends that are overdue, and leave no queue for the cores in which
+// links and signs of life would wait. They never stop, since sources and a dead
+// neighbour's viewers need them too.
 func (h *Hub) HandshakePause() time.Duration {
-	// At 200 ms behind, a core takes 1,000 a second: about half of what it could.
-	const slowdown, longest = 200, 20 * time.Millisecond
-	if lag := h.slots.lag(time.Now()); lag > behindAfter {
-		return min(lag/slowdown, longest)
-	}
-	return 0
+	// A rest of 1 ms lets a core take about half of the handshakes that it could.
+	const lagForOne, waitingForOne, longest = 150 * time.Millisecond, 2, 20
+	behind := h.slots.lag(time.Now()).Seconds() / lagForOne.Seconds()
+	rest := max(behind*behind, float64(cores.Waiting()/(waitingForOne*h.cores)))
+	return time.Duration(min(rest, longest)) * time.Millisecond
 }

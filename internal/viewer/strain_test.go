@@ -34,7 +34,7 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 		joiner := r.connect(0, false)
 		joiner.subscribe("video", terms)
 		sleep(time.Second)
-		if pause := r.hub.HandshakePause(); pause != 7500*time.Microsecond {
+		if pause := r.hub.HandshakePause(); pause != 20*time.Millisecond {
 			r.Errorf("a relay that is 1.5 s behind rests %v between handshakes", pause)
 		}
 		sleep(5 * time.Second)
@@ -55,7 +55,7 @@ func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.
 			joins int
 			busy  time.Duration // of 2 s
 			full  bool
-		}{{1000, 1400 * time.Millisecond, false}, {0, 600 * time.Millisecond, false}, {0, time.Second, true}, {0, 0, false}} {
+		}{{1000, 1400 * time.Millisecond, false}, {0, 600 * time.Millisecond, false}, {0, 1400 * time.Millisecond, true}, {0, 0, false}} {
 			for range step.joins {
 				r.connect(0, false).subscribe("video", lite.Terms{})
 			}
@@ -64,6 +64,12 @@ func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.
 			if r.hub.Busy(false) != step.full || r.hub.Busy(true) {
 				r.Errorf("after %+v: %+v", step, r.hub.Stats())
 			}
+		}
+		for range 4000 {
+			r.connect(0, false).subscribe("video", lite.Terms{})
+		}
+		if !r.hub.Busy(false) {
+			r.Errorf("a crowd got in between two readings: %+v", r.hub.Stats())
 		}
 	})
 }

@@ -5,8 +5,13 @@ import (
 	"time"
 )
 
-// What a client's arrival costs a fast core, with and without its handshake.
-const joinCost, refusalCost = time.Millisecond, 200 * time.Microsecond
+const (
+	// What a client's arrival costs a fast core, with and without its handshake.
+	joinCost, refusalCost = time.Millisecond, 100 * time.Microsecond
+	// viewerCost is the share of a core that a viewer is taken to need until it has
+	// been measured. Without it a waiting crowd would all get in between two readings.
+	viewerCost = 1.0 / 10_000
+)
 
 // usage is how busy the cores are with what lasts. Arrivals are left out: they pass,
 // and a crowd that is turned away for its own handshakes only comes back.
@@ -16,11 +21,14 @@ type usage struct {
 
 	mu             sync.Mutex
 	busy, observed time.Duration // at the start of this interval
-	last           float64       // the share in the one before
+	viewers        int64         // then
+	measured       float64       // the share, smoothed
+	covered        float64       // how many viewers that was for
 }
 
-// share returns the share of the cores in use, given the counts of arrivals so far.
-func (u *usage) share(joins, refusals uint64) float64 {
+// share returns the share of the cores in use, given the counts of arrivals so far
+// and the number of viewers now.
+func (u *usage) share(joins, refusals uint64, viewers int64) float64 {
 	if u.read == nil {
 		return 0
 	}
@@ -29,8 +37,10 @@ func (u *usage) share(joins, refusals uint64) float64 {
 	busy, observed := u.read()
 	if interval := observed - u.observed; interval >= recentInterval {
 		busy -= (time.Duration(joins)*joinCost + time.Duration(refusals)*refusalCost) / time.Duration(u.cores)
-		u.last = max((busy-u.busy).Seconds()/interval.Seconds(), 0)
-		u.busy, u.observed = busy, observed
+		weight := min(interval.Seconds()/(2*recentInterval).Seconds(), 1)
+		u.measured += weight * (max((busy-u.busy).Seconds()/interval.Seconds(), 0) - u.measured)
+		u.covered += weight * (float64(u.viewers+viewers)/2 - u.covered)
+		u.busy, u.observed, u.viewers = busy, observed, viewers
 	}
-	return u.last
+	return max(u.measured+(float64(viewers)-u.covered)*viewerCost/float64(u.cores), 0)
 }
