@@ -63,8 +63,7 @@ func Start(cfg Config) (*Relay, error) {
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
 		Send: r.links.Send, Directory: directory, OnSwitch: r.switches.add,
 	})
-	var meter cores.Meter
-	cfg.Viewers.Cores, cfg.Viewers.Lull = meter.Read, new(cores.Collector).Lull
+	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
 
@@ -84,7 +83,6 @@ func Start(cfg Config) (*Relay, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	r.running.Go(func() { r.engine.run(ctx) })
-	r.running.Go(func() { meter.Run(ctx) })
 	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch) })
 	r.SetPeers(cfg.Peers)
 	return r, nil

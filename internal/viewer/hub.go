@@ -42,8 +42,8 @@ type Options struct {
 	Egress uint64
 	// Lull, if set, is called when a period's main burst ends. It must not block.
 	Lull func()
-	// Cores, if set, returns for how long the cores have been busy, and been observed.
-	Cores func() (busy, observed time.Duration)
+	// CPU, if set, returns the CPU time that the process has used.
+	CPU func() time.Duration
 }
 
 // Stats describes a Hub. Counts of groups are summed over viewers.
@@ -102,7 +102,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		directory: directory,
 		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}, opts.Lull),
 		admission: admission,
-		usage:     &usage{read: opts.Cores, cores: cores},
+		usage:     &usage{read: opts.CPU, cores: cores, began: time.Now()},
 		cores:     cores,
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),

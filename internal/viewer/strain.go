@@ -13,7 +13,7 @@ const (
 	maxJam = 400 * time.Millisecond
 	// maxCoreUse is the share of the cores above which newcomers are refused. The rest
 	// is for the bursts, and for a dead neighbour's viewers and feeds, which come at once.
-	maxCoreUse = 0.4
+	maxCoreUse = 1.0 / 3
 	// With fewer subscriptions than a crowd, they may all be behind one poor line.
 	crowd = 200
 	// Under lightLoad of the capacity and without a crowd, a long wait is a hiccup.

@@ -45,11 +45,8 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 
 func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var busy, observed atomic.Int64
-	read := func() (time.Duration, time.Duration) {
-		return time.Duration(busy.Load()), time.Duration(observed.Load())
-	}
-	inRig(t, viewer.Options{Cores: read}, func(r *rig) {
+	var spent atomic.Int64
+	inRig(t, viewer.Options{CPU: func() time.Duration { return time.Duration(spent.Load()) }}, func(r *rig) {
 		r.sink("video")
 		for _, step := range []struct {
 			joins int
@@ -59,8 +56,8 @@ func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.
 			for range step.joins {
 				r.connect(0, false).subscribe("video", lite.Terms{})
 			}
-			busy.Add(int64(step.busy))
-			observed.Add(int64(2 * time.Second))
+			spent.Add(int64(step.busy))
+			sleep(2 * time.Second)
 			if r.hub.Busy(false) != step.full || r.hub.Busy(true) {
 				r.Errorf("after %+v: %+v", step, r.hub.Stats())
 			}

@@ -16,14 +16,15 @@ const (
 // usage is how busy the cores are with what lasts. Arrivals are left out: they pass,
 // and a crowd that is turned away for its own handshakes only comes back.
 type usage struct {
-	read  func() (busy, observed time.Duration) // nil if nothing measures
+	read  func() time.Duration // nil if nothing measures
 	cores int
 
-	mu             sync.Mutex
-	busy, observed time.Duration // at the start of this interval
-	viewers        int64         // then
-	measured       float64       // the share, smoothed
-	covered        float64       // how many viewers that was for
+	mu       sync.Mutex
+	began    time.Time     // this interval
+	spent    time.Duration // by then, arrivals aside
+	viewers  int64         // then
+	measured float64       // the share, smoothed
+	covered  float64       // how many viewers that was for
 }
 
 // share returns the share of the cores in use, given the counts of arrivals so far
@@ -34,13 +35,12 @@ func (u *usage) share(joins, refusals uint64, viewers int64) float64 {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	busy, observed := u.read()
-	if interval := observed - u.observed; interval >= recentInterval {
-		busy -= (time.Duration(joins)*joinCost + time.Duration(refusals)*refusalCost) / time.Duration(u.cores)
+	if interval := time.Since(u.began); interval >= recentInterval {
+		spent := u.read() - time.Duration(joins)*joinCost - time.Duration(refusals)*refusalCost
 		weight := min(interval.Seconds()/(2*recentInterval).Seconds(), 1)
-		u.measured += weight * (max((busy-u.busy).Seconds()/interval.Seconds(), 0) - u.measured)
+		u.measured += weight * (max((spent-u.spent).Seconds()/interval.Seconds()/float64(u.cores), 0) - u.measured)
 		u.covered += weight * (float64(u.viewers+viewers)/2 - u.covered)
-		u.busy, u.observed, u.viewers = busy, observed, viewers
+		u.began, u.spent, u.viewers = u.began.Add(interval), spent, viewers
 	}
 	return max(u.measured+(float64(viewers)-u.covered)*viewerCost/float64(u.cores), 0)
 }
