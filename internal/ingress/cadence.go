@@ -64,6 +64,9 @@ func (c *cadence) finish(g *group) (short bool) {
 	return short
 }
 
+// drift is how much longer than period groups may be on average.
+func (c *cadence) drift() time.Duration { return min(c.spread, c.period/numberDrift) }
+
 // exact reports whether the recent groups all had the same number of frames.
 func (c *cadence) exact() bool {
 	return len(c.counts) > 1 && slices.Min(c.counts) == slices.Max(c.counts)

@@ -32,6 +32,9 @@ type clock struct {
 	lateSince time.Time
 	lateBy    time.Duration // at the start of the run
 	lastLate  time.Duration
+	// forgiven is the drift allowed since the source fell far behind. It is held against
+	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
+	forgiven time.Duration
 }
 
 const (
@@ -82,11 +85,7 @@ func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 	}
 	since := time.Duration(steps) * k.period
 	if steps > 0 {
-		doubt := time.Duration(steps) * min(k.spread, k.period/numberDrift)
-		if c.lastLate >= lateAt {
-			doubt = -doubt // a source that is late already gets no benefit of it
-		}
-		since += since/stampDrift + doubt
+		since += since/stampDrift + time.Duration(steps)*k.drift()
 		// A group with more frames than usual really was longer.
 		since += k.period * time.Duration(max(c.frames-k.frames, 0)) / time.Duration(k.frames)
 	}
@@ -111,7 +110,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		born = c.byStamp(g.first)
 	}
 	if at, ok := c.byNumber(g.seq, k); ok && at.Before(born) {
-		born = at
+		born, g.numbered = at, true
 	}
 	if !newest {
 		return born
@@ -147,6 +146,12 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 			c.seqAt = born
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
+		if c.forgiven += k.drift(); c.lastLate < paceSlack {
+			c.forgiven = 0
+		}
+	}
+	if g.numbered {
+		return born.Add(-c.forgiven)
 	}
 	return born
 }

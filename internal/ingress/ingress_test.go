@@ -195,6 +195,24 @@ func TestABacklogStampedAsSentTeachesNoPeriod(t *testing.T) {
 	}
 }
 
+func TestUnevenSourceIsOnTimeAgainAfterItsBacklog(t *testing.T) {
+	b := newBench(t)
+	seq := media.Seq(10)
+	play := func(groups int, step time.Duration) (age time.Duration) {
+		for range groups {
+			b.source.Begin(b.now, "video", seq)
+			b.sendStamped(seq, new(int64), frames, step+step/100*time.Duration(int(seq%3)-1)*2)
+			b.source.End(b.now, "video", seq)
+			age, seq = b.now.Sub(b.hold.Copy(seq).Born), seq+1
+		}
+		return age
+	}
+	play(9, interval)
+	b.wait(12 * period)
+	play(12, 0)
+	b.wantAge(play(3, interval), period)
+}
+
 func TestSoundTellsABacklogFromAMute(t *testing.T) {
 	const step = 20 * time.Millisecond
 	for pace, want := range map[time.Duration]time.Duration{0: 9 * time.Second, step: 0} {

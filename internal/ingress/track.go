@@ -61,6 +61,7 @@ type group struct {
 	moves     int // of its frames, those stamped apart from the one before, and so not in its batch
 	burst     burst
 	opening   bool // it came in a subscription's opening burst
+	numbered  bool // dated by its number, which said earlier than its timestamp
 	announced bool // Begin has gone out, which waits for the first timestamp
 	ended     bool // End is waiting for the backlog window, or until heldUntil
 	heldUntil time.Time

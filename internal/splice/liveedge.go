@@ -61,9 +61,9 @@ type liveEdge struct {
 func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock {
 	i := slices.IndexFunc(e.clocks, func(k *clock) bool { return k.source == source && k.life == r.Life })
 	if i < 0 {
-		// A life that counts from nothing is not late by its predecessor's numbers.
 		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool {
-			return k.source.name == source.name && r.Head <= min(k.seq, 1) && e.offset(k, mark{r.Head, r.Born}) <= farAtStart
+			// A count that had barely begun is abandoned, and one that starts from nothing is not late by the last.
+			return k.source.name == source.name && (k.seq <= 1 || r.Head <= 1 && e.offset(k, mark{r.Head, r.Born}) <= farAtStart)
 		})
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
