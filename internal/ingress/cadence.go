@@ -30,13 +30,13 @@ const cadenceGroups = 7
 func (c *cadence) finish(g *group) (short bool) {
 	span := c.span(g)
 	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
-	if g.opening && g.frames > 1 {
+	if g.opening && g.frames > 1 || g.caughtUp() {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
 	if c.steady && c.frames > 1 && g.frames < c.frames {
 		short = c.exact() && !g.seamless || cmp.Or(g.length(), span) < c.period*9/10
 	}
-	if g.burst.undated() {
+	if g.burst.undated() || g.caughtUp() {
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -88,6 +88,9 @@ func (c *cadence) span(g *group) time.Duration {
 		return g.length()
 	}
 }
+
+// caughtUp reports whether much of g was stamped at once, and not as one of several even batches.
+func (g *group) caughtUp() bool { return g.fullest > max(g.frames/4, 3*g.frames/(g.moves+1)) }
 
 // length is how long g lasts by its own frames, or 0 if they don't tell. One step
 // far longer than the others is left out: on arrival times, it is a stall.

@@ -26,6 +26,7 @@ const (
 	minSilence = 500 * time.Millisecond
 	mutedAfter = 300 * time.Millisecond
 	meanOver   = 256
+	maxJump    = 1 << 20 // groups; it keeps durations from overflowing
 )
 
 // begin returns how late a group is. behind says that the source has given some
@@ -35,9 +36,9 @@ func (d *debt) begin(now time.Time, seq media.Seq, behind bool) time.Duration {
 		d.seq, d.at = seq, now
 	}
 	if seq <= d.seq { // it was overtaken, and is older than what overtook it
-		return d.owed + now.Sub(d.at) + time.Duration(min(d.seq-seq, recentGroups))*d.step
+		return d.owed + now.Sub(d.at) + time.Duration(min(d.seq-seq, maxJump))*d.step
 	}
-	took, groups := now.Sub(d.at), int64(min(seq-d.seq, 1<<20))
+	took, groups := now.Sub(d.at), int64(min(seq-d.seq, maxJump))
 	d.seq, d.at = seq, now
 	known := d.steps >= 20 && d.step < minNumberPeriod
 	if d.owed == 0 && (!known || took < minSilence) {

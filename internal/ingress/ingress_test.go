@@ -231,6 +231,24 @@ func TestSoundTellsABacklogFromAMute(t *testing.T) {
 	}
 }
 
+func TestSoundThatIsOvertakenByAWholeBacklogKeepsItsAge(t *testing.T) {
+	const step = 20 * time.Millisecond
+	b := newBench(t)
+	play := func(seq media.Seq, pace time.Duration) {
+		b.source.Begin(b.now, "video", seq)
+		b.sendStamped(seq, new(int64), 1, pace)
+		b.source.End(b.now, "video", seq)
+	}
+	for seq := range media.Seq(100) {
+		play(seq, step)
+	}
+	b.wait(10 * time.Second)
+	b.source.Begin(b.now, "video", 100)
+	play(590, 0)
+	play(100, 0)
+	b.wantAge(b.now.Sub(b.hold.Copy(100).Born), 10*time.Second)
+}
+
 func TestReplacedSourceCannotFinishItsGroup(t *testing.T) {
 	b := newBench(t)
 	b.play(10, 12)

@@ -56,22 +56,23 @@ type track struct {
 
 // group is a group that the source has begun.
 type group struct {
-	seq       media.Seq
-	frames    int
-	moves     int // of its frames, those stamped apart from the one before, and so not in its batch
-	burst     burst
-	opening   bool // it came in a subscription's opening burst
-	numbered  bool // dated by its number, which said earlier than its timestamp
-	announced bool // Begin has gone out, which waits for the first timestamp
-	ended     bool // End is waiting for the backlog window, or until heldUntil
-	heldUntil time.Time
-	seamless  bool // it has a frame fewer than usual, but none is missing
-	arrived   time.Time
-	born      time.Time
-	ticks     int64         // the latest frame's timestamp, as sent
-	first     time.Duration // the first frame's timestamp
-	last      time.Duration // the highest
-	longest   time.Duration // step between frames
+	seq            media.Seq
+	frames         int
+	moves          int // of its frames, those stamped apart from the one before, and so not in its batch
+	batch, fullest int // frames in the latest batch, and in the largest
+	burst          burst
+	opening        bool // it came in a subscription's opening burst
+	numbered       bool // dated by its number, which said earlier than its timestamp
+	announced      bool // Begin has gone out, which waits for the first timestamp
+	ended          bool // End is waiting for the backlog window, or until heldUntil
+	heldUntil      time.Time
+	seamless       bool // it has a frame fewer than usual, but none is missing
+	arrived        time.Time
+	born           time.Time
+	ticks          int64         // the latest frame's timestamp, as sent
+	first          time.Duration // the first frame's timestamp
+	last           time.Duration // the highest
+	longest        time.Duration // step between frames
 }
 
 func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
@@ -148,8 +149,10 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	g.ticks += delta
 	stamp := toDuration(g.ticks, k.report.Info.Timescale)
 	if g.frames > 0 && toDuration(delta, k.report.Info.Timescale).Abs() >= minFrameStep/2 {
-		g.moves++
+		g.moves, g.batch = g.moves+1, 0
 	}
+	g.batch++
+	g.fullest = max(g.fullest, g.batch)
 	if g.frames++; g.frames == 1 {
 		g.first, g.last = stamp, stamp
 		k.closeSeam(now, g)
