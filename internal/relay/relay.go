@@ -63,6 +63,7 @@ func Start(cfg Config) (*Relay, error) {
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
 		Send: r.links.Send, Directory: directory, OnSwitch: r.switches.add,
 	})
+	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
