@@ -41,7 +41,8 @@ type audience struct {
 	dialer transport.Dialer
 	first  atomic.Uint64 // the first measured group; 0 until it is known
 
-	mu sync.Mutex
+	mu        sync.Mutex
+	connected []func() error // each subscribes one viewer
 	tally
 }
 
@@ -52,7 +53,8 @@ var dialSmallPackets = (&net.Dialer{Control: func(_, _ string, c syscall.RawConn
 }}).DialContext
 
 // runViewers connects the viewers and says so, reads the first group to measure,
-// and reports once the last has had its budget.
+// subscribes, and reports once the last has had its budget. All subscribe together,
+// since a relay that is already busy would refuse the later ones.
 func runViewers(j *job) error {
 	a := &audience{job: j, tally: tally{Timed: map[string]time.Duration{}}}
 	a.dialer = transport.Dialer{
@@ -79,6 +81,11 @@ func runViewers(j *job) error {
 		return err
 	}
 	a.first.Store(first)
+	for _, subscribe := range a.connected {
+		if err := subscribe(); err != nil {
+			return err
+		}
+	}
 	for deadline := began(first + j.Groups + 2); time.Now().Before(deadline) && !a.complete(); {
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -145,6 +152,13 @@ func (a *audience) joinLite(channel int) error {
 			_, _ = st.Write(lite.AnnounceOK{Hop: 1 << 40}.Append(nil))
 		}
 	})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.connected = append(a.connected, func() error { return a.subscribe(s, channel) })
+	return nil
+}
+
+func (a *audience) subscribe(s transport.Session, channel int) error {
 	if a.Notices {
 		if _, err := send(s, lite.Subscribe{ID: noticeSubscription, Path: lite.NoticePath, Track: lite.NoticeTrack}.Append(nil)); err != nil {
 			return err
