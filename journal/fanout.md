@@ -74,6 +74,80 @@ Wrong guess: that the one goroutine reading the UDP socket would limit scaling, 
 `SO_REUSEPORT`. On 16 cores it was 2.3% of the relay's time. Browsers acknowledge differently, so this
 may come back.
 
+## Round 4: stale groups on QUIC
+
+With 3,200 QUIC viewers on 16 cores some groups went stale. It was a real loss: it happened on an otherwise idle machine too.
+The fixed pace of 2.4 Gbit/s a core was twice what those cores could do, so hundreds of sends were under way at once.
+Their acknowledgements waited for a core, or overflowed the socket's 8 MB. The pacer for the network took that for a
+jam and slowed down, and the last viewers' groups missed their budget.
+
+Now a QUIC send starts only while at most one goroutine for every two cores waits to run, with a floor so that other work
+cannot starve it. That needs no figure for the machine, and still does not depend on the round trip.
+
+| 16 cores, alternately; 12,800 groups a run | Stale | Window, s | KB a viewer |
+|---|---|---|---|
+| Fixed pace | 283, 2, 0 | 1.32-1.49 | 238-246 |
+| By waiting goroutines, first form | 0, 1, 0 | 1.30-1.33 | 183-190 |
+| Fixed pace, second series | 644, 175, 107 | 1.48 | 145-179 |
+| **By waiting goroutines, with the floor** | 0, 5, 0 | 1.18-1.31 | 141-190 |
+
+The relay used 60% of its cores there, with admission by capacity switched off. The few groups that remain are that overload.
+
+## Round 5: QUIC's memory
+
+On 2 cores with 400 viewers, three runs each, three trials at a time on an idle machine with slow cores. The *ledger* is the
+tracer that lets groups finish in order and in time; quic-go allocates an event for each packet to feed it.
+
+| | Viewers a core | KB a viewer |
+|---|---|---|
+| Fixed pace | 466-497 | 242-248 |
+| A lower fixed pace, 1.4 Gbit/s | 458-476 | 231-238 |
+| Start when at most 3 goroutines a core wait | 442-499 | 214-241 |
+| At most 1 | 455-482 | 205-216 |
+| None | 458-490 | 199-202 |
+| Fixed pace, `GOGC=30` | 381-410 | 140-164 |
+| Fixed pace, no ledger | 567-643 | 221-232 |
+| None waiting, no ledger | 582-591 | 200-216 |
+| The same with `GOGC=30` | 508-551 | 129-138 |
+
+So 128 KB is out of reach: the best row gives up a promise and still misses. Half of the figure is the collector's headroom, and
+shrinking that costs a fifth of the viewers. We had guessed that fewer sends at once would also be faster, through warmer caches. They were not.
+On a real path there is more: quic-go keeps a copy of each packet for a round trip.
+
+## Round 6: the tail of a transit hop
+
+The suspects were the collector and the engine's one lock. 800 channels of 3 Mbit/s take about 60% of 2 cores, and the engine is a
+tenth of that. Marking takes 20-30 ms every 3 s. But p99 followed something else, the relay's page faults.
+The live heap swings from 0.9 to 1.2 GB within each group, so the collector's goal swung by 600 MB, and the runtime
+kept returning memory and taking it again. On a virtual machine that is dear.
+
+| Idle machine, three runs each | Page faults in about 10 s | p99 of a hop, ms |
+|---|---|---|
+| Before, with the probes on the viewers' cores (four runs) | | 6.2, 9.5, 11.2, 12.1 |
+| The probes on their own | 18,000, 60,000, 110,000 | 4.8, 5.1, 13.0 |
+| `GOGC=300` | 6,000, 64,000, 211,000 | 1.8 (a third of the channels had failed), 15.9, 13.1 |
+| Before, second series | 8,000, 50,000, 95,000 | 12.5, 69.6, 50.8 |
+| **The goal follows the heap's peak** | 190-280 | 2.6, 3.2, 3.7 |
+| The same, and frames cut from 256 KB slabs, to cheapen marking ([patch](fanout/slabs.patch)) | 1,300-3,300 | 3.9, 4.0, 4.0 |
+
+What is left is probably marking, which takes about 1% of the time and so sits just at p99.
+
+## Round 7: the copies on TLS
+
+The profile is cipher 43%, kernel 39%, copies 8%, and all the rest of the relay under 10%. A viewer's group makes 3.5 allocations,
+and its frames none. The ideas that round 2 only estimated were timed, without the kernel, as µs for a group of 750 KB.
+A whole send is about 370.
+
+| | Three medians of 3,000 |
+|---|---|
+| The bare loop | 193, 165, 165 |
+| **Frames gathered behind each QMux header** | 209, 183, 180 |
+| Headers as TLS records of their own, frames ungathered | 208, 181, 179 |
+| The same from a group that was joined once | 205, 179, 174 |
+| Records sealed by us, in place | 188, 161, 163 |
+
+Only the last gains more than 2%, and 5% is still not worth owning a record layer.
+
 ## Traps in measuring
 
 - A frame's delay at a viewer says nothing about a transit hop, because a loaded edge batches. The
@@ -81,4 +155,6 @@ may come back.
 - With 800 channels the heap grows for 15 s, and first touches of memory were 30% of a transit relay's
   time. Warm up for eight groups or more.
 - Viewers that subscribe before the routes arrive are rightly told `unavailable`.
+- Four of 21 transit runs on fresh virtual machines had channels go `unavailable`. Each time the host had kept the
+  machine's cores waiting for 1.9 s or more in all, and nine runs with thin channels did not repeat it. The cause was not traced further.
 - With 400 viewers, memory a viewer is mostly the relay's fixed cost.
