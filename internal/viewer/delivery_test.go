@@ -3,12 +3,15 @@ package viewer_test
 import (
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/viewer"
 )
 
@@ -273,5 +276,25 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 		slow.expect("0:fin@3.6s 1:fin@5.6s")
 		tight.expect("0:fin@2s 1:fin@4s")
 		joiner.expect("1:fin@4s")
+	})
+}
+
+func TestTrackKeepsNoGroupForAQUICViewerThatHasLeft(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		c.kind = transport.QUIC
+		c.subscribe("video", lite.Terms{})
+		first := weak.Make(func() *media.Group {
+			g := open(sink, 0, frames)
+			sink.Deliver(g)
+			return g
+		}())
+		sleep(0)
+		c.expect("0:fin@2s")
+		c.Close(0, "")
+		play(sink, 1, 4)
+		if runtime.GC(); first.Value() != nil {
+			r.Error("the first group is still held")
+		}
 	})
 }

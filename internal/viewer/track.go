@@ -30,11 +30,6 @@ type track struct {
 	size     atomic.Int64 // of the latest group
 	taps     atomic.Int32
 
-	// The latest group that a QUIC viewer was sent, with its frames in one buffer.
-	joinedMu   sync.Mutex
-	joinedFrom *media.Group
-	joined     []media.Frame
-
 	// The core waits for mu, so nothing slow is done under it.
 	mu     sync.RWMutex
 	budget time.Duration // the largest among the holders
@@ -48,8 +43,9 @@ type track struct {
 // view is a track at one moment. A copy stays valid: the slices in it are only
 // ever appended to or replaced.
 type view struct {
-	info      media.Info     // Timescale is 0 until it is known
-	groups    []*media.Group // rising; those within the budget, and always the latest
+	info      media.Info           // Timescale is 0 until it is known
+	groups    []*media.Group       // rising; those within the budget, and always the latest
+	joined    func() []media.Frame // the latest one's frames in one buffer, made when first needed
 	open      opening
 	condition port.Condition
 	detail    string
@@ -176,6 +172,7 @@ func (t *track) Deliver(g *media.Group) {
 		v.open.close()
 		scale := newRescaler(v.info, t.source)
 		g = scale.group(g)
+		v.joined = sync.OnceValue(func() []media.Frame { return []media.Frame{slices.Concat(g.Frames...)} })
 		if t.isState {
 			v.groups = []*media.Group{g}
 			return
@@ -199,7 +196,7 @@ func (t *track) Signal(c port.Condition, detail string) {
 		v.condition, v.detail, v.tooLongAt = c, detail, t.budget
 		if c == port.Renumbered {
 			v.epoch++
-			v.groups, v.info = nil, t.source
+			v.groups, v.joined, v.info = nil, nil, t.source
 			v.open.cut()
 			clear(t.gaps)
 			t.rhythm = rhythm{started: time.Now()}

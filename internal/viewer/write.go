@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/lite"
@@ -135,19 +134,12 @@ func (s *subscription) finishConfirmed(head []byte, frames []media.Frame, deadli
 // framesOf returns a whole group in the shape that is cheapest to send. QUIC copies
 // small frames for each viewer, but sends one large buffer from where it is.
 func (s *subscription) framesOf(g *media.Group) []media.Frame {
-	if !s.overQUIC() || s.cursor.stream != nil || s.viewer.Version < lite.V05 {
-		return g.Frames
-	}
-	t := s.track
-	t.joinedMu.Lock()
-	defer t.joinedMu.Unlock()
-	if t.joinedFrom != g {
-		if v := t.look(); v.latest() != g {
-			return g.Frames
+	if s.overQUIC() && s.cursor.stream == nil && s.viewer.Version >= lite.V05 {
+		if v := s.track.look(); v.latest() == g {
+			return v.joined()
 		}
-		t.joinedFrom, t.joined = g, []media.Frame{slices.Concat(g.Frames...)}
 	}
-	return t.joined
+	return g.Frames
 }
 
 // encode returns frames as the viewer's version wants them.

@@ -10,7 +10,7 @@ import (
 )
 
 // quic-go knows what a peer has acknowledged, and tells it only to a tracer, which costs
-// a fifth of a relay's capacity. So this file, and no other, reads its private fields,
+// up to a fifth of a relay's capacity. So this file, and no other, reads its private fields,
 // under their own lock. If a new release changes them, the tests of lanes fail.
 
 // fullPacket is the most that one frame carries.
