@@ -10,7 +10,7 @@ kernel has the bytes. Capping unsent data does not help with what sits in the pe
 | Send a QMux ping behind the last frame, and the FIN only after its answer | Chosen. The FIN then crosses an empty line. It costs a round trip, which a stock player does not feel, since it uses frames as they come. |
 
 Our libraries wait for the FIN and check ages themselves, so they skip the round trip while their last group took under a quarter of the slack.
-QUIC has no such ping. There the relay sees a slow line, but not an application that reads more slowly than its own QUIC stack.
+QUIC has acknowledgements in place of the ping; see below. They show a slow line, but not an application that lags its own QUIC stack.
 
 ## What went wrong on the way
 
@@ -28,15 +28,65 @@ QUIC has no such ping. There the relay sees a slow line, but not an application 
   a failure, now begins with an eighth that is timed. That costs a join one round trip.
 - **A ping for each group** held a stock viewer to one group a round trip, which loses most of a sound track with 20 ms groups. Such groups now share a ping.
 - **Skipping a group by the clogged line's speed** broke streaming, where the line holds more than the last write. It applies to whole delivery only.
+- **The FIN queued behind another track.** Up to 128 KB of it can follow a ping, and the allowance for that (what the group itself took) was a guess:
+  stock viewers of two tracks got groups 6.3-9.6 s old in `scenarios/faults/mixed.yaml`. Sending one track at a time would cost a round trip for each, so
+  a recorder of 40 tracks could not keep up. Now a second ping follows only if large writes came after the first, and they wait for it. Groups shorter
+  than two round trips are left out, since the others would wait half the time. So such a group can still be late behind a large one, on a line that
+  needs its whole budget for 128 KB (260 kbit/s).
+- **A joiner's doomed first group made its second late**, on a line of 1.3 times the bitrate. With under five eighths of a group's length left, an eighth
+  now goes first and is timed. The worst join in `scenarios/fanout/lines.yaml` went from 3.1 s to 2.0-2.1 s.
+- **Doubt about ages took 500 ms from every group** in an edge's first seconds, where that line has 400 to spare: 3-10 joiners of 40 skipped. It now
+  applies only to a group that starts out late.
 
-## Order on QUIC
+## Order and age on QUIC
 
-The library does not tell when a stream is acknowledged, so order rests on a pause. At first the whole group waited, and only if groups lasted 600 ms.
-Now its frames go at once and only its FIN waits, for at most three quarters of a group's length, so that a viewer can still catch up.
-Groups overtaken, of 700: 100 movers each took a backlog of eight 5 KB groups, through a proxy with a round trip of 40 ms and 3% loss. Three runs.
+**Problem.** Streams are repaired independently, so one lost packet lets a group finish before the last. And a write returns when the bytes are in packets,
+which a deep queue may hold for a second. Both need to know what the viewer has acknowledged, and quic-go has no call for that. A stream's context ends at
+`Close`, not at the acknowledgement.
 
-| Group length | Before | After |
+| Option | Outcome |
+|---|---|
+| A pause of three round trips between FINs | A second loss outlasts it, and it does nothing for age. |
+| Follow packets and acknowledgements through the qlog tracer (commit 97a81ec, `quicmux/ledger.go`) | Correct, and public. But the library then allocates events for every packet: 11-22% fewer viewers a core, of which our own code was 3 points. |
+| The tracer for stock clients only | Not built. It is chosen before the ClientHello is read, and browsers are stock clients. |
+| Read the stream's private fields, and poll while waiting (`quicmux/peek.go`) | Chosen. Nothing for each packet. It ties us to the library's insides, so its tests run the real library under loss. A public call upstream would replace the file. |
+
+| `bench/fanout --subjects quic`, viewers a core, in turn | Tracer | Other |
 |---|---|---|
-| 100 ms | 132, 148, 163 | 0, 2, 4 |
-| 250 ms | 118, 121, 131 | 0, 0, 0 |
-| 2 s | 0, 0, 0 | 0, 0, 1 |
+| Against no acknowledgements at all, on a busy machine | 805, 695, 802 | 1,030, 879, 995 |
+| Against private fields, on a quiet one | 563, 615, 578 | 658, 692, 601 |
+
+| `bench/lastmile`, stock clients, 40 ms round trip: QUIC; WebTransport | Pause (one run) | Acknowledgements (three runs) |
+|---|---|---|
+| Overtaken, of 6,000 groups of 100 ms after a backlog of eight, 3% loss | 16; 22 | 0; 0 |
+| Overtaken, of 4,900 groups of 20 ms, 3% loss | 22; 14 | 0; 0 |
+| Finished over budget, on a line of just the bitrate with a queue of 1 s | 29 of 29; 36 of 36 | 0; 0 |
+
+A fourth run, at a load average of 378, counted 7 of 12,000 and 2 of 40,000 as overtaken. The benchmark allows readers 5 ms to be scheduled, so it cannot say
+whether those were on the wire.
+
+One FIN a round trip would lose a sound track with a group a frame. So groups whose frames are all acknowledged finish together, in one packet, which
+arrives or is lost as a whole. At first the batch could end with a group still in flight; the library sent that one's FIN first, since it was already in its
+queue, in 20 of 200 runs of the test. What remains is a batch that straddles two packets because another stream's tail nearly fills the first, and then loses
+that packet. The price is the FIN of such short groups, which comes about 70 ms later at a round trip of 40 ms. Our libraries wait for the FIN and sort groups
+themselves, so they are spared it.
+
+A FIN that waits for every byte would cost a small group a packet each way. It goes at once if a line of 64 kbit/s would carry what is owed in time, and a
+reset at the deadline stops the repairs if the line has died.
+
+**Over TLS** groups were never out of order. The drill read each stream on a goroutine of its own, and now asks the session in which order the FINs came.
+The round trip that had spaced out a backlog for its sake is gone.
+
+## Packets
+
+`go run ./bench/lastmile`: packets towards and from one viewer for a 5 KB group every 2 s. The least possible is 4 and 1.
+
+| | Before | After | What is left |
+|---|---|---|---|
+| TLS, library | 4.2, 1.4 | the same | Keep-alives and the clock probe |
+| TLS, stock | 5, 3 | the same | The ping before the FIN, which P3 needs |
+| QUIC | 7, 3 | 4.1, 1.2 | |
+| WebTransport | 8, 3 | 6, 2 | The FIN, since its library has no write that doesn't wait; the Go client's stream credit |
+
+On QUIC a write returned only after the last packet had left, so the FIN took another; small groups are now queued whole. The rest was stream credit after
+every group, and keep-alives between groups. WebTransport's stream header left alone unless the first write was small enough to join it.

@@ -28,10 +28,22 @@ one the next group ends within 3 s. So a quarter of the copy now goes first and 
 | Give up if in doubt (200 ms) | 2 | 13 | 5 |
 | In doubt, give up only if the next group ends in time (chosen; 200, 200, 500 ms) | 0, 0, 0 | 11, 9, 9 | 10, 12, 7 |
 
-The price is skips where the copy would just have arrived: 7 or 8 of 16 viewers in `faults/viewers.yaml`, who froze before.
+Those figures are too dark, because the drill's line was wrong. It shrank its receive buffer after connecting, under loopback's 64 KB segments, and TCP stalled
+for 200 ms at a time: the same 63 KB took 393 ms or over 600. That was the unexplained 1.77 s. With ordinary segments a copy takes 1.55 s every time, and the
+doubt allowed in the trial went from an eighth to a sixteenth.
+
+| Stream delivery at 1.3 times the bitrate | Skipped | Froze |
+|---|---|---|
+| `faults/viewers.yaml`, 16 such viewers: stalling line; true line | 8; 0 | 0; 8 |
+| `lines.yaml`, 40: stalling line; true line | 10; 2 | 10-12; 20 |
+
+What is left is forced. No frame of the dead source's copy can be used, so the group arrives 1.55 s after the standby takes over, against the usual 2.05 s into
+the group. A takeover later than 1.5 s into the group is therefore more than the player's second late, and one later than 2.4 s, less the standby's lead, is over
+the budget. Only whole delivery avoids it, by being that late always.
 
 Whole delivery has its own limit. On lines of 1.3 and 2, two viewers in the first run got their next group just past P2's 3 s: a fault early in a
-group leaves nearly 2 s of group and then the line time.
+group leaves nearly 2 s of group and then the line time. And the budget leaves such a line 0.4 s for skew and failover together: a stall at the end of a group, under a
+standby that leads by 200 ms, cost two viewers that group in one run of four.
 
 ## At peak load
 
