@@ -60,7 +60,7 @@ func (t *track) run() {
 		woken     []*subscription
 		lastBatch time.Time
 		proven    bool
-		batch     = time.NewTimer(0)
+		batch     = time.NewTimer(time.Hour) // set when a batch has to wait
 	)
 	defer batch.Stop()
 	for {
