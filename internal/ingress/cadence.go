@@ -96,7 +96,7 @@ func (g *group) caughtUp() bool { return g.fullest > max(g.frames/4, 3*g.frames/
 // far longer than the others is left out: on arrival times, it is a stall.
 func (g *group) length() time.Duration {
 	played, moves := g.last-g.first, time.Duration(g.moves)
-	if moves == 0 {
+	if moves == 0 || moves == 1 && played > minSilence {
 		return 0
 	}
 	if rest := played - g.longest; moves > 1 && g.longest > minSilence && g.longest > 4*rest/(moves-1) {

@@ -58,7 +58,6 @@ type world struct {
 	// For the judge.
 	struck, undone []time.Duration // faults
 	lasting        int
-	lastExit       *relay // the ingress of the latest source to leave cleanly
 	surveyedAt     time.Duration
 	delayed        map[*simnet.Link]int
 	linkFailed     map[*simnet.Link]time.Duration

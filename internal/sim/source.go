@@ -60,6 +60,8 @@ type source struct {
 	dead, offline, stalled, halved int
 	lag                            time.Duration
 	offset                         int // added to group numbers
+	formerOffset                   int
+	renumberedAt                   time.Duration
 	renumbered                     bool
 
 	due       int // the latest frame that is due
@@ -73,6 +75,7 @@ type source struct {
 	tracks     [catalog + 1]sourceTrack
 	exitedLife int   // the last connection that it left cleanly
 	knownLife  []int // by relay, the last connection that counted there
+	lifeAtExit int   // the same for the ingress of the latest source to leave cleanly, as it left
 }
 
 // sourceTrack is the state of one subscription.
@@ -154,7 +157,10 @@ func (s *source) forgetConnection() {
 
 func (s *source) leave(clean bool) {
 	if clean && s.conn != nil {
-		s.exitedLife, s.lastExit = s.life, s.host
+		s.exitedLife = s.life
+		for _, o := range s.sources {
+			o.lifeAtExit = o.knownLife[s.host.Index]
+		}
 	}
 	s.send(func(conn *ingress.Source, now time.Time) { conn.Leave(now, clean) })
 	s.forgetConnection()
@@ -223,7 +229,9 @@ func (s *source) pump(t int) {
 			k.onTimeAt = s.Elapsed()
 		}
 		if (k.next+1)%s.frames == 0 {
-			s.datable[stamp{s.index, s.life, t, k.next}] = s.Elapsed()-k.onTimeAt < lateForGood
+			// Without timestamps, an ingress needs two periods on time to learn the length of groups.
+			measured := !s.unstamped || k.onTimeAt-k.pulledAt > 2*s.period
+			s.datable[stamp{s.index, s.life, t, k.next}] = measured && s.Elapsed()-k.onTimeAt < lateForGood
 			s.closeGroup(t, (*ingress.Source).End)
 		}
 	}

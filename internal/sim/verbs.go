@@ -159,7 +159,12 @@ func flap(a *args) (do, undo func()) {
 func renumber(a *args) (do, undo func()) {
 	s, first := a.source(), a.number()
 	restart := func(offset func() int) func() {
-		return func() { s.kill(); s.revive(); s.offset, s.renumbered = offset(), true }
+		return func() {
+			s.kill()
+			s.revive()
+			s.formerOffset, s.renumberedAt = s.offset, s.Elapsed()
+			s.offset, s.renumbered = offset(), true
+		}
 	}
 	return restart(func() int { return first - s.next/s.frames }),
 		func() { s.strike(); restart(func() int { return 0 })() }

@@ -36,6 +36,7 @@ type condition struct {
 	// finished: the last source to stop said that it had finished. Whether any other
 	// was lost is for routing to say, at this relay or at that source's ingress.
 	finished bool
+	departed wire.Life // the latest whose route has been withdrawn
 }
 
 // note records a change in a candidate's report.
@@ -116,7 +117,15 @@ func (s *Splicer) starved(now time.Time) bool {
 
 func (s *Splicer) ended(now time.Time) bool {
 	k := &s.condition
-	unfinished := func(c *candidate) bool { return c.live() || c.role == planned && c.report.State != wire.Ended }
+	for _, c := range s.candidates {
+		if c.role == retired && c.report.Life != 0 {
+			k.departed = c.report.Life
+		}
+	}
+	unfinished := func(c *candidate) bool {
+		// Routing may know that a source is back before a slow feed has even said that it left.
+		return c.live() || c.role == planned && (c.report.State != wire.Ended || c.report.Life == k.departed && k.departed != 0)
+	}
 	over := k.finished && !slices.ContainsFunc(s.candidates, unfinished)
 	if over && k.now != port.Ended && s.host.Lost(s.path) {
 		over, k.finished = false, false // routing forgets a channel that has long had no source

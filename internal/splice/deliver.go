@@ -20,6 +20,8 @@ const (
 	gapWait = 700 * time.Millisecond
 	// shortWait is how long past its usual end a short group waits for a longer copy.
 	shortWait = 900 * time.Millisecond
+	// longerWait is how long after its own end it waits for a copy that is on its way.
+	longerWait = 2700 * time.Millisecond
 )
 
 // output is what the sink has been given.
@@ -190,15 +192,17 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 // awaitsLonger reports whether another source may have more of a short group. A
 // source that is stopped mid-group may finish it as if it were whole.
 func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) bool {
-	if now.Sub(g.Born) > s.edge.period+shortWait {
-		return false
-	}
+	affordable := now.Sub(g.Grew) < longerWait && s.fresh(now.Add(lastCall), s.bornOf(from, g))
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		// A path that has broken, or is new, says nothing against its source.
 		if c.source == from.source || !c.aligned() || !s.progressing(now, c) && !c.waiting() && !c.cutOff() {
 			return false
 		}
 		theirs := c.hold.Copy(g.Seq)
+		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait
+		if (!coming || !affordable) && now.Sub(g.Born) > s.edge.period+shortWait {
+			return false
+		}
 		return !c.want.Carry || theirs == nil || !theirs.Whole && !theirs.Dead
 	})
 }

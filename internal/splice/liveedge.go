@@ -38,7 +38,8 @@ type clock struct {
 	life       wire.Life
 	first      media.Seq
 	appeared   time.Time
-	progress   time.Time // when seq last rose
+	progress   time.Time // when seq last rose, or was finished
+	whole      bool
 	period     time.Duration
 	steady     bool
 	misaligned bool
@@ -68,14 +69,14 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}
-		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, appeared: now, progress: now}
+		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, appeared: now, progress: now}
 		if r.Period > 0 && r.Born.Add(r.Period).Before(now) {
 			k.progress = r.Born.Add(r.Period)
 		}
 		i, e.clocks = len(e.clocks), append(e.clocks, k)
 	}
 	k := e.clocks[i]
-	if r.Head > k.seq {
+	if r.Head > k.seq || r.Head == k.seq && r.Whole && !k.whole {
 		k.progress = now
 	}
 	if now.Sub(e.latest) > 2*e.likelyPeriod()+workingSlack {
@@ -85,7 +86,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		e.latest = k.progress
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
-		k.mark, k.period, k.steady = mark{r.Head, r.Born}, r.Period, r.Steady
+		k.mark, k.whole, k.period, k.steady = mark{r.Head, r.Born}, r.Whole, r.Period, r.Steady
 	}
 	return k
 }
@@ -205,6 +206,12 @@ func (s *Splicer) align(now time.Time) {
 		best := s.bestProgressing(now)
 		if best == nil {
 			return
+		}
+		if !best.report.Whole && best.report.Head > best.clock.first {
+			// It has gone on without giving us a group. Go by a source that has one, if any does.
+			if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return c.report.Whole && s.progressing(now, c) }); i >= 0 {
+				best = s.candidates[i]
+			}
 		}
 		reference, far = best.clock.mark, farAtStart
 	}
