@@ -19,6 +19,9 @@ const (
 	// maxSlack bounds what a relay that is often late adds to that. With the move
 	// itself, a viewer must still stay within a second of its usual time.
 	maxSlack = 450 * time.Millisecond
+	// Playback must resume within resumeWithin of a death. A move is allowed
+	// crowdedMove of that, besides twice the quickest handshake.
+	resumeWithin, crowdedMove = 3 * time.Second, 250 * time.Millisecond
 	// answerGrace is how long it may take over a question, besides the round trip.
 	answerGrace = 500 * time.Millisecond
 	// A connection that stays silent this long is given up: a new one finds a
@@ -185,7 +188,11 @@ func (c *conn) check(now time.Time) time.Time {
 		return refresh
 	}
 	// Any bytes count: on a slow line a notice waits behind a group.
-	due = later(later(due, started.Add(time.Duration(c.heard.Load()))).Add(silenceGrace+c.slack), c.w.awake)
+	heard := started.Add(time.Duration(c.heard.Load()))
+	due = later(due, heard)
+	// It may have died just after it was last heard, and a move has to end in time.
+	latest := later(heard.Add(resumeWithin-crowdedMove-2*c.w.handshake), due.Add(silenceGrace/2))
+	due = later(earlier(due.Add(silenceGrace+c.slack), latest), c.w.awake)
 	c.silent = !now.Before(due)
 	if !c.silent {
 		return earlier(due, refresh)

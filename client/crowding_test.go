@@ -65,3 +65,25 @@ func TestABriefCutOffSendsNobodyAway(t *testing.T) {
 		})
 	}
 }
+
+func TestALostFirstPacketDoesNotCostAMoverItsMargin(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.lostDial = 2
+		v := w.watch()
+		w.until(3490 * time.Millisecond)
+		w.relays[0].crash()
+		v.expect(6*time.Second, "100@a, 101@b, 102@b")
+		v.expectLateness(300 * time.Millisecond)
+	})
+}
+
+func TestPatienceWithALateRelayLeavesTimeToMove(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		v := w.watch()
+		w.until(3400 * time.Millisecond)
+		w.relays[0].freeze(330 * time.Millisecond) // it learns that this relay can be late
+		w.until(5520 * time.Millisecond)
+		w.relays[0].freeze(time.Minute)
+		v.expect(8230*time.Millisecond, "100@a, 101@a, 102@a, 103@b")
+	})
+}

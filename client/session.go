@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/url"
 	"sync"
 	"time"
@@ -19,11 +18,9 @@ import (
 )
 
 const (
-	// A TCP connection that doesn't open is soon tried afresh, which finds a healed
-	// path. A handshake that is merely slow is left to finish: starting it again would
+	// A handshake that is merely slow is left to finish: starting it again would
 	// throw away the work of a relay that is already too busy.
-	connectTimeout = 2 * time.Second
-	dialTimeout    = 10 * time.Second
+	dialTimeout = 10 * time.Second
 	// writeTimeout ends a write that the relay will not take. Silence is noticed
 	// long before; this only frees the goroutine.
 	writeTimeout = 10 * time.Second
@@ -77,15 +74,6 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 		return nil, err
 	}
 	return s, nil
-}
-
-func (m *Mesh) dialTCP(ctx context.Context, network, addr string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	if m.Dial != nil {
-		return m.Dial(ctx, network, addr)
-	}
-	return new(net.Dialer).DialContext(ctx, network, addr)
 }
 
 func (s *session) greet(ctx context.Context, setup lite.Setup) error {

@@ -41,8 +41,9 @@ type world struct {
 	tls    *tls.Config
 	relays []*relay
 
-	mu    sync.Mutex
-	dials int
+	mu       sync.Mutex
+	dials    int
+	lostDial int // this one is never answered
 }
 
 // inWorld runs test with n relays whose channels flow: group 100 begins at once.
@@ -95,10 +96,15 @@ func (w *world) all(change func(*relay)) {
 	}
 }
 
-func (w *world) dial(_ context.Context, _, addr string) (net.Conn, error) {
+func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	w.mu.Lock()
 	w.dials++
+	lost := w.dials == w.lostDial
 	w.mu.Unlock()
+	if lost {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	r := w.relays[addr[0]-'a']
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -13,8 +13,8 @@ channels:
     stagger: true
     sources: [{at: [r0-2]}, {at: [r1-2, r2-2], cost: 100, skew: -200ms..200ms}]
 viewers:
-  - {count: 15000, spare: true, at: [r3-5], fallback: [r3], zipf: 0.8, hot: 40%, quic: 20%, join: 3s..20s}
-  - {count: 15000, spare: true, at: [r4-5], fallback: [r4], zipf: 0.8, hot: 40%, quic: 20%, join: 3s..20s}
+  - {count: 15000, at: [r3-5], fallback: [r3], zipf: 0.8, hot: 40%, quic: 20%, join: 3s..20s}
+  - {count: 15000, at: [r4-5], fallback: [r4], zipf: 0.8, hot: 40%, quic: 20%, join: 3s..20s}
   - {count: 3000, zipf: 0.8, hot: 40%, join: 3s..20s}
 faults:
   - {name: crowded relay crashes, do: kill, relays: [r3-5], at: 30s}

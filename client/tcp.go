@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A connection that doesn't open is soon tried afresh, which finds a healed path.
+	connectTimeout = 2 * time.Second
+	// connectAgain is longer than a round trip. TCP itself repeats a lost first
+	// packet after a second, which is all the margin that a player has.
+	connectAgain = 200 * time.Millisecond
+)
+
+// dialTCP opens a connection. If that is slow it tries a second, and keeps the first to open.
+func (m *Mesh) dialTCP(ctx context.Context, network, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	dial := m.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan result, 1)
+	var settled atomic.Bool
+	try := func() {
+		conn, err := dial(ctx, network, addr)
+		if !settled.Swap(true) {
+			first <- result{conn, err}
+		} else if err == nil {
+			_ = conn.Close()
+		}
+	}
+	again := time.AfterFunc(connectAgain, try)
+	defer again.Stop()
+	go try()
+	r := <-first
+	return r.conn, r.err
+}
