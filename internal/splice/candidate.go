@@ -45,11 +45,13 @@ type candidate struct {
 	doneAt   time.Time   // when we learnt that
 	soundFor time.Time   // working without a break since then; zero if not working
 
-	want     wire.Want
-	askedAt  time.Time // when it was asked to carry as a hedge; zero if it is none
-	excused  time.Time // it had no chance to send before then
-	heard    time.Time // its latest frame, or excused
-	answered bool      // a frame has come since it was asked to carry
+	want      wire.Want
+	askedAt   time.Time     // when it was asked to carry as a hedge; zero if it is none
+	rest      time.Duration // after its last hedge that did no good
+	restUntil time.Time
+	excused   time.Time // it had no chance to send before then
+	heard     time.Time // its latest frame, or excused
+	answered  bool      // a frame has come since it was asked to carry
 
 	jitter   jitter
 	transit  time.Duration // how long after its end a group is usually here

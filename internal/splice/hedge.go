@@ -15,6 +15,7 @@ const (
 	// withdrawn sooner, since each new request sends the cached groups again.
 	shortestHedge = 100 * time.Millisecond
 	longestHedge  = 2 * time.Second
+	longestRest   = 16 * time.Second
 	// giveWay is how long a track with time to spare waits after a crash. The groups that
 	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
 	giveWay = 100 * time.Millisecond
@@ -34,8 +35,8 @@ const (
 type failover struct {
 	since     time.Time // when the present trouble began
 	troubleAt time.Time // when the active route was last in trouble
-	rounds    int       // of detours since every route failed
-	detourAt  time.Time
+	rounds    int       // that have found a detour since every route failed
+	detourAt  time.Time // of the next search; zero unless every route has failed
 
 	// witness is a second path to the active source, which is only watched. Its
 	// reports tell a fault of the path from one of the source.
@@ -43,12 +44,14 @@ type failover struct {
 	witnessAt time.Time // when to choose it again; zero if there is no need
 }
 
-func (f *failover) stuck() bool { return f.rounds > 0 }
+func (f *failover) stuck() bool { return !f.detourAt.IsZero() }
 
 // replanned takes note that other paths may now be the right ones to try.
 func (s *Splicer) replanned(now time.Time) {
 	f := &s.failover
-	f.rounds = 0
+	if f.rounds = 0; f.stuck() {
+		f.detourAt = now
+	}
 	if f.witnessAt.IsZero() {
 		f.witnessAt = now.Add(witnessAfter + time.Duration(crc32.ChecksumIEEE([]byte(s.path)))%witnessAfter)
 	}
@@ -103,15 +106,15 @@ func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 // route keeps its place if it recovers in time.
 func (s *Splicer) hedge(now time.Time) {
 	f := &s.failover
-	for _, c := range s.candidates {
-		age := now.Sub(c.askedAt)
-		if (age > longestHedge || age > shortestHedge && s.output.at.After(c.askedAt)) && c.hedged() {
-			c.askedAt = time.Time{}
-		}
-	}
+	s.endHedges(now)
 	cause := s.trouble(now, s.active)
 	if cause == "" {
-		f.rounds, f.since = 0, time.Time{}
+		f.rounds, f.since, f.detourAt = 0, time.Time{}, time.Time{}
+		if s.output.at.Sub(f.troubleAt) > s.edge.period {
+			for _, c := range s.candidates {
+				c.rest, c.restUntil = 0, time.Time{}
+			}
+		}
 		return
 	}
 	f.troubleAt, s.failback.successor = now, nil
@@ -131,6 +134,21 @@ func (s *Splicer) hedge(now time.Time) {
 		s.active.longSilent(now) && (standby.source == s.active.source || s.hopeless(now))) {
 		s.promote(now, standby, cause)
 		s.host.Wake(s)
+	}
+}
+
+// endHedges withdraws those whose time is up. A route that has fallen behind too may
+// share a full link with the active one, so it rests, for longer each time.
+func (s *Splicer) endHedges(now time.Time) {
+	for _, c := range s.candidates {
+		age := now.Sub(c.askedAt)
+		if !c.hedged() || age <= longestHedge && (age <= shortestHedge || !s.output.at.After(c.askedAt)) {
+			continue
+		}
+		if c.askedAt = (time.Time{}); c.answered && s.delay(now, c) > lateAllowance {
+			c.rest = min(max(2*c.rest, longestHedge), longestRest)
+			c.restUntil = now.Add(c.rest)
+		}
 	}
 }
 
@@ -181,7 +199,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !s.active.usable() || s.offered(now, c, true) != nil {
 		return true
 	}
-	if mayPass(cause) && !s.promisesBetter(now, c) {
+	if now.Before(c.restUntil) && !s.active.longSilent(now) && !s.lagsBehind(c) || mayPass(cause) && !s.promisesBetter(now, c) {
 		return false
 	}
 	if !c.finished(s.output.next) {
@@ -197,23 +215,22 @@ func (s *Splicer) promisesBetter(now time.Time, c *candidate) bool {
 	if c.source == active.source && !active.report.Doubt && !c.finished(s.output.next) && !active.longSilent(now) && s.output.started {
 		return false // the source may be no further on, and would only send the same frames again
 	}
-	if c.source != active.source && active.report.Lag > c.report.Lag+maxSkew {
-		return true // the active source itself is behind
-	}
-	return s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
+	return s.lagsBehind(c) || s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
+}
+
+// lagsBehind reports whether the active source itself is behind c's, whatever the links do.
+func (s *Splicer) lagsBehind(c *candidate) bool {
+	return c.source != s.active.source && s.active.report.Lag > c.report.Lag+maxSkew
 }
 
 // tryDetours adds paths that avoid the failed ones. Their links may well still
 // pass heartbeats, so routing will not do this for us.
 func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	f := &s.failover
-	if f.rounds >= detourRounds || f.stuck() && now.Sub(f.detourAt) < detourEvery {
+	if f.rounds >= detourRounds || now.Before(f.detourAt) {
 		return false
 	}
-	if (s.active == nil || s.active.usable()) && !s.host.takeHedge(now, blindHedges) {
-		return false
-	}
-	f.rounds, f.detourAt = f.rounds+1, now
+	f.detourAt = now.Add(detourEvery)
 	tried := map[sourceID]bool{}
 	for _, c := range s.candidates {
 		reachable := c.usable() || c.report.State == wire.Broken
@@ -221,17 +238,29 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 			continue
 		}
 		tried[c.source] = true
-		var shun []route.Route
-		for _, failed := range s.candidates {
-			// At first another source's silence is taken to be its own, not its path's.
-			if failed.source == c.source || f.rounds > 1 {
-				shun = append(shun, failed.route)
-			}
-		}
-		if r, ok := s.host.Detour(c.route, shun); ok && s.find(r) == nil {
+		r, found := s.findDetour(c)
+		if found && (s.active != nil && !s.active.usable() || s.host.takeHedge(now, blindHedges)) {
 			s.addDetour(now, r)
 			added = true
 		}
 	}
+	if added {
+		f.rounds++
+	}
 	return added
+}
+
+// findDetour returns a path to c's source that has not been tried. Another
+// source's silence is taken to be its own in one round, and its path's in the next.
+func (s *Splicer) findDetour(c *candidate) (route.Route, bool) {
+	var own, all []route.Route
+	for _, failed := range s.candidates {
+		if all = append(all, failed.route); failed.source == c.source {
+			own = append(own, failed.route)
+		}
+	}
+	if s.failover.rounds%2 == 0 {
+		all = own
+	}
+	return s.host.Detour(c.route, all)
 }

@@ -29,7 +29,7 @@ func (s *Splicer) stepState(now time.Time) {
 		}
 	}
 	if from != nil && from.latest().Whole {
-		s.failover.rounds = 0
+		s.failover.rounds, s.failover.detourAt = 0, time.Time{}
 	} else if now.Sub(s.created) > answerWithin {
 		s.tryDetours(now)
 	}

@@ -22,6 +22,7 @@ const (
 	playersWait = 800 * time.Millisecond
 	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
 	hopelessAfter = 700 * time.Millisecond
+	settleFor     = time.Minute
 	waryFor       = time.Hour
 )
 
@@ -87,11 +88,16 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait))
 }
 
-// passedOver reports whether a rival's copy is not worth a second change of source: it
-// is too late for players, and the source that has just taken over has more to go on with.
+// passedOver reports whether a rival's copy is not worth another change of source. It
+// is too late for players, and the source that took over lately has a later group, or
+// is working through the same backlog.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
-	return rival.source != s.active.source && now.Sub(s.verdict.changed) < firstHold &&
-		now.After(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) && s.offered(now, s.active, true) != nil
+	c := s.active
+	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
+		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
+		return false
+	}
+	return s.offered(now, c, true) != nil || !c.longSilent(now) && s.delay(now, c) > lateAllowance
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
