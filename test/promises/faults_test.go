@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	faults = flag.Bool("faults", false, "run real relays through every fault; it takes about five minutes with -parallel 8")
+	faults = flag.Bool("faults", false, "run real relays through every fault; it takes about a quarter of an hour with -parallel 8")
 	seed   = flag.Uint64("seed", 1, "sets where faults fall within groups, the skews, and the viewers' choices")
 	keep   = flag.String("keep", "", "a directory in which to keep each run's record and findings, as JSON")
 )
@@ -238,7 +238,7 @@ func TestPromises(t *testing.T) {
 	for i, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			r := record(t, s.layout, *seed<<8+uint64(i), func(w *world) { s.script(w); sleep(w.ctx, 12*sec) })
+			r := record(t, s.layout, cast{channels: channels, viewers: viewers}, *seed<<8+uint64(i), func(w *world) { s.script(w); sleep(w.ctx, 12*sec) })
 			report(t, s.name, r, Judge(r))
 		})
 	}

@@ -14,6 +14,7 @@ const (
 	patience      = 10 * time.Second
 	lateForGood   = 20 * time.Second
 	coldJoin      = 2200 * time.Millisecond
+	quicIdle      = 5 * time.Second // of docs/deployment.md
 	routeDeath    = 5 * time.Second
 )
 
@@ -24,7 +25,7 @@ const (
 	handOver = 30 * time.Millisecond  // from the library's last look at an age to the recorder's
 )
 
-// Finding is a breach of a promise, or with Promise "target" a skip that P2 allows.
+// Finding is a breach of a promise, or with Promise "target" a skip or a freeze that P2 allows.
 type Finding struct {
 	Promise string
 	At      Time
@@ -68,7 +69,7 @@ type hearing struct {
 func (c *hearing) find(promise string, at Time, format string, args ...any) {
 	c.findings = append(c.findings, Finding{
 		Promise: promise, At: at, What: fmt.Sprintf(format, args...),
-		Who: fmt.Sprintf("%s %s/%s (joined %.2f)", c.w.Viewer, c.w.Channel, c.w.Track, c.w.From.Seconds()),
+		Who: fmt.Sprintf("%s on %s %s/%s (joined %.2f)", c.w.Viewer, c.w.Scheme, c.w.Channel, c.w.Track, c.w.From.Seconds()),
 	})
 }
 
@@ -99,11 +100,19 @@ func (c *hearing) gather() {
 			redated := !fresh && s.Steadily <= paced.From && c.alone(l, paced)
 			window := Span{s.To - resume, s.To + margin}
 			if (fresh || redated) && max(s.Steadily, l.Counts) <= window.From && l.To > s.To+crossing &&
-				c.r.connected(l.Relay, c.w.Relays, window) && !anyOverlaps(c.w.Away, window) {
+				c.r.connected(l.Relay, c.open(window), window) && !anyOverlaps(c.w.Away, window) && !c.stranded(s.To) {
 				c.owed[s.Slot] = max(c.owed[s.Slot], s.To)
 			}
 		}
 	}
+}
+
+// stranded reports whether a stock viewer's relay had by t been down for so long
+// that QUIC drops the connection. The viewer learns of that only from its own timer.
+func (c *hearing) stranded(t Time) bool {
+	return c.w.Stock && slices.Contains(udpSchemes, c.w.Scheme) && slices.ContainsFunc(c.r.Down[c.w.Relays[0]], func(s Span) bool {
+		return c.w.From < s.From+quicIdle && s.From+quicIdle < s.To && t < s.To+quicIdle+margin && t > s.From
+	})
 }
 
 // alone reports whether no other source of the channel sent anything during s.
@@ -159,7 +168,8 @@ func (c *hearing) state() {
 }
 
 // playback checks P2. Each group that is owed, or a later one, must come within
-// the margin, or within 3 s of a fault near it. Each fault excuses one skip.
+// the margin, or within 3 s of a fault near it that touches the viewer. Each such
+// fault excuses one skip.
 func (c *hearing) playback() {
 	excused := map[Time]bool{}
 	var quiet Time // one outage is one finding
@@ -167,8 +177,8 @@ func (c *hearing) playback() {
 		end := c.owed[slot]
 		deadline, excuse := end+margin, Forever
 		for _, f := range c.r.Faults {
-			if !f.Planned && (Span{end - resume, end + margin}).has(f.At) {
-				deadline = max(deadline, f.At+resume)
+			if !f.Planned && (Span{end - resume, end + margin}).overlaps(Span{f.At, f.At + f.Lasts}) && c.touches(f) {
+				deadline = max(deadline, f.At+resume, min(f.At+f.Lasts, end-margin)+resume)
 				// Freshness wins: a group with less than the margin left may give way to the next.
 				if next, ok := c.owed[slot+1]; ok && c.w.Budget < defaultBudget && end+margin > c.born[slot]+c.w.Budget {
 					deadline = max(deadline, next+crossing)
@@ -189,6 +199,8 @@ func (c *hearing) playback() {
 		case c.groups[i].At > deadline:
 			quiet = c.groups[i].At
 			c.findTimed("P2", deadline, "slot %d ended at %.2f, but slot %d came at %.2f", slot, end.Seconds(), c.groups[i].Slot, quiet.Seconds())
+		case c.groups[i].Slot == slot && c.groups[i].At > end+margin:
+			c.findTimed("target", end, "slot %d came %.2f s after its end", slot, (c.groups[i].At - end).Seconds())
 		case c.groups[i].Slot == slot || i == 0:
 		case excuse != Forever:
 			excused[excuse] = true

@@ -16,7 +16,7 @@ func healthy() (*Record, *Watch) {
 	for slot := range 20 {
 		at := Time(slot) * 2 * sec
 		sent = append(sent, Sent{Slot: slot, Seq: uint64(slot), Due: at, Span: Span{at, at + 2*sec}})
-		w.Events = append(w.Events, Event{At: at + 2*sec + sec/10, Seq: uint64(slot), Slot: slot})
+		w.Events = append(w.Events, Event{At: at + 2*sec + sec/10, Seq: uint64(slot), Slot: slot, Relay: "edge"})
 	}
 	for _, name := range []string{"main", "backup"} {
 		r.Lives = append(r.Lives, &Life{Channel: "c", Name: name, Relay: name, Span: Span{0, Forever}, Sent: map[string][]Sent{"video": sent}})
@@ -38,6 +38,19 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		w.Events = append(w.Events, Event{At: at, Signal: s})
 		slices.SortFunc(w.Events, func(a, b Event) int { return int(a.At - b.At) })
 	}
+	skipAfter := func(struck string) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: 11*sec + sec/2, Struck: []string{struck}}}
+			drop(w, 5, 6)
+		}
+	}
+	waitForRoom := func(room Time) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Full = map[string][]Span{"edge": {{0, room}}}
+			drop(w, 0, 15)
+			signal(w, 8*sec, Unavailable)
+		}
+	}
 	for _, c := range []struct {
 		name, want string
 		plant      func(*Record, *Watch)
@@ -49,19 +62,32 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"a flawed group", "P1", func(_ *Record, w *Watch) { w.Events[0].Flaw = "mixed" }},
 		{"a skip with no fault", "P2", func(_ *Record, w *Watch) { drop(w, 5, 6) }},
 		{"a slow failover", "P2", func(r *Record, w *Watch) {
-			r.Faults = []Fault{{At: 10*sec + sec/2}}
+			r.Faults = []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			w.Events[5].At = 13*sec + sec*6/10
 		}},
 		{"a short budget that the group in flight could meet", "P2", func(r *Record, w *Watch) {
-			w.Budget, r.Faults = 3*sec, []Fault{{At: 10*sec + sec/2}}
+			w.Budget, r.Faults = 3*sec, []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			drop(w, 5, 6)
 		}},
 		{"a short budget that it could not", "target", func(r *Record, w *Watch) {
-			w.Budget, r.Faults = 2*sec+sec*7/10, []Fault{{At: 10*sec + sec/2}}
+			w.Budget, r.Faults = 2*sec+sec*7/10, []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			drop(w, 5, 6)
 		}},
-		{"one skip in a failover", "target", func(r *Record, w *Watch) { r.Faults = []Fault{{At: 11*sec + sec/2}}; drop(w, 5, 6) }},
-		{"a skip in a drain", "P2", func(r *Record, w *Watch) { r.Faults = []Fault{{At: 11*sec + sec/2, Planned: true}}; drop(w, 5, 6) }},
+		{"one skip in a failover", "target", skipAfter("main")},
+		{"one skip when a link on the path fails", "target", skipAfter("edge-main")},
+		{"one skip when the viewer's relay fails", "target", skipAfter("edge")},
+		{"a skip when the standby fails", "P2", skipAfter("backup")},
+		{"a skip when a link off the path fails", "P2", skipAfter("edge-backup")},
+		{"a skip by a relay that has become full", "P2", func(r *Record, w *Watch) {
+			r.Full = map[string][]Span{"edge": {{0, Forever}}}
+			drop(w, 5, 6)
+		}},
+		{"a wait for a full relay", "", waitForRoom(30 * sec)},
+		{"a wait for a relay that has room again", "P2", waitForRoom(20 * sec)},
+		{"a skip in a drain", "P2", func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: 11*sec + sec/2, Planned: true, Struck: []string{"main"}}}
+			drop(w, 5, 6)
+		}},
 		{"no return", "P2", func(r *Record, w *Watch) {
 			cutOff(r, w)
 			signal(w, 16*sec, Unavailable)

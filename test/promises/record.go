@@ -1,7 +1,7 @@
 // Package promises checks the five promises from outside, apart from the drill:
 // it shares no source, viewer, proxy or judge with it.
 //
-//	go test ./test/promises -faults -parallel 8 -v
+//	go test ./test/promises -faults -parallel 8 -v -timeout 30m
 //
 // Without -faults only the judge's own tests run.
 package promises
@@ -30,6 +30,7 @@ type Record struct {
 	Links    [][2]string
 	Down     map[string][]Span // by relay, or by link as "a-b"
 	Starting map[string][]Span // by relay: its new process runs, but is not yet known to be ready
+	Full     map[string][]Span // by relay: it lacks room for all who want it
 	Faults   []Fault
 	Lives    []*Life
 	Watches  []*Watch
@@ -40,8 +41,10 @@ type Record struct {
 // Fault is something done to the mesh or the sources, or undone.
 type Fault struct {
 	At      Time
+	Lasts   Time // if it goes on hindering, as starvation does
 	What    string
-	Planned bool // it excuses no skip
+	Planned bool     // it excuses no skip
+	Struck  []string // sources, a relay or a link; it excuses nothing for viewers who did not depend on them
 }
 
 // Life is a source, from its start to its end.
@@ -68,6 +71,7 @@ type Sent struct {
 // Watch is one subscription.
 type Watch struct {
 	Viewer, Channel, Track string
+	Scheme                 string
 	Relays                 []string
 	Stock                  bool
 	Budget                 Time
@@ -84,6 +88,8 @@ type Event struct {
 	Seq    uint64
 	Life   int // index in Record.Lives
 	Slot   int
+	Relay  string // that delivered it
+	Rank   uint64 // of its end on the wire, if the transport tells
 	Flaw   string // what is wrong with its frames
 }
 
@@ -94,6 +100,9 @@ const (
 	Renumbered  = "renumbered"
 )
 
+// udpSchemes are the transports on QUIC.
+var udpSchemes = []string{"moql", "https"}
+
 // Catalog is the state track.
 const Catalog = "catalog.json"
 
@@ -102,22 +111,4 @@ type Route struct {
 	At                     Time `json:"-"`
 	Channel, Source, State string
 	Hops                   []string
-}
-
-// connected reports whether one path from an ingress to any of the relays
-// worked throughout s.
-func (r *Record) connected(ingress string, relays []string, s Span) bool {
-	seen := map[string]bool{}
-	var visit func(string) bool
-	visit = func(at string) bool {
-		if seen[at] || anyOverlaps(r.Down[at], s) {
-			return false
-		}
-		seen[at] = true
-		return slices.Contains(relays, at) || slices.ContainsFunc(r.Links, func(l [2]string) bool {
-			end := slices.Index(l[:], at)
-			return end >= 0 && !anyOverlaps(r.Down[l[0]+"-"+l[1]], s) && visit(l[1-end])
-		})
-	}
-	return visit(ingress)
 }

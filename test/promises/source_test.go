@@ -22,6 +22,8 @@ type channel struct {
 	first     uint64 // the number of slot 0
 	audio     int    // frames in an audio group; 0 for no audio
 	patient   bool   // a viewer with a long budget shares its tracks
+	small     bool   // its frames are tiny, so that a crowd is cheap to serve
+	scheme    string // of its sources
 	skew      Time   // of the backup
 	phase     Time   // when slot 0 begins
 }
@@ -87,9 +89,12 @@ func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
 	return s
 }
 
+func (s *source) url() string { return s.ch.scheme + "://" + s.w.mesh.Relay(s.life.Relay).Addr + "/" }
+
 func (s *source) publishLibrary(cost uint32) func(string) outlet {
 	p, err := client.NewPublisher(client.PublisherConfig{
-		Mesh: client.Mesh{Relays: []string{s.w.mesh.Relay(s.life.Relay).URL()}}, Channel: s.ch.name, Source: s.life.Name, Cost: cost,
+		Mesh:    client.Mesh{Relays: []string{s.url()}, TLS: anyCertificate},
+		Channel: s.ch.name, Source: s.life.Name, Cost: cost,
 	})
 	s.w.must(err)
 	context.AfterFunc(s.w.ctx, p.Abort)
@@ -123,6 +128,9 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 				break
 			}
 			now, size := s.w.now(), 200+slot*i%1500
+			if s.ch.small {
+				size = 64
+			}
 			if i == 0 {
 				if first == afresh {
 					first = -uint64(slot)

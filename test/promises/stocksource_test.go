@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -127,7 +128,7 @@ func (s *source) publishStock(cost uint32) func(string) outlet {
 		}
 		cancel()
 	}
-	url := fmt.Sprintf("%s?source=%s&cost=%d", s.w.mesh.Relay(s.life.Relay).URL(), s.life.Name, cost)
+	url := fmt.Sprintf("%s?source=%s&cost=%d", s.url(), s.life.Name, cost)
 	s.w.tasks.Go(func() {
 		dialStock(ctx, url, s.ch.legacy, func(session transport.Session, v lite.Version) {
 			session.Accept(func(r transport.RecvStream) { _, _ = io.Copy(io.Discard, r) }, func(stream transport.Stream) {
@@ -185,7 +186,12 @@ func dialStock(ctx context.Context, url string, legacy bool, use func(transport.
 	if legacy {
 		v = lite.V04
 	}
-	dialer := transport.Dialer{Protocols: []string{v.String()}, StockWindows: true}
+	dialer := transport.Dialer{Protocols: []string{v.String()}, StockWindows: true, TLS: anyCertificate}
+	var hello lite.Setup
+	if scheme, rest, _ := strings.Cut(url, "://"); slices.Contains(bareSchemes, scheme) {
+		_, query, _ := strings.Cut(rest, "/")
+		hello.Path = "/" + query
+	}
 	for ok := true; ok; ok = sleep(ctx, 200*time.Millisecond) {
 		session, err := dialer.Dial(ctx, url)
 		if err != nil {
@@ -194,7 +200,7 @@ func dialStock(ctx context.Context, url string, legacy bool, use func(transport.
 		stop := context.AfterFunc(ctx, func() { session.Close(0, "") })
 		if v == lite.V05 {
 			if setup, err := session.OpenUni(ctx); err == nil {
-				_ = setup.WriteFrames(lite.Setup{}.Append(nil), nil, true)
+				_ = setup.WriteFrames(hello.Append(nil), nil, true)
 			}
 		}
 		use(session, v)

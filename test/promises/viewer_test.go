@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 type viewer struct {
 	name                  string
 	stock, legacy, stream bool
+	scheme                string
 	budget                Time
+	spare                 bool // keeps a second connection
 	zaps                  bool // changes channel every few seconds
 	naps                  bool // its application stops reading now and then
 	lineFreezes           bool // it is behind a line that freezes now and then
@@ -29,7 +32,7 @@ var naps = []Span{{9 * sec, 12 * sec}, {21 * sec, 28 * sec}}
 type visit func(context.Context) (*channel, context.Context)
 
 func (w *world) open(v viewer, relays []string, ch *channel, track string) *Watch {
-	watch := &Watch{Viewer: v.name, Channel: ch.name, Track: track, Relays: relays, Stock: v.stock,
+	watch := &Watch{Viewer: v.name, Scheme: v.scheme, Channel: ch.name, Track: track, Relays: relays, Stock: v.stock,
 		Budget: v.budget, Span: Span{w.now(), Forever}}
 	if v.budget == 0 {
 		watch.Budget = defaultBudget
@@ -76,7 +79,7 @@ var signalNames = map[client.SignalKind]string{
 }
 
 func (w *world) watchLibrary(v viewer, relays, urls []string, next visit) {
-	cfg := client.WatcherConfig{Mesh: client.Mesh{Relays: urls, InOrder: true}}
+	cfg := client.WatcherConfig{Mesh: client.Mesh{Relays: urls, InOrder: true, TLS: anyCertificate}, Spare: v.spare}
 	if v.stream {
 		cfg.Delivery = client.DeliveryStream
 	}
@@ -110,7 +113,7 @@ func (w *world) watchLibrary(v viewer, relays, urls []string, next visit) {
 					frames = append(frames, f.Payload)
 				}
 				e := inspect(track, frames)
-				e.Seq = event.Seq
+				e.Seq, e.Relay = event.Seq, relays[slices.Index(urls, event.Relay)]
 				w.note(watch, at, e)
 			case client.Signal:
 				w.note(watch, at, Event{Signal: signalNames[event.Kind], Detail: event.Detail})
@@ -194,16 +197,21 @@ func (s *stockViewer) group(stream transport.RecvStream) {
 	var watch *Watch
 	s.locked(func() { watch = s.watches[header.Subscription] })
 	e := inspect(watch.Track, frames)
-	e.Seq = uint64(header.Seq)
+	e.Seq, e.Relay = uint64(header.Seq), watch.Relays[0]
+	if ranked, ok := stream.(interface{ FinishRank() uint64 }); ok {
+		e.Rank = ranked.FinishRank()
+	}
 	s.note(watch, at, e)
 }
 
-// sortBursts orders groups that a stock viewer finished within 100 ms of each other.
+// sortBursts puts a stock viewer's groups in the order of the wire. QUIC doesn't
+// tell it, so there groups that finished within 100 ms count as in order.
 func sortBursts(events []Event) {
 	for i := range events {
 		for j := i; j > 0; j-- {
 			a, b := events[j-1], events[j]
-			if a.Signal != "" || b.Signal != "" || a.Seq <= b.Seq || (b.At-a.At).Abs() > 100*time.Millisecond {
+			swapped := a.Rank > b.Rank || a.Rank == 0 && a.Seq > b.Seq && (b.At-a.At).Abs() <= 100*time.Millisecond
+			if a.Signal != "" || b.Signal != "" || !swapped {
 				break
 			}
 			events[j-1], events[j] = b, a

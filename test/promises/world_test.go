@@ -2,10 +2,11 @@ package promises
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +22,30 @@ type layout struct {
 	edges        []string // library viewers list all, and stock ones use the first
 }
 
+// The transports. Only some carry a URL, and lite-04 has no other place for a query.
+var (
+	schemes     = []string{"ws", "wss", "tls", "moql", "https"}
+	bareSchemes = []string{"tls", "moql"}
+)
+
+// anyCertificate accepts the ones that --dev relays make for themselves.
+var anyCertificate = &tls.Config{InsecureSkipVerify: true}
+
+// pickScheme draws a transport. The proxies carry only TCP.
+func pickScheme(random *rand.Rand, legacy, proxied bool) string {
+	fit := slices.DeleteFunc(slices.Clone(schemes), func(s string) bool {
+		return legacy && slices.Contains(bareSchemes, s) || proxied && slices.Contains(udpSchemes, s)
+	})
+	return fit[random.IntN(len(fit))]
+}
+
+// cast is who takes part in a run. Each viewer watches each channel.
+type cast struct {
+	channels []channel
+	viewers  []viewer
+	flags    map[string][]string // by relay
+}
+
 // world is one run: a mesh with every kind of channel and viewer.
 type world struct {
 	t        *testing.T
@@ -31,6 +56,7 @@ type world struct {
 	links    map[string]*proxy
 	channels []*channel
 	sources  map[string][]*source // the latest lives, by name
+	random   *rand.Rand           // the script's
 	tasks    sync.WaitGroup
 
 	mu  sync.Mutex
@@ -52,11 +78,11 @@ func (w *world) must(err error) {
 }
 
 // record plays a script, and returns what happened.
-func record(t *testing.T, l layout, seed uint64, script func(*world)) *Record {
+func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *Record {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	w := &world{t: t, ctx: ctx, layout: l, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
-	w.rec.Down, w.rec.Starting = map[string][]Span{}, map[string][]Span{}
+	w.rec.Down, w.rec.Starting, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
 	for _, link := range strings.Fields(l.links) {
 		from, to, _ := strings.Cut(link, "-")
 		w.must(w.mesh.AddTopology(from + " " + to))
@@ -64,10 +90,15 @@ func record(t *testing.T, l layout, seed uint64, script func(*world)) *Record {
 		w.mesh.Relay(from).AddPeer(w.links[link].addr, 1)
 		w.rec.Links = append(w.rec.Links, [2]string{from, to})
 	}
+	for name, flags := range c.flags {
+		w.mesh.Relay(name).Args = append(w.mesh.Relay(name).Args, flags...)
+	}
 	w.mesh.StartAll()
 	w.epoch = time.Now()
 	random := rand.New(rand.NewPCG(seed, 0))
-	for _, ch := range channels {
+	w.random = random
+	for _, ch := range c.channels {
+		ch.scheme = pickScheme(random, ch.legacy, false)
 		ch.phase = sec/2 + Time(random.Int64N(int64(2*sec)))
 		ch.skew = Time(random.IntN(3)-1) * 400 * time.Millisecond
 		w.channels = append(w.channels, &ch)
@@ -81,13 +112,13 @@ func record(t *testing.T, l layout, seed uint64, script func(*world)) *Record {
 		w.tasks.Go(func() { w.sampleRoutes(r.AdminAddr) })
 	}
 	w.at(2)
-	for _, v := range viewers {
+	for _, v := range c.viewers {
 		for _, ch := range w.channels {
 			if v.budget <= defaultBudget || ch.patient {
-				w.admit(v, ch, random.Uint64())
+				w.admit(v, ch, 2*sec)
 			}
 		}
-		w.admit(v, &channel{name: "unknown"}, random.Uint64())
+		w.admit(v, &channel{name: "unknown"}, 2*sec)
 	}
 	script(w)
 	cancel()
@@ -105,9 +136,10 @@ func record(t *testing.T, l layout, seed uint64, script func(*world)) *Record {
 	return &w.rec
 }
 
-// admit starts a viewer, within 2 s.
-func (w *world) admit(v viewer, home *channel, seed uint64) {
-	random := rand.New(rand.NewPCG(seed, 1))
+// admit starts a viewer, within some time.
+func (w *world) admit(v viewer, home *channel, within Time) {
+	random := rand.New(rand.NewPCG(w.random.Uint64(), 1))
+	v.scheme = pickScheme(random, v.legacy, v.lineFreezes)
 	next := func(ctx context.Context) (*channel, context.Context) {
 		if !v.zaps {
 			return home, ctx
@@ -130,10 +162,10 @@ func (w *world) admit(v viewer, home *channel, seed uint64) {
 				time.AfterFunc(nap.To-w.now(), func() { line.freeze(false, false) })
 			}
 		}
-		urls = append(urls, "ws://"+addr+"/")
+		urls = append(urls, v.scheme+"://"+addr+"/")
 	}
 	w.tasks.Go(func() {
-		sleep(w.ctx, Time(random.Int64N(int64(2*sec))))
+		sleep(w.ctx, Time(random.Int64N(int64(within))))
 		if v.stock {
 			w.watchStock(v, w.layout.edges[0], urls[0], next)
 		} else {
@@ -176,8 +208,8 @@ func (w *world) at(second float64) *world {
 	return w
 }
 
-func (w *world) fault(planned bool, format string, args ...any) {
-	w.rec.Faults = append(w.rec.Faults, Fault{At: w.now(), Planned: planned, What: fmt.Sprintf(format, args...)})
+func (w *world) fault(planned bool, what string, struck ...string) {
+	w.rec.Faults = append(w.rec.Faults, Fault{At: w.now(), Planned: planned, What: what, Struck: struck})
 }
 
 // start begins a new life of a source of every channel.
@@ -186,7 +218,7 @@ func (w *world) start(name string) {
 }
 
 func (w *world) startAs(life Life, first func(*channel) uint64) {
-	w.fault(true, "start %s", life.Name)
+	w.fault(true, "start", life.Name)
 	life.Relay = map[string]string{"main": w.layout.main, "backup": w.layout.backup}[life.Name]
 	w.sources[life.Name] = nil
 	for _, ch := range w.channels {
@@ -202,7 +234,7 @@ func (w *world) strike(do func(*source), names ...string) { w.each(false, do, na
 func (w *world) ease(do func(*source), names ...string) { w.each(true, do, names) }
 
 func (w *world) each(planned bool, do func(*source), names []string) {
-	w.fault(planned, "sources %v", names)
+	w.fault(planned, "sources", names...)
 	for _, name := range names {
 		for _, s := range w.sources[name] {
 			do(s)
@@ -211,12 +243,12 @@ func (w *world) each(planned bool, do func(*source), names []string) {
 }
 
 func (w *world) down(planned bool, name string) {
-	w.fault(planned, "%s down", name)
+	w.fault(planned, "down", name)
 	w.rec.Down[name] = append(w.rec.Down[name], Span{w.now(), Forever})
 }
 
 func (w *world) up(name string) {
-	w.fault(true, "%s up", name)
+	w.fault(true, "up", name)
 	w.rec.Down[name][len(w.rec.Down[name])-1].To = w.now()
 }
 
@@ -235,6 +267,18 @@ func (w *world) restart(relay string) {
 func (w *world) drain(relay string) {
 	w.down(true, relay)
 	w.must(w.mesh.Relay(relay).Stop(w.ctx))
+}
+
+// starve lets a relay run a tenth of the time, until a second of the run.
+func (w *world) starve(relay string, until Time) {
+	w.down(false, relay)
+	w.rec.Faults[len(w.rec.Faults)-1].Lasts = until - w.now()
+	for r := w.mesh.Relay(relay); w.now() < until; sleep(w.ctx, 20*time.Millisecond) {
+		r.Pause()
+		sleep(w.ctx, 180*time.Millisecond)
+		r.Resume()
+	}
+	w.up(relay)
 }
 
 // cut freezes a link "a-b" from a to b, from b to a, or both.

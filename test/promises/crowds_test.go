@@ -1,0 +1,88 @@
+package promises
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hitless/hitless/internal/meshtest"
+)
+
+// A relay paces its sends, queues handshakes and refuses viewers only under load.
+// Each of a crowd has a video track and a catalog, on any transport.
+const crowdSize = 1200
+
+var crowdChannels = []channel{
+	{name: "one", first: high, small: true, library: true},
+	{name: "two", first: high, small: true},
+}
+
+// Of every ten in a crowd.
+var crowdKinds = []viewer{
+	{name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"},
+	{name: "lib-spare", spare: true}, {name: "lib-stream", stream: true}, {name: "lib-zaps", zaps: true}, {name: "stock", stock: true},
+}
+
+// gather brings in a crowd, within some time.
+func (w *world) gather(within Time) {
+	for i := range crowdSize {
+		v := crowdKinds[i%len(crowdKinds)]
+		v.name = fmt.Sprintf("%s-%d", v.name, i)
+		w.admit(v, w.channels[i/len(crowdKinds)%len(w.channels)], within)
+	}
+}
+
+// The crowd arrives from 4 s to 12 s, and the library's viewers start on the first edge.
+var crowdScenarios = []struct {
+	name   string
+	layout layout
+	flags  map[string][]string
+	script func(*world)
+}{
+	{"edge-crashes", ladder, nil, func(w *world) { w.at(16).crash("e1"); w.at(20).restart("e1"); w.at(26).crash("e2") }},
+	{"edge-pauses", ladder, nil, func(w *world) { w.at(16).pause("e1"); w.at(22).wake("e1"); w.at(27).crash("e2") }},
+	{"edge-starves", ladder, nil, func(w *world) { w.at(16).starve("e1", 24*sec); w.at(28).crash("e2") }},
+	{"edge-is-cut-off", ladder, nil, func(w *world) {
+		for _, cut := range [][2]float64{{15, 15.5}, {19, 20.2}, {24, 34}} {
+			w.at(cut[0]).cut("e1-t1", true, true)
+			w.cut("e1-t2", true, true)
+			w.at(cut[1]).heal("e1-t1")
+			w.heal("e1-t2")
+		}
+	}},
+	{"upstream-fails", ladder, nil, func(w *world) {
+		w.at(15).pause("t2")
+		w.at(18).wake("t2")
+		w.at(23).strike(stall, "main")
+		w.at(28).ease(backlog, "main")
+	}},
+	{"only-edge-pauses", chain, nil, func(w *world) { w.at(16).pause("e1"); w.at(17.5).wake("e1"); w.at(23).pause("e1"); w.at(30).wake("e1") }},
+	{"all-crash-one-returns", layout{"e-r", "r", "r", []string{"e", "r"}}, nil, func(w *world) {
+		w.at(16).crash("e")
+		w.crash("r")
+		w.at(27).restart("r")
+	}},
+	{"survivor-is-too-small", ladder, map[string][]string{"e2": {"--capacity", "200Mbit/s"}}, func(w *world) {
+		w.rec.Full["e2"] = []Span{{0, Forever}}
+		w.at(16).crash("e1")
+		w.at(28).restart("e1")
+	}},
+}
+
+// TestCrowds runs one scenario at a time, since each takes thousands of open files.
+func TestCrowds(t *testing.T) {
+	if !*faults {
+		t.Skip("needs -faults")
+	}
+	meshtest.Binary(t)
+	t.Setenv("GOMAXPROCS", "2") // for the relays, which judge their load by their cores
+	for i, s := range crowdScenarios {
+		t.Run(s.name, func(t *testing.T) {
+			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags}, *seed<<8+uint64(i), func(w *world) {
+				w.at(4).gather(8 * sec)
+				s.script(w)
+				sleep(w.ctx, 12*sec)
+			})
+			report(t, "crowd-"+s.name, r, Judge(r))
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package promises
+
+import (
+	"slices"
+	"time"
+)
+
+// detour is how long after a repair traffic may still go the way that it went meanwhile.
+const detour = 20 * time.Second
+
+// distances counts the hops from a relay to each that it could reach throughout s.
+func (r *Record) distances(from string, s Span) map[string]int {
+	hops := map[string]int{}
+	if anyOverlaps(r.Down[from], s) {
+		return hops
+	}
+	hops[from] = 0
+	for queue := []string{from}; len(queue) > 0; queue = queue[1:] {
+		for _, l := range r.Links {
+			end := slices.Index(l[:], queue[0])
+			if end < 0 {
+				continue
+			}
+			next := l[1-end]
+			if _, seen := hops[next]; !seen && !anyOverlaps(r.Down[l[0]+"-"+l[1]], s) && !anyOverlaps(r.Down[next], s) {
+				hops[next], queue = hops[queue[0]]+1, append(queue, next)
+			}
+		}
+	}
+	return hops
+}
+
+// connected reports whether one path from an ingress to any of the relays
+// worked throughout s.
+func (r *Record) connected(ingress string, relays []string, s Span) bool {
+	hops := r.distances(ingress, s)
+	return slices.ContainsFunc(relays, func(relay string) bool { _, ok := hops[relay]; return ok })
+}
+
+// between lists the relays and links on the shortest paths that worked throughout s.
+func (r *Record) between(ingress, edge string, s Span) (parts []string) {
+	down, up := r.distances(ingress, s), r.distances(edge, s)
+	length, ok := down[edge]
+	if !ok {
+		return nil
+	}
+	for relay, hops := range down {
+		if hops+up[relay] == length {
+			parts = append(parts, relay)
+		}
+	}
+	for _, l := range r.Links {
+		if slices.Contains(parts, l[0]) && slices.Contains(parts, l[1]) {
+			parts = append(parts, l[0]+"-"+l[1])
+		}
+	}
+	return parts
+}
+
+// touches reports whether a fault struck the source or the path of the viewer's
+// last group before it, or of the next, since the viewer may have been changing over.
+func (c *hearing) touches(f Fault) bool {
+	next := c.groupsBefore(f.At)
+	if next == 0 || f.At-c.groups[next-1].At > resume {
+		return true // it was not playing, so it may have been trying anything
+	}
+	for _, e := range c.groups[next-1 : min(next+1, len(c.groups))] {
+		l := c.r.Lives[e.Life]
+		used := []string{l.Name, l.Relay, e.Relay}
+		for _, since := range []Time{1, detour} {
+			used = append(used, c.r.between(l.Relay, e.Relay, Span{f.At - since, f.At - 1})...)
+		}
+		if slices.ContainsFunc(f.Struck, func(part string) bool { return slices.Contains(used, part) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *hearing) groupsBefore(t Time) int {
+	n, _ := slices.BinarySearchFunc(c.groups, t, func(e Event, t Time) int { return int(e.At - t) })
+	return n
+}
+
+// open lists the viewer's relays that had room for it throughout s. A full relay
+// has room for those whom it was already serving.
+func (c *hearing) open(s Span) []string {
+	n := c.groupsBefore(s.To - margin)
+	return slices.DeleteFunc(slices.Clone(c.w.Relays), func(relay string) bool {
+		return anyOverlaps(c.r.Full[relay], s) && (n == 0 || c.groups[n-1].Relay != relay)
+	})
+}
