@@ -41,3 +41,47 @@ longer, which tells a long group from a stall.
 | lite-04 sound, with a group a frame, replayed a backlog | 29 s | No timestamps, and numbers weren't trusted for short groups | After a silence the track owes that time. A burst pays it off; 300 ms at the usual pace means that it was muted, unless the source's video is late too |
 | lite-04 video replayed a long backlog | 23 s | Four groups in a burst taught the ingress that groups last microseconds | Late groups teach no cadence |
 | The first group of a cold track | 4.06-4.16 s | Its first frames came in a burst; and the standby's lead was not yet known | Date it by its later frames; assume 500 ms of skew until the standby shows its own |
+
+## A source that the edge never saw
+
+A relay that begins to watch just after the earlier source died dates groups by the later one. The newest whole group is 2 to 4 s
+old, so a joiner can get one over a 4 s budget by the skew. With the judge's excuse removed, 23 of 15,000 seeds showed it.
+
+| Option | Outcome |
+|---|---|
+| The ingress remembers its lag | It did already, for 17 s. It knows nothing if nobody watched, and one figure can't stand for a third source. |
+| Each ingress watches the other sources | Not built. It pulls every track of every channel, watched or not, and two such watches keep each other alive. |
+| Date groups 500 ms earlier while a source is unseen | Built first. A track's viewers share one date, so one with a 2.5 s budget would get nothing for 20 s. The date also sets the rhythm by which libraries expect groups. |
+| Pass the doubt beside the date | Chosen. Each viewer holds back as much of it as still lets a group on time through. |
+
+An edge is in doubt for its first 20 s of watching, while any source that is listed, lost or lately finished has not been seen to keep time.
+A relay under 20 s old can't know who left, so it also doubts a lone source. The cost is that a quarter of such joins wait up to 500 ms for
+the next group. Applied to every group, the margin starved lines of 1.3 times the bitrate, so a group that starts out on time keeps its whole budget.
+
+## Sources without timestamps
+
+A viewer with a 3 s budget once skipped a lite-04 group 8 s after a backlog, and reruns passed. The 8 s gave it away. A restarted ingress
+had learnt four tiny spans from the backlog, one partial one and then true ones, so at the fourth true group the median was the partial
+span. The edge carried the earlier life's count forward nine groups by that period. A source's count now goes by its own period.
+
+The simulator had only sources with true timestamps. Giving a quarter of them none failed 1,251 of 10,000 seeds, many with no fault at all.
+
+| Cause | Fix |
+|---|---|
+| Frames that come in batches span less than their group, so the source fell behind its own numbers for ever | Measure from one start to the next |
+| A group under way at subscription, or partly backlog, taught a wrong period | It teaches nothing, and is dropped if too few frames are left to date it by |
+| A backlog before any period was known looked fresh | A silence of 2.5 s makes what follows an opening burst |
+| The 2% allowed for drift forgave a late source 400 ms in 20 s | It is held against the source while it is over 1 s late |
+| Sound overtaken by a whole backlog was counted as at most 256 groups older | No such cap. Seen only on real processes, at a load average of 300 |
+
+A wrong turn: reversing the drift for a late source, in the anchor itself, passed 100,000 seeds. On a busy machine, where groups are uneven,
+the pessimism built up during a backlog and then kept itself going, and the independent check caught it.
+
+Two limits remain. Without timestamps, half speed is the same as longer groups, and after four of them the ingress believes that.
+And a source that falls behind within its first two groups at an ingress is not seen to. Another source's numbers expose both.
+
+## One record of lost sources
+
+Each splicer kept a ledger of its sources beside routing's record of losses. The ledger is gone. A track keeps one flag, that the last source
+to stop said it had finished, and asks routing about the rest. The first version let `ended` through a minute after a loss, when routing
+forgets a channel without sources, so a loss now clears the flag.

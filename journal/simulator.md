@@ -38,18 +38,26 @@ One more line in the generator failed 4% of them. Varying what is normal found m
 | d4a7bab | 20 |
 | f2c4558, with jitter at the encoders | 7 |
 | eb026c2 | 5 |
+| bed91dc | 7 |
+| ef04914, with the strict judge and sources without timestamps | 3 |
 
-The last five were not fixed then, and the judge was not eased for them:
+Passing one range says little about the next: each fresh 50,000 seeds brought three to nine failures, with new causes.
 
-| Seed | Rule | Needs |
+## The strict judge
+
+The judge's excuses were removed together, and 35 of 15,000 seeds failed.
+
+| Excuse | Seeds | Outcome |
 |---|---|---|
-| 32760 | a short group is delivered | a clean exit while the other source's link is 10% too slow |
-| 25236 | no group within 3 s of joining | one source's track stalled, and the other's link at 5% |
-| 55803 | a stale group | a lone source that renumbers while its ingress is paused for 19 s |
-| 34925, 89282 | sources alternate | three sources, 500 ms groups, and a slow link or a starved relay |
+| An age may be over by the skew | 23 | The relay was fixed; see [age](age.md). The age runs from the earliest source of the last 20 s with the same count. |
+| A short group passes if a second fault is near | 2 | A standby whose path broke was not waited for. It is now, and a copy on its way gets up to 2.7 s. |
+| `unavailable` is allowed for 1 s after a source counts | 0 | One seed in 100,000 had the next group 40 ms away. The signal now waits up to 1.8 s for a group that is arriving. |
+| Any muted source excuses silence | 1 | Only while another track flows. A track whose reports were stuck on a slow link was taken to be resting. |
+| `ended` is blamed only for sources that the viewer saw | 9 | Those read were the stricter rule's own: sources out of reach, or back for 30 ms. It now blames whatever the edge or the last ingress lived to see. |
+| An undoing allows a return to a source | | Kept: that is a failback. |
 
-It missed one fault that mattered: `ended` at an edge that began to watch after a source was lost. The judge blames
-a relay only for sources that its viewer could have seen. Two scripts now cover the case.
+[The manual](../docs/simulator.md#what-is-checked) lists what is still not demanded. Telling a restarted relay of earlier losses would
+close one of those, at the price of tombstones and a new protocol version.
 
 ## Where the simulator was wrong
 

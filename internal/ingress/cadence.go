@@ -34,7 +34,7 @@ func (c *cadence) finish(g *group) (short bool) {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
 	if c.steady && c.frames > 1 && g.frames < c.frames {
-		short = c.exact() && !g.seamless || cmp.Or(g.length(), span) < c.period*9/10
+		short = c.exact() && !g.seamless || cmp.Or(g.length(), c.period*time.Duration(g.frames)/time.Duration(c.frames)) < c.period*9/10
 	}
 	if g.burst.undated() || g.caughtUp() {
 		return short
@@ -67,9 +67,17 @@ func (c *cadence) finish(g *group) (short bool) {
 // drift is how much longer than period groups may be on average.
 func (c *cadence) drift() time.Duration { return min(c.spread, c.period/numberDrift) }
 
-// exact reports whether the recent groups all had the same number of frames.
+// exact reports whether the recent groups all had the same number of frames, but for any cut well short.
 func (c *cadence) exact() bool {
-	return len(c.counts) > 1 && slices.Min(c.counts) == slices.Max(c.counts)
+	same := 0
+	for _, n := range c.counts {
+		if n == c.frames {
+			same++
+		} else if n >= c.frames*9/10 {
+			return false
+		}
+	}
+	return same > 1 && same*2 > len(c.counts)
 }
 
 // frameSized reports whether the track has a group for each frame, as sound often does.

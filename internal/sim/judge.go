@@ -242,7 +242,7 @@ func (v *viewer) judgeAge(d *delivery) {
 	if known && age > v.budget {
 		v.failf("P3 stale", "group %d from %s is %v old", d.seq, d.source.name, age)
 	}
-	if d.at-v.endOf(d.group) < 100*time.Millisecond && (d.final.frame+1)%v.frames == 0 && !v.anyRenumbered() {
+	if d.at-v.endOf(d.group) < 100*time.Millisecond && v.datable[d.final] && !v.anyRenumbered() {
 		v.onTimeAt = d.at
 	}
 }
