@@ -18,7 +18,7 @@ var crowdChannels = []channel{
 
 // Of every ten in a crowd.
 var crowdKinds = []viewer{
-	{name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"},
+	{name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib", contrary: true}, {name: "lib", contrary: true},
 	{name: "lib-spare", spare: true}, {name: "lib-stream", stream: true}, {name: "lib-zaps", zaps: true}, {name: "stock", stock: true},
 }
 
@@ -26,12 +26,12 @@ var crowdKinds = []viewer{
 func (w *world) gather(within Time) {
 	for i := range crowdSize {
 		v := crowdKinds[i%len(crowdKinds)]
-		v.name = fmt.Sprintf("%s-%d", v.name, i)
+		v.name = fmt.Sprintf("%s-%.0f-%d", v.name, w.now().Seconds(), i)
 		w.admit(v, w.channels[i/len(crowdKinds)%len(w.channels)], within)
 	}
 }
 
-// The crowd arrives from 4 s to 12 s, and the library's viewers start on the first edge.
+// The crowd arrives from 4 s to 12 s, and four fifths of it start on the first edge.
 var crowdScenarios = []struct {
 	name   string
 	layout layout
@@ -55,6 +55,20 @@ var crowdScenarios = []struct {
 		w.at(23).strike(stall, "main")
 		w.at(28).ease(backlog, "main")
 	}},
+	{"mesh-fails-then-an-edge", ladder, nil, func(w *world) {
+		w.at(16).crash("t1")
+		w.crash("t2")
+		w.at(26).restart("t1")
+		w.at(31).crash("e2")
+	}},
+	{"edges-restart-in-turn", ladder, nil, func(w *world) {
+		w.at(16).drain("e2")
+		w.restart("e2")
+		w.at(w.now().Seconds() + 4).drain("e1")
+		w.restart("e1")
+		w.at(w.now().Seconds() + 4).crash("e2")
+	}},
+	{"second-crowd-at-once", ladder, nil, func(w *world) { w.at(16).gather(sec / 10); w.at(24).crash("e1") }},
 	{"only-edge-pauses", chain, nil, func(w *world) { w.at(16).pause("e1"); w.at(17.5).wake("e1"); w.at(23).pause("e1"); w.at(30).wake("e1") }},
 	{"all-crash-one-returns", layout{"e-r", "r", "r", []string{"e", "r"}}, nil, func(w *world) {
 		w.at(16).crash("e")

@@ -145,6 +145,12 @@ var scenarios = []struct {
 	{"relays-crash", ladder, func(w *world) { inTurn(w, w.crash, w.restart, "t1", "i1", "e1") }},
 	{"relays-pause", ladder, func(w *world) { inTurn(w, w.pause, w.wake, "t1", "i1", "e1") }},
 	{"relays-drain", ladder, func(w *world) { inTurn(w, w.drain, w.restart, "t1", "e1") }},
+	{"chain-drains", chain, func(w *world) {
+		for _, relay := range []string{"i1", "e1"} {
+			w.at(w.now().Seconds() + 10).drain(relay)
+			w.restart(relay)
+		}
+	}},
 	{"chain-crashes", chain, func(w *world) { inTurn(w, w.crash, w.restart, "t1", "i1", "e1") }},
 	{"chain-pauses", chain, func(w *world) { inTurn(w, w.pause, w.wake, "t1", "i1", "e1") }},
 	{"edge-sleeps", ladder, func(w *world) { w.at(12).pause("e1"); w.at(25).wake("e1"); w.at(31).crash("e2") }},

@@ -111,7 +111,7 @@ func (c *hearing) gather() {
 // that QUIC drops the connection. The viewer learns of that only from its own timer.
 func (c *hearing) stranded(t Time) bool {
 	return c.w.Stock && slices.Contains(udpSchemes, c.w.Scheme) && slices.ContainsFunc(c.r.Down[c.w.Relays[0]], func(s Span) bool {
-		return c.w.From < s.From+quicIdle && s.From+quicIdle < s.To && t < s.To+quicIdle+margin && t > s.From
+		return c.w.Dialled < s.From && s.From+quicIdle < s.To && t < s.To+quicIdle+margin && t > s.From
 	})
 }
 
@@ -306,7 +306,7 @@ func judgeRoutes(r *Record) (findings []Finding) {
 		}):
 			what = "outlives its source"
 		case slices.ContainsFunc(route.Hops, func(hop string) bool {
-			return !anyOverlaps(r.Starting[hop], recently) &&
+			return !anyOverlaps(r.Running[hop], recently) &&
 				slices.ContainsFunc(r.Down[hop], func(s Span) bool { return s.has(recently.From) && s.has(recently.To) })
 		}):
 			what = "outlives a relay on it"

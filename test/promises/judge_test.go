@@ -31,7 +31,7 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		drop(w, 5, 20)
 	}
 	deadHop := func(r *Record, listed Time) {
-		r.Down["main"], r.Starting = []Span{{10 * sec, 18 * sec}}, map[string][]Span{"main": {{17 * sec, 18 * sec}}}
+		r.Down["main"], r.Running = []Span{{10 * sec, 18 * sec}}, map[string][]Span{"main": {{17 * sec, 18 * sec}}}
 		r.Routes = []Route{{At: listed, Channel: "c", Source: "main", Hops: []string{"edge", "main"}}}
 	}
 	signal := func(w *Watch, at Time, s string) {

@@ -27,15 +27,15 @@ func anyOverlaps(spans []Span, s Span) bool { return slices.ContainsFunc(spans, 
 
 // Record is everything that the judge knows.
 type Record struct {
-	Links    [][2]string
-	Down     map[string][]Span // by relay, or by link as "a-b"
-	Starting map[string][]Span // by relay: its new process runs, but is not yet known to be ready
-	Full     map[string][]Span // by relay: it lacks room for all who want it
-	Faults   []Fault
-	Lives    []*Life
-	Watches  []*Watch
-	Routes   []Route
-	Hiccups  []Span // when the recorder's own timers ran late
+	Links   [][2]string
+	Down    map[string][]Span // by relay, or by link as "a-b"
+	Running map[string][]Span // by relay: it is down, but a process of it runs, draining or not yet ready
+	Full    map[string][]Span // by relay: it lacks room for all who want it
+	Faults  []Fault
+	Lives   []*Life
+	Watches []*Watch
+	Routes  []Route
+	Hiccups []Span // when the recorder's own timers ran late
 }
 
 // Fault is something done to the mesh or the sources, or undone.
@@ -74,6 +74,7 @@ type Watch struct {
 	Scheme                 string
 	Relays                 []string
 	Stock                  bool
+	Dialled                Time // when a stock viewer's connection opened
 	Budget                 Time
 	Span
 	Away   []Span // the viewer was not reading, or its line was frozen

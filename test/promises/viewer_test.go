@@ -19,6 +19,7 @@ type viewer struct {
 	stock, legacy, stream bool
 	scheme                string
 	budget                Time
+	contrary              bool // prefers the last edge
 	spare                 bool // keeps a second connection
 	zaps                  bool // changes channel every few seconds
 	naps                  bool // its application stops reading now and then
@@ -140,10 +141,11 @@ func (w *world) watchStock(v viewer, relay, url string, next visit) {
 		url += "?delivery=stream"
 	}
 	dialStock(w.ctx, url, v.legacy, func(session transport.Session, version lite.Version) {
-		s := &stockViewer{world: w, session: session, version: version}
+		s, dialled := &stockViewer{world: w, session: session, version: version}, w.now()
 		session.Accept(s.group, func(stream transport.Stream) { _, _ = io.Copy(io.Discard, stream) })
 		tour(session.Context(), next, func(ctx context.Context, ch *channel, track string) {
 			watch := w.open(v, []string{relay}, ch, track)
+			watch.Dialled = dialled
 			defer w.leave(watch)
 			s.follow(ctx, watch, v.budget)
 		})

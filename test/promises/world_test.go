@@ -82,7 +82,7 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	w := &world{t: t, ctx: ctx, layout: l, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
-	w.rec.Down, w.rec.Starting, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
+	w.rec.Down, w.rec.Running, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
 	for _, link := range strings.Fields(l.links) {
 		from, to, _ := strings.Cut(link, "-")
 		w.must(w.mesh.AddTopology(from + " " + to))
@@ -152,7 +152,11 @@ func (w *world) admit(v viewer, home *channel, within Time) {
 		v.name += "-from-" + home.name
 	}
 	var urls []string
-	for _, edge := range w.layout.edges {
+	edges := slices.Clone(w.layout.edges)
+	if v.contrary {
+		slices.Reverse(edges)
+	}
+	for _, edge := range edges {
 		addr := w.mesh.Relay(edge).Addr
 		if v.lineFreezes {
 			line := w.newProxy(addr, 0)
@@ -167,9 +171,9 @@ func (w *world) admit(v viewer, home *channel, within Time) {
 	w.tasks.Go(func() {
 		sleep(w.ctx, Time(random.Int64N(int64(within))))
 		if v.stock {
-			w.watchStock(v, w.layout.edges[0], urls[0], next)
+			w.watchStock(v, edges[0], urls[0], next)
 		} else {
-			w.watchLibrary(v, w.layout.edges, urls, next)
+			w.watchLibrary(v, edges, urls, next)
 		}
 	})
 }
@@ -260,13 +264,15 @@ func (w *world) heal(link string)   { w.links[link].freeze(false, false); w.up(l
 func (w *world) restart(relay string) {
 	from := w.now()
 	w.mesh.Restart(relay)
-	w.rec.Starting[relay] = append(w.rec.Starting[relay], Span{from, w.now()})
+	w.rec.Running[relay] = append(w.rec.Running[relay], Span{from, w.now()})
 	w.up(relay)
 }
 
 func (w *world) drain(relay string) {
+	from := w.now()
 	w.down(true, relay)
 	w.must(w.mesh.Relay(relay).Stop(w.ctx))
+	w.rec.Running[relay] = append(w.rec.Running[relay], Span{from, w.now()})
 }
 
 // starve lets a relay run a tenth of the time, until a second of the run.
