@@ -98,7 +98,7 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 	}
 	tolerated := c.tolerated()
 	if c == s.active && s.witnessOverdue(now) {
-		tolerated = c.report.Gap + gapAllowance // two paths seldom stall at once
+		tolerated = c.report.Gap + witnessAllowance // two paths seldom stall at once
 	}
 	return s.unaffordable(now, c, c.heard.Add(tolerated))
 }
@@ -133,11 +133,14 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 				continue
 			}
 		}
-		allowed := unknownSkew
-		if c == s.active {
-			allowed = other.skew
+		usual := s.finishedAt(other, seq).Add(unknownSkew)
+		switch {
+		case c == s.active && other.source == c.source: // only the paths differ
+			usual = other.doneAt.Add(s.edge.span(other.done, seq) + max(c.transit-other.transit, 0))
+		case c == s.active:
+			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
-		if s.passed(now, s.finishedAt(other, seq).Add(allowed+slowAllowance)) || s.passed(now, born.Add(s.budget-lastCall)) {
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.budget-lastCall)) {
 			return true
 		}
 	}

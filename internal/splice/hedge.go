@@ -27,6 +27,8 @@ const (
 	// The witness is chosen between one and two of these after a change of routes,
 	// so that the searches of many tracks neither coincide nor hold up a failover.
 	witnessAfter = 500 * time.Millisecond
+	// witnessAllowance replaces gapAllowance when the witness is silent too.
+	witnessAllowance = 35 * time.Millisecond
 	// witnessExtraHops bounds what a witness costs the mesh.
 	witnessExtraHops = 2
 )
@@ -66,7 +68,7 @@ func (s *Splicer) otherPath(c *candidate) bool {
 func (s *Splicer) witnessOverdue(now time.Time) bool {
 	return s.edge.steady && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		born, known := s.began(c, nil)
-		return s.otherPath(c) && known && !c.finished(s.output.next) && s.passed(now, s.dueBy(c, born).Add(gapAllowance))
+		return s.otherPath(c) && known && !c.finished(s.output.next) && s.passed(now, s.dueBy(c, born).Add(witnessAllowance))
 	})
 }
 
