@@ -42,7 +42,7 @@ type Door struct {
 	// for Join and Move, so it can never lock out a source.
 	Busy func(mover bool) bool
 	// Pause is how long each core should rest between handshakes just now.
-	Pause func() time.Duration
+	Pause func(newcomer bool) time.Duration
 	// OnRefusal is called for each client that is refused.
 	OnRefusal func()
 
@@ -82,7 +82,7 @@ func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(d.Pause())
+	time.Sleep(d.Pause(p == Join))
 	runtime.Gosched()
 	return nil
 }

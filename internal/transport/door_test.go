@@ -24,7 +24,7 @@ type guarded struct {
 	signed, refused atomic.Int64
 }
 
-func newGuarded(t *testing.T, busy func(mover bool) bool, pause func() time.Duration) *guarded {
+func newGuarded(t *testing.T, busy func(mover bool) bool, pause func(bool) time.Duration) *guarded {
 	g := new(guarded)
 	g.Busy, g.Pause, g.OnRefusal = busy, pause, func() { g.refused.Add(1) }
 	conf := auth.Dev("dev").ServerTLS()
@@ -47,7 +47,7 @@ func (g *guarded) dial(t *testing.T, scheme string, p transport.Purpose) error {
 	return err
 }
 
-func noPause() time.Duration { return 0 }
+func noPause(bool) time.Duration { return 0 }
 
 func TestBusyRelayRefusesViewersBeforeTheKeyExchange(t *testing.T) {
 	for _, roomForMovers := range []bool{false, true} {
@@ -101,7 +101,7 @@ func TestNoHandshakeForAClientThatLeftTheQueue(t *testing.T) {
 	cores := runtime.GOMAXPROCS(0)
 	var inside atomic.Int64
 	blocked, release := make(chan struct{}), make(chan struct{})
-	g := newGuarded(t, func(bool) bool { return false }, func() time.Duration {
+	g := newGuarded(t, func(bool) bool { return false }, func(bool) time.Duration {
 		if inside.Add(1) <= int64(cores) {
 			blocked <- struct{}{}
 			<-release

@@ -54,11 +54,16 @@ func (h *Hub) CountRefusal() { h.refused.Add(1) }
 // HandshakePause is how long each core should rest between handshakes, so that
 // they give way to sends that are overdue, and leave no queue for the cores in which
 // links and signs of life would wait. They never stop, since sources and a dead
-// neighbour's viewers need them too.
-func (h *Hub) HandshakePause() time.Duration {
+// neighbour's viewers need them too. A newcomer, who has no picture to lose, gives way
+// to sends almost at once.
+func (h *Hub) HandshakePause(newcomer bool) time.Duration {
 	// A rest of 1 ms lets a core take about half of the handshakes that it could.
 	const lagForOne, waitingForOne, longest = 150 * time.Millisecond, 2, 20
 	behind := h.slots.lag(time.Now()).Seconds() / lagForOne.Seconds()
+	if newcomer {
+		const sooner, atMost = 15, 3
+		behind = max(behind, min(sooner*behind, atMost))
+	}
 	rest := max(behind*behind, float64(cores.Waiting()/(waitingForOne*h.cores)))
 	return time.Duration(min(rest, longest)) * time.Millisecond
 }

@@ -15,7 +15,7 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	// The network carries one group in a second.
 	inRig(t, viewer.Options{Egress: 8 * frameSize}, func(r *rig) {
-		if pause := r.hub.HandshakePause(); pause != 0 {
+		if pause := r.hub.HandshakePause(false); pause != 0 {
 			r.Errorf("an idle relay rests %v between handshakes", pause)
 		}
 		sink, terms := r.sink("video"), lite.Terms{MaxLatency: 20 * time.Second}
@@ -34,7 +34,7 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 		joiner := r.connect(0, false)
 		joiner.subscribe("video", terms)
 		sleep(time.Second)
-		if pause := r.hub.HandshakePause(); pause != 20*time.Millisecond {
+		if pause := r.hub.HandshakePause(false); pause != 20*time.Millisecond {
 			r.Errorf("a relay that is 1.5 s behind rests %v between handshakes", pause)
 		}
 		sleep(5 * time.Second)
