@@ -114,7 +114,7 @@ func (c *conn) fail(err error, now time.Time) {
 
 // blame backs off from the relay, whose connection or request, begun at since, has failed.
 func (c *conn) blame(err error, since, now time.Time) {
-	c.w.roster.failed(c.relay, since, now, turnedAway(err))
+	c.w.roster.failed(c.relay, since, now, turnedAway(err) && !full(err)) // crowding spaces those
 	if full(err) {
 		c.trace(Trace{Kind: TraceRefused})
 	}

@@ -11,7 +11,7 @@ const (
 	// A viewer that has just lost its picture may ask this many full relays at once,
 	// and any other this many. After that each refusal triples its wait.
 	moverTries, newcomerTries = 4, 1
-	firstWait, longestWait    = 400 * time.Millisecond, 30 * time.Second
+	firstWait, longestWait    = 400 * time.Millisecond, 20 * time.Second
 	// For this long after a refusal, a relay that doesn't answer is taken to be full too.
 	refusalMemory = 20 * time.Second
 )
@@ -50,6 +50,10 @@ func (c *crowding) failed(err error, now time.Time) {
 	}
 	if c.refusals++; c.refusals > free && !now.Before(c.nextDial) {
 		c.wait = min(max(3*c.wait, firstWait), longestWait)
+		if !c.played.IsZero() {
+			// One that was watching is back soon after a short overload.
+			c.wait = min(c.wait, max(now.Sub(c.played)/4, time.Second))
+		}
 		c.nextDial = now.Add(c.wait/2 + rand.N(c.wait))
 	}
 }

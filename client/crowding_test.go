@@ -80,10 +80,30 @@ func TestALostFirstPacketDoesNotCostAMoverItsMargin(t *testing.T) {
 func TestPatienceWithALateRelayLeavesTimeToMove(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.watch()
-		w.until(3400 * time.Millisecond)
-		w.relays[0].freeze(330 * time.Millisecond) // it learns that this relay can be late
-		w.until(5520 * time.Millisecond)
+		// It learns that this relay can be late.
+		for i, ms := range []int{200, 350} {
+			w.until(time.Duration(i+1)*groupLength + 1490*time.Millisecond)
+			w.relays[0].freeze(time.Duration(ms) * time.Millisecond)
+		}
+		w.until(7520 * time.Millisecond)
 		w.relays[0].freeze(time.Minute)
-		v.expect(8230*time.Millisecond, "100@a, 101@a, 102@a, 103@b")
+		v.expect(10230*time.Millisecond, "100@a, 101@a, 102@a, 103@a, 104@b")
+	})
+}
+
+func TestAViewerThatWasWatchingIsBackSoonAfterAnOverload(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		v := w.watch()
+		w.until(4 * time.Second)
+		w.all(func(r *relay) { r.with(func() { r.full = true }) })
+		w.relays[0].crash()
+		w.until(11 * time.Second)
+		w.all(func(r *relay) { r.with(func() { r.full = false }) })
+		w.until(15 * time.Second)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if last := v.story[len(v.story)-1]; last != "106@b" && last != "106@c" {
+			t.Errorf("4 s after there was room: %v", v.story)
+		}
 	})
 }

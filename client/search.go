@@ -65,6 +65,7 @@ func (s *search) jittered(d time.Duration) time.Duration {
 // flowing records that l brought a fresh group, and ends the search if it is sound.
 func (s *Subscription) flowing(l *leg, born, now time.Time) {
 	s.w.crowding = crowding{played: now}
+	clear(s.w.roster.backoff) // if this relay fails, every other gets one more chance
 	s.deadline, s.due = now.Add(unavailableAfter), l.promise
 	if s.state != nil {
 		s.deadline = time.Time{}

@@ -36,12 +36,18 @@ type slots struct {
 	arrivals uint64
 	due      int       // waiting turns of viewers who are watching
 	dueSince time.Time // when there was last none
+	expected time.Time // when a runner should next look at the queue
+	resumed  time.Time // when one last came far too late
 	packing  packing
 	waits    recent // for a slot
 }
 
 // shortestBurst is the least time for which turns must have been due to count as a burst.
 const shortestBurst = 25 * time.Millisecond
+
+// pausedAfter is how late a runner must be to show that the process wasn't running.
+// That wait says nothing of the load, or of a viewer's next slot.
+const pausedAfter = 500 * time.Millisecond
 
 // behindAfter is how long turns may have been due before newcomers give way.
 const behindAfter = 100 * time.Millisecond
@@ -65,6 +71,9 @@ func (s *slots) enqueue(u urgency, subs ...*subscription) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.waiting) == 0 {
+		s.expected = now
+	}
 	behind := s.due > 0 && now.Sub(s.dueSince) > behindAfter // then newcomers wait like the rest
 	for _, sub := range subs {
 		sub.queuedAt = now
@@ -177,9 +186,14 @@ func (s *slots) take() *subscription {
 		s.stopRunner()
 		return nil
 	}
+	if now.Sub(s.expected) > pausedAfter {
+		s.resumed, s.dueSince = now, now
+	}
+	s.expected = now
 	// Timers are no finer than this, so the pace is kept in steps of this much.
 	const step = 2 * time.Millisecond
 	if ahead := s.network.ahead(now); ahead > step {
+		s.expected = now.Add(ahead)
 		time.AfterFunc(ahead-step/2, s.run)
 		return nil
 	}
@@ -204,7 +218,7 @@ func (s *slots) take() *subscription {
 		sub.prepaid = int(sub.track.size.Load())
 		s.network.book(sub.prepaid, now)
 	}
-	sub.waited = now.Sub(sub.queuedAt)
+	sub.waited = min(now.Sub(sub.queuedAt), now.Sub(s.resumed))
 	if !sub.joining {
 		s.waits.note(sub.waited, now)
 		longest, _ := s.waits.read(now)
