@@ -76,6 +76,9 @@ Stopping the sources' process for 2.5 s, and later the viewers', gave 24 skips a
 | In stream delivery, the next group of a leading source was opened while the standby still owed the one that had been reset, so viewers skipped it | Only with a truncated group and a lagging standby: 2 of 12 viewers, every time. Kills hid it, since a dead source opens no next group. |
 | A stock viewer on a line slower than the channel got neither a group nor a signal | P4, for 43 s |
 | A cold track's first group is dated by the active source alone, so a joiner can get it too old by the standby's lead | P3, at 4.155 s, for 1 viewer of 120 |
+| An edge's memory rose by a tenth over a soak, which had been read by eye as flat | Judged by quarters, its live heap rose from 28 to 34 MB, and was levelling off. Each track kept the last group that it had sent to a QUIC viewer, and that group's 60 frames kept 60 slabs of 8 KB. The first guess, a standby's cache, was wrong. |
+| A stock viewer's FIN waited behind another track's group, on a line that had just slowed | P3, at up to 9.6 s, in `faults/mixed.yaml` |
+| Chromium's tab crashed when the relay died | 8 of 81 browser tests, on a null pointer at one instruction; none of 48 without its `WebSocketStream`. Silencing the console did not prevent it, and forcing collections did not provoke it. Probably the test that once hung, since a wait on a page had no limit. |
 
 ## What the load costs
 
