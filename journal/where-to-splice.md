@@ -37,8 +37,7 @@ One tight threshold would hedge on every TCP retransmission; one lax threshold w
 (33 + 355 + 80 ms).
 
 **The first whole copy doesn't always win.** A standby may lead by 500 ms, so after any false alarm its copy would be
-whole first, and the viewer would switch source for nothing. The standby's copy wins only while the active route is
-still in trouble.
+whole first, and the viewer would switch source for nothing. [switching.md](switching.md) has the rule for when it does.
 
 **A group finished early is suspect.** A publisher that is stopped cleanly mid-group may finish the stream. The ingress
 marks a group that has fewer frames than a steady track's usual, and the edge takes another source's longer copy if one comes.
@@ -54,7 +53,4 @@ The first splicer passed the demo and every kill test, and failed 1.5% of the si
 | A standby's progress is enough to detect a slow route. | With the standby stalled too, a link at 90% of the rate was never left. | A group 450 ms later than usual is evidence by itself, and starts detours. |
 | Skew can be learnt from when reports arrive. | A slow standby path hid a 498 ms skew, and the edge switched four times. | The sources' own dates give a floor. |
 | The largest budget should govern waiting. | One 10 s viewer made the edge wait for a half-speed source's old groups, and starved the 4 s viewers. | Waiting is judged by the ordinary budget. |
-| A gap that recurs is the only jitter worth learning. | On 60 machines with 0.5% loss, a relay logged about a switch a second as `silent`, with hits of 0-150 ms: one retransmission, and a standby in the edge's own region that answered first. | The standby's copy is kept at hand for twice the longest gap that the route has recovered from in the last minute or so, up to 220 ms. On a clean path that is nothing. |
-| Asking more routes can only cost bytes. | When one of a region's two gateways was paused, the other's links fell 3 s behind while its edge asked every detour to carry. The cause is inferred from logs, not isolated. | A detour carries only if it shows progress, and rests for 2 s when it fails. |
 | Ticking every splicer is cheap. | It was 19% of an edge's CPU with 600 channels. | Each step computes its next deadline. |
-| A route that was dropped lately can wait 450 ms from when its copy arrives. | That came on top of the time already lost: under overlapping faults the gray hit went from 638 to 919 ms. | The wait ends 450 ms after the group's usual time, and the hit is 644. Four of 120 viewers still freeze there, which an earlier change brought in; it is not traced. |

@@ -2,12 +2,7 @@ package splice
 
 import (
 	"cmp"
-	"hash/crc32"
-	"slices"
 	"time"
-
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/wire"
 )
 
 const (
@@ -19,18 +14,6 @@ const (
 	// giveWay is how long a track with time to spare waits after a crash. The groups that
 	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
 	giveWay = 100 * time.Millisecond
-
-	detourEvery   = 400 * time.Millisecond
-	detourRounds  = 4
-	maxCandidates = 16
-
-	// The witness is chosen between one and two of these after a change of routes,
-	// so that the searches of many tracks neither coincide nor hold up a failover.
-	witnessAfter = 500 * time.Millisecond
-	// witnessAllowance replaces gapAllowance when the witness is silent too.
-	witnessAllowance = 35 * time.Millisecond
-	// witnessExtraHops bounds what a witness costs the mesh.
-	witnessExtraHops = 2
 )
 
 // failover is the state of the response to trouble.
@@ -47,62 +30,6 @@ type failover struct {
 }
 
 func (f *failover) stuck() bool { return !f.detourAt.IsZero() }
-
-// replanned takes note that other paths may now be the right ones to try.
-func (s *Splicer) replanned(now time.Time) {
-	f := &s.failover
-	if f.rounds = 0; f.stuck() {
-		f.detourAt = now
-	}
-	if f.witnessAt.IsZero() {
-		f.witnessAt = now.Add(witnessAfter + time.Duration(crc32.ChecksumIEEE([]byte(s.path)))%witnessAfter)
-	}
-}
-
-// otherPath reports whether c is a working way to the active source, besides the active one.
-func (s *Splicer) otherPath(c *candidate) bool {
-	return c != s.active && c.source == s.active.source && !c.soundFor.IsZero()
-}
-
-// witnessOverdue reports whether another path has no word of the next group's end either.
-func (s *Splicer) witnessOverdue(now time.Time) bool {
-	return s.edge.steady && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		born, known := s.began(c, nil)
-		return s.otherPath(c) && known && !c.finished(s.output.next) && s.passed(now, s.dueBy(c, born).Add(witnessAllowance))
-	})
-}
-
-// keepWitness watches a second path to the active source, unless the plan has one.
-func (s *Splicer) keepWitness(now time.Time) {
-	f, active := &s.failover, s.active
-	if f.witness != nil && f.witness.report.State == wire.Broken {
-		f.witness = nil
-		s.replanned(now)
-	}
-	if f.witnessAt.IsZero() || now.Before(f.witnessAt) {
-		return
-	}
-	f.witness, f.witnessAt = nil, time.Time{}
-	if len(active.route.Hops) == 1 || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c != active && c.role == planned && c.source == active.source
-	}) {
-		return
-	}
-	if r, ok := s.host.Detour(active.route, []route.Route{active.route}); ok && len(r.Hops) <= len(active.route.Hops)+witnessExtraHops {
-		if f.witness = s.find(r); f.witness == nil {
-			f.witness = s.addDetour(now, r)
-		}
-		f.witness.role = detour
-	}
-}
-
-func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
-	d := s.newCandidate(now, r)
-	d.role = detour
-	s.candidates = append(s.candidates, d)
-	s.observe(now, d)
-	return d
-}
 
 // hedge asks standbys to carry while the active route is in trouble. The active
 // route keeps its place if it recovers in time.
@@ -207,7 +134,9 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !c.finished(s.output.next) {
 		return s.host.takeHedge(now, blindHedges)
 	}
-	return s.host.takeHedge(now, informedHedges) || s.delay(now, c) < lateAllowance && (!mayPass(cause) || s.overdue(now, s.active, s.awaited(s.active)))
+	// No ration stands between a group that is all but lost and a punctual route that has it.
+	lost := !mayPass(cause) || s.overdue(now, s.active, s.awaited(s.active))
+	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
 }
 
 // promisesBetter reports whether a route's reports show less delay than the active
@@ -223,46 +152,4 @@ func (s *Splicer) promisesBetter(now time.Time, c *candidate) bool {
 // lagsBehind reports whether the active source itself is behind c's, whatever the links do.
 func (s *Splicer) lagsBehind(c *candidate) bool {
 	return c.source != s.active.source && s.active.report.Lag > c.report.Lag+maxSkew
-}
-
-// tryDetours adds paths that avoid the failed ones. Their links may well still
-// pass heartbeats, so routing will not do this for us.
-func (s *Splicer) tryDetours(now time.Time) (added bool) {
-	f := &s.failover
-	if f.rounds >= detourRounds || now.Before(f.detourAt) {
-		return false
-	}
-	f.detourAt = now.Add(detourEvery)
-	tried := map[sourceID]bool{}
-	for _, c := range s.candidates {
-		reachable := c.usable() || c.report.State == wire.Broken
-		if c.role != planned || tried[c.source] || !reachable || len(s.candidates) >= maxCandidates {
-			continue
-		}
-		tried[c.source] = true
-		r, found := s.findDetour(c)
-		if found && (s.active != nil && !s.active.usable() || s.host.takeHedge(now, blindHedges)) {
-			s.addDetour(now, r)
-			added = true
-		}
-	}
-	if added {
-		f.rounds++
-	}
-	return added
-}
-
-// findDetour returns a path to c's source that has not been tried. Another
-// source's silence is taken to be its own in one round, and its path's in the next.
-func (s *Splicer) findDetour(c *candidate) (route.Route, bool) {
-	var own, all []route.Route
-	for _, failed := range s.candidates {
-		if all = append(all, failed.route); failed.source == c.source {
-			own = append(own, failed.route)
-		}
-	}
-	if s.failover.rounds%2 == 0 {
-		all = own
-	}
-	return s.host.Detour(c.route, all)
 }

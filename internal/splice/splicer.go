@@ -16,6 +16,7 @@
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
 //	hedge.go      which other routes are asked then
+//	detour.go     paths outside the plan, and the witness
 //	verdict.go    when one of them takes over
 //	ration.go     how many second copies a relay fetches
 //	failback.go   planned moves

@@ -12,9 +12,8 @@ import (
 // looks dead: it sends nothing, no other path has word from it, and the last change
 // of source was not a false alarm.
 //
-// So between two real failures there is at most one false alarm an hour, whatever
-// the delays are, and the source changes at most twice: away, and back. A delay that
-// outlasts the long grace counts as a failure, since players could not wait it out.
+// So delays that players can wait out change the source at most twice between two real
+// failures, or in an hour: away, and back. A longer delay is a failure.
 const (
 	shortGrace = 190 * time.Millisecond
 	longGrace  = overdueAfter
@@ -22,8 +21,9 @@ const (
 	playersWait = 800 * time.Millisecond
 	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
 	hopelessAfter = 700 * time.Millisecond
-	settleFor     = time.Minute
-	waryFor       = time.Hour
+	// settleFor is how long after a change of source a stale group is no reason for another.
+	settleFor = time.Minute
+	waryFor   = time.Hour
 )
 
 // verdict follows the source that was last dropped, to learn whether that was needed.

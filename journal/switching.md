@@ -1,0 +1,85 @@
+# When to change source, and what a second copy may cost
+
+## The problem
+
+On 60 machines with 0.5% loss, 30 quiet minutes gave 223 needless changes of source, and six viewers changed four times. A TCP
+retransmission timeout stops a path for 200-400 ms, and a silent failure must cost at most 250. From the active route alone the two
+look the same for longer than the target allows, so no threshold can serve both. And when links or CPUs were short, the hedges that
+answered the delay prolonged it.
+
+Drills here ran on a busy 32-core machine. "Before" is commit 05732aa.
+
+## Telling a path from a source
+
+| Option | Result |
+|---|---|
+| Wait twice the longest gap that the route has recovered from, up to 220 ms (before) | The figures above. A longer wait misses the silent target; the stall's hit was already 258. |
+| Rules against going back: a guard in `late`, and 450 ms for a route dropped or left lately (before) | They slowed turn-taking without bounding it. They also held a slowed source for 450 ms just after a failback: gray hit 641, and 4 of 120 viewers frozen in `random.yaml`. |
+| The ingress reports a stall | Not built. It clears up stalls, but a silent ingress still looks like a hiccup. |
+| Carry a second path to the source as well as the standby, on every alarm | Not built. A transit relay fetches the whole group, so every alarm would cost two copies. |
+| **Watch a second path, the witness** | Its report comes when the group is due, at no extra round trip. A needless change now needs two disjoint paths to stall at once. |
+
+In the simulator, both of an edge's links stalled about once a second for 90-600 ms (Pareto, shape 3), with the standby 400 ms ahead.
+Five runs of 30 minutes changed source 19-25 times before, and never with the witness. The drill's proxies can't show this: their
+losses always cost one round trip, and neither build made a needless switch in `switching/lossy-quiet.yaml`. That scenario gives the
+price, at 20 kbit/s and 2% loss: 1.105 copies against 1.087, and 15.4% of a core against 14.6 on the median relay. At 3 Mbit/s it is 1.047 copies.
+
+The witness also keeps the source through faults of a transit relay: 84 changes of source in `transit.yaml`.
+
+## A source that hiccups
+
+The witness can't help there, and the first hiccup of over 190 ms must be treated as a failure. But the edge goes on watching the
+source that it dropped. If waiting would have been harmless, the track waits 450 ms from then on, until a real failure or for an hour.
+That bounds the changes by construction. The price is one real failure with a hit near 450 ms, within the maximum of 600 but over the p99.
+Never failing back after a false alarm would avoid that, and leave the operator's preferred source unused.
+
+Sources that still send always get 450 ms. With 190, queues on a nearly full link moved hundreds of viewers (the second row below).
+To leave room for that wait, slowness is read from the frames' timestamps, before the group is due.
+
+| `random.yaml` | Gray hit | Silent hit | Froze |
+|---|---|---|---|
+| Before | 641 | 272 | 4 |
+| With the witness and timestamps | 209 | 234 | 0 |
+
+Backlogs needed more. With two sources of frame-sized audio draining side by side, each had groups that the other lacked, and they took
+turns. Holding a new source for 450 ms only made them take turns every 450 ms. Now a group that is too late for players is no
+reason for a second change.
+
+## Congestion
+
+`tight-links.yaml` kills a gateway and leaves the other's links about 90% full.
+
+| | Changes of source, summed over viewers | Hedges, median relay | Crash hit | Lateness p99 afterwards |
+|---|---|---|---|---|
+| Before | 839 | 72 | 259 | 300 |
+| Witness, one short grace, hedges only to routes with less delay | 975 | 402 | 337 | 375 |
+| The long grace for routes that still send, and trials paced | 92-98 | 23-28 | 0 | 30-41 |
+
+Hedges had been blamed, but much of the load was failback: 140 tracks began trials within 2 s, each with a second copy, on a link with a
+tenth to spare. A broken path now fails over to the witness, which usually is the new best path, so most tracks need no trial at all.
+
+`starved-gateway.yaml` makes CPU short instead. It was written after that build collapsed on 16 relays, with 3,500 hedges a second at each edge.
+
+| | Hedges an edge | Groups that viewers lost | Peak on the gateway's link |
+|---|---|---|---|
+| Before | 9,100-9,200 | 3,289 | 1,581 Mbit/s |
+| Hedges only to routes with less delay | 5,100 | 3,297 | 921 |
+| A hedge lasts for its group; a ration for the whole relay | 563-575 | 0 | 77 |
+
+The wrong guess was that a test for "is this hedge worth it" could be applied at every step. Its answer flickers when frames come in
+jerks, and each new request sends the cached groups again. Rests for each track were removed as redundant, and came back: with one track
+and one slow link the ration never runs out, and a standby behind the same link halves the active route's share.
+
+## 400 sources die behind lossy links
+
+`switching/lossy-burst.yaml`, three or four drills at once on 32 cores; p99 in ms, median and range of six to nine runs.
+
+| | Crash (target 150) | Stall (250) |
+|---|---|---|
+| Before | 187, 149-265 | 237, 224-281 |
+| The rules above | 196, 175-260 | 272, 238-296 |
+| Tracks with time to spare wait 100 ms; a silent witness ends the patience for the path's usual gaps | 181, 175-201 | 251, 238-262 |
+
+The crash target is still missed. A source that dies in a group's last frames costs a round trip, and a burst of this size nearly always
+loses a packet, which costs another: about 170 ms. Only carrying the standby avoids that ([standby.md](standby.md)).
+The allowance with a silent witness has since been cut from 55 to 35 ms.
