@@ -26,7 +26,7 @@ faults, and judge what the viewers got. It exits with 0 only if every promise
 held and the run was not void. Targets are reported as met or missed.
 
 The subcommands run one part each, for a drill across many machines.`,
-		Example: "  hitless drill scenarios/crashes.yaml",
+		Example: "  hitless drill scenarios/faults/source.yaml",
 		Args:    scenarioArgs,
 	}
 	asJSON := jsonReportFlag(cmd)

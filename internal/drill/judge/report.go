@@ -116,7 +116,7 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 	if p.Flat {
 		report.judgeLeaks()
 	}
-	report.Held = len(report.Failures) == 0 && !slices.ContainsFunc(report.Promises, func(p Promise) bool { return !p.Held })
+	report.Held = len(report.Failures) == 0 && report.promisesHeld()
 	if r.Links.Bytes > 0 {
 		l := p.Links[r.Links.PeakLink]
 		report.Links, report.BusiestLink = r.Links, p.Relays[l.From].Name+" - "+p.Relays[l.To].Name
@@ -129,6 +129,10 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 	}
 	report.judgeLoad(r)
 	return report
+}
+
+func (r *Report) promisesHeld() bool {
+	return !slices.ContainsFunc(r.Promises, func(p Promise) bool { return !p.Held })
 }
 
 func (w *world) entryName(entry int, none string) string {

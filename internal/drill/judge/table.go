@@ -42,7 +42,7 @@ func (r *Report) String() string {
 	for _, reason := range r.Void[:min(len(r.Void), maxListed)] {
 		fmt.Fprintf(&b, "VOID: %s\n", reason)
 	}
-	fmt.Fprintf(&b, "Promises %s. Targets %s.\n", choose(r.Held, "held", "BREACHED"), choose(r.TargetsMet, "met", "MISSED"))
+	fmt.Fprintf(&b, "Promises %s. Targets %s.\n", choose(r.promisesHeld(), "held", "BREACHED"), choose(r.TargetsMet, "met", "MISSED"))
 	return b.String()
 }
 
