@@ -20,7 +20,9 @@ const (
 	farAtStart     = 5 * time.Minute
 	// Fewer groups than this are never far, however long each may be.
 	nearGroups = 30
-	maxClocks  = 32
+	// longGroup is more than a frame of sound lasts.
+	longGroup = 250 * time.Millisecond
+	maxClocks = 32
 	// forever is longer than any budget, and safe to add to a time.
 	forever = 1000 * time.Hour
 )
@@ -134,7 +136,7 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 		return k.born.Add(periods(k.seq, seq, k.period)), true
 	case e.steady:
 		return e.project(k.mark, seq), true
-	case seq+1 < k.seq && k.period >= time.Second && k.life != e.supplier:
+	case seq+1 < k.seq && max(k.period, e.period) >= longGroup && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.
 		return e.project(k.mark, seq+1), true
 	default:
@@ -232,7 +234,7 @@ func (s *Splicer) bestProgressing(now time.Time) *candidate {
 		if !s.progressing(now, c) {
 			continue
 		}
-		allowed := s.edge.likelyPeriod() + workingSlack
+		allowed := s.edge.likelyPeriod() + lateAllowance
 		if c.report.Whole {
 			allowed += s.edge.likelyPeriod()
 		}
