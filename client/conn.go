@@ -118,7 +118,7 @@ func (c *conn) blame(err error, since, now time.Time) {
 	if full(err) {
 		c.trace(Trace{Kind: TraceRefused})
 	}
-	c.w.failed(err, now)
+	c.w.failed(c.relay, err, now)
 }
 
 // close ends a connection that has no legs left.

@@ -3,8 +3,11 @@ package client
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
+
+	"github.com/hitless/hitless/internal/lite"
 )
 
 const (
@@ -24,6 +27,7 @@ type crowding struct {
 	refused  time.Time // the last of those
 	wait     time.Duration
 	nextDial time.Time
+	down     []string // relays that were not full but gone, which asking cannot harm
 }
 
 // playing reports whether the viewer may still have something to lose. Relays keep
@@ -37,11 +41,18 @@ func (c *crowding) crowded(now time.Time) bool {
 	return c.refusals > 0 && now.Sub(c.refused) < refusalMemory
 }
 
+// mayDial reports whether the viewer has waited long enough to ask relay.
+func (c *crowding) mayDial(relay string, now time.Time) bool {
+	return !now.Before(c.nextDial) || !c.played.IsZero() && slices.Contains(c.down, relay)
+}
+
 // failed counts a connection or a request that failed with err.
-func (c *crowding) failed(err error, now time.Time) {
+func (c *crowding) failed(relay string, err error, now time.Time) {
+	c.down = without(c.down, relay)
 	if full(err) {
 		c.refused = now
-	} else if !c.crowded(now) || errors.Is(err, syscall.ECONNREFUSED) {
+	} else if !c.crowded(now) || errors.Is(err, syscall.ECONNREFUSED) || codeOf(err) == lite.CodeDraining {
+		c.down = append(c.down, relay)
 		return
 	}
 	free := newcomerTries

@@ -107,3 +107,22 @@ func TestAViewerThatWasWatchingIsBackSoonAfterAnOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayThatRestartsIsFoundAtOnceThoughTheOthersAreFull(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		v := w.watch()
+		w.until(4 * time.Second)
+		for _, r := range w.relays[1:] {
+			r.with(func() { r.full = true })
+		}
+		w.relays[0].crash()
+		w.until(2 * time.Minute)
+		w.relays[0].restart()
+		w.until(2*time.Minute + 1900*time.Millisecond)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if last := v.story[len(v.story)-1]; last != "160@a" {
+			t.Errorf("%v", v.story)
+		}
+	})
+}

@@ -246,9 +246,9 @@ func (w *Watcher) pick(s *Subscription, now time.Time) (*conn, time.Time) {
 		again = earlier(again, until)
 	}
 	if now.Before(w.nextDial) {
-		return nil, earlier(again, w.nextDial)
+		again = earlier(again, w.nextDial)
 	}
-	relay, at := w.roster.take(now, w.connected)
+	relay, at := w.roster.take(now, func(relay string) bool { return w.connected(relay) || !w.mayDial(relay, now) })
 	if relay == "" {
 		return nil, earlier(again, at)
 	}

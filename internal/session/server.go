@@ -90,7 +90,7 @@ func (srv *Server) busy(mover bool) bool {
 	}
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
-	return srv.emptied != nil || len(srv.sessions) >= MaxSessions
+	return len(srv.sessions) >= MaxSessions // a draining relay says that instead, as it will soon be back
 }
 
 // Serve takes over a session. It returns soon, and the session goes on until either end closes it.
