@@ -2,6 +2,9 @@ package promises
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"regexp"
 	"testing"
 
 	"github.com/hitless/hitless/internal/meshtest"
@@ -31,6 +34,23 @@ func (w *world) gather(within Time) {
 	}
 }
 
+var loadGauge = regexp.MustCompile(`(?m)^hitless_(viewers|headroom|send_window|send_pace|core_use|network_jam).*`)
+
+func (w *world) sampleLoad(relay string) {
+	c := http.Client{Timeout: sec / 2}
+	for sleep(w.ctx, sec/2) {
+		resp, err := c.Get("http://" + w.mesh.Relay(relay).AdminAddr + "/metrics")
+		if err != nil {
+			continue // the relay is down
+		}
+		text, _ := io.ReadAll(resp.Body) // and here it went down meanwhile
+		resp.Body.Close()
+		for _, line := range loadGauge.FindAllString(string(text), -1) {
+			w.locked(func() { w.rec.Gauges = append(w.rec.Gauges, Gauge{w.now(), relay, line}) })
+		}
+	}
+}
+
 // The crowd arrives from 4 s to 12 s, and four fifths of it start on the first edge.
 var crowdScenarios = []struct {
 	name   string
@@ -41,6 +61,7 @@ var crowdScenarios = []struct {
 	{"edge-crashes", ladder, nil, func(w *world) { w.at(16).crash("e1"); w.at(20).restart("e1"); w.at(26).crash("e2") }},
 	{"edge-pauses", ladder, nil, func(w *world) { w.at(16).pause("e1"); w.at(22).wake("e1"); w.at(27).crash("e2") }},
 	{"edge-starves", ladder, nil, func(w *world) { w.at(16).starve("e1", 24*sec); w.at(28).crash("e2") }},
+	{"survivor-has-been-starved", ladder, nil, func(w *world) { w.at(14).starve("e2", 20*sec); w.at(23.5).crash("e1") }},
 	{"edge-is-cut-off", ladder, nil, func(w *world) {
 		for _, cut := range [][2]float64{{15, 15.5}, {19, 20.2}, {24, 34}} {
 			w.at(cut[0]).cut("e1-t1", true, true)
@@ -92,6 +113,9 @@ func TestCrowds(t *testing.T) {
 	for i, s := range crowdScenarios {
 		t.Run(s.name, func(t *testing.T) {
 			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags}, *seed<<8+uint64(i), func(w *world) {
+				for _, edge := range s.layout.edges {
+					w.tasks.Go(func() { w.sampleLoad(edge) })
+				}
 				w.at(4).gather(8 * sec)
 				s.script(w)
 				sleep(w.ctx, 12*sec)

@@ -35,7 +35,8 @@ type Record struct {
 	Lives   []*Life
 	Watches []*Watch
 	Routes  []Route
-	Hiccups []Span // when the recorder's own timers ran late
+	Gauges  []Gauge // not judged; they explain a refusal
+	Hiccups []Span  // when the recorder's own timers ran late
 }
 
 // Fault is something done to the mesh or the sources, or undone.
@@ -112,4 +113,10 @@ type Route struct {
 	At                     Time `json:"-"`
 	Channel, Source, State string
 	Hops                   []string
+}
+
+// Gauge is a line of a relay's /metrics.
+type Gauge struct {
+	At          Time
+	Relay, Line string
 }
