@@ -62,6 +62,13 @@ var crowdScenarios = []struct {
 	{"edge-pauses", ladder, nil, func(w *world) { w.at(16).pause("e1"); w.at(22).wake("e1"); w.at(27).crash("e2") }},
 	{"edge-starves", ladder, nil, func(w *world) { w.at(16).starve("e1", 24*sec); w.at(28).crash("e2") }},
 	{"survivor-has-been-starved", ladder, nil, func(w *world) { w.at(14).starve("e2", 20*sec); w.at(23.5).crash("e1") }},
+	{"survivor-streams-over-quic", ladder, nil, func(w *world) {
+		// A lone packet is acknowledged late, which an edge could take for a full network.
+		for i := range 200 {
+			w.admit(viewer{name: fmt.Sprint("lib-quic-", i), scheme: "moql", stream: true, contrary: true}, w.channels[0], 8*sec)
+		}
+		w.at(18).crash("e1")
+	}},
 	{"edge-is-cut-off", ladder, nil, func(w *world) {
 		for _, cut := range [][2]float64{{15, 15.5}, {19, 20.2}, {24, 34}} {
 			w.at(cut[0]).cut("e1-t1", true, true)

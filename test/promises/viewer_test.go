@@ -17,7 +17,7 @@ import (
 type viewer struct {
 	name                  string
 	stock, legacy, stream bool
-	scheme                string
+	scheme                string // drawn by the seed, if empty
 	budget                Time
 	contrary              bool // prefers the last edge
 	spare                 bool // keeps a second connection

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -139,7 +140,7 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 // admit starts a viewer, within some time.
 func (w *world) admit(v viewer, home *channel, within Time) {
 	random := rand.New(rand.NewPCG(w.random.Uint64(), 1))
-	v.scheme = pickScheme(random, v.legacy, v.lineFreezes)
+	v.scheme = cmp.Or(v.scheme, pickScheme(random, v.legacy, v.lineFreezes))
 	next := func(ctx context.Context) (*channel, context.Context) {
 		if !v.zaps {
 			return home, ctx
