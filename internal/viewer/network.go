@@ -24,8 +24,9 @@ const (
 	paceCut = 0.85
 	// The pace grows by these shares a second: while it holds sends back, and otherwise.
 	busyGrowth, idleGrowth = 0.5, 0.1
-	// leastPace is how far above the viewers' mean traffic the pace always stays.
-	leastPace = 1.25
+	// A learnt pace may be wrong, as when the viewers' own machines are busy. So it stays
+	// leastPace times above their mean traffic, and stretches no burst past pacedWindow.
+	leastPace, pacedWindow = 1.25, 500 * time.Millisecond
 	// A pace that has grown to this many bit/s is dropped.
 	unbounded = 1e12
 )
@@ -44,6 +45,7 @@ type network struct {
 	learnt float64   // bit/s; 0 until the network has been filled
 	grown  time.Time // when it last grew
 	free   time.Time // when it will have carried what was let through
+	hurry  float64   // the rate that ends the present burst in time
 	booked float64   // bits, ever
 
 	probed time.Time
@@ -62,11 +64,12 @@ type probe struct {
 	delay   time.Duration // of its answer, beyond the allowance
 }
 
-func (n *network) pace() float64 {
-	if n.learnt == 0 || n.limit > 0 && n.limit < n.learnt {
-		return n.limit
+// pace returns the rate to send at, where a learnt one is raised to hurry.
+func (n *network) pace(hurry float64) float64 {
+	if learnt := max(n.learnt, hurry); n.learnt > 0 && (n.limit == 0 || learnt < n.limit) {
+		return learnt
 	}
-	return n.learnt
+	return n.limit
 }
 
 // book holds back later sends for the time that the network needs for size bytes.
@@ -77,7 +80,7 @@ func (n *network) book(size int, now time.Time) {
 	bits := 8 * float64(size)
 	n.booked += bits
 	n.grow(now)
-	if pace := n.pace(); pace > 0 {
+	if pace := n.pace(n.hurry); pace > 0 {
 		if n.free.Before(now) {
 			n.free = now
 		}
@@ -98,10 +101,12 @@ func (n *network) grow(now time.Time) {
 	}
 }
 
-// ahead is how long the next send has to wait.
-func (n *network) ahead(now time.Time) time.Duration {
+// ahead is how long the next send has to wait, in a burst that has lasted for
+// backlog and has size bytes to go.
+func (n *network) ahead(size int, backlog time.Duration, now time.Time) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.hurry = 8 * float64(size) / max(pacedWindow-backlog, probeInterval).Seconds()
 	return n.free.Sub(now)
 }
 
@@ -153,7 +158,7 @@ func (n *network) answered(p probe, now time.Time) {
 		return
 	}
 	span := p.at.Sub(n.first.at)
-	n.jams.note(span, now)
+	n.jams.note(span+p.delay, now)
 	// Sending more slowly helps only if sends were going as fast as they could.
 	if p.backlog < jamRun*probeInterval {
 		return
@@ -173,5 +178,5 @@ func (n *network) state(now time.Time) (pace float64, longest, lasting time.Dura
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	longest, lasting = n.jams.read(now)
-	return n.pace(), longest, lasting
+	return n.pace(0), longest, lasting
 }

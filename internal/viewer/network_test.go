@@ -177,3 +177,16 @@ func TestEachBurstIsFollowedByOneLull(t *testing.T) {
 		}
 	})
 }
+
+func TestAMistakenPaceKeepsNobodyOut(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		for _, c := range join(1000) {
+			c.ackDelay = 60 * time.Millisecond // whatever the pace
+		}
+		for range 15 {
+			if play(1); r.hub.Stats().Window > 520*time.Millisecond || r.hub.Busy(false) {
+				r.Fatalf("with every viewer slow to answer: %+v", r.hub.Stats())
+			}
+		}
+	})
+}

@@ -192,7 +192,7 @@ func (s *slots) take() *subscription {
 	s.expected = now
 	// Timers are no finer than this, so the pace is kept in steps of this much.
 	const step = 2 * time.Millisecond
-	if ahead := s.network.ahead(now); ahead > step {
+	if ahead := s.network.ahead(s.due*int(s.waiting[0].track.size.Load()), now.Sub(s.dueSince), now); ahead > step {
 		s.expected = now.Add(ahead)
 		time.AfterFunc(ahead-step/2, s.run)
 		return nil

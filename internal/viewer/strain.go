@@ -7,10 +7,8 @@ import (
 )
 
 const (
-	// maxWindow is the longest that viewers may wait for their slots.
+	// maxWindow is the longest that viewers may wait for their slots, or for the network.
 	maxWindow = 800 * time.Millisecond
-	// maxJam is the longest that the network may delay them all, in spite of the pace.
-	maxJam = 400 * time.Millisecond
 	// maxCoreUse is the share of the cores above which newcomers are refused. The rest
 	// is for the bursts, and for a dead neighbour's viewers and feeds, which come at once.
 	maxCoreUse = 1.0 / 3
@@ -30,7 +28,7 @@ func (h *Hub) strained(mover bool) bool {
 	now := time.Now()
 	_, wait := h.slots.window(now)
 	_, _, jam := h.slots.network.state(now)
-	return max(wait.Seconds()/maxWindow.Seconds(), jam.Seconds()/maxJam.Seconds()) > allowedShare(mover) ||
+	return max(wait, jam).Seconds() > allowedShare(mover)*maxWindow.Seconds() ||
 		!mover && (h.slots.lag(now) > maxWindow || h.coreUse() > maxCoreUse)
 }
 
