@@ -5,36 +5,47 @@ The relay, the simulator and the drill were written from one reading of the prom
 splicer, the ingress or the drill. It has its own sources, viewers, proxies and judge. It shares the moq-lite codec, the
 transport and the process launcher with the product, so it cannot see a mistake in those that is the same at both ends.
 
-    go test ./test/promises -faults -parallel 8 -v [-seed N] [-keep DIR]
+    go test ./test/promises -faults -parallel 8 -v -timeout 30m [-seed N] [-keep DIR]
 
-That is 37 scenarios in under four minutes on about five cores. Each has seven kinds of channel (library and stock
+`TestPromises` is 38 scenarios in five minutes on about five cores. Each has seven kinds of channel (library and stock
 sources; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and ten kinds of
 viewer (library and stock, whole and stream, budgets of 3, 4 and 20 s, changing channel, napping, behind a line that
 freezes), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls
-at seven places in a group. Without `-faults`, only the judge's tests run: they plant breaches of each promise, and five flawed groups.
+at seven places in a group. It also gives each source and viewer one of `ws`, `wss`, `tls`, `moql` and `https`.
+
+`TestCrowds` is 13 scenarios in ten minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
+Each has 1,200 or more viewers of small groups, all judged, on relays limited to two cores. Edges crash, pause, starve, drain, are cut off
+and are too small. The record keeps the edges' load gauges, which explain a refusal.
+
+Without `-faults`, only the judge's tests run: they plant breaches of each promise, and five flawed groups.
 
 ## What is promised, and how it is checked
 
 | | Promise | Check |
 |---|---|---|
 | P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
-| P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it. Each unplanned fault excuses one skip. |
+| P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. |
 | P3 | Nothing older than the budget | From the first frame at the earlier source, or from when that was due if both stalled, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
-| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that counts differently. `too long` is always false here. Whoever gets media gets a catalog. |
+| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that counts differently. `too long` and `overloaded` are always false here. Whoever gets media gets a catalog. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 
-A finding about time is void if the recorder's own timers ran 100 ms late near it. None did, with load averages up to 340.
+A finding about time is void if the recorder's own timers ran 100 ms late near it.
 
-Not checked: HLS, the browser library, any transport but WebSocket, slow lines, peak load, wrong wall clocks, loops
-briefer than a sample, the order of groups that a stock viewer finishes within 100 ms, and the targets. A fault excuses
-a skip for any viewer, touched or not; such skips are printed, as `target`.
+Not checked: HLS, the browser library, tokens, slow or lossy lines, a full network, real bitrates under a crowd, wrong wall clocks, loops
+briefer than a sample, the order of groups that a stock viewer on QUIC finishes within 100 ms, and the targets. A skip or a freeze that P2
+allows is printed, as `target`. A stock viewer on QUIC whose relay was down for over 5 s is owed nothing on that connection for 6 s more.
 
-The documents promise more than those five. This says where each claim is tested; the second review did not test these itself.
+The documents promise more than those five. This says where each claim is tested.
 
 | Claim | Made in | Tested by |
 |---|---|---|
 | The hits, by class; lateness, join times, bytes between relays, no needless switch | guarantees | Drills, as targets. A miss doesn't fail one. |
 | Nobody freezes or skips at peak load; newcomers are refused first | guarantees, moq-lite | `scenarios/fanout`, outside CI; `internal/viewer`'s tests |
+| A relay with room admits newcomers and movers; its own pause is no load | deployment, moq-lite | `TestCrowds` |
+| A full or draining relay refuses before the key exchange, by purpose, and never a source for being full | deployment | `internal/transport`'s tests; `survivor-is-too-small`, `chain-drains` |
+| Advice to move comes when a group is due, and is taken back | moq-lite | `edge-is-cut-off`, for its effect on viewers; `client`'s tests |
+| Groups finish in order on the wire | moq-lite | Exactly on QMux, by the rank of each FIN. On QUIC with loss, only in drills. |
+| Hedges are rationed; ages keep a margin for a source not yet seen | architecture | The simulator, `faults/tight-links.yaml`; here only through P2 and P3 |
 | Memory and goroutines don't grow | drills | `scenarios/soak.yaml` |
 | A drain, a rolling restart, or a change of the mesh file or credentials costs nothing | deployment | `test/e2e`, `rolling-restart.yaml` |
 | No wall clock is trusted | architecture | `faults/clock.yaml`, which needs machines whose clocks may be stepped. Not run here. |
@@ -44,7 +55,7 @@ The documents promise more than those five. This says where each claim is tested
 | Tokens and certificates decide who publishes, watches and links | configuration | `test/e2e`, `internal/auth`'s tests |
 | Bad input and limits harm only their own session or link | moq-lite, protocol, routing | The packages' tests and fuzzers. Not every limit is driven to its figure. |
 | Damping; no routing traffic at rest; two relays with one name | routing | `internal/route`'s tests, the simulator, `twin` in drills |
-| Peers use the newest version that both speak | deployment | Only the refusal of an unknown one. |
+| Peers use the newest version that both speak | deployment | The refusal of an unknown one, and a rolling upgrade run once (below). |
 
 ## What it found
 
@@ -103,8 +114,8 @@ Each excuse was read against the promise. In the simulator, each was also remove
 | `faults/edge.yaml` alternates its victim | Stricter, but a starved edge keeps its viewers, so the isolation that followed struck 3 viewers' own relay. | It strikes 83. |
 | `scenarios/fanout` went from 1,200 to 900 viewers a core | The default capacity fell with it, and the time allowed for the burst stayed 0.6 s. That time is declared, not measured. The flash crowd went from 3 to 1 Mbit/s after it failed, and the movers from 650 to 375. | Kept. They show less than they did. |
 | Simulator: a slow link takes turns, and drops a closed feed's backlog | The real link has a test of each. Without the drop no seed fails. | Kept. |
-| Simulator: a short group passes if a second fault is near | Without it 2 seeds fail. Its source did finish it. | Kept. |
-| Simulator: an age may be over by the skew unless the earliest source counts | That covered every joiner's first second. Without it 18 seeds fail; of the six that were read, five had the earliest source dead, cut off or silent, and one was the channel's first group. | Not allowed before a fault, the first group aside. **After one, a joiner can get a group too old by up to the skew, which P3 does not allow.** |
+| Simulator: a short group passes if a second fault is near | Without it 2 seeds fail. Its source did finish it. | Removed, once the relay was fixed. |
+| Simulator: an age may be over by the skew unless the earliest source counts | That covered every joiner's first second. Without it 18 seeds fail; of the six that were read, five had the earliest source dead, cut off or silent, and one was the channel's first group. | Removed, once relays kept a margin for it. See [the simulator](simulator.md). |
 | Simulator: an undoing allows a return to a source, as a fault does | Without it 7 seeds fail. The one that was read moves a source away and back. | Kept. |
 
 Two of the drills' missed targets come from how the judge counts. "Starved of CPU, undone" scores a group that was due 0.2 s before the
@@ -126,6 +137,26 @@ starving ended. The needless switches in `faults/ingress.yaml` begin with a fail
 
 Left as they are: a due time doesn't model a slow link's first and last moments, so those hits are overstated; a relay that runs under a
 fifth of the time owes nothing; and a draining ingress or edge owes nothing to those who can't leave it.
+
+## A fourth review
+
+Every change to an existing test, scenario or judge since 05732aa was read by somebody who had not made it. The third review's rows stand.
+
+| Change | As strict as before? |
+|---|---|
+| Simulator: no second's grace for `unavailable`; no excuse for a short group near a second fault, or for a joiner's age | Stricter. |
+| Simulator: a track may rest only while a sibling flows; `ended` is judged by what the relay or the ingress knew | Stricter, though a rest may now outlast its fault by a group. |
+| Simulator: a source that trails another count by under 4 s owes nothing for 20 s after that one is renumbered | **Looser.** Neither P2 nor a false `unavailable` is judged then. |
+| Simulator: up to a quarter of sources have no timestamps | A wider workload, with two holes. Such a source stalls where another would run at half speed: alone at half speed, it gets a false `too long`. Its ages don't count if it falls behind in its first two groups. |
+| `new-path-keeps-the-source` expects no visit to the standby | Stricter. It is what the script's comment always said. |
+| Drill: a late load sets findings aside, where it made the run void | Stricter under 250 ms, which now counts against the mesh. **Looser** above: a run can pass with breaches set aside, if under 2% of the time was spoilt. It lists them. |
+| `test/e2e` skips no void run | Stricter, but for what is set aside. |
+| `fanout/overload.yaml` declares `over_capacity` | It could never pass, and now can. A refused viewer is owed groups from when it next asks, so **a drill cannot see a back-off that is too long**. `survivor-is-too-small` can. |
+| `scale/crowded-relay.yaml` without `spare`; `faults/clock.yaml` with joins and failovers; `soak.yaml` with `flat` | Stricter. |
+| `internal/viewer/door_test.go` is gone | As strict. Its sends are in `strain_test.go`, and its storm of handshakes in `internal/transport/lane_test.go`. |
+| `line_test.go` expects group 1 of a joiner on a tight line; `files_unix_test.go` admits 170 of 400, not 80 of 200, and a source | Stricter. |
+| `example.test.ts` times the groups | Stricter. |
+| The browser tests' bounded waits; `probe_test.go`; the fakes of `client`, `internal/session` and `internal/viewer` | The same assertions, or more. |
 
 ## The last round
 
