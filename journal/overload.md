@@ -54,12 +54,14 @@ own congestion control to matter. So one send in every 2 ms is watched for its a
 Loss was not used as the signal, since viewers' own lines lose 1% to 3%. The delay on the relay's links was not, since one busy gateway would slow all its
 edges. In virtual time, 1,000 viewers' burst queued for 300 ms without a pace and under 50 ms with it.
 
-Three mistakes on the way:
+Four mistakes on the way:
 
 - An answer that never came counted as late. A relay that woke from a pause took its departed viewers for a full network, and paced the 250 who were left
   to a window of 1.1 s. The pace also grew only with probes, which such a small crowd no longer made. Only answers count now, and it grows with time.
 - On a busy machine that also ran the viewers, their answers were late at any pace. It fell to its floor, the window grew to 1.6 s, and an idle relay
   refused 840 movers for that. A learnt pace now stretches no burst past 500 ms, so only the network's own delay can refuse anybody.
+- Receivers hold back their answer to a lone packet for 25 to 40 ms. With 240 viewers streaming small frames that read as a jam of a second, and movers were
+  refused. Only sends of two packets or more are watched now.
 - Cutting by a fixed share converges too slowly when a burst is over before its answers come. The pace is now the rate at which they came.
 
 ## Garbage

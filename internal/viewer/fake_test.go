@@ -145,7 +145,7 @@ type client struct {
 	opened   []*stream
 	nextID   uint64
 	lanes    map[uint64]*stream // the last in each
-	acks     []time.Time        // when each write is acknowledged
+	acks     []time.Time        // when each packet is acknowledged
 	ackDelay time.Duration      // beyond that
 	deaf     bool               // none is
 
@@ -285,7 +285,7 @@ func (s *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 		s.data = media.AppendFrame(s.data, 0, nil)
 		before -= len(f)
 	}
-	c.acks = append(c.acks, c.rig.uplink.carry(len(s.data)-before))
+	c.sendPackets(len(s.data) - before)
 	if now := time.Now(); c.drained.Before(now) {
 		c.drained = now
 	}

@@ -12,6 +12,9 @@ const (
 	probeInterval = 2 * time.Millisecond
 	// queueAllowance is how much later than on an empty network that may come.
 	queueAllowance = 20 * time.Millisecond
+	// A receiver may hold back its answer to a lone packet. So smaller sends than
+	// leastProbe are not watched, and one that fits a jumbo packet gets loneAllowance.
+	leastProbe, loneAllowance = 3000, 50 * time.Millisecond
 	// A late one is looked for every recheck or so. One that has not come by maxDelay
 	// says nothing: the viewer may have gone.
 	recheck, maxDelay = 5 * time.Millisecond, time.Second
@@ -127,6 +130,9 @@ func (n *network) watch(session transport.Session, backlog time.Duration, now ti
 		switch after := session.Progress(); {
 		case after.Sent == before.Sent: // there was nothing to send, or the viewer isn't reading
 		case after.Answered > before.Answered:
+			if after.Sent == before.Sent+1 {
+				p.delay = max(p.delay-loneAllowance, 0)
+			}
 			n.answered(p, time.Now())
 		case p.delay < maxDelay:
 			wait := recheck + p.delay/8
@@ -158,7 +164,7 @@ func (n *network) answered(p probe, now time.Time) {
 		return
 	}
 	span := p.at.Sub(n.first.at)
-	n.jams.note(span+p.delay, now)
+	n.jams.note(max(span, p.backlog)+p.delay, now)
 	// Sending more slowly helps only if sends were going as fast as they could.
 	if p.backlog < jamRun*probeInterval {
 		return

@@ -44,6 +44,14 @@ func (u *uplink) takeLongest() time.Duration {
 	return u.longest
 }
 
+// sendPackets needs the client's lock. Only the first two packets of a write are followed.
+func (c *client) sendPackets(size int) {
+	through := c.rig.uplink.carry(size)
+	if c.acks = append(c.acks, through); size > 1448 {
+		c.acks = append(c.acks, through)
+	}
+}
+
 func (c *client) Progress() (p transport.Progress) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -187,6 +195,31 @@ func TestAMistakenPaceKeepsNobodyOut(t *testing.T) {
 			if play(1); r.hub.Stats().Window > 520*time.Millisecond || r.hub.Busy(false) {
 				r.Fatalf("with every viewer slow to answer: %+v", r.hub.Stats())
 			}
+		}
+	})
+}
+
+func TestDelayedAnswersToLonePacketsAreNoJam(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink := r.sink("video")
+		for range 250 {
+			c := r.connect(0, true)
+			c.ackDelay = 40 * time.Millisecond
+			c.subscribe("video", lite.Terms{})
+		}
+		small := media.Frame(media.AppendFrame(nil, 50, make([]byte, 200)))
+		for seq := range media.Seq(4) {
+			g := &media.Group{Seq: seq, Born: time.Now()}
+			sink.Open(seq, g.Born)
+			for range 40 {
+				sleep(period / 40)
+				g.Frames, g.Size = append(g.Frames, small), g.Size+len(small)
+				sink.Append(small)
+			}
+			sink.Deliver(g)
+		}
+		if s := r.hub.Stats(); s.Jam > 0 || s.Groups == 0 {
+			r.Errorf("%+v", s)
 		}
 	})
 }

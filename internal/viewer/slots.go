@@ -137,10 +137,6 @@ func (s *slots) run() {
 		if sub == nil {
 			return
 		}
-		if sub.viewer.hub.subscriptions.Load() >= crowd {
-			now := time.Now()
-			s.network.watch(sub.viewer.Session, s.lag(now), now)
-		}
 		sub.run()
 		if !s.rest(call) || !<-call {
 			return
@@ -227,12 +223,16 @@ func (s *slots) take() *subscription {
 	return sub
 }
 
-// settle corrects what take booked for a turn, now that it is known to send n bytes.
+// settle corrects what take booked for a turn, now that it is about to send n bytes.
 func (s *slots) settle(sub *subscription, n int) {
 	if n != sub.prepaid {
 		s.network.book(n-sub.prepaid, time.Now())
 	}
 	sub.prepaid = 0
+	if n >= leastProbe && sub.viewer.hub.subscriptions.Load() >= crowd {
+		now := time.Now()
+		s.network.watch(sub.viewer.Session, s.lag(now), now)
+	}
 }
 
 // window returns the longest recent wait for a slot, and the longest that has lasted.
