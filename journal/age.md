@@ -58,6 +58,14 @@ An edge is in doubt for its first 20 s of watching, while any source that is lis
 A relay under 20 s old can't know who left, so it also doubts a lone source. The cost is that a quarter of such joins wait up to 500 ms for
 the next group. Applied to every group, the margin starved lines of 1.3 times the bitrate, so a group that starts out on time keeps its whole budget.
 
+| Joins to a carried channel, p50 and p99, at 2% loss; one run each on a busy machine | 05732aa | 119bb50 |
+|---|---|---|
+| 25 to 30 s after the relays start | 101 and 593 ms | 114 and 745 ms |
+| 3 to 8 s after | 104 and 548 ms | **175** and 774 ms |
+
+The second misses the 150 ms target. Trusting a young relay that sees two sources would mend it, and let a third that had just died be
+missed. The promise comes first.
+
 ## Sources without timestamps
 
 A viewer with a 3 s budget once skipped a lite-04 group 8 s after a backlog, and reruns passed. The 8 s gave it away. A restarted ingress
