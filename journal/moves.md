@@ -84,3 +84,46 @@ client, so a relay took 2,000 new connections a second for ever. Now only connec
 **Still open.** quic-go's client sends nothing when it gives up a dial, so on QUIC the relay can't tell, and only the lane's patience bounds the waste.
 A refusal on QUIC costs the relay a connection's state, since the hello is read inside one. Browsers can't name a purpose.
 
+## Crowds on one machine
+
+`hitless drill` on an idle 32-core VM that also runs the viewers: three regions of 12 relays, 200 channels 80 ms away, a fifth of the viewers on
+QUIC, and no spare connections. Hit p99 in ms of three alternating runs, 05732aa against 2147e2f, which has other changes too. Two of the
+earlier version's runs were void, as the load ran late.
+
+| Viewers who move | Target | Before | After |
+|---|---|---|---|
+| 3,000, crash | 500 | 425, 375, 455 | 355, 345, 370 |
+| 3,000, pause | 700 | 1,435, 1,015, 1,110 | 665, 690, 665 |
+| 6,500, crash | 500 | 1,145, 865, 1,350 | **585, 680, 595** |
+| Viewers who froze, in all three faults | 0 | 3,594, 473, 4,595 | 0, 0, 0 |
+
+**15,000 still can't move on one machine.** With every thread busy a move took about 3 ms, over half of it in the viewers' processes. `crowded-relay`
+itself, shortened to 46 s, kept 28 of the 32 cores busy on average at 76e358a and had a lateness p99 of 360-550 ms before any fault. All six runs were void:
+
+| | Groups skipped | Viewers' processes late by | |
+|---|---|---|---|
+| With `Spare` | 2,493, 207, 22 | up to 0.7 s | Played on; hit p99 927-2,000 ms. One run breached P2 and P4 |
+| Without | 15,912, 31,841, 1,668, and many more set aside | 8-12 s | Collapsed at the crash, and had not recovered 16 s later. P2 was breached in each, and P1, P3 and P4 in two |
+
+Real viewers bring their own processors, so only a run across machines can judge that size.
+
+**`Spare` stays, off by default.** It doubles every relay's connections and open files all the time, to save two round trips and a handshake now and then.
+It is still the only way to meet the targets for a viewer who is far from every relay, or for a crowd in one process.
+
+| Other scenarios, on a busy machine | Before | After |
+|---|---|---|
+| `join-storm`, lateness p99 (150), two pairs | 500, 250 | **470, 242**; nobody froze or skipped |
+| `flash-crowd`, one pair, both void | 1,321 skipped; lateness p99 470 | none skipped; 153 |
+
+Two further changes were tried on a busy machine, too noisily to settle them:
+
+| Patch | Result |
+|---|---|
+| `moves-newcomers-rest.patch`: newcomers' handshakes rest as soon as sends are due | `join-storm`'s lateness p99 fell from 345 and 375 to 210 and 255 ms. One run of `flash-crowd` had 435. |
+| `moves-small-read-buffer.patch`: reads begin in 8 KB, not 128 | Processes of 3,750 moving viewers held 737-789 MB, not 764-938. The hits showed no clear change. |
+
+## Wrong guesses
+
+- **That cryptography was most of a move.** In a crowd, the TLS handshakes were a fifth of the CPU at both ends. The rest is system calls, garbage collection,
+  growing stacks and scheduling, with no item over a sixth.
+- **That a move on TLS took three round trips.** It took five, and nothing had counted them.
