@@ -117,13 +117,13 @@ It is still the only way to meet the targets for a viewer who is far from every 
 
 Two further changes were tried on a busy machine, too noisily to settle them:
 
-| Patch | Result |
+| Change | Result |
 |---|---|
-| `moves-newcomers-rest.patch`: newcomers' handshakes rest as soon as sends are due | `join-storm`'s lateness p99 fell from 345 and 375 to 210 and 255 ms. One run of `flash-crowd` had 435. |
-| `moves-small-read-buffer.patch`: reads begin in 8 KB, not 128 | Processes of 3,750 moving viewers held 737-789 MB, not 764-938. The hits showed no clear change. |
+| Kept: newcomers' handshakes rest as soon as sends are due | `join-storm`'s lateness p99 fell from 345 and 375 to 210 and 255 ms. One run of `flash-crowd` had 435. |
+| Not kept, `moves-small-read-buffer.patch`: reads begin in 8 KB, not 128 | Processes of 3,750 moving viewers held 737-789 MB, not 764-938. The hits showed no clear change. |
 
 ## Wrong guesses
 
 - **That cryptography was most of a move.** In a crowd, the TLS handshakes were a fifth of the CPU at both ends. The rest is system calls, garbage collection,
-  growing stacks and scheduling, with no item over a sixth.
+  growing stacks and scheduling, with no one place to mend.
 - **That a move on TLS took three round trips.** It took five, and nothing had counted them.
