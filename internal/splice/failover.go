@@ -60,7 +60,7 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 	}
 	g := s.awaited(c)
 	switch {
-	case g != nil && g.Whole && !s.short(c, g) && s.fresh(now, s.bornOf(c, g)):
+	case g != nil && g.Whole && c.clock != nil && !s.short(c, g) && s.fresh(now, s.bornOf(c, g)):
 		return ""
 	case g != nil && (g.Dead || s.short(c, g)), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
 		return causeIncomplete

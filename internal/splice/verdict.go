@@ -90,14 +90,14 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 
 // passedOver reports whether a rival's copy is not worth another change of source. It
 // is too late for players, and the source that took over lately has a later group, or
-// is working through the same backlog.
+// both are working through a backlog.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
 	c := s.active
 	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
 		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
 		return false
 	}
-	return s.offered(now, c, true) != nil || !c.longSilent(now) && s.delay(now, c) > lateAllowance
+	return s.offered(now, c, true) != nil || !c.longSilent(now) && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
