@@ -24,6 +24,9 @@ Five runs of 30 minutes changed source 19-25 times before, and never with the wi
 losses always cost one round trip, and neither build made a needless switch in `switching/lossy-quiet.yaml`. That scenario gives the
 price, at 20 kbit/s and 2% loss: 1.105 copies against 1.087, and 15.4% of a core against 14.6 on the median relay. At 3 Mbit/s it is 1.047 copies.
 
+At first the witness took over whenever it won a group. With 150,000 viewers on 60 machines that was 50-90 changes of path a second
+over the mesh, each followed by a trial to go back. Now it only lends the group.
+
 The witness also keeps the source through faults of a transit relay: 84 changes of source in `transit.yaml`.
 
 ## A source that hiccups

@@ -133,7 +133,9 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		if cause == "" || s.keepsGroup(now, from, group, cause) {
 			return false
 		}
-		s.promote(now, from, cause)
+		if !s.borrows(now, from, cause) {
+			s.promote(now, from, cause)
+		}
 	}
 	s.deliver(now, from, group)
 	return true

@@ -81,6 +81,14 @@ func (s *Splicer) endHedges(now time.Time) {
 	}
 }
 
+// repay ends a hedge that has done good.
+func (s *Splicer) repay(c *candidate) {
+	if c.hedged() {
+		c.askedAt = time.Time{}
+		s.host.hedges.giveBack()
+	}
+}
+
 // urgent reports whether the next group is nearly due at a time, or may be.
 func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.active).Add(-patience)) }
 

@@ -47,6 +47,16 @@ func TestAPathThatHiccupsKeepsItsSource(t *testing.T) {
 	}
 }
 
+func TestOneLostPacketChangesNoPath(t *testing.T) {
+	var trace strings.Builder
+	if _, err := sim.Run(fmt.Sprint(diamond, lastFrame(8)-20*ms, " delay left a 300ms for 40ms"), &trace); err != nil {
+		t.Fatal(err)
+	}
+	if strings.Contains(trace.String(), " at group ") {
+		t.Error("a switch was reported")
+	}
+}
+
 // hiccups has main stall for 350 ms at the end of a group, so many times, 30 s apart.
 func hiccups(count int) string {
 	var script strings.Builder

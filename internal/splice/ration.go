@@ -9,7 +9,7 @@ const (
 	// leastTracks is what a relay with fewer is taken to have.
 	leastTracks = 128
 
-	// A hedge is owed for until its route takes over. With much owed, a hedge needs
+	// A hedge is owed for until it supplies a group. With much owed, a hedge needs
 	// word that its route has the group, and with more, the group must be all but lost.
 	blindHedges    = 0.25
 	informedHedges = 0.75

@@ -248,10 +248,7 @@ func (s *Splicer) settled(now time.Time) bool {
 // promote starts a new segment at the next group.
 func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	old := s.active
-	if c.hedged() {
-		c.askedAt = time.Time{}
-		s.host.hedges.giveBack()
-	}
+	s.repay(c)
 	if s.switchFrom == nil && s.output.started {
 		s.switchFrom, s.switchCause = old, cause
 	}

@@ -33,6 +33,7 @@ type verdict struct {
 	awaited   media.Seq // the group that it is to finish next
 	dropped   media.Seq // the group that it lost
 	waryUntil time.Time
+	borrowed  time.Time // when a group last came by another path
 }
 
 // open starts the case of a route that has lost a group to another source.
@@ -86,6 +87,18 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	}
 	born, known := s.began(c, s.awaited(c))
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait))
+}
+
+// borrows reports whether the active route keeps its place though another path to its
+// source supplies this group. One lost packet is no reason to leave the best path.
+func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
+	c, v := s.active, &s.verdict
+	if rival.source != c.source || cause != causeSilent || c.report.Doubt || c.longSilent(now) || v.borrowed.Equal(s.output.at) {
+		return false
+	}
+	v.borrowed = now
+	s.repay(rival)
+	return true
 }
 
 // passedOver reports whether a rival's copy is not worth another change of source. It
