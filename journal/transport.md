@@ -60,7 +60,4 @@ round trip for each group, which is why viewers that check ages themselves are s
 
 ## Handshakes
 
-At most 4,096 are in progress on TCP. A plain semaphore would let that many silent connections
-lock out viewers and peers for the whole timeout. Evicting the oldest would make a flash crowd evict
-its own members. So the oldest is evicted only after 2 s, and newcomers wait in the kernel's backlog
-meanwhile. On UDP, clients must prove their address once half of the places are taken.
+See [moves](moves.md) for how a crowd of them is queued and bounded.
