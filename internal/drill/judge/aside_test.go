@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/record"
 )
 
@@ -14,6 +15,13 @@ func stall(at, length time.Duration) []record.Period {
 
 func TestOnlyWhatALateLoadExplainsIsSetAside(t *testing.T) {
 	oscillate := func(r *run) { r.Events[r.index(10)].Source, r.Events[r.index(12)].Source = 1, 1 }
+	swapOnWire := func(r *run, over plan.Transport, second int32) {
+		r.Viewer.Transport = over
+		for i, group := range []int32{5, second} {
+			at := 12*time.Second + time.Duration(i)*52*ms
+			r.Events = append(r.Events, record.Event{Kind: record.Finished, At: at, Seq: uint64(plan.FirstSeq + group), Group: group})
+		}
+	}
 	for _, c := range []struct {
 		name            string
 		plant           func(*run)
@@ -24,7 +32,11 @@ func TestOnlyWhatALateLoadExplainsIsSetAside(t *testing.T) {
 		{"a skip before that", func(r *run) { r.drop(6, 6); r.viewerLate = stall(16100*ms, 300*ms) }, "P2", ""},
 		{"a skip after that", func(r *run) { r.drop(8, 9); r.viewerLate = stall(17*time.Second, 300*ms) }, "P2", "P2"},
 		{"P1 is never excused", func(r *run) { r.deliver(5, 0, 12500*ms); r.viewerLate = stall(12*time.Second, time.Second) }, "P1", ""},
-		{"nor a false end", func(r *run) { r.add(record.Ended, 13*time.Second); r.viewerLate = stall(12*time.Second, time.Second) }, "P4", ""},
+		{"nor is the order on TLS", func(r *run) { swapOnWire(r, plan.TLS, 4); r.viewerLate = stall(11*time.Second, time.Second) }, "P1", ""},
+		{"the order on QUIC is not known in a stall", func(r *run) { swapOnWire(r, plan.QUIC, 4); r.viewerLate = stall(11*time.Second, time.Second) }, "", "P1"},
+		{"but it is otherwise", func(r *run) { swapOnWire(r, plan.QUIC, 4); r.viewerLate = stall(8*time.Second, time.Second) }, "P1", ""},
+		{"and a duplicate is one", func(r *run) { swapOnWire(r, plan.QUIC, 5); r.viewerLate = stall(11*time.Second, time.Second) }, "P1", ""},
+		{"a false end is not excused", func(r *run) { r.add(record.Ended, 13*time.Second); r.viewerLate = stall(12*time.Second, time.Second) }, "P4", ""},
 		{"an age that the process's lag explains", func(r *run) {
 			r.deliver(0, 0, 4505*ms)
 			r.Events[len(r.Events)-1].LagMS = 600

@@ -269,6 +269,16 @@ func TestHitIsLatenessBeyondThePhysicalMinimum(t *testing.T) {
 	}
 }
 
+func TestSwitchWithinTheClocksErrorOfAFaultIsNeeded(t *testing.T) {
+	for clockError, want := range map[time.Duration]int{0: 1, 50 * ms: 0} {
+		r := perfect(t, "  - {do: kill, sources: {}, at: 20030ms}\n")
+		r.plan.ClockError, r.Events[r.index(9)].Source = clockError, 1
+		if got := r.verdict().Needless; got != want {
+			t.Errorf("%d needless switches with a clock error of %v, want %d", got, clockError, want)
+		}
+	}
+}
+
 func TestSkipScoresTwoSeconds(t *testing.T) {
 	r := perfect(t, killA)
 	r.drop(11, 11)

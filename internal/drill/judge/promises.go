@@ -15,7 +15,7 @@ func (t *trial) checkOrder() {
 		kind record.Kind
 		wire uint32
 	}
-	last := map[stream]uint64{}
+	last := map[stream]record.Event{}
 	for i, e := range t.Events {
 		if e.Kind == record.Restarted {
 			delete(last, stream{kind: record.Delivered})
@@ -27,11 +27,21 @@ func (t *trial) checkOrder() {
 			t.breach(1, e.At, false, "group %d was %v, but %s", e.Seq, e.Kind, flaw)
 		}
 		key := stream{e.Kind, e.Wire}
-		if seq, seen := last[key]; seen && e.Seq <= seq {
-			t.breach(1, e.At, false, "group %d was %v after group %d", e.Seq, e.Kind, seq)
+		if before, seen := last[key]; seen && e.Seq <= before.Seq {
+			t.breach(1, e.At, t.orderUnknown(i, before), "group %d was %v after group %d", e.Seq, e.Kind, before.Seq)
 		}
-		last[key] = e.Seq
+		last[key] = e
 	}
+}
+
+// orderUnknown reports whether the recorder itself may have put the i-th event
+// after another. Over QUIC it has only the order in which its goroutines ran, and
+// that says nothing of two finishes within a stall of its process.
+func (t *trial) orderUnknown(i int, before record.Event) bool {
+	e := t.Events[i]
+	repeated := slices.ContainsFunc(t.Events[:i], func(o record.Event) bool { return o.Kind == e.Kind && o.Wire == e.Wire && o.Seq == e.Seq })
+	return t.Viewer.Transport == plan.QUIC && (e.Kind == record.Finished || t.Viewer.Stock) && !repeated &&
+		slices.ContainsFunc(t.viewersLate, func(p record.Period) bool { return p.From <= before.At && e.At <= p.To })
 }
 
 // checkResumption checks P2's clock. Its limit on skips is checked with the hits.
@@ -190,8 +200,10 @@ func (t *trial) checkSwitches() {
 			continue
 		}
 		t.record.Switches++
+		// The machine that applied a fault may be ahead of the viewer's.
+		at := to.At + t.world.ClockError
 		for _, w := range t.windows {
-			if w.At <= to.At && (cause == nil || w.At > cause.At) {
+			if w.At <= at && (cause == nil || w.At > cause.At) {
 				cause, switches = w, 0
 			}
 		}
