@@ -118,6 +118,9 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 	if !c.lateSince.IsZero() && now.Sub(c.lateSince) >= LateForGood && now.Sub(born) < c.lastLate+k.period+paceSlack {
 		c.stampAt, c.stamp, c.lateSince, born = now, g.first, time.Time{}, now
 	}
+	if g.numbered && g.seq > c.seq {
+		c.forgiven += time.Duration(g.seq-c.seq) * k.drift()
+	}
 	c.seq, c.seqAt, c.first, c.frames, c.fresh = g.seq, born, g.first, 0, false
 	return born
 }
@@ -146,7 +149,7 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 			c.seqAt = born
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
-		if c.forgiven += k.drift(); c.lastLate < paceSlack {
+		if c.lastLate < paceSlack {
 			c.forgiven = 0
 		}
 	}
