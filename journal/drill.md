@@ -79,6 +79,7 @@ Stopping the sources' process for 2.5 s, and later the viewers', gave 24 skips a
 | An edge's memory rose by a tenth over a soak, which had been read by eye as flat | Judged by quarters, its live heap rose from 28 to 34 MB, and was levelling off. Each track kept the last group that it had sent to a QUIC viewer, and that group's 60 frames kept 60 slabs of 8 KB. The first guess, a standby's cache, was wrong. |
 | A stock viewer's FIN waited behind another track's group, on a line that had just slowed | P3, at up to 9.6 s, in `faults/mixed.yaml` |
 | Chromium's tab crashed when the relay died | 8 of 81 browser tests, on a null pointer at one instruction; none of 48 without its `WebSocketStream`. Silencing the console did not prevent it, and forcing collections did not provoke it. Probably the test that once hung, since a wait on a page had no limit. |
+| With an idle timeout of 5 s, a QUIC client noticed its relay's restart after 7.5 s | 58 skips among 40 stock viewers. Its own keep-alive had started the timeout afresh, and without that none skipped. A stateless reset changed nothing (58; 56 with 20-byte connection IDs): a keep-alive is too small to be answered with one. |
 
 ## What the load costs
 

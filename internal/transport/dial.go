@@ -219,9 +219,9 @@ func (t *target) connect(ctx context.Context, conn *quic.Conn) (Session, error) 
 
 func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	conf := quicConfig(clientLimits)
-	// The relay's keep-alives are enough while it lives, so these come later.
-	conf.KeepAlivePeriod = quicIdle / 2
-	conf.DisablePathMTUDiscovery = t.purpose.watches() // a viewer sends nothing large
+	// The relay's keep-alives are enough while it lives. Once it is dead, one of
+	// ours would only start the idle timeout afresh.
+	conf.KeepAlivePeriod = 0
 	if d.SharedSockets <= 0 {
 		return quic.DialAddr(ctx, t.addr, t.tls, conf)
 	}

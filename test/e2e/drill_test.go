@@ -71,6 +71,14 @@ func TestDrillFaultsOfSources(t *testing.T) {
 	requireHeld(t, runDrill(t, ciScenarios+"sources.yaml"))
 }
 
+func TestDrillFaultsOfAStockViewersRelayOnQUIC(t *testing.T) {
+	t.Parallel()
+	report := runDrill(t, ciScenarios+"restart-edge.yaml")
+	if requireHeld(t, report); report.Missed > 0 {
+		t.Errorf("want no group skipped once the relay is back:\n%v", report)
+	}
+}
+
 func TestDrillFailsRelaysThatNeverLink(t *testing.T) {
 	t.Parallel()
 	// The ninth argument is the first --peer.
