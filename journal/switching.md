@@ -24,6 +24,9 @@ Five runs of 30 minutes changed source 19-25 times before, and never with the wi
 losses always cost one round trip, and neither build made a needless switch in `switching/lossy-quiet.yaml`. That scenario gives the
 price, at 20 kbit/s and 2% loss: 1.105 copies against 1.087, and 15.4% of a core against 14.6 on the median relay. At 3 Mbit/s it is 1.047 copies.
 
+On 60 machines, the next 30 quiet minutes had three needless changes while viewers joined, and then none for 29 minutes. Six seconds
+before the end came 97 within half a second, all but one from sources in one region. That region probably did stall; it is not traced.
+
 At first the witness took over whenever it won a group. With 150,000 viewers on 60 machines that was 50-90 changes of path a second
 over the mesh, each followed by a trial to go back. Now it only lends the group.
 
@@ -42,7 +45,10 @@ To leave room for that wait, slowness is read from the frames' timestamps, befor
 | `random.yaml` | Gray hit | Silent hit | Froze |
 |---|---|---|---|
 | Before | 641 | 272 | 4 |
-| With the witness and timestamps | 209 | 234 | 0 |
+| The witness and timestamps, with 190 ms for every source | 209 | 234 | 0 |
+| 450 ms for a source that still sends (kept), two runs | 546-596 | 317-406 | 0 |
+
+The silent hits are those of overlapping faults, and are not traced.
 
 Backlogs needed more. With two sources of frame-sized audio draining side by side, each had groups that the other lacked, and they took
 turns. Holding a new source for 450 ms only made them take turns every 450 ms. Now a group that is too late for players is no
@@ -67,7 +73,10 @@ tenth to spare. A broken path now fails over to the witness, which usually is th
 |---|---|---|---|
 | Before | 9,100-9,200 | 3,289 | 1,581 Mbit/s |
 | Hedges only to routes with less delay | 5,100 | 3,297 | 921 |
-| A hedge lasts for its group; a ration for the whole relay | 563-575 | 0 | 77 |
+| A hedge lasts for its group; a ration for the whole relay | 466-606 | 0-13 in four runs, 2,635-4,187 in six | 65-109 |
+
+The six runs were on a busier machine. The gateway runs for a tenth of the time, which then probably didn't suffice for one copy.
+The extra load stayed bounded in all ten. Detours first shared the hedges' ration, and so were refused just when they were needed.
 
 The wrong guess was that a test for "is this hedge worth it" could be applied at every step. Its answer flickers when frames come in
 jerks, and each new request sends the cached groups again. Rests for each track were removed as redundant, and came back: with one track
@@ -85,4 +94,5 @@ and one slow link the ration never runs out, and a standby behind the same link 
 
 The crash target is still missed. A source that dies in a group's last frames costs a round trip, and a burst of this size nearly always
 loses a packet, which costs another: about 170 ms. Only carrying the standby avoids that ([standby.md](standby.md)).
-The allowance with a silent witness has since been cut from 55 to 35 ms.
+The allowance with a silent witness has since been cut from 55 to 35 ms. On 60 machines, which share the burst over more links, one
+run gave 79 for the crash and 216 for the stall.

@@ -95,7 +95,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 		}
 		tried[c.source] = true
 		r, found := s.findDetour(c)
-		if found && (s.active != nil && !s.active.usable() || s.host.takeHedge(now, blindHedges)) {
+		if found && (s.active != nil && !s.active.usable() || s.host.takeDetour(now)) {
 			s.addDetour(now, r)
 			added = true
 		}

@@ -43,6 +43,12 @@ func (h *Host) takeHedge(now time.Time, limit float64) bool {
 	return h.hedges.take(now, h.share(limit), h.share(hedgesASecond))
 }
 
+// takeDetour has a ration of its own. A detour is only watched at first, and is needed
+// most when hedges have been doing no good.
+func (h *Host) takeDetour(now time.Time) bool {
+	return h.detours.take(now, h.share(1), h.share(hedgesASecond))
+}
+
 func (h *Host) takeTrial(now time.Time) bool {
 	return h.trials.take(now, h.share(trialsAtOnce), h.share(trialsASecond))
 }

@@ -34,3 +34,13 @@ func TestAHedgeThatTakesOverMakesRoomForAnother(t *testing.T) {
 		h.hedges.giveBack()
 	}
 }
+
+func TestSpentHedgesLeaveRoomForDetours(t *testing.T) {
+	h, now := &Host{}, time.Unix(0, 0)
+	for range leastTracks {
+		h.takeHedge(now, informedHedges)
+	}
+	if !h.takeDetour(now) {
+		t.Error("refused")
+	}
+}

@@ -51,8 +51,8 @@ type Host struct {
 	OnSwitch func(status.Switch)
 	Counters status.Counters
 
-	tracks         int
-	hedges, trials ration
+	tracks                  int
+	hedges, detours, trials ration
 }
 
 // Channel is what the splicers of one channel share. The zero value is ready.
