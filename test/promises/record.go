@@ -36,7 +36,7 @@ type Record struct {
 	Watches []*Watch
 	Routes  []Route
 	Gauges  []Gauge // not judged; they explain a refusal
-	Hiccups []Span  // when the recorder's own timers ran late
+	Hiccups []Span  // when the recorder's own timers or readers ran late
 }
 
 // Fault is something done to the mesh or the sources, or undone.

@@ -208,15 +208,20 @@ func (s *stockViewer) group(stream transport.RecvStream) {
 
 // sortBursts puts a stock viewer's groups in the order of the wire. QUIC doesn't
 // tell it, so there groups that finished within 100 ms count as in order.
-func sortBursts(events []Event) {
+// It returns the times in which a known order shows that a reader was later than that.
+func sortBursts(events []Event) (late []Span) {
 	for i := range events {
 		for j := i; j > 0; j-- {
 			a, b := events[j-1], events[j]
-			swapped := a.Rank > b.Rank || a.Rank == 0 && a.Seq > b.Seq && (b.At-a.At).Abs() <= 100*time.Millisecond
+			swapped := a.Rank > b.Rank || a.Rank == 0 && a.Seq > b.Seq && (b.At-a.At).Abs() <= tolerance
 			if a.Signal != "" || b.Signal != "" || !swapped {
 				break
+			}
+			if a.Rank > 0 && b.At-a.At > tolerance {
+				late = append(late, Span{a.At, b.At})
 			}
 			events[j-1], events[j] = b, a
 		}
 	}
+	return late
 }

@@ -131,7 +131,7 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 	}
 	for _, watch := range w.rec.Watches {
 		if watch.Stock {
-			sortBursts(watch.Events)
+			w.rec.Hiccups = append(w.rec.Hiccups, sortBursts(watch.Events)...)
 		}
 	}
 	return &w.rec
@@ -179,9 +179,12 @@ func (w *world) admit(v viewer, home *channel, within Time) {
 	})
 }
 
-// timeSelf records when this process's timers ran over 100 ms late.
+// tolerance is how late the recorder may run unremarked.
+const tolerance = 100 * time.Millisecond
+
+// timeSelf records when this process's timers ran later than that.
 func (w *world) timeSelf() {
-	const tick, tolerance = 10 * time.Millisecond, 100 * time.Millisecond
+	const tick = 10 * time.Millisecond
 	for last := w.now(); sleep(w.ctx, tick); last = w.now() {
 		if now := w.now(); now-last > tick+tolerance {
 			w.locked(func() { w.rec.Hiccups = append(w.rec.Hiccups, Span{last, now}) })
