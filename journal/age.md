@@ -57,6 +57,8 @@ old, so a joiner can get one over a 4 s budget by the skew. With the judge's exc
 An edge is in doubt for its first 20 s of watching, while any source that is listed, lost or lately finished has not been seen to keep time.
 A relay under 20 s old can't know who left, so it also doubts a lone source. The cost is that a quarter of such joins wait up to 500 ms for
 the next group. Applied to every group, the margin starved lines of 1.3 times the bitrate, so a group that starts out on time keeps its whole budget.
+It also made a viewer with a 3 s budget skip a group on moving to a young relay, in four runs of four. One who is already playing now keeps
+1 s after a group's end, so the margin is whole for it only from a budget of 3.5 s.
 
 | Joins to a carried channel, p50 and p99, at 2% loss; one run each on a busy machine | 05732aa | 119bb50 |
 |---|---|---|

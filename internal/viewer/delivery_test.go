@@ -264,6 +264,12 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 		tight.subscribe("video", lite.Terms{MaxLatency: 2500 * ms})
 		slow := r.connect(1.25, false)
 		slow.subscribe("video", lite.Terms{})
+		mover := r.connect(0, false)
+		time.AfterFunc(2600*ms, func() {
+			mover.Subscribe(&stream{client: mover}, lite.Subscribe{
+				ID: 1, Path: "news", Track: "video", Terms: lite.Terms{MaxLatency: 3000 * ms, Start: lite.At(0)},
+			})
+		})
 		time.AfterFunc(3700*ms, func() {
 			joiner.Subscribe(&stream{client: joiner}, lite.Subscribe{ID: 1, Path: "news", Track: "video"})
 		})
@@ -275,6 +281,7 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 		sleep(period)
 		slow.expect("0:fin@3.6s 1:fin@5.6s")
 		tight.expect("0:fin@2s 1:fin@4s")
+		mover.expect("0:fin@2.6s 1:fin@4s")
 		joiner.expect("1:fin@4s")
 	})
 }

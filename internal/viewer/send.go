@@ -80,6 +80,9 @@ func (s *subscription) doubtAbout(g *media.Group, period time.Duration, now time
 	if now.Sub(g.Born) < period+onTime {
 		return 0
 	}
+	if s.cursor.placed {
+		period += onTime // a joiner only waits, but this viewer would skip: leave it room for a failover
+	}
 	return media.Margin(g.Doubt, s.terms.MaxLatency, period)
 }
 
