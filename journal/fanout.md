@@ -96,7 +96,7 @@ The relay used 60% of its cores there, with admission by capacity switched off. 
 ## Round 5: QUIC's memory
 
 On 2 cores with 400 viewers, three runs each, three trials at a time on an idle machine with slow cores. The *ledger* is the
-tracer that lets groups finish in order and in time; quic-go allocates an event for each packet to feed it.
+tracer that then let groups finish in order and in time; quic-go allocates an event for each packet to feed it. It has since been replaced.
 
 | | Viewers a core | KB a viewer |
 |---|---|---|
@@ -110,9 +110,9 @@ tracer that lets groups finish in order and in time; quic-go allocates an event 
 | None waiting, no ledger | 582-591 | 200-216 |
 | The same with `GOGC=30` | 508-551 | 129-138 |
 
-So 128 KB is out of reach: the best row gives up a promise and still misses. Half of the figure is the collector's headroom, and
-shrinking that costs a fifth of the viewers. We had guessed that fewer sends at once would also be faster, through warmer caches. They were not.
-On a real path there is more: quic-go keeps a copy of each packet for a round trip.
+So 128 KB is out of reach: even the best row misses. Half of the figure is the collector's headroom, and
+shrinking that costs up to a fifth of the viewers. We had guessed that fewer sends at once would also be faster, through warmer caches. They were not.
+On fast cores the new pace saves no memory at all (211-261 KB against 201-227). On a real path there is more: quic-go keeps a copy of each packet for a round trip.
 
 ## Round 6: the tail of a transit hop
 
@@ -130,7 +130,8 @@ kept returning memory and taking it again. On a virtual machine that is dear.
 | **The goal follows the heap's peak** | 190-280 | 2.6, 3.2, 3.7 |
 | The same, and frames cut from 256 KB slabs, to cheapen marking ([patch](fanout/slabs.patch)) | 1,300-3,300 | 3.9, 4.0, 4.0 |
 
-What is left is probably marking, which takes about 1% of the time and so sits just at p99.
+What is left is probably marking, which takes about 1% of the time and so sits just at p99. On 4 cores p99 was 1.3 and 3.4 ms,
+and 45 in a run that the host starved.
 
 ## Round 7: the copies on TLS
 
@@ -155,6 +156,8 @@ Only the last gains more than 2%, and 5% is still not worth owning a record laye
 - With 800 channels the heap grows for 15 s, and first touches of memory were 30% of a transit relay's
   time. Warm up for eight groups or more.
 - Viewers that subscribe before the routes arrive are rightly told `unavailable`.
-- Four of 21 transit runs on fresh virtual machines had channels go `unavailable`. Each time the host had kept the
-  machine's cores waiting for 1.9 s or more in all, and nine runs with thin channels did not repeat it. The cause was not traced further.
+- Five of 24 transit runs had channels go `unavailable`, four of them the first on a new virtual machine. Memory there can take 3 s
+  a gigabyte to touch, and each relay needs 300 MB a second at first. Nine runs with thin channels did not repeat it. It was not traced further.
+- On a machine loaded ten times over, 18 stock WebSocket viewers of 2,400 once lost group after group and were told `unavailable`. The guess
+  was that a slow answer to the ping after a lost group passes for a slow line. A test of that in virtual time lost nothing, so the cause is unknown.
 - With 400 viewers, memory a viewer is mostly the relay's fixed cost.

@@ -28,7 +28,7 @@ Heartbeats were left alone. They are how a silent link is noticed in 300 ms, and
 |---|---|---|---|
 | TLS, our library | 1.16, 1.34 | the same | 1, 1 |
 | TLS, a stock client | 1.9, 2.9 | the same | |
-| QUIC | 7, 3 | 5, 2 | 4, 1 |
+| QUIC, with a keep-alive between groups | 7, 3 | 5, 2 | 4, 1 |
 
 quic-go makes no packet larger than 1,452 bytes, hence the four. Two of the other three were waste. The viewer returned each
 stream's credit in a packet of its own, which the relay acknowledged; credit now returns for 16 streams at a time. And the FIN
