@@ -28,16 +28,17 @@ Heartbeats were left alone. They are how a silent link is noticed in 300 ms, and
 |---|---|---|---|
 | TLS, our library | 1.16, 1.34 | the same | 1, 1 |
 | TLS, a stock client | 1.9, 2.9 | the same | |
-| QUIC, with a keep-alive between groups | 7, 3 | 5, 2 | 4, 1 |
+| QUIC | 7, 3 | 4.2, 1.2 | 4, 1 |
 
-quic-go makes no packet larger than 1,452 bytes, hence the four. Two of the other three were waste. The viewer returned each
+quic-go makes no packet larger than 1,452 bytes, hence the four. Two of the other three were plain waste. The viewer returned each
 stream's credit in a packet of its own, which the relay acknowledged; credit now returns for 16 streams at a time. And the FIN
 always left after the last data, because a write returns only when that has been packed. Probes for the path's MTU end in the first second.
 
+The third was the keep-alive, one packet each way. It now comes after 2.3 s, so never between 2 s groups. That has a price: quic-go holds
+it to half the idle timeout, and a listener has one timeout for all its clients, so a stock browser notices a dead relay after 5 s instead of 3.
+
 What stays, and why:
 
-- **QUIC's keep-alive**, one packet each way. It would vanish between 2 s groups if its period were longer than they are, but quic-go holds
-  it to half the idle timeout, and a listener has one timeout for all its clients. A browser would notice a dead relay after 4.5 s instead of 3.
 - **On TLS, a ping every 15 s and a clock probe every 30 s**, three packets each. A keep-alive that needs no answer would save 4%, by calculation.
   Dropping the pings needs an idle timeout of over a minute, for which a viewer that has vanished would keep its place.
 - **A stock client's round trip before each FIN**, which is what keeps a slow reader within its budget.
