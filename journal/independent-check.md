@@ -29,7 +29,7 @@ Without `-faults`, only the judge's tests run: they plant breaches of each promi
 | P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that counts differently. `too long` and `overloaded` are always false here. Whoever gets media gets a catalog. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 
-A finding about time is void if the recorder's own timers ran 100 ms late near it.
+A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
 
 Not checked: HLS, the browser library, tokens, slow or lossy lines, a full network, real bitrates under a crowd, wrong wall clocks, loops
 briefer than a sample, the order of groups that a stock viewer on QUIC finishes within 100 ms, and the targets. A skip or a freeze that P2
@@ -78,6 +78,18 @@ The breaches were in ages and signals, mostly where a source's timestamps say no
 | P3: up to 29 s old, in 3 of 3 seeds | `only-relay-sleeps`, `ingress-sleeps`, `last-source-lags`, `both-stall-long` | In a lite-04 backlog of audio with a group a frame, an overtaken group was given the newest one's lateness. The worst age at a 4 s budget, 9.9 s, was the 256 groups that the ingress lets be overtaken. |
 | P5: five changes of source in 1 ms | `both-stall` | Every group of both backlogs was overdue, so each source displaced the other. |
 
+Crowds and the other transports then found these, nearly all in the handling of overload.
+
+| Breach | Scenario | Cause |
+|---|---|---|
+| P2: 300 viewers late and 200 skipped, in 2 of 2 seeds | `survivor-streams-over-quic` | A lone packet is acknowledged 25 ms late, which the edge took for a full network. With 96% of its capacity free, it refused a dead neighbour's viewers 5,400 times. |
+| P4: `overloaded` for 4 s from a nearly empty relay | `edge-pauses` | It took its own pause for load. |
+| P2: 3.1 to 3.5 s, and a skip | `edge-pauses`, `edges-restart-in-turn` | Probably the back-off from a refused spare connection, which outlived the refusal. Both passed once it was cleared. |
+| P2: dark for over 12 s after a relay with room returned | `survivor-is-too-small`, `chain-drains` | One back-off of up to 45 s covered all relays, and a drain counted as being full. |
+| P2: 771 viewers late by up to 6 s, once | `edge-is-cut-off` | The other edge refused them. No gauges were kept, and no later run repeated it. |
+
+Those scenarios have not shown these faults since the fixes. [What is still open](#open-findings) is below.
+
 ## The judge's own mistakes
 
 - It took a misaligned standby that ran 400 ms ahead as the earlier source. Such a source sets nothing.
@@ -87,6 +99,10 @@ The breaches were in ages and signals, mostly where a source's timestamps say no
   its end may give way, and only to the next.
 - It took a restarted relay's route for its dead life's, 15 ms before the relay was known to be ready. The samples of the second
   before did not list it. A relay now counts as alive from when its process is started.
+- It took the routes through a draining relay for dead ones, and gave a starved edge only the margin of a healthy one.
+- It blamed the relay for groups that a stock viewer on QUIC finished out of order. On a starved machine one thread can stall while the
+  timers don't. QMux tells the true order, and there readers were over 100 ms late for 82 of 125,000 groups, against 37 of 78,000 on QUIC;
+  in a calmer run, for none of 204,000. Such stalls now void what is near them, but only those that QMux happens to show.
 
 ## Other tests that had been changed
 
@@ -155,10 +171,44 @@ Every change to an existing test, scenario or judge since 05732aa was read by so
 | `scale/crowded-relay.yaml` without `spare`; `faults/clock.yaml` with joins and failovers; `soak.yaml` with `flat` | Stricter. |
 | `internal/viewer/door_test.go` is gone | As strict. Its sends are in `strain_test.go`, and its storm of handshakes in `internal/transport/lane_test.go`. |
 | `line_test.go` expects group 1 of a joiner on a tight line; `files_unix_test.go` admits 170 of 400, not 80 of 200, and a source | Stricter. |
+| Drill: a swap on QUIC within a stall of the recorder is set aside; `clock_error` counts in matching switches | **Looser**, but only where the recorder cannot know. A duplicate still counts, and so does any swap on TLS or at the library. |
 | `example.test.ts` times the groups | Stricter. |
 | The browser tests' bounded waits; `probe_test.go`; the fakes of `client`, `internal/session` and `internal/viewer` | The same assertions, or more. |
 
-## The last round
+## Open findings
+
+On 32 cores shared with other work, at load averages of 50 to 150. Each seed is all 51 scenarios.
+
+| Commit | Seed | Passed | Failed | Void |
+|---|---|---|---|---|
+| ad3adcb | 21 | 46 | 3 | 2 |
+| f5a2da2 | 22 | 30 | 20 | 1 |
+| b2b06c8 | 23 | 44 | 5 | 2 |
+| 7ee7f42 | 24 | 48 | 3 | 0 |
+
+Seed 22 ran 19 at a time, and starved the recorder. Most of its failures are the mistake about QUIC above, and five of those scenarios
+passed when run again. The rest are in this table.
+
+| Finding | Scenario | Seeds |
+|---|---|---|
+| **P2:** on a crowded edge that runs a tenth of the time, 280 to 420 viewers stay too long. They skip up to three groups, and wait up to 8 s, while the other edge is idle. | `edge-starves` | 21, 23, 24 |
+| **P2, P4:** audio with a group a frame was `unavailable` for the whole life of a source that restarted from 0. | `restarts-from-zero-twice` | 21; two more runs passed |
+| **P4:** a false `too long` on lite-04, 10 s after its ingress woke. | `relays-pause` | 21; two more runs passed |
+| **P3:** lite-04 groups 50 to 250 ms over the budget, in two cases just after a backlog. | `only-relay-sleeps`, `both-stall-long`, `lagging-standby-takes-over` | 22, 23 |
+| P2: a viewer with a 3 s budget loses the group in flight when its relay goes silent, and the next comes 3.3 to 4 s after the fault. | `three-at-once`, `edge-sleeps` | 22, 23, 24 |
+| P2: 1,000 viewers needed up to 3.2 s to move to two starved cores. P4: one long burst kept an edge refusing for 4 s. | `edge-crashes`, `edge-pauses`, `mesh-fails-then-an-edge` | 22 |
+| P2: a stock viewer on WebTransport still had nothing 7 s after its relay woke. | `chain-pauses` | 22 |
+| P1, or the recorder: a stock viewer on WebTransport finished two groups out of order, by a little over 100 ms. | `both-stall-long`, `edge-is-cut-off` | 23, 24 |
+
+A crowd's edge pausing or starving also delays hundreds of its viewers by over 1 s in most runs. P2 allows that, but those players freeze.
+
+## A rolling upgrade
+
+Six relays of 05732aa, with their own mesh file, certificates and token, were drained and replaced one at a time. Old and new `hitless publish`
+formed three pairs, and 48 old and new `hitless watch` used four transports and both deliveries. After each replacement the sources in use
+were killed. With 7af91d0, and with 7ee7f42 in another order, all 3,312 groups came with no gap or signal, at most 29 ms after their end.
+
+## Earlier results
 
 On 32 cores shared with other work, at load averages of 60 to 140. No run was void. [Performance](../docs/performance.md) has the hits.
 
