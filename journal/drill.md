@@ -76,10 +76,11 @@ Stopping the sources' process for 2.5 s, and later the viewers', gave 24 skips a
 | In stream delivery, the next group of a leading source was opened while the standby still owed the one that had been reset, so viewers skipped it | Only with a truncated group and a lagging standby: 2 of 12 viewers, every time. Kills hid it, since a dead source opens no next group. |
 | A stock viewer on a line slower than the channel got neither a group nor a signal | P4, for 43 s |
 | A cold track's first group is dated by the active source alone, so a joiner can get it too old by the standby's lead | P3, at 4.155 s, for 1 viewer of 120 |
-| An edge's memory rose by a tenth over a soak, which had been read by eye as flat | Judged by quarters, its live heap rose from 28 to 34 MB, and was levelling off. Each track kept the last group that it had sent to a QUIC viewer, and that group's 60 frames kept 60 slabs of 8 KB. The first guess, a standby's cache, was wrong. |
+| An edge's memory rose by a tenth over a soak, which had been read by eye as flat | Judged by quarters, its live heap rose from 28 to 34 MB, and was levelling off. Each track kept the last group that it had sent to a QUIC viewer, and that group's 60 frames kept 60 slabs of 8 KB. The first guess, a standby's cache, was wrong. Without it: 19.2 and 19.6 MB. |
 | A stock viewer's FIN waited behind another track's group, on a line that had just slowed | P3, at up to 9.6 s, in `faults/mixed.yaml` |
 | Chromium's tab crashed when the relay died | 8 of 81 browser tests, on a null pointer at one instruction; none of 48 without its `WebSocketStream`. Silencing the console did not prevent it, and forcing collections did not provoke it. Probably the test that once hung, since a wait on a page had no limit. |
 | With an idle timeout of 5 s, a QUIC client noticed its relay's restart after 7.5 s | 58 skips among 40 stock viewers. Its own keep-alive had started the timeout afresh, and without that none skipped. A stateless reset changed nothing (58; 56 with 20-byte connection IDs): a keep-alive is too small to be answered with one. |
+| Stock QUIC viewers who had dialled a paused relay noticed its later restart only after 12 to 20 s | The timeout is never under three probe timeouts, which follow from that handshake's round trip, and a viewer that only acknowledges never measures it again. A timeout of 3 s, and keep-alives every second, both failed. Crediting each stream at once, as the drill's client had before, cured it. That is the client's doing: other stock clients may take as long. |
 
 ## What the load costs
 

@@ -21,6 +21,9 @@ import (
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
+// stockIdle is the idle timeout on QUIC of a client that states no purpose.
+const stockIdle = 3 * time.Second
+
 var (
 	clientLimits = qmux.Limits{Session: 32 << 20, Stream: 8 << 20, Streams: 4096, Idle: 30 * time.Second}
 	stockLimits  = qmux.Limits{Session: 1 << 20, Stream: 256 << 10, Streams: 100, Idle: 30 * time.Second}
@@ -222,6 +225,13 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	// The relay's keep-alives are enough while it lives. Once it is dead, one of
 	// ours would only start the idle timeout afresh.
 	conf.KeepAlivePeriod = 0
+	if t.purpose == Unstated {
+		// Only this timeout tells such a client that its relay has died. It is never
+		// under three probe timeouts, so the client also credits each stream at once:
+		// those packets correct a round trip that a slow handshake overstated.
+		conf.MaxIdleTimeout, conf.KeepAlivePeriod = stockIdle, stockIdle/2
+		conf.RequireStreamCreditRelease = t.url.Scheme == "https"
+	}
 	if d.SharedSockets <= 0 {
 		return quic.DialAddr(ctx, t.addr, t.tls, conf)
 	}
