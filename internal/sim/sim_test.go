@@ -104,6 +104,16 @@ func TestAnEdgeThatIsCutOffSoonSaysSo(t *testing.T) {
 	}
 }
 
+func TestAStarvedEdgeThatGetsNothingSaysSo(t *testing.T) {
+	const mesh = "links edge-a\nsource main a\n1s watch edge\n12.5s slow edge a 5 for 5s\n"
+	if r := pass(t, mesh+"12.5s starve edge for 5s"); r.CutOff == 0 || r.CutOff > 15500*time.Millisecond {
+		t.Errorf("at %v", r.CutOff)
+	}
+	if r := pass(t, mesh); r.CutOff != 0 {
+		t.Errorf("at %v, though only the link is slow", r.CutOff)
+	}
+}
+
 func TestASlowAnswerIsNoCutOff(t *testing.T) {
 	r := pass(t, `links edge-left-a edge-mid:2 mid-right-a edge-far:5 far-a:5
 		source main a

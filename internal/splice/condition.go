@@ -17,6 +17,10 @@ const (
 	cutOffAfter = 200 * time.Millisecond
 	// slowAnswer is how long a new route may take to answer while all its links are heard.
 	slowAnswer = 600 * time.Millisecond
+	// starvedFor is how long a relay that keeps losing the CPU may deliver nothing past a group's due time.
+	starvedFor = time.Second
+	// restartSeen is how far into a new count its first report may be, with a group for each frame.
+	restartSeen = 2 * time.Second
 	// A track with long groups is unavailable this long after one was due.
 	afterDue = 4 * time.Second
 	// lastChance is the further wait for a group that is on its way. It ends before
@@ -26,13 +30,14 @@ const (
 
 // condition is what viewers have been told, and the grounds for it.
 type condition struct {
-	now      port.Condition
-	detail   string
-	since    time.Time // the last sign that the track works
-	rested   time.Time // the last time that this was only a sibling's group
-	pathLost bool      // a route vanished because its path did
-	endedAt  time.Time
-	exists   bool // some source has supplied the track
+	now             port.Condition
+	detail          string
+	since           time.Time // the last sign that the track works
+	rested          time.Time // the last time that this was only a sibling's group
+	pathLost        bool      // a route vanished because its path did
+	firstWoke, woke time.Time // the ends of the first and the latest of a run of pauses
+	endedAt         time.Time
+	exists          bool // some source has supplied the track
 	// finished: the last source to stop said that it had finished. Whether any other
 	// was lost is for routing to say, at this relay or at that source's ingress.
 	finished bool
@@ -100,6 +105,8 @@ func (s *Splicer) judge(now time.Time) {
 	case starved && k.now != port.Ended && k.now != port.TooLong, starved && !anyLive:
 		s.setCondition(now, port.Unavailable, s.whyUnavailable())
 	case k.now == port.Unavailable && !s.isState:
+	case s.fallsBehind(now):
+		s.setCondition(now, port.CutOff, "this relay is too short of CPU to keep up")
 	case s.isCutOff(now):
 		s.setCondition(now, port.CutOff, "this relay has no working path to a source")
 	default:
@@ -168,6 +175,23 @@ func (s *Splicer) restingBesideSibling(now time.Time) bool {
 	return resting
 }
 
+// fallsBehind reports whether the next group is long overdue at a relay that keeps being
+// paused. Silence alone would not do: if the sources have stalled, no other relay is better.
+func (s *Splicer) fallsBehind(now time.Time) bool {
+	k := &s.condition
+	return s.output.started && s.edge.steady && now.Sub(k.woke) < starvedFor && k.woke.Sub(k.firstWoke) > starvedFor &&
+		now.Sub(s.output.at) > s.edge.period+starvedFor
+}
+
+// notePause takes a time for which this relay was not running.
+func (k *condition) notePause(now time.Time, asleep time.Duration) {
+	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
+	if now.Sub(k.woke)-asleep > starvedFor {
+		k.firstWoke = now
+	}
+	k.woke = now
+}
+
 func (s *Splicer) isCutOff(now time.Time) bool {
 	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
 	for _, c := range s.candidates {
@@ -205,7 +229,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// A source that trails another is late, not renumbered, unless it has only
 		// just started from nothing.
 		k := c.clock
-		restarted := k.first <= 1 && k.appeared.After(o.at.Add(-s.edge.period))
+		restarted := (k.first <= 1 || periods(0, k.first, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
 		onTime := s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
 		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {
 			return false

@@ -186,7 +186,7 @@ func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 	for _, c := range s.candidates {
 		c.heard, c.excused = now, now
 	}
-	s.condition.since = s.condition.since.Add(min(asleep, now.Sub(s.condition.since)))
+	s.condition.notePause(now, asleep)
 }
 
 // lookEvery is how often a track is looked at while nothing is wrong with it.
