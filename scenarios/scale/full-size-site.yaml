@@ -21,7 +21,8 @@ viewers:
     hot: 40%
     outside: 80%
     stock: 2%
-    quic: 50%
+    quic: 36% # which leaves a relay open files for its dead neighbours' viewers
+    fallback: [all] # as with the library's default, a list of every relay in random order
     join: 5s..65s
     change: 1m..10m
 faults:
