@@ -147,6 +147,7 @@ type client struct {
 	lanes    map[uint64]*stream // the last in each
 	acks     []time.Time        // when each packet is acknowledged
 	ackDelay time.Duration      // beyond that
+	lost     uint64             // packets
 	deaf     bool               // none is
 
 	kind transport.Kind

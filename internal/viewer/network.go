@@ -27,6 +27,8 @@ const (
 	paceCut = 0.85
 	// The pace grows by these shares a second: while it holds sends back, and otherwise.
 	busyGrowth, idleGrowth = 0.5, 0.1
+	// Loss does harm before it is seen, so for lossMemory after it growth is this much slower.
+	lossMemory, caution = time.Minute, 0.05
 	// A learnt pace may be wrong, as when the viewers' own machines are busy. So it stays
 	// leastPace times above their mean traffic, and stretches no burst past pacedWindow.
 	leastPace, pacedWindow = 1.25, 500 * time.Millisecond
@@ -51,7 +53,9 @@ type network struct {
 	hurry  float64   // the rate that ends the present burst in time
 	booked float64   // bits, ever
 
-	probed time.Time
+	probed probe // the latest
+	losses losses
+	lostAt time.Time // when loss last cut the pace
 	run    int       // late answers in a row
 	first  probe     // of that run
 	last   time.Time // of its latest send
@@ -63,6 +67,8 @@ type network struct {
 type probe struct {
 	at      time.Time
 	booked  float64
+	bits    float64       // booked since the probe before
+	gap     time.Duration // and the time since
 	backlog time.Duration // how long sends had been waiting without a break
 	delay   time.Duration // of its answer, beyond the allowance
 }
@@ -98,7 +104,11 @@ func (n *network) grow(now time.Time) {
 	}
 	elapsed := now.Sub(n.grown)
 	busy := min(max(n.free.Sub(n.grown), 0), elapsed)
-	n.learnt *= 1 + busyGrowth*busy.Seconds() + idleGrowth*(elapsed-busy).Seconds()
+	growth := busyGrowth*busy.Seconds() + idleGrowth*(elapsed-busy).Seconds()
+	if now.Sub(n.lostAt) < lossMemory {
+		growth *= caution
+	}
+	n.learnt *= 1 + growth
 	if n.grown = now; n.learnt > unbounded {
 		n.learnt = 0
 	}
@@ -116,15 +126,40 @@ func (n *network) ahead(size int, backlog time.Duration, now time.Time) time.Dur
 // watch may take the send that is about to begin on session for a probe.
 func (n *network) watch(session transport.Session, backlog time.Duration, now time.Time) {
 	n.mu.Lock()
-	p, due := probe{at: now, booked: n.booked, backlog: backlog}, now.Sub(n.probed) >= probeInterval
+	p := probe{at: now, booked: n.booked, bits: n.booked - n.probed.booked, gap: now.Sub(n.probed.at), backlog: backlog}
+	due := p.gap >= probeInterval
 	if due {
-		n.probed = now
+		n.probed = p
 	}
 	n.mu.Unlock()
 	if !due {
 		return
 	}
 	before := session.Progress()
+	n.awaitAnswer(session, before, p)
+	time.AfterFunc(3*before.MinRTT+lossWait, func() {
+		if after := session.Progress(); after.Sent > before.Sent && after.Answered > before.Answered {
+			lost := float64(max(after.Lost, before.Lost) - before.Lost)
+			n.lose(p, min(lost/max(float64(after.Sent-before.Sent)-lost, 1), 1), time.Now())
+		}
+	})
+}
+
+// lose takes the share of a probe's packets that were lost.
+func (n *network) lose(p probe, share float64, now time.Time) {
+	least := leastPace * n.demand()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p.at.Before(n.lostAt) {
+		return // it was sent at the old pace
+	}
+	if rate := n.losses.note(p, share); rate > 0 {
+		n.learnt, n.lostAt = max(paceCut*rate, least), now
+		n.jams.note(p.backlog+lossWait, p.at.Add(-p.backlog), now)
+	}
+}
+
+func (n *network) awaitAnswer(session transport.Session, before transport.Progress, p probe) {
 	var look func()
 	look = func() {
 		switch after := session.Progress(); {
@@ -164,7 +199,7 @@ func (n *network) answered(p probe, now time.Time) {
 		return
 	}
 	span := p.at.Sub(n.first.at)
-	n.jams.note(max(span, p.backlog)+p.delay, now)
+	n.jams.note(max(span, p.backlog)+p.delay, p.at.Add(-p.backlog), now)
 	// Sending more slowly helps only if sends were going as fast as they could.
 	if p.backlog < jamRun*probeInterval {
 		return
@@ -172,7 +207,7 @@ func (n *network) answered(p probe, now time.Time) {
 	// The answers came at the rate at which the network took the sends. A queue that
 	// drops them hides that, so one that outlasts a cut brings another.
 	pace := paceCut * (p.booked - n.first.booked) / (span + max(p.delay-n.first.delay, 0)).Seconds()
-	if n.cutAt.Before(n.first.at) {
+	if n.cutAt.Before(n.first.at) && (n.learnt == 0 || pace < n.learnt) {
 		n.learnt, n.cutAt = max(pace, least), now
 	} else if p.at.After(n.cutAt.Add(drainTime)) {
 		n.learnt, n.cutAt = max(min(pace, paceCut*n.learnt), least), now

@@ -16,12 +16,14 @@ import (
 // uplink is a queue that every viewer's packets share.
 type uplink struct {
 	mu      sync.Mutex
-	rate    float64 // bit/s; 0 is unlimited
+	rate    float64       // bit/s; 0 is unlimited
+	depth   time.Duration // of the queue, beyond which it drops; 0 is unlimited
+	dropped int
 	free    time.Time
 	longest time.Duration // that anything has queued
 }
 
-// carry returns when size bytes will have passed.
+// carry returns when size bytes will have passed, or the zero time if they are dropped.
 func (u *uplink) carry(size int) time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -31,6 +33,10 @@ func (u *uplink) carry(size int) time.Time {
 	}
 	if u.free.Before(now) {
 		u.free = now
+	}
+	if u.depth > 0 && u.free.Sub(now) > u.depth {
+		u.dropped++
+		return time.Time{}
 	}
 	u.free = u.free.Add(time.Duration(8 * float64(size) / u.rate * float64(time.Second)))
 	u.longest = max(u.longest, u.free.Sub(now))
@@ -47,6 +53,10 @@ func (u *uplink) takeLongest() time.Duration {
 // sendPackets needs the client's lock. Only the first two packets of a write are followed.
 func (c *client) sendPackets(size int) {
 	through := c.rig.uplink.carry(size)
+	if through.IsZero() {
+		through = time.Now().Add(210 * time.Millisecond)
+		c.lost++
+	}
 	if c.acks = append(c.acks, through); size > 1448 {
 		c.acks = append(c.acks, through)
 	}
@@ -55,6 +65,7 @@ func (c *client) sendPackets(size int) {
 func (c *client) Progress() (p transport.Progress) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	p.Lost = c.lost
 	for _, at := range c.acks {
 		if p.Sent++; !c.deaf && !at.Add(c.ackDelay).After(time.Now()) {
 			p.Answered++
@@ -220,6 +231,19 @@ func TestDelayedAnswersToLonePacketsAreNoJam(t *testing.T) {
 		}
 		if s := r.hub.Stats(); s.Jam > 0 || s.Groups == 0 {
 			r.Errorf("%+v", s)
+		}
+	})
+}
+
+func TestBurstsArePacedToAQueueThatIsTooShortToDelayThem(t *testing.T) {
+	inCrowd(t, 4000, func(r *rig, join func(int) []*client, play func(int)) {
+		r.uplink.depth = 10 * time.Millisecond
+		join(1000) // unpaced, half of each burst would be dropped
+		play(5)
+		r.uplink.dropped = 0
+		play(20)
+		if s := r.hub.Stats(); r.uplink.dropped > 20*1000/25 || s.Window > 400*time.Millisecond || r.hub.Busy(false) {
+			r.Errorf("%d of 20,000 groups were dropped: %+v", r.uplink.dropped, s)
 		}
 	})
 }

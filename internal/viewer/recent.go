@@ -12,9 +12,15 @@ type recent struct {
 	began   time.Time // of this interval
 }
 
-func (r *recent) note(d time.Duration, now time.Time) {
+// note takes a delay in a burst that began at since. However long that lasts, it counts
+// in one interval.
+func (r *recent) note(d time.Duration, since, now time.Time) {
 	r.rotate(now)
-	r.longest[0] = max(r.longest[0], d)
+	i := 0
+	if since.Before(r.began) {
+		i = 1
+	}
+	r.longest[i] = max(r.longest[i], d)
 }
 
 // read returns the longest delay lately, and the longest that has lasted for two

@@ -199,6 +199,10 @@ func (s *slots) take() *subscription {
 			return nil
 		}
 	}
+	earliest := now
+	if s.due > 0 {
+		earliest = s.dueSince
+	}
 	sub, _ := heap.Pop(&s.waiting).(*subscription)
 	if sub.isDue() {
 		if s.due--; s.due == 0 && s.lull != nil && now.Sub(s.dueSince) > max(shortestBurst, time.Duration(s.longest.Load())/2) {
@@ -216,7 +220,7 @@ func (s *slots) take() *subscription {
 	}
 	sub.waited = min(now.Sub(sub.queuedAt), now.Sub(s.resumed))
 	if !sub.joining {
-		s.waits.note(sub.waited, now)
+		s.waits.note(sub.waited, earliest, now)
 		longest, _ := s.waits.read(now)
 		s.longest.Store(int64(longest))
 	}

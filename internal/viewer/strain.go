@@ -26,10 +26,11 @@ func (h *Hub) strained(mover bool) bool {
 	}
 	// One long burst is a hiccup, which keeps newcomers out only while it lasts.
 	now := time.Now()
+	lag := h.slots.lag(now)
 	_, wait := h.slots.window(now)
 	_, _, jam := h.slots.network.state(now)
 	return max(wait, jam).Seconds() > allowedShare(mover)*maxWindow.Seconds() ||
-		!mover && (h.slots.lag(now) > maxWindow || h.coreUse() > maxCoreUse)
+		lag > 2*maxWindow || !mover && (lag > maxWindow || h.coreUse() > maxCoreUse)
 }
 
 func (h *Hub) coreUse() float64 {

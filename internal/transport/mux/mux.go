@@ -54,6 +54,7 @@ func (i *Info) URL() *url.URL { return i.Request }
 type Progress struct {
 	Sent     uint64 // grows when a packet leaves
 	Answered uint64 // grows when one is acknowledged
+	Lost     uint64 // grows when one is found to be lost
 	MinRTT   time.Duration
 }
 

@@ -40,7 +40,7 @@ func (s *session) Context() context.Context { return s.ctx }
 
 func (s *session) Progress() mux.Progress {
 	stats := s.conn.ConnectionStats()
-	return mux.Progress{Sent: stats.PacketsSent, Answered: stats.PacketsReceived, MinRTT: stats.MinRTT}
+	return mux.Progress{Sent: stats.PacketsSent, Answered: stats.PacketsReceived, Lost: stats.PacketsLost, MinRTT: stats.MinRTT}
 }
 
 // Hold and Flush do nothing: the library already packs what is written together.
