@@ -17,6 +17,7 @@ type losses struct {
 	usual float64 // the share lost outside bursts, smoothed
 	seen  int     // how many sends that covers
 
+	deepAt     time.Time // of the latest send in a burst
 	samples    int
 	lost, bits float64
 	span       time.Duration
@@ -27,17 +28,20 @@ type losses struct {
 func (l *losses) note(p probe, share float64) (rate float64) {
 	const memory = 256
 	if p.backlog < max(deepInBurst, p.gap) {
-		l.seen = min(l.seen+1, memory)
-		l.usual += (share - l.usual) / float64(l.seen)
+		if p.backlog < probeInterval && p.at.Sub(l.deepAt) > drainTime {
+			l.seen = min(l.seen+1, memory)
+			l.usual += (share - l.usual) / float64(l.seen)
+		}
 		return 0
 	}
+	l.deepAt = p.at
 	l.samples, l.lost, l.bits, l.span = l.samples+1, l.lost+share, l.bits+p.bits, l.span+p.gap
 	if l.samples < lossSamples {
 		return 0
 	}
-	if lost := l.lost / lossSamples; lost > 2*l.usual+lossMargin {
+	if lost := l.lost / lossSamples; lost > 2*l.usual+lossMargin && l.span > 0 {
 		rate = max(1-lost, 0.5) * l.bits / l.span.Seconds()
 	}
-	*l = losses{usual: l.usual, seen: l.seen}
+	*l = losses{usual: l.usual, seen: l.seen, deepAt: l.deepAt}
 	return rate
 }

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	// One send in each probeInterval is watched for its acknowledgement.
+	// About one send in each probeInterval is watched for its acknowledgement.
 	probeInterval = 2 * time.Millisecond
 	// queueAllowance is how much later than on an empty network that may come.
 	queueAllowance = 20 * time.Millisecond
@@ -53,14 +54,16 @@ type network struct {
 	hurry  float64   // the rate that ends the present burst in time
 	booked float64   // bits, ever
 
-	probed probe // the latest
-	losses losses
-	lostAt time.Time // when loss last cut the pace
-	run    int       // late answers in a row
-	first  probe     // of that run
-	last   time.Time // of its latest send
-	cutAt  time.Time
-	jams   recent // how long answers have been late without a break
+	probed        probe   // the latest
+	sends, stride int     // since then, and until the next
+	dither        float64 // keeps the stride out of step with the batches
+	losses        losses
+	lostAt        time.Time // when loss last cut the pace
+	run           int       // late answers in a row
+	first         probe     // of that run
+	last          time.Time // of its latest send
+	cutAt         time.Time
+	jams          recent // how long answers have been late without a break
 }
 
 // probe is the state of things when a watched send began.
@@ -127,9 +130,13 @@ func (n *network) ahead(size int, backlog time.Duration, now time.Time) time.Dur
 func (n *network) watch(session transport.Session, backlog time.Duration, now time.Time) {
 	n.mu.Lock()
 	p := probe{at: now, booked: n.booked, bits: n.booked - n.probed.booked, gap: now.Sub(n.probed.at), backlog: backlog}
-	due := p.gap >= probeInterval
+	// By a timer, it would always be the first of a batch, which finds the queue at its shortest.
+	n.sends++
+	due := n.sends >= n.stride || p.gap > drainTime
 	if due {
-		n.probed = p
+		perInterval := float64(n.sends) * probeInterval.Seconds() / max(p.gap, probeInterval/2).Seconds()
+		_, n.dither = math.Modf(n.dither + math.Phi)
+		n.probed, n.sends, n.stride = p, 0, int(math.Ceil(perInterval*(0.5+n.dither)))
 	}
 	n.mu.Unlock()
 	if !due {
@@ -201,7 +208,7 @@ func (n *network) answered(p probe, now time.Time) {
 	span := p.at.Sub(n.first.at)
 	n.jams.note(max(span, p.backlog)+p.delay, p.at.Add(-p.backlog), now)
 	// Sending more slowly helps only if sends were going as fast as they could.
-	if p.backlog < jamRun*probeInterval {
+	if p.backlog < jamRun*probeInterval || span == 0 {
 		return
 	}
 	// The answers came at the rate at which the network took the sends. A queue that
