@@ -162,7 +162,7 @@ func (n *network) lose(p probe, share float64, now time.Time) {
 	}
 	if rate := n.losses.note(p, share); rate > 0 {
 		n.learnt, n.lostAt = max(paceCut*rate, least), now
-		n.jams.note(p.backlog+lossWait, p.at.Add(-p.backlog), now)
+		n.jams.note(min(p.backlog, pacedWindow)+lossWait, p.at.Add(-p.backlog), now)
 	}
 }
 
@@ -206,7 +206,7 @@ func (n *network) answered(p probe, now time.Time) {
 		return
 	}
 	span := p.at.Sub(n.first.at)
-	n.jams.note(max(span, p.backlog)+p.delay, p.at.Add(-p.backlog), now)
+	n.jams.note(max(span, min(p.backlog, pacedWindow))+p.delay, p.at.Add(-p.backlog), now)
 	// Sending more slowly helps only if sends were going as fast as they could.
 	if p.backlog < jamRun*probeInterval || span == 0 {
 		return

@@ -29,17 +29,18 @@ type slots struct {
 	rushUntil  atomic.Int64 // since started
 	longest    atomic.Int64 // of waits, when it was last added to
 
-	mu       sync.Mutex
-	waiting  queue
-	runners  int
-	resting  []chan bool
-	arrivals uint64
-	due      int       // waiting turns of viewers who are watching
-	dueSince time.Time // when there was last none
-	expected time.Time // when a runner should next look at the queue
-	resumed  time.Time // when one last came far too late
-	packing  packing
-	waits    recent // for a slot
+	mu        sync.Mutex
+	waiting   queue
+	runners   int
+	resting   []chan bool
+	arrivals  uint64
+	due       int       // waiting turns of viewers who are watching
+	dueSince  time.Time // when there was last none
+	busySince time.Time // when no turn of any kind was last waiting
+	expected  time.Time // when a runner should next look at the queue
+	resumed   time.Time // when one last came far too late
+	packing   packing
+	waits     recent // for a slot
 }
 
 // shortestBurst is the least time for which turns must have been due to count as a burst.
@@ -72,7 +73,7 @@ func (s *slots) enqueue(u urgency, subs ...*subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.waiting) == 0 {
-		s.expected = now
+		s.expected, s.busySince = now, now
 	}
 	behind := s.due > 0 && now.Sub(s.dueSince) > behindAfter // then newcomers wait like the rest
 	for _, sub := range subs {
@@ -183,7 +184,7 @@ func (s *slots) take() *subscription {
 		return nil
 	}
 	if now.Sub(s.expected) > pausedAfter {
-		s.resumed, s.dueSince = now, now
+		s.resumed, s.dueSince, s.busySince = now, now, now
 	}
 	s.expected = now
 	// Timers are no finer than this, so the pace is kept in steps of this much.
@@ -218,6 +219,7 @@ func (s *slots) take() *subscription {
 		sub.prepaid = int(sub.track.size.Load())
 		s.network.book(sub.prepaid, now)
 	}
+	sub.backlog = now.Sub(s.busySince)
 	sub.waited = min(now.Sub(sub.queuedAt), now.Sub(s.resumed))
 	if !sub.joining {
 		s.waits.note(sub.waited, earliest, now)
@@ -235,7 +237,7 @@ func (s *slots) settle(sub *subscription, n int) {
 	sub.prepaid = 0
 	if n >= leastProbe && sub.viewer.hub.subscriptions.Load() >= crowd {
 		now := time.Now()
-		s.network.watch(sub.viewer.Session, s.lag(now), now)
+		s.network.watch(sub.viewer.Session, sub.backlog, now)
 	}
 }
 

@@ -38,6 +38,7 @@ type subscription struct {
 	place    uint64
 	queuedAt time.Time
 	waited   time.Duration // for the latest slot
+	backlog  time.Duration // how long turns had then been waiting without a break
 	prepaid  int           // bytes booked on the network for this turn
 	joining  bool          // it has not been sent a group yet
 	hold     hold
