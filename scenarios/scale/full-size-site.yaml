@@ -1,7 +1,7 @@
 about: >
   A site is cut off under the reference load. Cut the relays of r4 off from the
   other relays, but not from viewers, at the time given.
-duration: 120s
+duration: 145s
 sample: 15s
 clock_error: 50ms
 mesh:
@@ -23,7 +23,7 @@ viewers:
     stock: 2%
     quic: 36% # which leaves a relay open files for its dead neighbours' viewers
     fallback: [all] # as with the library's default, a list of every relay in random order
-    join: 5s..65s
+    join: 5s..90s
     change: 1m..10m
 faults:
-  - {name: site cut off, do: isolate, relays: [r4], at: 80s, for: 20s, outside: true}
+  - {name: site cut off, do: isolate, relays: [r4], at: 105s, for: 20s, outside: true}

@@ -1,6 +1,6 @@
 about: >
   The reference deployment: 60 relays, 800 channels and 1.5 million viewers.
-duration: 275s
+duration: 300s
 sample: 15s
 clock_error: 50ms
 mesh:
@@ -22,17 +22,17 @@ viewers:
     stock: 2%
     quic: 36% # which leaves a relay open files for its dead neighbours' viewers
     fallback: [all] # as with the library's default, a list of every relay in random order
-    join: 5s..65s
+    join: 5s..90s
     change: 1m..10m
 faults:
-  - {name: hottest source killed, do: kill, sources: {channels: [spread/0]}, at: 75s, position: 95%, for: 8s}
-  - {name: host with 400 sources killed, do: kill, sources: {channels: [packed]}, at: 92s, for: 7s}
-  - {name: 400 sources stall, do: stall, sources: {channels: [packed]}, at: 120s, for: 15s}
-  - {name: sources flap, do: kill, sources: {channels: [spread], first: 40}, at: 142s, for: 500ms..900ms, every: 1s..5s, until: 160s, separately: true}
-  - {name: ingress crashes, do: kill, relays: [r0-2], at: 170s, for: 7s}
-  - {name: transit crashes, do: kill, relays: [r1-0], at: 185s, for: 7s}
-  - {name: edge crashes, do: kill, relays: [r3-5], at: 200s, for: 7s}
-  - {name: ingress pauses, do: pause, relays: [r0-2], at: 215s, for: 7s}
-  - {name: transit pauses, do: pause, relays: [r2-1], at: 230s, for: 7s}
-  - {name: edge pauses, do: pause, relays: [r4-5], at: 245s, for: 7s}
-  - {name: edge drains, do: drain, relays: [r2-5], at: 260s, for: 7s}
+  - {name: hottest source killed, do: kill, sources: {channels: [spread/0]}, at: 100s, position: 95%, for: 8s}
+  - {name: host with 400 sources killed, do: kill, sources: {channels: [packed]}, at: 117s, for: 7s}
+  - {name: 400 sources stall, do: stall, sources: {channels: [packed]}, at: 145s, for: 15s}
+  - {name: sources flap, do: kill, sources: {channels: [spread], first: 40}, at: 167s, for: 500ms..900ms, every: 1s..5s, until: 185s, separately: true}
+  - {name: ingress crashes, do: kill, relays: [r0-2], at: 195s, for: 7s}
+  - {name: transit crashes, do: kill, relays: [r1-0], at: 210s, for: 7s}
+  - {name: edge crashes, do: kill, relays: [r3-5], at: 225s, for: 7s}
+  - {name: ingress pauses, do: pause, relays: [r0-2], at: 240s, for: 7s}
+  - {name: transit pauses, do: pause, relays: [r2-1], at: 255s, for: 7s}
+  - {name: edge pauses, do: pause, relays: [r4-5], at: 270s, for: 7s}
+  - {name: edge drains, do: drain, relays: [r2-5], at: 285s, for: 7s}

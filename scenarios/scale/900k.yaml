@@ -1,0 +1,38 @@
+about: >
+  The reference deployment with 900,000 viewers.
+duration: 300s
+sample: 15s
+clock_error: 50ms
+mesh:
+  regions: {count: 5, relays: 12, inside: {rtt: 2ms}, between: {rtt: 80ms}}
+channels:
+  - name: spread
+    count: 400
+    stagger: true # the hot channel's burst is as much as the load's machines can take
+    sources: [{}, {cost: 100, skew: -200ms..200ms}]
+  - name: packed
+    count: 400
+    stagger: true
+    sources: [{at: [r0-2]}, {at: [r1-2, r2-2], cost: 100, skew: -200ms..200ms}]
+viewers:
+  - count: 900000
+    zipf: 0.8
+    hot: 40%
+    outside: 80%
+    stock: 2%
+    quic: 10%
+    fallback: [all] # as with the library's default, a list of every relay in random order
+    join: 5s..90s
+    change: 1m..10m
+faults:
+  - {name: hottest source killed, do: kill, sources: {channels: [spread/0]}, at: 100s, position: 95%, for: 8s}
+  - {name: host with 400 sources killed, do: kill, sources: {channels: [packed]}, at: 117s, for: 7s}
+  - {name: 400 sources stall, do: stall, sources: {channels: [packed]}, at: 145s, for: 15s}
+  - {name: sources flap, do: kill, sources: {channels: [spread], first: 40}, at: 167s, for: 500ms..900ms, every: 1s..5s, until: 185s, separately: true}
+  - {name: ingress crashes, do: kill, relays: [r0-2], at: 195s, for: 7s}
+  - {name: transit crashes, do: kill, relays: [r1-0], at: 210s, for: 7s}
+  - {name: edge crashes, do: kill, relays: [r3-5], at: 225s, for: 7s}
+  - {name: ingress pauses, do: pause, relays: [r0-2], at: 240s, for: 7s}
+  - {name: transit pauses, do: pause, relays: [r2-1], at: 255s, for: 7s}
+  - {name: edge pauses, do: pause, relays: [r4-5], at: 270s, for: 7s}
+  - {name: edge drains, do: drain, relays: [r2-5], at: 285s, for: 7s}
