@@ -286,6 +286,22 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 	})
 }
 
+func TestAStallInsideAGroupDoesNotMakeItTooLong(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, joiner := r.sink("video"), r.connect(0, false)
+		g := open(sink, 0, frames-1)
+		sleep(6 * time.Second)
+		late := media.AppendFrame(nil, 6000, []byte("stamped as it came"))
+		g.Frames = append(g.Frames, late)
+		sink.Append(late)
+		sink.Deliver(g)
+		joiner.subscribe("video", lite.Terms{})
+		play(sink, 1, 1)
+		sleep(period)
+		joiner.expect("1:fin@9.8s")
+	})
+}
+
 func TestTrackKeepsNoGroupForAQUICViewerThatHasLeft(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink, c := r.sink("video"), r.connect(0, false)

@@ -63,12 +63,15 @@ func span(g *media.Group, info media.Info) time.Duration {
 	if len(g.Frames) < 2 || info.Timescale == 0 {
 		return 0
 	}
-	var at, last float64
+	var at, last, longest float64
 	for _, f := range g.Frames[1:] {
 		delta, _, _ := f.Split()
 		at += float64(delta)
-		last = max(last, at)
+		last, longest = max(last, at), max(longest, at-last)
 	}
 	n := float64(len(g.Frames))
+	if n > 4 && longest > last/2 { // a stall, in frames that were stamped as they came
+		last = (last - longest) * (n - 1) / (n - 2)
+	}
 	return time.Duration(min(last/float64(info.Timescale)*n/(n-1), time.Hour.Seconds()) * float64(time.Second))
 }
