@@ -183,7 +183,11 @@ func (c *hearing) playback() {
 		deadline, excuse := end+margin, Forever
 		for _, f := range c.r.Faults {
 			if !f.Planned && (Span{end - resume, end + margin}).overlaps(Span{f.At, f.At + f.Lasts}) && c.touches(f) {
-				deadline = max(deadline, f.At+resume, min(f.At+f.Lasts, end-margin)+resume)
+				deadline = max(deadline, f.At+resume)
+				// A fault that lasts may hinder later groups too, but the first to end after it has only the 3 s.
+				if before, ok := c.owed[slot-1]; ok && before > f.At {
+					deadline = max(deadline, min(f.At+f.Lasts, end-margin)+resume)
+				}
 				// Freshness wins: a group with less than the margin left may give way to the next.
 				if next, ok := c.owed[slot+1]; ok && c.w.Budget < defaultBudget && end+margin > c.born[slot]+c.w.Budget {
 					deadline = max(deadline, next+crossing)

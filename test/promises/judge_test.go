@@ -44,6 +44,12 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			drop(w, 5, 6)
 		}
 	}
+	lateWhileStarved := func(slot int) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: 10*sec + sec/2, Lasts: 8 * sec, Struck: []string{"edge"}}}
+			w.Events[slot].At += sec * 17 / 10
+		}
+	}
 	waitForRoom := func(room Time) func(*Record, *Watch) {
 		return func(r *Record, w *Watch) {
 			r.Full = map[string][]Span{"edge": {{0, room}}}
@@ -65,6 +71,8 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			r.Faults = []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			w.Events[5].At = 13*sec + sec*6/10
 		}},
+		{"a slow start under a starved edge", "P2", lateWhileStarved(5)},
+		{"a later group that it delays", "target", lateWhileStarved(6)},
 		{"a short budget that the group in flight could meet", "P2", func(r *Record, w *Watch) {
 			w.Budget, r.Faults = 3*sec, []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			drop(w, 5, 6)

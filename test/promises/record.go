@@ -110,7 +110,7 @@ const Catalog = "catalog.json"
 
 // Route is an entry of a relay's /routes, sampled at At.
 type Route struct {
-	At                     Time `json:"-"`
+	At                     Time
 	Channel, Source, State string
 	Hops                   []string
 }
