@@ -11,7 +11,12 @@ import (
 
 // quic-go knows what a peer has acknowledged, and tells it only to a tracer, which costs
 // up to a fifth of a relay's capacity. So this file, and no other, reads its private fields,
-// under their own lock. If a new release changes them, the tests of lanes fail.
+// under their own lock.
+//
+// Only a stream that joins a lane comes here, and only a relay's do, whose versions go.mod
+// fixes. A program that imports package client may build with others. peek_test.go holds
+// both: that each field is there, and that no client joins a lane. The tests of lanes
+// check what the fields mean.
 
 // fullPacket is the most that one frame carries.
 const fullPacket = 1452
