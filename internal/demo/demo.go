@@ -114,6 +114,23 @@ func (d *demo) startMesh(ctx context.Context) error {
 			return err
 		}
 	}
+	return d.awaitPair(ctx)
+}
+
+// awaitPair waits until both edges know both sources. A viewer who came sooner
+// could start on the backup.
+func (d *demo) awaitPair(ctx context.Context) error {
+	for _, edge := range []string{"edge1", "edge2"} {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			routes, err := d.mesh.Relay(edge).Admin().Routes(ctx, channel)
+			if err != nil {
+				return fmt.Errorf("waiting for the sources at %s: %w", edge, err)
+			}
+			if len(routes) >= len(d.sources) {
+				break
+			}
+		}
+	}
 	return nil
 }
 
