@@ -77,9 +77,9 @@ func (srv *Server) Stats() Stats {
 	return Stats{Sessions: len(srv.sessions), Unauthorized: srv.unauthorized.Load(), Malformed: srv.malformed.Load()}
 }
 
-// Pace returns conf with its handshakes giving way to the viewers who are watching,
+// Guard returns conf with its handshakes giving way to the viewers who are watching,
 // and refused early for viewers who would be turned away afterwards.
-func (srv *Server) Pace(conf *tls.Config) *tls.Config {
+func (srv *Server) Guard(conf *tls.Config) *tls.Config {
 	door := &transport.Door{Busy: srv.busy, Pause: srv.hub.HandshakePause, OnRefusal: srv.hub.CountRefusal}
 	return door.Guard(conf)
 }

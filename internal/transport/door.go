@@ -36,7 +36,7 @@ func refusedAsBusy(err error) bool {
 // A handshake and the join after it cost as much as dozens of sends, and Go's
 // scheduler knows no priorities: with a thousand handshakes runnable, a send that
 // yields, or a preempted holder of a lock, waits for them all. So handshakes wait
-// here instead, in a lane for each Purpose, where no crowd of another can hold them up.
+// here instead, in a queue for each Purpose, where no crowd of another can hold them up.
 type Door struct {
 	// Busy reports whether the relay would turn a viewer away. It is asked only
 	// for Join and Move, so it can never lock out a source.
@@ -47,13 +47,13 @@ type Door struct {
 	OnRefusal func()
 
 	waiting atomic.Int64
-	lanes   [len(terms)]lane
+	queues  [len(terms)]queue
 }
 
 // Guard returns conf with its handshakes passing through d. Call it once.
 func (d *Door) Guard(conf *tls.Config) *tls.Config {
-	for i := range d.lanes {
-		d.lanes[i].turns = make(chan struct{}, runtime.GOMAXPROCS(0))
+	for i := range d.queues {
+		d.queues[i].turns = make(chan struct{}, runtime.GOMAXPROCS(0))
 	}
 	conf = conf.Clone()
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -68,12 +68,12 @@ func (d *Door) Guard(conf *tls.Config) *tls.Config {
 
 func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 	full := func() bool { return p.watches() && d.Busy(p == Move) }
-	l, t := &d.lanes[p], &terms[p]
+	q, t := &d.queues[p], &terms[p]
 	defer d.waiting.Add(-1)
-	if d.waiting.Add(1) > t.places || full() || !l.await(ctx, t.patience) {
+	if d.waiting.Add(1) > t.places || full() || !q.await(ctx, t.patience) {
 		return ErrBusy
 	}
-	defer l.leave()
+	defer q.leave()
 	// Those who have left, or for whom no room is left, do not use up a turn.
 	if abandoned(conn) {
 		return net.ErrClosed
@@ -87,8 +87,8 @@ func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 	return nil
 }
 
-// lane is a queue, first come first served, that knows how fast it moves.
-type lane struct {
+// queue is first come, first served, and knows how fast it moves.
+type queue struct {
 	turns chan struct{} // a place for each core
 
 	mu      sync.Mutex
@@ -99,42 +99,42 @@ type lane struct {
 
 // await waits for a turn. It reports false at once if that would take longer than
 // patience, so that the client still has time to go elsewhere.
-func (l *lane) await(ctx context.Context, patience time.Duration) bool {
+func (q *queue) await(ctx context.Context, patience time.Duration) bool {
 	select {
-	case l.turns <- struct{}{}:
+	case q.turns <- struct{}{}:
 		return true
 	default:
 	}
-	l.mu.Lock()
-	if l.waiting == 0 {
-		l.moved, l.step = time.Now(), 0
+	q.mu.Lock()
+	if q.waiting == 0 {
+		q.moved, q.step = time.Now(), 0
 	}
-	if time.Duration(l.waiting)*l.step > patience {
-		l.mu.Unlock()
+	if time.Duration(q.waiting)*q.step > patience {
+		q.mu.Unlock()
 		return false
 	}
-	l.waiting++
-	l.mu.Unlock()
+	q.waiting++
+	q.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	served := false
 	select {
-	case l.turns <- struct{}{}:
+	case q.turns <- struct{}{}:
 		served = true
 	case <-ctx.Done():
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting--
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting--
 	if served {
 		// One long step is a hiccup, and must not turn a whole crowd away.
 		const smoothing, longest = 64, 25 * time.Millisecond
 		now := time.Now()
-		l.step += (min(now.Sub(l.moved), longest) - l.step) / smoothing
-		l.moved = now
+		q.step += (min(now.Sub(q.moved), longest) - q.step) / smoothing
+		q.moved = now
 	}
 	return served
 }
 
-func (l *lane) leave() { <-l.turns }
+func (q *queue) leave() { <-q.turns }

@@ -121,7 +121,7 @@ func TestNoHandshakeForAClientThatLeftTheQueue(t *testing.T) {
 		_ = tls.Client(leaver{conn}, insecure).Handshake()
 		leavers = append(leavers, conn)
 	}
-	// Other purposes have lanes of their own.
+	// Other purposes have queues of their own.
 	must(0, g.dial(t, "tls", transport.Publish))
 	close(release)
 	all.Wait()

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	maxHandshakes = 4096 // pending on TCP, and in progress on UDP
+	maxHandshakes = 4096 // pending on TCP; udpPlaces scales it for UDP
 	// handshakeGrace is how long a handshake is safe from being evicted for a
 	// newer one. Without eviction, silent connections could lock everyone out;
 	// without the grace, a crowd would evict its own members.

@@ -6,6 +6,10 @@
 // within its budget. So a viewer that does not read holds up nobody, and falls
 // behind by skipping groups.
 //
+// A viewer meets admission twice. Hub.Busy turns it away before its handshake if
+// nothing would fit, and subscription.admit decides once its track's bitrate is known.
+// Both go by the bitrates (admission) and by how the relay is coping (Hub.strained).
+//
 // Locks nest in this order: Hub.mu, the core's lock, track.mu. The others are
 // never held in a call to the core.
 package viewer

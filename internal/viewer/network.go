@@ -1,30 +1,19 @@
 package viewer
 
 import (
-	"math"
 	"sync"
 	"time"
-
-	"github.com/hitless/hitless/internal/transport"
 )
 
 const (
-	// About one send in each probeInterval is watched for its acknowledgement.
-	probeInterval = 2 * time.Millisecond
-	// queueAllowance is how much later than on an empty network that may come.
-	queueAllowance = 20 * time.Millisecond
-	// A receiver may hold back its answer to a lone packet. So smaller sends than
-	// leastProbe are not watched, and one that fits a jumbo packet gets loneAllowance.
-	leastProbe, loneAllowance = 3000, 50 * time.Millisecond
-	// A late one is looked for every recheck or so. One that has not come by maxDelay
-	// says nothing: the viewer may have gone.
-	recheck, maxDelay = 5 * time.Millisecond, time.Second
 	// jamRun late answers in a row, from as many viewers, are not their own lines' doing.
-	jamRun     = 8
+	jamRun = 8
+	// Late answers to sends more than longestGap apart are not one run.
 	longestGap = 200 * time.Millisecond
 	// drainTime is how long a lower pace takes to shorten a queue.
 	drainTime = 40 * time.Millisecond
 
+	// paceCut is the share of the rate that got through to which the pace is set.
 	paceCut = 0.85
 	// The pace grows by these shares a second: while it holds sends back, and otherwise.
 	busyGrowth, idleGrowth = 0.5, 0.1
@@ -43,6 +32,7 @@ const (
 // each send a few packets at once overflow the queue that they share, and so delay
 // the links and the signs of life, until viewers take the relay for dead. A full
 // queue delays every viewer's acknowledgement, where a poor line delays only one's.
+// So some sends are probes, whose delay or loss sets the pace.
 type network struct {
 	limit  float64        // bit/s, as configured; 0 is none
 	demand func() float64 // the viewers' mean traffic, in bit/s
@@ -54,26 +44,14 @@ type network struct {
 	hurry  float64   // the rate that ends the present burst in time
 	booked float64   // bits, ever
 
-	probed        probe   // the latest
-	sends, stride int     // since then, and until the next
-	dither        float64 // keeps the stride out of step with the batches
-	losses        losses
-	lostAt        time.Time // when loss last cut the pace
-	run           int       // late answers in a row
-	first         probe     // of that run
-	last          time.Time // of its latest send
-	cutAt         time.Time
-	jams          recent // how long answers have been late without a break
-}
-
-// probe is the state of things when a watched send began.
-type probe struct {
-	at      time.Time
-	booked  float64
-	bits    float64       // booked since the probe before
-	gap     time.Duration // and the time since
-	backlog time.Duration // how long sends had been waiting without a break
-	delay   time.Duration // of its answer, beyond the allowance
+	sampler sampler
+	losses  losses
+	lostAt  time.Time // when loss last cut the pace
+	run     int       // late answers in a row
+	first   probe     // of that run
+	last    time.Time // of its latest send
+	cutAt   time.Time
+	jams    recent // how long answers have been late without a break
 }
 
 // pace returns the rate to send at, where a learnt one is raised to hurry.
@@ -126,32 +104,6 @@ func (n *network) ahead(size int, backlog time.Duration, now time.Time) time.Dur
 	return n.free.Sub(now)
 }
 
-// watch may take the send that is about to begin on session for a probe.
-func (n *network) watch(session transport.Session, backlog time.Duration, now time.Time) {
-	n.mu.Lock()
-	p := probe{at: now, booked: n.booked, bits: n.booked - n.probed.booked, gap: now.Sub(n.probed.at), backlog: backlog}
-	// By a timer, it would always be the first of a batch, which finds the queue at its shortest.
-	n.sends++
-	due := n.sends >= n.stride || p.gap > drainTime
-	if due {
-		perInterval := float64(n.sends) * probeInterval.Seconds() / max(p.gap, probeInterval/2).Seconds()
-		_, n.dither = math.Modf(n.dither + math.Phi)
-		n.probed, n.sends, n.stride = p, 0, int(math.Ceil(perInterval*(0.5+n.dither)))
-	}
-	n.mu.Unlock()
-	if !due {
-		return
-	}
-	before := session.Progress()
-	n.awaitAnswer(session, before, p)
-	time.AfterFunc(3*before.MinRTT+lossWait, func() {
-		if after := session.Progress(); after.Sent > before.Sent && after.Answered > before.Answered {
-			lost := float64(max(after.Lost, before.Lost) - before.Lost)
-			n.lose(p, min(lost/max(float64(after.Sent-before.Sent)-lost, 1), 1), time.Now())
-		}
-	})
-}
-
 // lose takes the share of a probe's packets that were lost.
 func (n *network) lose(p probe, share float64, now time.Time) {
 	least := leastPace * n.demand()
@@ -166,25 +118,7 @@ func (n *network) lose(p probe, share float64, now time.Time) {
 	}
 }
 
-func (n *network) awaitAnswer(session transport.Session, before transport.Progress, p probe) {
-	var look func()
-	look = func() {
-		switch after := session.Progress(); {
-		case after.Sent == before.Sent: // there was nothing to send, or the viewer isn't reading
-		case after.Answered > before.Answered:
-			if after.Sent == before.Sent+1 {
-				p.delay = max(p.delay-loneAllowance, 0)
-			}
-			n.answered(p, time.Now())
-		case p.delay < maxDelay:
-			wait := recheck + p.delay/8
-			p.delay += wait
-			time.AfterFunc(wait, look)
-		}
-	}
-	time.AfterFunc(2*before.MinRTT+queueAllowance, look)
-}
-
+// answered takes a probe whose answer has come, and lowers the pace after a run of late ones.
 func (n *network) answered(p probe, now time.Time) {
 	least := leastPace * n.demand()
 	n.mu.Lock()
@@ -192,7 +126,6 @@ func (n *network) answered(p probe, now time.Time) {
 	if p.at.Before(n.last) && p.delay > 0 {
 		return // a later send got through sooner
 	}
-	// Two runs are not one just because nothing was sent between them.
 	if p.delay == 0 || p.at.Sub(n.last) > longestGap {
 		n.run = 0
 	}

@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"container/heap"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,18 +14,14 @@ import (
 // the channels finish in. A channel that a failover made late overtakes the
 // burst, and under overload it is the newest viewers who wait.
 //
-// The pace is set by the network, if that is slower, or by the cores themselves.
-// A runner for each core waits behind all other
-// runnable goroutines. One that gets a core starts its successor and then sends;
-// the successor runs when that send finishes or blocks, or another core is idle.
-// So the window is as long as the work takes, sends that wait for the network
-// hold no place, and links and sources never queue behind thousands of sends.
+// The pace is set by the network, if that is slower, or by the runners, which take
+// the turns as fast as the cores allow.
 type slots struct {
 	maxRunners int
 	network    *network
-	lull       func()
+	lull       func() // Options.Lull
 	started    time.Time
-	rushUntil  atomic.Int64 // since started
+	rushUntil  atomic.Int64 // since started; see yield
 	longest    atomic.Int64 // of waits, when it was last added to
 
 	mu        sync.Mutex
@@ -111,69 +106,6 @@ func (s *slots) lag(now time.Time) time.Duration {
 	return now.Sub(s.dueSince)
 }
 
-// startRunner reuses a goroutine whose stack has already grown, if one is resting.
-func (s *slots) startRunner() {
-	if last := len(s.resting) - 1; last >= 0 {
-		s.resting[last] <- true
-		s.resting = s.resting[:last]
-		return
-	}
-	go s.run()
-}
-
-func (s *slots) stopRunner() {
-	if s.runners--; s.runners == 0 {
-		for _, call := range s.resting {
-			call <- false
-		}
-		s.resting = s.resting[:0]
-	}
-}
-
-func (s *slots) run() {
-	call := make(chan bool, 1)
-	for {
-		s.yield()
-		sub := s.take()
-		if sub == nil {
-			return
-		}
-		sub.run()
-		if !s.rest(call) || !<-call {
-			return
-		}
-	}
-}
-
-// yield lets everything else that is runnable go first. A storm of handshakes can
-// make that a long wait for each send, so runners make up for time spent here by
-// not yielding for as long again.
-func (s *slots) yield() {
-	const (
-		long    = 2 * time.Millisecond
-		maxRush = 100 * time.Millisecond
-	)
-	before := time.Since(s.started)
-	if int64(before) < s.rushUntil.Load() {
-		return
-	}
-	runtime.Gosched()
-	if now := time.Since(s.started); now-before > long {
-		s.rushUntil.Store(int64(now + min(now-before, maxRush)))
-	}
-}
-
-// rest reports whether a goroutine that has sent should wait to be called again in this burst.
-func (s *slots) rest(call chan bool) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.runners == 0 || len(s.resting) > 2*s.maxRunners {
-		return false
-	}
-	s.resting = append(s.resting, call)
-	return true
-}
-
 // take returns the next subscription to send, if any, and hands on the runner's place.
 func (s *slots) take() *subscription {
 	now := time.Now()
@@ -187,18 +119,9 @@ func (s *slots) take() *subscription {
 		s.resumed, s.dueSince, s.busySince = now, now, now
 	}
 	s.expected = now
-	// Timers are no finer than this, so the pace is kept in steps of this much.
-	const step = 2 * time.Millisecond
-	if ahead := s.network.ahead(s.due*int(s.waiting[0].track.size.Load()), now.Sub(s.dueSince), now); ahead > step {
-		s.expected = now.Add(ahead)
-		time.AfterFunc(ahead-step/2, s.run)
+	if wait := s.holdBack(now); wait > 0 {
+		time.AfterFunc(wait, s.run)
 		return nil
-	}
-	if next := s.waiting[0]; !next.streams && next.overQUIC() {
-		if wait := s.packing.admit(next.track.size.Load(), now); wait > 0 {
-			time.AfterFunc(wait, s.run)
-			return nil
-		}
 	}
 	earliest := now
 	if s.due > 0 {
@@ -229,6 +152,22 @@ func (s *slots) take() *subscription {
 	return sub
 }
 
+// holdBack returns how long the next turn must wait for the network, or for QUIC's packing.
+func (s *slots) holdBack(now time.Time) time.Duration {
+	// Timers are no finer than this, so the pace is kept in steps of this much.
+	const step = 2 * time.Millisecond
+	next := s.waiting[0]
+	size := next.track.size.Load()
+	if ahead := s.network.ahead(s.due*int(size), now.Sub(s.dueSince), now); ahead > step {
+		s.expected = now.Add(ahead)
+		return ahead - step/2
+	}
+	if !next.streams && next.overQUIC() {
+		return s.packing.admit(size, now)
+	}
+	return 0
+}
+
 // settle corrects what take booked for a turn, now that it is about to send n bytes.
 func (s *slots) settle(sub *subscription, n int) {
 	if n != sub.prepaid {
@@ -236,8 +175,7 @@ func (s *slots) settle(sub *subscription, n int) {
 	}
 	sub.prepaid = 0
 	if n >= leastProbe && sub.viewer.hub.subscriptions.Load() >= crowd {
-		now := time.Now()
-		s.network.watch(sub.viewer.Session, sub.backlog, now)
+		s.network.watch(sub.viewer.Session, sub.backlog, time.Now())
 	}
 }
 
