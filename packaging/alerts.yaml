@@ -63,7 +63,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has dropped groups at a full link"
       - alert: HitlessLowHeadroom
-        expr: hitless_headroom_ratio < 0.3
+        # Newcomers are refused at 0.2, or at a third of the cores.
+        expr: hitless_headroom_ratio < 0.3 or hitless_core_use_ratio > 0.29 and hitless_subscriptions >= 200
         for: 5m
         labels: {severity: warning}
         annotations:

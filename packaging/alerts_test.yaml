@@ -47,3 +47,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: 2 channels have no working standby at a}
+  - name: busy cores warn before viewers are refused, but not on a relay without a crowd
+    interval: 1m
+    input_series:
+      - {series: 'hitless_headroom_ratio{instance="edge"}', values: 0.7x10}
+      - {series: 'hitless_core_use_ratio{instance="edge"}', values: 0.3x10}
+      - {series: 'hitless_subscriptions{instance="edge"}', values: 9000x10}
+      - {series: 'hitless_core_use_ratio{instance="gateway"}', values: 0.5x10}
+      - {series: 'hitless_subscriptions{instance="gateway"}', values: 0x10}
+    alert_rule_test:
+      - alertname: HitlessLowHeadroom
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: edge}
+            exp_annotations: {summary: "edge has little room for a neighbour's viewers"}
