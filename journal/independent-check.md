@@ -42,7 +42,7 @@ The documents promise more than those five. This says where each claim is tested
 | The hits, by class; lateness, join times, bytes between relays, no needless switch | guarantees | Drills, as targets. A miss doesn't fail one. |
 | Nobody freezes or skips at peak load; newcomers are refused first | guarantees, moq-lite | `scenarios/fanout`, outside CI; `internal/viewer`'s tests |
 | A relay with room admits newcomers and movers; its own pause is no load | deployment, moq-lite | `TestCrowds` |
-| A full or draining relay refuses before the key exchange, by purpose, and never a source for being full | deployment | `internal/transport`'s tests; `survivor-is-too-small`, `chain-drains` |
+| A full relay refuses before the key exchange, by purpose, and never a source; a draining one says that it drains | deployment | `internal/transport`'s tests; `survivor-is-too-small`, `chain-drains` |
 | Advice to move comes when a group is due, and is taken back | moq-lite | `edge-is-cut-off`, for its effect on viewers; `client`'s tests |
 | Groups finish in order on the wire | moq-lite | Exactly on QMux, by the rank of each FIN. On QUIC with loss, only in drills. |
 | Hedges are rationed; ages keep a margin for a source not yet seen | architecture | The simulator, `faults/tight-links.yaml`; here only through P2 and P3 |
@@ -169,11 +169,25 @@ Every change to an existing test, scenario or judge since 05732aa was read by so
 | `test/e2e` skips no void run | Stricter, but for what is set aside. |
 | `fanout/overload.yaml` declares `over_capacity` | It could never pass, and now can. A refused viewer is owed groups from when it next asks, so **a drill cannot see a back-off that is too long**. `survivor-is-too-small` can. |
 | `scale/crowded-relay.yaml` without `spare`; `faults/clock.yaml` with joins and failovers; `soak.yaml` with `flat` | Stricter. |
-| `internal/viewer/door_test.go` is gone | As strict. Its sends are in `strain_test.go`, and its storm of handshakes in `internal/transport/lane_test.go`. |
+| `internal/viewer/door_test.go` is gone | As strict. Its sends are in `strain_test.go`, and its storm of handshakes in `internal/transport/queue_test.go`. |
 | `line_test.go` expects group 1 of a joiner on a tight line; `files_unix_test.go` admits 170 of 400, not 80 of 200, and a source | Stricter. |
 | Drill: a swap on QUIC within a stall of the recorder is set aside; `clock_error` counts in matching switches | **Looser**, but only where the recorder cannot know. A duplicate still counts, and so does any swap on TLS or at the library. |
 | `example.test.ts` times the groups | Stricter. |
 | The browser tests' bounded waits; `probe_test.go`; the fakes of `client`, `internal/session` and `internal/viewer` | The same assertions, or more. |
+
+## A fifth review
+
+The fourth review's author had changed this judge too, so somebody else read those changes, and judged 254 kept records again.
+
+| Change | As strict as the promises? |
+|---|---|
+| A group that ends while the edge is starved may be 2 s late | **No.** That covered the first group after the fault, so playback could resume after 4 s. That group now has P2's 3 s. One kept run that had passed then shows 74 breaches; `edge-starves` at c128aca, seed 21, shows none. Later groups keep the 2 s, since P2 gives them no figure, and are printed as `target`. |
+| A route may pass through a draining relay | Yes. That relay lives and forwards. Its routes must still be gone 5 s after it exits. |
+| A stock viewer on QUIC is owed nothing for 6 s after its relay was down for over 5 s | Yes. A stock client has the promises only while its own relay lives. Our libraries get no such excuse, and nor does a new connection. |
+| A swap on QUIC near a stall of the recorder is void | **Looser**, and kept: the recorder cannot know the order, and a void run is skipped, not passed. It voided 7 swaps in 5 runs, beside stalls of 117 to 191 ms. Duplicates, and swaps on TCP or at the library, still fail. |
+| A reader that stalls voids the timing findings near it | **Looser**, and kept: the order on the wire proves the stall. It voids a breach of any size, as a late timer always did, so a skipped scenario must be read. Stalls of both kinds voided 3 findings under P2, in 2 runs, and none under P3, P4 or P5. |
+| `new-path-keeps-the-source` expects `main` alone | Stricter. 05732aa fails it. |
+| `group-on-its-way-is-not-unavailable` kills the standby for 1.7 s, not 1.6 | Yes. 05732aa still fails it with the false `unavailable`. At 1.6 s the standby is back for the very start of the next group, so the case isn't the one that the script describes. That version breaks no promise either: viewers get that group from the standby. |
 
 ## Open findings
 

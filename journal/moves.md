@@ -74,14 +74,14 @@ field that an application can set and a server can read that early, and servers 
 | **Viewers mark themselves, and only they are refused** | A stock viewer costs a whole handshake, as before. |
 | Refuse viewers when many TCP handshakes are unfinished | It would notice a full network, but 300 stalled hellos a second would lock everybody out. |
 
-Each purpose has a lane, which knows how fast it has lately moved and refuses at once whoever would wait too long. In virtual time, at five
-times what the lane can take, under 1% are refused only after waiting. A TCP client that hung up meanwhile is found by a peek at its socket,
+Each purpose has a queue, which knows how fast it has lately moved and refuses at once whoever would wait too long. In virtual time, at five
+times what the queue can take, under 1% are refused only after waiting. A TCP client that hung up meanwhile is found by a peek at its socket,
 which matters most after a pause, when the backlog holds nothing else.
 
 A handshake used to be evicted after 2 s when 4,096 were in progress. Under overload that threw away paid work and looked like a crash to the
 client, so a relay took 2,000 new connections a second for ever. Now only connections that have sent no hello, and would-be peers, are evicted.
 
-**Still open.** quic-go's client sends nothing when it gives up a dial, so on QUIC the relay can't tell, and only the lane's patience bounds the waste.
+**Still open.** quic-go's client sends nothing when it gives up a dial, so on QUIC the relay can't tell, and only the queue's patience bounds the waste.
 A refusal on QUIC costs the relay a connection's state, since the hello is read inside one. Browsers can't name a purpose.
 
 ## Crowds on one machine
