@@ -88,7 +88,7 @@ var settings = []setting{
 		setList: func(s *Settings, v []string) error { s.StateTracks = v; return nil }},
 	{key: "capacity", usage: "most that viewers may be sent, as a `RATE` such as 20Gbit/s (default: by the number of cores)",
 		set: func(s *Settings, v string) (err error) { s.Capacity, err = parseRate(v); return err }},
-	{key: "egress", usage: "`RATE` of the network towards viewers, such as 10Gbit/s (default: no limit)",
+	{key: "egress", usage: "`RATE` of the network towards viewers, such as 10Gbit/s (default: learnt)",
 		set: func(s *Settings, v string) (err error) { s.Egress, err = parseRate(v); return err }},
 	{key: "drain-timeout", usage: "longest `DURATION` from SIGTERM to exit (default 30s)",
 		set: func(s *Settings, v string) (err error) {
