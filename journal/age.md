@@ -81,7 +81,7 @@ The simulator had only sources with true timestamps. Giving a quarter of them no
 | Frames that come in batches span less than their group, so the source fell behind its own numbers for ever | Measure from one start to the next |
 | A group under way at subscription, or partly backlog, taught a wrong period | It teaches nothing, and is dropped if too few frames are left to date it by |
 | A backlog before any period was known looked fresh | A silence of 2.5 s makes what follows an opening burst |
-| The 2% allowed for drift forgave a late source 400 ms in 20 s | It is held against the source while it is over 1 s late |
+| The 2% allowed for drift forgave a late source 400 ms in 20 s | It is held against the source until it has caught up, the last group of its backlog included |
 | Sound overtaken by a whole backlog was counted as at most 256 groups older | No such cap. Seen only on real processes, at a load average of 300 |
 
 A wrong turn: reversing the drift for a late source, in the anchor itself, passed 100,000 seeds. On a busy machine, where groups are uneven,

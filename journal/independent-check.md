@@ -162,7 +162,7 @@ Every change to an existing test, scenario or judge since 05732aa was read by so
 |---|---|
 | Simulator: no second's grace for `unavailable`; no excuse for a short group near a second fault, or for a joiner's age | Stricter. |
 | Simulator: a track may rest only while a sibling flows; `ended` is judged by what the relay or the ingress knew | Stricter, though a rest may now outlast its fault by a group. |
-| Simulator: a source that trails another count by under 4 s owes nothing for 20 s after that one is renumbered | **Looser.** Neither P2 nor a false `unavailable` is judged then. |
+| Simulator: a source that trails another count by under 4 s owes nothing for 20 s after that one is renumbered | **Looser**, and since removed. Seed 212586 fails without it. |
 | Simulator: up to a quarter of sources have no timestamps | A wider workload, with two holes. Such a source stalls where another would run at half speed: alone at half speed, it gets a false `too long`. Its ages don't count if it falls behind in its first two groups. |
 | `new-path-keeps-the-source` expects no visit to the standby | Stricter. It is what the script's comment always said. |
 | Drill: a late load sets findings aside, where it made the run void | Stricter under 250 ms, which now counts against the mesh. **Looser** above: a run can pass with breaches set aside, if under 2% of the time was spoilt. It lists them. |
@@ -206,9 +206,9 @@ passed when run again. The rest are in this table.
 | Finding | Scenario | Seeds |
 |---|---|---|
 | **P2:** on a crowded edge that runs a tenth of the time, 280 to 420 viewers stay too long. They skip up to three groups, and wait up to 8 s, while the other edge is idle. | `edge-starves` | 21, 23, 24 |
-| **P2, P4:** audio with a group a frame was `unavailable` for the whole life of a source that restarted from 0. | `restarts-from-zero-twice` | 21; two more runs passed |
-| **P4:** a false `too long` on lite-04, 10 s after its ingress woke. | `relays-pause` | 21; two more runs passed |
-| **P3:** lite-04 groups 50 to 250 ms over the budget, in two cases just after a backlog. | `only-relay-sleeps`, `both-stall-long`, `lagging-standby-takes-over` | 22, 23 |
+| **P2, P4:** audio with a group a frame was `unavailable` for the whole life of a source that restarted from 0. | `restarts-from-zero-twice` | 21; two more runs passed. Since fixed: its first report came after group 1. |
+| **P4:** a false `too long` on lite-04, 10 s after its ingress woke. | `relays-pause` | 21; two more runs passed. Since fixed: a joiner was judged by the group with the pause in it. |
+| **P3:** lite-04 groups 50 to 250 ms over the budget, in two cases just after a backlog. | `only-relay-sleeps`, `both-stall-long`, `lagging-standby-takes-over` | 22, 23. One cause is since fixed: the drift allowed during a backlog was not counted against its last groups. |
 | P2: a viewer with a 3 s budget loses the group in flight when its relay goes silent, and the next comes 3.3 to 4 s after the fault. | `three-at-once`, `edge-sleeps` | 22, 23, 24 |
 | P2: 1,000 viewers needed up to 3.2 s to move to two starved cores. P4: one long burst kept an edge refusing for 4 s. | `edge-crashes`, `edge-pauses`, `mesh-fails-then-an-edge` | 22 |
 | P2: a stock viewer on WebTransport still had nothing 7 s after its relay woke. | `chain-pauses` | 22 |

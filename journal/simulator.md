@@ -40,8 +40,10 @@ One more line in the generator failed 4% of them. Varying what is normal found m
 | eb026c2 | 5 |
 | bed91dc | 7 |
 | ef04914, with the strict judge and sources without timestamps | 3 |
+| f5a2da2, 7ee7f42, f61282b | 0 |
 
 Passing one range says little about the next: each fresh 50,000 seeds brought three to nine failures, with new causes.
+Seed 212586 still fails. Two sources restart from 0, 3 s apart, and the first leaves; the second is then taken to lag for 20 s.
 
 ## The strict judge
 

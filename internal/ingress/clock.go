@@ -32,7 +32,7 @@ type clock struct {
 	lateSince time.Time
 	lateBy    time.Duration // at the start of the run
 	lastLate  time.Duration
-	// forgiven is the drift allowed since the source fell far behind. It is held against
+	// forgiven is the drift allowed since the source fell behind. It is held against
 	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
 	forgiven time.Duration
 }
@@ -149,12 +149,12 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 			c.seqAt = born
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
-		if c.lastLate < paceSlack {
-			c.forgiven = 0
-		}
 	}
 	if g.numbered {
-		return born.Add(-c.forgiven)
+		born = born.Add(-c.forgiven)
+	}
+	if g.seq == c.seq && c.lastLate < lateAt {
+		c.forgiven = 0
 	}
 	return born
 }

@@ -208,8 +208,16 @@ func TestUnevenSourceIsOnTimeAgainAfterItsBacklog(t *testing.T) {
 		return age
 	}
 	play(9, interval)
-	b.wait(12 * period)
+	b.wait(12*period + period/2)
 	play(12, 0)
+	// The backlog ends halfway through a group.
+	var last int64
+	b.source.Begin(b.now, "video", seq)
+	b.sendStamped(seq, &last, frames/2, 0)
+	b.sendStamped(seq, &last, frames/2, interval)
+	b.source.End(b.now, "video", seq)
+	b.wantAge(b.now.Sub(b.hold.Copy(seq).Born), period)
+	seq++
 	b.wantAge(play(3, interval), period)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/sim/simnet"
 )
@@ -98,7 +97,7 @@ func (v *viewer) survey(counts func(*source) bool) {
 	now, served := v.Elapsed(), false
 	for i, s := range v.sources {
 		// A source that numbers its groups differently is no use to this subscription.
-		if counts(s) && !s.trailsAnotherCount() && (v.last == nil || v.track == catalog || s.numberOf(v.last.group) == int(v.last.seq)) {
+		if counts(s) && (v.last == nil || v.track == catalog || s.numberOf(v.last.group) == int(v.last.seq)) {
 			if now-v.counts[i].to > surveyEvery {
 				v.counts[i].from = now
 			}
@@ -123,15 +122,6 @@ func (v *viewer) survey(counts func(*source) bool) {
 	} else if now-v.heardAt > signalWithin {
 		v.failf("P4 silence", "neither a group nor a signal since %v", v.heardAt)
 	}
-}
-
-// trailsAnotherCount reports whether another source has lately been a few groups ahead, as
-// when both restart from 0. That is a lagging source to anybody who sees it.
-func (s *source) trailsAnotherCount() bool {
-	return slices.ContainsFunc(s.sources, func(o *source) bool {
-		ahead := time.Duration(o.formerOffset-s.offset) * s.period
-		return o != s && o.formerOffset != 0 && ahead > 0 && ahead < media.DefaultBudget && s.Elapsed()-o.renumberedAt < lateForGood
-	})
 }
 
 // siblingFlows reports whether the relay has just delivered a group of another media track.

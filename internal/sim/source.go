@@ -60,8 +60,6 @@ type source struct {
 	dead, offline, stalled, halved int
 	lag                            time.Duration
 	offset                         int // added to group numbers
-	formerOffset                   int
-	renumberedAt                   time.Duration
 	renumbered                     bool
 
 	due       int // the latest frame that is due

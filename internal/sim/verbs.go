@@ -162,7 +162,6 @@ func renumber(a *args) (do, undo func()) {
 		return func() {
 			s.kill()
 			s.revive()
-			s.formerOffset, s.renumberedAt = s.offset, s.Elapsed()
 			s.offset, s.renumbered = offset(), true
 		}
 	}
