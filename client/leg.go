@@ -162,8 +162,7 @@ func (l *leg) notice(n lite.Notice, now time.Time) {
 	l.answered = earlier(l.answered, now)
 	switch n.Kind {
 	case lite.NoticeMove:
-		l.cutOff = earlier(l.cutOff, now)
-		return
+		l.cutOff, n.Kind = earlier(l.cutOff, now), lite.NoticeAlive
 	case lite.NoticeStay:
 		l.cutOff, n.Kind = time.Time{}, lite.NoticeAlive
 	case lite.NoticeSignal:

@@ -86,7 +86,14 @@ func (s *Subscription) flowing(l *leg, born, now time.Time) {
 // keep ends the search with l as the only leg.
 func (s *Subscription) keep(l *leg) {
 	for len(s.legs) > 1 {
-		s.legs[slices.IndexFunc(s.legs, func(other *leg) bool { return other != l })].close()
+		left := s.legs[slices.IndexFunc(s.legs, func(other *leg) bool { return other != l })]
+		for _, state := range left.conn.legs {
+			// No group of a state track is ever overdue, so a starved relay would keep it.
+			if state.sub.state != nil && state.sub.channel == s.channel {
+				state.cutOff = earlier(state.cutOff, left.cutOff)
+			}
+		}
+		left.close()
 	}
 	if s.searching {
 		s.w.cfg.Logger.Info("playing", "channel", s.channel, "track", s.track, "relay", withoutQuery(l.conn.relay))

@@ -371,6 +371,25 @@ func TestAStateTrackIsRenumberedAcrossRelaysAndNeverRepeated(t *testing.T) {
 	})
 }
 
+func TestAStateTrackFollowsItsChannelFromARelayThatSentItAway(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.relays[1].with(func() { w.relays[1].catalog = "two" })
+		v := w.watch()
+		sub, err := v.Subscribe("tv", "catalog.json", client.SubscribeOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		catalog := &viewing{w: w}
+		go catalog.read(sub, false)
+		w.until(3600 * time.Millisecond)
+		w.relays[0].signal(port.CutOff) // of the video alone
+		catalog.expect(6*time.Second, "0@a:one, 1@b:two")
+		if dials, left := w.dialled(), w.relays[0].hub.Stats().Viewers; dials != 2 || left != 0 {
+			t.Errorf("dialled %d times, and the first relay has %d viewers", dials, left)
+		}
+	})
+}
+
 func TestEarlyFramesAreCutWhenTheirRelayDies(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.view(client.WatcherConfig{Delivery: client.DeliveryStream}, "video", client.SubscribeOptions{Early: true})

@@ -13,6 +13,8 @@ const (
 	adviceLead, adviceSpread = 100 * time.Millisecond, 300 * time.Millisecond
 	// stateAdviceDelay is how long those of a state track are left alone.
 	stateAdviceDelay = time.Second
+	// starvedInterval spaces a starved relay's advice, which takes CPU from the groups.
+	starvedInterval = time.Second
 )
 
 // advice is what a subscription has made of its track's being cut off.
@@ -46,6 +48,23 @@ func (s *subscription) advise(v *view) {
 		a.told = true
 		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.detail}, time.Time{}, v.due)
 	}
+}
+
+// adviseStarved sends away a viewer whose group is overdue at a starved relay, or takes
+// that back, and reports whether it spoke. A sign of life would hold the viewer until
+// the group was stale.
+func (s *subscription) adviseStarved() bool {
+	v, starved := s.track.look(), s.viewer.hub.pauses.starved.Load()
+	switch wasSent := s.sentAway.Swap(starved); {
+	case starved:
+		move := lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: "this relay is too short of CPU to keep up"}
+		s.notify(&move, time.Time{}, time.Now().Add(starvedInterval))
+	case wasSent && v.condition == port.Flowing:
+		s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.due)
+	default:
+		return false
+	}
+	return true
 }
 
 func (s *subscription) adviceTime(v *view, now time.Time) time.Time {

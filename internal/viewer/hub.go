@@ -15,6 +15,7 @@
 package viewer
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -78,6 +79,8 @@ type Hub struct {
 	slots     *slots
 	admission *admission
 	usage     *usage
+	pauses    pauses
+	stop      context.CancelFunc
 	cores     int
 	hop       uint64
 	started   time.Time // zero of the clock in notices
@@ -101,7 +104,9 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		opts.Capacity = CapacityPerCore * uint64(cores)
 	}
 	admission := newAdmission(opts)
-	return &Hub{
+	ctx, stop := context.WithCancel(context.Background())
+	h := &Hub{
+		stop:      stop,
 		edge:      edge,
 		directory: directory,
 		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}, opts.Lull),
@@ -113,6 +118,10 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		tracks:    make(map[trackKey]*track),
 		guesses:   guesses{byChannel: map[string][]*track{}, known: map[string]struct{}{}},
 	}
+	if opts.CPU != nil {
+		go h.watchPauses(ctx, opts.CPU)
+	}
+	return h
 }
 
 // Hop is this relay's id in moq-lite announcements.
@@ -138,6 +147,7 @@ func (h *Hub) Close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.closed = true
+	h.stop()
 	for _, t := range h.tracks {
 		h.drop(t)
 	}

@@ -123,19 +123,31 @@ func (s *subscription) promise(due time.Time) time.Time {
 		wait = max(overdueInterval, rationed)
 	}
 	wait = min(max(wait, overdueInterval/2), longestPromise)
+	s.setPulse(wait)
+	return time.Now().Add(wait)
+}
+
+func (s *subscription) setPulse(wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case s.over:
 	case s.pulse == nil:
-		s.pulse = time.AfterFunc(wait, s.signOfLife)
+		s.pulse = time.AfterFunc(wait, s.keepPromise)
 	default:
 		s.pulse.Reset(wait)
 	}
-	return time.Now().Add(wait)
 }
 
-// signOfLife needs no slot: it has to be on time just when the slots are late.
+// keepPromise speaks in place of a group. It needs no slot: it has to be on time just
+// when the slots are late.
+func (s *subscription) keepPromise() {
+	s.overdue.Store(true)
+	if !s.adviseStarved() {
+		s.signOfLife()
+	}
+}
+
 func (s *subscription) signOfLife() {
 	if !s.track.isState {
 		s.notify(&lite.Notice{Kind: lite.NoticeAlive}, time.Time{}, s.track.look().due)
@@ -143,6 +155,8 @@ func (s *subscription) signOfLife() {
 }
 
 func (s *subscription) vouch(g *media.Group, due time.Time) bool {
+	s.overdue.Store(false)
+	s.sentAway.Store(false)
 	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source}, g.Born, due)
 }
 
