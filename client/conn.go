@@ -168,13 +168,18 @@ func (c *conn) check(now time.Time) time.Time {
 	if c.sess == nil {
 		return time.Time{}
 	}
-	var due, refresh time.Time
-	if c.clock.asked.IsZero() && !now.Before(c.clock.refresh) {
+	// Any bytes count: on a slow line a notice waits behind a group.
+	heard := started.Add(time.Duration(c.heard.Load()))
+	var due time.Time
+	refresh := c.clock.refresh
+	for _, l := range c.legs {
+		refresh = earlier(refresh, l.checkUp(heard))
+	}
+	if !now.Before(refresh) {
 		c.ask(now)
 	}
-	if c.clock.asked.IsZero() {
-		refresh = c.clock.refresh
-	} else {
+	if !c.clock.asked.IsZero() {
+		refresh = time.Time{}
 		due = c.clock.asked.Add(answerGrace + c.sess.RTT())
 		if !c.clock.known() {
 			due = c.dialled.Add(dialTimeout) // the search's patience covers a first answer
@@ -187,8 +192,6 @@ func (c *conn) check(now time.Time) time.Time {
 		c.silent = false
 		return refresh
 	}
-	// Any bytes count: on a slow line a notice waits behind a group.
-	heard := started.Add(time.Duration(c.heard.Load()))
 	due = later(due, heard)
 	// It may have died just after it was last heard, and a move has to end in time.
 	latest := later(heard.Add(resumeWithin-crowdedMove-2*c.w.handshake), due.Add(silenceGrace/2))

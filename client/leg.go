@@ -49,6 +49,20 @@ func (l *leg) doubted() bool {
 	return !l.conn.usable() || !l.cutOff.IsZero() || l.verdict == lite.CodeUnavailable
 }
 
+// checkUp returns when to ask whether the relay lives, or the zero time. With a tight
+// budget, a death that shows only when the group is due costs that group. The next one
+// makes up for a late death in time, so one question rules out an early one. That is
+// cheaper than less patience, which would cost dials.
+func (l *leg) checkUp(heard time.Time) time.Time {
+	const tight, margin = 1500 * time.Millisecond, 100 * time.Millisecond
+	s := l.sub
+	early := l.promise.Add(s.period - resumeWithin)
+	if l.promise.IsZero() || s.budget-s.period >= tight || !heard.Before(early) || !early.Before(l.promise) {
+		return time.Time{}
+	}
+	return early.Add(margin)
+}
+
 // subscribe sends a request, on a connection that is up.
 func (l *leg) subscribe(now time.Time) {
 	c, s := l.conn, l.sub

@@ -106,6 +106,7 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 		return nil, ctx.Err()
 	}
 	r := w.relays[addr[0]-'a']
+	time.Sleep(r.distance)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.down {
@@ -138,6 +139,8 @@ type relay struct {
 	store  *auth.Store
 	hub    *viewer.Hub
 	server *session.Server
+
+	distance time.Duration // added to each dial
 
 	mu      sync.Mutex
 	down    bool

@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+// This world's groups are whole 1.5 s after they begin, so this leaves 0.8 s.
+var tightBudget = client.SubscribeOptions{Budget: 2300 * time.Millisecond}
+
+func TestATightBudgetResumesWithinThreeSecondsOfSilence(t *testing.T) {
+	for at := 3600 * time.Millisecond; at < 5500*time.Millisecond; at += 130 * time.Millisecond {
+		for _, delivery := range []client.Delivery{client.DeliveryWhole, client.DeliveryStream} {
+			t.Run(fmt.Sprint(at, delivery), func(t *testing.T) {
+				inWorld(t, 2, func(w *world) {
+					w.relays[1].distance = 600 * time.Millisecond
+					v := w.view(client.WatcherConfig{Delivery: delivery}, "video", tightBudget)
+					w.until(at)
+					w.relays[0].freeze(time.Hour)
+					w.until(at + 3*time.Second)
+					v.mu.Lock()
+					defer v.mu.Unlock()
+					if !slices.ContainsFunc(v.story, func(word string) bool { return strings.HasSuffix(word, "@b") }) {
+						t.Errorf("got only %v", v.story)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestATightBudgetLeavesNoRelayThatIsMerelyLate(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		v := w.view(client.WatcherConfig{}, "video", tightBudget)
+		w.until(4600 * time.Millisecond)
+		w.relays[0].freeze(600 * time.Millisecond) // it holds up the question
+		w.until(7490 * time.Millisecond)
+		w.relays[0].freeze(200 * time.Millisecond) // and this the group
+		v.expect(10*time.Second, "100@a, 101@a, 102@a, 103@a, 104@a")
+		if n := w.dialled(); n != 1 {
+			t.Errorf("dialled %d times", n)
+		}
+	})
+}
