@@ -40,10 +40,16 @@ One more line in the generator failed 4% of them. Varying what is normal found m
 | eb026c2 | 5 |
 | bed91dc | 7 |
 | ef04914, with the strict judge and sources without timestamps | 3 |
-| f5a2da2, 7ee7f42, f61282b | 0 |
+| f5a2da2, 7ee7f42, f61282b, f0cc2dc | 0 |
+| f0cc2dc, from seed 2,000,000, which no fix had seen | 4 |
 
-Passing one range says little about the next: each fresh 50,000 seeds brought three to nine failures, with new causes.
-Seed 212586 still fails. Two sources restart from 0, 3 s apart, and the first leaves; the second is then taken to lag for 20 s.
+Passing one range says little about the next: fresh ranges kept bringing new causes. These are not fixed:
+
+| Seeds | Rule | Needs |
+|---|---|---|
+| 212586, 2064264, 2083663 | P2, P4 | Two counts from 0, seconds apart, at two sources or around a muted track. The later is taken to lag the earlier, for up to 20 s. |
+| 2023514 | P3, by 3 ms | A lone source without timestamps, 2.1 s late, with 35 ms of jitter. |
+| 2067130 | P2 | A standby that lags by 1.05 s stays active while a source that flapped waits out its hold. Groups keep coming every 2 s. |
 
 ## The strict judge
 
