@@ -51,7 +51,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 	}
 	u.RawQuery = query.Encode()
 
-	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP}
+	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(purpose == transport.Move)}
 	if m.Sockets != nil && (u.Scheme == "moql" || u.Scheme == "moqt" || u.Scheme == "https") {
 		dialer = &m.Sockets.dialer
 	}

@@ -15,13 +15,23 @@ const (
 	connectAgain = 200 * time.Millisecond
 )
 
-// dialTCP opens a connection. If that is slow it tries a second, and keeps the first to open.
-func (m *Mesh) dialTCP(ctx context.Context, network, addr string) (net.Conn, error) {
+// dialTCP returns the function that opens a connection. For a viewer that is in a
+// hurry it tries a second if that is slow, and keeps the first to open.
+func (m *Mesh) dialTCP(hurry bool) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		return m.openTCP(ctx, network, addr, hurry)
+	}
+}
+
+func (m *Mesh) openTCP(ctx context.Context, network, addr string, hurry bool) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	dial := m.Dial
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
+	}
+	if !hurry {
+		return dial(ctx, network, addr)
 	}
 	type result struct {
 		conn net.Conn

@@ -40,16 +40,31 @@ func read[T any](e *engine, get func(*core.Node) T) T {
 }
 
 func (e *engine) run(ctx context.Context) {
-	ticker := time.NewTicker(core.TickEvery)
-	defer ticker.Stop()
+	timer := time.NewTimer(core.TickEvery)
+	defer timer.Stop()
 	for {
 		select {
-		case <-ticker.C:
-			e.do((*core.Node).Tick)
+		case <-timer.C:
+			var began time.Time
+			e.do(func(n *core.Node, now time.Time) {
+				began = now
+				n.Tick(now)
+			})
+			timer.Reset(restAfter(time.Since(began)))
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// restAfter returns how long to leave the lock to links and sources after a tick
+// that took so long. When every track is in trouble, each tick looks at them all,
+// and back to back they would keep out the very frames that end the trouble.
+func restAfter(tick time.Duration) time.Duration {
+	// The node takes a longer gap between ticks for a pause.
+	const share, longestGap = 4, 80 * time.Millisecond
+	gap := min(max(share*tick, core.TickEvery), longestGap)
+	return max(gap-tick, tick)
 }
 
 func (e *engine) LinkUp(peer string, cost uint32) {
