@@ -60,6 +60,11 @@ type entry struct {
 	at   time.Duration
 }
 
+func entryOf(m wire.Message, at time.Duration) entry {
+	f, _ := m.(wire.Frame)
+	return entry{msg: m, size: len(f.Data), at: at}
+}
+
 // refusable reports whether m may be turned away.
 func refusable(m wire.Message) bool {
 	switch m.(type) {
@@ -72,15 +77,9 @@ func refusable(m wire.Message) bool {
 
 // push adds a message of a feed, or reports false if it refuses it.
 func (q *queue) push(id wire.FeedID, m wire.Message, now time.Duration) bool {
-	e := entry{msg: m, at: now}
 	b := q.feeds[id]
-	switch m := m.(type) {
-	case wire.Frame:
-		e.size = len(m.Data)
-	case wire.Abort:
-		if b != nil && b.refused {
-			q.dropGroup(b, m.Slot)
-		}
+	if abort, ok := m.(wire.Abort); ok && b != nil && b.refused {
+		q.dropGroup(b, abort.Slot)
 	}
 	if refusable(m) && q.over(b, now) {
 		if b != nil {
@@ -88,7 +87,7 @@ func (q *queue) push(id wire.FeedID, m wire.Message, now time.Duration) bool {
 		}
 		return false
 	}
-	q.add(id, e)
+	q.add(id, entryOf(m, now))
 	return true
 }
 

@@ -108,9 +108,11 @@ type mediaSender struct {
 	timer    *time.Timer // ends the lingering, or a wait for the governor
 	governor *governor   // shared by the link's lanes
 	spacing  time.Duration
+	inbox    inbox
 
 	mu      sync.Mutex
 	queue   queue
+	spare   []letter
 	window  window
 	taken   uint64        // messages that have left the queue
 	haste   haste         // of the most pressing that is queued
@@ -128,14 +130,29 @@ func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
 }
 
 func (s *mediaSender) send(id wire.FeedID, m wire.Message) (taken bool, err error) {
+	if s.inbox.put(id, m, s.lane.clock.now()) {
+		s.dirty.Store(true)
+		return true, nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queue.notices >= maxNotices {
+	s.inbox.setClosed(true)
+	if s.sort(); s.queue.notices >= maxNotices {
 		return true, errOverflow
 	}
 	s.haste = max(s.haste, hasteOf(m))
 	s.dirty.Store(true)
 	return s.queue.push(id, m, s.lane.clock.now()), nil
+}
+
+// sort moves what is in the inbox to the queue. The caller holds s.mu.
+func (s *mediaSender) sort() {
+	letters, pressing := s.inbox.empty(s.spare)
+	for _, l := range letters {
+		s.queue.add(l.id, entryOf(l.msg, l.at))
+	}
+	clear(letters)
+	s.spare, s.haste = letters, max(s.haste, pressing)
 }
 
 // haste is how long a message may wait for company.
@@ -163,10 +180,11 @@ func hasteOf(m wire.Message) haste {
 
 // wait returns how long what is queued should wait. The caller holds s.mu.
 func (s *mediaSender) wait(now time.Duration) time.Duration {
-	switch {
-	case s.haste == atOnce || s.queue.bytes >= writeSize:
+	bytes, pressing := s.inbox.pending()
+	switch bytes, pressing = bytes+s.queue.bytes, max(pressing, s.haste); {
+	case pressing == atOnce || bytes >= writeSize:
 		return 0
-	case s.haste == soon || s.queue.bytes >= worthWriting:
+	case pressing == soon || bytes >= worthWriting:
 		return s.wroteAt + s.spacing - now
 	default:
 		return linger
@@ -219,6 +237,7 @@ func (s *mediaSender) tick(beat bool) {
 func (s *mediaSender) remove(id wire.FeedID) []entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.sort()
 	entries, fence := s.queue.remove(id), entry{msg: wire.Fence{Count: s.taken}, at: s.lane.clock.now()}
 	if len(entries) > 0 {
 		fence.at = entries[0].at
@@ -230,6 +249,7 @@ func (s *mediaSender) remove(id wire.FeedID) []entry {
 func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.sort()
 	for _, e := range entries {
 		s.queue.add(id, e)
 	}
@@ -238,14 +258,15 @@ func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
 func (s *mediaSender) queued() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.queue.bytes
+	bytes, _ := s.inbox.pending()
+	return bytes + s.queue.bytes
 }
 
 // take puts the messages for one write in out, and reports whether more should follow at once.
 func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.wakeAt != 0 {
+	if s.sort(); s.wakeAt != 0 {
 		s.wakeAt = 0
 		s.timer.Stop()
 	}
@@ -259,6 +280,7 @@ func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
 	}
 	out = s.queue.take(out[:0], writeSize, !held)
 	s.taken += uint64(len(out))
+	s.inbox.setClosed(s.queue.entries > 0)
 	warming := s.window.warming(now) && !held
 	switch {
 	case len(out) > 0:
