@@ -79,27 +79,37 @@ func (s *Subscription) flowing(l *leg, born, now time.Time) {
 		}
 	}
 	if !l.doubted() {
-		s.keep(l)
+		s.keep(l, now)
 	}
 }
 
 // keep ends the search with l as the only leg.
-func (s *Subscription) keep(l *leg) {
+func (s *Subscription) keep(l *leg, now time.Time) {
 	for len(s.legs) > 1 {
 		left := s.legs[slices.IndexFunc(s.legs, func(other *leg) bool { return other != l })]
-		for _, state := range left.conn.legs {
-			// No group of a state track is ever overdue, so a starved relay would keep it.
-			if state.sub.state != nil && state.sub.channel == s.channel {
-				state.cutOff = earlier(state.cutOff, left.cutOff)
-			}
-		}
 		left.close()
+		if s.state == nil {
+			s.bringState(left.conn, l.conn, now)
+		}
 	}
 	if s.searching {
 		s.w.cfg.Logger.Info("playing", "channel", s.channel, "track", s.track, "relay", withoutQuery(l.conn.relay))
 	}
 	s.search = search{legs: s.legs, deadline: s.deadline, due: s.due, spread: s.spread}
 	s.w.home = l.conn
+}
+
+// bringState moves the channel's state tracks after its media. No group of theirs is
+// ever overdue, so they would keep a connection to a starved relay, and not see it die.
+func (s *Subscription) bringState(from, to *conn, now time.Time) {
+	for _, l := range slices.Clone(from.legs) {
+		if state := l.sub; state.state != nil && state.channel == s.channel && l.proven {
+			l.close()
+			if !slices.ContainsFunc(state.legs, func(l *leg) bool { return l.conn == to }) {
+				state.try(to, now)
+			}
+		}
+	}
 }
 
 // lost drops a leg whose connection or request failed.
@@ -213,7 +223,7 @@ func (s *Subscription) seek(now time.Time) time.Time {
 		}
 		if s.state != nil && l.proven && s.searching {
 			s.deadline = time.Time{} // a false alarm, and no group will come to say so
-			s.keep(l)
+			s.keep(l, now)
 			return time.Time{}
 		}
 		until := s.patience(l, pending)

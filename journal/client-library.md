@@ -48,6 +48,45 @@ So no policy meets the target there, and only having the connection already does
 and so the open files, of every relay, while real viewers do their own share of the handshake on their own machines. That choice is not backed by a measurement
 across machines, and should be reversed if one shows misses.
 
+## A starved relay
+
+On a crowded edge that ran 20 ms in every 200, hundreds of viewers skipped groups while the other edge was idle. It showed only on a loaded
+machine, so the edge's share was cut further to bring it out. A trace of the notices gave the cause: the relay had the group, the viewer's turn
+was a second or two away, and the sign of life promised the track's *next* group, 2 s off. So the relay kept every promise while the group went stale.
+Advice that the track is cut off did not help, since the groups did reach the relay, and that advice waits for a slot too.
+
+| Option | Outcome |
+|---|---|
+| Short promises, or a move, for any viewer whose group has waited long | Not built. An overloaded mesh would dial on every group; see [overload.md](overload.md). |
+| Tell starved from busy, and then advise a move in place of the sign of life | Chosen. It costs no more writes, and needs no slot. |
+
+A relay is starved once a 25 ms heartbeat has lost 400 ms more than it has had, while the process used under a quarter of its cores. One
+pause counts for 250 ms at most. A busy relay's timers are late too, but its cores are in use. Only viewers whose group is overdue are told.
+
+P2 findings in `TestCrowds/edge-starves`, with the time awake shortened, on a shared machine. The judge was made stricter after the first column's runs.
+
+| Awake in 200 ms | Seed | Before | With the advice | And state tracks follow |
+|---|---|---|---|---|
+| 10 ms | 23 | 296 | 0 | 0 |
+| 7 ms | 21 | 100 | 0 | 0 |
+| 5 ms | 23 | 479 | 0 | 0 |
+| 3 ms | 24 | 3 | 9, 0, 12 | 37, 0 |
+
+At 3 ms most viewers take the relay for silent. Their catalogs stayed behind, on QUIC connections that the relay then timed out, and when the other edge
+crashed the dead connection stood in the way of a new one. So state tracks now follow their channel's media, over the connection that it already has.
+
+What is left, at less than the scenario's 20 ms: at 3 ms the advice itself can take over a second to go out. At 10 ms the edge refused 45 stock joiners
+as overloaded in one run (91 before), which the judge counts against P4. At 7 ms one stock viewer once got a group 4.04 s old, probably
+from a pause between the relay's last look at the age and its write.
+
+## A tight budget
+
+With a 3 s budget, a relay's silence shows 240 ms after the group is due, and a relay that must fetch the channel took 420 ms more. With a source that lags by
+400 ms the group was then stale, and the next came up to 4 s after the fault. Less patience could save 100 ms at most, and would cost dials.
+
+Only an early death breaks the promise: after a late one, the next group is within 3 s anyway. So a viewer with under 1.5 s to spare asks the time once a group, about
+1 s before it is due, and the usual wait for an answer does the rest. With the default budget and groups of up to 2.5 s, nothing is asked.
+
 ## Wrong guesses
 
 - **A relay that answers will deliver or refuse.** It holds a request for a channel that it lacks for 3 to 6 s, so the search stopped at
