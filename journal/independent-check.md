@@ -205,11 +205,11 @@ passed when run again. The rest are in this table.
 
 | Finding | Scenario | Seeds |
 |---|---|---|
-| **P2:** on a crowded edge that runs a tenth of the time, 280 to 420 viewers stay too long. They skip up to three groups, and wait up to 8 s, while the other edge is idle. | `edge-starves` | 21, 23, 24 |
+| **P2:** on a crowded edge that runs a tenth of the time, 280 to 420 viewers stay too long. They skip up to three groups, and wait up to 8 s, while the other edge is idle. Fixed since; see [client-library.md](client-library.md#a-starved-relay). | `edge-starves` | 21, 23, 24 |
 | **P2, P4:** audio with a group a frame was `unavailable` for the whole life of a source that restarted from 0. | `restarts-from-zero-twice` | 21; two more runs passed. Since fixed: its first report came after group 1. |
 | **P4:** a false `too long` on lite-04, 10 s after its ingress woke. | `relays-pause` | 21; two more runs passed. Since fixed: a joiner was judged by the group with the pause in it. |
 | **P3:** lite-04 groups 50 to 250 ms over the budget, in two cases just after a backlog. | `only-relay-sleeps`, `both-stall-long`, `lagging-standby-takes-over` | 22, 23. One cause is since fixed: the drift allowed during a backlog was not counted against its last groups. |
-| P2: a viewer with a 3 s budget loses the group in flight when its relay goes silent, and the next comes 3.3 to 4 s after the fault. | `three-at-once`, `edge-sleeps` | 22, 23, 24 |
+| P2: a viewer with a 3 s budget loses the group in flight when its relay goes silent, and the next comes 3.3 to 4 s after the fault. Fixed since; see [client-library.md](client-library.md#a-tight-budget). | `three-at-once`, `edge-sleeps` | 22, 23, 24 |
 | P2: 1,000 viewers needed up to 3.2 s to move to two starved cores. P4: one long burst kept an edge refusing for 4 s. | `edge-crashes`, `edge-pauses`, `mesh-fails-then-an-edge` | 22 |
 | P2: a stock viewer on WebTransport still had nothing 7 s after its relay woke. | `chain-pauses` | 22 |
 | P1, or the recorder: a stock viewer on WebTransport finished two groups out of order, by a little over 100 ms. | `both-stall-long`, `edge-is-cut-off` | 23, 24 |
