@@ -151,7 +151,8 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
 	at := c.doneAt.Add(s.edge.span(c.done, seq))
 	if s.edge.steady { // c.done may have been cut short
-		if next := c.report.Born.Add(s.edge.span(c.report.Head, seq+1) - s.frameTime); next.After(at) {
+		// Without timestamps, a group is born with its first batch, and its last comes a gap before the next.
+		if next := c.report.Born.Add(s.edge.span(c.report.Head, seq+1) - max(s.frameTime, c.report.Gap)); next.After(at) {
 			return next
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	longGrace  = overdueAfter
 	// playersWait bounds a grace. It runs from the group's end at the earliest source.
 	playersWait = 800 * time.Millisecond
+	// longestWait is the same, from when a rival had the group. It holds however long the
+	// active route has taught us that it needs, and leaves playback within 3 s of the last group.
+	longestWait = 900 * time.Millisecond
 	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
 	hopelessAfter = 700 * time.Millisecond
 	// settleFor is how long after a change of source a stale group is no reason for another.
@@ -86,7 +89,8 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
 	}
 	born, known := s.began(c, s.awaited(c))
-	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait))
+	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait)) &&
+		now.Before(s.finishedAt(rival, theirs.Seq).Add(longestWait))
 }
 
 // borrows reports whether the active route keeps its place though another path to its
