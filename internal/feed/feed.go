@@ -247,7 +247,7 @@ func (f *Feed) publish() {
 		report.Doubt = true
 	}
 	if f.local() {
-		report.Lag = f.lag.now
+		report.Lag = f.lag.reported(report.Lag)
 	}
 	if report == f.report {
 		return

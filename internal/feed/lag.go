@@ -22,6 +22,18 @@ type lag struct {
 	now   time.Duration
 }
 
+// farthestSkew is the most that a source can be behind another and have restarted with it.
+const farthestSkew = time.Second
+
+// reported is the lag to pass on, given the ingress's own word. A count that it saw
+// restart from nothing has been dated from its first frame, and trails no other count.
+func (l *lag) reported(own time.Duration) time.Duration {
+	if own == wire.NoLag && (l.now == 0 || l.now > farthestSkew) {
+		return own
+	}
+	return l.now
+}
+
 // update takes the edges' word, 0 if they have none, and the source's progress.
 func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 	switch {

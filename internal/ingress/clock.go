@@ -27,6 +27,9 @@ type clock struct {
 	first  time.Duration
 	frames int  // in that group, once it is whole
 	fresh  bool // no group has begun in this life
+	// restarted: the count was seen to go back to nothing. It is the source's own, so
+	// trailing another's is no sign of being late.
+	restarted bool
 
 	// The run of groups that have all been about equally late.
 	lateSince time.Time
@@ -94,8 +97,8 @@ func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 
 // begin takes a group's first frame, and returns when the group was born.
 func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
-	if c.fresh && g.seq <= c.seq && (g.seq <= 1 || c.seq-g.seq > maxReplay) {
-		c.seqAt = time.Time{} // the new life counts afresh
+	if c.fresh && (min(g.seq, c.seq) <= 1 || c.seq > g.seq+maxReplay) {
+		c.seqAt = time.Time{} // the new life counts afresh, or the old count had barely begun
 	}
 	if c.fresh && now.Sub(c.heardAt) > LateForGood {
 		c.seqAt = time.Time{} // it was away for longer than a late source has to wait
@@ -119,8 +122,9 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		c.stampAt, c.stamp, c.lateSince, born = now, g.first, time.Time{}, now
 	}
 	if g.numbered && g.seq > c.seq {
-		c.forgiven += time.Duration(g.seq-c.seq) * k.drift()
+		c.forgiven += time.Duration(g.seq-c.seq) * (k.drift() + k.period/stampDrift)
 	}
+	c.restarted = g.seq <= 1 && c.seq > g.seq+1 || c.restarted && g.seq <= c.seq+maxNumberStep
 	c.seq, c.seqAt, c.first, c.frames, c.fresh = g.seq, born, g.first, 0, false
 	return born
 }

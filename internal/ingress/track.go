@@ -194,6 +194,9 @@ func (k *track) announce(now time.Time, g *group) {
 		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
 		k.reportCadence(now)
 	}
+	if r.Lag = 0; k.clock.restarted {
+		r.Lag = wire.NoLag
+	}
 	if first || g.seq > r.Head {
 		// The report of the last group's end already implies that the next has begun.
 		expected := !first && r.Whole && g.seq == r.Head+1

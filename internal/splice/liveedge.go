@@ -203,6 +203,8 @@ func (s *Splicer) align(now time.Time) {
 	e := &s.edge
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return now.Sub(k.progress) > witnessFor })
 
+	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.superseded(now, k) })
+
 	reference, far := s.output.last, farFromHistory
 	if !s.output.started {
 		best := s.bestProgressing(now)
@@ -224,6 +226,22 @@ func (s *Splicer) align(now time.Time) {
 			k.misaligned = false // its own groups come as they please
 		}
 	}
+}
+
+// superseded reports whether k has stopped, and the only sources that go on have restarted
+// from nothing since its count did. They are not late by it.
+func (s *Splicer) superseded(now time.Time, k *clock) bool {
+	found := false
+	for _, c := range s.candidates {
+		if !s.progressing(now, c) || c.clock.misaligned {
+			continue
+		}
+		at, known := s.edge.bornBy(k, c.clock.seq)
+		if found = c.report.Lag == wire.NoLag && known && c.clock.born.Sub(at) > workingSlack; !found {
+			return false
+		}
+	}
+	return found && now.Sub(k.progress) > s.edge.likelyPeriod()+workingSlack
 }
 
 // bestProgressing returns the best-ranked route whose source is getting on,

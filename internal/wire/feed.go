@@ -78,7 +78,7 @@ type Report struct {
 	Period time.Duration // usual length of a group, 0 if unknown; whole µs
 	Gap    time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
 	Steady bool          // groups keep to Period, so numbers tell the time
-	Lag    time.Duration // how far the ingress has been told that it trails another source; whole ms
+	Lag    time.Duration // how far the ingress has been told that it trails another source, or NoLag if its count is its own; whole ms
 }
 
 // The messages below travel downstream, on a media connection, and keep their
