@@ -90,6 +90,19 @@ the pessimism built up during a backlog and then kept itself going, and the inde
 Two limits remain. Without timestamps, half speed is the same as longer groups, and after four of them the ingress believes that.
 And a source that falls behind within its first two groups at an ingress is not seen to. Another source's numbers expose both.
 
+## Restarts from 0
+
+Two encoders that restart from 0 three seconds apart look like one count with a source 3 s late. When the first then died, the second was
+served in part or not at all for 20 s, even to viewers who had just been told to subscribe anew to it.
+
+An edge that saw the restart can't mend this alone, since another that joined later reports the lag to the ingress. So the ingress
+decides. A count that it saw go back to 0 or 1 is reported with the value for "no lag", which older relays read as 1 ms. An edge
+forgets a stopped count that leads every working source by over 1 s, if all of those say so.
+
+The price: aligned encoders that restart together, one of them over 1 s late from its first frame, look the same. Once the earlier has
+stopped, the later is taken to be live without the 20 s wait. One that falls behind after the restart is still dated by its ingress.
+An ingress that was not subscribed across the restart knows nothing, and the later count is then still taken to lag.
+
 ## One record of lost sources
 
 Each splicer kept a ledger of its sources beside routing's record of losses. The ledger is gone. A track keeps one flag, that the last source

@@ -42,14 +42,16 @@ One more line in the generator failed 4% of them. Varying what is normal found m
 | ef04914, with the strict judge and sources without timestamps | 3 |
 | f5a2da2, 7ee7f42, f61282b, f0cc2dc | 0 |
 | f0cc2dc, from seed 2,000,000, which no fix had seen | 4 |
+| 6d02517, from seed 5,000,000, which no fix had seen | 0 |
 
-Passing one range says little about the next: fresh ranges kept bringing new causes. These are not fixed:
+Passing one range says little about the next: fresh ranges kept bringing new causes. The last five, each now a script:
 
-| Seeds | Rule | Needs |
-|---|---|---|
-| 212586, 2064264, 2083663 | P2, P4 | Two counts from 0, seconds apart, at two sources or around a muted track. The later is taken to lag the earlier, for up to 20 s. |
-| 2023514 | P3, by 3 ms | A lone source without timestamps, 2.1 s late, with 35 ms of jitter. |
-| 2067130 | P2 | A standby that lags by 1.05 s stays active while a source that flapped waits out its hold. Groups keep coming every 2 s. |
+| Seed | Rule | Cause | Fix |
+|---|---|---|---|
+| 212586, 2083663 | P2, P4 | Two sources restarted from 0, seconds apart. The later was taken to lag the earlier. | The ingress says that the count is its own; see [age](age.md#restarts-from-0). |
+| 2064264 | P2 | A track was muted in group 0 of one count, and next seen at group 8 of another. | A count that had barely begun dates no later life, as at the edge. |
+| 2023514 | P3, by 3 ms | A late source without timestamps was forgiven 0.1% for its clock, 18 ms in all. | That is held against it too. The error of its learnt period remains. |
+| 2067130 | P2 | A source 1.05 s late stayed active. The first guess was the failback's hold. In fact its rival's batches had no timestamps, so their end was put 160 ms late, and the laggard had taught a long transit. | A group ends a gap before the next begins, and one that a rival has waits at most 900 ms. |
 
 ## The strict judge
 
@@ -66,6 +68,17 @@ The judge's excuses were removed together, and 35 of 15,000 seeds failed.
 
 [The manual](../docs/simulator.md#what-is-checked) lists what is still not demanded. Telling a restarted relay of earlier losses would
 close one of those, at the price of tombstones and a new protocol version.
+
+## The remaining excuses, against the promises
+
+Each was removed in turn, to see what it hides. None is as strict as its promise.
+
+| Excuse | Against the promise | Without it |
+|---|---|---|
+| An earlier source sets the age for only 20 s | Laxer in the letter, by at most the skew: P3 names no limit. It fits the exception for a source that is late for good. The code allowed 20 s less two groups, and now allows the full 20 s. | With no limit, 2 of 6,000 seeds fail, by 11 and 96 ms, over 20 s after the earlier source stopped. |
+| A source without timestamps never runs at half speed | Laxer: P3 and P4 make no such exception. The generator also leaves it out beside a healthy standby, where a relay can tell. | 2 of 6,000 fail with a false `too long`, both with no other source alive. That is a real breach of P4. |
+| It owes no age in its first two groups at an ingress | Laxer, but narrow: a calm run, another source or an earlier group on time still makes the age due. | 0 of 30,000. The generator seldom strikes that early, so this shows little. |
+| No blame for `ended` if the edge and the last ingress both restarted after the loss | Laxer: P4 has no exception. The code also excuses a connection that never counted at either relay: one under 3 s old, or out of reach. | 10 of 30,000. Shrunk, three have a source out of reach, and seven have one that came back from a clean exit just as `ended` was sent. None has a lost source, so these seeds don't test the double restart. |
 
 ## Where the simulator was wrong
 

@@ -243,7 +243,7 @@ func (v *viewer) leadingSkew(d *delivery) time.Duration {
 	skew, dist := max(v.latest, d.source.shownSkew()), v.Shortest(v.relay.Host, (*simnet.Link).Working)
 	for _, s := range v.sources {
 		counted := s.tracks[v.track].countedAt
-		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood-2*v.period
+		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood
 		calm := len(v.struck) == 0 && dist[s.host.Index].Hops >= 0
 		if s == d.source && s.healthy(v.track) || (lately || calm) && s.numberOf(d.group) == int(d.seq) {
 			skew = min(skew, s.shownSkew())
