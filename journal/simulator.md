@@ -76,9 +76,49 @@ Each was removed in turn, to see what it hides. None is as strict as its promise
 | Excuse | Against the promise | Without it |
 |---|---|---|
 | An earlier source sets the age for only 20 s | Laxer in the letter, by at most the skew: P3 names no limit. It fits the exception for a source that is late for good. The code allowed 20 s less two groups, and now allows the full 20 s. | With no limit, 2 of 6,000 seeds fail, by 11 and 96 ms, over 20 s after the earlier source stopped. |
-| A source without timestamps never runs at half speed | Laxer: P3 and P4 make no such exception. The generator also leaves it out beside a healthy standby, where a relay can tell. | 2 of 6,000 fail with a false `too long`, both with no other source alive. That is a real breach of P4. |
+| A source without timestamps never runs at half speed | Laxer: P3 and P4 make no such exception. The generator also leaves it out beside a healthy standby, where a relay can tell. | 5 of 20,000 fail with a false `too long`, a real breach of P4. One of them also breaks P2. [Neither is fixed](#half-speed-without-timestamps). |
 | It owes no age in its first two groups at an ingress | Laxer, but narrow: a calm run, another source or an earlier group on time still makes the age due. | 0 of 30,000. The generator seldom strikes that early, so this shows little. |
 | No blame for `ended` if the edge and the last ingress both restarted after the loss | Laxer: P4 has no exception. The code also excuses a connection that never counted at either relay: one under 3 s old, or out of reach. | 10 of 30,000. Shrunk, three have a source out of reach, and seven have one that came back from a clean exit just as `ended` was sent. None has a lost source, so these seeds don't test the double restart. |
+
+## Half speed without timestamps
+
+Two breaches are open, and the generator still hides both: `fault` in `internal/sim/random.go` writes `stall` for `halve`
+if the source is `unstamped`. At 4b6ffd3 without that exception, seeds 3072, 4526, 9154, 10795 and 12736 of the first 20,000 fail.
+
+**A false `too long` (P4).** Frames are stamped as they arrive, so 2 s groups at half speed measure 4 s. The ingress reports that
+period, and the splicer finds it over the budget. The right signal is `unavailable`. `hitless play` exits on `too long`, so it
+does not resume when the source recovers.
+
+```
+links a-b
+source main a unstamped
+4s halve main for 30s
+16s watch b budget 3500ms
+```
+
+Here the track is first pulled during the fault. The ingress sees just what a healthy source with 4 s groups and half the frame
+rate would send, and for that source `too long` is the documented signal. So no better estimate of the period can fix it.
+
+| Option | Result |
+|---|---|
+| No `too long` once the track has delivered a group | Fixes 3072 and 9154. The other three still fail. |
+| Never `too long`, as an experiment | 1 of 20,000 fails, by the P2 breach below. It takes away a documented signal, from sources with timestamps too. |
+| Report that the timestamps are arrival times, and for such a source say `unavailable`, with both figures | Not built, and the likely fix. Version 1 of the protocol refuses unknown flags in `Progress`, so a rolling upgrade needs a version 2. The timescale is no marker, as a real source may use the same one. `internal/viewer` has two checks of its own that need the flag too. A lite-04 source whose groups really are too long would change signal. |
+
+**A healthy standby is taken to be late (P2).** This is seed 4526, shrunk for the other rule:
+
+```
+links delay 3ms r2-r0:0
+source main r2 cost 2 skew 154ms unstamped
+source spare r0 cost 2 skew 369ms jitter 35ms
+1.768s watch r2
+12.447s halve main jump for 15.336s
+12.468s crash r2 for 531ms
+```
+
+The viewer plays from `spare` until `main` recovers with a jump. Then `spare` is told that it lags by 4.25 s and 2.25 s for its last
+two groups, its whole group is cut, and nothing has resumed 3 s after the last group was due. Those lags are what `liveEdge.bornBy` gives
+if it counts back from the new number of `main` by a period of 4 s, the one learnt at half speed. No fix has been tried.
 
 ## Where the simulator was wrong
 
