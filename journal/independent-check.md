@@ -191,7 +191,28 @@ The fourth review's author had changed this judge too, so somebody else read tho
 
 ## Open findings
 
-On 32 cores shared with other work, at load averages of 50 to 150. Each seed is all 51 scenarios.
+At 8b9e1df, with seed 31, 50 of the 51 scenarios passed, **one failed** and none was void. That was one run on 32 cores, with
+`TestPromises` eight at a time beside two processes of `TestCrowds`. The recorder never ran late, and the 13 crowds had no finding of any kind.
+
+**P2 is breached in `both-stall`, on the lite-04 video channel.** Both sources stall for 13 s and send their backlogs at 37 s. From 38.7 s
+they end every group on time, and the edges stay with the earlier one. Three viewers on one edge then each skip a group:
+
+| Viewer | Budget | The skipped group ended at | Gap between deliveries |
+|---|---|---|---|
+| Library, whole groups | 3 s | 40.7 s | 4 s |
+| Library, stream | 4 s, the default | 42.7 s | 4 s |
+| Stock lite-04, stream | 4 s, the default | 42.7 s | 4 s |
+
+Viewers of whole groups with a 4 s budget got both groups from that edge, 2 s old. Since a stock viewer is among the three, the edge
+dropped at least that group. The cause was not traced; an age that is overstated after a backlog without timestamps would fit. Seed 4 once
+showed a [similar skip](age.md), whose fix does not cover this one.
+
+P2 allows the other six findings, though those players would freeze. Viewers with a 3 s budget skipped one group in a failover, in
+`brief-pauses` and `lagging-standby-takes-over`. In the latter, four viewers got lite-04 audio 1.01 s late.
+
+### Earlier seeds
+
+The first four shared the machine with other work, at load averages of 50 to 150.
 
 | Commit | Seed | Passed | Failed | Void |
 |---|---|---|---|---|
@@ -199,22 +220,23 @@ On 32 cores shared with other work, at load averages of 50 to 150. Each seed is 
 | f5a2da2 | 22 | 30 | 20 | 1 |
 | b2b06c8 | 23 | 44 | 5 | 2 |
 | 7ee7f42 | 24 | 48 | 3 | 0 |
+| 8b9e1df | 31 | 50 | 1 | 0 |
 
 Seed 22 ran 19 at a time, and starved the recorder. Most of its failures are the mistake about QUIC above, and five of those scenarios
-passed when run again. The rest are in this table.
+passed when run again. The rest are in this table. Seed 31 showed none of them, but one run on a quieter machine proves little about
+those that were rare or needed a starved one.
 
-| Finding | Scenario | Seeds |
-|---|---|---|
-| **P2:** on a crowded edge that runs a tenth of the time, 280 to 420 viewers stay too long. They skip up to three groups, and wait up to 8 s, while the other edge is idle. Fixed since; see [client-library.md](client-library.md#a-starved-relay). | `edge-starves` | 21, 23, 24 |
-| **P2, P4:** audio with a group a frame was `unavailable` for the whole life of a source that restarted from 0. | `restarts-from-zero-twice` | 21; two more runs passed. Since fixed: its first report came after group 1. |
-| **P4:** a false `too long` on lite-04, 10 s after its ingress woke. | `relays-pause` | 21; two more runs passed. Since fixed: a joiner was judged by the group with the pause in it. |
-| **P3:** lite-04 groups 50 to 250 ms over the budget, in two cases just after a backlog. | `only-relay-sleeps`, `both-stall-long`, `lagging-standby-takes-over` | 22, 23. One cause is since fixed: the drift allowed during a backlog was not counted against its last groups. |
-| P2: a viewer with a 3 s budget loses the group in flight when its relay goes silent, and the next comes 3.3 to 4 s after the fault. Fixed since; see [client-library.md](client-library.md#a-tight-budget). | `three-at-once`, `edge-sleeps` | 22, 23, 24 |
-| P2: 1,000 viewers needed up to 3.2 s to move to two starved cores. P4: one long burst kept an edge refusing for 4 s. | `edge-crashes`, `edge-pauses`, `mesh-fails-then-an-edge` | 22 |
-| P2: a stock viewer on WebTransport still had nothing 7 s after its relay woke. | `chain-pauses` | 22 |
-| P1, or the recorder: a stock viewer on WebTransport finished two groups out of order, by a little over 100 ms. | `both-stall-long`, `edge-is-cut-off` | 23, 24 |
-
-A crowd's edge pausing or starving also delays hundreds of its viewers by over 1 s in most runs. P2 allows that, but those players freeze.
+| Finding | Scenario | Seeds | Now |
+|---|---|---|---|
+| P2: on a crowded edge that runs a tenth of the time, 280 to 420 viewers stayed too long. They skipped up to three groups, and waited up to 8 s, while the other edge was idle. | `edge-starves` | 21, 23, 24 | [Fixed](client-library.md#a-starved-relay) |
+| P2, P4: audio with a group a frame was `unavailable` for the whole life of a source that restarted from 0. | `restarts-from-zero-twice` | 21 | Fixed: its first report came after group 1. |
+| P4: a false `too long` on lite-04, 10 s after its ingress woke. | `relays-pause` | 21 | Fixed: a joiner was judged by the group with the pause in it. |
+| P3: lite-04 groups 50 to 250 ms over the budget, in two cases just after a backlog. | `only-relay-sleeps`, `both-stall-long`, `lagging-standby-takes-over` | 22, 23 | Not seen again. One cause is fixed: the drift allowed during a backlog was not counted against its last groups. |
+| P2: a viewer with a 3 s budget lost the group in flight when its relay went silent, and the next came 3.3 to 4 s after the fault. | `three-at-once`, `edge-sleeps` | 22, 23, 24 | [Fixed](client-library.md#a-tight-budget) in the Go library |
+| P2: 1,000 viewers needed up to 3.2 s to move to two starved cores. P4: one long burst kept an edge refusing for 4 s. | `edge-crashes`, `edge-pauses`, `mesh-fails-then-an-edge` | 22 | Not seen again |
+| P2: a stock viewer on WebTransport still had nothing 7 s after its relay woke. | `chain-pauses` | 22 | Not seen again |
+| P1, or the recorder: a stock viewer on WebTransport finished two groups out of order, by a little over 100 ms. | `both-stall-long`, `edge-is-cut-off` | 23, 24 | Not seen again |
+| No breach: a crowd's edge pausing or starving delayed hundreds of its viewers by over 1 s. | `edge-pauses`, `edge-starves` | Most | Not seen again |
 
 ## A rolling upgrade
 
