@@ -51,10 +51,15 @@ Shedding viewers who are already watching was not built. A relay that is starved
 The machines' transmit queue held 2,000 packets, and a burst wrote several times faster than it drained. Each connection sends too little for its
 own congestion control to matter. So one send in every 2 ms is watched for its acknowledgement, and eight late ones in a row set a pace.
 
-Loss was not used as the signal, since viewers' own lines lose 1% to 3%. The delay on the relay's links was not, since one busy gateway would slow all its
+The delay on the relay's links was not used as the signal, since one busy gateway would slow all its
 edges. In virtual time, 1,000 viewers' burst queued for 300 ms without a pace and under 50 ms with it.
 
-Four mistakes on the way:
+Loss was left out at first, since viewers' own lines lose 1% to 3%. But on eight cores a burst of 7,000 was written in 60 ms, into a queue that held 20 ms.
+A third was dropped and nothing was late, so no pace was ever set, and 1.5 million viewers collapsed the mesh. Now the loss in bursts is compared with the
+loss outside them. A relay went from dropping 2,500 packets a second at 14,000 viewers to under 300 at 30,000. Probes by a timer missed that loss: each was the
+first of its batch, and found the queue at its shortest.
+
+Four more mistakes on the way:
 
 - An answer that never came counted as late. A relay that woke from a pause took its departed viewers for a full network, and paced the 250 who were left
   to a window of 1.1 s. The pace also grew only with probes, which such a small crowd no longer made. Only answers count now, and it grows with time.

@@ -16,22 +16,46 @@ touch for the first time.
 | 1,500,000 viewers, 40% on QUIC | Collapse at about 870,000, before any fault: tunnels at 97% of their thread, 129,578 packets dropped on one relay. | None possible: 25,000 viewers on 20,000 open files need at least 5,500 on QUIC, and about that many had filled the tunnel. |
 | 900,000 on TLS | Collapse just after the first fault. The hot channel's burst, 30 MB a relay, outlasted the library's fixed 200 ms of grace, so viewers dialled other relays. | The library learns how late its relay's word usually is, up to 450 ms more. |
 | 600,000 on TLS | Played through everything: 82 froze, 1 skipped, 1,237 changed source four times. | A route that was dropped lately has to wait to win a group back. |
-| 900,000 on TLS again | Steady for 185 s, through every source fault and an ingress's crash. A gateway's crash then collapsed all five regions. Relays logged 9,886 failures to accept, and links went down 381 times. | A relay keeps its last open files for peers. Not measured again. |
+| 900,000 on TLS again | Steady for 185 s, through every source fault and an ingress's crash. A gateway's crash then collapsed all five regions. Relays logged 9,886 failures to accept, and links went down 381 times. | A relay keeps its last open files for peers. |
+| One region at full density, ten times | Collapses, and their causes: [overload.md](overload.md) | Pacing, admission by CPU, back-off, a ration for hedges |
+| 6,800 viewers again | Every hit target met. | |
+| 15,000 viewers lose their relay | A pause breached P2 for 27: the relay's grace and the library's patience added up to 940 ms. | Patience ends in time to move, and a lost SYN is repeated after 200 ms. Promises then held. |
+| 150,000 viewers, 0.5% loss | 22 skips on a relay that restarted. The case that was read was a stock QUIC client that took 7.5 s to notice. | The drill's stock client offers a 3 s timeout, as it did before the relay's went to 5 s. |
+| A site cut off under 150,000, again | Void for the same reason as before, but it recovered. With 10,000 movers spread over all the load's machines, promises held. | |
+| 30 quiet minutes, four relays to a machine | Three needless switches in 1,793 s. Then all four relays of one machine, and nobody else, were late for 3 s: 24 skips, and 5 groups delivered too old, the first to a stock viewer by 270 ms. A stall of that machine is the likely cause; it was not shown. | |
+| 1,500,000, 36% on QUIC | Collapse at 1,070,000. Bursts lost a third of their packets in a queue of 20 ms, which the pacer could not see. | The pacer also learns from loss. Four relays then carried 100,000. |
+| The same again, on hosts that stole a quarter of the CPU | Collapse at 600,000. The gateways' metrics stopped answering first, with half their cores idle. | The engine's lock, below. |
+| The same again | Played through everything, with breaches, and void. | |
+| 900,000, 10% on QUIC, on the same machines | Every promise held, and nobody skipped. | |
+
+## A gateway's lock
+
+Routing, feeds and splicing share one lock. When every track is late, each 10 ms tick looks at all 800, which takes 10 ms. The links then got the lock
+once a tick, so the tracks stayed late. It was reproduced with 11,200 stock viewers on 14 relays, by killing one gateway and running the other for a fifth of
+the time for 2 s. One run each:
+
+| | Groups skipped | Froze | Hit p99 when the first gateway died | The lock's share of a core, alone with 800 channels |
+|---|---|---|---|---|
+| Before | 49,876 | 10,220 | 335 ms | |
+| Ticks take at most a quarter of the time | 0 | 7,010 | 365 ms | 45% |
+| And each link sorts its own messages, outside the lock | 0 | 637 | 196 ms | 32% |
+
+Sharding the engine by channel would lift the limit altogether, and was not built.
 
 ## Wrong guesses
 
-- That the relay's CPU would be the limit. It never took more than 1.8 of 8 cores on average; packets were.
+- That the relay's CPU would be the limit. It never took more than 1.8 of 8 cores on average; bursts of packets were, and then one lock.
 - That touching memory in another process first would help the load. The host took it back at once.
 - That a hedge "only costs bytes". When bytes are what is short, it is feedback. `scenarios/faults/tight-links.yaml`
   now runs a region's links at about 90% after a gateway's death, and the mesh no longer runs away there.
+- That `hitless_groups_skipped_total` rose on every relay. It rose on the three that were paused, and the drill's median left out zeros.
 
 ## Open
 
-**Overload is not self-limiting.** Once a relay's network is full, its viewers can't tell it from a dead one, and their
-handshakes fill the next relay's. Admission knows the relay's cores, and its network only if `egress` is set. What seems
-needed, in order: admit by what the network actually takes (time from write to acknowledgement); let a relay refuse a
-handshake before it has sent its key share; and keep a region's viewers from all leaving when one gateway is slow, as
-opposed to gone. None of these is built.
-
-**One counter is unexplained.** In three runs, every relay's `hitless_groups_skipped_total` rose by 1,100-2,900 although
-in one of them only a single viewer skipped. It stayed at 0 in another run until the collapse, and in the runs on one machine.
+- **The burst is most of the hit at full size.** The hottest channel's 10,000 viewers on a relay are paced over 500 ms, and a failover that shifts the
+  burst shifts them all. A faster network, or a declared `egress`, should take most of that out; neither was tried.
+- **A crowded relay's silence freezes a tenth to a third of its viewers.** It shows only when their group is due, and they then have under a second to move.
+  The library's `Spare` saves the handshake, at twice the connections.
+- **A collapse is now harder to start, but one that is deep enough may not end.** Viewers back off when they are refused. When even refusals are lost, each
+  dials about once a second, as it must to find a healed network within 3 s.
+- **Gateways should carry fewer viewers than edges.** They refuse newcomers first, but keep no extra room for a dead sibling's feeds.
