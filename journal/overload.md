@@ -57,7 +57,8 @@ edges. In virtual time, 1,000 viewers' burst queued for 300 ms without a pace an
 Loss was left out at first, since viewers' own lines lose 1% to 3%. But on eight cores a burst of 7,000 was written in 60 ms, into a queue that held 20 ms.
 A third was dropped and nothing was late, so no pace was ever set, and 1.5 million viewers collapsed the mesh. Now the loss in bursts is compared with the
 loss outside them. A relay went from dropping 2,500 packets a second at 14,000 viewers to under 300 at 30,000. Probes by a timer missed that loss: each was the
-first of its batch, and found the queue at its shortest.
+first of its batch, and found the queue at its shortest. Judging 24 probes at a time was wrong too: with small groups one chance loss was enough, and on lines
+that lose 0.5% it blamed 174 bursts of 500. The excess is now summed until it comes to three sends. The largest runs were made before that change.
 
 Four more mistakes on the way:
 

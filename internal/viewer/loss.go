@@ -5,10 +5,11 @@ import "time"
 const (
 	// lossWait is how long a connection takes to find that a lone packet was lost.
 	lossWait = 300 * time.Millisecond
-	// Sends that had others waiting behind them for deepInBurst are judged
-	// lossSamples at a time. They overflowed a queue if they lost twice as much as
-	// the other sends, and lossMargin more.
-	deepInBurst, lossSamples, lossMargin = 8 * time.Millisecond, 24, 0.03
+	// A send is in a burst if others had been waiting for deepInBurst.
+	deepInBurst = 8 * time.Millisecond
+	// Bursts may lose twice as much as other sends, and lossMargin more. They overflowed
+	// a queue once their losses beyond that add up to lossProof sends, which chance seldom does.
+	lossMargin, lossProof = 0.02, 3
 )
 
 // losses finds a queue that is too short to show as delay. Viewers' own lines lose
@@ -17,7 +18,10 @@ type losses struct {
 	usual float64 // the share lost outside bursts, smoothed
 	seen  int     // how many sends that covers
 
-	deepAt     time.Time // of the latest send in a burst
+	deepAt time.Time // of the latest send in a burst
+
+	// Since bursts were last within what they may lose.
+	excess     float64
 	samples    int
 	lost, bits float64
 	span       time.Duration
@@ -36,11 +40,11 @@ func (l *losses) note(p probe, share float64) (rate float64) {
 	}
 	l.deepAt = p.at
 	l.samples, l.lost, l.bits, l.span = l.samples+1, l.lost+share, l.bits+p.bits, l.span+p.gap
-	if l.samples < lossSamples {
+	switch l.excess += share - 2*l.usual - lossMargin; {
+	case l.excess > lossProof && l.span > 0:
+		rate = max(1-l.lost/float64(l.samples), 0.5) * l.bits / l.span.Seconds()
+	case l.excess > 0:
 		return 0
-	}
-	if lost := l.lost / lossSamples; lost > 2*l.usual+lossMargin && l.span > 0 {
-		rate = max(1-lost, 0.5) * l.bits / l.span.Seconds()
 	}
 	*l = losses{usual: l.usual, seen: l.seen, deepAt: l.deepAt}
 	return rate

@@ -9,7 +9,7 @@ import (
 func TestLossOnViewersOwnLinesIsNotTheBurstsFault(t *testing.T) {
 	var l losses
 	rng, blamed := rand.New(rand.NewPCG(1, 2)), 0
-	for i := range 100 * 2 * lossSamples {
+	for i := range 5000 {
 		// Groups of 500 packets, on lines that lose up to a tenth.
 		p := probe{at: time.Unix(int64(i), 0), bits: 1, gap: probeInterval, backlog: time.Duration(i%2) * time.Second}
 		if l.note(p, rng.Float64()/10) > 0 {
@@ -17,6 +17,36 @@ func TestLossOnViewersOwnLinesIsNotTheBurstsFault(t *testing.T) {
 		}
 	}
 	if blamed > 0 {
-		t.Errorf("%d of 100 bursts were blamed", blamed)
+		t.Errorf("bursts were blamed %d times", blamed)
+	}
+}
+
+func TestChanceLossesOfSmallGroupsAreSeldomBlamedAndSteadyOnesSoonAre(t *testing.T) {
+	const bursts, probes = 500, 100
+	blamed := func(usual, inBursts float64) (n int) {
+		var l losses
+		rng := rand.New(rand.NewPCG(1, 2))
+		for i := range bursts * 2 * probes {
+			p, chance := probe{at: time.Unix(int64(i), 0), bits: 1, gap: probeInterval}, usual
+			if i/probes%2 == 1 {
+				p.backlog, chance = time.Second, inBursts
+			}
+			share := 0.0
+			if rng.Float64() < chance {
+				share = 1
+			}
+			if l.note(p, share) > 0 {
+				n++
+			}
+		}
+		return n
+	}
+	for _, usual := range []float64{0.005, 0.02} {
+		if n := blamed(usual, usual); n > bursts/50 {
+			t.Errorf("on lines that lose %v, %d of %d bursts were blamed", usual, n, bursts)
+		}
+	}
+	if n := blamed(0.005, 0.08); n < bursts {
+		t.Errorf("%d bursts that lost 8%% were blamed %d times", bursts, n)
 	}
 }
