@@ -58,7 +58,8 @@ Loss was left out at first, since viewers' own lines lose 1% to 3%. But on eight
 A third was dropped and nothing was late, so no pace was ever set, and 1.5 million viewers collapsed the mesh. Now the loss in bursts is compared with the
 loss outside them. A relay went from dropping 2,500 packets a second at 14,000 viewers to under 300 at 30,000. Probes by a timer missed that loss: each was the
 first of its batch, and found the queue at its shortest. Judging 24 probes at a time was wrong too: with small groups one chance loss was enough, and on lines
-that lose 0.5% it blamed 174 bursts of 500. The excess is now summed until it comes to three sends. The largest runs were made before that change.
+that lose 0.5% it blamed 174 bursts of 500. The excess is now summed until it comes to three sends. The largest runs were made before that change. After it, four relays again carried
+100,000 viewers with no skip or freeze, and dropped 1% to 2% of their packets; that run was void, since the load ran late.
 
 Four more mistakes on the way:
 
