@@ -43,9 +43,9 @@ One more line in the generator failed 4% of them. Varying what is normal found m
 | f5a2da2, 7ee7f42, f61282b, f0cc2dc | 0 |
 | f0cc2dc, from seed 2,000,000, which no fix had seen | 4 |
 | 6d02517, from seed 5,000,000, which no fix had seen | 0 |
-| 4072aca, from seed 7,000,000, which no fix had seen | 4, all open: 7087347 (P2), and 7002982, 7045039 and 7079345 (P3, by 118 to 467 ms) |
+| 4072aca, from seed 7,000,000, which no fix had seen | 4, fixed since: 7087347 (P2), and 7002982, 7045039 and 7079345 (P3, by 118 to 467 ms) |
 
-Passing one range says little about the next: fresh ranges kept bringing new causes. The last five, each now a script:
+Passing one range says little about the next: fresh ranges kept bringing new causes. The last nine, each now a script:
 
 | Seed | Rule | Cause | Fix |
 |---|---|---|---|
@@ -53,6 +53,9 @@ Passing one range says little about the next: fresh ranges kept bringing new cau
 | 2064264 | P2 | A track was muted in group 0 of one count, and next seen at group 8 of another. | A count that had barely begun dates no later life, as at the edge. |
 | 2023514 | P3, by 3 ms | A late source without timestamps was forgiven 0.1% for its clock, 18 ms in all. | That is held against it too. The error of its learnt period remains. |
 | 2067130 | P2 | A source 1.05 s late stayed active. The first guess was the failback's hold. In fact its rival's batches had no timestamps, so their end was put 160 ms late, and the laggard had taught a long transit. | A group ends a gap before the next begins, and one that a rival has waits at most 900 ms. |
+| 7002982, 7079345 | P3, by 118 and 248 ms | The earlier source was muted as the later fell behind. Its 20 s as a witness ran from its last whole group, up to a group before it stopped. | A lead within the allowed skew counts for one group more. A greater one does not, so a source that is late for good waits no longer. |
+| 7045039 | P3, by 467 ms | A restarted source's first frames waited through a pause of its ingress. The pause was held against groups that ended within 500 ms of it, and at half speed the last one took 750 ms. | It is held against them until one ends on time, for at most 20 s. A source that fell behind during the pause and then keeps pace still looks live. |
+| 7087347 | P2 | A stalled source's count was dropped as a witness before it had been compared with the one being delivered. Its route passed for aligned, and group 100036 followed group 27. | Every route's count is compared, witness or not. |
 
 ## The strict judge
 

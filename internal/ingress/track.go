@@ -258,8 +258,11 @@ func (k *track) finish(now time.Time, g *group) {
 	if g.seq == r.Head {
 		r.Whole, r.Born = true, g.born
 	}
-	if now.Sub(k.woke) < wakeWindow {
+	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
+	if since := now.Sub(k.woke); since < wakeWindow || since < LateForGood && k.clock.lastLate >= lateAt {
 		g.born = g.born.Add(-k.waited)
+	} else {
+		k.woke = time.Time{}
 	}
 	// The report goes first, so that whoever gets the group knows its cadence.
 	k.sendSoon(now)

@@ -201,7 +201,7 @@ func (e *liveEdge) offset(k *clock, m mark) time.Duration {
 // align forgets old witnesses, and decides whose numbers count.
 func (s *Splicer) align(now time.Time) {
 	e := &s.edge
-	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return now.Sub(k.progress) > witnessFor })
+	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
 
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.superseded(now, k) })
 
@@ -219,13 +219,32 @@ func (s *Splicer) align(now time.Time) {
 		}
 		reference, far = best.clock.mark, farAtStart
 	}
-	for _, k := range e.clocks {
+	compare := func(k *clock) {
 		offset := e.offset(k, reference)
 		k.misaligned = offset > far || offset < -far && k.seq < reference.seq
 		if !e.steady && k.life == e.supplier {
 			k.misaligned = false // its own groups come as they please
 		}
 	}
+	for _, k := range e.clocks {
+		compare(k)
+	}
+	// A count that no longer tells the time still decides whether its route's groups can be used.
+	for _, c := range s.candidates {
+		if c.clock != nil && !slices.Contains(e.clocks, c.clock) {
+			compare(c.clock)
+		}
+	}
+}
+
+// expired reports whether k is too old to tell the time. Its source may have stopped up to a
+// group after its last progress, so a lead that is only skew counts for that much longer.
+// A greater lead does not, as a source that is late for good would wait the longer.
+func (s *Splicer) expired(now time.Time, k *clock) bool {
+	over := now.Sub(k.progress) - witnessFor
+	return over > 0 && (over > k.period || !k.steady || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return s.progressing(now, c) && c.clock.born.Sub(k.born.Add(periods(k.seq, c.clock.seq, k.period))).Abs() > maxSkew+lagStep
+	}))
 }
 
 // superseded reports whether k has stopped, and the only sources that go on have restarted
