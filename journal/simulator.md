@@ -44,6 +44,7 @@ One more line in the generator failed 4% of them. Varying what is normal found m
 | f0cc2dc, from seed 2,000,000, which no fix had seen | 4 |
 | 6d02517, from seed 5,000,000, which no fix had seen | 0 |
 | 4072aca, from seed 7,000,000, which no fix had seen | 4, fixed since: 7087347 (P2), and 7002982, 7045039 and 7079345 (P3, by 118 to 467 ms) |
+| The same range, with those four fixed | 0 |
 
 Passing one range says little about the next: fresh ranges kept bringing new causes. The last nine, each now a script:
 
