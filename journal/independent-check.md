@@ -194,7 +194,7 @@ The fourth review's author had changed this judge too, so somebody else read tho
 At 8b9e1df, with seed 31, 50 of the 51 scenarios passed, **one failed** and none was void. That was one run on 32 cores, with
 `TestPromises` eight at a time beside two processes of `TestCrowds`. The recorder never ran late, and the 13 crowds had no finding of any kind.
 
-**P2 is breached in `both-stall`, on the lite-04 video channel.** Both sources stall for 13 s and send their backlogs at 37 s. From 38.7 s
+**P2 was breached in `both-stall`, on the lite-04 video channel, and is since fixed.** Both sources stall for 13 s and send their backlogs at 37 s. From 38.7 s
 they end every group on time, and the edges stay with the earlier one. Three viewers on one edge then each skip a group:
 
 | Viewer | Budget | The skipped group ended at | Gap between deliveries |
@@ -203,9 +203,19 @@ they end every group on time, and the edges stay with the earlier one. Three vie
 | Library, stream | 4 s, the default | 42.7 s | 4 s |
 | Stock lite-04, stream | 4 s, the default | 42.7 s | 4 s |
 
-Viewers of whole groups with a 4 s budget got both groups from that edge, 2 s old. Since a stock viewer is among the three, the edge
-dropped at least that group. The cause was not traced; an age that is overstated after a backlog without timestamps would fit. Seed 4 once
-showed a [similar skip](age.md), whose fix does not cover this one.
+Viewers of whole groups with a 4 s budget got both groups from that edge, 2 s old.
+
+The first guess, that the ingress dated those groups too early, was wrong: it had their births right, and their period wrong. The record's
+send times, replayed into an ingress, showed it. Each of the scenario's two backlogs ended 120 ms before the later source's next group, and
+gave two spans of 120 ms: the group that caught up, and the step from it to the next. Four of the last seven spans made a steady period of
+120 ms, for one group. By that period an edge dates the next groups 1.9 and 3.8 s too early, whichever source supplies them. The test for
+a group that has caught up missed these, since 48 frames at once and two more look like three even batches.
+
+Now a group teaches no period if it has all its frames in less than the usual time, and began late enough by its number to explain that.
+No rule for dating a group changed. `TestBacklogsStampedAsTheyAreSentLeaveTheCadenceAlone` tries 33 phases, and failed before. Of 3,000 replays
+with jitter and reordered backlogs, 1,611 had a period 200 ms short or a birth 400 ms early, and now none has. `both-stall` passed once
+with seed 31, as did five other scenarios with late sources, and 12,000 seeds of the simulator.
+The whole check was not run again. Seed 4 once showed a [similar skip](age.md), with another fix.
 
 P2 allows the other six findings, though those players would freeze. Viewers with a 3 s budget skipped one group in a failover, in
 `brief-pauses` and `lagging-standby-takes-over`. In the latter, four viewers got lite-04 audio 1.01 s late.

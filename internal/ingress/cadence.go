@@ -28,15 +28,15 @@ const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group) (short bool) {
-	span := c.span(g)
+	span, hurried := c.span(g), g.caughtUp() || c.squeezed(g)
 	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
-	if g.opening && g.frames > 1 || g.caughtUp() {
+	if g.opening && g.frames > 1 || hurried {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
 	if c.steady && c.frames > 1 && g.frames < c.frames {
 		short = c.exact() && !g.seamless || cmp.Or(g.length(), c.period*time.Duration(g.frames)/time.Duration(c.frames)) < c.period*9/10
 	}
-	if g.burst.undated() || g.caughtUp() {
+	if g.burst.undated() || hurried {
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -99,6 +99,13 @@ func (c *cadence) span(g *group) time.Duration {
 
 // caughtUp reports whether much of g was stamped at once, and not as one of several even batches.
 func (g *group) caughtUp() bool { return g.fullest > max(g.frames/4, 3*g.frames/(g.moves+1)) }
+
+// squeezed reports whether g has all its frames in less than the usual time, and began late enough
+// by its number to explain that. Its timestamps then show a source catching up, not a shorter group.
+func (c *cadence) squeezed(g *group) bool {
+	lost := c.period - g.length()
+	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
+}
 
 // length is how long g lasts by its own frames, or 0 if they don't tell. One step
 // far longer than the others is left out: on arrival times, it is a stall.

@@ -347,3 +347,36 @@ func TestAFrameFewerIsShortOnlyIfOneIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogsStampedAsTheyAreSentLeaveTheCadenceAlone(t *testing.T) {
+	for begins := 60 * time.Millisecond; begins < period; begins += 60 * time.Millisecond {
+		b := newBench(t)
+		start := b.now
+		for seq := range media.Seq(24) {
+			var stamp time.Duration
+			for i := range frames {
+				at := begins + time.Duration(seq)*period + time.Duration(i)*interval
+				for _, stall := range [][2]time.Duration{{12 * time.Second, 15 * time.Second}, {24 * time.Second, 37 * time.Second}} {
+					if at > stall[0] && at < stall[1] {
+						at = stall[1]
+					}
+				}
+				b.wait(start.Add(at).Sub(b.now))
+				if i == 0 {
+					b.source.Begin(b.now, "video", seq)
+				}
+				b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, (at-stamp).Milliseconds(), []byte("frame")))
+				stamp = at
+			}
+			b.source.End(b.now, "video", seq)
+			b.wait(0)
+			if seq < 4 {
+				continue
+			}
+			if got := b.hold.Report().Period; (got - period).Abs() > 2*interval {
+				t.Fatalf("first group at %v: period %v after group %d, want %v", begins, got, seq, period)
+			}
+			b.wantAge(b.now.Sub(b.hold.Copy(seq).Born), b.now.Sub(start)-begins-time.Duration(seq)*period)
+		}
+	}
+}
