@@ -29,6 +29,8 @@ export interface Listener {
 export interface Feed {
   /** Whether the relay is silent, has not found the track, or has asked its viewers to move. */
   readonly troubled: boolean;
+  /** Whether the relay has ever spoken on this connection. */
+  readonly connected: boolean;
   /** No call reaches the listener afterwards. */
   close(): void;
 }

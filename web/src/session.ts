@@ -52,9 +52,13 @@ export class Session {
     this.#idleSince = Infinity;
     if (this.#connection) this.#start(subscription, this.#connection);
     const troubled = (): boolean => subscription.cutOff || this.#now() > subscription.answerBy || this.#failing();
+    const connected = (): boolean => this.#connection !== undefined;
     return {
       get troubled() {
         return troubled();
+      },
+      get connected() {
+        return connected();
       },
       close: () => {
         const failing = this.#failing();

@@ -41,6 +41,8 @@ const frozenAfter = 2500;
 /** A relay reports a channel without a source within this time. */
 const settledAfter = 7000;
 const maxFeeds = 3;
+/** When a relay that was playing goes silent, the next may share its fault, and gets this long to answer before a third is tried too. */
+const urgentPatience = 300;
 /** The pause after each feed opened since the last group. The last one repeats. */
 const pauses = [0, 0, 100, 250, 500, 1000, 1000, 1000, 2000];
 /** The same, after each refusal by a full relay. Every refusal costs it a handshake, and all who don't fit go on asking. */
@@ -128,8 +130,11 @@ export class Watcher implements Watch {
     }
     this.#tickedAt = now;
     const expecting = this.#kind === "media" || (this.#kind === "state" && !this.#last);
-    const hopeful = [...this.#attempts.values()].filter(
-      ({ feed, fedAt }) => !feed.troubled && !(expecting && now - fedAt > starvedAfter),
+    const attempts = [...this.#attempts.values()];
+    const urgent = this.#last !== undefined && attempts.length === 2 && attempts[0]?.feed.troubled === true;
+    const hopeful = attempts.filter(
+      ({ feed, fedAt }) =>
+        !feed.troubled && !(expecting && now - fedAt > starvedAfter) && !(urgent && !feed.connected && now - fedAt >= urgentPatience),
     );
     // Where silence is normal, a feed that has outlasted the relay's wait for a source is proof enough.
     if (!expecting && hopeful.some(({ fedAt }) => now - fedAt > settledAfter)) this.#fedAt = now;

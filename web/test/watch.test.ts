@@ -8,6 +8,7 @@ import { Watcher, type WatchOptions } from "../src/watch.ts";
 
 class FakeFeed {
   troubled = false;
+  connected = true;
   closed = false;
   readonly relay: string;
   readonly request: Request;
@@ -91,6 +92,18 @@ test("a silent relay is kept until another delivers, and may win after all", asy
   scene.send("x", 8);
   assert.equal(scene.open, "x");
   assert.equal(await scene.events(), "7@x 8@x");
+});
+
+test("after a silence, a relay that does not answer either holds the viewer for only 300 ms", () => {
+  const scene = new Scene("x y z");
+  scene.send("x", 7);
+  scene.feed("x").troubled = true;
+  scene.wait(50);
+  scene.feed("y").connected = false;
+  scene.wait(250);
+  assert.equal(scene.open, "x y");
+  scene.wait(50);
+  assert.equal(scene.open, "x y z");
 });
 
 test("a draining relay is left once another has caught up, without a duplicate", async () => {
