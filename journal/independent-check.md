@@ -231,6 +231,7 @@ The first four shared the machine with other work, at load averages of 50 to 150
 | b2b06c8 | 23 | 44 | 5 | 2 |
 | 7ee7f42 | 24 | 48 | 3 | 0 |
 | 8b9e1df | 31 | 50 | 1 | 0 |
+| 40ec729 | 32 | 50 | 1 | 0 |
 
 Seed 22 ran 19 at a time, and starved the recorder. Most of its failures are the mistake about QUIC above, and five of those scenarios
 passed when run again. The rest are in this table. Seed 31 showed none of them, but one run on a quieter machine proves little about
