@@ -1,6 +1,7 @@
 // Command sim runs the simulator: many seeds, or one seed or script with a trace.
 //
 //	go run ./bench/sim -seeds 100000
+//	go run ./bench/sim -seeds 100000 -crowded
 //	go run ./bench/sim -trace 1234
 //	go run ./bench/sim -trace internal/sim/testdata/NAME.txt
 package main
@@ -24,10 +25,11 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 1000, "how many seeds to run")
-	first = flag.Int("first", 0, "the first seed")
-	show  = flag.Int("show", 1, "failing scripts to print for each rule, shrunk")
-	trace = flag.String("trace", "", "trace this script file, or this seed, shrunk if it fails")
+	seeds   = flag.Int("seeds", 1000, "how many seeds to run")
+	first   = flag.Int("first", 0, "the first seed")
+	show    = flag.Int("show", 1, "failing scripts to print for each rule, shrunk")
+	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
+	trace   = flag.String("trace", "", "trace this script file, or this seed, shrunk if it fails")
 )
 
 func main() {
@@ -42,10 +44,17 @@ func main() {
 	}
 }
 
+func generate(seed uint64) string {
+	if *crowded {
+		return sim.Crowded(seed)
+	}
+	return sim.Random(seed)
+}
+
 func one() error {
 	var script string
 	if seed, err := strconv.ParseUint(*trace, 10, 64); err == nil {
-		script = sim.Random(seed)
+		script = generate(seed)
 		if r, _ := sim.Run(script, nil); r.Breach != nil {
 			script = sim.Shrink(script, r.Breach.Rule)
 		}
@@ -76,7 +85,7 @@ func many() error {
 		workers.Go(func() (err error) {
 			r := &runs[i]
 			r.seed = *first + i
-			r.script = sim.Random(uint64(r.seed))
+			r.script = generate(uint64(r.seed))
 			r.Result, err = sim.Run(r.script, nil)
 			return err
 		})

@@ -13,6 +13,17 @@ import (
 // Random returns the script for a seed: 3 to 8 relays, 1 to 3 sources, viewers
 // who come and go, and up to 6 faults, alone, at once or during another's recovery.
 func Random(seed uint64) string {
+	g := stage(seed)
+	at := g.between(10*time.Second, 14*time.Second)
+	for range pick(g, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6) {
+		g.line("%v %s", at, g.fault())
+		at += pick(g, 0, g.between(0, 500*time.Millisecond), g.between(0, 3*time.Second), g.between(0, 12*time.Second))
+	}
+	return g.script.String()
+}
+
+// stage writes a seed's mesh, sources and viewers.
+func stage(seed uint64) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), unstamped: map[string]bool{}}
 	// A stream of its own, so that the rest of a seed's script stays as it was.
 	kinds := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
@@ -44,12 +55,7 @@ func Random(seed uint64) string {
 				pick(g, "", "", "", " budget 3500ms", " budget 10s"), pick(g, "", "", g.span()))
 		}
 	}
-	at := g.between(10*time.Second, 14*time.Second)
-	for range pick(g, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6) {
-		g.line("%v %s", at, g.fault())
-		at += pick(g, 0, g.between(0, 500*time.Millisecond), g.between(0, 3*time.Second), g.between(0, 12*time.Second))
-	}
-	return g.script.String()
+	return g
 }
 
 // maxSkew is how far apart the targets allow sources to be.
