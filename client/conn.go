@@ -60,13 +60,16 @@ func (w *Watcher) dial(relay string, now time.Time) *conn {
 	w.lastConn++
 	c := &conn{w: w, id: w.lastConn, relay: relay, dialled: now, cancel: cancel}
 	w.conns = append(w.conns, c)
-	var params url.Values
+	params := url.Values{}
 	if w.cfg.Delivery == DeliveryStream {
-		params = url.Values{"delivery": {"stream"}}
+		params.Set("delivery", "stream")
 	}
 	purpose := transport.Join
 	if w.playing(now) {
+		// The hello gets it through the door. The URL speaks for its subscriptions, which
+		// name no start group after a change of channel.
 		purpose = transport.Move
+		params.Set("purpose", "move")
 	}
 	go func() {
 		defer cancel()

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/viewer"
 )
 
 func TestAViewerThatFitsNowhereAsksLessAndLessOften(t *testing.T) {
@@ -125,4 +128,28 @@ func TestARelayThatRestartsIsFoundAtOnceThoughTheOthersAreFull(t *testing.T) {
 			t.Errorf("%v", v.story)
 		}
 	})
+}
+
+func TestAViewerWhoChangesChannelInMidMoveIsNoNewcomer(t *testing.T) {
+	// One viewer takes nine tenths of this, which leaves room for a mover and none for a newcomer.
+	opts := viewer.Options{Capacity: 135_000}
+	for _, after := range []time.Duration{0, oneWay * 3 / 2, 3 * oneWay} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				w.relays[1].serve(opts)
+				v := w.watch()
+				w.until(3600 * time.Millisecond)
+				w.relays[0].crash()
+				time.Sleep(after)
+				v.sub.Close()
+				v.subscribe("radio", "video", client.SubscribeOptions{})
+				v.expect(6*time.Second, "100@a, 101@a, 101@b, 102@b")
+				if refused, dials := w.relays[1].hub.Stats().Refused, w.dialled(); refused != 0 || dials != 2 {
+					t.Errorf("%d refusals and %d dials", refused, dials)
+				}
+				v.Close()
+				w.watch().expect(9*time.Second, "")
+			})
+		})
+	}
 }

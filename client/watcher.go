@@ -192,6 +192,9 @@ func (w *Watcher) step(now time.Time) (again time.Time) {
 	}
 	again = earlier(again, w.keepSpare(now))
 	for _, c := range slices.Clone(w.conns) {
+		if len(w.subs) == 0 && !w.closed && c != w.spare && c.usable() && (w.home == nil || !w.home.usable()) {
+			w.home = c // a change of channel in the middle of a move keeps the move's dial
+		}
 		if len(c.legs) == 0 && (c != w.home && c != w.spare || !c.usable()) {
 			if c.draining {
 				w.roster.failed(c.relay, c.dialled, now, true)

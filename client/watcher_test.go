@@ -18,7 +18,8 @@ import (
 // against the first and third promises.
 type viewing struct {
 	*client.Watcher
-	w *world
+	w   *world
+	sub *client.Subscription
 
 	mu     sync.Mutex
 	story  []string      // "101@a", "unavailable", "cut 102"
@@ -34,13 +35,17 @@ func (w *world) view(cfg client.WatcherConfig, track string, opts client.Subscri
 		w.t.Fatal(err)
 	}
 	context.AfterFunc(w.ctx, watcher.Close)
-	sub, err := watcher.Subscribe("tv", track, opts)
-	if err != nil {
-		w.t.Fatal(err)
-	}
 	v := &viewing{Watcher: watcher, w: w}
-	go v.read(sub, track == "video")
+	v.subscribe("tv", track, opts)
 	return v
+}
+
+func (v *viewing) subscribe(channel, track string, opts client.SubscribeOptions) {
+	var err error
+	if v.sub, err = v.Subscribe(channel, track, opts); err != nil {
+		v.w.t.Fatal(err)
+	}
+	go v.read(v.sub, track == "video")
 }
 
 func (w *world) watch() *viewing {

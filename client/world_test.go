@@ -56,8 +56,7 @@ func inWorld(t *testing.T, n int, test func(*world)) {
 		w.tls.NextProtos = []string{"moq-lite-05"}
 		for i := range n {
 			r := &relay{name: string(rune('a' + i)), store: store, sinks: map[*demand]bool{}, first: 100, catalog: "one"}
-			r.hub = viewer.NewHub(r, viewer.NewDirectory(), viewer.Options{})
-			r.server = session.NewServer(r, r.hub, r, slog.New(slog.DiscardHandler))
+			r.serve(viewer.Options{})
 			w.relays = append(w.relays, r)
 			go r.flow(ctx)
 		}
@@ -157,6 +156,15 @@ type relay struct {
 	whole     []*media.Group
 	open      *media.Group
 	lives     []*life
+}
+
+// serve gives the relay a new hub. Call it before anybody connects.
+func (r *relay) serve(opts viewer.Options) {
+	if r.hub != nil {
+		r.hub.Close()
+	}
+	r.hub = viewer.NewHub(r, viewer.NewDirectory(), opts)
+	r.server = session.NewServer(r, r.hub, r, slog.New(slog.DiscardHandler))
 }
 
 func (r *relay) url() string { return "tls://" + r.name + ":1" }

@@ -109,7 +109,7 @@ func (s *session) authorize(target string) bool {
 		s.fail(err)
 		return false
 	}
-	s.viewer = srv.hub.NewViewer(viewer.Config{Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Fail: s.fail})
+	s.viewer = srv.hub.NewViewer(viewer.Config{Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Mover: req.mover, Fail: s.fail})
 	if grant.Publishes() {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,

@@ -216,7 +216,9 @@ func (s *subscription) step() (more bool) {
 }
 
 // isMover reports whether the viewer was watching already, here or on another relay.
-func (s *subscription) isMover() bool { return s.terms.Start != 0 || s.viewer.admitted.Load() }
+func (s *subscription) isMover() bool {
+	return s.terms.Start != 0 || s.viewer.Mover || s.viewer.admitted.Load()
+}
 
 func (s *subscription) weight() float64 { return weight(s.viewer.Session.Kind()) }
 

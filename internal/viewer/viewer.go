@@ -30,6 +30,7 @@ type Config struct {
 	Version lite.Version
 	Grant   auth.Grant
 	Stream  bool // stream delivery, rather than whole
+	Mover   bool // it says that it was watching at another relay
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
