@@ -14,6 +14,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,9 @@ var (
 func main() {
 	flag.Parse()
 	log.SetFlags(0)
+	// A run keeps little and allocates much.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(512 << 20)
 	run := many
 	if *trace != "" {
 		run = one
@@ -86,7 +90,9 @@ func many() error {
 			r := &runs[i]
 			r.seed = *first + i
 			r.script = generate(uint64(r.seed))
-			r.Result, err = sim.Run(r.script, nil)
+			if r.Result, err = sim.Run(r.script, nil); r.Breach != nil {
+				log.Printf("seed %d: %v", r.seed, r.Breach)
+			}
 			return err
 		})
 	}

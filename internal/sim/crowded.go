@@ -15,10 +15,18 @@ func Crowded(seed uint64) string {
 	if err != nil {
 		panic(err) // the generator's own mistake
 	}
-	c := &crowd{generator: g, world: w, moments: []time.Duration{g.between(10*time.Second, 14*time.Second)}}
-	for range pick(g, 2, 2, 3, 3, 3, 4, 4, 5, 6) {
-		at := c.moment(0)
-		fault, length, undone := strings.Cut(g.fault(), " for ")
+	c := &crowd{generator: g, world: w, moments: []time.Duration{g.between(pick(g, time.Second, 10*time.Second), 14*time.Second)}}
+	// A few kinds of fault, so that each meets itself and the others on both sources.
+	kinds := make([]string, 2+g.IntN(3))
+	for i := range kinds {
+		kinds[i] = verbOf(g.fault())
+	}
+	for range pick(g, 2, 3, 3, 4, 4, 5, 6) {
+		at, fault := c.moment(0), g.fault()
+		for !slices.Contains(kinds, verbOf(fault)) {
+			fault = g.fault()
+		}
+		fault, length, undone := strings.Cut(fault, " for ")
 		if undone && g.IntN(2) == 0 {
 			length = (c.moment(at+50*time.Millisecond) - at).String()
 		} else if d, err := time.ParseDuration(length); err == nil {
@@ -33,6 +41,8 @@ func Crowded(seed uint64) string {
 	}
 	return g.script.String()
 }
+
+func verbOf(fault string) string { return strings.Fields(fault)[0] }
 
 // crowd chooses the times of a script's events.
 type crowd struct {
