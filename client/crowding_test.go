@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -128,6 +129,28 @@ func TestARelayThatRestartsIsFoundAtOnceThoughTheOthersAreFull(t *testing.T) {
 			t.Errorf("%v", v.story)
 		}
 	})
+}
+
+func TestARelayThatReturnsFromSilenceIsFoundInTimeThoughTheOthersAreFull(t *testing.T) {
+	for back := 16 * time.Second; back < 50*time.Second; back += 3300 * time.Millisecond {
+		t.Run(back.String(), func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				v := w.watch()
+				w.until(4 * time.Second)
+				w.relays[1].with(func() { w.relays[1].full = true })
+				w.relays[0].with(func() { w.relays[0].mute = true })
+				w.relays[0].crash()
+				w.until(back)
+				w.relays[0].restart()
+				w.until(back + 3*time.Second)
+				v.mu.Lock()
+				defer v.mu.Unlock()
+				if !strings.HasSuffix(v.story[len(v.story)-1], "@a") {
+					t.Errorf("%v", v.story)
+				}
+			})
+		})
+	}
 }
 
 func TestAViewerWhoChangesChannelInMidMoveIsNoNewcomer(t *testing.T) {

@@ -96,15 +96,16 @@ func (w *world) all(change func(*relay)) {
 }
 
 func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	r := w.relays[addr[0]-'a']
 	w.mu.Lock()
 	w.dials++
 	lost := w.dials == w.lostDial
 	w.mu.Unlock()
+	r.with(func() { lost = lost || r.down && r.mute })
 	if lost {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	r := w.relays[addr[0]-'a']
 	time.Sleep(r.distance)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -143,6 +144,7 @@ type relay struct {
 
 	mu      sync.Mutex
 	down    bool
+	mute    bool      // while it is down a dial gets no answer, as on QUIC or without power
 	thaw    time.Time // until then the network holds everything
 	conns   []net.Conn
 	rejects bool
