@@ -231,3 +231,15 @@ func BenchmarkAuthorize(b *testing.B) {
 	run("ES256", must(Load(options(m, "a"))), token(m, Scope{Watch: []string{"news"}}))
 	run("HS256", sharedKeyStore(b), hs256(jwt.MapClaims{"get": "news"}, secret))
 }
+
+func TestRestartSecretLastsAndIsTheRelaysOwn(t *testing.T) {
+	m := newMesh(t, "a", "b")
+	secret := func(m Mesh, name string) string { return string(must(Load(options(m, name))).RestartSecret()) }
+	a, dev := secret(m, "a"), string(Dev("a").RestartSecret())
+	if a != secret(m, "a") || dev != string(Dev("a").RestartSecret()) {
+		t.Error("a restart changes the secret")
+	}
+	if a == secret(m, "b") || a == secret(newMesh(t, "a"), "a") || a == dev {
+		t.Error("the secret can be had without the relay's key")
+	}
+}

@@ -3,6 +3,8 @@
 package auth
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -162,6 +164,19 @@ func PeerName(cs tls.ConnectionState) string {
 		return ""
 	}
 	return cs.PeerCertificates[0].Subject.CommonName
+}
+
+// RestartSecret returns a secret that only this relay has, and has again after a restart
+// with the same key. A Dev store's key does not last, so its secret is only its name.
+func (s *Store) RestartSecret() []byte {
+	mesh := s.current.Load().mesh
+	var key []byte
+	if !s.dev {
+		key, _ = x509.MarshalPKCS8PrivateKey(mesh.PrivateKey) // it takes every key that crypto/tls loads
+	}
+	derive := hmac.New(sha256.New, key)
+	derive.Write([]byte("hitless restart secret " + mesh.Leaf.Subject.CommonName))
+	return derive.Sum(nil)
 }
 
 // Expiry returns when the certificates for peers and for viewers expire.

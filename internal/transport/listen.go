@@ -34,6 +34,9 @@ type Config struct {
 	TLS *tls.Config
 	// Dev also accepts plaintext ws:// and http://, and serves /certificate.sha256.
 	Dev bool
+	// RestartSecret lets the listener end the QUIC connections of an earlier one that had
+	// the same secret and address. Whoever knows it and sees a connection can end it.
+	RestartSecret []byte
 	// OnSession is called on a new goroutine for each session. The session
 	// outlives the call.
 	OnSession func(Session)

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	// A dead relay sends no reset on UDP, so a stock client notices only by the
-	// idle timeout that the relay asked for. This is the shortest whose keep-alives,
-	// at half of it, are not needed between 2 s groups.
+	// Until a dead relay is restarted, a stock client notices only by the idle timeout
+	// that the relay asked for. This is the shortest whose keep-alives, at half of it,
+	// are not needed between 2 s groups.
 	quicIdle      = 5 * time.Second
 	quicKeepAlive = 2300 * time.Millisecond
 	// acceptors is how many goroutines wait for connections. The library refuses
@@ -77,8 +77,9 @@ func arrivalOf(ctx context.Context) *arrival { return ctx.Value(arrivalKey{}).(*
 
 func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
 	u := &udpServer{Listener: l, socket: conn}
+	resets := newResetter(socket.Parallel(conn).(udpSocket), l.cfg.RestartSecret)
 	u.transport = &quic.Transport{
-		Conn:        socket.Parallel(conn),
+		Conn: resets, ConnectionIDGenerator: resets, StatelessResetKey: &resets.key,
 		ConnContext: u.arrive,
 		// Under load a client proves its address first, so that forged packets
 		// cannot use up the handshakes.

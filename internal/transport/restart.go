@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"hash"
+	"net"
+
+	"github.com/quic-go/quic-go"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A connection ID is the mark of one life of a listener, and then random bytes.
+	markSize, idSize = 2, 8
+	// The sizes of a stateless reset (RFC 9000, section 10.3).
+	tokenSize, leastReset, mostReset = 16, 21, 43
+	// resetRate is how many are sent a second. It tells a full relay's viewers in one round
+	// of their keep-alives, and keeps a flood of junk from slowing the socket's one reader.
+	resetRate = 25_000
+)
+
+// udpSocket is what quic-go needs to use all of a socket's features.
+type udpSocket interface {
+	net.Conn
+	quic.OOBCapablePacketConn
+}
+
+// resetter is a socket that tells the clients of a listener's earlier life that their
+// connections are gone. A crash sends nothing on UDP, so they would wait for a timeout.
+//
+// quic-go answers only packets of over 42 bytes, and a viewer that hears nothing sends only
+// keep-alives, which are smaller. So packets for another life are answered here.
+type resetter struct {
+	udpSocket
+	batches *ipv4.PacketConn
+	mark    [markSize]byte
+	key     quic.StatelessResetKey
+	tokens  hash.Hash // as quic-go derives those that it gives to clients
+	limit   *rate.Limiter
+}
+
+// newResetter keys resets by the socket's address too: a process that is started beside
+// another with the same secret must not hand out the tokens of the other's connections.
+func newResetter(conn udpSocket, secret []byte) *resetter {
+	r := &resetter{udpSocket: conn, batches: ipv4.NewPacketConn(conn), limit: rate.NewLimiter(resetRate, resetRate)}
+	_, _ = rand.Read(r.mark[:])
+	if secret == nil {
+		secret = []byte(rand.Text())
+	}
+	derive := hmac.New(sha256.New, secret)
+	derive.Write([]byte(conn.LocalAddr().String()))
+	r.key = quic.StatelessResetKey(derive.Sum(nil))
+	r.tokens = hmac.New(sha256.New, r.key[:])
+	return r
+}
+
+// ConnectionIDLen implements quic.ConnectionIDGenerator.
+func (r *resetter) ConnectionIDLen() int { return idSize }
+
+// GenerateConnectionID implements quic.ConnectionIDGenerator.
+func (r *resetter) GenerateConnectionID() (quic.ConnectionID, error) {
+	var id [idSize]byte
+	_, _ = rand.Read(id[copy(id[:], r.mark[:]):])
+	return quic.ConnectionIDFromBytes(id[:]), nil
+}
+
+// ReadBatch is how quic-go reads. It gets a packet for another life as an empty one.
+func (r *resetter) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
+	const form, shortHeader = 0xc0, 0x40
+	n, err := r.batches.ReadBatch(batch, flags)
+	for i := range max(n, 0) {
+		m := &batch[i]
+		if p := m.Buffers[0][:m.N]; len(p) > leastReset && p[0]&form == shortHeader && !bytes.HasPrefix(p[1:], r.mark[:]) {
+			if m.N = 0; r.limit.Allow() {
+				// It is shorter than what it answers, so it neither amplifies nor loops.
+				reset := make([]byte, min(len(p)-1, mostReset))
+				_, _ = rand.Read(reset)
+				reset[0] = reset[0]&^form | shortHeader
+				r.tokens.Reset()
+				r.tokens.Write(p[1:][:idSize])
+				copy(reset[len(reset)-tokenSize:], r.tokens.Sum(nil))
+				_, _, _ = r.WriteMsgUDP(reset, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
+			}
+		}
+	}
+	return n, err
+}
+
+// replySource makes a reply leave from the address that a packet came to, which on a
+// socket that is bound to all of a machine's need not be the kernel's choice.
+func replySource(received []byte) []byte {
+	if v4 := new(ipv4.ControlMessage); v4.Parse(received) == nil && v4.Dst != nil {
+		return (&ipv4.ControlMessage{Src: v4.Dst}).Marshal()
+	}
+	if v6 := new(ipv6.ControlMessage); v6.Parse(received) == nil && v6.Dst != nil {
+		return (&ipv6.ControlMessage{Src: v6.Dst}).Marshal()
+	}
+	return nil
+}
