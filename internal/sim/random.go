@@ -171,18 +171,3 @@ func (g *generator) side() string {
 	}
 	return strings.Join(side, ",")
 }
-
-// Shrink drops the lines that a script does not need in order to break a rule.
-func Shrink(script, rule string) string {
-	lines := strings.SplitAfter(script, "\n")
-	for before := 0; before != len(lines); {
-		before = len(lines)
-		for i := len(lines) - 1; i >= 0; i-- {
-			fewer := slices.Delete(slices.Clone(lines), i, i+1)
-			if r, err := Run(strings.Join(fewer, ""), nil); err == nil && r.Breach != nil && r.Breach.Rule == rule {
-				lines = fewer
-			}
-		}
-	}
-	return strings.Join(lines, "")
-}
