@@ -53,9 +53,12 @@ type conn struct {
 	slack    time.Duration // see spoke
 	draining bool
 	closed   bool
+
+	crowded    bool // its last group came with the advice to keep a spare
+	expendable bool // the relay knows it for a spare
 }
 
-func (w *Watcher) dial(relay string, now time.Time) *conn {
+func (w *Watcher) dial(relay string, purpose transport.Purpose, now time.Time) *conn {
 	ctx, cancel := context.WithCancel(context.Background())
 	w.lastConn++
 	c := &conn{w: w, id: w.lastConn, relay: relay, dialled: now, cancel: cancel}
@@ -64,12 +67,10 @@ func (w *Watcher) dial(relay string, now time.Time) *conn {
 	if w.cfg.Delivery == DeliveryStream {
 		params.Set("delivery", "stream")
 	}
-	purpose := transport.Join
-	if w.playing(now) {
-		// The hello gets it through the door. The URL speaks for its subscriptions, which
-		// name no start group after a change of channel.
-		purpose = transport.Move
-		params.Set("purpose", "move")
+	// The hello gets it through the door. The URL speaks for its subscriptions, which
+	// name no start group after a change of channel.
+	if purpose != transport.Join {
+		params.Set("purpose", purpose.String())
 	}
 	go func() {
 		defer cancel()
@@ -107,8 +108,10 @@ func (c *conn) fail(err error, now time.Time) {
 	if c.closed {
 		return
 	}
-	c.w.cfg.Logger.Warn("lost a relay", "relay", withoutQuery(c.relay), "error", err)
-	c.blame(err, c.dialled, now)
+	if c != c.w.spare || len(c.legs) > 0 { // no room for a spare says nothing of room for a move
+		c.w.cfg.Logger.Warn("lost a relay", "relay", withoutQuery(c.relay), "error", err)
+		c.blame(err, c.dialled, now)
+	}
 	for _, l := range slices.Clone(c.legs) {
 		l.sub.lost(l, err)
 	}
@@ -236,9 +239,12 @@ func (c *conn) notice(n lite.Notice) {
 		switch {
 		case n.Kind == lite.NoticeClock:
 			if !c.clock.known() {
+				c.expendable = n.Code == lite.CodeSpare
 				c.w.handshake = min(now.Sub(c.dialled), cmp.Or(c.w.handshake, calmPatience))
 			}
 			c.clock.answered(uint64(n.Seq), n.Now, now)
+		case n.Kind == lite.NoticeGroup:
+			c.crowded = n.Code == lite.CodeSpare
 		case n.Kind == lite.NoticeMove && n.Path == "":
 			c.draining = true
 		}

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // Delivery is how a relay sends groups. The application gets whole groups either way.
@@ -27,9 +27,9 @@ const (
 type WatcherConfig struct {
 	Mesh
 	Delivery Delivery
-	// Spare keeps an idle connection to a second relay, so that a move needs no
-	// handshake. It doubles the connections that the mesh holds.
-	Spare bool
+	// A Watcher whose relay is crowded keeps an idle connection to a second, if that has
+	// room, so that a move needs no handshake. With Spare it always does, and with NoSpare never.
+	Spare, NoSpare bool
 	// KeepBytes, if above 0, keeps only that much of each frame's payload and
 	// discards the rest as it is read. It is for monitors and load tests.
 	KeepBytes int
@@ -53,8 +53,6 @@ const (
 	overslept = 50 * time.Millisecond
 	// maxDrowsy is how long late timers can keep putting off a verdict on a relay.
 	maxDrowsy = 1500 * time.Millisecond
-	// spareSpread spreads the handshakes for new spares after a mass move.
-	spareSpread = 10 * time.Second
 )
 
 // Watcher is one viewer: any number of subscriptions on one connection. While
@@ -66,14 +64,13 @@ type Watcher struct {
 	roster   roster
 	subs     []*Subscription
 	conns    []*conn
-	home     *conn     // where new subscriptions start; it stays open without any
-	spare    *conn     // idle, for the next move
-	spareAt  time.Time // when to dial one; zero until that is planned
+	home     *conn // where new subscriptions start; it stays open without any
 	lastConn int
 	closed   bool
 
 	handshake time.Duration // the least that a relay has taken to answer a dial
 	crowding
+	spares
 
 	timer  *time.Timer
 	alarm  time.Time // when it is set for, or zero
@@ -87,11 +84,14 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Spare && cfg.NoSpare {
+		return nil, errors.New("a Watcher cannot have both Spare and NoSpare")
+	}
 	w := &Watcher{cfg: cfg, roster: roster}
 	w.timer = time.AfterFunc(time.Hour, func() { w.update(func(time.Time) {}) })
 	w.update(func(now time.Time) {
 		relay, _ := w.roster.take(now, func(string) bool { return false })
-		w.home = w.dial(relay, now)
+		w.home = w.dial(relay, transport.Join, now)
 	})
 	return w, nil
 }
@@ -208,28 +208,6 @@ func (w *Watcher) step(now time.Time) (again time.Time) {
 	return again
 }
 
-// keepSpare dials a spare connection if one is wanted, and returns when to look again.
-func (w *Watcher) keepSpare(now time.Time) time.Time {
-	if w.spare != nil && (w.spare == w.home || w.spare.closed) {
-		w.spare = nil
-	}
-	if !w.cfg.Spare || w.spare != nil || w.home == nil || len(w.roster.queue) == 1 {
-		w.spareAt = time.Time{}
-		return time.Time{}
-	}
-	if !w.spareAt.IsZero() && !now.Before(w.spareAt) {
-		w.spareAt = time.Time{}
-		if relay, _ := w.roster.take(now, w.connected); relay != "" {
-			w.spare = w.dial(relay, now)
-			return time.Time{}
-		}
-	}
-	if w.spareAt.IsZero() {
-		w.spareAt = now.Add(spareSpread/5 + rand.N(spareSpread))
-	}
-	return w.spareAt
-}
-
 func (w *Watcher) connected(relay string) bool {
 	return slices.ContainsFunc(w.conns, func(c *conn) bool { return c.relay == relay })
 }
@@ -255,5 +233,9 @@ func (w *Watcher) pick(s *Subscription, now time.Time) (*conn, time.Time) {
 	if relay == "" {
 		return nil, earlier(again, at)
 	}
-	return w.dial(relay, now), time.Time{}
+	purpose := transport.Join
+	if w.playing(now) {
+		purpose = transport.Move
+	}
+	return w.dial(relay, purpose, now), time.Time{}
 }

@@ -80,6 +80,7 @@ func (c collector) collectChannels(out samples) {
 func (c collector) collectViewers(out samples) {
 	v := c.relay.Viewers()
 	out.gauge("viewers", "Sessions with a subscription.", float64(v.Viewers))
+	out.gauge("spare_sessions", "Idle sessions that other relays' viewers keep for a move.", float64(v.Spares))
 	out.gauge("subscriptions", "Viewers' subscriptions.", float64(v.Subscriptions))
 	out.gauge("headroom_ratio", "Share of the capacity for viewers that is free.", v.Headroom)
 	out.gauge("send_window_seconds", "The longest wait for a send slot lately.", v.Window.Seconds())

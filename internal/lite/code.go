@@ -26,6 +26,7 @@ const (
 	CodeLimit       Code = 71 // past a documented limit
 	CodeCutOff      Code = 72 // the relay has lost its paths to the sources; in notices only
 	CodeEnded       Code = 73 // every source finished; in notices, and in place of track info
+	CodeSpare       Code = 74 // in a group's notice, keep a spare connection; in the first clock notice, this is one
 )
 
 var codeNames = map[Code]string{
@@ -33,7 +34,7 @@ var codeNames = map[Code]string{
 	CodeNotFound: "not found", CodeProtocol: "protocol violation", CodeUnsupported: "unsupported",
 	CodeUnavailable: "unavailable", CodeRenumbered: "renumbered", CodeTooLong: "too long",
 	CodeOverloaded: "overloaded", CodeCut: "cut", CodeReplaced: "replaced", CodeDraining: "draining",
-	CodeLimit: "limit", CodeCutOff: "cut off", CodeEnded: "ended",
+	CodeLimit: "limit", CodeCutOff: "cut off", CodeEnded: "ended", CodeSpare: "spare",
 }
 
 func (c Code) String() string {

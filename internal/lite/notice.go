@@ -23,7 +23,7 @@ const (
 	// NoticeClock is the first notice, and the answer to each update of the notice
 	// subscription; Seq is that update's start group.
 	NoticeClock NoticeKind = iota
-	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next.
+	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
 	NoticeOpen

@@ -14,12 +14,12 @@ import (
 
 // request is what a session's URL asks for.
 type request struct {
-	path   string
-	token  string
-	source string
-	cost   uint32
-	stream bool
-	mover  bool
+	path    string
+	token   string
+	source  string
+	cost    uint32
+	stream  bool
+	purpose string
 }
 
 // parseRequest reads a URL's path and query. Its errors never quote them, since
@@ -34,7 +34,7 @@ func parseRequest(target string) (request, error) {
 	if err != nil {
 		return request{}, errors.New("the URL's query is malformed")
 	}
-	r := request{path: path, token: query.Get("jwt"), source: query.Get("source"), mover: query.Get("purpose") == "move"}
+	r := request{path: path, token: query.Get("jwt"), source: query.Get("source"), purpose: query.Get("purpose")}
 	if len(r.source) > media.MaxName || !utf8.ValidString(r.source) || strings.ContainsFunc(r.source, unicode.IsControl) {
 		return request{}, fmt.Errorf("source= must be text of at most %d bytes", media.MaxName)
 	}

@@ -54,6 +54,7 @@ type Server struct {
 	log    *slog.Logger
 	// complaints keeps a crowd of bad clients from flooding the log.
 	complaints *rate.Limiter
+	spareRoom  int // sessions, past which new ones put spares out
 
 	unauthorized, malformed atomic.Uint64
 
@@ -66,7 +67,7 @@ type Server struct {
 func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *slog.Logger) *Server {
 	return &Server{
 		origin: origin, hub: hub, auth: authorizer, log: log,
-		complaints: rate.NewLimiter(5, 50), sessions: make(map[*session]struct{}),
+		complaints: rate.NewLimiter(5, 50), spareRoom: transport.SpareRoom(MaxSessions), sessions: make(map[*session]struct{}),
 	}
 }
 
@@ -84,13 +85,20 @@ func (srv *Server) Guard(conf *tls.Config) *tls.Config {
 	return door.Guard(conf)
 }
 
-func (srv *Server) busy(mover bool) bool {
-	if srv.hub.Busy(mover) {
+func (srv *Server) busy(p transport.Purpose) bool {
+	if srv.hub.Busy(p == transport.Move) {
 		return true
 	}
+	if p == transport.Spare {
+		return srv.count() >= srv.spareRoom
+	}
+	return srv.count() >= MaxSessions // a draining relay says that instead, as it will soon be back
+}
+
+func (srv *Server) count() int {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
-	return len(srv.sessions) >= MaxSessions // a draining relay says that instead, as it will soon be back
+	return len(srv.sessions)
 }
 
 // Serve takes over a session. It returns soon, and the session goes on until either end closes it.

@@ -109,7 +109,20 @@ func (s *session) authorize(target string) bool {
 		s.fail(err)
 		return false
 	}
-	s.viewer = srv.hub.NewViewer(viewer.Config{Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Mover: req.mover, Fail: s.fail})
+	spare := req.purpose == transport.Spare.String()
+	if excess := srv.count() - srv.spareRoom; excess > 0 {
+		if spare { // a browser, which cannot say so at the door
+			s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
+			return false
+		}
+		for range min(excess, 2) { // the second makes up for sessions that found none to put out
+			srv.hub.EvictSpare()
+		}
+	}
+	s.viewer = srv.hub.NewViewer(viewer.Config{
+		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Fail: s.fail,
+		Mover: spare || req.purpose == transport.Move.String(), Spare: spare,
+	})
 	if grant.Publishes() {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,

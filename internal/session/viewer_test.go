@@ -140,3 +140,33 @@ func TestDrainAsksFirstAndThenDismisses(t *testing.T) {
 	p.expectClose(lite.CodeDraining)
 	receive(t, drained)
 }
+
+func TestSparesHaveOnlyTheRoomThatNobodyElseWants(t *testing.T) {
+	r := newRig(t, nil)
+	r.server.SetSpareRoom(2)
+	join := func(target string) (*peer, lite.Notice) {
+		p := r.dial("ws", target, lite.V05, lite.RoleSubscriber)
+		p.subscribe(0, lite.NoticePath, lite.NoticeTrack)
+		notices := lite.NewReader(receive(t, p.groups), lite.V05)
+		must(notices.GroupHeader())
+		_, payload, _ := must(notices.Frame()).Split()
+		return p, must(lite.ParseNotice(payload))
+	}
+	used, _ := join("/?purpose=spare")
+	used.subscribe(1, "news/one", "video")
+	r.expect("watch news/one")
+	idle, welcome := join("/?purpose=spare")
+	if welcome.Code != lite.CodeSpare {
+		t.Errorf("a spare was greeted with %+v", welcome)
+	}
+	r.dial("ws", "/?purpose=spare", lite.V05, lite.RoleSubscriber).expectClose(lite.CodeOverloaded)
+
+	time.Sleep(2 * time.Second) // until then it may be between channels
+	if _, welcome := join("/"); welcome.Code != 0 {
+		t.Errorf("a newcomer was greeted with %+v", welcome)
+	}
+	idle.expectClose(lite.CodeOverloaded)
+	if err := used.Context().Err(); err != nil {
+		t.Errorf("the spare that was in use: %v", err)
+	}
+}

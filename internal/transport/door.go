@@ -39,11 +39,11 @@ func refusedAsBusy(err error) bool {
 // here instead, in a queue for each Purpose, where no crowd of another can hold them up.
 type Door struct {
 	// Busy reports whether the relay would turn a viewer away. It is asked only
-	// for Join and Move, so it can never lock out a source.
-	Busy func(mover bool) bool
+	// for Join, Move and Spare, so it can never lock out a source.
+	Busy func(Purpose) bool
 	// Pause is how long each core should rest between handshakes just now.
 	Pause func(newcomer bool) time.Duration
-	// OnRefusal is called for each client that is refused.
+	// OnRefusal is called for each client that is refused, spares aside.
 	OnRefusal func()
 
 	waiting atomic.Int64
@@ -57,8 +57,9 @@ func (d *Door) Guard(conf *tls.Config) *tls.Config {
 	}
 	conf = conf.Clone()
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		err := d.enter(hello.Context(), purposeOf(hello.SupportedProtos), hello.Conn)
-		if errors.Is(err, ErrBusy) {
+		p := purposeOf(hello.SupportedProtos)
+		err := d.enter(hello.Context(), p, hello.Conn)
+		if errors.Is(err, ErrBusy) && p != Spare {
 			d.OnRefusal()
 		}
 		return nil, err
@@ -67,7 +68,7 @@ func (d *Door) Guard(conf *tls.Config) *tls.Config {
 }
 
 func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
-	full := func() bool { return p.watches() && d.Busy(p == Move) }
+	full := func() bool { return p.watches() && d.Busy(p) }
 	q, t := &d.queues[p], &terms[p]
 	defer d.waiting.Add(-1)
 	if d.waiting.Add(1) > t.places || full() || !q.await(ctx, t.patience) {
@@ -82,7 +83,7 @@ func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(d.Pause(p == Join))
+	time.Sleep(d.Pause(p == Join || p == Spare))
 	runtime.Gosched()
 	return nil
 }

@@ -26,7 +26,8 @@ type guarded struct {
 
 func newGuarded(t *testing.T, busy func(mover bool) bool, pause func(bool) time.Duration) *guarded {
 	g := new(guarded)
-	g.Busy, g.Pause, g.OnRefusal = busy, pause, func() { g.refused.Add(1) }
+	g.Busy = func(p transport.Purpose) bool { return busy(p == transport.Move) }
+	g.Pause, g.OnRefusal = pause, func() { g.refused.Add(1) }
 	conf := auth.Dev("dev").ServerTLS()
 	certificate := conf.GetCertificate
 	conf.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -131,5 +132,17 @@ func TestNoHandshakeForAClientThatLeftTheQueue(t *testing.T) {
 	}
 	if got := g.signed.Load(); got != int64(cores)+1 {
 		t.Errorf("%d handshakes were done for %d clients that stayed", got, cores+1)
+	}
+}
+
+func TestASpareIsRefusedLikeANewcomerButNotCounted(t *testing.T) {
+	g := newGuarded(t, func(mover bool) bool { return !mover }, noPause)
+	for _, scheme := range secureSchemes {
+		if err := g.dial(t, scheme, transport.Spare); !errors.Is(err, transport.ErrBusy) {
+			t.Errorf("%s: got %v", scheme, err)
+		}
+	}
+	if signed, refused := g.signed.Load(), g.refused.Load(); signed != 0 || refused != 0 {
+		t.Errorf("%d signatures, and %d refusals counted", signed, refused)
 	}
 }

@@ -2,7 +2,12 @@
 
 package transport
 
-import "net"
+import (
+	"math"
+	"net"
+)
+
+func fileLimit() float64 { return math.Inf(1) }
 
 func shortOfFiles(net.Conn, float64) bool { return false }
 

@@ -4,6 +4,7 @@ package transport
 
 import (
 	"errors"
+	"math"
 	"net"
 	"syscall"
 )
@@ -12,11 +13,16 @@ import (
 // are kept for peers: a relay full of viewers must still be able to mend its links.
 // The kernel gives out the lowest free number, so a high one means that few are left.
 func shortOfFiles(conn net.Conn, share float64) (short bool) {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
-		withFile(conn, func(fd uintptr) { short = float64(fd) >= share*float64(limit.Cur) })
-	}
+	withFile(conn, func(fd uintptr) { short = float64(fd) >= share*fileLimit() })
 	return short
+}
+
+func fileLimit() float64 {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.Inf(1)
+	}
+	return float64(limit.Cur)
 }
 
 // abandoned reports whether a TCP client has hung up since its hello. A QUIC

@@ -16,35 +16,52 @@ const (
 	Join                    // a viewer that has no relay yet
 	Move                    // a viewer that is leaving another relay
 	Publish                 // a source
+	Spare                   // a viewer that may have to leave another relay later
 )
 
 // terms are how a relay treats each purpose. Places and files are counted over
 // all of them, so the last of each are left for those who matter most.
 var terms = [...]struct {
-	token    string
+	name     string
 	patience time.Duration // the longest wait at the Door
 	places   int64         // how many may be waiting there
 	files    float64       // the share of the open files that may be in use
 }{
-	Join:     {"hitless-join", 2 * time.Second, 2048, 0.95},
-	Move:     {"hitless-move", 2 * time.Second, 3072, 0.95},
+	Spare:    {"spare", time.Second, 512, spareShare},
+	Join:     {"join", 2 * time.Second, 2048, 0.95},
+	Move:     {"move", 2 * time.Second, 3072, 0.95},
 	Unstated: {"", 4 * time.Second, 3328, 0.96}, // stock QUIC clients give up after 5 s
-	Publish:  {"hitless-publish", 4 * time.Second, 3584, 0.98},
+	Publish:  {"publish", 4 * time.Second, 3584, 0.98},
 }
 
-func (p Purpose) watches() bool { return p == Join || p == Move }
+// spareShare is how much of a relay's open files, and of its sessions, may be in use for it to keep spares.
+const spareShare = 0.75
+
+// SpareRoom returns how many sessions a relay that takes at most limit may have, spares included.
+func SpareRoom(limit int) int { return int(spareShare * min(float64(limit), fileLimit())) }
+
+// String returns the purpose as a session's URL names it.
+func (p Purpose) String() string { return terms[p].name }
+
+func (p Purpose) token() string { return "hitless-" + terms[p].name }
+
+func (p Purpose) watches() bool { return p == Join || p == Move || p == Spare }
 
 // offer returns the ALPN tokens for a client that speaks protocols.
 func (p Purpose) offer(protocols ...string) []string {
-	if p == Unstated {
+	switch p {
+	case Unstated:
 		return protocols
+	case Spare:
+		protocols = Join.offer(protocols...) // for a relay that knows no spares
+	case Join, Move, Publish:
 	}
-	return append(slices.Clip(protocols), terms[p].token)
+	return append(slices.Clip(protocols), p.token())
 }
 
 func purposeOf(offered []string) Purpose {
-	for p := Join; p <= Publish; p++ {
-		if slices.Contains(offered, terms[p].token) {
+	for p := Spare; p > Unstated; p-- {
+		if slices.Contains(offered, p.token()) {
 			return p
 		}
 	}

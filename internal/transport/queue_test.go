@@ -14,7 +14,7 @@ import (
 func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		d := &Door{Busy: func(bool) bool { return false }, Pause: func(bool) time.Duration { return 5 * time.Millisecond }}
+		d := &Door{Busy: func(Purpose) bool { return false }, Pause: func(bool) time.Duration { return 5 * time.Millisecond }}
 		d.Guard(new(tls.Config))
 		var passed, atOnce, late atomic.Int64
 		var all sync.WaitGroup

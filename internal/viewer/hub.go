@@ -15,6 +15,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -49,11 +50,14 @@ type Options struct {
 	Lull func()
 	// CPU, if set, returns the CPU time that the process has used.
 	CPU func() time.Duration
+	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
+	Crowded int
 }
 
 // Stats describes a Hub. Counts of groups are summed over viewers.
 type Stats struct {
 	Viewers       int // sessions with a subscription
+	Spares        int // idle sessions that other relays' viewers keep
 	Subscriptions int
 	Tracks        int
 	Headroom      float64       // share of the capacity that is free
@@ -80,6 +84,8 @@ type Hub struct {
 	admission *admission
 	usage     *usage
 	pauses    pauses
+	spares    spares
+	crowded   int64
 	stop      context.CancelFunc
 	cores     int
 	hop       uint64
@@ -113,6 +119,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		admission: admission,
 		usage:     &usage{read: opts.CPU, cores: cores, began: time.Now()},
 		cores:     cores,
+		crowded:   int64(cmp.Or(opts.Crowded, defaultCrowded)),
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),
 		tracks:    make(map[trackKey]*track),
@@ -135,7 +142,7 @@ func (h *Hub) Stats() Stats {
 	window, _ := h.slots.window(time.Now())
 	pace, jam, _ := h.slots.network.state(time.Now())
 	return Stats{
-		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks,
+		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks, Spares: h.spares.count(),
 		Headroom: h.admission.headroom(), Window: window, CoreUse: h.coreUse(), Pace: pace, Jam: jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),

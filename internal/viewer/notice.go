@@ -44,6 +44,9 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	out.put(0, func(b []byte) []byte {
 		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started)}
 		clock.Seq, _ = m.Start.Seq()
+		if v.Spare {
+			clock.Code = lite.CodeSpare
+		}
 		return clock.AppendFrame(lite.GroupHeader{Subscription: m.ID}.Append(b), v.Version)
 	})
 	gone := func() {
@@ -157,7 +160,7 @@ func (s *subscription) signOfLife() {
 func (s *subscription) vouch(g *media.Group, due time.Time) bool {
 	s.overdue.Store(false)
 	s.sentAway.Store(false)
-	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source}, g.Born, due)
+	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.viewer.hub.spareAdvice()}, g.Born, due)
 }
 
 // vouchForPast covers what may have been sent before the viewer's request for

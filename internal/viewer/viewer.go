@@ -1,6 +1,8 @@
 package viewer
 
 import (
+	"container/list"
+	"context"
 	"errors"
 	"io"
 	"maps"
@@ -31,6 +33,7 @@ type Config struct {
 	Grant   auth.Grant
 	Stream  bool // stream delivery, rather than whole
 	Mover   bool // it says that it was watching at another relay
+	Spare   bool // and that it keeps this session in case that one fails
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
@@ -47,8 +50,10 @@ type Viewer struct {
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
-	guesser   guesser     // guarded by Hub.mu
-	listeners []*listener // guarded by Directory.mu
+	guesser   guesser       // guarded by Hub.mu
+	listeners []*listener   // guarded by Directory.mu
+	idleAt    *list.Element // this and the next by spares.mu
+	idleSince time.Time
 
 	mu   sync.Mutex
 	subs map[uint64]*subscription
@@ -56,7 +61,12 @@ type Viewer struct {
 
 // NewViewer returns the Viewer for a session.
 func (h *Hub) NewViewer(cfg Config) *Viewer {
-	return &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1)}
+	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1)}
+	if v.Spare {
+		h.spares.note(v, true)
+		context.AfterFunc(v.Session.Context(), func() { h.spares.note(v, false) })
+	}
+	return v
 }
 
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
@@ -215,6 +225,7 @@ func (v *Viewer) add(sub *subscription) bool {
 	if len(v.subs) == 0 {
 		v.subs = make(map[uint64]*subscription, 1)
 		v.hub.viewers.Add(1)
+		v.hub.spares.note(v, false)
 	}
 	v.subs[sub.id] = sub
 	return true
@@ -225,6 +236,7 @@ func (v *Viewer) remove(sub *subscription) {
 	defer v.mu.Unlock()
 	if delete(v.subs, sub.id); len(v.subs) == 0 {
 		v.hub.viewers.Add(-1)
+		v.hub.spares.note(v, true)
 	}
 }
 

@@ -32,7 +32,7 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 			if v.Transport == plan.QUIC {
 				each = quicMemory
 			}
-			if v.Audience.Spare {
+			if spare := v.Audience.Spare; !v.Stock && len(v.Relays) > 1 && (spare == nil || *spare) {
 				each += each / 2
 			}
 			size += each

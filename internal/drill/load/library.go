@@ -19,7 +19,10 @@ type libraryPlayer struct {
 }
 
 func newLibraryPlayer(v *viewer) (player, error) {
-	config := client.WatcherConfig{Mesh: v.through(v.Relays, v.Transport, v.line), Spare: v.Audience.Spare}
+	config := client.WatcherConfig{Mesh: v.through(v.Relays, v.Transport, v.line)}
+	if spare := v.Audience.Spare; spare != nil {
+		config.Spare, config.NoSpare = *spare, !*spare
+	}
 	switch v.Audience.Delivery {
 	case "whole":
 		config.Delivery = client.DeliveryWhole

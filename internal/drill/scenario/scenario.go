@@ -119,8 +119,9 @@ type Viewers struct {
 	// QUIC and WebSocket are the shares on those transports; the rest use TLS.
 	QUIC      Share `yaml:"quic"`
 	WebSocket Share `yaml:"websocket"`
-	// Spare has the library keep an idle connection to a second relay.
-	Spare bool `yaml:"spare"`
+	// Spare has the library keep an idle connection to a second relay always, or never.
+	// Unset, it does when its relay is crowded.
+	Spare *bool `yaml:"spare"`
 	// Delivery is "whole" or "stream"; empty leaves it to the library.
 	Delivery string        `yaml:"delivery"`
 	Join     Span          `yaml:"join"`

@@ -1,0 +1,4 @@
+package session
+
+// SetSpareRoom stands in for a small limit on open files. Call it before anybody connects.
+func (srv *Server) SetSpareRoom(sessions int) { srv.spareRoom = sessions }
