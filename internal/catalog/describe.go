@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/abema/go-mp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
@@ -21,6 +22,9 @@ import (
 // Add lists t as a CMAF rendition and returns the name of its track: "video",
 // "video1" and so on, or the same with "audio". Players will buffer for jitter.
 func (c *Catalog) Add(t *fmp4.Track, jitter time.Duration) (string, error) {
+	if err := checkLayout(t.Codec); err != nil {
+		return "", err
+	}
 	segment, err := fmp4.Init(t)
 	if err != nil {
 		return "", err
@@ -42,6 +46,22 @@ func (c *Catalog) Add(t *fmp4.Track, jitter time.Duration) (string, error) {
 	return name, nil
 }
 
+// checkLayout refuses sound whose channels need a map, which fmp4.Init doesn't write.
+func checkLayout(codec codecs.Codec) error {
+	switch c := codec.(type) {
+	case *codecs.Opus:
+		if c.ChannelCount > 2 {
+			return fmt.Errorf("audio in Opus with %d channels is not supported; give ffmpeg -ac 2, or -c:a aac -channel_layout 5.1", c.ChannelCount)
+		}
+	case *codecs.MPEG4Audio:
+		if c.Config.ChannelConfig == 0 {
+			return errors.New("audio in AAC with a layout of its own, such as 5.1(side) or quad, is not supported; " +
+				"give ffmpeg -c:a aac with -channel_layout 5.1 or -ac 2")
+		}
+	}
+	return nil
+}
+
 func (r *Rendition) describe(codec codecs.Codec) error {
 	switch c := codec.(type) {
 	case *codecs.H264:
@@ -58,6 +78,18 @@ func (r *Rendition) describe(codec codecs.Codec) error {
 		}
 		r.Codec, r.Width, r.Height = hevcCodec(h264.EmulationPreventionRemove(c.SPS)), sps.Width(), sps.Height()
 		return r.describeFrom("hvc1", "hvcC")
+	case *codecs.AV1:
+		var h av1.SequenceHeader
+		if err := h.Unmarshal(c.SequenceHeader); err != nil {
+			return fmt.Errorf("reading the AV1 parameters: %w", err)
+		}
+		tier := 'M'
+		if h.SeqTier[0] {
+			tier = 'H'
+		}
+		r.Codec = fmt.Sprintf("av01.%d.%02d%c.%02d", h.SeqProfile, h.SeqLevelIdx[0], tier, h.ColorConfig.BitDepth)
+		r.Width, r.Height = h.Width(), h.Height()
+		return nil
 	case *codecs.MPEG4Audio:
 		config, err := c.Config.Marshal()
 		r.Codec, r.Description = fmt.Sprintf("mp4a.40.%d", c.Config.Type), hex.EncodeToString(config)
@@ -72,7 +104,7 @@ func (r *Rendition) describe(codec codecs.Codec) error {
 	}
 	name := strings.TrimPrefix(fmt.Sprintf("%T", codec), "*codecs.")
 	if codec.IsVideo() {
-		return fmt.Errorf("%s video is not supported; give ffmpeg -c:v libx264 or -c:v libx265", name)
+		return fmt.Errorf("%s video is not supported; give ffmpeg -c:v libx264, or encode H.265 or AV1", name)
 	}
 	return fmt.Errorf("%s audio is not supported; give ffmpeg -c:a aac or -c:a libopus", name)
 }

@@ -60,10 +60,7 @@ func NewReader(in io.Reader) (*Reader, error) {
 			return nil, err
 		}
 		if kind == "moov" {
-			r.Tracks, err = ParseInit(header)
-			if err != nil && !errors.Is(err, errUnfragmented) {
-				err = fmt.Errorf("%w; if ffmpeg copies its input, give it -bsf:a aac_adtstoasc and add delay_moov to its -movflags", err)
-			}
+			r.Tracks, err = parseEncoderHeader(header)
 			for _, t := range r.Tracks {
 				r.timings[t] = new(timing)
 			}

@@ -21,6 +21,8 @@ const (
 	probeBytes  = 4 * media.MaxGroup
 	// Two missed boundaries within this many groups are a setting, not an accident.
 	missWindow = 30
+	// maxReorder is the longest that B-frames keep a keyframe from being shown.
+	maxReorder = 250 * time.Millisecond
 )
 
 // Output takes one track's groups.
@@ -56,6 +58,7 @@ type track struct {
 	frame time.Duration // the length of a sample, smoothed
 	seen  bool
 	lossy bool // its timestamps have had a gap since the last boundary
+	leads bool // it has had a picture that is shown before its group's keyframe
 
 	open     bool
 	adjacent bool  // the last sample finished a group
@@ -109,10 +112,10 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 			return err
 		}
 	}
-	// An encoder that writes a fragment a group won't send the next keyframe for a
-	// whole group's time, so one that is a frame short must not wait for it.
+	// An encoder that writes a fragment a group won't send the next for a whole
+	// group's time, so a group that is a little short must not wait for it.
 	for _, t := range c.tracks {
-		if c.locked && t.open && t.video && wholeGroup(samples, t, c) {
+		if c.locked && t.open && wholeGroup(samples, t, c) {
 			if err := t.finish(); err != nil {
 				return err
 			}
@@ -122,6 +125,8 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 }
 
 // wholeGroup reports whether samples hold all of t's open group, up to its boundary.
+// Such a fragment ends where the next keyframe is decoded, which with B-frames is
+// before it is shown. The sound from between the two then opens the next group.
 func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
 	var end time.Duration
 	began := false
@@ -131,7 +136,8 @@ func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
 			end = max(end, s.Track.Time(s.DTS+int64(s.Offset)+int64(s.Duration)))
 		}
 	}
-	return began && end >= c.grid.boundary(t.seq+1)-rounding
+	short := c.grid.boundary(t.seq+1) - end
+	return began && (short <= rounding || !t.video && c.lead != nil && short <= min(maxReorder, c.length/4))
 }
 
 func (c *Cutter) sample(t *track, s fmp4.Sample) error {
@@ -194,6 +200,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 			return c.offBoundary(t)
 		}
 		return nil
+	}
+	if pts < t.start-t.frame/2 && !t.leads {
+		t.leads = true
+		c.log.Warn("the groups seem to be open, so a join or a change of encoder will spoil some pictures", "track", t.name,
+			"advice", "give x265 -forced-idr 1 -x265-params open-gop=0, or x264 -x264-params open-gop=0")
 	}
 	if err := t.out.Write(s); err != nil {
 		return err

@@ -28,10 +28,16 @@ type recorder struct {
 	open     []fmp4.Sample
 	fragment *int // counts the input's
 	wroteIn  int
+	beganIn  int
+	split    int // groups after the first that came in more than one fragment
 }
 
-func (r *recorder) Begin(seq uint64) error { r.seq, r.open = seq, nil; return nil }
-func (r *recorder) Abort()                 { r.open = nil }
+func (r *recorder) Abort() { r.open = nil }
+
+func (r *recorder) Begin(seq uint64) error {
+	r.seq, r.open, r.beganIn = seq, nil, *r.fragment
+	return nil
+}
 
 func (r *recorder) Write(s fmp4.Sample) error {
 	r.open, r.wroteIn = append(r.open, s), *r.fragment
@@ -43,16 +49,23 @@ func (r *recorder) Finish() error {
 	if r.wroteIn != *r.fragment {
 		r.late++
 	}
+	if r.beganIn != *r.fragment && len(r.groups) > 1 {
+		r.split++
+	}
 	return nil
 }
 
 // cut does to a movie what hitless publish does. The error is nil at the trailer.
 func cut(movie []byte, length time.Duration) ([]*recorder, *catalog.Catalog, error) {
+	return cutAndLog(movie, length, io.Discard)
+}
+
+func cutAndLog(movie []byte, length time.Duration, log io.Writer) ([]*recorder, *catalog.Catalog, error) {
 	in, err := fmp4.NewReader(bytes.NewReader(movie))
 	if err != nil {
 		return nil, nil, err
 	}
-	cutter, list, fragment := New(length, slog.New(slog.DiscardHandler)), new(catalog.Catalog), 0
+	cutter, list, fragment := New(length, slog.New(slog.NewTextHandler(log, nil))), new(catalog.Catalog), 0
 	var out []*recorder
 	for _, t := range in.Tracks {
 		r := &recorder{mp4: published(t), fragment: &fragment}
@@ -144,6 +157,12 @@ func TestOrdinaryEncoderOutputIsCutIntoPlayableGroups(t *testing.T) {
 		{name: "H.265 and Opus", args: picture("30") + sound + "-t 9 -c:v libx265 -preset ultrafast -forced-idr 1 " +
 			"-x265-params log-level=error:pools=1:open-gop=0 -c:a libopus" + forced + unixTime + byFrame,
 			first: 900000000, groups: 4, codecs: "video=hvc1.1.6.L30.90 audio=opus"},
+		{name: "AV1", args: picture("30") + sound + "-t 9 -c:v libaom-av1 -usage realtime -cpu-used 8 -threads 1 -g 60 -keyint_min 60" + unixTime +
+			" -f mp4 -movflags empty_moov+delay_moov+default_base_moof+frag_discont -frag_duration 1 -",
+			first: 900000000, groups: 4, codecs: "video=av01.0.00M.08 audio=mp4a.40.2"},
+		{name: "a time code", args: picture("30") + sound + "-t 9 -timecode 10:00:00:00" + x264 + forced + unixTime + byFrame,
+			first: 900000000, groups: 4, codecs: "video=avc1.64000a audio=mp4a.40.2"},
+		{name: "5.1 sound", args: sound + "-t 9 -channel_layout 5.1" + unixTime + byFrame, first: 900000000, groups: 4},
 		{name: "audio only", args: " -f lavfi -i sine=r=44100 -t 9" + unixTime + byFrame, first: 900000000, groups: 4, codecs: "audio=mp4a.40.2"},
 		{name: "renditions", args: picture("30") + sound + "-t 9 -map 0 -map 0 -map 1 -map 1 -s:v:1 48x32 -b:a:1 32k" + x264 + forced + unixTime + byFrame,
 			first: 900000000, groups: 4, codecs: "video=avc1.64000a video1=avc1.64000a audio=mp4a.40.2 audio1=mp4a.40.2"},
@@ -166,7 +185,12 @@ func TestOrdinaryEncoderOutputIsCutIntoPlayableGroups(t *testing.T) {
 					t.Errorf("%d groups of %s waited for the next to be finished", r.late, r.name)
 				}
 				for i, g := range r.groups {
-					if skew := g[0].PTS() - tracks[0].groups[i][0].PTS(); !g[0].Key || skew.Abs() > 60*time.Millisecond {
+					key := tracks[0].groups[i][0]
+					skew := g[0].PTS() - key.PTS()
+					if strings.HasSuffix(c.args, byGroup) && skew < 0 { // sound is cut where the fragment is
+						skew = min(0, g[0].PTS()-key.Track.Time(key.DTS))
+					}
+					if !g[0].Key || skew.Abs() > 60*time.Millisecond {
 						t.Errorf("group %d of %s: keyframe %v, and it starts %v after the first track's", i, r.name, g[0].Key, skew)
 					}
 				}
@@ -207,6 +231,9 @@ func TestInputThatCannotWorkNamesTheOptionToChange(t *testing.T) {
 		{"keyframes that wander", made("-force_key_frames 0,2,4,5.2,7.2,9.2,10.4,12.4,14.4" + byFrame), "-force_key_frames"},
 		{"one rendition off the boundary", made("-map 0 -map 0 -g:v:0 50 -g:v:1 70 -sc_threshold 0" + byFrame), "video1 has no keyframe"},
 		{"MP2 audio", made("-g 50 -c:a mp2" + byFrame), "-c:a aac"},
+		{"Opus in 5.1", made("-t 1 -c:a libopus -ac 6" + byFrame), "-ac 2"},
+		{"AAC in 5.1(side)", made("-t 1 -af aformat=channel_layouts=5.1(side)" + byFrame), "-channel_layout 5.1"},
+		{"a codec that the parser lacks", made("-t 1 -c:a alac" + byFrame), `"alac"`},
 	} {
 		if _, _, err := cut(c.movie, 2*time.Second); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want a mention of %s", c.name, err, c.want)
@@ -323,5 +350,31 @@ func TestTheTimesThatFragEveryFrameGarblesAreRepairedOrRefused(t *testing.T) {
 		playable(tracks)
 	} else if !strings.Contains(err.Error(), "-frag_duration 1") {
 		t.Errorf("with B-frames: %v", err)
+	}
+}
+
+// A group that waits for a second fragment of 2 s is too old for the default budget.
+func TestSoundDoesNotWaitForTheNextFragmentOfAGroup(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []string{"empty_moov+frag_keyframe", "cmaf+frag_keyframe", "empty_moov+frag_keyframe+separate_moof"} {
+		tracks, _, err := cut(ffmpegtest.Output(t, picture("30")+sound+"-t 13"+x264+forced+"-f mp4 -movflags "+flags+" -"), 2*time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if audio := tracks[1]; len(audio.groups) != 6 || audio.split > 0 {
+			t.Errorf("%s: %d of %d groups of sound waited for another fragment", flags, audio.split, len(audio.groups))
+		}
+		ffmpegtest.Decode(t, join(t, func(int) int { return 0 }, tracks))
+	}
+}
+
+func TestOpenGroupsGetOneWarning(t *testing.T) {
+	t.Parallel()
+	for open, want := range map[string]int{"0": 0, "1": 1} {
+		var log strings.Builder
+		movie := ffmpegtest.Output(t, picture("25")+"-t 9"+x264+"-x264-params keyint=50:scenecut=0:b-adapt=0:open-gop="+open+unixTime+byGroup)
+		if _, _, err := cutAndLog(movie, 2*time.Second, &log); err != nil || strings.Count(log.String(), "seem to be open") != want {
+			t.Errorf("open-gop=%s: %v, and the log is %q", open, err, &log)
+		}
 	}
 }

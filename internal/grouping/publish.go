@@ -19,6 +19,10 @@ const (
 	// Video is sent in one timescale, so that unlike encoders can form a pair.
 	videoTimescale = 90_000
 
+	// Input that is this far ahead of the clock is a file, read without -re. A live
+	// feed may open with a backlog, so less is only a mistake if the input ends there.
+	maxLead, maxLeadAtEnd = time.Minute, 10 * time.Second
+
 	videoPriority, audioPriority, catalogPriority = 60, 80, 100
 )
 
@@ -62,12 +66,17 @@ func Publish(ctx context.Context, p *client.Publisher, in *fmp4.Reader, length t
 	if err := PublishCatalog(p, &list); err != nil {
 		return err
 	}
+	start := time.Now()
 	for {
 		samples, err := in.Next()
 		if err == nil {
 			err = cutter.Write(samples)
 		}
+		// The tenth allows for an encoder whose clock runs fast, however long it runs.
+		lead := time.Duration(outputs[0].groups)*length - time.Since(start)/10*11
 		switch {
+		case lead > maxLead, lead > maxLeadAtEnd && errors.Is(err, io.EOF):
+			return errors.New("the input comes faster than it plays, so viewers miss most of it; give ffmpeg -re before -i")
 		case errors.Is(err, io.EOF) && !cutter.Started():
 			return fmt.Errorf("the input ended before two keyframes %v apart, so nothing was published; %s", length, cutter.advice())
 		case errors.Is(err, io.EOF):
@@ -102,6 +111,7 @@ type cmafOutput struct {
 	mp4      *fmp4.Track
 	open     bool
 	fragment uint32
+	groups   int // finished
 }
 
 func (o *cmafOutput) Begin(seq uint64) error {
@@ -129,6 +139,7 @@ func (o *cmafOutput) Finish() error {
 		return nil
 	}
 	o.open = false
+	o.groups++
 	return o.Track.Finish()
 }
 
