@@ -11,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/catalog"
+	"github.com/hitless/hitless/internal/fmp4"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 )
@@ -168,6 +169,23 @@ func TestEndingsAndNewBeginnings(t *testing.T) {
 	})
 }
 
+func TestTheNextProgrammeMayHaveAnotherSampleRate(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.signal(port.Ended)
+		r.signal(port.Flowing)
+		r.history = nil
+		// The same frames last half as long at twice the rate.
+		faster, next := *testTrack, testCatalog()
+		faster.Timescale *= 2
+		next.Video.Renditions["video"] = catalog.Rendition{Container: catalog.Container{Kind: catalog.CMAF, Init: must(fmp4.Init(&faster))}}
+		r.taps[key{"news/one", catalog.Track}].deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(next.Frame()))}})
+		play(0, 0, "a", r)
+		if list := r.get("video.list.m3u8").Body.String(); !strings.Contains(list, "#EXTINF:1.00000,") {
+			t.Errorf("got:\n%s", list)
+		}
+	})
+}
+
 func TestIdleTracksAreReleased(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		time.Sleep(idleAfter - time.Second)
@@ -199,6 +217,7 @@ func TestRefusals(t *testing.T) {
 		for _, file := range []string{"", "x", "other.list.m3u8", "video.m4s", "video.-1.m4s", ".1.m4s", "catalog.json.1.m4s"} {
 			expect(t, r.get(file), http.StatusNotFound, "Access-Control-Allow-Origin", "*")
 		}
+		expect(t, r.do(http.MethodGet, "/hls/%FF/index.m3u8"), http.StatusNotFound)
 		expect(t, r.do(http.MethodPost, "/hls/news/one/index.m3u8"), http.StatusMethodNotAllowed)
 		expect(t, r.do(http.MethodOptions, "/hls/news/one/index.m3u8"), http.StatusNoContent, "Access-Control-Allow-Headers", "Authorization, *")
 

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/hitless/hitless/internal/media"
 )
@@ -35,7 +36,7 @@ func parseName(path string) (name, bool) {
 	channel, err1 := url.PathUnescape(path[:slash])
 	file, err2 := url.PathUnescape(path[slash+1:])
 	n := name{channel: media.CleanPath(channel)}
-	if err1 != nil || err2 != nil || n.channel == "" || len(n.channel) > media.MaxPath {
+	if err1 != nil || err2 != nil || n.channel == "" || len(n.channel) > media.MaxPath || !utf8.ValidString(n.channel) {
 		return name{}, false
 	}
 	if file == indexFile {

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -36,10 +37,24 @@ type table struct {
 
 type entry struct {
 	*track
+	init     []byte // the latest initialization segment that mp4 is known to fit
 	stop     func()
 	requests int
 	lastUsed time.Time
 	idle     *time.Timer
+}
+
+// fits reports whether the entry can time a rendition's segments. The next
+// programme on a channel may have another sample rate.
+func (e *entry) fits(r *catalog.Rendition) bool {
+	if !bytes.Equal(e.init, r.Container.Init) {
+		now, err := r.MP4()
+		if err != nil || now.ID != e.mp4.ID || now.Timescale != e.mp4.Timescale {
+			return false
+		}
+		e.init = r.Container.Init
+	}
+	return true
 }
 
 // acquire holds a track until release is called. r is nil for a catalog.
@@ -47,12 +62,17 @@ func (t *table) acquire(k key, r *catalog.Rendition) (tr *track, release func(),
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e := t.entries[k]
+	if e != nil && r != nil && !e.fits(r) {
+		t.remove(k, e)
+		e = nil
+	}
 	if e == nil {
 		if len(t.entries) >= maxTracks || t.memory.held.Load() >= t.memory.limit {
 			return nil, nil, errFull
 		}
 		e = &entry{track: &track{memory: &t.memory, since: time.Now(), changed: make(chan struct{})}}
 		if r != nil {
+			e.init = r.Container.Init
 			if e.mp4, err = r.MP4(); err != nil {
 				return nil, nil, refusal{http.StatusNotImplemented, fmt.Sprintf("track %q cannot be served as HLS: %v", k.track, err)}
 			}
