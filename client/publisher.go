@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/hitless/hitless/internal/media"
 )
@@ -44,6 +45,9 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	cfg.Channel = media.CleanPath(cfg.Channel)
 	cfg.Source = cmp.Or(cfg.Source, "source-"+strings.ToLower(rand.Text()[:8]))
 	err = cmp.Or(err, checkName("channel", cfg.Channel, media.MaxPath), checkName("source", cfg.Source, media.MaxName))
+	if strings.ContainsFunc(cfg.Source, unicode.IsControl) { // every relay would refuse it, each time
+		err = fmt.Errorf("the source's name %q has a control character", cfg.Source)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,34 +1,41 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/logqueue"
 )
 
 // clientFlags adds the flags with which publish and watch reach a mesh, and
 // returns the function that reads them.
-func clientFlags(cmd *cobra.Command) func() (client.Mesh, error) {
+func clientFlags(cmd *cobra.Command) func(*slog.Logger) (client.Mesh, error) {
 	var mesh client.Mesh
 	var ca string
 	flags := cmd.Flags()
 	flags.StringArrayVar(&mesh.Relays, "relay", nil, "a relay's `URL`, such as tls://HOST:PORT, or ws://HOST:PORT with --dev; repeat it to have others to move to")
 	flags.StringVar(&mesh.Token, "token", "", "the `JWT` that grants the channel (default $HITLESS_TOKEN)")
 	flags.StringVar(&ca, "ca", "", "a PEM `file` with the authority that signed the relays' certificates (default: the system's)")
-	return func() (client.Mesh, error) {
+	return func(log *slog.Logger) (client.Mesh, error) {
 		if len(mesh.Relays) == 0 {
 			return mesh, usagef("--relay is required, such as --relay ws://127.0.0.1:4443")
 		}
-		if mesh.Token == "" {
-			mesh.Token = os.Getenv("HITLESS_TOKEN")
+		for _, relay := range mesh.Relays {
+			if base, _, _ := strings.Cut(relay, "?"); strings.Count(base, "://") > 1 {
+				return mesh, usagef("--relay takes one URL; repeat it for each relay")
+			}
 		}
-		mesh.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		// A token that was read from a file or pasted often brings a line end along.
+		mesh.Token, mesh.Logger = strings.TrimSpace(cmp.Or(mesh.Token, os.Getenv("HITLESS_TOKEN"))), log
 		if ca != "" {
 			roots, err := auth.LoadRoots(ca)
 			if err != nil {
@@ -38,6 +45,11 @@ func clientFlags(cmd *cobra.Command) func() (client.Mesh, error) {
 		}
 		return mesh, nil
 	}
+}
+
+// clientLog returns the log of publish or watch.
+func clientLog(cmd *cobra.Command) (log *slog.Logger, flush func()) {
+	return logqueue.New(cmd.ErrOrStderr(), func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
 }
 
 func isTerminal(stream any) bool {

@@ -63,7 +63,7 @@ func scenarioArgs(cmd *cobra.Command, args []string) error {
 	if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 		args = args[:dash]
 	}
-	return cobra.ExactArgs(1)(cmd, args)
+	return oneArg("SCENARIO")(cmd, args)
 }
 
 func jsonReportFlag(cmd *cobra.Command) *bool {
@@ -149,7 +149,7 @@ func newDrillRelays() *cobra.Command {
 
 func newDrillSources() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "sources SCENARIO", Args: cobra.ExactArgs(1),
+		Use: "sources SCENARIO", Args: oneArg("SCENARIO"),
 		Short: "Play the sources that publish to a shard of a drill's relays",
 	}
 	life := cmd.Flags().IntSlice("life", nil, "play only this SOURCE,LIFE")
@@ -163,7 +163,7 @@ func newDrillSources() *cobra.Command {
 }
 
 func newDrillViewers() *cobra.Command {
-	cmd := &cobra.Command{Use: "viewers SCENARIO", Args: cobra.ExactArgs(1), Short: "Play and judge a shard of a drill's viewers"}
+	cmd := &cobra.Command{Use: "viewers SCENARIO", Args: oneArg("SCENARIO"), Short: "Play and judge a shard of a drill's viewers"}
 	return newDrillPart(cmd, func(ctx context.Context, job *drill.Job, _ []string) error { return job.Viewers(ctx) })
 }
 

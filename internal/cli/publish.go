@@ -38,7 +38,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
   ffmpeg -re -i film.mp4 -c:v libx264 -c:a aac -force_key_frames 'expr:gte(t,n_forced*2)' \
     -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1 - |
     hitless publish --relay ws://127.0.0.1:4443 news/one`,
-		Args: cobra.ExactArgs(1),
+		Args: oneArg("CHANNEL"),
 	}
 	mesh := clientFlags(cmd)
 	flags := cmd.Flags()
@@ -49,7 +49,10 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 	flags.Float64Var(&fps, "fps", 30, "frames a second, with --synthetic")
 	flags.IntVar(&bitrate, "bitrate", 3_000_000, "bits a second, with --synthetic")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if cfg.Mesh, err = mesh(); err != nil {
+		outliveLogReader()
+		log, flush := clientLog(cmd)
+		defer flush()
+		if cfg.Mesh, err = mesh(log); err != nil {
 			return err
 		}
 		cfg.Channel, cfg.InOrder = args[0], true
@@ -81,14 +84,10 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 // publish runs feed, and finishes cleanly only if feed does or ctx ends it.
 func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed func(context.Context) error) error {
 	defer p.Abort()
-	result := make(chan error, 2)
-	go func() { result <- feed(ctx) }()
-	// A feed that is stuck on its input cannot reach the boundary at which it would stop.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(group+time.Second, func() { result <- nil }) })()
 	select {
 	case <-p.Done():
 		return p.Err()
-	case err := <-result:
+	case err := <-interruptible(ctx, group+time.Second, feed): // it stops at a boundary
 		// Ctrl-C reaches the encoder too, which may then stop without its trailer.
 		if err != nil && (ctx.Err() == nil || !errors.Is(err, fmp4.ErrCutOff)) {
 			return err

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -43,6 +44,33 @@ func Main() int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return execute(ctx, newRoot())
+}
+
+// outliveLogReader keeps a closed pipe on standard error from killing the process.
+// Ctrl-C on "hitless relay 2>&1 | tee log" ends tee first.
+func outliveLogReader() { signal.Ignore(syscall.SIGPIPE) }
+
+// interruptible starts work and yields its result. Work that is stuck on a pipe
+// can't see ctx end, so after that and a grace period the result is nil.
+func interruptible(ctx context.Context, grace time.Duration, work func(context.Context) error) <-chan error {
+	result := make(chan error, 2)
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(grace, func() { result <- nil }) })
+	go func() {
+		defer stop()
+		result <- work(ctx)
+	}()
+	return result
+}
+
+// oneArg takes exactly one argument, and names it if it is missing.
+func oneArg(name string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, args []string) error {
+		if len(args) != 1 {
+			// The arguments are not quoted, since one of them may be a token.
+			return fmt.Errorf("needs one %s, and got %s", name, count(len(args), "argument"))
+		}
+		return nil
+	}
 }
 
 func newRoot() *cobra.Command {

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -44,6 +47,10 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 		{"token --publish=", 2, "can't be empty"},
 		{"token --watch news --expires soon", 2, "--expires"},
 		{"token --watch news", 0, "\neyJ"},
+		{"watch --relay ws://127.0.0.1:1", 2, "needs one CHANNEL"},
+		{"watch --relay ws://127.0.0.1:1,ws://127.0.0.1:2 news", 2, "repeat it"},
+		{"publish --relay ws://127.0.0.1:1 --synthetic --source main\x1b news", 2, "control character"},
+		{"status --admin 4480", 2, "not HOST:PORT"},
 	} {
 		if code, out := invoke(t, step.line); code != step.code || !strings.Contains(out, step.want) {
 			t.Errorf("hitless %s: exit %d; want %d and %q in:\n%s", step.line, code, step.code, step.want, out)
@@ -74,5 +81,13 @@ func TestTablesKeepNamesFromDrivingTheTerminal(t *testing.T) {
 	var out strings.Builder
 	if err := printTable(&out, [][]any{{"a\x1b[2J\n", "Zürich"}}); err != nil || out.String() != `"a\x1b[2J\n"  Zürich`+"\n" {
 		t.Errorf("got %q, %v", out.String(), err)
+	}
+}
+
+func TestTheAdminPortMayBePastedAsAURL(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `[{"channel":"news"}]`) }))
+	defer server.Close()
+	if code, out := invoke(t, "routes --admin "+server.URL+"/"); code != 0 || !strings.Contains(out, "news") {
+		t.Errorf("exit %d: %s", code, out)
 	}
 }

@@ -42,6 +42,14 @@ func newRoutes() *cobra.Command {
 func adminFlags(cmd *cobra.Command) (relay *adminclient.Client, asJSON *bool) {
 	relay = new(adminclient.Client)
 	cmd.Flags().StringVar(&relay.Addr, "admin", envOr("admin", config.DefaultAdmin), "the relay's admin `HOST:PORT`")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		// The relay logs its admin port as a URL, which is what people paste.
+		relay.Addr = strings.TrimSuffix(strings.TrimPrefix(relay.Addr, "http://"), "/")
+		if err := config.CheckHostPort(relay.Addr); err != nil {
+			return fmt.Errorf("--admin: %w", err)
+		}
+		return nil
+	}
 	return relay, cmd.Flags().Bool("json", false, "print JSON")
 }
 

@@ -28,7 +28,7 @@ video and first audio rendition. On a terminal, and for any other channel, each 
 is a line. It waits while the channel is unavailable, and exits when the channel ends.`,
 		Example: `  hitless watch --relay ws://127.0.0.1:4443 news/one
   hitless watch --relay tls://a.example.com:4443 --relay tls://b.example.com:4443 news/one | ffplay -`,
-		Args: cobra.ExactArgs(1),
+		Args: oneArg("CHANNEL"),
 	}
 	mesh := clientFlags(cmd)
 	flags := cmd.Flags()
@@ -39,7 +39,9 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 	flags.BoolVar(&player.Lines, "lines", false, "print a line a group even on a pipe")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var cfg client.WatcherConfig
-		if cfg.Mesh, err = mesh(); err != nil {
+		log, flush := clientLog(cmd)
+		defer flush()
+		if cfg.Mesh, err = mesh(log); err != nil {
 			return err
 		}
 		cfg.InOrder = inOrder
@@ -58,7 +60,7 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 		defer w.Close()
 		player.Watcher, player.Channel, player.Log = w, args[0], cfg.Logger
 		player.Out, player.Lines = cmd.OutOrStdout(), player.Lines || isTerminal(cmd.OutOrStdout())
-		if err := player.Run(cmd.Context()); !errors.Is(err, context.Canceled) {
+		if err := <-interruptible(cmd.Context(), time.Second, player.Run); !errors.Is(err, context.Canceled) {
 			return err
 		}
 		return nil

@@ -71,9 +71,9 @@ type setting struct {
 
 var settings = []setting{
 	{key: "listen", usage: "`HOST:PORT` for sources, viewers and peers, TCP and UDP (default :" + DefaultPort + ")",
-		set: func(s *Settings, v string) error { s.Listen = v; return checkListen(v) }},
+		set: func(s *Settings, v string) error { s.Listen = v; return CheckHostPort(v) }},
 	{key: "admin", usage: "`HOST:PORT` for health, metrics and the live page (default " + DefaultAdmin + ")",
-		set: func(s *Settings, v string) error { s.Admin = v; return checkListen(v) }},
+		set: func(s *Settings, v string) error { s.Admin = v; return CheckHostPort(v) }},
 	{key: "peer", usage: "link to the relay at `HOST:PORT[?cost=N]`; repeatable, and replaces the file's links", notInFile: true,
 		setList: setPeers},
 	{key: "credentials", usage: "`DIR` with this relay's certificate and keys (default relays/NAME beside the mesh file)", isPath: true,
@@ -191,7 +191,8 @@ func CheckName(name string) error {
 	return nil
 }
 
-func checkListen(addr string) error {
+// CheckHostPort returns an error unless addr is a HOST:PORT, whose host may be empty.
+func CheckHostPort(addr string) error {
 	host, port, err := net.SplitHostPort(addr)
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
@@ -204,7 +205,7 @@ func checkListen(addr string) error {
 
 // CheckAddress returns an error unless addr is a HOST:PORT that can be dialled.
 func CheckAddress(addr string) error {
-	if err := checkListen(addr); err != nil {
+	if err := CheckHostPort(addr); err != nil {
 		return err
 	}
 	if host, port, _ := net.SplitHostPort(addr); host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {

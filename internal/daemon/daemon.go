@@ -19,6 +19,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/config"
 	"github.com/hitless/hitless/internal/link"
+	"github.com/hitless/hitless/internal/logqueue"
 	"github.com/hitless/hitless/internal/relay"
 	"github.com/hitless/hitless/internal/viewer"
 )
@@ -53,10 +54,9 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 		return err
 	}
 	d := &daemon{input: input, started: s, process: admin.Process{Name: s.Name, Version: version, Started: time.Now()}}
-	options := &slog.HandlerOptions{Level: &d.level}
-	if d.log = slog.New(slog.NewTextHandler(logs, options)); s.LogFormat == "json" {
-		d.log = slog.New(slog.NewJSONHandler(logs, options))
-	}
+	var flush func()
+	d.log, flush = logqueue.New(logs, d.logFormat)
+	defer flush()
 	if s.Dev {
 		d.auth = auth.Dev(s.Name)
 	} else if d.auth, err = auth.Load(s.Auth()); err != nil {
@@ -99,6 +99,14 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	d.follow(ctx, hangup)
 	d.drain()
 	return nil
+}
+
+func (d *daemon) logFormat(w io.Writer) slog.Handler {
+	options := &slog.HandlerOptions{Level: &d.level}
+	if d.started.LogFormat == "json" {
+		return slog.NewJSONHandler(w, options)
+	}
+	return slog.NewTextHandler(w, options)
 }
 
 func (d *daemon) drain() {
