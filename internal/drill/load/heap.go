@@ -35,6 +35,10 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 			if spare := v.Audience.Spare; !v.Stock && len(v.Relays) > 1 && (spare == nil || *spare) {
 				each += each / 2
 			}
+			// In a burst, up to half of the groups have come and are not yet checked.
+			if len(v.Stays) > 0 {
+				each += int64(v.Stays[0].Channel.GroupSize() / 2)
+			}
 			size += each
 		}
 	}
