@@ -152,6 +152,8 @@ type client struct {
 
 	kind transport.Kind
 	rtt  time.Duration
+	// sluggish is how long the client takes to answer a ping that it has been sent.
+	sluggish time.Duration
 	// repair, if set, is how much later the viewer has a group that loses a packet.
 	repair func() time.Duration
 }
@@ -179,6 +181,13 @@ func (*client) Flush()                         {}
 func (c *client) RTT() time.Duration           { return c.rtt }
 func (c *client) Context() context.Context     { return c.ctx }
 func (c *client) Close(transport.Code, string) { c.cancel() }
+
+func (c *client) Mark() func() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answered := time.Now().Add(max(time.Until(c.drained), 0) + c.rtt + c.sluggish)
+	return func() bool { return c.kind == transport.QUIC || !time.Now().Before(answered) }
+}
 
 func (c *client) OpenUni(context.Context) (transport.SendStream, error) {
 	c.mu.Lock()
@@ -326,7 +335,7 @@ func (s *stream) WriteConfirmed(head []byte, frames []media.Frame) error {
 		return os.ErrDeadlineExceeded
 	}
 	if s.client.kind == transport.TLS {
-		drained = drained.Add(s.client.rtt)
+		drained = drained.Add(s.client.rtt + s.client.sluggish)
 	}
 	time.Sleep(time.Until(drained))
 	return nil

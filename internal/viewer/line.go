@@ -32,8 +32,21 @@ func (s *subscription) trial(seq media.Seq, part []media.Frame, size int, deadli
 	if err := s.write(seq, part, deadline, leaveOpenConfirmed); err != nil {
 		return 0, err
 	}
-	c.pace = max(time.Since(c.wroteAt)-s.rtt, 1).Seconds() / float64(max(c.wrote, 1))
-	return time.Duration(c.pace * float64(size-c.wrote) * float64(time.Second)), nil
+	return c.predict(time.Since(c.wroteAt)-s.rtt, size), nil
+}
+
+// discountAnswer corrects a trial by the time that an answer takes on the empty line.
+// On a busy machine that is far more than the round trip, and a trial multiplies it.
+func (s *subscription) discountAnswer(size int) (time.Duration, error) {
+	c, asked := &s.cursor, time.Now()
+	err := c.stream.WriteConfirmed(nil, nil)
+	return c.predict(asked.Sub(c.wroteAt)-max(time.Since(asked), s.rtt), size), err
+}
+
+// predict takes the line's time for the latest write, and returns its time for the rest of size.
+func (c *cursor) predict(took time.Duration, size int) time.Duration {
+	c.pace = max(took, 1).Seconds() / float64(max(c.wrote, 1))
+	return time.Duration(c.pace * float64(size-c.wrote) * float64(time.Second))
 }
 
 // secondCopyInDoubt reports whether a group that was cut has too little of its
@@ -82,6 +95,9 @@ func (s *subscription) tryLine(g *media.Group) error {
 		return nil
 	}
 	rest, err := s.trial(g.Seq, g.Frames[:part], g.Size, deadline)
+	if err == nil && rest > time.Until(deadline) {
+		rest, err = s.discountAnswer(g.Size)
+	}
 	switch {
 	case err != nil || rest <= time.Until(deadline):
 		return err

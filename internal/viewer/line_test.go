@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/internal/lite"
@@ -153,4 +154,40 @@ func TestMoverWithNoticesHasItsBacklogWithoutARoundTrip(t *testing.T) {
 		sleep(time.Second)
 		c.expect("0:fin@4s 1:fin@4s")
 	})
+}
+
+// A busy machine answers late, and a viewer far into the burst has half of its budget
+// left. A hiccup costs it two groups.
+func TestSlowAnswersAfterALostGroupAreNoSlowLine(t *testing.T) {
+	for _, stock := range []bool{true, false} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, c := r.sink("video"), r.connect(0, false)
+			c.sluggish = 250 * ms
+			if stock {
+				c.subscribe("video", lite.Terms{})
+			} else {
+				c.watchWithNotices(lite.Terms{})
+			}
+			second := map[bool]float64{true: 0.3, false: 1.8}[stock] // a stock viewer is first sent an eighth
+			for seq, line := range []float64{0, 1.8, second, 0, 0, 0} {
+				sleep(period)
+				c.setLine(line)
+				sink.Deliver(&media.Group{
+					Seq: media.Seq(seq), Born: time.Now().Add(-3 * time.Second),
+					Frames: slices.Repeat([]media.Frame{frame}, frames), Size: frames * len(frame),
+				})
+				synctest.Wait()
+			}
+			sleep(time.Second)
+			var got []media.Seq
+			for _, g := range c.records(1) {
+				if g.end == "fin" {
+					got = append(got, g.seq)
+				}
+			}
+			if want := []media.Seq{0, 3, 4, 5}; !slices.Equal(got, want) {
+				r.Errorf("stock %v: groups %v came, want %v", stock, got, want)
+			}
+		})
+	}
 }

@@ -44,7 +44,7 @@ type cursor struct {
 	failures int           // groups given up since one was finished
 	again    bool          // a group was cut, and the line has not been tried since
 	stalled  time.Time     // when the cut group had last been added to
-	clogged  bool          // a group was given up, and its bytes may still be on the line
+	cleared  func() bool   // if a group was given up: whether its bytes have left the line
 	unfit    time.Time     // since when groups have been too old to send, with none finished since
 	timer    *time.Timer
 	head     [20]byte
@@ -243,7 +243,7 @@ func (s *subscription) overQUIC() bool {
 func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.viewer.hub.stale.Add(1)
 	s.abandon(lite.CodeStale)
-	s.cursor.next, s.cursor.clogged = seq+1, true
+	s.cursor.next, s.cursor.cleared = seq+1, s.viewer.Session.Mark()
 	s.cursor.failures++
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > starvation-time.Second {
 		s.failAlone(errTooSlow.Error())

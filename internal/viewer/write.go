@@ -50,7 +50,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.
 		size += len(f)
 	}
 	_ = c.stream.SetWriteDeadline(deadline)
-	if c.clogged {
+	if c.cleared != nil {
 		if err := s.unclog(head, size, deadline); err != nil {
 			return err
 		}
@@ -95,12 +95,19 @@ func (s *subscription) open(deadline time.Time) (transport.SendStream, error) {
 // given up. Bytes added behind those would be late too, and the next later still.
 func (s *subscription) unclog(head []byte, size int, deadline time.Time) error {
 	c := &s.cursor
-	began := time.Now()
-	if err := c.stream.WriteConfirmed(head, nil); err != nil {
+	// Only the mark tells a line that is still busy from an answer that is merely slow.
+	began, clogged := time.Now(), !c.cleared()
+	var err error
+	if clogged {
+		err = c.stream.WriteConfirmed(head, nil)
+	} else {
+		_, err = c.stream.Write(head)
+	}
+	if err != nil {
 		return err
 	}
-	c.clogged = false
-	measured := time.Since(began) > s.rtt+lastMile && c.wrote > 0
+	c.cleared = nil
+	measured := clogged && time.Since(began) > s.rtt+lastMile && c.wrote > 0
 	if measured {
 		// The line was busy until now, which shows its speed.
 		c.pace = time.Since(c.wroteAt).Seconds() / float64(c.wrote)

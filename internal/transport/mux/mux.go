@@ -87,6 +87,10 @@ type Session interface {
 	// until Flush, which must follow promptly.
 	Hold()
 	Flush()
+	// Mark follows all that has been written, and passed reports whether the peer has
+	// read that far. On QUIC, where a reset takes bytes back, and on QMux draft 00,
+	// which has no way to ask, it always has.
+	Mark() (passed func() bool)
 
 	// Close ends the session and all its streams, and does not wait for the peer.
 	// Data that the peer has not yet read may be lost.

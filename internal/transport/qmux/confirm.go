@@ -12,6 +12,23 @@ func (s *Session) queuePing() {
 	s.pings++
 }
 
+// Mark implements mux.Session.
+func (s *Session) Mark() (passed func() bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var pings uint64
+	if s.limits.Idle > 0 && s.err == nil {
+		s.queuePing()
+		s.flush()
+		pings = s.pings
+	}
+	return func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.pongs >= pings
+	}
+}
+
 // JoinLane does nothing: one connection keeps every FIN in order.
 func (st *stream) JoinLane(uint64, mux.Code) {}
 

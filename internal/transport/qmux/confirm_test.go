@@ -34,20 +34,24 @@ func slowly(to, from net.Conn) {
 	to.Close()
 }
 
+func overSlowLine() (relay, viewer *Session) {
+	a, b := net.Pipe()
+	c, d := net.Pipe()
+	go slowly(c, b)
+	go slowly(b, c)
+	begin := func(conn net.Conn, client bool) *Session {
+		sock := socket.New(conn)
+		limits := Limits{Session: 1 << 20, Stream: 1 << 20, Streams: 4, Idle: time.Minute}
+		return Start(Config{Info: mux.Info{Over: mux.TLS}, Socket: sock, Conn: sock, Client: client, Limits: limits})
+	}
+	return begin(a, false), begin(d, true)
+}
+
 // A small group is confirmed in 50 ms. By then another track has a second's worth on the line.
 func TestConfirmedFINIsNotLateBehindAnotherStream(t *testing.T) {
 	for allowed, want := range map[time.Duration]error{700 * time.Millisecond: os.ErrDeadlineExceeded, 1500 * time.Millisecond: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			a, b := net.Pipe()
-			c, d := net.Pipe()
-			go slowly(c, b)
-			go slowly(b, c)
-			begin := func(conn net.Conn, client bool) *Session {
-				sock := socket.New(conn)
-				limits := Limits{Session: 1 << 20, Stream: 1 << 20, Streams: 4, Idle: time.Minute}
-				return Start(Config{Info: mux.Info{Over: mux.TLS}, Socket: sock, Conn: sock, Client: client, Limits: limits})
-			}
-			relay, viewer := begin(a, false), begin(d, true)
+			relay, viewer := overSlowLine()
 			deadline := time.Now().Add(allowed)
 			finished := make(chan time.Time, 1)
 			viewer.Accept(func(s mux.RecvStream) {
@@ -78,4 +82,23 @@ func TestConfirmedFINIsNotLateBehindAnotherStream(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestMarkIsPassedOnceThePeerHasReadThatFar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay, viewer := overSlowLine()
+		s, _ := relay.OpenUni(t.Context())
+		_, _ = s.Write(make([]byte, 100_000))
+		s.Reset(0)
+		passed := relay.Mark()
+		if time.Sleep(900 * time.Millisecond); passed() {
+			t.Error("passed while bytes before it were on the line")
+		}
+		if time.Sleep(200 * time.Millisecond); !passed() {
+			t.Error("not passed although the line is empty")
+		}
+		relay.Close(0, "")
+		viewer.Close(0, "")
+		time.Sleep(time.Minute)
+	})
 }

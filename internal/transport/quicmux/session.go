@@ -47,6 +47,9 @@ func (s *session) Progress() mux.Progress {
 func (s *session) Hold()  {}
 func (s *session) Flush() {}
 
+// Mark has nothing to wait for: a reset takes a stream's bytes back.
+func (s *session) Mark() func() bool { return func() bool { return true } }
+
 // end records that the library reported the session's end as err, and returns
 // the first reason that was recorded.
 func (s *session) end(err error) error {
