@@ -33,9 +33,7 @@ func (c *cadence) finish(g *group) (short bool) {
 	if g.opening && g.frames > 1 || hurried {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
-	if c.steady && c.frames > 1 && g.frames < c.frames {
-		short = c.exact() && !g.seamless || cmp.Or(g.length(), c.period*time.Duration(g.frames)/time.Duration(c.frames)) < c.period*9/10
-	}
+	short = c.short(g)
 	if g.burst.undated() || hurried {
 		return short
 	}
@@ -46,7 +44,11 @@ func (c *cadence) finish(g *group) (short bool) {
 	if len(c.spans) == cadenceGroups {
 		c.spans, c.counts = slices.Delete(c.spans, 0, 1), slices.Delete(c.counts, 0, 1)
 	}
-	c.spans, c.counts = append(c.spans, span), append(c.counts, g.frames)
+	count := g.frames
+	if short && !g.heldUntil.IsZero() {
+		count = c.frames // the seam showed that a frame is missing, so this is not how its groups vary
+	}
+	c.spans, c.counts = append(c.spans, span), append(c.counts, count)
 	c.period, c.frames = median(c.spans), median(c.counts)
 	near := 0
 	c.spread = 0
@@ -61,7 +63,17 @@ func (c *cadence) finish(g *group) (short bool) {
 	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 || near >= 4)
 	// span was the group before, which may have been counted already. This one must agree.
 	c.steady = regular && (c.steady || near > 2 || (cmp.Or(g.length(), span)-c.period).Abs() <= c.period/10)
-	return short
+	return short || c.short(g) // it may be this group that has shown the track to be steady
+}
+
+// short reports whether g was finished early. The more alike the others are, the less it need lack.
+func (c *cadence) short(g *group) bool {
+	if !c.steady || c.frames < 2 || g.frames >= c.frames {
+		return false
+	}
+	frame := c.period / time.Duration(c.frames)
+	lacks := c.period - cmp.Or(g.length(), frame*time.Duration(g.frames))
+	return c.exact() && !g.seamless || 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2 || lacks > c.period/10
 }
 
 // drift is how much longer than period groups may be on average.
@@ -69,15 +81,17 @@ func (c *cadence) drift() time.Duration { return min(c.spread, c.period/numberDr
 
 // exact reports whether the recent groups all had the same number of frames, but for any cut well short.
 func (c *cadence) exact() bool {
-	same := 0
+	return c.alike() > max(len(c.counts)/2, 1) && !slices.ContainsFunc(c.counts, func(n int) bool { return n != c.frames && n >= c.frames*9/10 })
+}
+
+// alike counts the recent groups that had the usual number of frames.
+func (c *cadence) alike() (same int) {
 	for _, n := range c.counts {
 		if n == c.frames {
 			same++
-		} else if n >= c.frames*9/10 {
-			return false
 		}
 	}
-	return same > 1 && same*2 > len(c.counts)
+	return same
 }
 
 // frameSized reports whether the track has a group for each frame, as sound often does.

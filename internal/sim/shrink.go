@@ -8,7 +8,7 @@ import (
 // What Shrink tries to leave out: whole lines, and then the options in those that remain.
 var spares = []*regexp.Regexp{
 	regexp.MustCompile(`.*\n`),
-	regexp.MustCompile(` (batch|jitter|skew|budget|for) \S+| (unstamped|jump)\b| cost \d+\b| audio\b`),
+	regexp.MustCompile(` (batch|jitter|skew|budget) \S+| (unstamped|jump)\b| cost \d+\b| audio\b`),
 }
 
 // Shrink drops what a script does not need in order to break a rule.

@@ -103,10 +103,15 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 	return s.unaffordable(now, c, c.heard.Add(tolerated))
 }
 
-// slow reports whether the active route's frames have fallen behind their timestamps.
-// A standby's are behind for as long as it is catching up.
+// slow reports whether a route's frames have fallen behind their timestamps. A standby
+// starts behind, so it is slow only if it has lost ground since it was asked.
 func (s *Splicer) slow(now time.Time, c *candidate) bool {
-	return c == s.active && c.paced() && s.unaffordable(now, c, s.reached(c).Add(c.report.Gap+slowAllowance))
+	deadline := s.reached(c).Add(c.report.Gap + slowAllowance)
+	if c == s.active {
+		return c.paced() && s.unaffordable(now, c, deadline)
+	}
+	g := c.hold.Copy(s.output.next)
+	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.excused.Sub(g.Born), 0)))
 }
 
 // unaffordable reports whether a deadline for c's next frame has passed. It is

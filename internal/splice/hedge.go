@@ -54,7 +54,7 @@ func (s *Splicer) hedge(now time.Time) {
 		return
 	}
 	standby := s.askStandbys(now, cause)
-	if standby == nil && s.tryDetours(now) {
+	if (standby == nil || s.tardy(now, standby)) && s.tryDetours(now) {
 		standby = s.askStandbys(now, cause)
 	}
 	// A route that is gone, or long silent while the standby flows, won't win the
@@ -92,10 +92,13 @@ func (s *Splicer) repay(c *candidate) {
 // urgent reports whether the next group is nearly due at a time, or may be.
 func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.active).Add(-patience)) }
 
+// tardy reports whether a route's reports are so late that another would be quicker.
+func (s *Splicer) tardy(now time.Time, c *candidate) bool { return s.delay(now, c) > slowAllowance }
+
 // askStandbys has routes carry until it comes to one that can be counted on, which
-// it returns. If the path is at fault, other paths to the same source go first, and
+// it returns, or else a tardy one. If the path is at fault, other paths to the same source go first, and
 // then the routes that are known to work.
-func (s *Splicer) askStandbys(now time.Time, cause string) *candidate {
+func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) {
 	// A path may have broken at the ingress, and near the group's end there is no time to find out.
 	pathAtFault := mayPass(cause) && s.vouchedFor() || s.active.cutOff() && !s.urgent(now)
 	const sameSource, working, doubtful = 0, 1, 2
@@ -123,11 +126,14 @@ func (s *Splicer) askStandbys(now time.Time, cause string) *candidate {
 			// A route known to be behind may come good, but is nothing to count on.
 			hopeful := !c.soundFor.IsZero() || c.waiting() && !c.report.Doubt || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
-				return c
+				if !s.tardy(now, c) {
+					return c
+				}
+				standby = cmp.Or(standby, c)
 			}
 		}
 	}
-	return nil
+	return standby
 }
 
 // worthAsking keeps hedges from feeding the congestion that may have caused the

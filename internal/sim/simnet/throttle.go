@@ -83,8 +83,10 @@ func (t *throttle) sendNext() {
 	}
 	b, l := t.feeds[0], t.from.link
 	m := b.waiting[0].Message
-	if t.feeds, b.waiting = t.feeds[1:], b.waiting[1:]; len(b.waiting) > 0 {
-		t.feeds = append(t.feeds, b)
+	if b.waiting = b.waiting[1:]; len(b.waiting) == 0 {
+		t.feeds = t.feeds[1:]
+	} else if _, isEnd := b.waiting[0].Message.(wire.End); !isEnd { // a real turn has room for that
+		t.feeds = append(t.feeds[1:], b)
 	}
 	var takes time.Duration
 	if _, size, _ := describe(m); l.rate > 0 {
