@@ -54,8 +54,15 @@ func runLimit(j *job) error {
 	viewers.Store(new([]*bareViewer))
 	go func() {
 		for seq := currentGroup() + 1; ; seq++ {
-			sleepUntil(j.whole(0, seq))
-			j.burst(seq, *viewers.Load())
+			var audience []*bareViewer
+			for batch := range j.Batches {
+				from, to := j.Frames*batch/j.Batches, j.Frames*(batch+1)/j.Batches
+				sleepUntil(j.emitted(0, seq, to-1))
+				if batch == 0 {
+					audience = *viewers.Load()
+				}
+				j.burst(seq, from, to, audience)
+			}
 		}
 	}()
 	var joining sync.Mutex
@@ -78,9 +85,9 @@ func runLimit(j *job) error {
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, socket.MaxWrite+1<<10) }}
 
-// burst sends one group to everybody. A few senders for each core cover for those
+// burst sends a range of a group's frames to everybody. A few senders for each core cover for those
 // that wait for a socket. Failures show at the viewers.
-func (w *work) burst(seq uint64, viewers []*bareViewer) {
+func (w *work) burst(seq uint64, from, to int, viewers []*bareViewer) {
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	header := binary.BigEndian.AppendUint64(nil, seq)
@@ -92,8 +99,10 @@ func (w *work) burst(seq uint64, viewers []*bareViewer) {
 				v := viewers[i-1]
 				buffer.Reset(v.raw.Conn)
 				v.raw.buffer = buffer
-				_, _ = v.tls.Write(header)
-				_, _ = v.tls.Write(w.group(int(v.channel), seq))
+				if from == 0 {
+					_, _ = v.tls.Write(header)
+				}
+				_, _ = v.tls.Write(w.group(int(v.channel), seq)[from*w.FrameSize : to*w.FrameSize])
 				_ = buffer.Flush()
 				v.raw.buffer = nil
 			}

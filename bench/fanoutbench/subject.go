@@ -31,8 +31,9 @@ type subject struct {
 }
 
 var subjects = []subject{
-	{name: "limit", start: startLimit, urls: []string{"bare://%s"}, perCore: 1500},
+	{name: "limit", start: startLimit(1), urls: []string{"bare://%s"}, perCore: 1500},
 	{name: "tls", start: startHitless, urls: []string{"tls://%s/"}, notices: true, perCore: 1500},
+	{name: "limit-stream", start: startLimit(streamBatches), urls: []string{"bare://%s"}, perCore: 1200},
 	{name: "tls-stream", start: startHitless, urls: []string{"tls://%s/?delivery=stream"}, notices: true, perCore: 1200},
 	{name: "wss", start: startHitless, urls: []string{"wss://%s/"}, perCore: 1200},
 	{name: "quic", start: startHitless, urls: []string{"moqt://%s/"}, perCore: 200},
@@ -71,8 +72,13 @@ func (t *trial) serve(args ...string) (*localmesh.Process, string, error) {
 	return p, t.addr, nil
 }
 
-func startLimit(t *trial) (*localmesh.Process, string, error) {
-	return t.serve(t.child(job{Role: "limit", URL: t.addr, Cert: t.cert, Key: t.key})...)
+// streamBatches is how many batches a loaded relay makes of a group in stream delivery.
+const streamBatches = 10
+
+func startLimit(batches int) func(*trial) (*localmesh.Process, string, error) {
+	return func(t *trial) (*localmesh.Process, string, error) {
+		return t.serve(t.child(job{Role: "limit", URL: t.addr, Cert: t.cert, Key: t.key, Batches: min(batches, t.Frames)})...)
+	}
 }
 
 // startRelays starts a mesh of hitless relays. The one called "measured" has the

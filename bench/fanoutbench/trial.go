@@ -27,6 +27,7 @@ type job struct {
 	work
 	URL       string
 	Cert, Key string
+	Batches   int // in which the bare loop sends a group
 
 	Viewers, FirstViewer int
 	Groups               uint64
