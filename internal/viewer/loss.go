@@ -5,6 +5,8 @@ import "time"
 const (
 	// lossWait is how long a connection takes to find that a lone packet was lost.
 	lossWait = 300 * time.Millisecond
+	// Probes are then looked at together, every lossGrain: by then the cores may be idle.
+	lossGrain = 20 * time.Millisecond
 	// A send is in a burst if others had been waiting for deepInBurst.
 	deepInBurst = 8 * time.Millisecond
 	// Bursts may lose twice as much as other sends, and lossMargin more. They overflowed

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -60,7 +61,7 @@ func (n *network) watch(session transport.Session, backlog time.Duration, now ti
 	}
 	before := session.Progress()
 	n.awaitAnswer(session, before, p)
-	time.AfterFunc(3*before.MinRTT+lossWait, func() {
+	time.AfterFunc(cores.Coarse(3*before.MinRTT+lossWait, lossGrain), func() {
 		if after := session.Progress(); after.Sent > before.Sent && after.Answered > before.Answered {
 			lost := float64(max(after.Lost, before.Lost) - before.Lost)
 			n.lose(p, min(lost/max(float64(after.Sent-before.Sent)-lost, 1), 1), time.Now())

@@ -156,7 +156,7 @@ func (s *slots) take() *subscription {
 func (s *slots) holdBack(now time.Time) time.Duration {
 	// Timers are no finer than this, so the pace is kept in steps of this much.
 	const step = 2 * time.Millisecond
-	next := s.waiting[0]
+	next := s.waiting[0].sub
 	size := next.track.size.Load()
 	if ahead := s.network.ahead(s.due*int(size), now.Sub(s.dueSince), now); ahead > step {
 		s.expected = now.Add(ahead)
@@ -186,8 +186,14 @@ func (s *slots) window(now time.Time) (longest, lasting time.Duration) {
 	return s.waits.read(now)
 }
 
-// queue is a heap of subscriptions by place.
-type queue []*subscription
+// queue is a heap of subscriptions by place. The places are copied into it, since
+// each subscription that a comparison looked at would be a cache miss.
+type queue []waiter
+
+type waiter struct {
+	place uint64
+	sub   *subscription
+}
 
 func (q queue) Len() int           { return len(q) }
 func (q queue) Less(i, j int) bool { return q[i].place < q[j].place }
@@ -195,13 +201,13 @@ func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
 
 func (q *queue) Push(x any) {
 	sub, _ := x.(*subscription)
-	*q = append(*q, sub)
+	*q = append(*q, waiter{sub.place, sub})
 }
 
 func (q *queue) Pop() any {
 	last := len(*q) - 1
-	sub := (*q)[last]
-	(*q)[last] = nil
+	sub := (*q)[last].sub
+	(*q)[last] = waiter{}
 	*q = (*q)[:last]
 	return sub
 }

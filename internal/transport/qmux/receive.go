@@ -168,7 +168,7 @@ func (s *Session) handleParameters(b []byte) error {
 	s.allow(peer)
 	if ms := s.peer[paramIdle]; ms > 0 && ms < uint64(s.limits.Idle.Milliseconds()) {
 		s.tick = max(time.Duration(ms)*time.Millisecond, minIdle) / idleTicks
-		s.ticker.Reset(s.tick)
+		s.ticker.Reset(s.untilTick())
 	}
 	return nil
 }

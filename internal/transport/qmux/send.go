@@ -181,6 +181,7 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			n = 0
 		}
 		if bulk && n > 0 {
+			s.askForLife()
 			s.bulkAfter = s.pings
 		}
 		if n < left || left > 0 && slow && then == finish {

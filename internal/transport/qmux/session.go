@@ -24,10 +24,7 @@ import (
 
 const (
 	// linger bounds how long an ended session waits for its last words to leave.
-	linger = time.Second
-	// idleTicks is how many times within the idle timeout a session checks for life.
-	idleTicks = 4
-	minIdle   = time.Second // a peer cannot make the checks more frequent than this
+	linger    = time.Second
 	maxReason = 1024
 )
 
@@ -106,7 +103,7 @@ type Session struct {
 	ticker       *time.Timer
 	tick         time.Duration
 	heard, spoke bool   // since the last tick
-	silent       int    // ticks since the peer was heard
+	silent, mute int    // whole ticks since the peer was heard, and since this end spoke
 	pings, pongs uint64 // how many were sent, and how many of those answered
 	bulkAfter    uint64 // how many had been sent before the latest bytes of a large write
 	hushed       int    // streams for whose FINs large writes wait
@@ -142,7 +139,7 @@ func Start(cfg Config) *Session {
 	s.queueRaw(ws.OpBinary, append(appendVarints(nil, frameParameters, uint64(len(params))), params...))
 	s.flush()
 	if s.tick = s.limits.Idle / idleTicks; s.tick > 0 {
-		s.ticker = time.AfterFunc(s.tick, s.checkIdle)
+		s.ticker = time.AfterFunc(s.untilTick(), s.checkIdle)
 	}
 	go s.readLoop()
 	return s
@@ -216,30 +213,6 @@ func (s *Session) wakeWriters() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writable.Broadcast()
-}
-
-// checkIdle counts ticks rather than time, so a process that was paused does not
-// blame its peers for the silence.
-func (s *Session) checkIdle() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.err != nil {
-		return
-	}
-	if s.silent++; s.heard {
-		s.silent = 0
-	}
-	if s.silent >= idleTicks {
-		s.end(&mux.SessionError{Lost: true, Reason: "idle timeout"})
-		return
-	}
-	quiet := s.silent >= idleTicks/2 || !s.spoke
-	s.heard, s.spoke = false, false
-	if quiet {
-		s.queuePing()
-		s.flush()
-	}
-	s.ticker.Reset(s.tick)
 }
 
 // Close implements mux.Session.
