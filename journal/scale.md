@@ -22,7 +22,7 @@ touch for the first time.
 | 15,000 viewers lose their relay | A pause breached P2 for 27: the relay's grace and the library's patience added up to 940 ms. | Patience ends in time to move, and a lost SYN is repeated after 200 ms. Promises then held. |
 | 150,000 viewers, 0.5% loss | 22 skips on a relay that restarted. The case that was read was a stock QUIC client that took 7.5 s to notice. | The drill's stock client offers a 3 s timeout, as it did before the relay's went to 5 s. |
 | A site cut off under 150,000, again | Void for the same reason as before, but it recovered. With 10,000 movers spread over all the load's machines, promises held. | |
-| 30 quiet minutes, four relays to a machine | Three needless switches in 1,793 s. Then all four relays of one machine, and nobody else, were late for 3 s: 24 skips, and 5 groups delivered too old, the first to a stock viewer by 270 ms. A stall of that machine is the likely cause; it was not shown. | |
+| 30 quiet minutes, four relays to a machine | Three needless switches in 1,793 s. Then all four relays of one machine, and nobody else, were late for 3 s: 24 skips, and 5 groups delivered too old, the first to a stock viewer by 270 ms. A stall of that machine is the likely cause; it was not shown. | A false `unavailable` followed, since [one stall passed for a slow line](slow-viewers.md). |
 | 30 quiet minutes again, at 4b6ffd3 | Every promise and target held. No machine stalled, so this says nothing about the run above. | |
 | 1,500,000, 36% on QUIC | Collapse at 1,070,000. Bursts lost a third of their packets in a queue of 20 ms, which the pacer could not see. | The pacer also learns from loss. Four relays then carried 100,000. |
 | The same again, on hosts that stole a quarter of the CPU | Collapse at 600,000. The gateways' metrics stopped answering first, with half their cores idle. | The engine's lock, below. |

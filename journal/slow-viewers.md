@@ -27,7 +27,10 @@ QUIC has acknowledgements in place of the ping; see below. They show a slow line
 - **The signal was still late**, at 10.39 s in every run, behind groups written to a line of unknown speed. A stock viewer's first group, and any after
   a failure, now begins with an eighth that is timed. That costs a join one round trip.
 - **A ping for each group** held a stock viewer to one group a round trip, which loses most of a sound track with 20 ms groups. Such groups now share a ping.
-- **Skipping a group by the clogged line's speed** broke streaming, where the line holds more than the last write. It applies to whole delivery only.
+- **Skipping a group by the clogged line's speed** broke streaming, where the line holds more than the last write. It was wrong for whole delivery too.
+  A line that stalled once for 3 s looked slow, so its viewer lost a second group, and a stock viewer was told `unavailable`. That signal came 5.06 s after
+  the last group in a 30-minute run, which pointed to the rule. An eighth of the group is now timed instead. With 40 stock viewers paused three times
+  for 2.5 to 3.5 s, signals went from 6 to 0 and groups from 906 to 930. Really slow lines (`faults/viewers.yaml`) got 3,257 groups, against 3,258.
 - **The FIN queued behind another track.** Up to 128 KB of it can follow a ping, and the allowance for that (what the group itself took) was a guess:
   stock viewers of two tracks got groups 6.3-9.6 s old in `scenarios/faults/mixed.yaml`. Sending one track at a time would cost a round trip for each, so
   a recorder of 40 tracks could not keep up. Now a second ping follows only if large writes came after the first, and they wait for it. Groups shorter

@@ -76,7 +76,8 @@ func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, bo
 }
 
 // tryLine fails if a whole group would be late and would hold up what matters more: the
-// next group of a joiner or of a streaming viewer, or the signal that a stock viewer will be owed.
+// next group of a joiner, of a streaming viewer or of one who has just lost a group, or the
+// signal that a stock viewer will be owed.
 func (s *subscription) tryLine(g *media.Group) error {
 	const margin = time.Second
 	c, deadline := &s.cursor, s.deadline(g.Born)
@@ -90,8 +91,9 @@ func (s *subscription) tryLine(g *media.Group) error {
 		return nil
 	}
 	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*5/8
+	behind := c.cleared != nil && !s.streams && !c.cleared()
 	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
-	if part == 0 || !lateJoiner && !s.owedSignal() {
+	if part == 0 || !lateJoiner && !behind && !s.owedSignal() {
 		return nil
 	}
 	rest, err := s.trial(g.Seq, g.Frames[:part], g.Size, deadline)
@@ -103,7 +105,7 @@ func (s *subscription) tryLine(g *media.Group) error {
 		return err
 	case s.owedSignal() && rest > signalLimit-margin-time.Since(s.served):
 		return errTooSlow
-	case lateJoiner:
+	case lateJoiner, behind && rest > time.Until(deadline)*9/8:
 		return context.DeadlineExceeded
 	}
 	return nil

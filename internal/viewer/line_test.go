@@ -191,3 +191,34 @@ func TestSlowAnswersAfterALostGroupAreNoSlowLine(t *testing.T) {
 		})
 	}
 }
+
+// The line stops just before group 1 is sent, and is as quick as ever afterwards.
+func TestOneStallOfTheLineCostsOnlyTheGroupThatItMadeStale(t *testing.T) {
+	for _, count := range []int{1, frames} {
+		for _, library := range []bool{false, true} {
+			for stall := 2200 * ms; stall <= 3500*ms; stall += 100 * ms {
+				inRig(t, viewer.Options{}, func(r *rig) {
+					sink, c := r.sink("video"), r.connect(10, false)
+					if library {
+						c.watchWithNotices(lite.Terms{})
+					} else {
+						c.subscribe("video", lite.Terms{})
+					}
+					for seq := range media.Seq(5) {
+						g := &media.Group{Seq: seq, Born: time.Now(), Frames: slices.Repeat([]media.Frame{frame}, count), Size: count * len(frame)}
+						sleep(period)
+						if seq == 1 {
+							c.drained = time.Now().Add(stall)
+						}
+						sink.Deliver(g)
+					}
+					sleep(time.Second)
+					got := slices.DeleteFunc(c.records(1), func(g record) bool { return g.end != "fin" || g.seq < 2 })
+					if len(got) != 3 {
+						r.Errorf("%d frames, library %v, a stall of %v: %d of the last three groups came", count, library, stall, len(got))
+					}
+				})
+			}
+		}
+	}
+}

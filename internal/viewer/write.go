@@ -51,7 +51,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.
 	}
 	_ = c.stream.SetWriteDeadline(deadline)
 	if c.cleared != nil {
-		if err := s.unclog(head, size, deadline); err != nil {
+		if err := s.unclog(head, size); err != nil {
 			return err
 		}
 		head = nil
@@ -93,7 +93,7 @@ func (s *subscription) open(deadline time.Time) (transport.SendStream, error) {
 
 // unclog opens a group once the viewer has read what was written of one that was
 // given up. Bytes added behind those would be late too, and the next later still.
-func (s *subscription) unclog(head []byte, size int, deadline time.Time) error {
+func (s *subscription) unclog(head []byte, size int) error {
 	c := &s.cursor
 	// Only the mark tells a line that is still busy from an answer that is merely slow.
 	began, clogged := time.Now(), !c.cleared()
@@ -107,17 +107,12 @@ func (s *subscription) unclog(head []byte, size int, deadline time.Time) error {
 		return err
 	}
 	c.cleared = nil
-	measured := clogged && time.Since(began) > s.rtt+lastMile && c.wrote > 0
-	if measured {
-		// The line was busy until now, which shows its speed.
+	if clogged && time.Since(began) > s.rtt+lastMile && c.wrote > 0 {
+		// The line was busy until now. It is this slow, or it stalled: only a trial tells which.
 		c.pace = time.Since(c.wroteAt).Seconds() / float64(c.wrote)
 	}
 	if s.owedSignal() && c.pace*float64(size) > (signalLimit-time.Since(s.served)).Seconds() {
 		return errTooSlow
-	}
-	// In stream delivery the line held more than the last write, so the pace is overstated.
-	if measured && !s.streams && c.pace*float64(size) > time.Until(deadline).Seconds()*9/8 {
-		return context.DeadlineExceeded // it would only make the next group late as well
 	}
 	return nil
 }
