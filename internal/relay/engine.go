@@ -20,7 +20,8 @@ type engine struct {
 
 	mu     sync.Mutex
 	node   *core.Node
-	linked int // times that a link has come up
+	linked int           // times that a link has come up
+	busy   time.Duration // spent on events
 }
 
 // do applies one batch of events, and sends what follows from them.
@@ -29,6 +30,7 @@ func (e *engine) do(events func(n *core.Node, now time.Time)) {
 	now := time.Now()
 	events(e.node, now)
 	e.node.Settle(now)
+	e.busy += time.Since(now)
 	e.mu.Unlock()
 	e.flush()
 }

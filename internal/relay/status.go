@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/link"
@@ -39,6 +40,7 @@ func (r *Relay) Tracks() []status.Track { return read(r.engine, (*core.Node).Tra
 func (r *Relay) Counters() status.Counters {
 	c := read(r.engine, (*core.Node).Counters)
 	c.Skipped = r.hub.Stats().Skipped
+	c.Engine = read(r.engine, func(*core.Node) time.Duration { return r.engine.busy })
 	return c
 }
 

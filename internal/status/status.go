@@ -54,4 +54,6 @@ type Counters struct {
 	Hedges    uint64 `json:"hedges"`    // times that a standby was asked to carry
 	Shed      uint64 `json:"shed"`      // groups dropped at a full link
 	Pulls     uint64 `json:"pulls"`     // subscriptions made to sources
+
+	Engine time.Duration `json:"-"` // spent under the one lock of routes, feeds and splicers
 }

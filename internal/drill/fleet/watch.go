@@ -23,6 +23,7 @@ const (
 
 var defaultMetrics = []string{
 	"hitless_switches_total", "hitless_hedges_total", "hitless_groups_s", "hitless_source_subscriptions_total", "hitless_route_update",
+	"hitless_engine",
 }
 
 // watch reads the relay's routes and metrics until the drill ends. A relay that
