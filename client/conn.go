@@ -35,7 +35,7 @@ var (
 	started   = time.Now()
 )
 
-// conn is a Watcher's connection to one relay. All but heard belongs to the
+// conn is a Watcher's connection to one relay. All but heard and fed belongs to the
 // Watcher's lock.
 type conn struct {
 	w       *Watcher
@@ -43,7 +43,8 @@ type conn struct {
 	relay   string
 	dialled time.Time
 	cancel  context.CancelFunc // of the dial
-	heard   atomic.Int64       // when bytes last came, since started
+	heard   moment             // when a notice last came
+	fed     moment             // and bytes of a group
 
 	sess     *session // nil while dialling
 	legs     []*leg
@@ -62,6 +63,8 @@ func (w *Watcher) dial(relay string, purpose transport.Purpose, now time.Time) *
 	ctx, cancel := context.WithCancel(context.Background())
 	w.lastConn++
 	c := &conn{w: w, id: w.lastConn, relay: relay, dialled: now, cancel: cancel}
+	c.heard.mark()
+	c.fed.mark()
 	w.conns = append(w.conns, c)
 	params := url.Values{}
 	if w.cfg.Delivery == DeliveryStream {
@@ -143,7 +146,11 @@ func (c *conn) close(why error) {
 
 func (c *conn) usable() bool { return !c.silent && !c.draining }
 
-func (c *conn) hear() { c.heard.Store(int64(time.Since(started))) }
+// moment is a time that needs no lock.
+type moment struct{ since atomic.Int64 }
+
+func (m *moment) mark()           { m.since.Store(int64(time.Since(started))) }
+func (m *moment) time() time.Time { return started.Add(time.Duration(m.since.Load())) }
 
 // ask sends a clock probe, unless one is under way. The answer also proves life.
 func (c *conn) ask(now time.Time) {
@@ -175,7 +182,7 @@ func (c *conn) check(now time.Time) time.Time {
 		return time.Time{}
 	}
 	// Any bytes count: on a slow line a notice waits behind a group.
-	heard := started.Add(time.Duration(c.heard.Load()))
+	heard := later(c.heard.time(), c.fed.time())
 	var due time.Time
 	refresh := c.clock.refresh
 	for _, l := range c.legs {
@@ -200,7 +207,7 @@ func (c *conn) check(now time.Time) time.Time {
 	}
 	due = later(due, heard)
 	// It may have died just after it was last heard, and a move has to end in time.
-	latest := later(heard.Add(resumeWithin-crowdedMove-2*c.w.handshake), due.Add(silenceGrace/2))
+	latest := later(heard.Add(c.w.timeToLeave()), due.Add(silenceGrace/2))
 	due = later(earlier(due.Add(silenceGrace+c.slack), latest), c.w.awake)
 	c.silent = !now.Before(due)
 	if !c.silent {
@@ -233,7 +240,7 @@ func (c *conn) acceptBidi(stream transport.Stream) {
 }
 
 func (c *conn) notice(n lite.Notice) {
-	c.hear()
+	c.heard.mark()
 	c.w.update(func(now time.Time) {
 		c.clock.read(n.Now, now)
 		switch {

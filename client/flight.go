@@ -119,7 +119,7 @@ func (l *leg) settle(now time.Time) time.Time {
 
 // receive reads one group stream to its end, on that stream's goroutine.
 func (c *conn) receive(stream transport.RecvStream, r *lite.Reader, header lite.GroupHeader) {
-	c.hear()
+	c.fed.mark()
 	seq := uint64(header.Seq)
 	var l *leg
 	var f *flight
@@ -153,9 +153,10 @@ func (c *conn) receive(stream transport.RecvStream, r *lite.Reader, header lite.
 	if err != nil {
 		stream.Stop(cancelled)
 	}
-	c.w.update(func(time.Time) {
+	c.w.update(func(now time.Time) {
 		f.attempts = without(f.attempts, stream)
 		if err != nil {
+			l.excused = later(l.excused, now.Add(l.sub.period)) // its source failed, or the line is slow
 			l.trace(Trace{Kind: TraceGroupReset, ID: header.Subscription, Seq: seq, Frames: frames, Err: err})
 			if f.shown == stream && !f.finished {
 				l.sub.show(f, nil, nil)
@@ -227,7 +228,7 @@ func (c *conn) fill(stream io.Reader, b []byte) error {
 			}
 			return err
 		}
-		c.hear()
+		c.fed.mark()
 	}
 	return nil
 }

@@ -20,12 +20,14 @@ type leg struct {
 	conn   *conn
 	opened time.Time
 
-	proven   bool      // it has brought a group, and not failed since
-	answered time.Time // when the relay first showed life
-	cutOff   time.Time // when the relay said that it has no path, if it did
-	verdict  lite.Code // why the relay ended the last request, until a group comes
-	detail   string    // the relay's words for that
-	retry    time.Time // when to ask, while there is no request
+	proven    bool      // it has brought a group, and not failed since
+	answered  time.Time // when the relay first showed life
+	cutOff    time.Time // when the relay said that it has no path, if it did
+	withholds bool      // its group is overdue, with no excuse; see judgeDelay
+	excused   time.Time // until then a delay is not its own
+	verdict   lite.Code // why the relay ended the last request, until a group comes
+	detail    string    // the relay's words for that
+	retry     time.Time // when to ask, while there is no request
 
 	request
 }
@@ -46,7 +48,7 @@ type request struct {
 
 // doubted reports whether another relay should be tried.
 func (l *leg) doubted() bool {
-	return !l.conn.usable() || !l.cutOff.IsZero() || l.verdict == lite.CodeUnavailable
+	return !l.conn.usable() || !l.cutOff.IsZero() || l.withholds || l.verdict == lite.CodeUnavailable
 }
 
 // checkUp returns when to ask whether the relay lives, or the zero time. With a tight
@@ -192,6 +194,7 @@ func (l *leg) notice(n lite.Notice, now time.Time) {
 		l.promise = l.conn.clock.latest.Add(n.Now + n.Next)
 	}
 	if n.Kind == lite.NoticeAlive {
+		l.excuse(n)
 		return
 	}
 	if f := l.flight(uint64(n.Seq), now); f != nil {
@@ -256,6 +259,7 @@ func (l *leg) step(now time.Time) time.Time {
 		l.answered = now
 	}
 	again := l.settle(now)
+	again = earlier(again, l.judgeDelay(now))
 	if l.over.IsZero() {
 		return again
 	}

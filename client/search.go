@@ -46,6 +46,7 @@ type search struct {
 
 	searching  bool
 	urgent     bool // a relay went silent or was cut off
+	overdue    bool // a relay sat on a group
 	tries      int
 	lastTry    time.Time
 	lastErr    error
@@ -70,7 +71,7 @@ func (s *Subscription) flowing(l *leg, born, now time.Time) {
 	if s.state != nil {
 		s.deadline = time.Time{}
 	}
-	l.proven, l.verdict, l.detail = true, 0, ""
+	l.proven, l.withholds, l.verdict, l.detail = true, false, 0, ""
 	// A group from before the cut shows only that the relay had it in store. A later
 	// one clears the channel's state tracks too, which may never bring another.
 	for _, other := range l.conn.legs {
@@ -215,8 +216,11 @@ func (s *Subscription) seek(now time.Time) time.Time {
 		if l.doubted() {
 			if !s.searching {
 				s.w.cfg.Logger.Info("trying other relays", "channel", s.channel, "track", s.track,
-					"relay", withoutQuery(l.conn.relay), "silent", l.conn.silent, "draining", l.conn.draining, "cut_off", !l.cutOff.IsZero())
+					"relay", withoutQuery(l.conn.relay), "silent", l.conn.silent, "draining", l.conn.draining, "cut_off", !l.cutOff.IsZero(), "overdue", l.withholds)
 				s.searching, s.tries, s.lastTry = true, 0, now
+				if l.withholds {
+					s.lastTry = time.Time{} // no time is left to spread viewers over
+				}
 			}
 			s.urgent = s.urgent || l.conn.silent || !l.cutOff.IsZero()
 			continue

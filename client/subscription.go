@@ -28,7 +28,8 @@ type Subscription struct {
 	next      uint64        // the lowest number that may be delivered
 	lastBorn  time.Time     // of the last group delivered; zero before the first
 	period    time.Duration // between the last two groups
-	state     []Frame       // the last group of a state track; nil on other tracks
+	usual     usualAge
+	state     []Frame // the last group of a state track; nil on other tracks
 	signalled SignalKind
 
 	previewing *flight // the group whose early frames are being queued
@@ -189,6 +190,7 @@ func (s *Subscription) arrived(l *leg, f *flight, born, now time.Time) {
 		if !s.lastBorn.IsZero() && f.seq == s.next && s.signalled == 0 {
 			s.period = max(born.Sub(s.lastBorn), 0)
 		}
+		s.usual.note(now.Sub(born), s.overdue)
 		s.next, s.lastBorn, s.signalled = f.seq+1, born, 0
 		s.push(group, born)
 	case s.signalled == 0:

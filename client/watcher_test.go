@@ -504,3 +504,15 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		}
 	})
 }
+
+// viewAt watches a track at one relay only.
+func (w *world) viewAt(r *relay, track string) {
+	mesh := w.mesh()
+	mesh.Relays = []string{r.url()}
+	watcher, err := client.NewWatcher(client.WatcherConfig{Mesh: mesh, KeepBytes: 1})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	context.AfterFunc(w.ctx, watcher.Close)
+	(&viewing{Watcher: watcher, w: w}).subscribe("tv", track, client.SubscribeOptions{})
+}

@@ -153,6 +153,7 @@ type relay struct {
 	sinks     map[*demand]bool
 	condition port.Condition
 	stalled   bool
+	lag       time.Duration // by which a whole group reaches the relay late
 	first     media.Seq
 	catalog   string
 	whole     []*media.Group
@@ -309,7 +310,12 @@ func (r *relay) flow(ctx context.Context) {
 			r.tell(func(s port.Sink) { s.Append(frame) })
 			if len(g.Frames) == groupFrames {
 				r.whole, r.open = append(r.whole[max(0, len(r.whole)-1):], g), nil
-				r.tell(func(s port.Sink) { s.Deliver(g) })
+				deliver := func() { r.tell(func(s port.Sink) { s.Deliver(g) }) }
+				if r.lag == 0 {
+					deliver()
+				} else {
+					time.AfterFunc(r.lag, func() { r.with(deliver) })
+				}
 			}
 		})
 		time.Sleep(groupLength / groupFrames)

@@ -27,7 +27,8 @@ const (
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
 	NoticeOpen
-	// NoticeAlive says that the relay lives although no group has come: Next.
+	// NoticeAlive says that the relay lives although no group has come: Next, and of its
+	// newest whole group Seq, and as Age how long it has had it.
 	NoticeAlive
 	// NoticeMove asks the viewer to try another relay while this one goes on
 	// serving it: Code. With no Path it is about the whole session.

@@ -152,9 +152,14 @@ func (s *subscription) keepPromise() {
 }
 
 func (s *subscription) signOfLife() {
-	if !s.track.isState {
-		s.notify(&lite.Notice{Kind: lite.NoticeAlive}, time.Time{}, s.track.look().due)
+	if s.track.isState {
+		return
 	}
+	v, alive := s.track.look(), lite.Notice{Kind: lite.NoticeAlive}
+	if g := v.latest(); g != nil {
+		alive.Seq = g.Seq
+	}
+	s.notify(&alive, v.wholeAt, v.due)
 }
 
 func (s *subscription) vouch(g *media.Group, due time.Time) bool {
