@@ -45,8 +45,8 @@ func (c *cadence) finish(g *group) (short bool) {
 		c.spans, c.counts = slices.Delete(c.spans, 0, 1), slices.Delete(c.counts, 0, 1)
 	}
 	count := g.frames
-	if short && !g.heldUntil.IsZero() {
-		count = c.frames // the seam showed that a frame is missing, so this is not how its groups vary
+	if short && c.lacksItsEnd(g) && count >= c.frames*9/10 {
+		count = c.frames // this is not how its groups vary
 	}
 	c.spans, c.counts = append(c.spans, span), append(c.counts, count)
 	c.period, c.frames = median(c.spans), median(c.counts)
@@ -68,12 +68,21 @@ func (c *cadence) finish(g *group) (short bool) {
 
 // short reports whether g was finished early. The more alike the others are, the less it need lack.
 func (c *cadence) short(g *group) bool {
-	if !c.steady || c.frames < 2 || g.frames >= c.frames {
-		return false
+	return c.steady && c.frames > 1 && g.frames < c.frames &&
+		(c.exact() && !g.seamless || 2*c.alike() >= len(c.counts) && c.lacksItsEnd(g) || c.lacks(g) > c.period/10)
+}
+
+// lacks returns how much less than usual g lasts.
+func (c *cadence) lacks(g *group) time.Duration {
+	return c.period - cmp.Or(g.length(), c.period*time.Duration(g.frames)/time.Duration(c.frames))
+}
+
+// lacksItsEnd reports whether timestamps show that g's missing frames are its last ones.
+func (c *cadence) lacksItsEnd(g *group) bool {
+	if g.frames+1 == c.frames {
+		return !g.heldUntil.IsZero() && !g.seamless
 	}
-	frame := c.period / time.Duration(c.frames)
-	lacks := c.period - cmp.Or(g.length(), frame*time.Duration(g.frames))
-	return c.exact() && !g.seamless || 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2 || lacks > c.period/10
+	return c.lacks(g) > c.period/time.Duration(2*c.frames)
 }
 
 // drift is how much longer than period groups may be on average.

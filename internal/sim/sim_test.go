@@ -94,6 +94,30 @@ func TestHitsAtEveryPositionInTheGroup(t *testing.T) {
 	}
 }
 
+// The second fault of each pair strikes at every position, while the first spoils the standby or its path.
+func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
+	const ms, usual = time.Millisecond, 40 * time.Millisecond
+	for pair, target := range map[[2]string]time.Duration{
+		{"9s delay right b 700ms for 9s", "stall main"}:    250 * ms,
+		{"9s delay edge right 700ms for 9s", "poweroff a"}: 250 * ms,
+		{"9s slow right b 50 for 9s", "stall main"}:        600 * ms,
+		{"13.6s stall spare for 2s", "reset left a"}:       250 * ms,
+	} {
+		t.Run(pair[0]+", "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			var worst time.Duration
+			for _, at := range []time.Duration{0, 1000 * ms, 1700 * ms, 1900 * ms, 1960 * ms} {
+				script := fmt.Sprint(diamond(0, 0), "links delay 20ms left-b:3 right-a:3\n", pair[0], "\n", 12*time.Second+at, " ", pair[1], " for 4s")
+				r := pass(t, script)
+				if worst = max(worst, r.Lateness-usual); r.Skipped > 0 || worst > target {
+					t.Fatalf("%d groups skipped, and a hit of %v against %v:\n%s", r.Skipped, worst, target, script)
+				}
+			}
+			t.Logf("worst hit %v", worst.Round(ms))
+		})
+	}
+}
+
 func TestAnEdgeThatIsCutOffSoonSaysSo(t *testing.T) {
 	r := pass(t, diamond(0, 0)+"12.5s partition edge for 3s")
 	if after := r.CutOff - 12500*time.Millisecond; after <= 0 || after > 500*time.Millisecond {

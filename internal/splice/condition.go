@@ -114,11 +114,17 @@ func (s *Splicer) judge(now time.Time) {
 	}
 }
 
-// starved reports whether viewers have waited too long for a group.
+// starved reports whether viewers have waited too long for a group. One that will miss
+// the last chance is not waited for, or the signal would come just before it.
 func (s *Splicer) starved(now time.Time) bool {
-	over := now.Sub(s.condition.since) - max(unavailableAfter, s.edge.period+afterDue)
-	return over > lastChance || over > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return !s.isState && !c.soundFor.IsZero() && s.offered(now, c, false) != nil
+	limit := s.condition.since.Add(max(unavailableAfter, s.edge.period+afterDue))
+	last := limit.Add(lastChance)
+	return now.After(last) || now.After(limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		if s.isState || c.soundFor.IsZero() {
+			return false
+		}
+		g := s.offered(now, c, false)
+		return g != nil && s.dueBy(c, g.Born).Before(last)
 	})
 }
 
@@ -230,7 +236,8 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// just started from nothing.
 		k := c.clock
 		restarted := (k.first <= 1 || periods(0, k.first, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
-		onTime := s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
+		// A first report looks punctual even if a backlog is about to follow it.
+		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
 		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {
 			return false
 		}

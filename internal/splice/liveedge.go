@@ -138,7 +138,11 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 		return e.project(k.mark, seq), true
 	case seq+1 < k.seq && max(k.period, e.period) >= longGroup && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.
-		return e.project(k.mark, seq+1), true
+		// A joiner loses little by waiting for k's own group, so it assumes that of all.
+		if e.supplier != 0 {
+			seq++
+		}
+		return e.project(k.mark, seq), true
 	default:
 		return k.born, seq <= k.seq
 	}

@@ -68,6 +68,9 @@ func mayPass(cause string) bool { return cause == causeSilent || cause == causeL
 // to finish the group that a rival has whole.
 func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy, cause string) bool {
 	c, earliest := s.active, s.bornOf(rival, theirs)
+	if s.switchFrom != nil && s.switchFrom.source == rival.source {
+		return false // it has supplied nothing yet, so viewers see no change of source
+	}
 	if rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
 		return true // two backlogs, draining side by side, would take turns with every group
 	}

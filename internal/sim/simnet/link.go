@@ -171,7 +171,7 @@ func (e *end) open() {
 	if old := l.ends[l.side(h)]; old != nil {
 		old.close()
 	}
-	l.ends[l.side(h)], h.ends[peer] = e, e
+	l.ends[l.side(h)], h.ends[peer], l.dialAt = e, e, 0
 	e.opened, e.heard = true, l.net.elapsed+2*l.Delay
 	h.Node.LinkUp(l.net.Now(), peer, l.Cost)
 }

@@ -81,19 +81,30 @@ func (t *throttle) sendNext() {
 	if t.busy = len(t.feeds) > 0; !t.busy {
 		return
 	}
-	b, l := t.feeds[0], t.from.link
+	b := t.feeds[0]
 	m := b.waiting[0].Message
 	if b.waiting = b.waiting[1:]; len(b.waiting) == 0 {
 		t.feeds = t.feeds[1:]
 	} else if _, isEnd := b.waiting[0].Message.(wire.End); !isEnd { // a real turn has room for that
 		t.feeds = append(t.feeds[1:], b)
 	}
-	var takes time.Duration
-	if _, size, _ := describe(m); l.rate > 0 {
-		takes = time.Duration(size) * time.Second / time.Duration(l.rate)
+	_, size, _ := describe(m)
+	t.sendRest(m, size)
+}
+
+// sendRest passes the bytes that are left of m, a few at a time, since the rate may change.
+func (t *throttle) sendRest(m wire.Message, left int) {
+	l, part, takes := t.from.link, left, time.Duration(0)
+	if l.rate > 0 {
+		part = min(left, max(l.rate/10, 1))
+		takes = time.Duration(part) * time.Second / time.Duration(l.rate)
 	}
 	l.net.After(takes, func() {
-		if t.from.up() {
+		switch {
+		case !t.from.up():
+		case part < left:
+			t.sendRest(m, left-part)
+		default:
 			t.from.transmit(&t.from.media, m)
 			t.sendNext()
 		}
