@@ -49,6 +49,7 @@ type candidate struct {
 	askedAt   time.Time     // when it was asked to carry as a hedge; zero if it is none
 	rest      time.Duration // after its last hedge that did no good
 	restUntil time.Time
+	wasLate   bool          // already, when it was last asked
 	excused   time.Time // it had no chance to send before then
 	heard     time.Time // its latest frame, or excused
 	answered  bool      // a frame has come since it was asked to carry

@@ -120,7 +120,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 				continue
 			}
 			if !c.hedged() && s.worthAsking(now, c, cause) {
-				c.askedAt = now
+				c.askedAt, c.wasLate = now, s.delay(now, c) > lateAllowance
 				s.host.Counters.Hedges++
 			}
 			// A route known to be behind may come good, but is nothing to count on.
@@ -142,7 +142,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !s.active.usable() || s.offered(now, c, true) != nil {
 		return true
 	}
-	if now.Before(c.restUntil) && !s.active.longSilent(now) && !s.lagsBehind(c) || mayPass(cause) && !s.promisesBetter(now, c) {
+	if s.resting(now, c) || mayPass(cause) && !s.promisesBetter(now, c) {
 		return false
 	}
 	if !c.finished(s.output.next) {
@@ -151,6 +151,12 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	// No ration stands between a group that is all but lost and a punctual route that has it.
 	lost := !mayPass(cause) || s.overdue(now, s.active, s.awaited(s.active))
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
+}
+
+// resting reports whether c's last hedge still speaks against another. If c was late before
+// it carried, the hedge was not to blame, and it rests only until it is punctual.
+func (s *Splicer) resting(now time.Time, c *candidate) bool {
+	return now.Before(c.restUntil) && (!c.wasLate || s.delay(now, c) > lateAllowance) && !s.active.longSilent(now) && !s.lagsBehind(c)
 }
 
 // promisesBetter reports whether a route's reports show less delay than the active
