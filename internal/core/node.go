@@ -36,6 +36,7 @@ type Config struct {
 	StateTracks []string // nil for DefaultStateTracks
 	// Send queues a message for a peer. It may refuse a Begin or a Frame.
 	Send      func(peer string, m wire.Message) bool
+	Outlet    func(peer string) feed.Outlet // see feed.Config
 	Directory port.Directory
 	OnSwitch  func(status.Switch)
 }
@@ -70,7 +71,7 @@ func New(cfg Config) *Node {
 		Name: cfg.Name, Incarnation: cfg.Incarnation, Publish: n.Routes.Publish, Withdraw: n.Routes.Withdraw,
 		Finish: n.Routes.Finish, Lost: n.Routes.Lost,
 	})
-	n.Feeds = feed.NewTable(feed.Config{Name: cfg.Name, Send: cfg.Send, Open: n.Sources.Open, Close: n.Sources.Close})
+	n.Feeds = feed.NewTable(feed.Config{Name: cfg.Name, Send: cfg.Send, Outlet: cfg.Outlet, Open: n.Sources.Open, Close: n.Sources.Close})
 	n.host = splice.Host{
 		Feeds: n.Feeds, Detour: n.Routes.Detour, Lost: n.Routes.Lost, Absent: n.Routes.Absent, Wake: n.wake, OnSwitch: cfg.OnSwitch,
 	}

@@ -27,15 +27,26 @@ type Copy struct {
 	Frames []media.Frame
 	Size   int
 	Grew   time.Time // when a frame last arrived
+	Reach  int64     // how far its highest timestamp is beyond its first
 	Whole  bool
 	Short  bool // whole, but markedly shorter than the source's other groups
 	Dead   bool // will not be finished
 
+	stamp  int64      // the last frame's timestamp, less the first's
 	cursor int        // index of the next frame from upstream; repeats are dropped
 	sends  []transfer // the peers that it is on its way to
 }
 
 func (c *Copy) slot() wire.Slot { return wire.Slot(c.Seq) }
+
+func (c *Copy) grow(now time.Time, data media.Frame) {
+	if len(c.Frames) > 0 {
+		delta, _, _ := data.Split()
+		c.stamp += delta
+		c.Reach = max(c.Reach, c.stamp)
+	}
+	c.Frames, c.Size, c.Grew = append(c.Frames, data), c.Size+len(data), now
+}
 
 func (c *Copy) fullerThan(other *Copy) bool {
 	return !other.Whole && (c.Whole || len(c.Frames) > len(other.Frames))
@@ -43,9 +54,9 @@ func (c *Copy) fullerThan(other *Copy) bool {
 
 // inherit returns a live copy that starts with c's frames.
 func (c *Copy) inherit() *Copy {
-	return &Copy{
-		Seq: c.Seq, Life: c.Life, Born: c.Born, Frames: slices.Clip(c.Frames), Size: c.Size, Grew: c.Grew, Whole: c.Whole, Short: c.Short,
-	}
+	heir := *c
+	heir.Frames, heir.Dead, heir.cursor, heir.sends = slices.Clip(c.Frames), false, 0, nil
+	return &heir
 }
 
 // cache holds a feed's recent groups.

@@ -29,6 +29,7 @@ type Feed struct {
 
 	// Downstream.
 	requesters []*requester
+	listeners  []*requester // those of them that are not peers
 	viewers    int
 	report     wire.Report
 
@@ -185,6 +186,9 @@ func (f *Feed) begin(now time.Time, m wire.Begin) {
 		return
 	case c == nil:
 		c = &Copy{Seq: m.Seq, Life: m.Life, Born: m.Born}
+		if n := len(f.copies); n > 0 { // it will likely be as long as the last
+			c.Frames, c.sends = make([]media.Frame, 0, len(f.copies[n-1].Frames)), make([]transfer, 0, len(f.requesters)-len(f.listeners))
+		}
 		f.add(now, c)
 	case c.Dead:
 		c = c.inherit()
@@ -202,13 +206,12 @@ func (f *Feed) frame(now time.Time, c *Copy, data media.Frame) {
 			f.abort(c)
 			return
 		}
-		c.Frames = append(c.Frames, data)
-		c.Size, c.Grew = c.Size+len(data), now
+		c.grow(now, data)
 		f.size += len(data)
 		c.forward()
 	}
-	for _, r := range f.requesters {
-		if r.listener != nil && r.want.Carry {
+	for _, r := range f.listeners {
+		if r.want.Carry {
 			r.listener.Heard(now)
 		}
 	}
@@ -262,15 +265,13 @@ func (f *Feed) publish() {
 }
 
 func (f *Feed) changed() {
-	for _, r := range f.requesters {
-		if r.listener != nil {
-			r.listener.Changed()
-		}
+	for _, r := range f.listeners {
+		r.listener.Changed()
 	}
 }
 
 func (f *Feed) remove(r *requester) {
-	f.requesters = without(f.requesters, r)
+	f.requesters, f.listeners = without(f.requesters, r), without(f.listeners, r)
 	r.stop()
 	f.table.touch(f)
 }

@@ -21,10 +21,13 @@ type requester struct {
 	listener Listener
 }
 
-// transfer is a group on its way to a peer.
+// transfer is a group on its way to a peer. It repeats what each frame needs of its
+// requester: a gateway has ten thousand of those, and fetching one costs more than the send.
 type transfer struct {
-	to   *requester
-	next int // index of the next frame to send
+	to     *requester
+	outlet Outlet
+	id     wire.FeedID
+	next   int // index of the next frame to send
 }
 
 func (r *requester) send(m wire.Message) bool { return r.feed.table.cfg.Send(r.link.peer, m) }
@@ -60,7 +63,7 @@ func (r *requester) offer(now time.Time, c *Copy) {
 	if r.link == nil || !w.Carry || c.Seq < w.From || c.Dead || r.feed.stale(now, c.Born, w.Keep) {
 		return
 	}
-	t := transfer{to: r}
+	t := transfer{to: r, outlet: r.link.outlet, id: r.id}
 	if c.Seq == w.From && c.Life == w.Life {
 		t.next = w.Skip
 	}
@@ -107,7 +110,7 @@ func (c *Copy) forward() {
 func (t *transfer) advance(c *Copy) bool {
 	r := t.to
 	for ; t.next < len(c.Frames); t.next++ {
-		if !r.send(wire.Frame{ID: r.id, Slot: c.slot(), Data: c.Frames[t.next]}) {
+		if !t.outlet(wire.Frame{ID: t.id, Slot: c.slot(), Data: c.Frames[t.next]}) {
 			r.refused()
 			r.send(wire.Abort{ID: r.id, Slot: c.slot()})
 			return false
@@ -143,7 +146,7 @@ type Hold struct {
 func (t *Table) Hold(track Track, hops []string, l Listener) Hold {
 	f := t.find(track, hops)
 	r := &requester{feed: f, listener: l}
-	f.requesters = append(f.requesters, r)
+	f.requesters, f.listeners = append(f.requesters, r), append(f.listeners, r)
 	t.touch(f)
 	return Hold{f, r}
 }

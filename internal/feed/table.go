@@ -37,11 +37,17 @@ type Config struct {
 	Name string
 	// Send queues a message for a peer. It refuses only Begin and Frame.
 	Send func(peer string, m wire.Message) bool
+	// Outlet, if set, returns what does the same for the frames on a link that has
+	// just come up, with no look-up or allocation for each.
+	Outlet func(peer string) Outlet
 	// Open and Close bracket the life of a feed whose source publishes here.
 	// In between, the ingress supplies it through Apply.
 	Open  func(now time.Time, f *Feed)
 	Close func(f *Feed)
 }
+
+// Outlet queues a frame for one peer, or refuses it.
+type Outlet = func(wire.Frame) bool
 
 // origin is what feeds of the same source and track have in common.
 type origin struct {
@@ -52,6 +58,7 @@ type origin struct {
 // link is this relay's end of a link that is up.
 type link struct {
 	peer   string
+	outlet Outlet
 	quiet  bool
 	lastID wire.FeedID
 	up     map[wire.FeedID]*Feed      // what we asked of the peer
@@ -71,6 +78,9 @@ type Table struct {
 
 // NewTable returns a table with no links and no feeds.
 func NewTable(cfg Config) *Table {
+	if cfg.Outlet == nil {
+		cfg.Outlet = func(peer string) Outlet { return func(f wire.Frame) bool { return cfg.Send(peer, f) } }
+	}
 	return &Table{cfg: cfg, links: map[string]*link{}, byOrigin: map[origin][]*Feed{}}
 }
 
@@ -92,7 +102,7 @@ func (t *Table) LinkUp(peer string) {
 	if t.links[peer] != nil {
 		return
 	}
-	t.links[peer] = &link{peer: peer, up: map[wire.FeedID]*Feed{}, down: map[wire.FeedID]*requester{}}
+	t.links[peer] = &link{peer: peer, outlet: t.cfg.Outlet(peer), up: map[wire.FeedID]*Feed{}, down: map[wire.FeedID]*requester{}}
 	for _, f := range t.feeds {
 		if f.from(peer) {
 			f.upstream.State = wire.Waiting

@@ -2,57 +2,106 @@ package link
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/wire"
 )
 
-// What an inbox holds is far within a queue's bounds, so the queue refuses none of it.
-const inboxEntries, inboxBytes, inboxWait = 8192, 1 << 20, 100 * time.Millisecond
+const (
+	// An inbox holds no more than this, and is closed while the queue does. Together
+	// they are far within the queue's bounds, so it would have refused none of it.
+	inboxEntries, inboxBytes, inboxWait = 32 << 10, 8 << 20, time.Second
 
-// An inbox takes a lane's messages while its sender keeps up. Every frame that a
+	// plainBytes is the most that is sent as it came, with no sorting by feed.
+	plainBytes = 4 * writeSize
+	// keptLetters is the most room that is kept for reuse.
+	keptLetters = 8 << 10
+)
+
+// An inbox takes a lane's messages unless it is far behind. Every frame that a
 // relay forwards is queued under one lock, once for each peer; this way that costs an
-// append, and each sender sorts its own messages by feed, on a core of its own.
+// append, and each sender orders its own messages, on a core of its own.
 type inbox struct {
-	mu      sync.Mutex
-	closed  bool // the queue has a backlog, and must judge each message
+	clock *clock
+	dirty atomic.Bool // something has come since pending was called
+
+	mu     sync.Mutex
+	closed bool          // the queue must judge each message
+	now    time.Duration // when it became dirty
+	run    int           // frames in a row of the last letter's feed
+	mail
+}
+
+// mail is what an inbox holds.
+type mail struct {
 	letters []letter
 	bytes   int
 	haste   haste
+	burst   bool // some feed sent more frames in a row than a live one does
 }
 
+// plain reports whether the order in which the letters came is as good as any.
+func (m *mail) plain() bool { return !m.burst && m.bytes <= plainBytes }
+
+// A letter is a feed's message. A frame is held as it is, which saves an allocation.
 type letter struct {
-	id  wire.FeedID
-	msg wire.Message
-	at  time.Duration
+	wire.Frame              // only its ID, if other is set
+	other      wire.Message // any other kind
+	at         time.Duration
 }
 
-// put reports false if the message must go to the queue instead.
-func (in *inbox) put(id wire.FeedID, m wire.Message, now time.Duration) bool {
+func (l *letter) message() wire.Message {
+	if l.other != nil {
+		return l.other
+	}
+	return l.Frame
+}
+
+// put reports false if the letter must go to the queue instead.
+func (in *inbox) put(l *letter) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.closed || len(in.letters) >= inboxEntries || in.bytes >= inboxBytes || len(in.letters) > 0 && now-in.letters[0].at > inboxWait {
+	if !in.dirty.Load() {
+		in.dirty.Store(true)
+		in.now = in.clock.now()
+	}
+	n := len(in.letters)
+	if in.closed || n >= inboxEntries || in.bytes >= inboxBytes || n > 0 && in.now-in.letters[0].at > inboxWait {
 		return false
 	}
-	if f, ok := m.(wire.Frame); ok {
-		in.bytes += len(f.Data)
+	if n == 0 || in.letters[n-1].ID != l.ID {
+		in.run = 0
 	}
-	in.letters, in.haste = append(in.letters, letter{id, m, now}), max(in.haste, hasteOf(m))
+	if l.other != nil {
+		in.haste = max(in.haste, hasteOf(l.other))
+	} else if in.run++; in.run > liveFrames {
+		in.burst = true
+	}
+	l.at = in.now
+	in.letters, in.bytes = append(in.letters, *l), in.bytes+len(l.Data)
 	return true
 }
 
-// empty returns all that it holds, and goes on with the spare slice.
-func (in *inbox) empty(spare []letter) ([]letter, haste) {
+// empty returns all that it holds, and goes on with the spare slice, which must be cleared.
+func (in *inbox) empty(spare []letter) mail {
+	if cap(spare) > keptLetters {
+		spare = nil
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	letters, pressing := in.letters, in.haste
-	in.letters, in.bytes, in.haste = spare[:0], 0, mayLinger
-	return letters, pressing
+	all := in.mail
+	in.mail = mail{letters: spare[:0]}
+	return all
 }
 
-func (in *inbox) pending() (bytes int, pressing haste) {
+// pending returns what waits. Whoever goes on to see that it is sent says so with flushing.
+func (in *inbox) pending(flushing bool) (bytes int, pressing haste) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if flushing {
+		in.dirty.Store(false)
+	}
 	return in.bytes, in.haste
 }
 

@@ -129,13 +129,20 @@ func (l *link) serve() {
 }
 
 func (l *link) send(m wire.Message) bool {
-	var err error
-	taken := true
-	if id, ok := feedOf(m); ok {
-		taken, err = l.media.send(id, m)
-	} else {
-		err = l.control.send(m)
+	if f, ok := m.(wire.Frame); ok {
+		return l.post(&letter{Frame: f})
 	}
+	if id, ok := feedOf(m); ok {
+		return l.post(&letter{Frame: wire.Frame{ID: id}, other: m})
+	}
+	if err := l.control.send(m); err != nil {
+		l.close(err)
+	}
+	return true
+}
+
+func (l *link) post(m *letter) bool {
+	taken, err := l.media.send(m)
 	if err != nil {
 		l.close(err)
 	}

@@ -104,7 +104,6 @@ func (s *controlSender) run(ctx context.Context, heartbeat func() wire.Message) 
 type mediaSender struct {
 	lane     *lane
 	wake     signal
-	dirty    atomic.Bool // something was queued since the last flush
 	timer    *time.Timer // ends the lingering, or a wait for the governor
 	governor *governor   // shared by the link's lanes
 	spacing  time.Duration
@@ -118,20 +117,21 @@ type mediaSender struct {
 	haste   haste         // of the most pressing that is queued
 	wakeAt  time.Duration // when the timer fires; 0 if it is not set
 	wroteAt time.Duration
-	wrote   bool // since the last tick
-	idle    bool // an Idle is due, unless there is something else to write
+	behind  time.Duration // since when the queue has had a backlog
+	wrote   bool          // since the last tick
+	idle    bool          // an Idle is due, unless there is something else to write
 }
 
 // newMediaSender returns a sender that warms its lane up after a delay.
 func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
 	s := &mediaSender{lane: n, governor: g, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
+	s.inbox.clock = n.clock
 	s.timer = time.AfterFunc(linger, s.wake.raise)
 	return s
 }
 
-func (s *mediaSender) send(id wire.FeedID, m wire.Message) (taken bool, err error) {
-	if s.inbox.put(id, m, s.lane.clock.now()) {
-		s.dirty.Store(true)
+func (s *mediaSender) send(l *letter) (taken bool, err error) {
+	if s.inbox.put(l) {
 		return true, nil
 	}
 	s.mu.Lock()
@@ -140,19 +140,24 @@ func (s *mediaSender) send(id wire.FeedID, m wire.Message) (taken bool, err erro
 	if s.sort(); s.queue.notices >= maxNotices {
 		return true, errOverflow
 	}
-	s.haste = max(s.haste, hasteOf(m))
-	s.dirty.Store(true)
-	return s.queue.push(id, m, s.lane.clock.now()), nil
+	s.haste = max(s.haste, hasteOf(l.other))
+	s.inbox.dirty.Store(true) // a flush may have come between
+	return s.queue.push(l.ID, l.message(), s.lane.clock.now()), nil
 }
 
 // sort moves what is in the inbox to the queue. The caller holds s.mu.
-func (s *mediaSender) sort() {
-	letters, pressing := s.inbox.empty(s.spare)
-	for _, l := range letters {
-		s.queue.add(l.id, entryOf(l.msg, l.at))
+func (s *mediaSender) sort() { s.enqueue(s.inbox.empty(s.spare)) }
+
+func (s *mediaSender) enqueue(m mail) {
+	if s.queue.entries == 0 && len(m.letters) > 0 {
+		s.behind = m.letters[0].at
 	}
-	clear(letters)
-	s.spare, s.haste = letters, max(s.haste, pressing)
+	for i := range m.letters {
+		l := &m.letters[i]
+		s.queue.add(l.ID, entryOf(l.message(), l.at))
+	}
+	clear(m.letters)
+	s.spare, s.haste = m.letters, max(s.haste, m.haste)
 }
 
 // haste is how long a message may wait for company.
@@ -178,9 +183,9 @@ func hasteOf(m wire.Message) haste {
 	return mayLinger
 }
 
-// wait returns how long what is queued should wait. The caller holds s.mu.
+// wait returns how long what is being flushed should wait. The caller holds s.mu.
 func (s *mediaSender) wait(now time.Duration) time.Duration {
-	bytes, pressing := s.inbox.pending()
+	bytes, pressing := s.inbox.pending(true)
 	switch bytes, pressing = bytes+s.queue.bytes, max(pressing, s.haste); {
 	case pressing == atOnce || bytes >= writeSize:
 		return 0
@@ -192,12 +197,11 @@ func (s *mediaSender) wait(now time.Duration) time.Duration {
 }
 
 func (s *mediaSender) flush() {
-	if !s.dirty.Load() {
+	if !s.inbox.dirty.Load() {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dirty.Store(false)
 	now := s.lane.clock.now()
 	if wait := s.wait(now); wait <= 0 {
 		s.wake.raise()
@@ -225,7 +229,7 @@ func (s *mediaSender) tick(beat bool) {
 	}
 	s.wrote = false
 	now := s.lane.clock.now()
-	if s.queue.entries == 0 {
+	if bytes, _ := s.inbox.pending(false); s.queue.entries == 0 && bytes <= plainBytes {
 		s.window.keep(now)
 	}
 	if s.window.warming(now) {
@@ -258,17 +262,28 @@ func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
 func (s *mediaSender) queued() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bytes, _ := s.inbox.pending()
+	bytes, _ := s.inbox.pending(false)
 	return bytes + s.queue.bytes
 }
 
-// take puts the messages for one write in out, and reports whether more should follow at once.
-func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
+// A load is what one write takes: the inbox as it came, or else what the queue picks.
+type load struct {
+	plain  []letter
+	picked []wire.Message
+}
+
+// take fills an empty load, and reports whether more should follow at once.
+func (s *mediaSender) take(out *load) (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sort(); s.wakeAt != 0 {
+	if s.wakeAt != 0 {
 		s.wakeAt = 0
 		s.timer.Stop()
+	}
+	if m := s.inbox.empty(s.spare); m.plain() && s.queue.entries == 0 {
+		out.plain, s.spare = m.letters, out.plain
+	} else {
+		s.enqueue(m)
 	}
 	now := s.lane.clock.now()
 	held := false
@@ -278,36 +293,52 @@ func (s *mediaSender) take(out []wire.Message) (_ []wire.Message, more bool) {
 			s.wakeBy(now, governorPoll)
 		}
 	}
-	out = s.queue.take(out[:0], writeSize, !held)
-	s.taken += uint64(len(out))
-	s.inbox.setClosed(s.queue.entries > 0)
+	out.picked = s.queue.take(out.picked, writeSize, !held)
+	count := len(out.plain) + len(out.picked)
+	s.taken += uint64(count)
+	q := &s.queue
+	s.inbox.setClosed(q.entries > 0 && (now-s.behind > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
 	warming := s.window.warming(now) && !held
 	switch {
-	case len(out) > 0:
+	case count > 0:
 		s.wrote, s.wroteAt = true, now
 	case warming:
-		out = append(out, s.window.pad())
+		out.picked = append(out.picked, s.window.pad())
 	case s.idle:
-		out = append(out, wire.Idle{})
+		out.picked = append(out.picked, wire.Idle{})
 	}
 	s.haste, s.idle = mayLinger, false
-	return out, s.queue.live.len() > 0 || s.queue.entries > 0 && !held || warming
+	return q.live.len() > 0 || q.entries > 0 && !held || warming
+}
+
+// unload appends the load's encoding to b, and empties it.
+func (o *load) unload(b []byte, packer *wire.Packer, epoch time.Time) []byte {
+	for i := range o.plain {
+		if l := &o.plain[i]; l.other == nil {
+			b = packer.AppendFrame(b, l.Frame)
+		} else {
+			b = packer.Append(b, l.other, epoch)
+		}
+	}
+	for _, m := range o.picked {
+		b = packer.Append(b, m, epoch)
+	}
+	clear(o.plain)
+	clear(o.picked)
+	o.plain, o.picked = o.plain[:0], o.picked[:0]
+	return b
 }
 
 func (s *mediaSender) run(ctx context.Context) error {
 	var (
-		batch  []wire.Message
+		next   load
 		buf    []byte
 		more   bool
 		packer wire.Packer
 	)
 	for more && ctx.Err() == nil || s.wake.wait(ctx) {
-		batch, more = s.take(batch)
-		buf = buf[:0]
-		for _, m := range batch {
-			buf = packer.Append(buf, m, s.lane.clock.epoch)
-		}
-		clear(batch)
+		more = s.take(&next)
+		buf = next.unload(buf[:0], &packer, s.lane.clock.epoch)
 		if err := s.lane.write(buf); err != nil {
 			return err
 		}

@@ -60,22 +60,22 @@ func feedOf(m wire.Message) (wire.FeedID, bool) {
 	}
 }
 
-func (p *spreader) send(id wire.FeedID, m wire.Message) (taken bool, err error) {
+func (p *spreader) send(m *letter) (taken bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.moved[id]; s != nil {
-		return s.send(id, m)
+	if s := p.moved[m.ID]; s != nil {
+		return s.send(m)
 	}
 	thin, wide := p.senders[0], p.senders[1:]
-	if f, _ := m.(wire.Frame); len(f.Data) < wideFrame || len(wide) == 0 {
-		return thin.send(id, m)
+	if len(m.Data) < wideFrame || len(wide) == 0 {
+		return thin.send(m)
 	}
 	s := wide[p.moves%len(wide)]
-	p.moved[id] = s
+	p.moved[m.ID] = s
 	p.moves++
 	p.wide.Store(true)
-	s.adopt(id, thin.remove(id))
-	return s.send(id, m)
+	s.adopt(m.ID, thin.remove(m.ID))
+	return s.send(m)
 }
 
 // drop forgets a feed, and all that it has waiting.

@@ -61,7 +61,7 @@ func Start(cfg Config) (*Relay, error) {
 	r.engine.flush = r.links.Flush
 	r.engine.node = core.New(core.Config{
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
-		Send: r.links.Send, Directory: directory, OnSwitch: r.switches.add,
+		Send: r.links.Send, Outlet: r.links.Outlet, Directory: directory, OnSwitch: r.switches.add,
 	})
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull

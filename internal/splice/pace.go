@@ -100,13 +100,7 @@ func (s *Splicer) reached(c *candidate) time.Time {
 
 // playTime returns how far a copy's timestamps have got beyond its first.
 func playTime(c *candidate, g *feed.Copy) time.Duration {
-	var ticks, highest int64
-	for _, f := range g.Frames[min(len(g.Frames), 1):] {
-		delta, _, _ := f.Split()
-		ticks += delta
-		highest = max(highest, ticks)
-	}
-	return time.Duration(min(float64(highest)/float64(max(c.report.Info.Timescale, 1))*float64(time.Second), float64(forever)))
+	return time.Duration(min(float64(g.Reach)/float64(max(c.report.Info.Timescale, 1))*float64(time.Second), float64(forever)))
 }
 
 // delay returns how much later than usual a route's reports are coming. They

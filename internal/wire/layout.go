@@ -59,9 +59,7 @@ func (k kind) limit() uint64 {
 // Append appends the encoding of m to b. Times are sent relative to epoch.
 func Append(b []byte, m Message, epoch time.Time) []byte {
 	if f, ok := m.(Frame); ok {
-		b = append(b, frameBit|byte(f.ID%(1<<idBits)))
-		b = binary.AppendUvarint(b, uint64(f.ID>>idBits))
-		return append(append(b, byte(f.Slot)), f.Data...)
+		return appendFrame(b, f)
 	}
 	c := coder{buf: append(b, 0), epoch: epoch}
 	k := c.write(m)
@@ -69,6 +67,12 @@ func Append(b []byte, m Message, epoch time.Time) []byte {
 	var size [binary.MaxVarintLen32]byte
 	n := binary.PutUvarint(size[:], uint64(len(c.buf)-len(b)-1))
 	return slices.Insert(c.buf, len(b)+1, size[:n]...)
+}
+
+func appendFrame(b []byte, f Frame) []byte {
+	b = append(b, frameBit|byte(f.ID%(1<<idBits)))
+	b = binary.AppendUvarint(b, uint64(f.ID>>idBits))
+	return append(append(b, byte(f.Slot)), f.Data...)
 }
 
 func (c *coder) write(m Message) kind {

@@ -68,13 +68,17 @@ type Packer struct{ memory memory }
 
 // Append appends the encoding of m to b. Times are sent relative to epoch.
 func (p *Packer) Append(b []byte, m Message, epoch time.Time) []byte {
-	f, ok := m.(Frame)
-	if !ok {
-		return Append(b, m, epoch)
+	if f, ok := m.(Frame); ok {
+		return p.AppendFrame(b, f)
 	}
+	return Append(b, m, epoch)
+}
+
+// AppendFrame is Append for a Frame, which making a Message of it would allocate.
+func (p *Packer) AppendFrame(b []byte, f Frame) []byte {
 	before, delta, payload := p.memory.note(f)
 	if !before.set || before.id != f.ID || before.slot != f.Slot || len(f.Data) != shortest(delta, len(payload)) {
-		return Append(b, m, epoch)
+		return appendFrame(b, f)
 	}
 	step, index := delta-before.delta+stepSame, f.ID%memorySize
 	if step < stepDown || step > stepUp {
