@@ -28,6 +28,7 @@ const (
 type udpSocket interface {
 	net.Conn
 	quic.OOBCapablePacketConn
+	SetWriteBuffer(size int) error
 }
 
 // resetter is a socket that tells the clients of a listener's earlier life that their

@@ -43,6 +43,12 @@ func TestAKeepAliveLearnsOfARestart(t *testing.T) {
 	}
 }
 
+// quic-go looks for these at run time, and is only slower without them.
+var _ interface {
+	quic.OOBCapablePacketConn
+	SetWriteBuffer(size int) error
+} = (*resetter)(nil)
+
 func TestResets(t *testing.T) {
 	// ask sends packets of these sizes for another life, and returns the first answer.
 	ask := func(l *Listener, sizes ...int) []byte {
