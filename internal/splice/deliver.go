@@ -196,8 +196,10 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) bool {
 	affordable := now.Sub(g.Grew) < longerWait && s.fresh(now.Add(lastCall), s.bornOf(from, g))
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		// A path that has broken, or is new, says nothing against its source.
-		if c.source == from.source || !c.aligned() || !s.progressing(now, c) && !c.waiting() && !c.cutOff() {
+		// A path that has broken, or is new, says nothing against its source. Nor does
+		// one that may be clogged, until a detour has had time to answer.
+		hidden := c.waiting() || c.cutOff() || c.live() && now.Sub(g.Grew) < answerWithin
+		if c.source == from.source || !c.aligned() || !s.progressing(now, c) && !hidden {
 			return false
 		}
 		theirs := c.hold.Copy(g.Seq)
