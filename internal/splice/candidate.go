@@ -102,6 +102,12 @@ func (c *candidate) live() bool    { return c.report.State == wire.Live }
 func (c *candidate) waiting() bool { return c.report.State == wire.Waiting }
 func (c *candidate) aligned() bool { return c.clock == nil || !c.clock.misaligned }
 
+// sound reports whether the route was working when it was last observed.
+func (c *candidate) sound() bool { return !c.soundFor.IsZero() }
+
+// pending reports whether the route has yet to answer, with nothing known against its links.
+func (c *candidate) pending() bool { return c.waiting() && !c.report.Doubt }
+
 // inProgress returns the group that the source should finish next.
 func (c *candidate) inProgress() media.Seq {
 	if c.report.Whole {
@@ -135,7 +141,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 	}
 	if !s.working(now, c) {
 		c.soundFor = time.Time{}
-	} else if c.soundFor.IsZero() {
+	} else if !c.sound() {
 		c.soundFor = now
 	}
 }
@@ -177,7 +183,7 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 	}
 	awaited := c.inProgress()
 	if s.edge.steady {
-		return s.edge.age(now, awaited, c.report.Born.Add(s.edge.span(c.report.Head, awaited))) < s.edge.period+workingSlack
+		return s.edge.age(now, awaited, s.reported(c, awaited)) < s.edge.period+workingSlack
 	}
 	return awaited >= s.output.next || awaited+1 == s.output.next && now.Sub(s.output.at) < workingSlack
 }
@@ -186,22 +192,25 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 func (s *Splicer) request(now time.Time, c *candidate) {
 	want := wire.Want{Carry: true}
 	if !s.isState {
-		want = wire.Want{Keep: s.budget, Lag: s.edge.lag(now, c.clock, c.want.Lag)}
-		want.Carry = c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor)
+		want = s.mediaWant(now, c)
 	}
-	switch {
-	case want.Carry && c.want.Carry:
-		want.From = min(c.want.From, s.output.next)
-	case want.Carry:
-		want.From, c.excused, c.heard, c.answered = s.output.next, now, now, false
-	}
-	if s.isState {
-		want.From = 0
+	if want.Carry && !c.want.Carry {
+		c.excused, c.heard, c.answered = now, now, false
 	}
 	if want != c.want {
 		c.want = want
 		c.hold.Want(now, want, s.viewers)
 	}
+}
+
+func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
+	want := wire.Want{Keep: s.budget, Lag: s.edge.lag(now, c.clock, c.want.Lag)}
+	if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
+		if want.Carry, want.From = true, s.output.next; c.want.Carry {
+			want.From = min(want.From, c.want.From)
+		}
+	}
+	return want
 }
 
 // prune drops routes that are outside the plan and of no more use.
@@ -211,17 +220,16 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == detour {
 			keep = detourFor
 		}
-		if c.usable() && (c == s.active && !c.soundFor.IsZero() || c.role == detour && s.failover.stuck()) || c == s.failover.witness {
+		if c.usable() && (c == s.active && c.sound() || c.role == detour && s.failover.stuck()) || c == s.failover.witness {
 			c.needed = now
 		}
 		if c.role == planned || now.Sub(c.needed) < keep {
 			return false
 		}
 		if c == s.active {
-			s.active, s.due = nil, now
-			if s.switchFrom == nil && s.output.started {
-				s.switchFrom, s.switchCause = c, causeOfLoss(c)
-			}
+			s.active = nil
+			s.lookAgain(now)
+			s.endSegment(c, causeOfLoss(c))
 		}
 		if c == s.failback.successor {
 			s.failback.successor = nil

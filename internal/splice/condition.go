@@ -120,7 +120,7 @@ func (s *Splicer) starved(now time.Time) bool {
 	limit := s.condition.since.Add(max(unavailableAfter, s.edge.period+afterDue))
 	last := limit.Add(lastChance)
 	return now.After(last) || now.After(limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		if s.isState || c.soundFor.IsZero() {
+		if s.isState || !c.sound() {
 			return false
 		}
 		g := s.offered(now, c, false)
@@ -201,10 +201,10 @@ func (k *condition) notePause(now time.Time, asleep time.Duration) {
 func (s *Splicer) isCutOff(now time.Time) bool {
 	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
 	for _, c := range s.candidates {
-		if c.usable() && !c.report.Doubt && !c.waiting() || c.answered && !c.report.Doubt && c.live() {
+		if c.live() && !c.report.Doubt && (c.aligned() || c.answered) {
 			return false
 		}
-		if c.usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.waiting() && !c.report.Doubt && now.Sub(c.created) < slowAnswer) {
+		if c.usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {
 			s.lookAgain(now)
 			return s.condition.now == port.CutOff && !c.answered
 		}

@@ -61,8 +61,10 @@ func (o *output) cut(sink port.Sink) {
 	if o.open != nil {
 		sink.Cut()
 	}
-	o.open, o.from, o.sent = nil, nil, 0
+	o.forgetOpen()
 }
+
+func (o *output) forgetOpen() { o.open, o.from, o.sent = nil, nil, 0 }
 
 // date returns when a copy's group began at the earliest source that is known, and
 // how much earlier it may have begun at another.
@@ -225,8 +227,9 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	if !s.short(c, g) {
 		o.frames = len(g.Frames)
 	}
-	o.open, o.from, o.sent, o.gap = nil, nil, 0, time.Time{}
-	o.started, o.next, o.last, o.at, s.edge.supplier = true, g.Seq+1, mark{g.Seq, born}, now, g.Life
+	o.forgetOpen()
+	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
+	s.edge.supplier = g.Life
 	s.condition.since, s.condition.pathLost = now, false
 	s.channel.lead, s.channel.flowing = c.source, now
 	s.moveAtBoundary(now)

@@ -36,7 +36,7 @@ func (s *Splicer) replanned(now time.Time) {
 
 // otherPath reports whether c is a working way to the active source, besides the active one.
 func (s *Splicer) otherPath(c *candidate) bool {
-	return c != s.active && c.source == s.active.source && !c.soundFor.IsZero()
+	return c != s.active && c.source == s.active.source && c.sound()
 }
 
 // witnessOverdue reports whether another path has no word of the next group's end either.

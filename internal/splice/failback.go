@@ -57,7 +57,7 @@ func (f *failback) blame(now time.Time, c *candidate) {
 }
 
 func (f *failback) rested(now time.Time, c *candidate) bool {
-	if c.soundFor.IsZero() || now.Sub(c.soundFor) < firstHold {
+	if !c.sound() || now.Sub(c.soundFor) < firstHold {
 		return false
 	}
 	past := f.failures[c.key()]
@@ -116,7 +116,7 @@ func (s *Splicer) planMove(now time.Time) {
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
 	case s.replacesPath(c):
-		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && !c.soundFor.IsZero() &&
+		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
 			s.promote(now, c, causeReroute)
 		}
@@ -166,7 +166,7 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 func (s *Splicer) moveAtBoundary(now time.Time) {
 	f := &s.failback
 	c := f.successor
-	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || c.soundFor.IsZero() || s.silent(now, c) {
+	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.sound() || s.silent(now, c) {
 		return
 	}
 	if c.report.Gap > c.usualGap+gapAllowance {

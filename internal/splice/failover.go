@@ -127,7 +127,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		if other == c || !other.live() || !other.aligned() || !other.finished(s.output.next) {
 			continue
 		}
-		born := s.edge.born(other.done, other.report.Born.Add(s.edge.span(other.report.Head, other.done)-other.report.Lag))
+		born := s.edge.born(other.done, s.reported(other, other.done).Add(-other.report.Lag))
 		if !s.fresh(now, born) {
 			continue
 		}
@@ -157,7 +157,7 @@ func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
 	at := c.doneAt.Add(s.edge.span(c.done, seq))
 	if s.edge.steady { // c.done may have been cut short
 		// Without timestamps, a group is born with its first batch, and its last comes a gap before the next.
-		if next := c.report.Born.Add(s.edge.span(c.report.Head, seq+1) - max(s.frameTime, c.report.Gap)); next.After(at) {
+		if next := s.reported(c, seq+1).Add(-max(s.frameTime, c.report.Gap)); next.After(at) {
 			return next
 		}
 	}

@@ -104,7 +104,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	const sameSource, working, doubtful = 0, 1, 2
 	turn := func(c *candidate) int {
 		switch {
-		case c.soundFor.IsZero():
+		case !c.sound():
 			return doubtful
 		case c.source != s.active.source:
 			return working
@@ -124,7 +124,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 				s.host.Counters.Hedges++
 			}
 			// A route known to be behind may come good, but is nothing to count on.
-			hopeful := !c.soundFor.IsZero() || c.waiting() && !c.report.Doubt || c.answered && s.offered(now, c, false) != nil
+			hopeful := c.sound() || c.pending() || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
 				if !s.tardy(now, c) {
 					return c

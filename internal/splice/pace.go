@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/feed"
+	"github.com/hitless/hitless/internal/media"
 )
 
 // jitter learns the gaps that recur on a route, such as those of a lossy link's
@@ -75,6 +76,11 @@ func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool)
 	}
 }
 
+// reported returns when c's source begins a group, going by what has come over c itself.
+func (s *Splicer) reported(c *candidate, seq media.Seq) time.Time {
+	return s.edge.project(mark{c.report.Head, c.report.Born}, seq)
+}
+
 // dueBy returns when a group is usually whole by way of c.
 func (s *Splicer) dueBy(c *candidate, born time.Time) time.Time {
 	return born.Add(s.edge.period + c.transit)
@@ -109,8 +115,7 @@ func (s *Splicer) delay(now time.Time, c *candidate) time.Duration {
 	if !s.edge.steady || c.clock == nil {
 		return 0
 	}
-	r := &c.report
-	return max(c.lateBy, now.Sub(s.dueBy(c, s.edge.project(mark{r.Head, r.Born}, c.inProgress()))))
+	return max(c.lateBy, now.Sub(s.dueBy(c, s.reported(c, c.inProgress()))))
 }
 
 // learnPace takes a group that the active route has just supplied.

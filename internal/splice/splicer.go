@@ -110,7 +110,8 @@ func (s *Splicer) SetSink(sink port.Sink) {
 	if sink == nil {
 		sink, s.viewers = discard{}, 0
 	}
-	s.sink, s.output.open, s.output.info, s.latestOfState = sink, nil, media.Info{}, nil
+	s.sink, s.output.info, s.latestOfState = sink, media.Info{}, nil
+	s.output.forgetOpen()
 	if c := &s.condition; c.now != port.Flowing {
 		sink.Signal(c.now, c.detail)
 	}
@@ -245,13 +246,18 @@ func (s *Splicer) settled(now time.Time) bool {
 	return s.settledAtStart
 }
 
+// endSegment notes the route that viewers are leaving. Those that follow it and supply nothing don't count.
+func (s *Splicer) endSegment(from *candidate, cause string) {
+	if s.switchFrom == nil && s.output.started {
+		s.switchFrom, s.switchCause = from, cause
+	}
+}
+
 // promote starts a new segment at the next group.
 func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	old := s.active
 	s.repay(c)
-	if s.switchFrom == nil && s.output.started {
-		s.switchFrom, s.switchCause = old, cause
-	}
+	s.endSegment(old, cause)
 	if cause == causeFailback || cause == causeReroute {
 		s.failback.displaced = false
 	} else if s.output.started {

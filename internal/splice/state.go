@@ -58,7 +58,8 @@ func (s *Splicer) stepState(now time.Time) {
 	o.pump(s.sink)
 	if g.Whole {
 		s.sink.Deliver(&media.Group{Seq: shown.seq, Born: now, Source: from.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
-		shown.delivered, o.open, o.from, o.sent = true, nil, nil, 0
+		shown.delivered = true
+		o.forgetOpen()
 	}
 }
 

@@ -55,5 +55,5 @@ func (s *Splicer) describeRoute(c *candidate) status.Route {
 
 // standing reports whether a route works, or has yet to be heard from.
 func (s *Splicer) standing(c *candidate) bool {
-	return !c.soundFor.IsZero() || c.waiting() && !c.report.Doubt && s.due.Sub(c.created) < workingSlack
+	return c.sound() || c.pending() && s.due.Sub(c.created) < workingSlack
 }
