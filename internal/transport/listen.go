@@ -23,7 +23,7 @@ const handshakeTimeout = 10 * time.Second
 
 // relayLimits are what a relay lets a source or viewer send. The stream window
 // carries 200 Mbit/s over a round trip of 80 ms.
-var relayLimits = qmux.Limits{Session: 8 << 20, Stream: 4 << 20, Streams: 512, Idle: 30 * time.Second}
+var relayLimits = qmux.Limits{Session: 8 << 20, Stream: 4 << 20, Streams: 512, ReadAhead: 64 << 10, Idle: 30 * time.Second}
 
 // Config says what a Listener serves.
 type Config struct {

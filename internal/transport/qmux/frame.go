@@ -97,6 +97,9 @@ type Limits struct {
 	Stream  uint64        // unread bytes on one stream
 	Streams uint64        // open streams in each direction
 	Idle    time.Duration // silence after which the session is lost; 0 for never
+	// ReadAhead, if set, is how far behind a stream's reader may fall before the whole
+	// connection waits for it. It suits an end that never stops reading a stream halfway.
+	ReadAhead uint64
 }
 
 func (l Limits) appendParameters(b []byte) []byte {

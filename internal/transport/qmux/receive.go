@@ -42,6 +42,7 @@ func (s *Session) readRecord() bool {
 		return false
 	}
 	s.flush()
+	s.awaitReader()
 	return true
 }
 
@@ -265,7 +266,9 @@ func (s *Session) handleData(kind uint64, r *record) error {
 		if st.store(data, r.buf) {
 			r.buf = nil
 		}
-		st.wakeReader()
+		if st.wakeReader(); st.lags() {
+			s.lagging = st
+		}
 	}
 	if st != nil && kind&flagFin != 0 {
 		s.fins++

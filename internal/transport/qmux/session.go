@@ -90,7 +90,8 @@ type Session struct {
 	recv     intake
 	opened   [2]window // by direction
 	accepted [2]intake
-	fins     uint64 // streams that the peer has finished
+	fins     uint64  // streams that the peer has finished
+	lagging  *stream // whose reader the connection's waits for
 
 	onUni   func(mux.RecvStream)
 	onBidi  func(mux.Stream)

@@ -178,6 +178,9 @@ func (st *stream) Read(p []byte) (int, error) {
 			st.dropChunk()
 		}
 	}
+	if st == s.lagging {
+		st.readable.Broadcast()
+	}
 	granted := s.free(uint64(n))
 	if !st.final && st.recv.free(uint64(n), s.limits.Stream) {
 		s.queue(frameMaxStreamData, st.id, st.recv.limit)
