@@ -250,7 +250,7 @@ func (f *Feed) publish() {
 		report.Doubt = true
 	}
 	if f.local() {
-		report.Lag = f.lag.reported(report.Lag)
+		report.Lag = f.lag.now
 	}
 	if report == f.report {
 		return

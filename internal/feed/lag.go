@@ -22,22 +22,13 @@ type lag struct {
 	now   time.Duration
 }
 
-// farthestSkew is the most that a source can be behind another and have restarted with it.
-const farthestSkew = time.Second
-
-// reported is the lag to pass on, given the ingress's own word. A count that it saw
-// restart from nothing has been dated from its first frame, and trails no other count.
-func (l *lag) reported(own time.Duration) time.Duration {
-	if own == wire.NoLag && (l.now == 0 || l.now > farthestSkew) {
-		return own
-	}
-	return l.now
-}
+// Lag returns how far edges have lately seen a local source behind another.
+func (f *Feed) Lag() time.Duration { return f.lag.now }
 
 // update takes the edges' word, 0 if they have none, and the source's progress.
 func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 	switch {
-	case told > 0 && (told != l.told || !l.until.IsZero() || r.Head < l.seq):
+	case told > 0 && r.Life != 0 && (told != l.told || !l.until.IsZero() || r.Head < l.seq):
 		*l = lag{told: told, seq: r.Head, born: r.Born.Add(-told)}
 	case told == 0 && l.until.IsZero():
 		l.until = now.Add(lagHeld)

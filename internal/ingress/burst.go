@@ -35,7 +35,7 @@ func (b *burst) date(g *group) bool {
 	if g.moves < 3 {
 		return b.frames < 3
 	}
-	batchTime := (g.last - b.live) / time.Duration(g.moves-1)
+	batchTime := g.meanStep(g.last-b.live, g.moves-1)
 	missing := max(batchTime*time.Duration(g.moves*b.frames)/time.Duration(g.frames-b.frames)-(b.live-g.first), 0)
 	g.first, g.born = g.first-missing, g.born.Add(-missing)
 	return true

@@ -22,19 +22,21 @@ type cadence struct {
 	lastFirst  time.Duration
 	lastLength time.Duration
 	lastAt     time.Time
+
+	slowSince time.Time // the first of the latest run of stretched groups
 }
 
 const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
-func (c *cadence) finish(g *group) (short bool) {
+func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	span, hurried := c.span(g), g.caughtUp() || c.squeezed(g)
 	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
 	if g.opening && g.frames > 1 || hurried {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
 	short = c.short(g)
-	if g.burst.undated() || hurried {
+	if g.burst.undated() || hurried || unstamped && c.stretched(g, span) {
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -61,6 +63,7 @@ func (c *cadence) finish(g *group) (short bool) {
 	// One group may have been cut short, and groups of one frame may be events,
 	// which are regular only by chance.
 	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 || near >= 4)
+	regular = regular || unstamped && c.steady && c.onlyArrivesUnevenly()
 	// span was the group before, which may have been counted already. This one must agree.
 	c.steady = regular && (c.steady || near > 2 || (cmp.Or(g.length(), span)-c.period).Abs() <= c.period/10)
 	return short || c.short(g) // it may be this group that has shown the track to be steady
@@ -83,6 +86,15 @@ func (c *cadence) lacksItsEnd(g *group) bool {
 		return !g.heldUntil.IsZero() && !g.seamless
 	}
 	return c.lacks(g) > c.period/time.Duration(2*c.frames)
+}
+
+// onlyArrivesUnevenly reports whether the groups are alike, and what one is late by the next make up.
+func (c *cadence) onlyArrivesUnevenly() bool {
+	var excess time.Duration
+	for _, span := range c.spans {
+		excess += span - c.period
+	}
+	return c.frames > 1 && c.exact() && excess.Abs() < c.period
 }
 
 // drift is how much longer than period groups may be on average.
@@ -130,17 +142,37 @@ func (c *cadence) squeezed(g *group) bool {
 	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
 }
 
-// length is how long g lasts by its own frames, or 0 if they don't tell. One step
-// far longer than the others is left out: on arrival times, it is a stall.
+// stretched reports whether g has its usual frames in more than the usual time. By arrival times,
+// that is a source falling behind or one that has lowered its frame rate. Freshness wins: it is
+// taken to be falling behind until it has gone on for as long as any late source must.
+func (c *cadence) stretched(g *group, span time.Duration) bool {
+	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
+	n := float64(len(c.spans))
+	if !c.steady || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= c.period.Seconds()*n {
+		c.slowSince = time.Time{}
+		return false
+	}
+	c.slowSince = cmp.Or(c.slowSince, g.arrived)
+	return g.arrived.Sub(c.slowSince) < LateForGood
+}
+
+// length is how long g lasts by its own frames, or 0 if they don't tell.
 func (g *group) length() time.Duration {
-	played, moves := g.last-g.first, time.Duration(g.moves)
-	if moves == 0 || moves == 1 && played > minSilence {
+	played := g.last - g.first
+	if g.moves == 0 || g.moves == 1 && played > minSilence {
 		return 0
 	}
-	if rest := played - g.longest; moves > 1 && g.longest > minSilence && g.longest > 4*rest/(moves-1) {
-		return rest + 2*rest/(moves-1)
+	return g.meanStep(played, g.moves) * time.Duration(g.moves+1)
+}
+
+// meanStep is the mean of some steps between g's frames, which took so long in all. One
+// far longer than the others is left out: on arrival times, it is a stall.
+func (g *group) meanStep(took time.Duration, steps int) time.Duration {
+	n := time.Duration(steps)
+	if rest := took - g.longest; n > 1 && rest > 0 && g.longest > minSilence && g.longest > 4*rest/(n-1) {
+		return rest / (n - 1)
 	}
-	return played + played/moves
+	return took / n
 }
 
 func median[T int | time.Duration](values []T) T {

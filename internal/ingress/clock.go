@@ -27,14 +27,19 @@ type clock struct {
 	first  time.Duration
 	frames int  // in that group, once it is whole
 	fresh  bool // no group has begun in this life
-	// restarted: the count was seen to go back to nothing. It is the source's own, so
-	// trailing another's is no sign of being late.
-	restarted bool
+
+	// A new count began no earlier than the old one stopped. Nothing else tells it from
+	// a late copy of another source's count.
+	reached time.Time     // when the latest frame was due by this source's own time,
+	lag     time.Duration // which edges saw so far behind another's
+	leeway  time.Duration // see wire.Report
 
 	// The run of groups that have all been about equally late.
 	lateSince time.Time
 	lateBy    time.Duration // at the start of the run
 	lastLate  time.Duration
+	// Only its numbers show that it is late, so they count until then, even if its groups turn uneven.
+	countUntil time.Time
 	// forgiven is the drift allowed since the source fell behind. It is held against
 	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
 	forgiven time.Duration
@@ -83,7 +88,7 @@ func (c *clock) byStamp(stamp time.Duration) time.Time { return c.stampAt.Add(st
 // byNumber reports false if the numbers don't tell.
 func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 	steps := int64(seq - c.seq)
-	if c.seqAt.IsZero() || !k.steady || k.frames < 2 || k.period < minNumberPeriod || steps > maxNumberStep || steps < -maxReplay {
+	if c.seqAt.IsZero() || !k.steady && !c.heardAt.Before(c.countUntil) || k.frames < 2 || k.period < minNumberPeriod || steps > maxNumberStep || steps < -maxReplay {
 		return time.Time{}, false
 	}
 	since := time.Duration(steps) * k.period
@@ -119,14 +124,25 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		return born
 	}
 	if !c.lateSince.IsZero() && now.Sub(c.lateSince) >= LateForGood && now.Sub(born) < c.lastLate+k.period+paceSlack {
-		c.stampAt, c.stamp, c.lateSince, born = now, g.first, time.Time{}, now
+		c.stampAt, c.stamp, c.lateSince, c.leeway, born = now, g.first, time.Time{}, 0, now
 	}
 	if g.numbered && g.seq > c.seq {
 		c.forgiven += time.Duration(g.seq-c.seq) * (k.drift() + k.period/stampDrift)
 	}
-	c.restarted = g.seq <= 1 && c.seq > g.seq+1 || c.restarted && g.seq <= c.seq+maxNumberStep
-	c.seq, c.seqAt, c.first, c.frames, c.fresh = g.seq, born, g.first, 0, false
+	if g.seq <= 1 && c.seq > g.seq+1 {
+		c.leeway = max(born.Sub(c.reached)+c.lag, time.Millisecond)
+	} else if g.seq > c.seq+maxNumberStep {
+		c.leeway = 0
+	}
+	c.seq, c.seqAt, c.reached, c.first, c.frames, c.fresh = g.seq, born, born, g.first, 0, false
 	return born
+}
+
+// advance takes a later frame of a group. It goes by their count, as a stall stretches arrival times.
+func (c *clock) advance(g *group, k *cadence) {
+	if g.seq == c.seq && g.frames <= k.frames {
+		c.reached = g.born.Add(k.period * time.Duration(g.frames-1) / time.Duration(k.frames))
+	}
 }
 
 // pace takes the lateness of a group's last frame, since its first may have waited
@@ -153,6 +169,11 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 			c.seqAt = born
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
+		if !g.numbered || c.lastLate < lateAt || g.frames < k.frames*9/10 { // fewer frames explain a longer group
+			c.countUntil = time.Time{}
+		} else if k.steady {
+			c.countUntil = now.Add(LateForGood)
+		}
 	}
 	if g.numbered {
 		born = born.Add(-c.forgiven)

@@ -161,6 +161,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		g.last, g.longest = stamp, max(g.longest, stamp-g.last)
 		k.clock.frame(now, stamp)
 	}
+	k.clock.advance(g, &k.cadence)
 	g.burst.frame(g, now.Sub(k.firstData) < backlogWindow)
 	k.paced = k.paced || g.moves > 2
 	k.gaps.frame(now, k.firstData.Add(backlogWindow))
@@ -194,9 +195,7 @@ func (k *track) announce(now time.Time, g *group) {
 		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
 		k.reportCadence(now)
 	}
-	if r.Lag = 0; k.clock.restarted {
-		r.Lag = wire.NoLag
-	}
+	r.Leeway = k.clock.leeway.Truncate(time.Millisecond)
 	if first || g.seq > r.Head {
 		// The report of the last group's end already implies that the next has begun.
 		expected := !first && r.Whole && g.seq == r.Head+1
@@ -251,9 +250,10 @@ func (k *track) finish(now time.Time, g *group) {
 		return
 	}
 	k.close(g)
-	short := k.cadence.finish(g)
+	short := k.cadence.finish(g, k.report.Info.Unstamped)
 	g.born = k.clock.finish(now, g, &k.cadence)
 	r := &k.report
+	k.clock.lag = k.feed.Lag()
 	k.reportCadence(now)
 	if g.seq == r.Head {
 		r.Whole, r.Born = true, g.born

@@ -57,7 +57,7 @@ func (m *Manager) accept(n *lane) (peer string, err error) {
 		return peer, err
 	}
 	if hello.Lane == controlLane {
-		if err = m.establish(m.ctx, peer, hello.Process, lanes); err != nil {
+		if err = m.establish(m.ctx, peer, hello, lanes); err != nil {
 			refuse(err, lanes...)
 		}
 	}

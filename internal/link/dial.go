@@ -142,7 +142,7 @@ func (d *dialer) handshake(ctx context.Context, lanes []*lane) (peer string, err
 		return "", err
 	}
 	d.found(peer)
-	return peer, d.m.establish(ctx, peer, hello.Process, lanes)
+	return peer, d.m.establish(ctx, peer, hello, lanes)
 }
 
 // found records who is at the address, which may put a cost on a link that the peer dialled.

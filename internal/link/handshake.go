@@ -47,11 +47,12 @@ func (m *Manager) vet(peer string, h wire.Hello) error {
 // Both ends may have dialled at once, so one of them decides which link stands:
 // the one whose name sorts first. The other speaks first, and takes the answer
 // as final.
-func (m *Manager) establish(ctx context.Context, peer string, process uint64, lanes []*lane) error {
-	if err := m.outwaitZombie(ctx, peer, process); err != nil {
+func (m *Manager) establish(ctx context.Context, peer string, hello wire.Hello, lanes []*lane) error {
+	if err := m.outwaitZombie(ctx, peer, hello.Process); err != nil {
 		return err
 	}
-	l := m.newLink(peer, process, lanes)
+	l := m.newLink(peer, hello.Process, lanes)
+	l.version = min(hello.Newest, wire.NewestVersion)
 	control, decides := lanes[controlLane], m.cfg.Name < peer
 	if !decides {
 		m.mu.Lock()

@@ -19,6 +19,7 @@ type link struct {
 	m       *Manager
 	peer    string
 	process uint64 // the peer's
+	version uint64 // of the protocol
 	clock   *clock
 	lanes   []*lane
 	control *controlSender
@@ -131,6 +132,9 @@ func (l *link) serve() {
 func (l *link) send(m wire.Message) bool {
 	if f, ok := m.(wire.Frame); ok {
 		return l.post(&letter{Frame: f})
+	}
+	if m = wire.ForVersion(m, l.version); m == nil {
+		return true
 	}
 	if id, ok := feedOf(m); ok {
 		return l.post(&letter{Frame: wire.Frame{ID: id}, other: m})

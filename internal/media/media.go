@@ -29,6 +29,9 @@ type Info struct {
 	Priority  uint8
 	Ordered   bool
 	Timescale uint64 // timestamp units a second; never 0
+	// Unstamped: the source sent no timestamps, so its frames bear their arrival times.
+	// Those cannot tell a source that runs slow from one whose groups are long.
+	Unstamped bool
 }
 
 // Frame is one frame as moq-lite-05 puts it on a group stream: the zigzag

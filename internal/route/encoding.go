@@ -18,6 +18,7 @@ const (
 	kindFollow
 	kindUnfollow
 	kindRecords
+	kindRoster
 )
 
 const (
@@ -69,6 +70,12 @@ type recordsItem struct {
 	seq, base uint64
 	more      bool
 	entries   []recordEntry
+}
+
+// rosterItem names all the sources of a channel that a relay knows of, present or gone.
+type rosterItem struct {
+	channel              string
+	unfinished, finished []string
 }
 
 type recordEntry struct {
@@ -137,6 +144,17 @@ func (it recordsItem) append(b []byte) []byte {
 	return b
 }
 
+func (it rosterItem) append(b []byte) []byte {
+	b = appendString(append(b, kindRoster), it.channel)
+	for _, names := range [][]string{it.unfinished, it.finished} {
+		b = binary.AppendUvarint(b, uint64(len(names)))
+		for _, name := range names {
+			b = appendString(b, name)
+		}
+	}
+	return b
+}
+
 // reader decodes items. After the first error it returns zeros.
 type reader struct {
 	b   []byte
@@ -198,10 +216,19 @@ func (r *reader) item() (item, error) {
 		it = requestItem{kind, lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	case kindRecords:
 		it = r.records()
+	case kindRoster:
+		it = rosterItem{r.text("length of a channel's path", media.MaxPath), r.sources(), r.sources()}
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}
 	return it, r.err
+}
+
+func (r *reader) sources() (names []string) {
+	for range r.number("count of sources", maxDepartures) {
+		names = append(names, r.text("length of a source's name", media.MaxName))
+	}
+	return names
 }
 
 func (r *reader) links() linksItem {

@@ -72,6 +72,19 @@ func TestAnUnknownWithdrawalIsNoError(t *testing.T) {
 	}
 }
 
+func TestARosterAddsNoRouteAndIsBounded(t *testing.T) {
+	table := linked(t)
+	for i := range 3 * maxDepartures {
+		receive(t, table, rosterItem{channel: "c", unfinished: append(table.roster("c").unfinished[:min(i+1, maxDepartures-1)], fmt.Sprint("s", i))})
+	}
+	if lost := table.Absent("c", epoch); len(lost) < maxDepartures-2 || len(lost) > maxDepartures || len(table.Routes("c")) != 1 {
+		t.Errorf("lost %v, routes %v", lost, table.Routes("c"))
+	}
+	if err := table.Receive(epoch, "peer", encode(rosterItem{channel: "c", finished: make([]string, maxDepartures+1)})); err == nil {
+		t.Error("an overlong roster was taken")
+	}
+}
+
 func TestAnOlderSnapshotRevivesNothing(t *testing.T) {
 	table := linked(t)
 	receive(t, table, recordsItem{life: peerLife, seq: 6, base: 5, entries: []recordEntry{{sourceKey: mainSource}}}, published)
@@ -178,6 +191,7 @@ func FuzzReceive(f *testing.F) {
 	for _, it := range opening {
 		f.Add(encode(it, published))
 	}
+	f.Add(encode(rosterItem{"c", []string{"main", "spare"}, []string{"third"}}))
 	far := lifeOf("far", 3)
 	f.Add(encode(
 		linksItem{life: peerLife, seq: 3, base: 2, draining: true, entries: []linkEntry{{to: far}}},

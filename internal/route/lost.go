@@ -46,24 +46,30 @@ func (c *channel) has(source string) bool {
 
 // depart notes that a source has just left c.
 func (t *Table) depart(c *channel, source string, finished bool) {
-	if c.has(source) {
-		return
+	if !c.has(source) {
+		t.remember(c.name, source, finished)
 	}
-	d := t.departed[c.name]
+}
+
+// remember lists a source as gone, and reports whether there was room.
+func (t *Table) remember(channel, source string, finished bool) bool {
+	d := t.departed[channel]
 	if d == nil {
 		if len(t.departed) >= maxMeshSources {
-			return
+			return false
 		}
 		d = &departures{}
-		t.departed[c.name] = d
+		t.departed[channel] = d
 	}
 	names := &d.lost
 	if finished {
 		names = &d.finished
 	}
 	i, _ := slices.BinarySearch(*names, source)
+	room := len(*names) < maxDepartures
 	*names = slices.Insert(*names, i, source)
 	*names, d.at = (*names)[:min(len(*names), maxDepartures)], t.now
+	return room
 }
 
 // arrive notes that a source is about to join c.

@@ -21,27 +21,59 @@ func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
 		"lose main@a, finish spare@b, wait spare@b":    false,
 		"lose main@a, publish main@a, finish main@a":   false,
 	} {
-		m := start(t, "e-t-a t-b", "main@a", "spare@b")
-		for event := range strings.SplitSeq(events, ", ") {
-			verb, name, _ := strings.Cut(event, " ")
-			switch s := m.source(name); verb {
-			case "publish":
-				m.Publish(s)
-			case "lose":
-				m.Withdraw(s)
-			case "finish":
-				m.at(s.Host.Name).Finish(m.Now(), s.Channel, s.Name)
-			case "crash":
-				s.Host.Crash()
-			case "wait":
-				m.Run(2 * time.Minute)
-			}
-			m.Run(time.Second)
-		}
+		m := play(t, events)
 		for _, relay := range []string{"e", "b"} {
 			if got := m.at(relay).Lost("c"); got != want {
 				t.Errorf("%s: %s says %v", events, relay, got)
 			}
 		}
 	}
+}
+
+func TestARelayThatRestartsLearnsOfEarlierLosses(t *testing.T) {
+	for events, want := range map[string]bool{
+		"lose main@a, restart main@e":                                  true,
+		"lose main@a, finish spare@b, restart main@e":                  true,
+		"finish main@a, restart main@e":                                false,
+		"lose main@a, restart main@e, publish main@a":                  false,
+		"lose main@a, restart main@e, publish new@b":                   false,
+		"lose main@a, finish spare@b, restart main@e, publish spare@b": true,
+		"lose main@a, reborn new@e":                                    false,
+	} {
+		m := play(t, events)
+		for _, relay := range []string{"e", "t"} {
+			if got := m.at(relay).Lost("c"); got != want {
+				t.Errorf("%s: %s says %v", events, relay, got)
+			}
+		}
+	}
+}
+
+// play runs a mesh with two sources through some events.
+func play(t *testing.T, events string) mesh {
+	t.Helper()
+	m := start(t, "e-t-a t-b", "main@a", "spare@b")
+	for event := range strings.SplitSeq(events, ", ") {
+		verb, name, _ := strings.Cut(event, " ")
+		switch s := m.source(name); verb {
+		case "publish":
+			m.Publish(s)
+		case "lose":
+			m.Withdraw(s)
+		case "finish":
+			m.at(s.Host.Name).Finish(m.Now(), s.Channel, s.Name)
+		case "crash":
+			s.Host.Crash()
+		case "restart", "reborn": // the latter with a source, before any link is up
+			s.Host.Crash()
+			m.Run(time.Second)
+			if s.Host.Start(); verb == "reborn" {
+				m.Publish(s)
+			}
+		case "wait":
+			m.Run(2 * time.Minute)
+		}
+		m.Run(time.Second)
+	}
+	return m
 }

@@ -90,13 +90,13 @@ type Table struct {
 
 // peer is one link's routing session.
 type peer struct {
-	name    string
-	cost    uint32
-	node    *node // nil until its hello
-	offered bool  // we have offered it all that we know,
-	synced  bool  // and it has done the same
-	staged  *recordsItem
-	out     [][]byte // adverts for the next flush
+	name         string
+	cost         uint32
+	node         *node // nil until its hello
+	offered      bool  // we have offered it all that we know,
+	synced       bool  // and it has done the same
+	staged       *recordsItem
+	out, rosters outbox // for the next flush
 }
 
 // New returns the table of a relay with no links and no sources.
@@ -198,6 +198,8 @@ func (t *Table) handle(p *peer, it item) error {
 		return t.receiveLinks(p, it)
 	case recordsItem:
 		return t.receiveRecords(p, it)
+	case rosterItem:
+		t.receiveRoster(p, it)
 	case requestItem:
 		if it.kind == kindAsk {
 			t.receiveAsk(p, it)
@@ -295,6 +297,7 @@ func (t *Table) flush() {
 	t.queue = t.queue[:0]
 	for _, p := range t.peers {
 		if p.node != nil && !p.offered {
+			t.offerRosters(p)
 			t.offerAll(p)
 		}
 		t.transmit(p)
@@ -311,21 +314,28 @@ func (t *Table) enqueue(n *node) {
 	}
 }
 
-// put adds an encoded item to p's next adverts.
-func (t *Table) put(p *peer, encoded []byte) {
-	t.pending = true
-	if len(p.out) == 0 || len(p.out[len(p.out)-1])+len(encoded) > advertSize {
-		p.out = append(p.out, nil)
+// outbox packs encoded items into adverts.
+type outbox [][]byte
+
+func (o *outbox) add(encoded []byte) {
+	if len(*o) == 0 || len((*o)[len(*o)-1])+len(encoded) > advertSize {
+		*o = append(*o, nil)
 	}
-	last := &p.out[len(p.out)-1]
+	last := &(*o)[len(*o)-1]
 	*last = append(*last, encoded...)
 }
 
+// put adds an encoded item to p's next adverts.
+func (t *Table) put(p *peer, encoded []byte) {
+	t.pending = true
+	p.out.add(encoded)
+}
+
 func (t *Table) transmit(p *peer) {
-	for _, data := range p.out {
+	for i, data := range slices.Concat(p.rosters, p.out) {
 		t.stats.Sent.Adverts++
 		t.stats.Sent.Bytes += uint64(len(data))
-		t.cfg.Send(p.name, wire.Advert{Data: data})
+		t.cfg.Send(p.name, wire.Advert{Data: data, Rosters: i < len(p.rosters)})
 	}
-	p.out = nil
+	p.rosters, p.out = nil, nil
 }

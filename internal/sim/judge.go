@@ -79,6 +79,11 @@ func (w *world) survey() {
 			return healed(r.failedAt) && dist[s.host.Index].Hops >= 0 && healed(s.tracks[track].failedAt)
 		}
 		for _, s := range w.sources {
+			for _, other := range w.relays {
+				if healed(r.failedAt) && dist[other.Index].Hops >= 0 { // it has had time to tell
+					s.knownLife[r.Index] = max(s.knownLife[r.Index], s.knownLife[other.Index])
+				}
+			}
 			for t := range s.tracks {
 				if counts(s, t) {
 					s.tracks[t].countedAt[r.Index], s.knownLife[r.Index] = now, s.life
@@ -87,7 +92,7 @@ func (w *world) survey() {
 		}
 		for _, v := range r.viewers {
 			if r.Node != nil {
-				v.survey(func(s *source) bool { return counts(s, v.track) })
+				v.survey(func(s *source) bool { return counts(s, v.track) && !s.looksLate(v.track) })
 			}
 		}
 	}
@@ -169,7 +174,7 @@ func (v *viewer) judgeDelivery(d *delivery) {
 	if d.source != v.last.source {
 		v.judgeChange(v.last.source, d.source)
 	}
-	skipped := d.group - v.last.group - 1
+	skipped := int(d.seq-v.last.seq) - 1
 	if skipped > 0 {
 		v.tell("skip")
 	}
@@ -228,7 +233,7 @@ func (v *viewer) judgeWhole(d *delivery) {
 func (v *viewer) judgeAge(d *delivery) {
 	age, calm := d.at-v.frameTime(d.group*v.frames)-v.leadingSkew(d), len(v.struck) == 0
 	known := calm || v.anotherCountedSince(d.source, d.at-time.Second) && !v.anyRenumbered() ||
-		d.at-v.onTimeAt < lateForGood-2*v.period || v.datable[d.final]
+		(d.at-v.onTimeAt < lateForGood-2*v.period || v.datable[d.final]) && !v.unpaced[stamp{d.final.source, d.final.life, d.final.track, 0}]
 	if known && age > v.budget {
 		v.failf("P3 stale", "group %d from %s is %v old", d.seq, d.source.name, age)
 	}
@@ -269,7 +274,7 @@ func (v *viewer) judgeSignal(c port.Condition) {
 	switch c {
 	case port.Ended:
 		for _, s := range v.sources {
-			// Relays keep nothing on disk, so one of those concerned must have lived to see it.
+			// Relays keep nothing on disk, so one that lived to see it must have been in reach.
 			if max(s.knownLife[v.relay.Index], s.lifeAtExit) > s.exitedLife {
 				v.failf("P4 ended", "%s has not finished", s.name)
 			}

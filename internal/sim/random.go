@@ -24,7 +24,7 @@ func Random(seed uint64) string {
 
 // stage writes a seed's mesh, sources and viewers.
 func stage(seed uint64) *generator {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), unstamped: map[string]bool{}}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	// A stream of its own, so that the rest of a seed's script stays as it was.
 	kinds := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 	relays := 3 + g.IntN(6)
@@ -43,7 +43,6 @@ func stage(seed uint64) *generator {
 		batch, jitter := pick(g, 1, 1, 1, 1, 1, 2, 5, 10), pick(g, 0, 0, 10*time.Millisecond, 35*time.Millisecond)
 		// Without timestamps, the wait for a batch is part of the skew.
 		unstamped := kinds.IntN(4) == 0 && skew+jitter+shape.period*time.Duration(batch-1)/time.Duration(shape.frames) <= maxSkew
-		g.unstamped[name] = unstamped
 		g.line("source %s %s cost %d skew %v%s%s%s", name, host, cost, skew,
 			only(batch > 1, fmt.Sprint(" batch ", batch)), only(jitter > 0, fmt.Sprint(" jitter ", jitter)), only(unstamped, " unstamped"))
 	}
@@ -76,12 +75,11 @@ func only(wanted bool, text string) string {
 
 type generator struct {
 	*rand.Rand
-	script    strings.Builder
-	top       simnet.Topology
-	sources   []string
-	unstamped map[string]bool
-	audio     bool
-	counts    int
+	script  strings.Builder
+	top     simnet.Topology
+	sources []string
+	audio   bool
+	counts  int
 }
 
 func pick[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
@@ -120,10 +118,6 @@ func (g *generator) fault() string {
 	if g.audio {
 		track = pick(g, "video", "audio")
 	}
-	halve := "halve "
-	if g.unstamped[source] {
-		halve = "stall " // without timestamps, half speed can't be told from longer groups
-	}
 	span := g.span()
 	maybeForGood, jump := pick(g, span, span, span, ""), pick(g, "", " jump")
 	return pick(g,
@@ -131,7 +125,7 @@ func (g *generator) fault() string {
 		"drop "+source+span,
 		"exit "+source+maybeForGood,
 		"stall "+source+jump+maybeForGood,
-		halve+source+jump+span,
+		"halve "+source+jump+span,
 		fmt.Sprint("lag ", source, " ", pick(g, g.between(0, 3*time.Second), g.between(3*time.Second, 12*time.Second)), jump, maybeForGood),
 		"truncate "+source+pick(g, "", " finish"),
 		"flap "+source+" for "+g.between(5*time.Second, 40*time.Second).String(),

@@ -61,6 +61,7 @@ type source struct {
 	lag                            time.Duration
 	offset                         int // added to group numbers
 	renumbered                     bool
+	countsUntil                    map[int]time.Duration // by offset, when it last sent a frame of each count
 
 	due       int // the latest frame that is due
 	next      int // the next to encode
@@ -72,7 +73,7 @@ type source struct {
 	hostLife   int
 	tracks     [catalog + 1]sourceTrack
 	exitedLife int   // the last connection that it left cleanly
-	knownLife  []int // by relay, the last connection that counted there
+	knownLife  []int // by relay, the last connection that counted there, or at a relay in its reach
 	lifeAtExit int   // the same for the ingress of the latest source to leave cleanly, as it left
 }
 
@@ -85,15 +86,16 @@ type sourceTrack struct {
 	stamp          *time.Duration // of the latest frame that its ingress has read
 
 	// For the judge.
-	pulledAt  time.Duration
-	onTimeAt  time.Duration   // when this subscription last had a frame on time
-	failedAt  time.Duration   // when the track was last anything but healthy
-	mutedAt   time.Duration   // or refused, last
-	countedAt []time.Duration // by relay, when it last counted there
+	pulledAt   time.Duration
+	onTimeAt   time.Duration   // when this subscription last had a frame on time
+	failedAt   time.Duration   // when the track was last anything but healthy
+	mutedAt    time.Duration   // or refused, last
+	oldCountAt time.Duration   // when its ingress saw the count before this one stop, if that was on time
+	countedAt  []time.Duration // by relay, when it last counted there
 }
 
 func (s *source) start() {
-	s.due, s.knownLife = -1, make([]int, len(s.relays))
+	s.due, s.knownLife, s.countsUntil = -1, make([]int, len(s.relays)), map[int]time.Duration{}
 	for t := range s.tracks {
 		s.tracks[t].mutedAt, s.tracks[t].countedAt = never, slices.Repeat([]time.Duration{never}, len(s.relays))
 	}
@@ -118,7 +120,7 @@ func (s *source) tick() {
 	if s.halved > 0 {
 		end = min(end, s.next+s.due%2)
 	}
-	s.next = max(s.next, end)
+	s.next, s.countsUntil[s.offset] = max(s.next, end), s.Elapsed()
 	if s.conn == nil && s.offline == 0 && s.host.Working() {
 		s.connect()
 	}
@@ -226,6 +228,9 @@ func (s *source) pump(t int) {
 		if k.next == s.due {
 			k.onTimeAt = s.Elapsed()
 		}
+		if s.unstamped && s.halved > 0 && s.Elapsed()-k.pulledAt < pacedAfter*s.period {
+			s.unpaced[stamp{s.index, s.life, t, 0}] = true
+		}
 		if (k.next+1)%s.frames == 0 {
 			// Without timestamps, an ingress needs two periods on time to learn the length of groups.
 			measured := !s.unstamped || k.onTimeAt-k.pulledAt > 2*s.period
@@ -283,7 +288,9 @@ func (s *source) subscribed(t int) {
 		return
 	}
 	k.pulled, k.open, k.pulledAt, k.onTimeAt, k.stamp = true, false, s.Elapsed(), never, new(time.Duration)
-	s.send(func(conn *ingress.Source, _ time.Time) { conn.Info(trackNames[t], media.Info{Timescale: 1e6}) })
+	s.send(func(conn *ingress.Source, _ time.Time) {
+		conn.Info(trackNames[t], media.Info{Timescale: 1e6, Unstamped: s.unstamped})
+	})
 	if t == catalog {
 		s.openGroup(t, 0)
 		s.sendFrame(t, 0)

@@ -160,6 +160,7 @@ func renumber(a *args) (do, undo func()) {
 	s, first := a.source(), a.number()
 	restart := func(offset func() int) func() {
 		return func() {
+			s.noteRestart()
 			s.kill()
 			s.revive()
 			s.offset, s.renumbered = offset(), true

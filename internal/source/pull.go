@@ -147,7 +147,7 @@ func (p *pull) subscribe() error {
 func (p *pull) info(replies *lite.Reader) (media.Info, error) {
 	if p.life.session.Version < lite.V05 {
 		ok, err := replies.Reply()
-		return media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale}, err
+		return media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale, Unstamped: true}, err
 	}
 	stream, r, err := p.request(lite.TrackRequest{Path: p.life.path, Track: p.track}.Append(nil))
 	if err != nil {

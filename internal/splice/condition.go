@@ -99,9 +99,8 @@ func (s *Splicer) judge(now time.Time) {
 	switch {
 	case (starved || k.now == port.Ended) && s.countsAfresh(now):
 		s.renumber(now)
-	case anyLive && s.edge.period+sendMargin > s.budget && now.Sub(s.output.at) > s.edge.period:
-		s.setCondition(now, port.TooLong, fmt.Sprintf("groups last %v, which is too long for a latency budget of %v",
-			s.edge.period.Round(10*time.Millisecond), s.budget))
+	case anyLive && s.tooLong() && !s.edge.unstamped && now.Sub(s.output.at) > s.edge.period:
+		s.setCondition(now, port.TooLong, s.whyTooLong())
 	case starved && k.now != port.Ended && k.now != port.TooLong, starved && !anyLive:
 		s.setCondition(now, port.Unavailable, s.whyUnavailable())
 	case k.now == port.Unavailable && !s.isState:
@@ -114,10 +113,21 @@ func (s *Splicer) judge(now time.Time) {
 	}
 }
 
+// tooLong reports whether no group could meet the budget. By arrival times, that may only
+// mean that the source is running slow, so it is then no more than a reason for Unavailable.
+func (s *Splicer) tooLong() bool { return s.edge.period+sendMargin > s.budget }
+
+func (s *Splicer) whyTooLong() string {
+	return fmt.Sprintf("groups last %v, which is too long for a latency budget of %v", s.edge.period.Round(10*time.Millisecond), s.budget)
+}
+
 // starved reports whether viewers have waited too long for a group. One that will miss
 // the last chance is not waited for, or the signal would come just before it.
 func (s *Splicer) starved(now time.Time) bool {
-	limit := s.condition.since.Add(max(unavailableAfter, s.edge.period+afterDue))
+	limit := s.condition.since.Add(unavailableAfter)
+	if !s.tooLong() {
+		limit = s.condition.since.Add(max(unavailableAfter, s.edge.period+afterDue))
+	}
 	last := limit.Add(lastChance)
 	return now.After(last) || now.After(limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		if s.isState || !c.sound() {
@@ -214,8 +224,10 @@ func (s *Splicer) isCutOff(now time.Time) bool {
 }
 
 func (s *Splicer) whyUnavailable() string {
-	switch {
-	case slices.ContainsFunc(s.candidates, (*candidate).live):
+	switch live := slices.ContainsFunc(s.candidates, (*candidate).live); {
+	case live && s.tooLong():
+		return s.whyTooLong() + ", unless the source is running slow"
+	case live:
 		return "the channel's sources have stalled or are too far behind"
 	case len(s.candidates) > 0 && !s.Exists():
 		return "no source supplies this track"

@@ -40,10 +40,12 @@ type clock struct {
 	life       wire.Life
 	first      media.Seq
 	appeared   time.Time
-	progress   time.Time // when seq last rose, or was finished
+	leeway     time.Duration // see wire.Report
+	progress   time.Time     // when seq last rose, or was finished
 	whole      bool
 	period     time.Duration
 	steady     bool
+	unstamped  bool
 	misaligned bool
 	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
 }
@@ -52,10 +54,11 @@ type clock struct {
 // timestamps can't show that it has been behind from the start; another's
 // numbers can, even for a while after that other has died.
 type liveEdge struct {
-	clocks   []*clock
-	period   time.Duration // 0 until some source has finished a group
-	steady   bool
-	supplier wire.Life // of the last group delivered
+	clocks    []*clock
+	period    time.Duration // 0 until some source has finished a group
+	steady    bool
+	unstamped bool      // period is by arrival times, so its source may only be running slow
+	supplier  wire.Life // of the last group delivered
 
 	since, latest time.Time // the run of progress that has been watched without a break
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
@@ -71,7 +74,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}
-		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, appeared: now, progress: now}
+		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, unstamped: r.Info.Unstamped, appeared: now, progress: now}
 		if r.Period > 0 && r.Born.Add(r.Period).Before(now) {
 			k.progress = r.Born.Add(r.Period)
 		}
@@ -88,7 +91,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		e.latest = k.progress
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
-		k.mark, k.whole, k.period, k.steady = mark{r.Head, r.Born}, r.Whole, r.Period, r.Steady
+		k.mark, k.whole, k.period, k.steady, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Period, r.Steady, r.Leeway
 	}
 	return k
 }
@@ -96,6 +99,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 // learnPeriod takes the track's cadence from a source that keeps to one, the
 // active source first, or else from any that has finished a group.
 func (e *liveEdge) learnPeriod(active *clock) {
+	e.discountSlowness()
 	merit := func(k *clock) int {
 		switch {
 		case k == nil || k.period == 0 || k.misaligned:
@@ -113,7 +117,19 @@ func (e *liveEdge) learnPeriod(active *clock) {
 		}
 	}
 	if merit(best) > 0 {
-		e.period, e.steady = best.period, best.steady
+		e.period, e.steady, e.unstamped = best.period, best.steady, best.unstamped
+	}
+}
+
+// discountSlowness corrects a period by arrival times that shows only that its source has run
+// slow. Sources cut their groups alike, so another's that is markedly shorter is the true one.
+func (e *liveEdge) discountSlowness() {
+	for _, k := range e.clocks {
+		for _, other := range e.clocks {
+			if k.unstamped && other.steady && !other.misaligned && other.period >= longGroup && other.period < k.period-k.period/10 {
+				k.period, k.steady = other.period, true
+			}
+		}
 	}
 }
 
@@ -173,8 +189,8 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 	}
 	lag := time.Duration(0)
 	for _, other := range e.clocks {
-		if other.source != k.source && !other.misaligned && other.steady && now.Sub(other.progress) < e.period+workingSlack {
-			at, _ := e.bornBy(other, k.seq)
+		if other.source != k.source && !other.misaligned && !e.countsApart(k, other) && other.steady && now.Sub(other.progress) < e.period+workingSlack {
+			at := other.born.Add(max(periods(other.seq, k.seq, other.period), periods(other.seq, k.seq, k.period)))
 			lag = max(lag, k.born.Sub(at), wire.NoLag)
 		}
 	}
@@ -251,16 +267,21 @@ func (s *Splicer) expired(now time.Time, k *clock) bool {
 	}))
 }
 
-// superseded reports whether k has stopped, and the only sources that go on have restarted
-// from nothing since its count did. They are not late by it.
+// countsApart reports whether k trails other by more than it can be late. The two counts then
+// differ, however alike. Without that proof k is taken to be late: freshness wins.
+func (e *liveEdge) countsApart(k, other *clock) bool {
+	at, known := e.bornBy(other, k.seq)
+	return known && k.leeway > 0 && k.born.Sub(at) > k.leeway+maxSkew+lagStep
+}
+
+// superseded reports whether k has stopped, and the only sources that go on count apart from it.
 func (s *Splicer) superseded(now time.Time, k *clock) bool {
 	found := false
 	for _, c := range s.candidates {
 		if !s.progressing(now, c) || c.clock.misaligned {
 			continue
 		}
-		at, known := s.edge.bornBy(k, c.clock.seq)
-		if found = c.report.Lag == wire.NoLag && known && c.clock.born.Sub(at) > workingSlack; !found {
+		if found = s.edge.countsApart(c.clock, k); !found {
 			return false
 		}
 	}

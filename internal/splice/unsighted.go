@@ -17,7 +17,9 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		return false
 	}
 	for _, k := range e.clocks {
-		k.sighted = k.sighted || k.steady && !k.misaligned && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+		if k.steady && !k.misaligned { // a source that was alone may yet turn out to have been late
+			k.sighted = k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+		}
 	}
 	unsighted := func(name string) bool {
 		return !slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.sighted && k.source.name == name })

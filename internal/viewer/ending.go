@@ -39,7 +39,7 @@ func (s *subscription) judge(v *view) {
 	case s.track.isState:
 	case latest == nil:
 		s.judgeLateness(v)
-	case s.joining && v.period > budget && span(latest, v.info) > budget:
+	case s.joining && !v.unstamped && v.period > budget && span(latest, v.info) > budget:
 		s.fail(lite.CodeTooLong, s.tooLong(v))
 	case s.cursor.next > latest.Seq+1 && v.wholeAt.Sub(s.since) > starvation:
 		s.failAhead(v)
@@ -68,10 +68,12 @@ func (s *subscription) judgeLateness(v *view) {
 		c.recheck(backlog, s)
 	case now.Sub(c.unfit) < backlog:
 		c.recheck(backlog-now.Sub(c.unfit), s)
-	case v.latest() != nil && s.terms.MaxLatency < min(v.period, span(v.latest(), v.info))+backlog:
-		s.fail(lite.CodeTooLong, s.tooLong(v))
-	default:
+	case v.latest() == nil || s.terms.MaxLatency >= min(v.period, span(v.latest(), v.info))+backlog:
 		s.failAlone(fmt.Sprintf("no group has come within the latency budget of %v", s.terms.MaxLatency))
+	case v.unstamped: // the source may only be running slow
+		s.failAlone(s.tooLong(v))
+	default:
+		s.fail(lite.CodeTooLong, s.tooLong(v))
 	}
 }
 

@@ -98,6 +98,16 @@ func TestShortBudgetGetsAnErrorWithBothFigures(t *testing.T) {
 	})
 }
 
+func TestGroupsThatAreLongByArrivalTimesAreOnlyUnavailable(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, short := r.sink("video"), r.connect(0, false)
+		sink.Info(media.Info{Timescale: 1000, Unstamped: true})
+		short.watchWithNotices(lite.Terms{MaxLatency: time.Second})
+		play(sink, 0, 3)
+		short.expectSignal(lite.CodeUnavailable, "2s, and the latency budget is 1s")
+	})
+}
+
 func TestStartBeyondTheLiveEdgeIsNotLeftWaiting(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink := r.sink("video")

@@ -52,10 +52,11 @@ type view struct {
 	tooLongAt time.Duration // the budget that the core found too short
 	epoch     uint64        // rises when the numbering changes
 
-	period  time.Duration // of the groups; 0 until it is known
-	wholeAt time.Time     // when the latest group came
-	due     time.Time     // when the next group should be whole
-	rate    float64       // bit/s
+	period    time.Duration // of the groups; 0 until it is known
+	unstamped bool          // the latest one's frames bear their arrival times
+	wholeAt   time.Time     // when the latest group came
+	due       time.Time     // when the next group should be whole
+	rate      float64       // bit/s
 	// changed is closed when anything but the open group changes.
 	changed chan struct{}
 }
@@ -180,6 +181,7 @@ func (t *track) Deliver(g *media.Group) {
 		previous := v.latest()
 		t.rhythm.observe(g, previous, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
+		v.unstamped = t.source.Unstamped
 		kept := v.groups
 		for len(kept) > 0 && now.Sub(kept[0].Born) > t.budget {
 			kept = kept[1:]

@@ -78,7 +78,10 @@ type Report struct {
 	Period time.Duration // usual length of a group, 0 if unknown; whole µs
 	Gap    time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
 	Steady bool          // groups keep to Period, so numbers tell the time
-	Lag    time.Duration // how far the ingress has been told that it trails another source, or NoLag if its count is its own; whole ms
+	Lag    time.Duration // how far the ingress has been told that it trails another source; whole ms
+	// Leeway is the most that Born can be late by, if the source was seen to count afresh, or else 0.
+	// The new count began no earlier than the old one stopped. Whole ms.
+	Leeway time.Duration
 }
 
 // The messages below travel downstream, on a media connection, and keep their
@@ -126,7 +129,10 @@ type Abort struct {
 
 // Advert carries routing information, which package route encodes. It travels
 // on the control connection, in order.
-type Advert struct{ Data []byte }
+type Advert struct {
+	Data    []byte
+	Rosters bool // it holds rosters and nothing else, so a peer can do without it
+}
 
 // MaxAdvert is the most bytes in an Advert.
 const MaxAdvert = 1 << 20

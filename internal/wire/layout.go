@@ -31,6 +31,7 @@ const (
 	kindLarge
 	kindPiece
 	kindFence
+	kindRosters
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -47,7 +48,7 @@ var zeros [MaxPiece]byte
 // limit returns the most bytes in the body of a message of this kind.
 func (k kind) limit() uint64 {
 	switch k {
-	case kindAdvert:
+	case kindAdvert, kindRosters:
 		return MaxAdvert
 	case kindPiece, kindIdle:
 		return MaxPiece
@@ -123,6 +124,7 @@ var readers = [...]func(*coder) Message{
 	kindIdle:        read((*Idle).code),
 	kindFence:       read((*Fence).code),
 	kindAdvert:      read((*Advert).code),
+	kindRosters:     readRosters,
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),
 	kindUnsubscribe: read((*Unsubscribe).code),
@@ -190,7 +192,16 @@ func (m *Advert) code(c *coder) kind {
 	if c.reading {
 		m.Data = bytes.Clone(m.Data)
 	}
+	if m.Rosters {
+		return kindRosters
+	}
 	return kindAdvert
+}
+
+func readRosters(c *coder) Message {
+	m := Advert{Rosters: true}
+	m.code(c)
+	return m
 }
 
 func (m *Subscribe) code(c *coder) kind {
@@ -226,7 +237,8 @@ func (w *Want) code(c *coder) {
 func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Info.Ordered)
+	restarted := m.Leeway != 0
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Info.Ordered, &m.Info.Unstamped, &restarted)
 	number64(c, &m.Life)
 	octet(c, &m.Info.Priority)
 	number64(c, &m.Info.Timescale)
@@ -235,6 +247,9 @@ func (m *Progress) code(c *coder) kind {
 	c.duration(&m.Period, time.Microsecond)
 	c.duration(&m.Lag, time.Millisecond)
 	c.duration(&m.Gap, time.Millisecond)
+	if restarted {
+		c.duration(&m.Leeway, time.Millisecond)
+	}
 	if c.reading && m.Life != 0 && m.Info.Timescale == 0 {
 		c.fail("a track's timescale is 0")
 	}

@@ -4,12 +4,6 @@ import "time"
 
 // The messages in this file run the link itself. A relay's core never sees them.
 
-// The protocol versions that this build speaks.
-const (
-	OldestVersion = 1
-	NewestVersion = 1
-)
-
 // MaxLanes is the most connections in a link, the control connection included.
 const MaxLanes = 17
 

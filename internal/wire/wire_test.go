@@ -102,6 +102,22 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 	}
 }
 
+func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
+	old := Progress{ID: 1, Report: Report{State: Live, Life: 2, Info: media.Info{Timescale: 3}, Steady: true}}
+	full := old
+	full.Info.Unstamped, full.Leeway = true, time.Second
+	// As version 1 codes it: kind, length, feed, state, flags, life, priority, timescale, and five zeros.
+	if got, want := encode(ForVersion(full, 1)), []byte{10, 11, 1, 1, 4, 2, 0, 3, 0, 0, 0, 0, 0}; !bytes.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if ForVersion(full, 2) != full {
+		t.Error("version 2 lost something")
+	}
+	if ForVersion(Advert{Rosters: true}, 1) != nil || ForVersion(Advert{}, 1) == nil {
+		t.Error("version 1 takes every advert but rosters")
+	}
+}
+
 func TestLargestMessagesPass(t *testing.T) {
 	name := strings.Repeat("n", media.MaxName)
 	want := []Message{

@@ -1,0 +1,67 @@
+package route
+
+import (
+	"maps"
+	"slices"
+)
+
+// A relay that starts after a source was lost would never hear of it, as records have no
+// tombstones. So a link opens with the roster of each channel that has lost one, and a
+// relay that learns something from a roster passes its own on. A roster adds no route.
+
+func (t *Table) roster(channel string) rosterItem {
+	it := rosterItem{channel: channel}
+	if d := t.departed[channel]; d != nil {
+		it.unfinished, it.finished = slices.Clone(d.lost), d.finished
+	}
+	if c := t.channels[channel]; c != nil {
+		for _, r := range c.records {
+			if !slices.Contains(it.unfinished, r.source) {
+				it.unfinished = append(it.unfinished, r.source)
+			}
+		}
+	}
+	return it
+}
+
+func (it rosterItem) names(source string) bool {
+	return slices.Contains(it.unfinished, source) || slices.Contains(it.finished, source)
+}
+
+func (t *Table) offerRosters(p *peer) {
+	for _, channel := range slices.Sorted(maps.Keys(t.departed)) {
+		if len(t.departed[channel].lost) > 0 {
+			t.putRoster(p, channel)
+		}
+	}
+}
+
+func (t *Table) putRoster(p *peer, channel string) {
+	it := t.roster(channel)
+	it.unfinished = it.unfinished[:min(len(it.unfinished), maxDepartures)]
+	t.pending = true
+	p.rosters.add(it.append(nil))
+}
+
+// receiveRoster counts each unfinished source that we don't know of as lost, until its record
+// comes. One that only we know of is a newcomer to the peer, and takes the place of such a source.
+func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
+	ours := t.roster(theirs.channel)
+	unknown := slices.DeleteFunc(slices.Clone(theirs.unfinished), ours.names)
+	newcomers := len(slices.DeleteFunc(slices.Concat(ours.unfinished, ours.finished), theirs.names))
+	if len(unknown) <= newcomers {
+		return
+	}
+	learnt := false
+	for _, source := range unknown[newcomers:] {
+		learnt = t.remember(theirs.channel, source, false) || learnt
+	}
+	for _, source := range slices.DeleteFunc(theirs.finished, ours.names) {
+		t.remember(theirs.channel, source, true)
+	}
+	for _, p := range t.peers {
+		if learnt && p != from && p.offered {
+			t.putRoster(p, theirs.channel)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// This file has the cases in which two worlds look alike to every relay, and need different
+// answers. journal/age.md has the arguments.
+
+// pacedAfter is how many groups a source without timestamps must send at full speed. Sooner than
+// that, half speed looks like a source of longer groups that has finished catching up.
+const pacedAfter = 4
+
+// looksLate reports whether a source that is on time can't be told from a late copy of another,
+// which restarted its count a little earlier and has been running lately.
+func (s *source) looksLate(t int) bool {
+	const near = 5 * time.Minute
+	return s.offset != 0 && slices.ContainsFunc(s.sources, func(o *source) bool {
+		for offset, until := range o.countsUntil {
+			lead, began := s.frameTime((offset-s.offset)*s.frames), s.frameTime(-offset*s.frames)+o.shownSkew()
+			wait := lateForGood + 2*s.period + countsAfter
+			if k := &s.tracks[t]; k.oldCountAt-began > 2*maxSkew && k.pulledAt < k.oldCountAt+s.period {
+				wait = s.period + time.Second // its old count overlapped that one, which need only be seen to stop
+			}
+			if o != s && offset != 0 && lead > 0 && lead <= near && s.Elapsed()-until < wait {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// noteRestart records what the ingress has seen of a count that is about to be replaced.
+func (s *source) noteRestart() {
+	for t := range s.tracks {
+		k, now := &s.tracks[t], s.Elapsed()
+		if k.oldCountAt = never; k.pulled && s.host.healthy() && now-max(k.pulledAt, k.failedAt) > pacedAfter*s.period {
+			k.oldCountAt = now
+		}
+	}
+}
