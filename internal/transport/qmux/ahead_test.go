@@ -38,9 +38,8 @@ func TestConnectionWaitsOnlyForAReaderThatIsUnderWay(t *testing.T) {
 			var taken atomic.Int64
 			go func() {
 				for range records - 1 {
-					if _, err := far.Write(sized(data(0, 2, record))); err == nil {
-						taken.Add(1)
-					}
+					_, _ = far.Write(sized(data(0, 2, record))) // it fails once the session has closed
+					taken.Add(1)
 				}
 			}()
 			synctest.Wait()
