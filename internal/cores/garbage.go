@@ -1,7 +1,9 @@
 package cores
 
 import (
+	"math"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -14,18 +16,26 @@ const (
 	afterglow = 100 * time.Millisecond
 	// spacing bounds the cost where bursts come often.
 	spacing = time.Second
+	// A collection that is not yet needed may cost one part in thrift of the work since
+	// the last, and must free one part in worthwhile of the live heap.
+	thrift, worthwhile = 30, 6
 )
 
 // heap is a reading of the runtime's figures, in bytes.
-type heap struct{ live, inUse, goal, allocated uint64 }
+type heap struct {
+	live, inUse, goal, allocated uint64
+	free                         uint64 // and not returned to the system
+	cycles                       uint64 // a count of collections
+}
 
 func readHeap() heap {
 	s := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 	}
 	metrics.Read(s)
-	return heap{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64()}
+	return heap{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64(), s[4].Value.Uint64(), s[5].Value.Uint64()}
 }
 
 // fillsUp reports whether allocating as much again as since before could set a
@@ -40,23 +50,58 @@ func (h heap) fillsUp(before heap) bool {
 // Collector moves the runtime's collections out of a relay's bursts. A burst
 // allocates, so left alone it is what sets a collection off, and it then takes three
 // times as long. Between bursts the cores are idle. The zero value is ready.
+//
+// Where sends dwarf a collection, as at the bitrate of video, it also collects early,
+// so that the heap stays near what is live instead of growing to twice that.
 type Collector struct {
 	busy sync.Mutex
-	last heap
+	last heap // at the latest lull
+
+	// Of its own latest collection:
+	cycle       uint64
+	cost, spent time.Duration // and the process's CPU time when it ended
 }
 
-// Lull says that a burst has just ended. It returns at once, and collects if the
-// runtime would otherwise do so before the next burst is over.
+// Lull says that a burst has just ended. It returns at once.
 func (c *Collector) Lull() {
 	if !c.busy.TryLock() {
 		return
 	}
 	time.AfterFunc(afterglow, func() {
 		defer time.AfterFunc(spacing, c.busy.Unlock)
-		now := readHeap()
-		due := c.last.allocated > 0 && now.fillsUp(c.last)
-		if c.last = now; due {
+		began := Spent()
+		switch c.choose(readHeap(), began) {
+		case leave:
+			return
+		case collect:
 			runtime.GC()
+		case release:
+			debug.FreeOSMemory()
 		}
+		c.cycle, c.spent = readHeap().cycles, Spent()
+		c.cost = c.spent - began
 	})
+}
+
+type chore uint8
+
+const (
+	leave chore = iota
+	collect
+	release // collect, and return free memory to the system
+)
+
+func (c *Collector) choose(now heap, spent time.Duration) chore {
+	due := c.last.allocated > 0 && now.fillsUp(c.last)
+	c.last = now
+	cheap := spent-c.spent > thrift*c.cost && now.goal < math.MaxInt64/4 // or collection is off
+	switch {
+	// The heap has only grown since that collection, so what is still free was not needed.
+	// The runtime would keep it, since it is within the goal.
+	case cheap && now.cycles == c.cycle && now.free > now.live/worthwhile:
+		return release
+	case due, cheap && now.inUse > now.live+now.live/worthwhile:
+		return collect
+	}
+	return leave
 }

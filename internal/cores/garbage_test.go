@@ -1,6 +1,10 @@
 package cores
 
-import "testing"
+import (
+	"math"
+	"testing"
+	"time"
+)
 
 func TestACollectionIsDueOnlyIfTheNextBurstWouldSetOneOff(t *testing.T) {
 	before := heap{allocated: 1000}
@@ -17,6 +21,30 @@ func TestACollectionIsDueOnlyIfTheNextBurstWouldSetOneOff(t *testing.T) {
 	} {
 		if got := c.now.fillsUp(before); got != c.want {
 			t.Errorf("%s: %v", c.name, got)
+		}
+	}
+}
+
+func TestALullKeepsTheHeapSmallOnlyWhereThatIsCheap(t *testing.T) {
+	const cost, much, little = time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond
+	for _, c := range []struct {
+		name string
+		now  heap
+		work time.Duration
+		want chore
+	}{
+		{"garbage", heap{live: 200, inUse: 260, goal: 400}, much, collect},
+		{"garbage, but a collection would be a tenth of the work", heap{live: 200, inUse: 260, goal: 400}, little, leave},
+		{"that much, but the next burst would set one off", heap{live: 200, inUse: 360, goal: 400}, little, collect},
+		{"hardly any garbage", heap{live: 200, inUse: 210, goal: 400}, much, leave},
+		{"memory that a whole cycle left free", heap{live: 200, inUse: 210, goal: 400, free: 100}, much, release},
+		{"memory that the runtime has just freed", heap{live: 200, inUse: 210, goal: 400, free: 100, cycles: 1}, much, leave},
+		{"collection is off", heap{live: 200, inUse: 9000, goal: math.MaxUint64, free: 100}, much, leave},
+	} {
+		c.now.allocated = 1010
+		collector := Collector{last: heap{allocated: 1000}, cost: cost}
+		if got := collector.choose(c.now, c.work); got != c.want {
+			t.Errorf("%s: chore %d, want %d", c.name, got, c.want)
 		}
 	}
 }
