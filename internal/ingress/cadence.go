@@ -31,6 +31,9 @@ const cadenceGroups = 7
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	span, hurried := c.span(g), g.caughtUp() || c.squeezed(g)
+	if !unstamped {
+		c.discountCut(g)
+	}
 	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
 	if g.opening && g.frames > 1 || hurried {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
@@ -46,11 +49,7 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	if len(c.spans) == cadenceGroups {
 		c.spans, c.counts = slices.Delete(c.spans, 0, 1), slices.Delete(c.counts, 0, 1)
 	}
-	count := g.frames
-	if short && c.lacksItsEnd(g) && count >= c.frames*9/10 {
-		count = c.frames // this is not how its groups vary
-	}
-	c.spans, c.counts = append(c.spans, span), append(c.counts, count)
+	c.spans, c.counts = append(c.spans, span), append(c.counts, g.frames)
 	c.period, c.frames = median(c.spans), median(c.counts)
 	near := 0
 	c.spread = 0
@@ -69,23 +68,24 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	return short || c.short(g) // it may be this group that has shown the track to be steady
 }
 
+// discountCut takes the group that follows the last. If frames are missing between them,
+// the last was cut a little short, and is no sign that the source's groups vary.
+func (c *cadence) discountCut(next *group) {
+	i := len(c.counts) - 1
+	if i >= 0 && next.seq == c.lastSeq+1 && c.counts[i] < c.frames && c.counts[i] >= c.frames*9/10 &&
+		next.first-c.lastFirst-c.lastLength > c.period/time.Duration(2*c.frames) {
+		c.counts[i] = c.frames
+	}
+}
+
 // short reports whether g was finished early. The more alike the others are, the less it need lack.
 func (c *cadence) short(g *group) bool {
-	return c.steady && c.frames > 1 && g.frames < c.frames &&
-		(c.exact() && !g.seamless || 2*c.alike() >= len(c.counts) && c.lacksItsEnd(g) || c.lacks(g) > c.period/10)
-}
-
-// lacks returns how much less than usual g lasts.
-func (c *cadence) lacks(g *group) time.Duration {
-	return c.period - cmp.Or(g.length(), c.period*time.Duration(g.frames)/time.Duration(c.frames))
-}
-
-// lacksItsEnd reports whether timestamps show that g's missing frames are its last ones.
-func (c *cadence) lacksItsEnd(g *group) bool {
-	if g.frames+1 == c.frames {
-		return !g.heldUntil.IsZero() && !g.seamless
+	if !c.steady || c.frames < 2 || g.frames >= c.frames {
+		return false
 	}
-	return c.lacks(g) > c.period/time.Duration(2*c.frames)
+	frame := c.period / time.Duration(c.frames)
+	lacks := c.period - cmp.Or(g.length(), frame*time.Duration(g.frames))
+	return c.exact() && !g.seamless || 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2 || lacks > c.period/10
 }
 
 // onlyArrivesUnevenly reports whether the groups are alike, and what one is late by the next make up.

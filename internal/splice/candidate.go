@@ -49,7 +49,7 @@ type candidate struct {
 	askedAt   time.Time     // when it was asked to carry as a hedge; zero if it is none
 	rest      time.Duration // after its last hedge that did no good
 	restUntil time.Time
-	wasLate   bool          // already, when it was last asked
+	wasLate   bool      // already, when it was last asked
 	excused   time.Time // it had no chance to send before then
 	heard     time.Time // its latest frame, or excused
 	answered  bool      // a frame has come since it was asked to carry
@@ -118,6 +118,11 @@ func (c *candidate) inProgress() media.Seq {
 
 // usable reports whether asking it for groups could bring any.
 func (c *candidate) usable() bool { return (c.live() || c.waiting()) && c.aligned() }
+
+// left reports whether the source finished a group before it went. Its ingress still has that.
+func (c *candidate) left(seq media.Seq) bool {
+	return (c.report.State == wire.Away || c.report.State == wire.Ended) && c.aligned() && c.finished(seq)
+}
 
 // observe reads a candidate's report.
 func (s *Splicer) observe(now time.Time, c *candidate) {

@@ -90,7 +90,7 @@ func (s *Splicer) judge(now time.Time) {
 	if k.now == port.Ended && !anyLive {
 		return
 	}
-	if s.latestOfState != nil && anyLive {
+	if s.stateServed(now) && anyLive {
 		k.since = now
 	} else {
 		s.allowRest(now)

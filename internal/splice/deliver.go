@@ -29,8 +29,9 @@ type output struct {
 	started bool
 	next    media.Seq // lower numbers are settled for good
 	last    mark
-	at      time.Time // when last was delivered
-	frames  int       // in the latest group that was not short
+	at      time.Time     // when last was delivered
+	frames  int           // in the latest group that was not short
+	played  time.Duration // from the first of those to the last, by their timestamps
 	info    media.Info
 	gap     time.Time // since when a later group has been waiting for next
 	stale   media.Seq // one past the highest group counted as stale
@@ -200,7 +201,7 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		// A path that has broken, or is new, says nothing against its source. Nor does
 		// one that may be clogged, until a detour has had time to answer.
-		hidden := c.waiting() || c.cutOff() || c.live() && now.Sub(g.Grew) < answerWithin
+		hidden := c.waiting() || c.cutOff() || c.left(g.Seq) || c.live() && now.Sub(g.Grew) < answerWithin
 		if c.source == from.source || !c.aligned() || !s.progressing(now, c) && !hidden {
 			return false
 		}
@@ -223,10 +224,10 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
-	s.learnPace(now, g)
 	if !s.short(c, g) {
-		o.frames = len(g.Frames)
+		o.frames, o.played = len(g.Frames), playTime(c, g)
 	}
+	s.learnSkews(now, g)
 	o.forgetOpen()
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
 	s.edge.supplier = g.Life

@@ -116,7 +116,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	}
 	for t := sameSource; t <= doubtful; t++ {
 		for _, c := range s.candidates {
-			if c == s.active || !c.usable() || turn(c) != t {
+			if c == s.active || !c.usable() && !c.left(s.output.next) || turn(c) != t {
 				continue
 			}
 			if !c.hedged() && s.worthAsking(now, c, cause) {

@@ -147,8 +147,9 @@ func (e *liveEdge) project(m mark, seq media.Seq) time.Time { return m.born.Add(
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 	switch {
-	case k.steady:
+	case k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped):
 		// By its own period: a small error in another's would grow with each group since k stopped.
+		// One far shorter than timestamps show was learnt from groups that were cut short.
 		return k.born.Add(periods(k.seq, seq, k.period)), true
 	case e.steady:
 		return e.project(k.mark, seq), true

@@ -36,8 +36,9 @@ func (j *jitter) heard(now time.Time, gap time.Duration) {
 	j.longest[0] = max(j.longest[0], gap)
 }
 
-// paced reports whether the source's frames are known to come at regular times.
-func (c *candidate) paced() bool { return c.report.Steady && c.report.Gap > 0 }
+// paced reports whether the source's frames are known to come at regular times. One group
+// whose timestamps fill it shows that, before the groups are known to be regular.
+func (c *candidate) paced() bool { return (c.report.Steady || c.splicer.stamped()) && c.report.Gap > 0 }
 
 // tolerated is the longest silence that is not yet evidence of anything.
 func (c *candidate) tolerated() time.Duration {
@@ -54,7 +55,7 @@ func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c
 func (c *candidate) learnTransit(now time.Time) {
 	r := &c.report
 	took := now.Sub(r.Born) - r.Period
-	took = max(took, -c.splicer.frameTime)
+	took = max(took, -c.splicer.frameTime())
 	c.transit = min(max(took, (took+c.transit)/2), c.transit+r.Period/50, unknownSkew)
 	c.lateBy = max(took-c.transit, 0)
 	if c.usualGap += r.Period / 200; r.Gap > 0 {
@@ -91,13 +92,13 @@ func (s *Splicer) lastFrame(c *candidate) time.Time {
 	if c.clock == nil {
 		return time.Time{}
 	}
-	return s.edge.project(c.clock.mark, s.output.next+1).Add(-s.frameTime)
+	return s.edge.project(c.clock.mark, s.output.next+1).Add(-s.frameTime())
 }
 
 // reached returns when the latest frame of a carrying route should have come.
 func (s *Splicer) reached(c *candidate) time.Time {
-	if g := c.hold.Copy(s.output.next); g != nil && s.stamped && s.edge.steady {
-		if at := g.Born.Add(playTime(c, g) + s.frameTime + c.transit); at.Before(c.heard) {
+	if g := c.hold.Copy(s.output.next); g != nil && s.stamped() {
+		if at := g.Born.Add(playTime(c, g) + s.frameTime() + c.transit); at.Before(c.heard) {
 			return at
 		}
 	}
@@ -118,12 +119,21 @@ func (s *Splicer) delay(now time.Time, c *candidate) time.Duration {
 	return max(c.lateBy, now.Sub(s.dueBy(c, s.reported(c, c.inProgress()))))
 }
 
-// learnPace takes a group that the active route has just supplied.
-func (s *Splicer) learnPace(now time.Time, g *feed.Copy) {
-	if !s.short(s.active, g) {
-		s.frameTime = s.edge.period / time.Duration(max(len(g.Frames), 1))
-		s.stamped = len(g.Frames) > 1 && (playTime(s.active, g)+s.frameTime-s.edge.period).Abs() < s.edge.period/10
+// frameTime is a group's length over its frames, or 0 before the first.
+func (s *Splicer) frameTime() time.Duration {
+	if s.output.frames == 0 {
+		return 0
 	}
+	return s.edge.period / time.Duration(s.output.frames)
+}
+
+// stamped reports whether timestamps tell how far a group has got.
+func (s *Splicer) stamped() bool {
+	return s.output.frames > 1 && (s.output.played+s.frameTime()-s.edge.period).Abs() < s.edge.period/10
+}
+
+// learnSkews takes a group that the active source has just supplied.
+func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
 	for _, c := range s.candidates {
 		var lead time.Duration
 		if c.finished(g.Seq) {

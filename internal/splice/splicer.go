@@ -81,8 +81,6 @@ type Splicer struct {
 	active         *candidate
 	edge           liveEdge
 	output         output
-	stamped        bool          // timestamps tell how far a group has got
-	frameTime      time.Duration // a group's length over its frames
 	failover       failover
 	verdict        verdict
 	failback       failback

@@ -63,6 +63,13 @@ func (s *Splicer) stepState(now time.Time) {
 	}
 }
 
+// stateServed reports whether the sink has the state. A source may leave its group open for
+// good, but a new one that is open may only be waiting for an end that a broken path has lost.
+func (s *Splicer) stateServed(now time.Time) bool {
+	shown, from := s.latestOfState, s.output.from
+	return shown != nil && (shown.delivered || from != nil && !from.cutOff() && now.Sub(shown.copy.Grew) > slowAnswer)
+}
+
 func (s *Splicer) stateRank(c *candidate) int {
 	switch {
 	case !c.live():

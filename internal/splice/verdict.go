@@ -113,6 +113,9 @@ func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 // both are working through a backlog.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
 	c := s.active
+	if own := s.offered(now, c, true); !s.output.started && own != nil {
+		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
+	}
 	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
 		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
 		return false
