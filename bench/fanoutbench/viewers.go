@@ -69,8 +69,12 @@ func runViewers(j *job) error {
 	}
 	var g errgroup.Group
 	g.SetLimit(4)
+	stride := 1
+	if j.TimeFrames { // neighbours' frames come at the same moment, and would be one sample
+		stride = j.Channels / j.Viewers
+	}
 	for i := range j.Viewers {
-		g.Go(func() error { return join((j.FirstViewer + i) % j.Channels) })
+		g.Go(func() error { return join((j.FirstViewer + i*stride) % j.Channels) })
 	}
 	if err := g.Wait(); err != nil {
 		return err
