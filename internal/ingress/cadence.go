@@ -68,12 +68,12 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	return short || c.short(g) // it may be this group that has shown the track to be steady
 }
 
-// discountCut takes the group that follows the last. If frames are missing between them,
-// the last was cut a little short, and is no sign that the source's groups vary.
+// discountCut takes the group that comes after the last. Unless its timestamps run straight
+// on, the last may have been cut a little short, and is no sign that the source's groups vary.
 func (c *cadence) discountCut(next *group) {
 	i := len(c.counts) - 1
-	if i >= 0 && next.seq == c.lastSeq+1 && c.counts[i] < c.frames && c.counts[i] >= c.frames*9/10 &&
-		next.first-c.lastFirst-c.lastLength > c.period/time.Duration(2*c.frames) {
+	if i >= 0 && c.counts[i] < c.frames && c.counts[i] >= c.frames*9/10 &&
+		(next.first-c.lastFirst-c.lastLength).Abs() > c.period/time.Duration(2*c.frames) {
 		c.counts[i] = c.frames
 	}
 }

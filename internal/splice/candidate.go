@@ -134,7 +134,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
 		}
 		if r.Life != old.Life {
-			c.clock, c.doneAt = nil, time.Time{}
+			if c.clock, c.doneAt = nil, (time.Time{}); c.role == planned && c.live() {
+				s.failover.rounds = 0 // detours to it were of no use while it was away
+			}
 		}
 		if c.live() && !s.isState {
 			c.clock = s.edge.update(now, c.source, r)

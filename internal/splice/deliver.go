@@ -133,6 +133,9 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		if own := s.offered(now, s.active, true); cause == "" && own != nil {
 			cause = causeIncomplete
 		}
+		if cause == "" && !s.output.started && s.passed(now, s.created.Add(workingSlack)) && now.Sub(s.bornOf(from, group)) < media.DefaultBudget {
+			cause = causeLate // a joiner who has waited takes the first whole group that is not old
+		}
 		if cause == "" || s.keepsGroup(now, from, group, cause) {
 			return false
 		}

@@ -119,6 +119,9 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			if c == s.active || !c.usable() && !c.left(s.output.next) || turn(c) != t {
 				continue
 			}
+			if standby != nil && s.tardy(now, c) {
+				continue // they probably share a queue
+			}
 			if !c.hedged() && s.worthAsking(now, c, cause) {
 				c.askedAt, c.wasLate = now, s.delay(now, c) > lateAllowance
 				s.host.Counters.Hedges++
@@ -129,7 +132,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 				if !s.tardy(now, c) {
 					return c
 				}
-				standby = cmp.Or(standby, c)
+				standby = c
 			}
 		}
 	}

@@ -120,7 +120,10 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
 		return false
 	}
-	return s.offered(now, c, true) != nil || !c.longSilent(now) && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
+	// Behind a full link a source can be silent for long, since its groups are shed.
+	sameLink := len(c.route.Hops) > 1 && len(rival.route.Hops) > 1 && c.route.Hops[1] == rival.route.Hops[1]
+	backlogged := !c.longSilent(now) || sameLink && s.progressing(now, c)
+	return s.offered(now, c, true) != nil || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
