@@ -101,6 +101,7 @@ func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
 		{"9s delay right b 700ms for 9s", "stall main"}:    250 * ms,
 		{"9s delay edge right 700ms for 9s", "poweroff a"}: 250 * ms,
 		{"9s slow right b 50 for 9s", "stall main"}:        600 * ms,
+		{"11s kill spare for 2.5s", "reset left a"}:        150 * ms,
 		{"13.6s stall spare for 2s", "reset left a"}:       250 * ms,
 	} {
 		t.Run(pair[0]+", "+pair[1], func(t *testing.T) {

@@ -101,7 +101,7 @@ func (s *Splicer) tardy(now time.Time, c *candidate) bool { return s.delay(now, 
 func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) {
 	// A path may have broken at the ingress, and near the group's end there is no time to find out.
 	pathAtFault := mayPass(cause) && s.vouchedFor() || s.active.cutOff() && !s.urgent(now)
-	const sameSource, working, doubtful = 0, 1, 2
+	const sameSource, working, sameSourceUnproved, doubtful = 0, 1, 2, 3
 	turn := func(c *candidate) int {
 		switch {
 		case !c.sound():
@@ -110,6 +110,8 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			return working
 		case pathAtFault:
 			return sameSource
+		case s.active.cutOff():
+			return sameSourceUnproved
 		default:
 			return doubtful
 		}
