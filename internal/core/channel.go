@@ -80,7 +80,8 @@ func (n *Node) Watch(now time.Time, path, track string, budget time.Duration, si
 	default:
 		w = &Watch{node: n, channel: ch, track: track, splicer: splice.New(now, &n.host, &ch.shared, path, track, n.IsState(track))}
 		w.splicer.SetPlan(now, n.Routes.Plan(path))
-		ch.watches, n.watches = append(ch.watches, w), append(n.watches, w)
+		w.splicer.Index = len(n.watches)
+		ch.watches, n.watches, n.due = append(ch.watches, w), append(n.watches, w), append(n.due, now)
 	}
 	w.splicer.SetSink(sink)
 	w.splicer.SetDemand(1, budget)
@@ -115,9 +116,11 @@ func (w *Watch) keepsVigil(now time.Time) bool {
 }
 
 func (w *Watch) drop() {
-	n, isThis := w.node, func(other *Watch) bool { return other == w }
+	n, i, last := w.node, w.splicer.Index, len(w.node.watches)-1
 	w.splicer.Close()
-	w.channel.watches, n.watches = slices.DeleteFunc(w.channel.watches, isThis), slices.DeleteFunc(n.watches, isThis)
+	w.channel.watches = slices.DeleteFunc(w.channel.watches, func(other *Watch) bool { return other == w })
+	n.watches[i], n.due[i], n.watches[last].splicer.Index = n.watches[last], n.due[last], i
+	n.watches[last], n.watches, n.due = nil, n.watches[:last], n.due[:last]
 	n.woken = slices.DeleteFunc(n.woken, func(s *splice.Splicer) bool { return s == w.splicer })
 }
 

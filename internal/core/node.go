@@ -51,6 +51,7 @@ type Node struct {
 	host     splice.Host
 	channels map[string]*channel
 	watches  []*Watch          // every track being spliced
+	due      []time.Time       // of each one's splicer; kept here, so that a tick fetches only those that are due
 	woken    []*splice.Splicer // waiting for a step
 	unsure   []*channel        // whose announcement may change with time
 	awake    time.Time
@@ -110,9 +111,9 @@ func (n *Node) Tick(now time.Time) {
 	n.Routes.Tick(now)
 	n.Sources.Tick(now)
 	n.Feeds.Tick(now)
-	for _, w := range n.watches {
-		if w.splicer.Due(now) {
-			n.wake(w.splicer)
+	for i, due := range n.due {
+		if !now.Before(due) {
+			n.wake(n.watches[i].splicer)
 		}
 	}
 	n.review(now)
@@ -158,7 +159,8 @@ func (n *Node) step(now time.Time) {
 		s := n.woken[i]
 		s.Queued = false
 		before := s.Condition()
-		if s.Step(now); s.Condition() != before {
+		s.Step(now)
+		if n.due[s.Index] = s.Due(); s.Condition() != before {
 			path, _ := s.Name()
 			n.doubt(n.channels[path])
 		}

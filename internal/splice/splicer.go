@@ -77,6 +77,7 @@ type Splicer struct {
 	viewers        int
 	created, due   time.Time // due: when Step next has something to look at
 	Queued         bool      // for the Host's use, to wake it only once
+	Index          int       // for the Host's use, to find it
 	candidates     []*candidate
 	active         *candidate
 	edge           liveEdge
@@ -162,8 +163,8 @@ func (s *Splicer) Close() {
 	s.candidates, s.active, s.sink = nil, nil, discard{}
 }
 
-// Due reports whether time alone has given Step something to do.
-func (s *Splicer) Due(now time.Time) bool { return !now.Before(s.due) }
+// Due returns when time alone will give Step something to do. Only Step changes it.
+func (s *Splicer) Due() time.Time { return s.due }
 
 // lookAgain has Step called at the next tick.
 func (s *Splicer) lookAgain(now time.Time) { s.due = now }
