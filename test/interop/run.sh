@@ -10,7 +10,7 @@ rm -rf "$here/out"
 export HITLESS=$here/out/hitless
 go build -o "$HITLESS" ./cmd/hitless
 # This brings its own Node, since @moq/net needs a recent one.
-npm ci --no-audit --no-fund --loglevel=error
+scripts/npm-install
 export PATH=$PWD/node_modules/.bin:$PATH
 
 if (($# == 0)); then
