@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -123,6 +124,24 @@ func (m Mesh) IssueRelay(name string, hosts []string) error {
 	return writePair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile), cert)
 }
 
+// RelayHosts returns the hosts in a relay's certificate, or nil if it has none that can be read.
+func (m Mesh) RelayHosts(name string) []string {
+	data, _ := os.ReadFile(filepath.Join(m.RelayDir(name), CertFile))
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	hosts := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
 // Share copies the authority's certificate and the token keys into a relay's
 // credentials directory.
 func (m Mesh) Share(name string) error {
@@ -148,7 +167,9 @@ func relayTemplate(name string, hosts []string) *x509.Certificate {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+	hosts = append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else {

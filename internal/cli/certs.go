@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +21,8 @@ func newCerts() *cobra.Command {
 		Short: "Issue or renew relays' certificates, or add a token key",
 		Long: `Bring relays/NAME up to date for each relay in the mesh file.
 
-Relays without a certificate get one, and those named are renewed. Copy the
+Relays without a certificate for their address get one, and those named are
+renewed. A certificate keeps its hosts unless --host gives others. Copy the
 directories to the relays, which reload them without dropping anyone.`,
 		Example: `  hitless certs                  # after adding a relay to mesh.yaml
   hitless certs --all            # renew every certificate
@@ -41,6 +42,11 @@ directories to the relays, which reload them without dropping anyone.`,
 				return usagef("%s has no relay %q; list it there first", *path, name)
 			}
 		}
+		for _, host := range *hosts {
+			if config.CheckAddress(net.JoinHostPort(strings.TrimPrefix(host, "*."), config.DefaultPort)) != nil || strings.Contains(host, ":") && net.ParseIP(host) == nil {
+				return usagef("--host %q is not one DNS name or IP address, without a port", host)
+			}
+		}
 		if len(*hosts) > 0 && len(renew) == 0 && !*all {
 			return usagef("--host needs the relays to renew, or --all")
 		}
@@ -55,9 +61,13 @@ directories to the relays, which reload them without dropping anyone.`,
 			fmt.Fprintf(out, "New token key. Copy %s to every relay before you hand out a token.\n", auth.TokenKeysFile)
 		}
 		for _, r := range mesh.Relays {
-			did := "kept"
-			if *all || slices.Contains(renew, r.Name) || missing(filepath.Join(dir.RelayDir(r.Name), auth.CertFile)) {
-				did, err = "issued", issueRelay(mesh, r, *hosts)
+			did, had := "kept", dir.RelayHosts(r.Name)
+			asked := *all || slices.Contains(renew, r.Name)
+			if host := addressHost(r); asked || had == nil || host != "" && !slices.Contains(had, host) {
+				if asked && len(*hosts) > 0 {
+					had = *hosts
+				}
+				did, err = "issued", issueRelay(mesh, r, had)
 			} else {
 				err = dir.Share(r.Name)
 			}
@@ -85,10 +95,19 @@ func ensureAuthority(cmd *cobra.Command, dir auth.Mesh) error {
 }
 
 func issueRelay(mesh *config.Mesh, r *config.Relay, hosts []string) error {
-	if host, _, err := net.SplitHostPort(r.Address); err == nil {
+	if host := addressHost(r); host != "" {
 		hosts = append([]string{host}, hosts...)
 	}
 	return mesh.Dir().IssueRelay(r.Name, hosts)
+}
+
+// addressHost spells the host of a relay's address as its certificate does.
+func addressHost(r *config.Relay) string {
+	host, _, _ := net.SplitHostPort(r.Address)
+	if ip := net.ParseIP(host); ip != nil {
+		return ip.String()
+	}
+	return host
 }
 
 func missing(path string) bool {

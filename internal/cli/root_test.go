@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/spf13/pflag"
+
+	"github.com/hitless/hitless/internal/auth"
 )
 
 // invoke runs a command line, and returns its exit code and all its output.
@@ -63,6 +65,26 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 	if code, out := invoke(t, "certs"); code != 1 || !missing("ca.key") {
 		t.Errorf("certs started a second authority: %s", out)
 	}
+}
+
+func TestCertificatesFollowTheAddressAndKeepTheirOtherHosts(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expect := func(line, hosts string) {
+		t.Helper()
+		_, out := invoke(t, line)
+		if got := strings.Join(auth.Mesh(".").RelayHosts("a"), " "); got != hosts+" localhost 127.0.0.1 ::1" {
+			t.Errorf("after hitless %s the hosts are %s; it wrote %s", line, got, out)
+		}
+	}
+	expect("init a=a.example", "a.example")
+	expect("certs a --host cdn.example", "a.example cdn.example")
+	expect("certs --all", "a.example cdn.example")
+	expect("certs a --host cdn.example:4443", "a.example cdn.example")
+	if err := os.WriteFile("mesh.yaml", []byte(`relays: {a: {address: "b.example:4443"}}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect("certs", "a.example b.example cdn.example")
+	expect("certs a --host *.example", "*.example b.example")
 }
 
 func TestEveryRelayFlagIsInTheReference(t *testing.T) {
