@@ -18,6 +18,7 @@ import (
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
+	"github.com/hitless/hitless/internal/transport/tlsrecord"
 )
 
 const (
@@ -78,7 +79,10 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
 		// From here the files and the Door bound it, and both can say why they refuse.
 		t.release(hello.Context().Value(entryKey{}).(*list.Element))
-		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files))
+		if err := t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files)); err != nil {
+			return nil, err
+		}
+		return hello.Conn.(*tlsrecord.Handshake).Configure(t.tls), nil
 	}
 	if mesh.GetConfigForClient != nil {
 		if conf, err := mesh.GetConfigForClient(hello); conf != nil || err != nil {
@@ -135,7 +139,7 @@ func (t *tcpServer) release(entry *list.Element) {
 
 func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
 	stop := context.AfterFunc(t.ctx, func() { _ = sock.Close() })
-	secure, err := t.handshake(context.WithValue(context.Background(), entryKey{}, entry), sock)
+	conn, alpn, err := t.handshake(context.WithValue(context.Background(), entryKey{}, entry), sock)
 	stop()
 	t.release(entry)
 	if err != nil || t.ctx.Err() != nil {
@@ -145,19 +149,15 @@ func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
 		_ = sock.Close()
 		return
 	}
-	if secure == nil {
-		t.passToHTTP(sock)
-		return
-	}
-	switch alpn := secure.ConnectionState().NegotiatedProtocol; {
+	switch {
 	case isMesh(alpn):
-		t.cfg.OnMesh(secure)
+		t.cfg.OnMesh(conn.(*tls.Conn))
 	case slices.Contains(served, alpn):
 		info := mux.Info{Over: TLS, Speaks: alpn}
 		gather(sock)
-		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits}))
+		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: conn, Limits: relayLimits}))
 	default:
-		t.passToHTTP(secure)
+		t.passToHTTP(conn)
 	}
 }
 
@@ -168,20 +168,29 @@ func hungUp(err error) bool {
 		func(target error) bool { return errors.Is(err, target) })
 }
 
-// handshake returns nil for a plaintext connection that may be served.
-func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn, error) {
+// handshake returns sock itself for a plaintext connection that may be served.
+func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (conn net.Conn, alpn string, err error) {
 	_ = sock.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = sock.SetDeadline(time.Time{}) }()
 	first, err := sock.Peek()
 	if err != nil || first != tlsHandshake && t.cfg.Dev {
-		return nil, err
+		return sock, "", err
 	}
 	if first != tlsHandshake {
 		_, _ = io.WriteString(sock, "HTTP/1.0 400 Bad Request\r\n\r\nThis relay needs TLS: use https:// or wss://.\n")
-		return nil, errors.New("the client did not use TLS")
+		return nil, "", errors.New("the client did not use TLS")
 	}
-	conn := tls.Server(sock, t.tls)
-	return conn, conn.HandshakeContext(ctx) // the deadline bounds it without a goroutine
+	under := tlsrecord.Begin(sock)
+	secure := tls.Server(under, t.tls)
+	if err := secure.HandshakeContext(ctx); err != nil { // the deadline bounds it without a goroutine
+		return nil, "", err
+	}
+	if alpn = secure.ConnectionState().NegotiatedProtocol; isMesh(alpn) || alpn == "h2" { // these need a *tls.Conn
+		under.Keep()
+		return secure, alpn, nil
+	}
+	conn, err = under.Finish(secure)
+	return conn, alpn, err
 }
 
 func (t *tcpServer) passToHTTP(conn net.Conn) {
