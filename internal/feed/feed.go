@@ -24,8 +24,7 @@ type Feed struct {
 	opened   bool
 	asked    wire.Want // From is as the requesters put it, before any resumption
 	upstream wire.Report
-	open     []*Copy // being received
-	lag      lag     // at the ingress
+	lag      lag // at the ingress
 
 	// Downstream.
 	requesters []*requester
@@ -33,7 +32,15 @@ type Feed struct {
 	viewers    int
 	report     wire.Report
 
+	// What each frame needs lies together. A relay gets to a feed's next frame only
+	// after hundreds of others', so its cost is the number of places that it is fetched from.
 	cache
+	open    []*Copy    // being received
+	hearers []Listener // the listeners that carry
+	room    struct {   // for as many of those as is usual
+		open    [1]*Copy
+		hearers [1]Listener
+	}
 }
 
 // Track returns what the feed is for.
@@ -210,9 +217,17 @@ func (f *Feed) frame(now time.Time, c *Copy, data media.Frame) {
 		f.size += len(data)
 		c.forward()
 	}
+	for _, l := range f.hearers {
+		l.Heard(now)
+	}
+}
+
+func (f *Feed) listHearers() {
+	clear(f.hearers)
+	f.hearers = f.room.hearers[:0]
 	for _, r := range f.listeners {
 		if r.want.Carry {
-			r.listener.Heard(now)
+			f.hearers = append(f.hearers, r.listener)
 		}
 	}
 }
@@ -238,7 +253,9 @@ func (f *Feed) abort(c *Copy) {
 }
 
 func (f *Feed) settle(c *Copy) {
-	f.open = without(f.open, c)
+	if f.open = without(f.open, c); len(f.open) == 0 {
+		f.room.open, f.open = [1]*Copy{}, f.room.open[:0]
+	}
 	c.forward()
 	f.changed()
 }
@@ -271,7 +288,7 @@ func (f *Feed) changed() {
 }
 
 func (f *Feed) remove(r *requester) {
-	f.requesters, f.listeners = without(f.requesters, r), without(f.listeners, r)
+	f.requesters = without(f.requesters, r)
 	r.stop()
 	f.table.touch(f)
 }

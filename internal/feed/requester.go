@@ -158,10 +158,12 @@ func (h Hold) Report() *wire.Report { return &h.report }
 func (h Hold) Want(now time.Time, want wire.Want, viewers int) {
 	h.viewers = viewers
 	h.r.set(now, want)
+	h.listHearers()
 }
 
 // Release leaves the feed.
 func (h Hold) Release() {
-	h.viewers = 0
+	h.viewers, h.listeners = 0, without(h.listeners, h.r)
+	h.listHearers()
 	h.remove(h.r)
 }

@@ -23,13 +23,13 @@ const (
 // relay forwards is queued under one lock, once for each peer; this way that costs an
 // append, and each sender orders its own messages, on a core of its own.
 type inbox struct {
-	clock *clock
-	dirty atomic.Bool // something has come since pending was called
+	clock  *clock
+	behind *atomic.Int32 // counts it while it is closed
+	dirty  atomic.Bool   // something has come since pending was called
 
 	mu     sync.Mutex
 	closed bool          // the queue must judge each message
 	now    time.Duration // when it became dirty
-	run    int           // frames in a row of the last letter's feed
 	mail
 }
 
@@ -38,6 +38,8 @@ type mail struct {
 	letters []letter
 	bytes   int
 	haste   haste
+	last    wire.FeedID
+	run     int  // of its frames in a row
 	burst   bool // some feed sent more frames in a row than a live one does
 }
 
@@ -62,16 +64,37 @@ func (l *letter) message() wire.Message {
 func (in *inbox) put(l *letter) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if in.admit(); in.closed {
+		return false
+	}
+	in.add(l)
+	return true
+}
+
+// putAll takes letters even if it is closed.
+func (in *inbox) putAll(letters []letter) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.admit()
+	for i := range letters {
+		in.add(&letters[i])
+	}
+}
+
+// admit notes that something has come, and closes the inbox if it is full.
+func (in *inbox) admit() {
 	if !in.dirty.Load() {
 		in.dirty.Store(true)
 		in.now = in.clock.now()
 	}
-	n := len(in.letters)
-	if in.closed || n >= inboxEntries || in.bytes >= inboxBytes || n > 0 && in.now-in.letters[0].at > inboxWait {
-		return false
+	if n := len(in.letters); n >= inboxEntries || in.bytes >= inboxBytes || n > 0 && in.now-in.letters[0].at > inboxWait {
+		in.close(true)
 	}
-	if n == 0 || in.letters[n-1].ID != l.ID {
-		in.run = 0
+}
+
+func (in *inbox) add(l *letter) {
+	if in.last != l.ID {
+		in.last, in.run = l.ID, 0
 	}
 	if l.other != nil {
 		in.haste = max(in.haste, hasteOf(l.other))
@@ -80,7 +103,6 @@ func (in *inbox) put(l *letter) bool {
 	}
 	l.at = in.now
 	in.letters, in.bytes = append(in.letters, *l), in.bytes+len(l.Data)
-	return true
 }
 
 // empty returns all that it holds, and goes on with the spare slice, which must be cleared.
@@ -108,5 +130,15 @@ func (in *inbox) pending(flushing bool) (bytes int, pressing haste) {
 func (in *inbox) setClosed(closed bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.close(closed)
+}
+
+func (in *inbox) close(closed bool) {
+	switch {
+	case closed && !in.closed:
+		in.behind.Add(1)
+	case !closed && in.closed:
+		in.behind.Add(-1)
+	}
 	in.closed = closed
 }

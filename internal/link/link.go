@@ -32,6 +32,8 @@ type link struct {
 
 	handling sync.Mutex // held around calls to the Handler
 
+	tray []letter // owned by the Outbox
+
 	// Owned by Manager.keepTime.
 	watchdog watchdog
 	hearings []hearing
@@ -129,20 +131,26 @@ func (l *link) serve() {
 	log.Log(context.Background(), severity(reason), "link down", "reason", reason)
 }
 
-func (l *link) send(m wire.Message) bool {
+func (l *link) send(msg wire.Message) bool {
+	m, isMedia := l.sift(msg)
+	return !isMedia || l.post(&m)
+}
+
+// sift returns a message for a media lane as a letter, and deals with any other itself.
+func (l *link) sift(m wire.Message) (_ letter, isMedia bool) {
 	if f, ok := m.(wire.Frame); ok {
-		return l.post(&letter{Frame: f})
+		return letter{Frame: f}, true
 	}
 	if m = wire.ForVersion(m, l.version); m == nil {
-		return true
+		return letter{}, false
 	}
 	if id, ok := feedOf(m); ok {
-		return l.post(&letter{Frame: wire.Frame{ID: id}, other: m})
+		return letter{Frame: wire.Frame{ID: id}, other: m}, true
 	}
 	if err := l.control.send(m); err != nil {
 		l.close(err)
 	}
-	return true
+	return letter{}, false
 }
 
 func (l *link) post(m *letter) bool {

@@ -173,12 +173,6 @@ func (m *Manager) Send(peer string, msg wire.Message) bool {
 	return l == nil || l.send(msg)
 }
 
-// Outlet returns Send for the frames of a peer's present link. Call it from LinkUp.
-func (m *Manager) Outlet(peer string) func(wire.Frame) bool {
-	l := (*m.up.Load())[peer]
-	return func(f wire.Frame) bool { return l.post(&letter{Frame: f}) }
-}
-
 // Flush starts sending what Send has queued. It never blocks.
 func (m *Manager) Flush() {
 	for _, l := range *m.up.Load() {

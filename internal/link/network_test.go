@@ -243,10 +243,12 @@ func (r *relay) received() (got []wire.Message, at []time.Time) {
 
 func (r *relay) post(peer string, messages ...wire.Message) {
 	r.t.Helper()
+	outbox := NewOutbox(r.Manager)
 	for _, m := range messages {
-		if !r.Send(peer, m) {
+		if !outbox.Send(peer, m) {
 			r.t.Fatalf("%T was refused", m)
 		}
 	}
+	outbox.Post()
 	r.Flush()
 }

@@ -109,23 +109,23 @@ type mediaSender struct {
 	spacing  time.Duration
 	inbox    inbox
 
-	mu      sync.Mutex
-	queue   queue
-	spare   []letter
-	window  window
-	taken   uint64        // messages that have left the queue
-	haste   haste         // of the most pressing that is queued
-	wakeAt  time.Duration // when the timer fires; 0 if it is not set
-	wroteAt time.Duration
-	behind  time.Duration // since when the queue has had a backlog
-	wrote   bool          // since the last tick
-	idle    bool          // an Idle is due, unless there is something else to write
+	mu        sync.Mutex
+	queue     queue
+	spare     []letter
+	window    window
+	taken     uint64        // messages that have left the queue
+	haste     haste         // of the most pressing that is queued
+	wakeAt    time.Duration // when the timer fires; 0 if it is not set
+	wroteAt   time.Duration
+	backlogAt time.Duration // since when the queue has not been empty
+	wrote     bool          // since the last tick
+	idle      bool          // an Idle is due, unless there is something else to write
 }
 
 // newMediaSender returns a sender that warms its lane up after a delay.
-func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
+func newMediaSender(n *lane, g *governor, behind *atomic.Int32, delay time.Duration) *mediaSender {
 	s := &mediaSender{lane: n, governor: g, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
-	s.inbox.clock = n.clock
+	s.inbox.clock, s.inbox.behind = n.clock, behind
 	s.timer = time.AfterFunc(linger, s.wake.raise)
 	return s
 }
@@ -136,7 +136,6 @@ func (s *mediaSender) send(l *letter) (taken bool, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.inbox.setClosed(true)
 	if s.sort(); s.queue.notices >= maxNotices {
 		return true, errOverflow
 	}
@@ -150,7 +149,7 @@ func (s *mediaSender) sort() { s.enqueue(s.inbox.empty(s.spare)) }
 
 func (s *mediaSender) enqueue(m mail) {
 	if s.queue.entries == 0 && len(m.letters) > 0 {
-		s.behind = m.letters[0].at
+		s.backlogAt = m.letters[0].at
 	}
 	for i := range m.letters {
 		l := &m.letters[i]
@@ -297,7 +296,7 @@ func (s *mediaSender) take(out *load) (more bool) {
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
 	q := &s.queue
-	s.inbox.setClosed(q.entries > 0 && (now-s.behind > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
+	s.inbox.setClosed(q.entries > 0 && (now-s.backlogAt > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
 	warming := s.window.warming(now) && !held
 	switch {
 	case count > 0:

@@ -22,6 +22,7 @@ const wideFrame = 4 << 10
 type spreader struct {
 	senders []*mediaSender // the thin lane's, then the wide lanes'
 	wide    atomic.Bool    // some feed has moved; until then the wide lanes are silent
+	behind  atomic.Int32   // how many of the senders' inboxes are closed
 
 	mu    sync.Mutex
 	moved map[wire.FeedID]*mediaSender
@@ -36,7 +37,7 @@ func newSpreader(lanes []*lane) *spreader {
 	}
 	g := newGovernor(kernelRoundTrip(conns[0]), func() flight { return kernelFlight(conns) })
 	for i, n := range lanes {
-		p.senders = append(p.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
+		p.senders = append(p.senders, newMediaSender(n, g, &p.behind, time.Duration(i)*warmTime))
 	}
 	p.senders[0].spacing = thinSpacing
 	return p
@@ -78,11 +79,27 @@ func (p *spreader) send(m *letter) (taken bool, err error) {
 	return s.send(m)
 }
 
+// sendAll is send for letters that are too small to move a feed, and are not to be refused.
+func (p *spreader) sendAll(letters []letter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(letters) > 0 {
+		s, n := p.senderOf(letters[0].ID), 1
+		for n < len(letters) && p.senderOf(letters[n].ID) == s {
+			n++
+		}
+		s.inbox.putAll(letters[:n])
+		letters = letters[n:]
+	}
+}
+
+func (p *spreader) senderOf(id wire.FeedID) *mediaSender { return cmp.Or(p.moved[id], p.senders[0]) }
+
 // drop forgets a feed, and all that it has waiting.
 func (p *spreader) drop(id wire.FeedID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	cmp.Or(p.moved[id], p.senders[0]).remove(id)
+	p.senderOf(id).remove(id)
 	delete(p.moved, id)
 }
 

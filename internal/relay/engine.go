@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/ingress"
+	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/wire"
@@ -20,6 +21,7 @@ type engine struct {
 
 	mu     sync.Mutex
 	node   *core.Node
+	outbox *link.Outbox
 	linked int           // times that a link has come up
 	busy   time.Duration // spent on events
 }
@@ -30,6 +32,7 @@ func (e *engine) do(events func(n *core.Node, now time.Time)) {
 	now := time.Now()
 	events(e.node, now)
 	e.node.Settle(now)
+	e.outbox.Post()
 	e.busy += time.Since(now)
 	e.mu.Unlock()
 	e.flush()

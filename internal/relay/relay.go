@@ -58,10 +58,10 @@ func Start(cfg Config) (*Relay, error) {
 	r := &Relay{engine: &engine{}, switches: newSwitchLog(), started: time.Now()}
 	directory := viewer.NewDirectory()
 	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Log: cfg.Log})
-	r.engine.flush = r.links.Flush
+	r.engine.outbox, r.engine.flush = link.NewOutbox(r.links), r.links.Flush
 	r.engine.node = core.New(core.Config{
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
-		Send: r.links.Send, Outlet: r.links.Outlet, Directory: directory, OnSwitch: r.switches.add,
+		Send: r.engine.outbox.Send, Outlet: r.engine.outbox.Outlet, Directory: directory, OnSwitch: r.switches.add,
 	})
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull

@@ -1,0 +1,64 @@
+package link
+
+import "github.com/hitless/hitless/internal/wire"
+
+// traySize bounds a tray, and with it how far a lane may be filled past its bounds.
+const traySize = 256
+
+// An Outbox is Manager.Send for one goroutine at a time that sends in batches. It
+// gathers each link's small messages on a tray, which takes no lock, and hands them
+// over together. A gateway sends each frame a dozen times, and the locks cost most.
+// A Manager may have one Outbox.
+type Outbox struct {
+	m      *Manager
+	filled []*link // those whose trays may hold something
+}
+
+// NewOutbox returns m's Outbox.
+func NewOutbox(m *Manager) *Outbox { return &Outbox{m: m} }
+
+// Send is Manager.Send, except that the message is queued only by Post.
+func (o *Outbox) Send(peer string, msg wire.Message) bool {
+	l := (*o.m.up.Load())[peer]
+	if l == nil {
+		return true
+	}
+	m, isMedia := l.sift(msg)
+	return !isMedia || o.add(l, &m)
+}
+
+// Outlet returns Send for the frames of a peer's present link. Call it from LinkUp.
+func (o *Outbox) Outlet(peer string) func(wire.Frame) bool {
+	l := (*o.m.up.Load())[peer]
+	return func(f wire.Frame) bool { return o.add(l, &letter{Frame: f}) }
+}
+
+func (o *Outbox) add(l *link, m *letter) bool {
+	if len(m.Data) >= wideFrame || len(l.tray) >= traySize || l.media.behind.Load() > 0 {
+		l.emptyTray()
+		return l.post(m)
+	}
+	if len(l.tray) == 0 {
+		o.filled = append(o.filled, l)
+	}
+	l.tray = append(l.tray, *m)
+	return true
+}
+
+// Post queues all that has been sent. It must end each batch, before the Handler's
+// call returns if there is one. Manager.Flush follows it, from any goroutine.
+func (o *Outbox) Post() {
+	for _, l := range o.filled {
+		l.emptyTray()
+	}
+	clear(o.filled)
+	o.filled = o.filled[:0]
+}
+
+func (l *link) emptyTray() {
+	if len(l.tray) > 0 {
+		l.media.sendAll(l.tray)
+		clear(l.tray)
+		l.tray = l.tray[:0]
+	}
+}

@@ -1,0 +1,86 @@
+package link
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/wire"
+)
+
+// Batches pass by the tray, the inbox and the queue, as the line clogs and clears.
+func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		random, outbox := rand.New(rand.NewPCG(1, 2)), NewOutbox(a.Manager)
+		outlet, want, got := outbox.Outlet("b"), map[wire.FeedID][]wire.Message{}, map[wire.FeedID][]wire.Message{}
+		for round := range 400 {
+			n.locked(func() { n.perByte = time.Duration(round/100%2) * 3 * time.Microsecond })
+			for range random.IntN(4) {
+				id := wire.FeedID(random.IntN(12))
+				for range []int{1, 1, 1, 12, traySize + 1}[random.IntN(5)] {
+					f := frame(id, random.IntN(40))
+					if id < 4 && random.IntN(200) == 0 {
+						f = frame(id, wideFrame)
+					}
+					if want[id] = append(want[id], f); !outlet(f) {
+						t.Fatalf("round %d: a frame was refused", round)
+					}
+				}
+				end := wire.End{ID: id, Frames: round}
+				outbox.Send("b", end)
+				want[id] = append(want[id], end)
+			}
+			outbox.Post()
+			a.Flush()
+			time.Sleep(5 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		all, _ := b.received()
+		for _, m := range all {
+			id, _ := feedOf(m)
+			got[id] = append(got[id], m)
+		}
+		for id := range want {
+			if !reflect.DeepEqual(got[id], want[id]) {
+				t.Errorf("feed %d: got %d messages of %d, or in another order", id, len(got[id]), len(want[id]))
+			}
+		}
+	})
+}
+
+func TestOutboxRefusesFramesThatALineHasLongNotTaken(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, _ := n.pair()
+		n.locked(func() { n.perByte = 10 * time.Microsecond })
+		outbox, began := NewOutbox(a.Manager), time.Now()
+		outlet := outbox.Outlet("b")
+		for ; outlet(frame(1, 1000)); time.Sleep(time.Millisecond) {
+			if time.Since(began) > 2*maxWait {
+				t.Fatalf("still taking frames with %d bytes queued", a.Links()[0].Queued)
+			}
+			outbox.Post()
+			a.Flush()
+		}
+		if took := time.Since(began); took < maxWait {
+			t.Errorf("refused a frame after only %v", took)
+		}
+	})
+}
+
+func TestForwardingSmallFramesAllocatesNothing(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, _ := n.pair()
+		outbox, f := NewOutbox(a.Manager), frame(1, 70)
+		outlet := outbox.Outlet("b")
+		if allocations := testing.AllocsPerRun(100, func() {
+			for range 10 {
+				outlet(f)
+			}
+			outbox.Post()
+		}); allocations > 0 {
+			t.Errorf("%v allocations for each batch", allocations)
+		}
+	})
+}
