@@ -96,3 +96,26 @@ The crash target is still missed. A source that dies in a group's last frames co
 loses a packet, which costs another: about 170 ms. Only carrying the standby avoids that ([standby.md](standby.md)).
 The allowance with a silent witness has since been cut from 55 to 35 ms. On 60 machines, which share the burst over more links, one
 run gave 79 for the crash and 216 for the stall.
+
+## A standby that is in trouble too
+
+`faults/mixed.yaml` froze 8 of 360 viewers, and had crash hits near 700 ms. Each case was two faults at once, and each showed the same
+habit: the edge counted on the first route that it had asked, until a fixed time had passed.
+
+| Case | What the edge did | Now | Hit in the simulator, ms |
+|---|---|---|---|
+| The source stalls while the standby's link is 700 ms longer | It waited 350 ms for an answer, though the standby's reports had been late for seconds | Reports that are 220 ms late start the detours at once | 449 to 229 |
+| The same with a link at half the rate | A standby was never slow, as it always starts behind | It is slow once it has lost 220 ms since it was asked | 629 to 599 |
+| A path breaks near the group's end, just as the other source reconnects | It took that source, which lacked the group, before a working path to the same one. It then gave the newcomer a grace against the source it had never replaced | Working routes go first, and there is no grace until a group has been supplied | 1,049 to 53 |
+
+The grace was the first guess for the third case. Removing it helped in the simulator, but left the drill's hit at 691 ms; only a log of
+every route's state in the real relay showed the order. Asking on past a late standby had a price too: three sources behind one full link
+each got a turn. So a second late route is not asked.
+
+### Freezes and misses that are forced
+
+| Drill | Figure | Arithmetic |
+|---|---|---|
+| `viewers.yaml` | 8 of 192 freeze | They ask for `delivery=stream` on a line of 1.3 times the bitrate. A 2 s group takes 1.54 s on it, and no byte of the dead source's copy can be used (P1). So a fault at time *p* in a group makes it *p* + 0.05 + 1.54 - 2 s late, over the player's second from *p* = 1.41 s. The four channels have *p* = 0.5, 1.0, 1.5 and 2.0 s, with four such viewers each: 1.09 and 1.59 s late, as measured. Skipping the group is worse, and holding every group back by 0.6 s is what a player's margin is for. See [whole or stream](whole-or-stream.md). |
+| `last-resort.yaml` | Gray hit 906 | The only path is 900 ms longer. |
+| The same, as it recovers | Planned hit 666 | A link keeps its order. Bytes sent just before it recovers still take 900 ms, so a group that ends *x* ms later is 900 - *x* late. |
