@@ -71,10 +71,10 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 // discountCut takes the group that comes after the last. Unless its timestamps run straight
 // on, the last may have been cut a little short, and is no sign that the source's groups vary.
 func (c *cadence) discountCut(next *group) {
-	i := len(c.counts) - 1
-	if i >= 0 && c.counts[i] < c.frames && c.counts[i] >= c.frames*9/10 &&
-		(next.first-c.lastFirst-c.lastLength).Abs() > c.period/time.Duration(2*c.frames) {
-		c.counts[i] = c.frames
+	i, usual := len(c.counts)-1, max(c.frames, next.frames)
+	if i >= 0 && c.counts[i] < usual && c.counts[i] >= usual*9/10 &&
+		(next.first-c.lastFirst-c.lastLength).Abs() > c.period/time.Duration(2*usual) {
+		c.counts[i] = usual
 	}
 }
 

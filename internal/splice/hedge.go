@@ -95,8 +95,15 @@ func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.ac
 // tardy reports whether a route's reports are so late that another would be quicker.
 func (s *Splicer) tardy(now time.Time, c *candidate) bool { return s.delay(now, c) > slowAllowance }
 
+// mayLack reports whether c's source seems to have gone past the next group without finishing it.
+// The start of a long group is reported only if the end of the last was not.
+func (s *Splicer) mayLack(c *candidate) bool {
+	next := s.output.next
+	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && c.hold.Copy(next) == nil
+}
+
 // askStandbys has routes carry until it comes to one that can be counted on, which
-// it returns, or else a tardy one. If the path is at fault, other paths to the same source go first, and
+// it returns, or else the first that is tardy or may lack the group. If the path is at fault, other paths to the same source go first, and
 // then the routes that are known to work.
 func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) {
 	// A path may have broken at the ingress, and near the group's end there is no time to find out.
@@ -131,10 +138,10 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			// A route known to be behind may come good, but is nothing to count on.
 			hopeful := c.sound() || c.pending() || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
-				if !s.tardy(now, c) {
+				if !s.tardy(now, c) && !s.mayLack(c) {
 					return c
 				}
-				standby = c
+				standby = cmp.Or(standby, c)
 			}
 		}
 	}

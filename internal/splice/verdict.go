@@ -113,7 +113,11 @@ func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 // both are working through a backlog.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
 	c := s.active
-	if own := s.offered(now, c, true); !s.output.started && own != nil {
+	own := s.offered(now, c, true)
+	if own != nil && own.Seq == theirs.Seq {
+		return false // they are compared as they are
+	}
+	if own != nil && !s.output.started {
 		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
 	}
 	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
@@ -123,7 +127,7 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	// Behind a full link a source can be silent for long, since its groups are shed.
 	sameLink := len(c.route.Hops) > 1 && len(rival.route.Hops) > 1 && c.route.Hops[1] == rival.route.Hops[1]
 	backlogged := !c.longSilent(now) || sameLink && s.progressing(now, c)
-	return s.offered(now, c, true) != nil || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
+	return own != nil || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
@@ -138,7 +142,7 @@ func (s *Splicer) hopeless(now time.Time) bool {
 // finished the next group in good time. Then only the active path is at fault.
 func (s *Splicer) vouchedFor() bool {
 	for _, c := range s.candidates {
-		if s.otherPath(c) && c.finished(s.output.next) && c.lateBy < longGrace {
+		if s.output.started && s.otherPath(c) && c.finished(s.output.next) && c.lateBy < longGrace {
 			return true
 		}
 	}
