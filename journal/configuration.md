@@ -31,3 +31,9 @@ on a channel that nobody watches anywhere, still goes unnoticed.
 
 The alert for missed groups first included groups dropped as stale. A rolling restart of 12 relays, in which none of 1,200 viewers skipped a group,
 raised that counter by up to 8 at a relay, so the alert would have fired on every upgrade. It now counts only skips.
+
+## The log must not be able to stop a relay
+
+A link logs that it is up before it tells the core. With standard error on a full pipe no link came up, and with a closed one the relay died of
+SIGPIPE at its next line. Ctrl-C on `hitless relay 2>&1 | tee log` ends `tee` first, so that line was "draining". Moving each call out of the way
+would last until the next one is added, so the log has one bounded queue, and counts what it drops. The price is that a crash can lose the last lines.

@@ -201,6 +201,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		}
 		return nil
 	}
+	if c.overruns(t, s) {
+		t.abort()
+		t.lossy, t.adjacent = true, true // the next sample is a keyframe on a boundary, or a miss
+		return nil
+	}
 	if pts < t.start-t.frame/2 && !t.leads {
 		t.leads = true
 		c.log.Warn("the groups seem to be open, so a join or a change of encoder will spoil some pictures", "track", t.name,
@@ -214,6 +219,12 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		return t.finish()
 	}
 	return nil
+}
+
+// overruns reports whether s lasts far into the next group. The input has then lost
+// the end of this one, which the standby may have whole.
+func (c *Cutter) overruns(t *track, s fmp4.Sample) bool {
+	return s.Track.Time(s.DTS+int64(s.Duration))-t.startDTS > c.grid.length*3/2 && s.Length() > t.frame*3/2
 }
 
 // missed deals with a boundary that had no keyframe. Nothing can be sent until the next.
@@ -245,7 +256,8 @@ func (c *Cutter) audio(t *track, s fmp4.Sample) error {
 			return err
 		}
 	}
-	if !t.open {
+	if !t.open || c.overruns(t, s) {
+		t.abort()
 		return nil
 	}
 	if err := t.out.Write(s); err != nil {

@@ -378,3 +378,33 @@ func TestOpenGroupsGetOneWarning(t *testing.T) {
 		}
 	}
 }
+
+// ffmpeg stretches the sample before a hole in its input over all of the hole.
+func TestAGroupThatLostItsEndIsNotFinished(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir() + "/feed.ts"
+	ffmpegtest.Output(t, picture("25")+sound+"-t 30"+x264+"-tune zerolatency -g 50 -sc_threshold 0 -c:a aac -muxrate 600k "+path)
+	feed, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second := len(feed) / 188 / 30 * 188
+	if err := os.WriteFile(path, slices.Delete(feed, 6*second, 20*second), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	tracks, _, err := cut(ffmpegtest.Output(t, "-loglevel fatal -copyts -i "+path+" -c copy -bsf:a aac_adtstoasc -avoid_negative_ts disabled"+
+		" -use_editlist 0 -f mp4 -movflags empty_moov+delay_moov+default_base_moof+frag_discont -frag_duration 1 -"), 2*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range tracks {
+		for i, g := range r.groups {
+			if last := g[len(g)-1]; (last.PTS() + last.Length() - g[0].PTS() - 2*time.Second).Abs() > 50*time.Millisecond {
+				t.Errorf("group %d of %s runs from %v to %v", r.seqs[i], r.name, g[0].PTS(), last.PTS()+last.Length())
+			}
+		}
+		if r.seqs[0] != 0 && r.seqs[0] != 1 || r.seqs[len(r.seqs)-1] < 13 {
+			t.Errorf("%s has groups %v, and not those on both sides of the hole", r.name, r.seqs)
+		}
+	}
+}

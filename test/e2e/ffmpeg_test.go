@@ -21,7 +21,7 @@ import (
 const (
 	testCard = "-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine=r=48000 "
 	encode   = "-c:v libx264 -preset veryfast -threads 1 -force_key_frames expr:gte(t,n_forced*2) -c:a aac "
-	toMP4    = "-avoid_negative_ts disabled -use_editlist 0 -f mp4 " +
+	toMP4    = "-avoid_negative_ts disabled -use_editlist 0 -max_interleave_delta 500000 -f mp4 " +
 		"-movflags empty_moov+delay_moov+default_base_moof+frag_discont -frag_duration 1 -"
 )
 
