@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -45,8 +46,13 @@ link or site whose loss would split the mesh. The exit code is 1 for a mistake.`
 			if err != nil {
 				return err
 			}
-			if _, err := auth.Load(settings.Auth()); err != nil {
+			store, err := auth.Load(settings.Auth())
+			if err != nil {
 				return err
+			}
+			// A relay runs with such a certificate, since its peers don't see it.
+			if _, expiry := store.Expiry(); time.Now().After(expiry) {
+				return fmt.Errorf("%s expired at %s, so sources and viewers will refuse it", settings.PublicCert, expiry.Format(time.RFC3339))
 			}
 		}
 		fmt.Fprintf(out, "%s: %s, %s, %s\n", *path,

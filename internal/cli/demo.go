@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"io"
 	"os"
 	"os/exec"
 
@@ -30,8 +32,26 @@ code is 1 if a viewer missed a group.`,
 		if path, err := exec.LookPath("ffmpeg"); err == nil && *video {
 			o.FFmpeg = path
 		}
-		o.Out = cmd.OutOrStdout()
-		return demo.Run(cmd.Context(), o)
+		// "hitless demo | head" must clean up too.
+		survivePipes()
+		ctx, stop := context.WithCancel(cmd.Context())
+		defer stop()
+		o.Out = untilClosed{cmd.OutOrStdout(), stop}
+		return demo.Run(ctx, o)
 	}
 	return cmd
+}
+
+// untilClosed calls stop when a write fails.
+type untilClosed struct {
+	out  io.Writer
+	stop func()
+}
+
+func (u untilClosed) Write(b []byte) (int, error) {
+	n, err := u.out.Write(b)
+	if err != nil {
+		u.stop()
+	}
+	return n, err
 }

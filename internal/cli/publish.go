@@ -49,7 +49,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 	flags.Float64Var(&fps, "fps", 30, "frames a second, with --synthetic")
 	flags.IntVar(&bitrate, "bitrate", 3_000_000, "bits a second, with --synthetic")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		outliveLogReader()
+		survivePipes()
 		log, flush := clientLog(cmd)
 		defer flush()
 		if cfg.Mesh, err = mesh(log); err != nil {

@@ -25,7 +25,7 @@ they change, and on SIGHUP. On SIGTERM it moves its traffic away, and then exits
 	}
 	input := config.NewInput(cmd.Flags(), os.Getenv)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		outliveLogReader()
+		survivePipes()
 		return daemon.Run(cmd.Context(), input, buildVersion(), cmd.ErrOrStderr())
 	}
 	return cmd

@@ -46,9 +46,9 @@ func Main() int {
 	return execute(ctx, newRoot())
 }
 
-// outliveLogReader keeps a closed pipe on standard error from killing the process.
+// survivePipes keeps a closed pipe on standard output or error from killing the process.
 // Ctrl-C on "hitless relay 2>&1 | tee log" ends tee first.
-func outliveLogReader() { signal.Ignore(syscall.SIGPIPE) }
+func survivePipes() { signal.Ignore(syscall.SIGPIPE) }
 
 // interruptible starts work and yields its result. Work that is stuck on a pipe
 // can't see ctx end, so after that and a grace period the result is nil.

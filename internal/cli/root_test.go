@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -85,6 +87,27 @@ func TestCertificatesFollowTheAddressAndKeepTheirOtherHosts(t *testing.T) {
 	}
 	expect("certs", "a.example b.example cdn.example")
 	expect("certs a --host *.example", "*.example b.example")
+}
+
+func TestCheckFindsExpiredCertificates(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expect := func(line string, code int, want string) {
+		t.Helper()
+		if got, out := invoke(t, line); got != code || !strings.Contains(out, want) {
+			t.Errorf("hitless %s: exit %d; want %d and %q in:\n%s", line, got, code, want, out)
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		invoke(t, "init a=a.example b=b.example")
+		time.Sleep(auth.RelayLifetime + time.Hour)
+		expect("check --name a", 1, "expired")
+		expect("certs a", 0, "issued")
+		expect("check --name a", 0, "2 relays")
+		if err := os.WriteFile("mesh.yaml", []byte("relays: {a: {public-cert: relays/b/relay.crt, public-key: relays/b/relay.key}}"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		expect("check --name a", 1, "relays/b/relay.crt expired")
+	})
 }
 
 func TestEveryRelayFlagIsInTheReference(t *testing.T) {

@@ -4,6 +4,7 @@ package play
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,7 +176,8 @@ func (p *Player) signal(track string, s client.Signal) error {
 	case track == catalog.Track && len(p.subs) > 1:
 		return nil // the other tracks say it
 	case s.Kind == client.TooLong:
-		return fmt.Errorf("track %q: %q; raise --budget", track, s.Detail)
+		// The relay's words travel on another stream, and may not have come yet.
+		return fmt.Errorf("track %q: %q; raise --budget", track, cmp.Or(s.Detail, "groups last too long for the latency budget of "+p.Budget.String()))
 	case p.output == nil && p.Lines:
 		return lines{p.Out}.signal(track, s)
 	}

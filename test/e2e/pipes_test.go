@@ -78,6 +78,19 @@ func TestWatchStopsThoughItsReaderIsStuck(t *testing.T) {
 	stop()
 }
 
+func TestDemoCleansUpWhenItsReaderLeaves(t *testing.T) {
+	t.Parallel()
+	m, tmp := meshtest.New(t, ""), t.TempDir()
+	cmd := m.Command("demo", "--loop", "--video=false")
+	reader, writer := fullPipe(t)
+	reader.Close()
+	cmd.Env, cmd.Stdout = append(os.Environ(), "TMPDIR="+tmp), writer
+	err := m.Exec("demo", cmd).Wait(meshtest.Context(t))
+	if left, _ := os.ReadDir(tmp); err != nil || len(left) > 0 {
+		t.Errorf("the demo exited with %v, and left %v", err, left)
+	}
+}
+
 func TestPublishRefusesAFileThatIsNotPlayedInRealTime(t *testing.T) {
 	t.Parallel()
 	m := meshtest.Start(t, "one")
