@@ -98,11 +98,13 @@ func TestHitsAtEveryPositionInTheGroup(t *testing.T) {
 func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
 	const ms, usual = time.Millisecond, 40 * time.Millisecond
 	for pair, target := range map[[2]string]time.Duration{
-		{"9s delay right b 700ms for 9s", "stall main"}:    250 * ms,
-		{"9s delay edge right 700ms for 9s", "poweroff a"}: 250 * ms,
-		{"9s slow right b 50 for 9s", "stall main"}:        600 * ms,
-		{"11s kill spare for 2.5s", "reset left a"}:        150 * ms,
-		{"13.6s stall spare for 2s", "reset left a"}:       250 * ms,
+		{"9s delay right b 700ms for 9s", "stall main"}:                             250 * ms,
+		{"9s delay edge right 700ms for 9s", "poweroff a"}:                          250 * ms,
+		{"9s slow right b 50 for 9s", "stall main"}:                                 600 * ms,
+		{"11s kill spare for 2.5s", "reset left a"}:                                 150 * ms,
+		{"source third right cost 9\n12.1s truncate spare", "stall main"}:           250 * ms,
+		{"9s delay right a 400ms for 9s\n12.1s truncate spare", "oneway left edge"}: 400 * ms,
+		{"13.6s stall spare for 2s", "reset left a"}:                                250 * ms,
 	} {
 		t.Run(pair[0]+", "+pair[1], func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package splice
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -128,8 +129,8 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			if c == s.active || !c.usable() && !c.left(s.output.next) || turn(c) != t {
 				continue
 			}
-			if standby != nil && s.tardy(now, c) {
-				continue // they probably share a queue
+			if !c.hedged() && s.addsNothing(now, c, standby) {
+				continue
 			}
 			if !c.hedged() && s.worthAsking(now, c, cause) {
 				c.askedAt, c.wasLate = now, s.delay(now, c) > lateAllowance
@@ -146,6 +147,16 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 		}
 	}
 	return standby
+}
+
+// addsNothing reports whether c has the same fault as a route that has been asked already.
+func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
+	if standby != nil && s.tardy(now, standby) && s.tardy(now, c) {
+		return true // they probably share a queue
+	}
+	return s.mayLack(c) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other.source == c.source && (other == s.active || other.hedged()) && s.mayLack(other)
+	})
 }
 
 // worthAsking keeps hedges from feeding the congestion that may have caused the
