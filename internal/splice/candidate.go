@@ -215,12 +215,25 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 
 func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget, Lag: s.edge.lag(now, c.clock, c.want.Lag)}
-	if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
+	if s.wasShed(now, c) {
+		s.host.Wake(s) // a feed that carries anew is sent its cached groups again
+	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
 		if want.Carry, want.From = true, s.output.next; c.want.Carry {
 			want.From = min(want.From, c.want.From)
 		}
 	}
 	return want
+}
+
+// wasShed reports whether a link on c's path dropped the group that its source has just
+// finished, and has room again: the report of its end was punctual.
+func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
+	r := &c.report
+	if !c.want.Carry || !c.live() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.excused) < answerWithin {
+		return false
+	}
+	g := c.hold.Copy(r.Head)
+	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.born(r.Head, r.Born.Add(-r.Lag)))
 }
 
 // prune drops routes that are outside the plan and of no more use.
