@@ -80,7 +80,7 @@ func (s *slots) enqueue(u urgency, subs ...*subscription) {
 			s.arrivals++
 			sub.place = uint64(u) | s.arrivals
 		default:
-			sub.place = uint64(u) | sub.viewer.rank
+			sub.place = uint64(u) | sub.slot()
 		}
 		if sub.isDue() {
 			if s.due++; s.due == 1 {
@@ -92,6 +92,16 @@ func (s *slots) enqueue(u urgency, subs ...*subscription) {
 	for ; s.runners < min(s.maxRunners, len(s.waiting)); s.runners++ {
 		s.startRunner()
 	}
+}
+
+// neighbours is how many consecutive ranks may swap places. They take some 25 ms on two cores.
+const neighbours = 128
+
+// slot orders viewers by rank, except that neighbours who watch one track go
+// together, while its group is in the cores' caches.
+func (s *subscription) slot() uint64 {
+	block, within := s.viewer.rank/neighbours, s.viewer.rank%neighbours
+	return (block<<16|uint64(s.track.number))*neighbours + within
 }
 
 func (s *subscription) isDue() bool { return !s.joining && s.place < uint64(turnEarly) }

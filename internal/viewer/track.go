@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ type track struct {
 	hub     *Hub
 	key     trackKey
 	isState bool
+	number  uint16 // arbitrary, and seldom shared
 	poked   chan struct{}
 	dropped chan struct{}
 
@@ -87,7 +89,7 @@ func (v *view) from(seq media.Seq) []*media.Group {
 
 func newTrack(h *Hub, key trackKey, budget time.Duration) *track {
 	return &track{
-		hub: h, key: key, isState: h.edge.IsState(key.name),
+		hub: h, key: key, number: uint16(rand.Uint32()), isState: h.edge.IsState(key.name),
 		poked: make(chan struct{}, 1), dropped: make(chan struct{}),
 		holds: make(map[time.Duration]int), budget: budget, gaps: gaps{},
 		rhythm: rhythm{started: time.Now()},
