@@ -189,12 +189,13 @@ func (l *leg) notice(n lite.Notice, now time.Time) {
 		return
 	}
 	l.conn.spoke(l.promise, time.Now())
+	promised := l.promise
 	l.promise = time.Time{}
 	if n.Next > 0 && l.over.IsZero() {
 		l.promise = l.conn.clock.latest.Add(n.Now + n.Next)
 	}
 	if n.Kind == lite.NoticeAlive {
-		l.excuse(n)
+		l.excuse(n, promised)
 		return
 	}
 	if f := l.flight(uint64(n.Seq), now); f != nil {

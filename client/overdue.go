@@ -14,6 +14,8 @@ const (
 	sendWindow = time.Second
 	// A group that reaches the relay this long after it usually reaches the viewer was late upstream.
 	noticeablyLate = 50 * time.Millisecond
+	// unpunctual is more than a busy relay's timers are late by.
+	unpunctual = 150 * time.Millisecond
 	// lineGap is the longest pause in the bytes of a line that is merely slow.
 	lineGap = 500 * time.Millisecond
 )
@@ -58,9 +60,13 @@ func (s *Subscription) usualArrival() time.Time {
 	return s.lastBorn.Add(s.period + slices.Min(s.usual.last[:]))
 }
 
-// excuse takes in a sign of life, which names the relay's newest group and says since when it has had it.
-func (l *leg) excuse(n lite.Notice) {
-	switch had := l.conn.clock.latest.Add(n.Now - n.Age); {
+// excuse takes in a sign of life, which names the relay's newest group and says since when
+// it has had it. One that was written long after it was promised excuses nothing: a relay
+// that cannot run its timers cannot read its links either.
+func (l *leg) excuse(n lite.Notice, promised time.Time) {
+	written := l.conn.clock.latest.Add(n.Now)
+	switch had := written.Add(-n.Age); {
+	case !promised.IsZero() && written.Sub(promised) > unpunctual:
 	case uint64(n.Seq) < max(l.sub.next, l.floor):
 		l.excused = later(l.excused, l.promise.Add(sendWindow))
 	case had.After(l.sub.usualArrival().Add(noticeablyLate)):

@@ -126,7 +126,8 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		guesses:   guesses{byChannel: map[string][]*track{}, known: map[string]struct{}{}},
 	}
 	if opts.CPU != nil {
-		go h.watchPauses(ctx, opts.CPU)
+		h.pauses.cpu, h.pauses.used, h.pauses.at = opts.CPU, opts.CPU(), time.Now()
+		go h.watchPauses(ctx)
 	}
 	return h
 }

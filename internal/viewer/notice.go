@@ -145,6 +145,7 @@ func (s *subscription) setPulse(wait time.Duration) {
 // keepPromise speaks in place of a group. It needs no slot: it has to be on time just
 // when the slots are late.
 func (s *subscription) keepPromise() {
+	s.viewer.hub.beat()
 	s.overdue.Store(true)
 	if !s.adviseStarved() {
 		s.signOfLife()

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -18,8 +19,13 @@ const (
 // pauses notices that the machine keeps withholding the CPU. A busy relay's timers
 // run late too, but it is using its cores meanwhile, and its neighbours are likely as busy.
 type pauses struct {
+	cpu     func() time.Duration // nil if nothing measures
 	starved atomic.Bool
-	lost    time.Duration
+
+	mu   sync.Mutex
+	at   time.Time     // of the last heartbeat
+	used time.Duration // by then
+	lost time.Duration
 }
 
 // note takes the time that a heartbeat took, and the share of the cores used in it.
@@ -37,20 +43,33 @@ func (p *pauses) note(took time.Duration, share float64) bool {
 	return false
 }
 
-func (h *Hub) watchPauses(ctx context.Context, cpu func() time.Duration) {
-	used, at := cpu(), time.Now()
+func (h *Hub) watchPauses(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(heartbeat):
+			h.beat()
 		}
-		usedBefore, before := used, at
-		used, at = cpu(), time.Now()
-		took := at.Sub(before)
-		if h.pauses.note(took, (used-usedBefore).Seconds()/took.Seconds()/float64(h.cores)) {
-			h.hastenPulses()
-		}
+	}
+}
+
+// beat takes a heartbeat if one is due. Every sign of life calls it too, since on a starved
+// relay watchPauses can wait behind them for seconds.
+func (h *Hub) beat() {
+	p := &h.pauses
+	if p.cpu == nil || !p.mu.TryLock() {
+		return
+	}
+	defer p.mu.Unlock()
+	if time.Since(p.at) < heartbeat {
+		return
+	}
+	usedBefore, before := p.used, p.at
+	p.used, p.at = p.cpu(), time.Now()
+	took := p.at.Sub(before)
+	if p.note(took, (p.used-usedBefore).Seconds()/took.Seconds()/float64(h.cores)) {
+		h.hastenPulses()
 	}
 }
 

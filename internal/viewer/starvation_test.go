@@ -90,3 +90,16 @@ func TestARelayThatIsNoLongerStarvedTakesItsAdviceBack(t *testing.T) {
 		}
 	})
 }
+
+func TestSignsOfLifeNoticeAStarvationThatHoldsUpTheHeartbeat(t *testing.T) {
+	inRig(t, viewer.Options{CPU: new(hindrance).cpu}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		c.watchWithNotices(lite.Terms{})
+		play(sink, 0, 2)
+		r.hub.StopHeartbeat()
+		sleep(period + 600*time.Millisecond)
+		if got := c.advice(); len(got) == 0 || got[0].Kind != lite.NoticeMove {
+			r.Errorf("got %+v", got)
+		}
+	})
+}
