@@ -19,8 +19,22 @@ export interface Whole {
   born: number;
 }
 
+/** The relay lives, although no group has come. Times are on our clock. */
+export interface SignOfLife {
+  /** Its newest whole group, and since when it has had that. */
+  newest: number;
+  since: number;
+  /** How long after its promise it wrote this. */
+  late: number;
+  /** When it will speak again. */
+  promised: number;
+}
+
 export interface Listener {
   group: (group: Whole) => void;
+  alive: (sign: SignOfLife) => void;
+  /** The relay gave up a group that it had begun. */
+  reset: () => void;
   /** The last call. `code` is the relay's, if it gave one. */
   over: (code: number | undefined, detail: string) => void;
 }
@@ -29,8 +43,10 @@ export interface Listener {
 export interface Feed {
   /** Whether the relay is silent, has not found the track, or has asked its viewers to move. */
   readonly troubled: boolean;
-  /** Whether the relay has ever spoken on this connection. */
-  readonly connected: boolean;
+  /** Whether the relay has spoken since the feed was opened. */
+  readonly answered: boolean;
+  /** When the connection last brought a frame, of any track. */
+  readonly frameAt: number;
   /** No call reaches the listener afterwards. */
   close(): void;
 }

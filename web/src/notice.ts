@@ -4,9 +4,9 @@ import * as Moq from "@moq/net";
 export const noticePath = ".hitless";
 export const noticeTrack = "notices";
 
-export const Kind = { clock: 0, group: 1, move: 4, signal: 5, stay: 6 } as const;
+export const Kind = { clock: 0, group: 1, alive: 3, move: 4, signal: 5, stay: 6 } as const;
 
-export const Code = { unauthorized: 6, renumbered: 65, tooLong: 66, overloaded: 67, cutOff: 72, ended: 73 } as const;
+export const Code = { unauthorized: 6, renumbered: 65, tooLong: 66, overloaded: 67, cutOff: 72, ended: 73, spare: 74 } as const;
 
 /** Times are in milliseconds, and `now` is on the relay's clock. */
 export interface Notice {

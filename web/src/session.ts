@@ -1,7 +1,7 @@
 import * as Moq from "@moq/net";
 import { type Clock, RelayClock } from "./clock.ts";
 import type { Feed, Listener, Request } from "./feed.ts";
-import { Kind, type Notice, noticePath, noticeTrack, parseNotice } from "./notice.ts";
+import { Code, Kind, type Notice, noticePath, noticeTrack, parseNotice } from "./notice.ts";
 import { Subscription } from "./subscription.ts";
 
 /** How long past its promise a relay may say nothing. */
@@ -18,6 +18,9 @@ export type Connect = (signal: AbortSignal) => Promise<Moq.Connection.Establishe
 
 /** One connection to one relay, shared by the tracks watched there. */
 export class Session {
+  /** Its last group came with the advice to keep a spare. */
+  crowded = false;
+
   readonly #now: Clock;
   readonly #relayClock = new RelayClock();
   readonly #abort = new AbortController();
@@ -27,7 +30,11 @@ export class Session {
   #notices: Moq.Track.Subscriber | undefined;
   #question: { id: number; at: number; answered: boolean };
   #heardAt: number;
+  #noticesRead = 0;
+  #frameAt = -Infinity;
   #idleSince = Infinity;
+  /** The relay knows it for a spare. */
+  #expendable = false;
   #draining = false;
 
   constructor(connect: Connect, now: Clock) {
@@ -41,24 +48,35 @@ export class Session {
     return this.#abort.signal.aborted;
   }
 
+  get healthy(): boolean {
+    return !this.closed && !this.#failing();
+  }
+
   /** Notices name a track and not a subscription, so a session takes each track once. */
   has(channel: string, track: string): boolean {
     return this.#find(channel, track) !== undefined;
   }
 
   open(request: Request, listener: Listener): Feed {
-    const subscription = new Subscription(request, listener, () => (this.#heardAt = this.#now()));
+    const subscription = new Subscription(request, listener, () => (this.#heardAt = this.#frameAt = this.#now()));
     this.#subscriptions.add(subscription);
     this.#idleSince = Infinity;
-    if (this.#connection) this.#start(subscription, this.#connection);
+    if (this.#connection) {
+      this.askClock(); // The answer shows life sooner than a track that the relay has to fetch.
+      this.#start(subscription, this.#connection);
+    }
+    const readBefore = this.#noticesRead;
     const troubled = (): boolean => subscription.cutOff || this.#now() > subscription.answerBy || this.#failing();
-    const connected = (): boolean => this.#connection !== undefined;
+    const [answered, frameAt] = [(): boolean => this.#noticesRead > readBefore, (): number => this.#frameAt];
     return {
       get troubled() {
         return troubled();
       },
-      get connected() {
-        return connected();
+      get answered() {
+        return answered();
+      },
+      get frameAt() {
+        return frameAt();
       },
       close: () => {
         const failing = this.#failing();
@@ -75,9 +93,15 @@ export class Session {
     this.#abort.abort();
   }
 
-  tick(): void {
+  /** A `spare` stays open without tracks, if the relay is well and would close it to make room for a viewer. */
+  tick(spare: boolean): void {
+    const idle = this.#subscriptions.size === 0;
+    if (idle && spare) {
+      this.#idleSince = this.#now();
+      if (this.#connection && (!this.#expendable || this.#failing())) this.close();
+    }
     if (this.#now() - this.#idleSince > linger) this.close();
-    const every = this.#promised() === Infinity ? askEvery.idle : askEvery.promised;
+    const every = this.#promised() === Infinity && !(idle && spare) ? askEvery.idle : askEvery.promised;
     if (this.#now() - this.#question.at > every) this.askClock();
   }
 
@@ -134,6 +158,8 @@ export class Session {
 
   #take(notice: Notice): void {
     const now = (this.#heardAt = this.#now());
+    if (this.#noticesRead++ === 0) this.#expendable = notice.code === Code.spare;
+    if (notice.kind === Kind.group) this.crowded = notice.code === Code.spare;
     if (notice.kind === Kind.clock && notice.sequence === this.#question.id) {
       this.#question.answered = true;
       this.#relayClock.answered(this.#question.at, notice.now);

@@ -32,6 +32,8 @@ export class Subscription {
   /** In the order sent. A group waits for those before it, which QUIC may finish later. */
   #arrivals: Arrival[] = [];
   readonly #vouched = new Map<number, { frames: number; source: string; born: number }>();
+  /** `promised`, on the relay's clock. */
+  #promisedThere = Infinity;
   #signal: Notice | undefined;
   readonly #explained = Promise.withResolvers<undefined>();
 
@@ -69,6 +71,10 @@ export class Subscription {
     }
     if (notice.kind === Kind.move) this.cutOff = true;
     if (notice.kind === Kind.stay) this.cutOff = false;
+    if (notice.kind === Kind.alive) {
+      this.#listener?.alive({ newest: notice.sequence, since: written - notice.age, late: notice.now - this.#promisedThere, promised: this.promised });
+    }
+    if (notice.next > 0) this.#promisedThere = notice.now + notice.next;
     if (notice.kind !== Kind.group) return;
     this.cutOff = false;
     this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: written - notice.age });
@@ -102,6 +108,7 @@ export class Subscription {
     } catch {
       // The relay reset it, so it is skipped whole.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
+      this.#listener?.reset();
     }
     this.#release();
   }

@@ -1,8 +1,7 @@
 import * as Moq from "@moq/net";
 import { WebSocketStream } from "@moq/web-socket-stream";
 import { wakefulClock } from "./clock.ts";
-import type { Feed, Listener, Request } from "./feed.ts";
-import { Session } from "./session.ts";
+import { Pool } from "./pool.ts";
 import { type Surroundings, type Watch, Watcher, type WatchOptions } from "./watch.ts";
 
 export interface ViewerOptions {
@@ -23,12 +22,10 @@ const webSocketDelay = 150;
 
 /** Watches tracks through whichever of a list of relays works. Tracks at one relay share a connection. */
 export class Viewer {
-  readonly #options: ViewerOptions;
-  readonly #world: Surroundings;
-  #sessions: { relay: URL; session: Session }[] = [];
+  readonly #now = wakefulClock();
+  readonly #pool: Pool;
   #watchers: Watcher[] = [];
   #timer: ReturnType<typeof setInterval> | undefined;
-  #working: URL | undefined;
   #tickedAt = 0;
   #waking = false;
 
@@ -40,20 +37,25 @@ export class Viewer {
     }
     // Chromium 156's own can crash the tab when its connection breaks. @moq/net takes whichever is global.
     if ("WebSocketStream" in globalThis) Object.assign(globalThis, { WebSocketStream });
-    this.#options = options;
-    this.#world = {
-      relays: options.inOrder ? relays : shuffled(relays),
-      now: wakefulClock(),
-      open: (relay, request, listener) => this.#open(relay, request, listener),
-      doubtClock: (relay) => this.#sessions.forEach((entry) => entry.relay === relay && entry.session.askClock()),
+    const { webtransport, websocket } = options.connect ?? {};
+    const dial = (url: URL, signal: AbortSignal): Promise<Moq.Connection.Established> => {
+      const delay = url.protocol.startsWith("ws") ? 0 : webSocketDelay;
+      return Moq.Connection.connect(url, { webtransport, websocket: { delay, ...websocket }, signal });
     };
+    this.#pool = new Pool(options.inOrder ? relays : shuffled(relays), dial, this.#now);
   }
 
   /** Starts watching a track, from its newest whole group. */
   watch(channel: string, track: string, options: WatchOptions = {}): Watch {
-    // A new track starts where the last group came from, not at a relay that has since died.
-    const relays = this.#world.relays.toSorted((a, b) => Number(b === this.#working) - Number(a === this.#working));
-    const watcher = new Watcher({ ...this.#world, relays }, Moq.Path.from(channel), track, options);
+    const pool = this.#pool;
+    const world: Surroundings = {
+      relays: pool.order,
+      now: this.#now,
+      open: (relay, request, listener) => pool.open(relay, request, listener),
+      askClock: (relay) => pool.askClock(relay),
+      spare: () => pool.spare,
+    };
+    const watcher = new Watcher(world, Moq.Path.from(channel), track, options);
     this.#watchers.push(watcher);
     this.#timer ??= setInterval(() => this.#tick(), tickEvery);
     return watcher;
@@ -62,44 +64,23 @@ export class Viewer {
   /** Closes every watch and every connection. */
   close(): void {
     for (const watcher of this.#watchers) watcher.close();
-    for (const { session } of this.#sessions) session.close();
+    this.#pool.close();
   }
 
   #tick(): void {
     // A page that was frozen gets one tick to read its sockets before it judges a relay silent.
-    const now = this.#world.now();
+    const now = this.#now();
     this.#waking = !this.#waking && now - this.#tickedAt > 4 * tickEvery;
     this.#tickedAt = now;
     if (this.#waking) return;
 
-    this.#sessions = this.#sessions.filter(({ session }) => !session.closed);
     this.#watchers = this.#watchers.filter(({ closed }) => !closed);
-    for (const { session } of this.#sessions) session.tick();
+    this.#pool.tick();
     for (const watcher of this.#watchers) watcher.tick();
-    if (this.#watchers.length + this.#sessions.length === 0) {
+    if (this.#watchers.length === 0 && this.#pool.empty) {
       clearInterval(this.#timer);
       this.#timer = undefined;
     }
-  }
-
-  #open(relay: URL, request: Request, listener: Listener): Feed {
-    let session = this.#sessions.find(
-      (entry) => entry.relay === relay && !entry.session.closed && !entry.session.has(request.channel, request.track),
-    )?.session;
-    if (!session) {
-      const { webtransport, websocket } = this.#options.connect ?? {};
-      const delay = relay.protocol.startsWith("ws") ? 0 : webSocketDelay;
-      const props = { webtransport, websocket: { delay, ...websocket } };
-      session = new Session((signal) => Moq.Connection.connect(relay, { ...props, signal }), this.#world.now);
-      this.#sessions.push({ relay, session });
-    }
-    return session.open(request, {
-      ...listener,
-      group: (group) => {
-        this.#working = relay;
-        listener.group(group);
-      },
-    });
   }
 }
 

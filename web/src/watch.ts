@@ -3,6 +3,7 @@ import type { Event, Frame, Signal } from "./event.ts";
 import type { Feed, OpenFeed, Whole } from "./feed.ts";
 import { Inbox } from "./inbox.ts";
 import { Code } from "./notice.ts";
+import { Rhythm } from "./rhythm.ts";
 
 export interface WatchOptions {
   /** The oldest that a delivered group may be, in milliseconds from its first frame. 4,000 by default; at most 30,000. */
@@ -25,8 +26,10 @@ export interface Surroundings {
   relays: URL[];
   open: OpenFeed;
   now: Clock;
-  /** Called when a group arrives too old, which may be the fault of our estimate of the relay's clock. */
-  doubtClock(relay: URL): void;
+  /** Has the relay asked for its clock. One that doesn't answer is soon in trouble. */
+  askClock(relay: URL): void;
+  /** The relay to which an idle connection is open, if any. */
+  spare(): URL | undefined;
 }
 
 const defaultBudget = 4000;
@@ -40,6 +43,8 @@ const unavailableAfter = 8000;
 const frozenAfter = 2500;
 /** A relay reports a channel without a source within this time. */
 const settledAfter = 7000;
+/** The longest pause between the frames of a line that is merely slow. */
+const lineGap = 500;
 const maxFeeds = 3;
 /** When a relay that was playing goes silent, the next may share its fault, and gets this long to answer before a third is tried too. */
 const urgentPatience = 300;
@@ -63,6 +68,8 @@ interface Attempt {
   feed: Feed;
   /** When it was opened, or last brought a fresh group. */
   fedAt: number;
+  /** Until when a late group is not the relay's doing. One that has brought none yet has no limit to keep. */
+  excused: number;
 }
 
 /**
@@ -83,8 +90,10 @@ export class Watcher implements Watch {
   #tries = 0;
   #refusals = 0;
   #nextTry = -Infinity;
-  /** The time between the last two groups; until there are two, the usual one. */
-  #period = 2000;
+  readonly #rhythm = new Rhythm();
+  /** Since the last group, a relay has sat on the next; and the relay has been asked whether it lives. */
+  #overdue = false;
+  #checkedUp = false;
   #last: Whole | undefined;
   #fedAt: number;
   #tickedAt: number;
@@ -131,18 +140,30 @@ export class Watcher implements Watch {
     this.#tickedAt = now;
     const expecting = this.#kind === "media" || (this.#kind === "state" && !this.#last);
     const attempts = [...this.#attempts.values()];
+    this.#overdue ||= attempts.some((attempt) => this.#withholds(attempt, now));
     const urgent = this.#last !== undefined && attempts.length === 2 && attempts[0]?.feed.troubled === true;
-    const hopeful = attempts.filter(
-      ({ feed, fedAt }) =>
-        !feed.troubled && !(expecting && now - fedAt > starvedAfter) && !(urgent && !feed.connected && now - fedAt >= urgentPatience),
-    );
+    const hopeful = attempts.filter((attempt) => {
+      const { feed, fedAt } = attempt;
+      if (feed.troubled || this.#withholds(attempt, now)) return false;
+      return !(expecting && now - fedAt > starvedAfter) && !(urgent && !feed.answered && now - fedAt >= urgentPatience);
+    });
+    if (this.#kind === "media" && !this.#checkedUp && now >= this.#rhythm.checkUp(this.#request.budget)) {
+      this.#checkedUp = true;
+      for (const relay of this.#attempts.keys()) this.#world.askClock(relay);
+    }
     // Where silence is normal, a feed that has outlasted the relay's wait for a source is proof enough.
     if (!expecting && hopeful.some(({ fedAt }) => now - fedAt > settledAfter)) this.#fedAt = now;
     if (now - this.#fedAt > unavailableAfter && !this.#unavailable) {
       this.#unavailable = true;
+      this.#rhythm.interrupt();
       this.#inbox.push({ type: "unavailable", detail: this.#lastFailure });
     }
     if (hopeful.length === 0 && now >= this.#nextTry) this.#tryAnother(now);
+  }
+
+  /** Whether a relay is sitting on a group. A second copy would only make a slow line slower. */
+  #withholds({ feed, excused }: Attempt, now: number): boolean {
+    return this.#kind === "media" && now > Math.max(this.#rhythm.limit, excused, feed.frameAt + lineGap);
   }
 
   #tryAnother(now: number): void {
@@ -152,12 +173,13 @@ export class Watcher implements Watch {
       if (this.#kind === "media" && now - fedAt > unavailableAfter) this.#drop(relay);
     }
     const ring = [...relays.slice(this.#turn), ...relays.slice(0, this.#turn)];
-    const relay = ring.find((candidate) => !this.#attempts.has(candidate));
+    const ready = this.#last && this.#tries === 0 ? this.#world.spare() : undefined;
+    const relay = (ready ? [ready, ...ring] : ring).find((candidate) => !this.#attempts.has(candidate));
     if (!relay) return;
 
     // The oldest feed is the one that worked, and may again.
-    const [, spare] = this.#attempts.keys();
-    if (spare && this.#attempts.size >= maxFeeds) this.#drop(spare);
+    const [, second] = this.#attempts.keys();
+    if (second && this.#attempts.size >= maxFeeds) this.#drop(second);
     this.#turn = relays.indexOf(relay) + 1;
     this.#nextTry = now + pauseAfter(this.#tries++, pauses);
 
@@ -165,9 +187,17 @@ export class Watcher implements Watch {
     const start = this.#last && this.#kind !== "state" && !this.#unavailable ? this.#last.sequence + 1 : undefined;
     const feed = this.#world.open(relay, { ...this.#request, start }, {
       group: (group) => this.#group(relay, group),
+      alive: (sign) => this.#excuse(relay, this.#rhythm.excuse(sign)),
+      // Its source failed, or the line is slow.
+      reset: () => this.#excuse(relay, this.#world.now() + this.#rhythm.period),
       over: (code, detail) => this.#over(relay, code, detail),
     });
-    this.#attempts.set(relay, { feed, fedAt: now });
+    this.#attempts.set(relay, { feed, fedAt: now, excused: Infinity });
+  }
+
+  #excuse(relay: URL, until: number): void {
+    const attempt = this.#attempts.get(relay);
+    if (attempt) attempt.excused = Math.max(attempt.excused, until);
   }
 
   #group(relay: URL, group: Whole): void {
@@ -175,11 +205,11 @@ export class Watcher implements Watch {
     if (!attempt) return;
     if (!this.#inbox.isFresh(group)) {
       this.#lastFailure = `groups from ${relay.host} arrive older than the budget`;
-      this.#world.doubtClock(relay);
+      this.#world.askClock(relay); // Our estimate of its clock may be at fault.
       return;
     }
     const last = this.#last;
-    attempt.fedAt = this.#world.now();
+    attempt.fedAt = attempt.excused = this.#world.now();
     if (this.#kind === "state") this.#fedAt = attempt.fedAt;
     if (this.#kind === "state") {
       // Each relay numbers a state track for itself, so only the content tells what is new.
@@ -188,7 +218,7 @@ export class Watcher implements Watch {
       }
     } else if (!last || group.sequence > last.sequence) {
       this.#deliver(relay, group);
-    } else if ((last.sequence + 1 - group.sequence) * this.#period > renumberedBeyond) {
+    } else if ((last.sequence + 1 - group.sequence) * this.#rhythm.period > renumberedBeyond) {
       this.#finish("renumbered", `group ${group.sequence} came after group ${last.sequence}`);
     } else if (group.sequence < last.sequence) {
       return; // This relay is behind, and has proved nothing yet.
@@ -202,7 +232,8 @@ export class Watcher implements Watch {
   }
 
   #deliver(relay: URL, group: Whole): void {
-    if (this.#last?.sequence === group.sequence - 1 && !this.#unavailable) this.#period = group.born - this.#last.born;
+    this.#rhythm.note(group, this.#world.now(), this.#overdue);
+    this.#overdue = this.#checkedUp = false;
     this.#last = group;
     this.#fedAt = this.#world.now();
     this.#unavailable = this.#excused = false;

@@ -1,57 +1,25 @@
-// A session against an in-memory relay made of @moq/net's own producers.
+// A session against an in-memory relay.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import * as Moq from "@moq/net";
 import type { Whole } from "../src/feed.ts";
-import { Code, Kind, type Notice, noticePath, noticeTrack, parseNotice } from "../src/notice.ts";
+import { Code, Kind, parseNotice } from "../src/notice.ts";
 import { Session } from "../src/session.ts";
-
-const blank: Notice = { kind: 0, now: 0, path: "", track: "", next: 0, sequence: 0, age: 0, frames: 0, code: 0, text: "" };
-
-function encode(n: Notice): Uint8Array {
-  const integer = (value: number) => [...Moq.Varint.encode(value)];
-  const string = (text: string) => [...integer(Buffer.byteLength(text)), ...Buffer.from(text)];
-  return Uint8Array.from([
-    [n.kind], integer(n.now * 1000), string(n.path), string(n.track), integer(n.next * 1000),
-    integer(n.sequence), integer(n.age * 1000), integer(n.frames), integer(n.code), string(n.text),
-  ].flat());
-}
-
-/** The relay's clock is 1,000,000 ms ahead of the viewer's. */
-const ahead = 1_000_000;
+import { ahead, blank, encode, fakeRelay } from "./relay.ts";
 
 async function scene(t: TestContext) {
-  const [control, channel] = [new Moq.Broadcast.Producer(), new Moq.Broadcast.Producer()];
-  const [notices, video] = [control.createTrack(noticeTrack).appendGroup(), channel.createTrack("video")];
-  const connection = {
-    consume: (path: string) => (path === noticePath ? control : channel).consume(),
-    close: () => undefined,
-    closed: new Promise(() => undefined),
-  } as unknown as Moq.Connection.Established;
-
   const state = { now: 0, groups: [] as Whole[], over: [] as (number | undefined)[] };
-  const session = new Session(() => Promise.resolve(connection), () => state.now);
+  const relay = fakeRelay(() => state.now);
+  const session = new Session(() => Promise.resolve(relay.connection), () => state.now);
   const feed = session.open({ channel: "news", track: "video", budget: 4000, start: undefined }, {
     group: (group) => state.groups.push(group),
+    alive: () => undefined,
+    reset: () => undefined,
     over: (code) => state.over.push(code),
   });
   t.after(() => session.close());
-
-  const say = async (notice: Partial<Notice>) => {
-    const payload = encode({ ...blank, path: "news", track: "video", now: ahead + state.now, ...notice });
-    notices.writeFrame({ payload, timestamp: Moq.Time.Timestamp.now() });
-    await settle();
-  };
-  const begin = (sequence: number, frames: number) => {
-    const group = new Moq.Group.Producer(sequence);
-    video.writeGroup(group);
-    for (let i = 0; i < frames; i++) group.writeString("frame");
-    return group;
-  };
-  await say({ kind: Kind.clock, path: "" });
-  await say({ kind: Kind.clock, path: "", sequence: 1 });
-  return { state, feed, video, notices, say, begin };
+  await relay.greet(0);
+  return { state, feed, ...relay };
 }
 
 test("a group that a dead connection cut short is not delivered, and is no ending", async (t) => {

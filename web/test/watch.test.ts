@@ -8,7 +8,8 @@ import { Watcher, type WatchOptions } from "../src/watch.ts";
 
 class FakeFeed {
   troubled = false;
-  connected = true;
+  answered = true;
+  frameAt = -Infinity;
   closed = false;
   readonly relay: string;
   readonly request: Request;
@@ -28,6 +29,9 @@ class FakeFeed {
 class Scene {
   now = 0;
   readonly feeds: FakeFeed[] = [];
+  /** When a relay was asked for its clock. */
+  readonly asked: number[] = [];
+  spare: string | undefined;
   readonly watcher: Watcher;
 
   constructor(relays: string, options: WatchOptions = {}) {
@@ -37,7 +41,8 @@ class Scene {
       return feed;
     };
     const urls = relays.split(" ").map((name) => new URL(`ws://${name}`));
-    this.watcher = new Watcher({ relays: urls, open, now: () => this.now, doubtClock: () => undefined }, "news", "video", options);
+    const [askClock, spare] = [() => this.asked.push(this.now), () => urls.find(({ host }) => host === this.spare)];
+    this.watcher = new Watcher({ relays: urls, open, now: () => this.now, askClock, spare }, "news", "video", options);
   }
 
   get open(): string {
@@ -60,6 +65,13 @@ class Scene {
       this.now += 50;
       this.watcher.tick();
     }
+  }
+
+  /** Sends two groups on time, so that the next, group 9, is due 2 s later. */
+  settle(relay: string): void {
+    this.send(relay, 7);
+    this.wait(2000);
+    this.send(relay, 8);
   }
 
   /** Closes the watch, and returns what was waiting for the application. */
@@ -99,11 +111,80 @@ test("after a silence, a relay that does not answer either holds the viewer for 
   scene.send("x", 7);
   scene.feed("x").troubled = true;
   scene.wait(50);
-  scene.feed("y").connected = false;
+  scene.feed("y").answered = false;
   scene.wait(250);
   assert.equal(scene.open, "x y");
   scene.wait(50);
   assert.equal(scene.open, "x y z");
+});
+
+test("a move goes to the spare first", () => {
+  const scene = new Scene("x y z");
+  scene.send("x", 7);
+  scene.spare = "z";
+  scene.feed("x").listener.over(undefined, "lost");
+  assert.equal(scene.open, "z");
+});
+
+test("a relay that has the group and only makes promises is left in time", () => {
+  const scene = new Scene("x y z");
+  scene.settle("x");
+  scene.wait(2100);
+  scene.feed("x").listener.alive({ newest: 9, since: scene.now - 100, late: 0, promised: scene.now + 2000 });
+  scene.wait(500);
+  assert.equal(scene.open, "x");
+  scene.wait(50);
+  assert.equal(scene.open, "x y");
+  scene.wait(1000);
+  assert.equal(scene.open, "x y");
+});
+
+test("a relay that lacks the group, and is late in saying so, is left in time", () => {
+  const scene = new Scene("x y");
+  scene.settle("x");
+  scene.wait(2400);
+  scene.feed("x").listener.alive({ newest: 8, since: 0, late: 300, promised: scene.now + 200 });
+  scene.wait(250);
+  assert.equal(scene.open, "x y");
+});
+
+const excuses: Record<string, (scene: Scene, feed: FakeFeed) => void> = {
+  "lacks the group": ({ now }, { listener }) => listener.alive({ newest: 8, since: 0, late: 0, promised: now + 200 }),
+  "has only just got it": ({ now }, { listener }) => listener.alive({ newest: 9, since: now, late: 0, promised: now + 2000 }),
+  "is sending it down a slow line": ({ now }, feed) => (feed.frameAt = now),
+  "had to reset it": (_, { listener }) => listener.reset(),
+};
+for (const [why, excuse] of Object.entries(excuses)) {
+  test(`a relay that ${why} is not left`, () => {
+    const scene = new Scene("x y");
+    scene.settle("x");
+    scene.wait(2400);
+    for (let i = 0; i < 10; i++) {
+      excuse(scene, scene.feed("x"));
+      scene.wait(200);
+    }
+    assert.equal(scene.open, "x");
+  });
+}
+
+test("a mesh that is late everywhere costs one try", () => {
+  const scene = new Scene("x y z");
+  scene.settle("x");
+  scene.wait(900);
+  for (let sequence = 9; sequence < 20; sequence++) {
+    scene.wait(2000);
+    scene.send("x", sequence, { age: 2900 });
+  }
+  assert.equal(scene.feeds.length, 2);
+});
+
+test("only a tight budget asks the relay for a sign of life, once a group", () => {
+  for (const [budget, want] of [[3000, [1150, 3150]], [3500, []]] as const) {
+    const scene = new Scene("x y", { budget });
+    scene.settle("x");
+    scene.wait(2000);
+    assert.deepEqual(scene.asked, want);
+  }
 });
 
 test("a draining relay is left once another has caught up, without a duplicate", async () => {

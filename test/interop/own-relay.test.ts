@@ -1,0 +1,81 @@
+// The browser library in Chromium, when its relay fails in the ways that are hardest to notice.
+// Synthetic group n covers seconds 2n to 2n+2 of Unix time.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { startBrowser, transports } from "./harness/browser.ts";
+import { type Mesh, startMesh, untilRoutes } from "./harness/mesh.ts";
+import { hitless, start, until, within } from "./harness/process.ts";
+import type { Line } from "./peers/library.ts";
+
+const channel = "news/one";
+const groupMs = 2000;
+
+/**
+ * Has a page on each transport play from the first edge, applies a fault just after a group, and checks that playback
+ * resumes elsewhere within 3 s with nothing skipped. It returns the most that a group came later than a page's earliest.
+ */
+async function playThrough(t: TestContext, budget: number, fault: (mesh: Mesh) => void): Promise<number> {
+  const open = await startBrowser(t, ["test/interop/pages/library.ts"]);
+  const mesh = await startMesh(t);
+  start(t, "source", hitless, ["publish", "--relay", `ws://${mesh.ingressA.listen}`, "--source", "a", "--synthetic", channel]);
+  await untilRoutes(mesh.edge, channel, 1);
+  start(t, "other-viewer", hitless, ["watch", "--relay", `ws://${mesh.edge.listen}`, channel]).stdout.resume();
+  const relays = [mesh.edge, mesh.edge2, mesh.ingressA].map(({ listen }) => `http://${listen}`).join("+");
+
+  const pages = await Promise.all(transports.map(async (name) => {
+    const page = await open(name, `test/interop/pages/library.html?channel=${channel}&budget=${budget}&relays=${relays}`, name);
+    const read = async (): Promise<Line[]> => {
+      const items = await within("the page to answer", page.locator("li").allTextContents());
+      return items.map((item) => JSON.parse(item) as Line);
+    };
+    await until(`${name} to play from the first edge`, async () => {
+      const lines = await read();
+      // A page that was slow to start has asked several relays, and kept the quickest.
+      if (lines.some(({ relay }) => relay !== mesh.edge.listen)) await page.reload();
+      else return lines.length >= 2;
+      return false;
+    });
+    return { name, read };
+  }));
+
+  await sleep(groupMs - ((Date.now() - groupMs / 8) % groupMs));
+  const struck = Date.now();
+  fault(mesh);
+  const inFlight = Math.floor(struck / groupMs);
+  return Math.max(...await Promise.all(pages.map(async ({ name, read }) => {
+    await until(`${name} to move`, async () => (await read()).some(({ sequence, relay }) => sequence > inFlight && relay !== mesh.edge.listen));
+    const lines = (await read()).slice(1); // A joiner's first group is an old one.
+    const ages = lines.map(({ at, sequence }) => at - sequence * groupMs);
+    t.diagnostic(`${name}: ages ${ages.join(" ")} ms`);
+    assert.deepEqual(lines.map(({ sequence }) => sequence), lines.map((_, i) => (lines[0]?.sequence ?? 0) + i));
+    const resumed = (lines.find(({ sequence }) => sequence >= inFlight)?.at ?? Infinity) - struck;
+    assert.ok(resumed <= 3000, `${name} resumed after ${resumed} ms`);
+    return Math.max(...ages) - Math.min(...ages);
+  })));
+}
+
+function pauseBothEdges({ edge, edge2 }: Mesh): void {
+  for (const { process } of [edge, edge2]) process.kill("SIGSTOP");
+}
+
+test("a page keeps its margin when its relay and the next are both paused", async (t) => {
+  const late = await playThrough(t, 4000, pauseBothEdges);
+  assert.ok(late <= 1000, `a group came ${late} ms later than the earliest`);
+});
+
+test("a page with a tight budget notices that in time to lose nothing", async (t) => {
+  await playThrough(t, 2750, pauseBothEdges);
+});
+
+test("a page leaves a relay that runs 8 ms in every 500", async (t) => {
+  await playThrough(t, 4000, ({ edge }) => {
+    void (async () => {
+      while (edge.process.kill("SIGSTOP")) {
+        await sleep(492);
+        edge.process.kill("SIGCONT");
+        await sleep(8);
+      }
+    })();
+  });
+});
