@@ -112,7 +112,9 @@ func (c *conn) fail(err error, now time.Time) {
 		return
 	}
 	if c != c.w.spare || len(c.legs) > 0 { // no room for a spare says nothing of room for a move
-		c.w.cfg.Logger.Warn("lost a relay", "relay", withoutQuery(c.relay), "error", err)
+		if c.w.roster.news(c.relay, c.dialled, now) {
+			c.w.cfg.Logger.Warn("lost a relay, or cannot reach it", "relay", withoutQuery(c.relay), "error", err)
+		}
 		c.blame(err, c.dialled, now)
 	}
 	for _, l := range slices.Clone(c.legs) {

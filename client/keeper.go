@@ -112,7 +112,7 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 		return
 	}
 	refused := rejected(err) // only the relay can say so; a timeout is never final
-	if k.roster.backoff[u.relay].failures%30 == 0 || now.Sub(u.dialled) > stableAfter {
+	if k.roster.news(u.relay, u.dialled, now) {
 		k.p.cfg.Logger.Warn("lost a relay, or cannot reach it; still trying", "relay", withoutQuery(u.relay), "error", err)
 	}
 	k.roster.failed(u.relay, u.dialled, now, refused || turnedAway(err))

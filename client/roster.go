@@ -87,6 +87,12 @@ func (r *roster) take(now time.Time, skip func(relay string) bool) (string, time
 	return "", again
 }
 
+// news reports whether a failure, of which failed has not been told yet, is worth a line in the log.
+func (r *roster) news(relay string, since, now time.Time) bool {
+	const repeatEvery = 30
+	return r.backoff[relay].failures%repeatEvery == 0 || now.Sub(since) > stableAfter
+}
+
 // failed backs off from a relay whose connection, dialled at since, is over.
 func (r *roster) failed(relay string, since, now time.Time, refused bool) {
 	b := r.backoff[relay]

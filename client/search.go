@@ -215,8 +215,12 @@ func (s *Subscription) seek(now time.Time) time.Time {
 		connected = connected || !l.answered.IsZero() && !l.conn.silent
 		if l.doubted() {
 			if !s.searching {
-				s.w.cfg.Logger.Info("trying other relays", "channel", s.channel, "track", s.track,
-					"relay", withoutQuery(l.conn.relay), "silent", l.conn.silent, "draining", l.conn.draining, "cut_off", !l.cutOff.IsZero(), "overdue", l.withholds)
+				what := "trying other relays"
+				if len(s.w.roster.queue) == 1 {
+					what = "waiting for the relay"
+				}
+				s.w.cfg.Logger.Info(what, "channel", s.channel, "track", s.track,
+					"relay", withoutQuery(l.conn.relay), "silent", l.conn.silent, "draining", l.conn.draining, "no_path_to_a_source", !l.cutOff.IsZero(), "overdue", l.withholds)
 				s.searching, s.tries, s.lastTry = true, 0, now
 				if l.withholds {
 					s.lastTry = time.Time{} // no time is left to spread viewers over
