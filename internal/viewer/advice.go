@@ -15,6 +15,8 @@ const (
 	stateAdviceDelay = time.Second
 	// starvedInterval spaces a starved relay's advice, which takes CPU from the groups.
 	starvedInterval = time.Second
+	// starvedWrite is how long a starved relay may take over sending a group before it advises a move.
+	starvedWrite = 300 * time.Millisecond
 )
 
 // advice is what a subscription has made of its track's being cut off.
@@ -65,6 +67,15 @@ func (s *subscription) adviseStarved() bool {
 		return false
 	}
 	return true
+}
+
+// watchWrite sends the viewer away if a starved relay is slow to send it a group, which
+// the viewer would take for its own line's doing. Call done when the write is over.
+func (s *subscription) watchWrite() (done func() bool) {
+	if !s.viewer.hub.pauses.starved.Load() {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(starvedWrite, func() { s.adviseStarved() }).Stop
 }
 
 func (s *subscription) adviceTime(v *view, now time.Time) time.Time {

@@ -200,6 +200,7 @@ func (s *subscription) sendWhole(g *media.Group, due time.Time) {
 	fresh, began := c.stream == nil, time.Now()
 	s.viewer.Session.Hold() // the notice rides in the group's first write
 	defer s.viewer.Session.Flush()
+	defer s.watchWrite()()
 	s.markFirst(g.Seq)
 	how := finishConfirmed
 	if s.track.isState || s.trustsLine(g) || s.spendCredit(g) {

@@ -103,3 +103,24 @@ func TestSignsOfLifeNoticeAStarvationThatHoldsUpTheHeartbeat(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedRelaySendsAwayAViewerWhoseGroupOnlyTrickles(t *testing.T) {
+	h := &hindrance{length: 180 * time.Millisecond}
+	inRig(t, viewer.Options{CPU: h.cpu}, func(r *rig) {
+		sink, quick, slow := r.sink("video"), r.connect(0, false), r.connect(2, false)
+		quick.watchWithNotices(lite.Terms{})
+		slow.watchWithNotices(lite.Terms{})
+		play(sink, 0, 2)
+		sleep(period / 2)
+		if got := slow.advice(); len(got) > 0 {
+			r.Errorf("before the relay was starved: %+v", got)
+		}
+		h.pauses.Store(12)
+		sleep(period / 2)
+		sink.Deliver(&media.Group{Seq: 3, Born: time.Now().Add(-period), Frames: slices.Repeat([]media.Frame{frame}, 4), Size: 4 * len(frame)})
+		sleep(400 * time.Millisecond)
+		if got := slow.advice(); len(got) != 1 || got[0].Kind != lite.NoticeMove || len(quick.advice()) > 0 {
+			r.Errorf("got %+v, and on a quick line %+v", got, quick.advice())
+		}
+	})
+}

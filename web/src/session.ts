@@ -66,7 +66,7 @@ export class Session {
       this.#start(subscription, this.#connection);
     }
     const readBefore = this.#noticesRead;
-    const troubled = (): boolean => subscription.cutOff || this.#now() > subscription.answerBy || this.#failing();
+    const troubled = (): boolean => subscription.advised !== undefined || this.#now() > subscription.answerBy || this.#failing();
     const [answered, frameAt] = [(): boolean => this.#noticesRead > readBefore, (): number => this.#frameAt];
     return {
       get troubled() {

@@ -19,8 +19,8 @@ interface Arrival {
  */
 export class Subscription {
   readonly request: Request;
-  /** The relay has lost its paths to this track's sources. */
-  cutOff = false;
+  /** When the relay advised a move, as it has lost its paths to the sources or is starved; until it takes that back. */
+  advised: number | undefined;
   /** When the relay promised to speak of this track again, on our clock. */
   promised = Infinity;
   /** When the relay should first have spoken of this track, until it has. */
@@ -69,14 +69,13 @@ export class Subscription {
       this.#signal = notice;
       this.#explained.resolve(undefined);
     }
-    if (notice.kind === Kind.move) this.cutOff = true;
-    if (notice.kind === Kind.stay) this.cutOff = false;
+    if (notice.kind === Kind.move) this.advised ??= written;
+    if (notice.kind === Kind.stay) this.advised = undefined;
     if (notice.kind === Kind.alive) {
       this.#listener?.alive({ newest: notice.sequence, since: written - notice.age, late: notice.now - this.#promisedThere, promised: this.promised });
     }
     if (notice.next > 0) this.#promisedThere = notice.now + notice.next;
     if (notice.kind !== Kind.group) return;
-    this.cutOff = false;
     this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: written - notice.age });
     this.#release();
   }
@@ -120,7 +119,10 @@ export class Subscription {
       if (!vouched) break;
       this.#arrivals.shift();
       for (const older of this.#vouched.keys()) if (older <= sequence) this.#vouched.delete(older);
-      if (frames.length === vouched.frames) this.#listener?.group({ ...vouched, sequence, frames });
+      if (frames.length !== vouched.frames) continue;
+      // A group from before the advice shows only that the relay had it in store.
+      if (vouched.born > (this.advised ?? Infinity)) this.advised = undefined;
+      this.#listener?.group({ ...vouched, sequence, frames });
     }
     if (Math.max(this.#arrivals.length, this.#vouched.size) > maxPending) {
       this.end(new Error("the relay's groups and notices do not match"));

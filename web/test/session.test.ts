@@ -67,6 +67,20 @@ test("a relay is in trouble 300 ms after its promise, or when it says so", async
   assert.equal(feed.troubled, true);
 });
 
+test("advice to move stands until a whole group comes that was made after it", async (t) => {
+  const { state, feed, say, begin } = await scene(t);
+  await say({ kind: Kind.move, code: Code.cutOff });
+  begin(1, 1).close();
+  await say({ kind: Kind.group, sequence: 1, frames: 1, age: 2000 });
+  state.now = 2100;
+  const second = begin(2, 1);
+  await say({ kind: Kind.group, sequence: 2, frames: 1, age: 2000 });
+  assert.equal(feed.troubled, true);
+  second.close();
+  await settle();
+  assert.equal(feed.troubled, false);
+});
+
 test("a relay that answers, but says nothing of the track, is in trouble", async (t) => {
   const { state, feed, say } = await scene(t);
   assert.equal(feed.troubled, false);
