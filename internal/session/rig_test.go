@@ -29,7 +29,8 @@ type rig struct {
 	sinks   chan port.Sink
 }
 
-func newRig(t *testing.T, authorizer session.Authorizer) *rig {
+// newRig starts a server, after setUp has had it to itself.
+func newRig(t *testing.T, authorizer session.Authorizer, setUp ...func(*session.Server)) *rig {
 	t.Helper()
 	t.Parallel()
 	if authorizer == nil {
@@ -38,6 +39,9 @@ func newRig(t *testing.T, authorizer session.Authorizer) *rig {
 	r := &rig{T: t, calls: make(chan string, 100), pullers: make(chan port.Puller, 10), sinks: make(chan port.Sink, 10)}
 	hub := viewer.NewHub(r, viewer.NewDirectory(), viewer.Options{})
 	r.server = session.NewServer(r, hub, authorizer, slog.New(slog.DiscardHandler))
+	for _, f := range setUp {
+		f(r.server)
+	}
 	listener := must(transport.Listen("127.0.0.1:0", transport.Config{Dev: true, OnSession: r.server.Serve}))
 	r.addr = listener.Addr().String()
 	t.Cleanup(func() {

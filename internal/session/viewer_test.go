@@ -10,6 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -142,8 +143,7 @@ func TestDrainAsksFirstAndThenDismisses(t *testing.T) {
 }
 
 func TestSparesHaveOnlyTheRoomThatNobodyElseWants(t *testing.T) {
-	r := newRig(t, nil)
-	r.server.SetSpareRoom(2)
+	r := newRig(t, nil, func(srv *session.Server) { srv.SetSpareRoom(2) })
 	join := func(target string) (*peer, lite.Notice) {
 		p := r.dial("ws", target, lite.V05, lite.RoleSubscriber)
 		p.subscribe(0, lite.NoticePath, lite.NoticeTrack)
