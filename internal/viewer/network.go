@@ -46,10 +46,11 @@ type network struct {
 
 	sampler sampler
 	losses  losses
-	lostAt  time.Time // when loss last cut the pace
-	run     int       // late answers in a row
-	first   probe     // of that run
-	last    time.Time // of its latest send
+	lostAt  time.Time     // when loss last cut the pace
+	run     int           // late answers in a row
+	first   probe         // of that run
+	last    probe         // its latest send
+	jump    time.Duration // the most that the delay grew from one of them to the next
 	cutAt   time.Time
 	jams    recent // how long answers have been late without a break
 }
@@ -123,17 +124,18 @@ func (n *network) answered(p probe, now time.Time) {
 	least := leastPace * n.demand()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if p.at.Before(n.last) && p.delay > 0 {
+	if p.at.Before(n.last.at) && p.delay > 0 {
 		return // a later send got through sooner
 	}
-	if p.delay == 0 || p.at.Sub(n.last) > longestGap {
+	if p.delay == 0 || p.at.Sub(n.last.at) > longestGap {
 		n.run = 0
 	}
-	if n.last = p.at; p.delay == 0 {
+	n.jump = max(n.jump, p.delay-n.last.delay)
+	if n.last = p; p.delay == 0 {
 		return
 	}
 	if n.run++; n.run == 1 {
-		n.first = p
+		n.first, n.jump = p, 0
 	}
 	if n.run < jamRun {
 		return
@@ -146,7 +148,8 @@ func (n *network) answered(p probe, now time.Time) {
 	}
 	// The answers came at the rate at which the network took the sends. A queue that
 	// drops them hides that, so one that outlasts a cut brings another.
-	pace := paceCut * (p.booked - n.first.booked) / (span + max(p.delay-n.first.delay, 0)).Seconds()
+	// A queue grows by degrees, so the largest jump may be a poorer line's, and is left out.
+	pace := paceCut * (p.booked - n.first.booked) / (span + max(p.delay-n.first.delay-n.jump, 0)).Seconds()
 	if n.cutAt.Before(n.first.at) && (n.learnt == 0 || pace < n.learnt) {
 		n.learnt, n.cutAt = max(pace, least), now
 	} else if p.at.After(n.cutAt.Add(drainTime)) {

@@ -1,6 +1,7 @@
 package viewer_test
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -155,6 +156,34 @@ func TestViewersPoorLinesSlowNobodyElse(t *testing.T) {
 		play(10)
 		if s := r.hub.Stats(); s.Window > 110*time.Millisecond || r.hub.Busy(false) {
 			r.Errorf("with two thirds of the viewers on congested lines: %+v", s)
+		}
+	})
+}
+
+func TestAChanceRunOfPoorLinesCostsTheNextBurstNothing(t *testing.T) {
+	inCrowd(t, 0, func(r *rig, join func(int) []*client, play func(int)) {
+		viewers, random := join(1000), rand.New(rand.NewPCG(1, 2))
+		for burst := range 20 {
+			for _, c := range viewers {
+				c.ackDelay = time.Duration((random.IntN(12)+7)/8) * 100 * time.Millisecond // 0, 100 or 200 ms
+			}
+			if play(1); r.hub.Stats().Window > 110*time.Millisecond {
+				r.Errorf("burst %d, with most viewers on congested lines: %+v", burst, r.hub.Stats())
+			}
+		}
+	})
+}
+
+func TestAFullNetworkIsSeenPastPoorLines(t *testing.T) {
+	inCrowd(t, 2500, func(r *rig, join func(int) []*client, play func(int)) {
+		for i, c := range join(1000) {
+			c.ackDelay = time.Duration(i%2) * 100 * time.Millisecond
+		}
+		play(6)
+		r.uplink.takeLongest()
+		play(10)
+		if queued := r.uplink.takeLongest(); queued > 100*time.Millisecond { // unpaced, 300 ms
+			r.Errorf("packets queued for %v: %+v", queued, r.hub.Stats())
 		}
 	})
 }
