@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/hitless/hitless/internal/media"
 )
@@ -75,6 +76,7 @@ type recordsItem struct {
 // rosterItem names all the sources of a channel that a relay knows of, present or gone.
 type rosterItem struct {
 	channel              string
+	idle                 time.Duration // how long it has had no source; whole ms, under forgetAfter
 	unfinished, finished []string
 }
 
@@ -146,6 +148,7 @@ func (it recordsItem) append(b []byte) []byte {
 
 func (it rosterItem) append(b []byte) []byte {
 	b = appendString(append(b, kindRoster), it.channel)
+	b = binary.AppendUvarint(b, uint64(it.idle.Milliseconds()))
 	for _, names := range [][]string{it.unfinished, it.finished} {
 		b = binary.AppendUvarint(b, uint64(len(names)))
 		for _, name := range names {
@@ -217,11 +220,18 @@ func (r *reader) item() (item, error) {
 	case kindRecords:
 		it = r.records()
 	case kindRoster:
-		it = rosterItem{r.text("length of a channel's path", media.MaxPath), r.sources(), r.sources()}
+		it = r.roster()
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}
 	return it, r.err
+}
+
+func (r *reader) roster() rosterItem {
+	it := rosterItem{channel: r.text("length of a channel's path", media.MaxPath)}
+	it.idle = time.Duration(r.number("time without a source", uint64(forgetAfter.Milliseconds())-1)) * time.Millisecond
+	it.unfinished, it.finished = r.sources(), r.sources()
+	return it
 }
 
 func (r *reader) sources() (names []string) {

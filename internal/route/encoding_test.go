@@ -191,7 +191,7 @@ func FuzzReceive(f *testing.F) {
 	for _, it := range opening {
 		f.Add(encode(it, published))
 	}
-	f.Add(encode(rosterItem{"c", []string{"main", "spare"}, []string{"third"}}))
+	f.Add(encode(rosterItem{"c", time.Second, []string{"main", "spare"}, []string{"third"}}))
 	far := lifeOf("far", 3)
 	f.Add(encode(
 		linksItem{life: peerLife, seq: 3, base: 2, draining: true, entries: []linkEntry{{to: far}}},

@@ -47,12 +47,12 @@ func (c *channel) has(source string) bool {
 // depart notes that a source has just left c.
 func (t *Table) depart(c *channel, source string, finished bool) {
 	if !c.has(source) {
-		t.remember(c.name, source, finished)
+		t.remember(c.name, source, finished, t.now)
 	}
 }
 
-// remember lists a source as gone, and reports whether there was room.
-func (t *Table) remember(channel, source string, finished bool) bool {
+// remember lists a source as gone since at, and reports whether that is news for which there was room.
+func (t *Table) remember(channel, source string, finished bool, at time.Time) bool {
 	d := t.departed[channel]
 	if d == nil {
 		if len(t.departed) >= maxMeshSources {
@@ -65,10 +65,15 @@ func (t *Table) remember(channel, source string, finished bool) bool {
 	if finished {
 		names = &d.finished
 	}
-	i, _ := slices.BinarySearch(*names, source)
+	if at.After(d.at) {
+		d.at = at
+	}
+	i, listed := slices.BinarySearch(*names, source)
+	if listed {
+		return false
+	}
 	room := len(*names) < maxDepartures
-	*names = slices.Insert(*names, i, source)
-	*names, d.at = (*names)[:min(len(*names), maxDepartures)], t.now
+	*names = slices.Insert(*names, i, source)[:min(len(*names)+1, maxDepartures)]
 	return room
 }
 

@@ -34,6 +34,7 @@ func TestARelayThatRestartsLearnsOfEarlierLosses(t *testing.T) {
 	for events, want := range map[string]bool{
 		"lose main@a, restart main@e":                                  true,
 		"lose main@a, finish spare@b, restart main@e":                  true,
+		"lose main@a, wait spare@b, restart main@e, wait spare@b":      true,
 		"finish main@a, restart main@e":                                false,
 		"lose main@a, restart main@e, publish main@a":                  false,
 		"lose main@a, restart main@e, publish new@b":                   false,
@@ -44,6 +45,24 @@ func TestARelayThatRestartsLearnsOfEarlierLosses(t *testing.T) {
 		for _, relay := range []string{"e", "t"} {
 			if got := m.at(relay).Lost("c"); got != want {
 				t.Errorf("%s: %s says %v", events, relay, got)
+			}
+		}
+	}
+}
+
+// Each relay that restarts learns of the loss from one that has yet to forget it.
+func TestRestartsDoNotKeepADeadChannelsLossAlive(t *testing.T) {
+	m := play(t, "lose main@a, lose spare@b")
+	lostAt := m.Now()
+	for i := range 12 {
+		h := m.Host([]string{"e", "t"}[i%2])
+		h.Crash()
+		m.Run(time.Second)
+		h.Start()
+		m.Run(24 * time.Second)
+		for _, relay := range []string{"e", "t", "a", "b"} {
+			if since := m.Now().Sub(lostAt); m.at(relay).Lost("c") != (since < time.Minute) {
+				t.Fatalf("%v after the last source, %s says %v", since, relay, m.at(relay).Lost("c"))
 			}
 		}
 	}

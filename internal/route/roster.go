@@ -3,11 +3,15 @@ package route
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // A relay that starts after a source was lost would never hear of it, as records have no
 // tombstones. So a link opens with the roster of each channel that has lost one, and a
 // relay that learns something from a roster passes its own on. A roster adds no route.
+
+// rosterTransit is added to a roster's idle time at each hop, so that none can circle for ever.
+const rosterTransit = 100 * time.Millisecond
 
 func (t *Table) roster(channel string) rosterItem {
 	it := rosterItem{channel: channel}
@@ -38,6 +42,11 @@ func (t *Table) offerRosters(p *peer) {
 
 func (t *Table) putRoster(p *peer, channel string) {
 	it := t.roster(channel)
+	if !t.Has(channel) { // the peer is to forget it when we do
+		if it.idle = t.now.Sub(t.departed[channel].at) + rosterTransit; it.idle >= forgetAfter {
+			return
+		}
+	}
 	it.unfinished = it.unfinished[:min(len(it.unfinished), maxDepartures)]
 	t.pending = true
 	p.rosters.add(it.append(nil))
@@ -52,12 +61,12 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	if len(unknown) <= newcomers {
 		return
 	}
-	learnt := false
+	learnt, at := false, t.now.Add(-theirs.idle)
 	for _, source := range unknown[newcomers:] {
-		learnt = t.remember(theirs.channel, source, false) || learnt
+		learnt = t.remember(theirs.channel, source, false, at) || learnt
 	}
 	for _, source := range slices.DeleteFunc(theirs.finished, ours.names) {
-		t.remember(theirs.channel, source, true)
+		t.remember(theirs.channel, source, true, at)
 	}
 	for _, p := range t.peers {
 		if learnt && p != from && p.offered {
