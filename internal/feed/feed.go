@@ -193,8 +193,8 @@ func (f *Feed) begin(now time.Time, m wire.Begin) {
 		return
 	case c == nil:
 		c = &Copy{Seq: m.Seq, Life: m.Life, Born: m.Born}
-		if n := len(f.copies); n > 0 { // it will likely be as long as the last
-			c.Frames, c.sends = make([]media.Frame, 0, len(f.copies[n-1].Frames)), make([]transfer, 0, len(f.requesters)-len(f.listeners))
+		if last := f.Copy(m.Seq - 1); last != nil { // it will likely be as long
+			c.Frames, c.sends = make([]media.Frame, 0, len(last.Frames)), make([]transfer, 0, len(f.requesters)-len(f.listeners))
 		}
 		f.add(now, c)
 	case c.Dead:

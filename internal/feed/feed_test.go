@@ -158,6 +158,25 @@ func TestStaleGroupsAreNotReplayed(t *testing.T) {
 	r.expect("")
 }
 
+func TestEmptyGroupsTakeNoRoomAfterALongOne(t *testing.T) {
+	r := newTransit(t)
+	r.from("e", subscribe(1, "u", wire.Want{Keep: media.DefaultBudget}))
+	r.from("u", r.begin(200, 0))
+	for range media.MaxGroupFrames {
+		r.from("u", frame(200))
+	}
+	for seq := range media.Seq(200) {
+		r.from("u", r.begin(seq, 0))
+	}
+	room := 0
+	for _, c := range r.table.Feeds()[0].Copies() {
+		room += cap(c.Frames)
+	}
+	if room > 2*media.MaxGroupFrames {
+		t.Errorf("it holds room for %d frames, which no limit counts", room)
+	}
+}
+
 func TestMessagesForUnknownFeedsAreIgnored(t *testing.T) {
 	r := newTransit(t)
 	r.from("e", wire.Unsubscribe{ID: 5}, wire.Update{ID: 5, Want: carry(1)}, frame(1), wire.Abort{ID: 5})
