@@ -18,17 +18,39 @@ import (
 
 const sourceName = "source"
 
-type linkCarrier struct {
-	links *link.Manager
-	peer  string
+// An end is a Manager with its Outbox behind a lock, as in a relay.
+type end struct {
+	*link.Manager
+	mu     sync.Mutex
+	outbox *link.Outbox
 }
 
-func (c linkCarrier) send(m wire.Message) { c.links.Send(c.peer, m) }
-func (c linkCarrier) flush()              { c.links.Flush() }
+func newEnd(cfg link.Config) *end {
+	m := link.New(cfg)
+	return &end{Manager: m, outbox: link.NewOutbox(m)}
+}
+
+type linkCarrier struct {
+	*end
+	peer string
+}
+
+func (c linkCarrier) send(m wire.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outbox.Send(c.peer, m)
+}
+
+func (c linkCarrier) flush() {
+	c.mu.Lock()
+	c.outbox.Post()
+	c.mu.Unlock()
+	c.Flush()
+}
 
 // sources is the listening end's link.Handler.
 type sources struct {
-	links *link.Manager
+	links *end
 	peers sync.Map // of running
 }
 
@@ -67,7 +89,7 @@ func serveTCP(addr, congestion string) error {
 		return err
 	}
 	h, config := new(sources), serverTLS()
-	h.links = link.New(link.Config{Name: sourceName, Handler: h, Log: slog.Default()})
+	h.links = newEnd(link.Config{Name: sourceName, Handler: h, Log: slog.Default()})
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -104,7 +126,7 @@ func (h sinkHandler) Receive(_ string, batch []wire.Message) error {
 
 func dialTCP(addr string, lanes int, s *sink) (carrier, error) {
 	name, up := rand.Text(), make(chan struct{})
-	links := link.New(link.Config{
+	links := newEnd(link.Config{
 		Name: name, ClientTLS: auth.Dev(name).PeerClientTLS, Lanes: lanes,
 		Handler: sinkHandler{s, sync.OnceFunc(func() { close(up) })},
 	})

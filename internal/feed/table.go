@@ -154,7 +154,6 @@ func (t *Table) Receive(now time.Time, peer string, m wire.Message) error {
 	if l == nil {
 		return nil
 	}
-	var id wire.FeedID
 	switch m := m.(type) {
 	case wire.Subscribe:
 		return t.subscribe(now, l, m)
@@ -169,17 +168,8 @@ func (t *Table) Receive(now time.Time, peer string, m wire.Message) error {
 			r.feed.remove(r)
 		}
 		return nil
-	case wire.Frame:
-		id = m.ID
-	case wire.Progress:
-		id = m.ID
-	case wire.Begin:
-		id = m.ID
-	case wire.End:
-		id = m.ID
-	case wire.Abort:
-		id = m.ID
 	}
+	id, _ := wire.FeedOf(m) // feeds are numbered from 1
 	if f := l.up[id]; f != nil {
 		f.Apply(now, m)
 	}

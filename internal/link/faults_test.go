@@ -113,7 +113,7 @@ func TestPeerThatNeverReadsControlIsDropped(t *testing.T) {
 		n.mute(true, a)
 		advert := wire.Advert{Data: make([]byte, wire.MaxAdvert)}
 		for range maxControlBytes/wire.MaxAdvert + 1 {
-			a.Send("b", advert)
+			NewOutbox(a.Manager).Send("b", advert)
 		}
 		a.expect("down b")
 		a.expectLog(errOverflow.Error(), 1)

@@ -115,8 +115,8 @@ func (m *Manager) install(l *link, decides bool) error {
 	}
 	if decides {
 		l.ours = ours
-		l.send(ours)
-		l.send(l.heartbeat())
+		l.tell(ours)
+		l.tell(l.heartbeat())
 		l.flush()
 	}
 	l.offer(ours)

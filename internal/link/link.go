@@ -131,28 +131,14 @@ func (l *link) serve() {
 	log.Log(context.Background(), severity(reason), "link down", "reason", reason)
 }
 
-func (l *link) send(msg wire.Message) bool {
-	m, isMedia := l.sift(msg)
-	return !isMedia || l.post(&m)
-}
-
-// sift returns a message for a media lane as a letter, and deals with any other itself.
-func (l *link) sift(m wire.Message) (_ letter, isMedia bool) {
-	if f, ok := m.(wire.Frame); ok {
-		return letter{Frame: f}, true
-	}
-	if m = wire.ForVersion(m, l.version); m == nil {
-		return letter{}, false
-	}
-	if id, ok := feedOf(m); ok {
-		return letter{Frame: wire.Frame{ID: id}, other: m}, true
-	}
+// tell queues a message for the control lane.
+func (l *link) tell(m wire.Message) {
 	if err := l.control.send(m); err != nil {
 		l.close(err)
 	}
-	return letter{}, false
 }
 
+// post queues a message for a media lane, and reports false if it is refused.
 func (l *link) post(m *letter) bool {
 	taken, err := l.media.send(m)
 	if err != nil {
@@ -208,7 +194,7 @@ func (l *link) offer(t wire.Terms) {
 	defer l.mu.Unlock()
 	if t != l.ours {
 		l.ours = t
-		l.send(t)
+		l.tell(t)
 		l.flush()
 		l.settle()
 	}

@@ -30,7 +30,7 @@ type Peer struct {
 }
 
 // Handler is told what happens on links. Calls about one peer never overlap,
-// and none comes outside LinkUp to LinkDown. Any of them may call Send and Flush.
+// and none comes outside LinkUp to LinkDown. Any of them may use the Outbox and Flush.
 type Handler interface {
 	// LinkUp is called again, with no LinkDown between, when the cost changes.
 	LinkUp(peer string, cost uint32)
@@ -78,7 +78,7 @@ type Manager struct {
 	tasks   sync.WaitGroup
 
 	// up holds the links that the Handler knows of. It is replaced, never
-	// changed, so that Send takes no lock that links share.
+	// changed, so that sending takes no lock that links share.
 	up atomic.Pointer[map[string]*link]
 
 	mu         sync.Mutex
@@ -162,18 +162,7 @@ func (m *Manager) terms(peer string) (t wire.Terms) {
 	return t
 }
 
-// Send queues a message until the next Flush at the latest, or drops it if the
-// peer has no link. It never blocks.
-//
-// It returns false only for a Begin or a Frame that it refuses because the
-// feed's queue is over its bounds. The caller must then send Abort, which also
-// drops the frames of that group that still wait.
-func (m *Manager) Send(peer string, msg wire.Message) bool {
-	l := (*m.up.Load())[peer]
-	return l == nil || l.send(msg)
-}
-
-// Flush starts sending what Send has queued. It never blocks.
+// Flush starts sending what the Outbox has posted. It never blocks.
 func (m *Manager) Flush() {
 	for _, l := range *m.up.Load() {
 		l.flush()
@@ -211,7 +200,7 @@ func (m *Manager) Close() {
 	m.tasks.Wait()
 }
 
-// publish makes a link reachable by Send.
+// publish makes a link reachable by the Outbox.
 func (m *Manager) publish(l *link) {
 	m.changeUp(func(up map[string]*link) { up[l.peer] = l })
 }

@@ -5,7 +5,7 @@ import "github.com/hitless/hitless/internal/wire"
 // traySize bounds a tray, and with it how far a lane may be filled past its bounds.
 const traySize = 256
 
-// An Outbox is Manager.Send for one goroutine at a time that sends in batches. It
+// An Outbox sends to peers, for one goroutine at a time that works in batches. It
 // gathers each link's small messages on a tray, which takes no lock, and hands them
 // over together. A gateway sends each frame a dozen times, and the locks cost most.
 // A Manager may have one Outbox.
@@ -17,14 +17,28 @@ type Outbox struct {
 // NewOutbox returns m's Outbox.
 func NewOutbox(m *Manager) *Outbox { return &Outbox{m: m} }
 
-// Send is Manager.Send, except that the message is queued only by Post.
+// Send takes a message for the next Post at the latest, or drops it if the peer has no
+// link or its version lacks the message. It never blocks.
+//
+// It returns false only for a Begin or a Frame that it refuses because the
+// feed's queue is over its bounds. The caller must then send Abort, which also
+// drops the frames of that group that still wait.
 func (o *Outbox) Send(peer string, msg wire.Message) bool {
 	l := (*o.m.up.Load())[peer]
 	if l == nil {
 		return true
 	}
-	m, isMedia := l.sift(msg)
-	return !isMedia || o.add(l, &m)
+	if f, ok := msg.(wire.Frame); ok {
+		return o.add(l, &letter{Frame: f})
+	}
+	msg = wire.ForVersion(msg, l.version)
+	if id, ok := wire.FeedOf(msg); ok {
+		return o.add(l, &letter{Frame: wire.Frame{ID: id}, other: msg})
+	}
+	if msg != nil {
+		l.tell(msg)
+	}
+	return true
 }
 
 // Outlet returns Send for the frames of a peer's present link. Call it from LinkUp.

@@ -39,7 +39,7 @@ func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		all, _ := b.received()
 		for _, m := range all {
-			id, _ := feedOf(m)
+			id, _ := wire.FeedOf(m)
 			got[id] = append(got[id], m)
 		}
 		for id := range want {

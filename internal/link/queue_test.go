@@ -14,7 +14,7 @@ import (
 
 func pushAll(q *queue, now time.Duration, messages ...wire.Message) (taken bool) {
 	for _, m := range messages {
-		if id, _ := feedOf(m); !q.push(id, m, now) {
+		if id, _ := wire.FeedOf(m); !q.push(id, m, now) {
 			return false
 		}
 	}
@@ -114,7 +114,7 @@ func TestFeedsKeepTheirOrder(t *testing.T) {
 		r := wire.NewReader(bytes.NewReader(stream), time.Now)
 		for batch, err := r.Read(); err == nil; batch, err = r.Read() {
 			for _, m := range batch {
-				id, _ := feedOf(m)
+				id, _ := wire.FeedOf(m)
 				got[id] = append(got[id], m)
 			}
 		}

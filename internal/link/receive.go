@@ -82,7 +82,7 @@ func (l *link) sortControl(m wire.Message) (bool, error) {
 
 // sortMedia is sortControl for the other lanes.
 func (l *link) sortMedia(index int, m wire.Message) (bool, error) {
-	if _, ok := feedOf(m); ok {
+	if _, ok := wire.FeedOf(m); ok {
 		return true, nil
 	}
 	if _, ok := m.(wire.Idle); ok {

@@ -43,24 +43,6 @@ func newSpreader(lanes []*lane) *spreader {
 	return p
 }
 
-// feedOf returns the feed of a message that travels on a media lane.
-func feedOf(m wire.Message) (wire.FeedID, bool) {
-	switch m := m.(type) {
-	case wire.Frame:
-		return m.ID, true
-	case wire.Progress:
-		return m.ID, true
-	case wire.Begin:
-		return m.ID, true
-	case wire.End:
-		return m.ID, true
-	case wire.Abort:
-		return m.ID, true
-	default:
-		return 0, false
-	}
-}
-
 func (p *spreader) send(m *letter) (taken bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

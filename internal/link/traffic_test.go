@@ -65,7 +65,7 @@ func TestLiveFeedsPassBurstsOnASlowLink(t *testing.T) {
 		began := sent[0]
 		got, at := b.received()
 		for i, m := range got {
-			if id, _ := feedOf(m); id != live {
+			if id, _ := wire.FeedOf(m); id != live {
 				fetched = append(fetched, m)
 				if _, ok := m.(wire.End); ok {
 					ends = append(ends, id)
@@ -87,8 +87,8 @@ func TestLiveFeedsPassBurstsOnASlowLink(t *testing.T) {
 			sent = sent[1:]
 		}
 		slices.SortStableFunc(fetched, func(a, b wire.Message) int {
-			x, _ := feedOf(a)
-			y, _ := feedOf(b)
+			x, _ := wire.FeedOf(a)
+			y, _ := wire.FeedOf(b)
 			return cmp.Compare(x, y)
 		})
 		if len(sent) > 0 || !reflect.DeepEqual(fetched, want) || !slices.IsSorted(ends) {
@@ -109,7 +109,7 @@ func TestUnsubscribeDropsWhatWaits(t *testing.T) {
 		time.Sleep(400 * time.Millisecond)
 		got, _ := b.received()
 		all := len(got)
-		got = slices.DeleteFunc(got, func(m wire.Message) bool { id, _ := feedOf(m); return id == 1 })
+		got = slices.DeleteFunc(got, func(m wire.Message) bool { id, _ := wire.FeedOf(m); return id == 1 })
 		if !reflect.DeepEqual(got, group(2, 100)) {
 			t.Errorf("got %d messages of the other feed, want its whole group", len(got))
 		}

@@ -127,6 +127,24 @@ type Abort struct {
 	Slot Slot
 }
 
+// FeedOf returns the feed of a message that travels downstream, and false for any other.
+func FeedOf(m Message) (FeedID, bool) {
+	switch m := m.(type) {
+	case Frame:
+		return m.ID, true
+	case Progress:
+		return m.ID, true
+	case Begin:
+		return m.ID, true
+	case End:
+		return m.ID, true
+	case Abort:
+		return m.ID, true
+	default:
+		return 0, false
+	}
+}
+
 // Advert carries routing information, which package route encodes. It travels
 // on the control connection, in order.
 type Advert struct {
