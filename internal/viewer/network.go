@@ -146,10 +146,13 @@ func (n *network) answered(p probe, now time.Time) {
 	if p.backlog < jamRun*probeInterval || span == 0 {
 		return
 	}
+	growth := max(p.delay-n.first.delay, 0)
+	if n.jump > max(growth/2, queueAllowance) { // a queue grows by degrees, so that was a poorer line
+		growth = max(growth-n.jump, 0)
+	}
 	// The answers came at the rate at which the network took the sends. A queue that
 	// drops them hides that, so one that outlasts a cut brings another.
-	// A queue grows by degrees, so the largest jump may be a poorer line's, and is left out.
-	pace := paceCut * (p.booked - n.first.booked) / (span + max(p.delay-n.first.delay-n.jump, 0)).Seconds()
+	pace := paceCut * (p.booked - n.first.booked) / (span + growth).Seconds()
 	if n.cutAt.Before(n.first.at) && (n.learnt == 0 || pace < n.learnt) {
 		n.learnt, n.cutAt = max(pace, least), now
 	} else if p.at.After(n.cutAt.Add(drainTime)) {
