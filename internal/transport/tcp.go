@@ -18,7 +18,6 @@ import (
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
-	"github.com/hitless/hitless/internal/transport/tlsrecord"
 )
 
 const (
@@ -79,10 +78,7 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
 		// From here the files and the Door bound it, and both can say why they refuse.
 		t.release(hello.Context().Value(entryKey{}).(*list.Element))
-		if err := t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files)); err != nil {
-			return nil, err
-		}
-		return hello.Conn.(*tlsrecord.Handshake).Configure(t.tls), nil
+		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files))
 	}
 	if mesh.GetConfigForClient != nil {
 		if conf, err := mesh.GetConfigForClient(hello); conf != nil || err != nil {
@@ -139,7 +135,7 @@ func (t *tcpServer) release(entry *list.Element) {
 
 func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
 	stop := context.AfterFunc(t.ctx, func() { _ = sock.Close() })
-	conn, alpn, err := t.handshake(context.WithValue(context.Background(), entryKey{}, entry), sock)
+	secure, err := t.handshake(context.WithValue(context.Background(), entryKey{}, entry), sock)
 	stop()
 	t.release(entry)
 	if err != nil || t.ctx.Err() != nil {
@@ -149,15 +145,19 @@ func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
 		_ = sock.Close()
 		return
 	}
-	switch {
+	if secure == nil {
+		t.passToHTTP(sock)
+		return
+	}
+	switch alpn := secure.ConnectionState().NegotiatedProtocol; {
 	case isMesh(alpn):
-		t.cfg.OnMesh(conn.(*tls.Conn))
+		t.cfg.OnMesh(secure)
 	case slices.Contains(served, alpn):
 		info := mux.Info{Over: TLS, Speaks: alpn}
 		gather(sock)
-		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: conn, Limits: relayLimits}))
+		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits}))
 	default:
-		t.passToHTTP(conn)
+		t.passToHTTP(secure)
 	}
 }
 
@@ -168,29 +168,20 @@ func hungUp(err error) bool {
 		func(target error) bool { return errors.Is(err, target) })
 }
 
-// handshake returns sock itself for a plaintext connection that may be served.
-func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (conn net.Conn, alpn string, err error) {
+// handshake returns nil for a plaintext connection that may be served.
+func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn, error) {
 	_ = sock.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = sock.SetDeadline(time.Time{}) }()
 	first, err := sock.Peek()
 	if err != nil || first != tlsHandshake && t.cfg.Dev {
-		return sock, "", err
+		return nil, err
 	}
 	if first != tlsHandshake {
 		_, _ = io.WriteString(sock, "HTTP/1.0 400 Bad Request\r\n\r\nThis relay needs TLS: use https:// or wss://.\n")
-		return nil, "", errors.New("the client did not use TLS")
+		return nil, errors.New("the client did not use TLS")
 	}
-	under := tlsrecord.Begin(sock)
-	secure := tls.Server(under, t.tls)
-	if err := secure.HandshakeContext(ctx); err != nil { // the deadline bounds it without a goroutine
-		return nil, "", err
-	}
-	if alpn = secure.ConnectionState().NegotiatedProtocol; isMesh(alpn) || alpn == "h2" { // these need a *tls.Conn
-		under.Keep()
-		return secure, alpn, nil
-	}
-	conn, err = under.Finish(secure)
-	return conn, alpn, err
+	conn := tls.Server(sock, t.tls)
+	return conn, conn.HandshakeContext(ctx) // the deadline bounds it without a goroutine
 }
 
 func (t *tcpServer) passToHTTP(conn net.Conn) {

@@ -51,7 +51,7 @@ func webSocketConfig(conn net.Conn, buffered *bufio.Reader, subprotocol string) 
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	cfg.Socket = conn.(interface{ Socket() *socket.Conn }).Socket()
+	cfg.Socket = conn.(*socket.Conn)
 	return cfg
 }
 

@@ -9,15 +9,13 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/quic-go/quic-go/quicvarint"
-
-	"github.com/hitless/hitless/internal/transport/tlsrecord"
 )
 
 const (
 	maxRecord = 16382 // the default max_record_size
 	// maxPayload keeps a STREAM frame, with the longest headers that it and its
-	// record can have, within one TLS record, and a byte short of its buffer's end.
-	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2) - 1
+	// record can have, within one TLS record.
+	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2)
 	maxPrefix  = 8 // a masked WebSocket header
 )
 
@@ -129,11 +127,8 @@ func (f *framing) write(op ws.OpCode, buf *buffer, n int) error {
 		prefix = append(prefix, mask[:]...)
 		ws.Cipher(buf[maxPrefix:maxPrefix+n], mask, 0)
 	}
-	framed := buf[maxPrefix-len(prefix) : maxPrefix+n]
-	copy(framed, prefix)
-	if secure, ok := f.conn.(*tlsrecord.Conn); ok {
-		return secure.WriteRecord(framed)
-	}
-	_, err := f.conn.Write(framed)
+	record := buf[maxPrefix-len(prefix) : maxPrefix+n]
+	copy(record, prefix)
+	_, err := f.conn.Write(record)
 	return err
 }

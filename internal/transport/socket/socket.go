@@ -6,7 +6,6 @@ package socket
 import (
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"syscall"
 )
@@ -29,11 +28,7 @@ const (
 // ErrBacklog reports a peer that keeps asking for replies and does not read them.
 var ErrBacklog = errors.New("the peer is not reading")
 
-var (
-	buffers = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
-	// records are for writes that may block, and so are no larger than they need be.
-	records = sync.Pool{New: func() any { return new([]byte) }}
-)
+var buffers = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
 
 // Conn is a net.Conn whose writes pass straight through until Cork is called.
 type Conn struct {
@@ -57,9 +52,6 @@ func New(c net.Conn) *Conn {
 	s.kernel.init(s)
 	return s
 }
-
-// Socket returns c. Whatever wraps a Conn has this method too.
-func (c *Conn) Socket() *Conn { return c }
 
 // SyscallConn gives access to the socket. There is none for a connection that
 // wraps one, since the wrapper would be bypassed.
@@ -119,39 +111,21 @@ func (c *Conn) Cork() {
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
-	corked := c.corked
-	c.mu.Unlock()
-	if !corked {
-		return c.Conn.Write(p)
-	}
-	if err := c.Append(len(p), func(b []byte) []byte { return append(b, p...) }); err != nil {
-		return 0, err
-	}
-	return len(p), nil
-}
-
-// Append is Write for n bytes that add appends to its argument.
-func (c *Conn) Append(n int, add func([]byte) []byte) error {
-	c.mu.Lock()
 	if !c.corked {
 		c.mu.Unlock()
-		buf := records.Get().(*[]byte)
-		defer records.Put(buf)
-		*buf = add((*buf)[:0])
-		_, err := c.Conn.Write(*buf)
-		return err
+		return c.Conn.Write(p)
 	}
 	defer c.mu.Unlock()
-	if len(c.queued)+n > maxQueued {
-		return ErrBacklog
+	if len(c.queued)+len(p) > maxQueued {
+		return 0, ErrBacklog
 	}
 	// A few bytes that will wait behind a backlog do not deserve a large buffer.
 	if c.queued == nil && !c.draining {
 		c.out = buffers.Get().(*[largeBuffer]byte)
 		c.queued = c.out[:0]
 	}
-	c.queued = add(slices.Grow(c.queued, n))
-	return nil
+	c.queued = append(c.queued, p...)
+	return len(p), nil
 }
 
 // Queued is the number of bytes that wait for Flush.
