@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"slices"
 	"time"
 )
@@ -39,6 +40,9 @@ const spareShare = 0.75
 
 // SpareRoom returns how many sessions a relay that takes at most limit may have, spares included.
 func SpareRoom(limit int) int { return int(spareShare * min(float64(limit), fileLimit())) }
+
+// ShortOfSpareFiles reports whether conn came when the open files that spares may use were all taken.
+func ShortOfSpareFiles(conn net.Conn) bool { return shortOfFiles(conn, spareShare) }
 
 // String returns the purpose as a session's URL names it.
 func (p Purpose) String() string { return terms[p].name }
