@@ -59,7 +59,7 @@ func run() error {
 	quick := pflag.Bool("quick", false, "one round of limit and tls")
 	cores := pflag.Int("cores", 0, "cores for the server (default 2, or 1 on a small machine); the load has the rest")
 	bitrate := pflag.Int("bitrate", 3_000_000, "bit/s of each channel")
-	pflag.IntVar(&o.viewers, "viewers", 0, "viewers (default: enough to keep the cores a third busy)")
+	pflag.IntVar(&o.viewers, "viewers", 0, "viewers (default: enough to keep the cores a third busy, as far as open files allow)")
 	pflag.IntVar(&o.Channels, "channels", 1, "channels, over which viewers are spread evenly")
 	pflag.IntVar(&o.Frames, "frames", 60, "frames in each 2 s group")
 	pflag.IntVar(&o.rounds, "rounds", 3, "runs of each subject")

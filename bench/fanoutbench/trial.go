@@ -48,7 +48,7 @@ type trial struct {
 type result struct {
 	viewers      int
 	cores        float64         // of the server, kernel time included
-	memory       float64         // bytes of resident memory that each viewer added
+	memory       float64         // bytes that each viewer added to the peak of resident memory
 	late, hop    []time.Duration // sorted
 	missing      int             // groups
 	problem, log string
@@ -145,8 +145,15 @@ func (o *options) run(s *subject) (*result, error) {
 	return t.measure(s, server, addr)
 }
 
+// mostViewers is how many leave a server a fifth of its open files.
+func mostViewers() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Max, 1<<20) / 5 * 4)
+}
+
 func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*result, error) {
-	r := &result{viewers: cmp.Or(t.viewers, s.perCore*len(t.serverCores), t.Channels)}
+	r := &result{viewers: cmp.Or(t.viewers, min(s.perCore*len(t.serverCores), mostViewers()), t.Channels)}
 	_, idle := usage(server.Pid())
 	workers, err := t.startViewers(s, addr, r.viewers)
 	if err != nil {
@@ -169,8 +176,14 @@ func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*re
 	}
 	before, _ := usage(server.Pid())
 	span := period * time.Duration(t.groups)
-	sleepUntil(from.Add(span))
-	after, resident := usage(server.Pid())
+	// Memory is taken at its peak, since a relay returns some between bursts.
+	var after float64
+	var resident int
+	for step := period / 8; step <= span; step += period / 8 {
+		sleepUntil(from.Add(step))
+		cpu, now := usage(server.Pid())
+		after, resident = cpu, max(resident, now)
+	}
 	r.cores, r.memory = (after-before)/span.Seconds(), float64(resident-idle)/float64(r.viewers)
 
 	for _, w := range workers {
