@@ -34,7 +34,7 @@ func (w *world) gather(within Time) {
 	}
 }
 
-var loadGauge = regexp.MustCompile(`(?m)^hitless_(viewers|headroom|send_window|send_pace|core_use|network_jam).*`)
+var loadGauge = regexp.MustCompile(`(?m)^hitless_(viewers|spare_sessions|headroom|send_window|send_pace|core_use|network_jam).*`)
 
 func (w *world) sampleLoad(relay string) {
 	c := http.Client{Timeout: sec / 2}
@@ -108,6 +108,42 @@ var crowdScenarios = []struct {
 		w.at(16).crash("e1")
 		w.at(28).restart("e1")
 	}},
+	{"edge-hardly-runs", ladder, nil, func(w *world) { w.at(16).ration("e1", 8*sec/1000, sec/2, 24*sec) }},
+	{"spares-stand-ready", ladder, nil, func(w *world) { w.awaitSpares("e2"); w.pause("e1") }},
+	{"spares-relay-goes-silent-first", fan, nil, func(w *world) { w.awaitSpares("e2"); w.pause("e2"); w.at(29).pause("e1") }},
+	{"spares-relay-is-cut-off-first", fan, nil, func(w *world) {
+		w.awaitSpares("e2")
+		w.cut("e2-t1", true, true)
+		w.cut("e2-t2", true, true)
+		w.at(31).crash("e1")
+	}},
+	{"spares-relay-restarts-first", ladder, nil, func(w *world) {
+		w.awaitSpares("e2")
+		w.crash("e2")
+		w.restart("e2")
+		w.at(w.now().Seconds() + 3.2).crash("e1")
+	}},
+}
+
+// awaitSpares waits until the last of the crowd has had a group and 12 s more. By then
+// each library viewer on the first edge, which is crowded, must have a spare at the next.
+func (w *world) awaitSpares(relay string) {
+	want, got := 0, 0
+	for _, v := range crowdKinds {
+		if !v.stock && !v.contrary {
+			want += crowdSize / len(crowdKinds)
+		}
+	}
+	w.at(27).locked(func() {
+		for _, g := range w.rec.Gauges {
+			if g.Relay == relay {
+				_, _ = fmt.Sscanf(g.Line, "hitless_spare_sessions %d", &got) // other gauges don't match
+			}
+		}
+	})
+	if got < want {
+		w.t.Errorf("%s holds %d spare connections, want %d", relay, got, want)
+	}
 }
 
 // TestCrowds runs one scenario at a time, since each takes thousands of open files.

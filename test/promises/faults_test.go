@@ -41,6 +41,7 @@ var viewers = []viewer{
 
 var (
 	ladder = layout{"e1-t1 t1-i1 e1-t2 t2-i2 e2-t1 e2-t2 i1-i2", "i1", "i2", []string{"e1", "e2"}}
+	fan    = layout{ladder.links + " e3-t1 e3-t2", "i1", "i2", []string{"e1", "e2", "e3"}}
 	lone   = layout{ladder.links, "i1", "", ladder.edges}
 	chain  = layout{"e1-t1 t1-i1", "i1", "", []string{"e1"}}
 	single = layout{"", "r", "r", []string{"r"}}
@@ -67,9 +68,7 @@ var scenarios = []struct {
 		w.at(22).ease(backlog, "main")
 	}},
 	{"source-slows", ladder, func(w *world) {
-		for i := range 40 {
-			w.at(12+float64(i)/4).strike(lag(sec/8), "main")
-		}
+		halveMain(w, 12, 22)
 		w.at(28).ease(jump, "main")
 	}},
 	{"source-flaps", ladder, func(w *world) {
@@ -211,6 +210,31 @@ var scenarios = []struct {
 		w.at(20).wake("e1")
 		w.ease(backlog, "main")
 	}},
+	{"edge-restarts-at-once", chain, func(w *world) {
+		for _, at := range []float64{10, 18.7, 27.4} {
+			w.at(at).crash("e1")
+			w.restart("e1")
+		}
+	}},
+	{"lost-then-restarts-then-clean", ladder, func(w *world) {
+		w.at(10).strike(kill, "main")
+		for i, relay := range []string{"i2", "e1", "e2"} {
+			w.at(float64(14 + 5*i)).crash(relay)
+			w.restart(relay)
+		}
+		w.at(30).ease(finish, "backup")
+	}},
+	{"last-source-slows", chain, func(w *world) {
+		halveMain(w, 14, 30)
+		w.at(30).ease(backlog, "main")
+	}},
+}
+
+// halveMain runs the main source at half speed between two seconds of the run.
+func halveMain(w *world, from, to float64) {
+	for at := from; at < to; at += 0.25 {
+		w.at(at).strike(lag(sec/8), "main")
+	}
 }
 
 func elsewhere(ch *channel) uint64 { return high - ch.first }

@@ -22,6 +22,7 @@ const (
 const (
 	margin   = time.Second            // from a group's end to its delivery
 	crossing = 600 * time.Millisecond // a group with less of its budget left is not owed
+	nextPing = 2 * time.Second        // a stock viewer on QUIC sends a packet every 1.5 s
 	handOver = 30 * time.Millisecond  // from the library's last look at an age to the recorder's
 )
 
@@ -49,6 +50,7 @@ func Judge(r *Record) []Finding {
 			c.silences()
 			c.signals()
 			c.oscillation()
+			c.resets()
 		}
 		findings = append(findings, c.findings...)
 	}
@@ -296,6 +298,17 @@ func (c *hearing) oscillation() {
 		era := slices.IndexFunc(c.r.Faults, func(f Fault) bool { return f.At > e.At })
 		if changes[era]++; changes[era] == 4 {
 			c.findTimed("P5", e.At, "a fourth change of source with no fault in between")
+		}
+	}
+}
+
+// resets checks that a restarted relay ends a stock viewer's old connection at its next
+// packet. Until then the viewer gets neither groups nor a signal from a relay that lives.
+func (c *hearing) resets() {
+	for _, f := range c.r.Faults {
+		if f.What == Restart && c.w.Stock && f.Struck[0] == c.w.Relays[0] && c.w.To > f.At+nextPing &&
+			slices.ContainsFunc(c.r.Down[f.Struck[0]], func(s Span) bool { return c.w.Dialled < s.From && s.To-s.From < margin && s.has(f.At) }) {
+			c.findTimed("P4", f.At+nextPing, "the connection outlived its relay's restart at %.2f, until %.2f", f.At.Seconds(), c.w.To.Seconds())
 		}
 	}
 }

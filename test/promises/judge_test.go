@@ -57,6 +57,13 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			signal(w, 8*sec, Unavailable)
 		}
 	}
+	lingers := func(until Time) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Down["edge"], r.Faults = []Span{{11 * sec, 11*sec + sec/5}}, []Fault{{At: 11*sec + sec/5, What: Restart, Struck: []string{"edge"}}}
+			w.Stock, w.To = true, until
+			drop(w, 5, 20)
+		}
+	}
 	for _, c := range []struct {
 		name, want string
 		plant      func(*Record, *Watch)
@@ -113,6 +120,8 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"no catalog", "P4", func(r *Record, w *Watch) {
 			r.Watches = append(r.Watches, &Watch{Viewer: "v", Channel: "c", Track: Catalog, Span: w.Span})
 		}},
+		{"a connection that a restart resets", "", lingers(13 * sec)},
+		{"one that is left to time out", "P4", lingers(14 * sec)},
 		{"oscillation", "P5", func(_ *Record, w *Watch) { w.Events[3].Life, w.Events[6].Life = 1, 1 }},
 		{"a loop", "P5", func(r *Record, _ *Watch) {
 			r.Routes = []Route{{Channel: "c", Source: "main", Hops: []string{"edge", "backup", "edge", "main"}}}

@@ -48,6 +48,9 @@ type Fault struct {
 	Struck  []string // sources, a relay or a link; it excuses nothing for viewers who did not depend on them
 }
 
+// Restart is the What of a Fault at which a relay's new process is ready.
+const Restart = "restart"
+
 // Life is a source, from its start to its end.
 type Life struct {
 	Channel, Name, Relay string

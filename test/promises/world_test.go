@@ -255,21 +255,21 @@ func (w *world) down(planned bool, name string) {
 	w.rec.Down[name] = append(w.rec.Down[name], Span{w.now(), Forever})
 }
 
-func (w *world) up(name string) {
-	w.fault(true, "up", name)
+func (w *world) up(what, name string) {
+	w.fault(true, what, name)
 	w.rec.Down[name][len(w.rec.Down[name])-1].To = w.now()
 }
 
 func (w *world) crash(relay string) { w.down(false, relay); w.mesh.Relay(relay).Kill() }
 func (w *world) pause(relay string) { w.down(false, relay); w.mesh.Relay(relay).Pause() }
-func (w *world) wake(relay string)  { w.mesh.Relay(relay).Resume(); w.up(relay) }
-func (w *world) heal(link string)   { w.links[link].freeze(false, false); w.up(link) }
+func (w *world) wake(relay string)  { w.mesh.Relay(relay).Resume(); w.up("up", relay) }
+func (w *world) heal(link string)   { w.links[link].freeze(false, false); w.up("up", link) }
 
 func (w *world) restart(relay string) {
 	from := w.now()
 	w.mesh.Restart(relay)
 	w.rec.Running[relay] = append(w.rec.Running[relay], Span{from, w.now()})
-	w.up(relay)
+	w.up(Restart, relay)
 }
 
 func (w *world) drain(relay string) {
@@ -280,15 +280,18 @@ func (w *world) drain(relay string) {
 }
 
 // starve lets a relay run a tenth of the time, until a second of the run.
-func (w *world) starve(relay string, until Time) {
+func (w *world) starve(relay string, until Time) { w.ration(relay, sec/50, sec/5, until) }
+
+// ration lets a relay run only for a part of every cycle.
+func (w *world) ration(relay string, part, cycle, until Time) {
 	w.down(false, relay)
 	w.rec.Faults[len(w.rec.Faults)-1].Lasts = until - w.now()
-	for r := w.mesh.Relay(relay); w.now() < until; sleep(w.ctx, 20*time.Millisecond) {
+	for r := w.mesh.Relay(relay); w.now() < until; sleep(w.ctx, part) {
 		r.Pause()
-		sleep(w.ctx, 180*time.Millisecond)
+		sleep(w.ctx, cycle-part)
 		r.Resume()
 	}
-	w.up(relay)
+	w.up("up", relay)
 }
 
 // cut freezes a link "a-b" from a to b, from b to a, or both.
