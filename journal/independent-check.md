@@ -5,17 +5,17 @@ The relay, the simulator and the drill were written from one reading of the prom
 splicer, the ingress or the drill. It has its own sources, viewers, proxies and judge. It shares the moq-lite codec, the
 transport and the process launcher with the product, so it cannot see a mistake in those that is the same at both ends.
 
-    go test ./test/promises -faults -parallel 8 -v -timeout 30m [-seed N] [-keep DIR]
+    go test ./test/promises -faults -parallel 8 -v -timeout 40m [-seed N] [-keep DIR]
 
-`TestPromises` is 38 scenarios in five minutes on about five cores. Each has seven kinds of channel (library and stock
+`TestPromises` is 41 scenarios in five minutes on about five cores. Each has seven kinds of channel (library and stock
 sources; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and ten kinds of
 viewer (library and stock, whole and stream, budgets of 3, 4 and 20 s, changing channel, napping, behind a line that
 freezes), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls
 at seven places in a group. It also gives each source and viewer one of `ws`, `wss`, `tls`, `moql` and `https`.
 
-`TestCrowds` is 13 scenarios in ten minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
+`TestCrowds` is 18 scenarios in 13 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
 Each has 1,200 or more viewers of small groups, all judged, on relays limited to two cores. Edges crash, pause, starve, drain, are cut off
-and are too small. The record keeps the edges' load gauges, which explain a refusal.
+and are too small, and the relay that holds the spares fails first. The record keeps the edges' load gauges, which explain a refusal.
 
 Without `-faults`, only the judge's tests run: they plant breaches of each promise, and five flawed groups.
 
@@ -26,7 +26,7 @@ Without `-faults`, only the judge's tests run: they plant breaches of each promi
 | P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
 | P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. |
 | P3 | Nothing older than the budget | From the first frame at the earlier source, or from when that was due if both stalled, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
-| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that counts differently. `too long` and `overloaded` are always false here. Whoever gets media gets a catalog. |
+| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that counts differently. `too long` and `overloaded` are always false here. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 
 A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
@@ -55,7 +55,15 @@ The documents promise more than those five. This says where each claim is tested
 | Tokens and certificates decide who publishes, watches and links | configuration | `test/e2e`, `internal/auth`'s tests |
 | Bad input and limits harm only their own session or link | moq-lite, protocol, routing | The packages' tests and fuzzers. Not every limit is driven to its figure. |
 | Damping; no routing traffic at rest; two relays with one name | routing | `internal/route`'s tests, the simulator, `twin` in drills |
-| Peers use the newest version that both speak | deployment | The refusal of an unknown one, and a rolling upgrade run once (below). |
+| Peers use the newest version that both speak; version 1 lacks only what is listed | deployment, protocol | The refusal of an unknown one; [mixed meshes and a rolling upgrade](#a-rolling-upgrade), run by hand |
+| A relay with 500 viewers has them keep a spare within 12 s; a spare that is dead or useless costs no promise | deployment, playing | The four `spares-` crowds, which count them. In the browser, only `web`'s tests. |
+| Spares give way to viewers, and stop at three quarters of the open files | deployment | The packages' tests. Not under a crowd. |
+| A restart resets the old QUIC connections at their next packet | deployment | `edge-restarts-at-once`, with `--dev` keys only |
+| A relay that starts after a loss learns of it, and withholds `ended` | routing | `lost-then-restarts-then-clean` |
+| Half speed without timestamps gives no false `too long` and no stale group | protocol, moq-lite | `last-source-slows`, `source-slows` |
+| Viewers leave a relay that is starved or sits on a group | playing, moq-lite | `edge-starves`; `edge-hardly-runs`, at 8 ms in 500 |
+| A mover who changes channel is admitted as a mover | moq-lite | `client`'s tests. The crowds change channel, but don't aim at this. |
+| A blocked or closed log stops no relay; a renewed certificate keeps its hosts | configuration, deployment | `test/e2e`, and the packages' tests |
 
 ## What it found
 
@@ -189,7 +197,44 @@ The fourth review's author had changed this judge too, so somebody else read tho
 | `new-path-keeps-the-source` expects `main` alone | Stricter. 05732aa fails it. |
 | `group-on-its-way-is-not-unavailable` kills the standby for 1.7 s, not 1.6 | Yes. 05732aa still fails it with the false `unavailable`. At 1.6 s the standby is back for the very start of the next group, so the case isn't the one that the script describes. That version breaks no promise either: viewers get that group from the standby. |
 
+## A sixth review
+
+Every change to an existing test, scenario or judge from 1a84c08 to 06862fe. No scenario file, simulator script or drill judge was changed or removed.
+Each of the simulator's three looser rules was undone in turn for 12,000 crowded seeds, of which 2 fail as it stands.
+
+| Change | As strict as before, and as the promise? |
+|---|---|
+| Simulator: `looksLate`. A source owes nothing while, and for up to 27 s after, another runs that restarted its count up to 5 minutes earlier | **No.** It brings back the fourth review's excuse, which covered 4 s. Without it seed 6003 fails P2. So does a script with restarts 5, 20 or 60 s apart, in which the first source dies and a new viewer then joins. |
+| Simulator: unstamped sources run at half speed too, but `unpaced` drops P3 for a lone one that did so in its first four groups | A wider workload, with an excuse that is **too wide**: it lasts as long as the connection. No more seeds fail without it. |
+| Simulator: skips are counted by number, not by place in the programme | The same while sources number alike, and **looser** across two counts. No more seeds fail with the old count. |
+| Simulator: any relay in reach that saw a loss forbids `ended`; a stopped leader counts for the full 20 s | Stricter. |
+| Simulator: a group's `End` shares its last frame's turn; a change of rate applies in flight; links redial after every reset | A kinder network, but nearer the real one. |
+| Drill: `spare` unset is the library's default, where it was "never" | It tests what users get. A crowded drill's hits are no longer comparable with earlier ones. |
+| `grouping_test.go`: with a fragment a group, sound may start as early as the keyframe's decoding time | **Looser** than 60 ms, for the reason that publishing.md gives. Late sound, and the other inputs, keep 60 ms. |
+| `TestUnevenSourceIsOnTimeAgainAfterItsBacklog` ends the backlog within a group | Another case, with one more assertion. The old case still passes. |
+| `loss_test.go` takes 5,000 probes, not 4,800, and still allows no blame | As strict. |
+| `ffmpeg_test.go` adds `-max_interleave_delta` | It follows the documented recipe. |
+| `scripts/test` runs `grouping`, `route`, `sim` and `splice` without the race detector | They start no goroutine. What the relay shares with them is still raced in its own tests. |
+| The helpers of `client`, `link`, `route`, `transport`, `qmux`, `viewer` and `web` | The same assertions, or more. |
+
 ## Open findings
+
+At 06862fe, with seed 41 on eight cores, the 51 scenarios that then existed all passed. None was void, the recorder never ran late, and the crowds had no finding
+of any kind. Eight more were then written from the documents' new claims. Six passed, and **two fail**, with seeds 41 and 42 alike.
+
+| Breach | Scenario | Cause |
+|---|---|---|
+| **P2:** on QUIC, the Go library has no picture for 5 s, and skips a group, when its only relay crashes and is back in 150 ms. 15 and 13 findings. | `edge-restarts-at-once` | It sends nothing on a silent connection, so nothing draws the reset, and it doesn't dial that relay again for 3 s. With a question sent as the connection turns silent, a trial had no finding. |
+| **P3:** lite-04 audio with a group a frame is up to 8.6 s old at a 4 s budget, from a last source at half speed. 1,219 and 848 findings. | `last-source-slows` | Only a gap of 500 ms opens a debt. Shorter ones are learnt as the pace, though the video beside it is known to be late. |
+
+Relays of 05732aa fail all three new scenarios of `TestPromises`, so those can tell: with them, stock viewers' connections outlive a restart by up to 4.3 s.
+In `spares-stand-ready`, all 840 library viewers of the crowded edge had a spare 13 s after the last arrived.
+
+P2 allows five findings in `lagging-standby-takes-over`, though those players would freeze. When their edge paused, four viewers got lite-04 audio
+1.01 s late, and one with a 3 s budget skipped a group. In two more runs the first recurred once and the second never. With viewers already on the
+other edge, two runs showed neither. The cause was not found.
+
+### Seed 31
 
 At 8b9e1df, with seed 31, 50 of the 51 scenarios passed, **one failed** and none was void. That was one run on 32 cores, with
 `TestPromises` eight at a time beside two processes of `TestCrowds`. The recorder never ran late, and the 13 crowds had no finding of any kind.
@@ -232,6 +277,7 @@ The first four shared the machine with other work, at load averages of 50 to 150
 | 7ee7f42 | 24 | 48 | 3 | 0 |
 | 8b9e1df | 31 | 50 | 1 | 0 |
 | 40ec729 | 32 | 50 | 1 | 0 |
+| 06862fe | 41 | 57 | 2 | 0 |
 
 Seed 22 ran 19 at a time, and starved the recorder. Most of its failures are the mistake about QUIC above, and five of those scenarios
 passed when run again. The rest are in this table. Seed 31 showed none of them, but one run on a quieter machine proves little about
@@ -254,6 +300,10 @@ those that were rare or needed a starved one.
 Six relays of 05732aa, with their own mesh file, certificates and token, were drained and replaced one at a time. Old and new `hitless publish`
 formed three pairs, and 48 old and new `hitless watch` used four transports and both deliveries. After each replacement the sources in use
 were killed. With 7af91d0, and with 7ee7f42 in another order, all 3,312 groups came with no gap or signal, at most 29 ms after their end.
+
+For version 2 of the protocol, `HITLESS_TEST_BINARY` named a script that ran 05732aa for some relays and 06862fe for the rest. The old ones were `t1` and `t2`; then `i1`, `t2`
+and `e2`; then `e1` and `i2`. Each mesh passed eight scenarios with seed 41 and no finding: `quiet`, `source-crashes`, `source-stalls`, `source-slows`,
+`relays-pause`, `relays-drain`, `clean-ends` and `lost-then-clean`.
 
 ## Earlier results
 

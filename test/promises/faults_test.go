@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	faults = flag.Bool("faults", false, "run real relays through every fault; it takes about a quarter of an hour with -parallel 8")
+	faults = flag.Bool("faults", false, "run real relays through every fault; it takes about 20 minutes with -parallel 8")
 	seed   = flag.Uint64("seed", 1, "sets where faults fall within groups, the skews, and the viewers' choices")
 	keep   = flag.String("keep", "", "a directory in which to keep each run's record and findings, as JSON")
 )

@@ -1,7 +1,7 @@
 // Package promises checks the five promises from outside, apart from the drill:
 // it shares no source, viewer, proxy or judge with it.
 //
-//	go test ./test/promises -faults -parallel 8 -v -timeout 30m
+//	go test ./test/promises -faults -parallel 8 -v -timeout 40m
 //
 // Without -faults only the judge's own tests run.
 package promises
