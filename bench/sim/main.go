@@ -2,6 +2,7 @@
 //
 //	go run ./bench/sim -seeds 100000
 //	go run ./bench/sim -seeds 100000 -crowded
+//	go run ./bench/sim -near internal/sim/testdata/NAME.txt
 //	go run ./bench/sim -trace 1234
 //	go run ./bench/sim -trace internal/sim/testdata/NAME.txt
 package main
@@ -30,6 +31,7 @@ var (
 	first   = flag.Int("first", 0, "the first seed")
 	show    = flag.Int("show", 1, "failing scripts to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
+	near    = flag.String("near", "", "make a seed's script by moving the times in this script file")
 	trace   = flag.String("trace", "", "trace this script file, or this seed, shrunk if it fails")
 )
 
@@ -39,6 +41,9 @@ func main() {
 	// A run keeps little and allocates much.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(512 << 20)
+	if err := chooseGenerator(); err != nil {
+		log.Fatal(err)
+	}
 	run := many
 	if *trace != "" {
 		run = one
@@ -48,11 +53,19 @@ func main() {
 	}
 }
 
-func generate(seed uint64) string {
+// generate makes a seed's script.
+var generate = sim.Random
+
+func chooseGenerator() error {
 	if *crowded {
-		return sim.Crowded(seed)
+		generate = sim.Crowded
 	}
-	return sim.Random(seed)
+	if *near == "" {
+		return nil
+	}
+	text, err := os.ReadFile(*near)
+	generate = func(seed uint64) string { return sim.Near(string(text), seed) }
+	return err
 }
 
 func one() error {
