@@ -12,6 +12,7 @@ import (
 type cadence struct {
 	period time.Duration
 	spread time.Duration // how far the groups near period are from it
+	noise  time.Duration // how far period and dates may be out, if they go by uneven arrivals
 	frames int           // in a usual group
 	steady bool          // most recent groups were within a tenth of period
 
@@ -30,16 +31,16 @@ const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group, unstamped bool) (short bool) {
-	span, hurried := c.span(g), g.caughtUp() || c.squeezed(g)
-	if !unstamped {
-		c.discountCut(g)
-	}
+	span, fromStarts := c.span(g)
+	hurried := g.caughtUp() || c.squeezed(g, span)
+	c.discountCut(g, unstamped)
 	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
 	if g.opening && g.frames > 1 || hurried {
 		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
 	}
 	short = c.short(g)
-	if g.burst.undated() || hurried || unstamped && c.stretched(g, span) {
+	// By arrival times, a group's own length is too rough to improve on a known period.
+	if g.burst.undated() || hurried || unstamped && (c.steady && !fromStarts || c.stretched(g, span)) {
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -51,9 +52,12 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	}
 	c.spans, c.counts = append(c.spans, span), append(c.counts, g.frames)
 	c.period, c.frames = median(c.spans), median(c.counts)
-	near := 0
-	c.spread = 0
+	near, evenFrames := 0, unstamped && c.frames > 1 && c.exact() // then only arrivals make groups differ
+	c.spread, c.noise = 0, 0
 	for _, s := range c.spans {
+		if evenFrames {
+			c.noise += 2 * min((s-c.period).Abs(), lateAt) / time.Duration(len(c.spans))
+		}
 		if (s - c.period).Abs() <= c.period/10 {
 			near++
 			c.spread = max(c.spread, (s - c.period).Abs())
@@ -70,10 +74,17 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 
 // discountCut takes the group that comes after the last. Unless its timestamps run straight
 // on, the last may have been cut a little short, and is no sign that the source's groups vary.
-func (c *cadence) discountCut(next *group) {
+func (c *cadence) discountCut(next *group, unstamped bool) {
 	i, usual := len(c.counts)-1, max(c.frames, next.frames)
-	if i >= 0 && c.counts[i] < usual && c.counts[i] >= usual*9/10 &&
-		(next.first-c.lastFirst-c.lastLength).Abs() > c.period/time.Duration(2*usual) {
+	if i < 0 || c.counts[i] >= usual || c.counts[i] < usual*9/10 {
+		return
+	}
+	frame := c.period / time.Duration(usual)
+	slack := frame / 2
+	if unstamped { // arrivals show a missing frame only if they are more even than that
+		slack = max(slack, next.longest[0]-frame/2)
+	}
+	if (next.first - c.lastFirst - c.lastLength).Abs() > slack {
 		c.counts[i] = usual
 	}
 }
@@ -98,7 +109,7 @@ func (c *cadence) onlyArrivesUnevenly() bool {
 }
 
 // drift is how much longer than period groups may be on average.
-func (c *cadence) drift() time.Duration { return min(c.spread, c.period/numberDrift) }
+func (c *cadence) drift() time.Duration { return max(min(c.spread, c.period/numberDrift), c.noise) }
 
 // exact reports whether the recent groups all had the same number of frames, but for any cut well short.
 func (c *cadence) exact() bool {
@@ -115,20 +126,23 @@ func (c *cadence) alike() (same int) {
 	return same
 }
 
+// mayBeEven reports whether the track's groups are alike, or too few to tell.
+func (c *cadence) mayBeEven() bool { return len(c.spans) < cadenceGroups || c.frames > 1 && c.exact() }
+
 // frameSized reports whether the track has a group for each frame, as sound often does.
 func (c *cadence) frameSized() bool { return c.frames < 2 && c.period < minNumberPeriod }
 
 // span measures the length of a group, or returns 0. From one start to the next is best,
 // as the errors of frames that were stamped on arrival then don't add up.
-func (c *cadence) span(g *group) time.Duration {
+func (c *cadence) span(g *group) (span time.Duration, fromStarts bool) {
 	follows := !c.lastAt.IsZero() && g.seq == c.lastSeq+1 && g.frames > 0
 	switch step := g.first - c.lastFirst; {
 	case follows && step > 0 && (g.moves == 0 || step <= max(c.lastLength, g.length())*3/2): // more was a stall
-		return step
+		return step, true
 	case follows && g.length() == 0:
-		return g.arrived.Sub(c.lastAt) // the timestamps say nothing
+		return g.arrived.Sub(c.lastAt), true // the timestamps say nothing
 	default:
-		return g.length()
+		return g.length(), false
 	}
 }
 
@@ -137,8 +151,8 @@ func (g *group) caughtUp() bool { return g.fullest > max(g.frames/4, 3*g.frames/
 
 // squeezed reports whether g has all its frames in less than the usual time, and began late enough
 // by its number to explain that. Its timestamps then show a source catching up, not a shorter group.
-func (c *cadence) squeezed(g *group) bool {
-	lost := c.period - g.length()
+func (c *cadence) squeezed(g *group, span time.Duration) bool {
+	lost := c.period - cmp.Or(g.length(), span, c.period)
 	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
 }
 
@@ -148,7 +162,7 @@ func (c *cadence) squeezed(g *group) bool {
 func (c *cadence) stretched(g *group, span time.Duration) bool {
 	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
 	n := float64(len(c.spans))
-	if !c.steady || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= c.period.Seconds()*n {
+	if !c.steady || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= (c.period+c.noise).Seconds()*n {
 		c.slowSince = time.Time{}
 		return false
 	}
@@ -165,14 +179,23 @@ func (g *group) length() time.Duration {
 	return g.meanStep(played, g.moves) * time.Duration(g.moves+1)
 }
 
-// meanStep is the mean of some steps between g's frames, which took so long in all. One
-// far longer than the others is left out: on arrival times, it is a stall.
+// meanStep is the mean of some steps between g's frames, which took so long in all. A few
+// far longer than the others are left out: on arrival times, they are stalls.
 func (g *group) meanStep(took time.Duration, steps int) time.Duration {
 	n := time.Duration(steps)
-	if rest := took - g.longest; n > 1 && rest > 0 && g.longest > minSilence && g.longest > 4*rest/(n-1) {
-		return rest / (n - 1)
+	mean := took / n
+	for _, step := range g.longest {
+		if took, n = took-step, n-1; n > 0 && took > 0 && step > minSilence && step > 4*took/n {
+			mean = took / n
+		}
 	}
-	return took / n
+	return mean
+}
+
+func (g *group) noteStep(step time.Duration) {
+	for i, long := range g.longest {
+		g.longest[i], step = max(long, step), min(long, step)
+	}
 }
 
 func median[T int | time.Duration](values []T) T {

@@ -43,6 +43,8 @@ type clock struct {
 	// forgiven is the drift allowed since the source fell behind. It is held against
 	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
 	forgiven time.Duration
+
+	early earlyStalls
 }
 
 const (
@@ -124,7 +126,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		return born
 	}
 	if !c.lateSince.IsZero() && now.Sub(c.lateSince) >= LateForGood && now.Sub(born) < c.lastLate+k.period+paceSlack {
-		c.stampAt, c.stamp, c.lateSince, c.leeway, born = now, g.first, time.Time{}, 0, now
+		c.stampAt, c.stamp, c.lateSince, c.leeway, c.early.owed, born = now, g.first, time.Time{}, 0, 0, now
 	}
 	if g.numbered && g.seq > c.seq {
 		c.forgiven += time.Duration(g.seq-c.seq) * (k.drift() + k.period/stampDrift)
@@ -133,6 +135,9 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		c.leeway = max(born.Sub(c.reached)+c.lag, time.Millisecond)
 	} else if g.seq > c.seq+maxNumberStep {
 		c.leeway = 0
+	}
+	if c.seqAt.IsZero() {
+		c.early = earlyStalls{seq: g.seq, born: born}
 	}
 	c.seq, c.seqAt, c.reached, c.first, c.frames, c.fresh = g.seq, born, born, g.first, 0, false
 	return born
@@ -164,9 +169,15 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 	if at := c.byStamp(g.first); g.frames > 0 && !c.stampAt.IsZero() && at.Before(born) && (g.seq == c.seq || c.follows(g, k)) {
 		born = at
 	}
-	if g.seq == c.seq {
-		if c.frames = g.frames; !g.burst.undated() { // an estimate that errs must not make later groups late
-			c.seqAt = born
+	own := born
+	if born = c.early.date(now, g, born, k); g.seq == c.seq {
+		c.frames = g.frames
+		switch { // an estimate that errs must not make later groups late
+		case g.burst.undated():
+		case k.steady:
+			c.seqAt, c.early = born, earlyStalls{seq: g.seq, born: born}
+		default:
+			c.seqAt = own
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
 		if !g.numbered || c.lastLate < lateAt || g.frames < k.frames*9/10 { // fewer frames explain a longer group

@@ -53,6 +53,7 @@ type Table struct {
 	channels map[string]int // sources for each
 	tracks   map[slot]map[string]*track
 	timed    []*track // those with something to do later
+	ticked   time.Time
 	serial   uint64
 	pulls    uint64
 }
@@ -140,20 +141,18 @@ func (t *Table) Close(f *feed.Feed) {
 
 // Tick does what tracks have put off.
 func (t *Table) Tick(now time.Time) {
+	t.ticked = now
 	t.timed = slices.DeleteFunc(t.timed, func(k *track) bool {
 		k.timed = k.tick(now)
 		return !k.timed
 	})
 }
 
-// Woke says that this relay was not running for a while. A subscription that had
-// shown nothing before has no measure of how long its first data waited.
+// Woke says that this relay was not running for a while.
 func (t *Table) Woke(now time.Time, asleep time.Duration) {
 	for _, tracks := range t.tracks {
 		for _, k := range tracks {
-			if k.pulling && (k.firstData.IsZero() || now.Sub(k.firstData) <= asleep) {
-				k.woke, k.waited = now, asleep
-			}
+			k.notePause(now, asleep)
 		}
 	}
 }

@@ -69,10 +69,10 @@ type group struct {
 	seamless       bool // it has a frame fewer than usual, but none is missing
 	arrived        time.Time
 	born           time.Time
-	ticks          int64         // the latest frame's timestamp, as sent
-	first          time.Duration // the first frame's timestamp
-	last           time.Duration // the highest
-	longest        time.Duration // step between frames
+	ticks          int64            // the latest frame's timestamp, as sent
+	first          time.Duration    // the first frame's timestamp
+	last           time.Duration    // the highest
+	longest        [3]time.Duration // steps between frames, the longest first
 }
 
 func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
@@ -143,8 +143,14 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.abort(now, g)
 		return
 	}
-	if k.paced && !k.cadence.steady && now.Sub(k.clock.heardAt) > reopenAfter {
-		k.firstData = now
+	unstamped := k.report.Info.Unstamped
+	if silence := now.Sub(k.clock.heardAt); !k.cadence.steady && silence > minSilence && !k.clock.heardAt.IsZero() {
+		if k.paced && silence > reopenAfter {
+			k.firstData = now
+		}
+		if (unstamped || k.clock.fresh) && k.cadence.mayBeEven() {
+			k.clock.early.owed += silence
+		}
 	}
 	g.ticks += delta
 	stamp := toDuration(g.ticks, k.report.Info.Timescale)
@@ -157,8 +163,9 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		g.first, g.last = stamp, stamp
 		k.closeSeam(now, g)
 		k.announce(now, g)
-	} else if stamp > g.last && stamp-g.last < maxFrameStep {
-		g.last, g.longest = stamp, max(g.longest, stamp-g.last)
+	} else if stamp > g.last && (unstamped || stamp-g.last < maxFrameStep) {
+		g.noteStep(stamp - g.last)
+		g.last = stamp
 		k.clock.frame(now, stamp)
 	}
 	k.clock.advance(g, &k.cadence)
@@ -250,6 +257,9 @@ func (k *track) finish(now time.Time, g *group) {
 		return
 	}
 	k.close(g)
+	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > minSilence {
+		k.notePause(now, now.Sub(ticked)) // the sockets are read before the timers fire
+	}
 	short := k.cadence.finish(g, k.report.Info.Unstamped)
 	g.born = k.clock.finish(now, g, &k.cadence)
 	r := &k.report
@@ -258,15 +268,28 @@ func (k *track) finish(now time.Time, g *group) {
 	if g.seq == r.Head {
 		r.Whole, r.Born = true, g.born
 	}
+	g.born = g.born.Add(-k.cadence.noise)
 	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
 	if since := now.Sub(k.woke); since < wakeWindow || since < LateForGood && k.clock.lastLate >= lateAt {
-		g.born = g.born.Add(-k.waited)
+		counted := time.Duration(0) // as a silence
+		if k.report.Info.Unstamped && !g.burst.undated() {
+			counted = min(g.arrived.Sub(g.born), k.waited)
+		}
+		g.born = g.born.Add(counted - k.waited)
 	} else {
 		k.woke = time.Time{}
 	}
 	// The report goes first, so that whoever gets the group knows its cadence.
 	k.sendSoon(now)
 	k.feed.Apply(now, wire.End{Slot: g.slot(), Frames: g.frames, Born: g.born, Short: short})
+}
+
+// notePause takes a time for which this relay was not running. A subscription that had shown nothing
+// before, or neither timestamps nor a period, has no measure of how long its data waited.
+func (k *track) notePause(now time.Time, asleep time.Duration) {
+	if k.pulling && (k.firstData.IsZero() || now.Sub(k.firstData) <= asleep || k.report.Info.Unstamped && !k.cadence.steady) {
+		k.woke, k.waited = now, asleep
+	}
 }
 
 func (k *track) reportCadence(now time.Time) {

@@ -214,7 +214,10 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 }
 
 func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
-	want := wire.Want{Keep: s.budget, Lag: s.edge.lag(now, c.clock, c.want.Lag)}
+	want := wire.Want{Keep: s.budget}
+	if c.role == planned || c == s.active { // an ingress need not hear it by every detour
+		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
+	}
 	if s.wasShed(now, c) {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again
 	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {

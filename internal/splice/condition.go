@@ -121,15 +121,20 @@ func (s *Splicer) whyTooLong() string {
 	return fmt.Sprintf("groups last %v, which is too long for a latency budget of %v", s.edge.period.Round(10*time.Millisecond), s.budget)
 }
 
+// waitLimit is how long viewers go without a group before the track is unavailable.
+func (s *Splicer) waitLimit() time.Duration {
+	if s.tooLong() {
+		return unavailableAfter
+	}
+	return max(unavailableAfter, s.edge.period+afterDue)
+}
+
 // starved reports whether viewers have waited too long for a group. One that will miss
 // the last chance is not waited for, or the signal would come just before it.
 func (s *Splicer) starved(now time.Time) bool {
-	limit := s.condition.since.Add(unavailableAfter)
-	if !s.tooLong() {
-		limit = s.condition.since.Add(max(unavailableAfter, s.edge.period+afterDue))
-	}
+	limit := s.condition.since.Add(s.waitLimit())
 	last := limit.Add(lastChance)
-	return now.After(last) || now.After(limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+	return s.passed(now, last) || s.passed(now, limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		if s.isState || !c.sound() {
 			return false
 		}

@@ -99,8 +99,8 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 	for _, g := range c.hold.Since(s.output.next) {
 		switch {
 		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups:
-		case g.Life != c.report.Life && c.live() && (!s.output.started || g.Seq > c.report.Head):
-			// An earlier life left it, and counted differently.
+		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
+			// An earlier life left it unfinished, or counted differently.
 		case s.fresh(now, s.bornOf(c, g)):
 			return g
 		case g.Whole && s.output.started && g.Seq >= s.output.stale:
@@ -183,7 +183,7 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 		// A long budget asks for the past, which may be on its way from further upstream.
 		return s.budget > media.DefaultBudget && now.Sub(from.excused) < answerWithin
 	}
-	if !s.skipsFresh(now, from, g) {
+	if !s.skipsFresh(now, from, g) || now.Sub(s.condition.since) > s.waitLimit() {
 		o.gap = time.Time{}
 		return false
 	}

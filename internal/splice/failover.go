@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/feed"
@@ -72,12 +73,17 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 	return ""
 }
 
-// awaited returns c's copy of the next group. Before the first, that is its newest.
+// awaited returns c's copy of the next group. Before the first, that is the newest of its present life.
 func (s *Splicer) awaited(c *candidate) *feed.Copy {
-	if all := c.hold.Copies(); !s.output.started && len(all) > 0 {
-		return all[len(all)-1]
+	if s.output.started {
+		return c.hold.Copy(s.output.next)
 	}
-	return c.hold.Copy(s.output.next)
+	for _, g := range slices.Backward(c.hold.Copies()) {
+		if g.Life == c.report.Life {
+			return g
+		}
+	}
+	return nil
 }
 
 // overdue reports whether a group is still trickling in long after its own

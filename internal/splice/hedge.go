@@ -154,8 +154,12 @@ func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
 	if standby != nil && s.tardy(now, standby) && s.tardy(now, c) {
 		return true // they probably share a queue
 	}
-	return s.mayLack(c) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		return other.source == c.source && (other == s.active || other.hedged()) && s.mayLack(other)
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		if other.source != c.source || other != s.active && !other.hedged() {
+			return false
+		}
+		g := other.hold.Copy(s.output.next)
+		return s.mayLack(c) && s.mayLack(other) || g != nil && s.short(other, g) && g.Life == c.report.Life
 	})
 }
 

@@ -33,9 +33,17 @@ type mark struct {
 	born time.Time
 }
 
+// cadence is the usual length of groups, and whether they keep to it.
+type cadence struct {
+	period time.Duration // 0 until a group has been finished
+	steady bool
+}
+
 // clock is where one life of a source has got to.
 type clock struct {
 	mark
+	cadence
+	own        cadence // as its ingress reports it
 	source     sourceID
 	life       wire.Life
 	first      media.Seq
@@ -43,8 +51,6 @@ type clock struct {
 	leeway     time.Duration // see wire.Report
 	progress   time.Time     // when seq last rose, or was finished
 	whole      bool
-	period     time.Duration
-	steady     bool
 	unstamped  bool
 	misaligned bool
 	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
@@ -54,9 +60,8 @@ type clock struct {
 // timestamps can't show that it has been behind from the start; another's
 // numbers can, even for a while after that other has died.
 type liveEdge struct {
-	clocks    []*clock
-	period    time.Duration // 0 until some source has finished a group
-	steady    bool
+	clocks []*clock
+	cadence
 	unstamped bool      // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life // of the last group delivered
 
@@ -91,7 +96,13 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		e.latest = k.progress
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
-		k.mark, k.whole, k.period, k.steady, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Period, r.Steady, r.Leeway
+		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
+		k.own = cadence{r.Period, r.Steady}
+		k.cadence = k.own
+		// The date of such a first group is an estimate, which must not make other sources look late.
+		if floor := k.progress.Add(-2 * e.period); k.unstamped && r.Period == 0 && e.steady && k.born.Before(floor) {
+			k.born = floor
+		}
 	}
 	return k
 }
@@ -117,17 +128,22 @@ func (e *liveEdge) learnPeriod(active *clock) {
 		}
 	}
 	if merit(best) > 0 {
-		e.period, e.steady, e.unstamped = best.period, best.steady, best.unstamped
+		e.cadence, e.unstamped = best.cadence, best.unstamped
 	}
 }
 
 // discountSlowness corrects a period by arrival times that shows only that its source has run
 // slow. Sources cut their groups alike, so another's that is markedly shorter is the true one.
+// A source that stopped some time ago is left alone: an error in the other's would grow with each group.
 func (e *liveEdge) discountSlowness() {
 	for _, k := range e.clocks {
+		k.cadence = k.own
+		if !k.unstamped || e.latest.Sub(k.progress) > 2*e.likelyPeriod()+workingSlack {
+			continue
+		}
 		for _, other := range e.clocks {
-			if k.unstamped && other.steady && !other.misaligned && other.period >= longGroup && other.period < k.period-k.period/10 {
-				k.period, k.steady = other.period, true
+			if its := other.own; its.steady && !other.misaligned && its.period >= longGroup && its.period < k.period-k.period/10 {
+				k.cadence = its
 			}
 		}
 	}
@@ -223,23 +239,32 @@ func (e *liveEdge) offset(k *clock, m mark) time.Duration {
 func (s *Splicer) align(now time.Time) {
 	e := &s.edge
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
-
-	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.superseded(now, k) })
-
-	reference, far := s.output.last, farFromHistory
-	if !s.output.started {
-		best := s.bestProgressing(now)
-		if best == nil {
-			return
-		}
-		if !best.report.Whole && best.report.Head > best.clock.first {
-			// It has gone on without giving us a group. Go by a source that has one, if any does.
-			if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return c.report.Whole && s.progressing(now, c) }); i >= 0 {
-				best = s.candidates[i]
-			}
-		}
-		reference, far = best.clock.mark, farAtStart
+	if s.output.started {
+		s.compareCounts(s.output.last, farFromHistory)
+	} else if best := s.firstCount(now); best != nil {
+		s.compareCounts(best.clock.mark, farAtStart)
 	}
+	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.superseded(now, k) })
+}
+
+// firstCount returns the route whose numbers a track goes by until it has delivered a group.
+func (s *Splicer) firstCount(now time.Time) *candidate {
+	best := s.bestProgressing(now)
+	if best == nil || best.report.Whole {
+		return best
+	}
+	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
+	for _, c := range s.candidates {
+		if c.report.Whole && s.progressing(now, c) && (best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
+			return c
+		}
+	}
+	return best
+}
+
+// compareCounts marks the counts that are far from a reference as misaligned.
+func (s *Splicer) compareCounts(reference mark, far time.Duration) {
+	e := &s.edge
 	compare := func(k *clock) {
 		offset := e.offset(k, reference)
 		k.misaligned = offset > far || offset < -far && k.seq < reference.seq
@@ -263,8 +288,12 @@ func (s *Splicer) align(now time.Time) {
 // A greater lead does not, as a source that is late for good would wait the longer.
 func (s *Splicer) expired(now time.Time, k *clock) bool {
 	over := now.Sub(k.progress) - witnessFor
-	return over > 0 && (over > k.period || !k.steady || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return s.progressing(now, c) && c.clock.born.Sub(k.born.Add(periods(k.seq, c.clock.seq, k.period))).Abs() > maxSkew+lagStep
+	return over > 0 && (over > s.edge.period || !s.edge.steady || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		if !s.progressing(now, c) {
+			return false
+		}
+		at, _ := s.edge.bornBy(k, c.clock.seq)
+		return c.clock.born.Sub(at).Abs() > maxSkew+lagStep
 	}))
 }
 
@@ -301,7 +330,7 @@ func (s *Splicer) bestProgressing(now time.Time) *candidate {
 		if c.report.Whole {
 			allowed += s.edge.likelyPeriod()
 		}
-		if now.Sub(c.report.Born) < allowed {
+		if now.Sub(c.report.Born) < allowed && c.report.Lag < workingSlack {
 			return c
 		}
 		best = cmp.Or(best, c)

@@ -98,7 +98,11 @@ func (s *Splicer) lastFrame(c *candidate) time.Time {
 // reached returns when the latest frame of a carrying route should have come.
 func (s *Splicer) reached(c *candidate) time.Time {
 	if g := c.hold.Copy(s.output.next); g != nil && s.stamped() {
-		if at := g.Born.Add(playTime(c, g) + s.frameTime() + c.transit); at.Before(c.heard) {
+		played := playTime(c, g)
+		if c.report.Info.Unstamped { // its first frames may have waited for a batch
+			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
+		}
+		if at := g.Born.Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
 			return at
 		}
 	}

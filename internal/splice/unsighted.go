@@ -17,8 +17,10 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		return false
 	}
 	for _, k := range e.clocks {
-		if k.steady && !k.misaligned { // a source that was alone may yet turn out to have been late
-			k.sighted = k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+		// A source that was alone may yet turn out to have been late. One that is
+		// behind now may have been so ever since its ingress first heard it.
+		if k.steady && !k.misaligned {
+			k.sighted = (k.sighted || now.Sub(k.born) < 2*k.period+workingSlack) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
 		}
 	}
 	unsighted := func(name string) bool {

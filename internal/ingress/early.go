@@ -1,0 +1,39 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/media"
+)
+
+// earlyStalls dates groups after a silence that comes before the numbers can tell the time, and that
+// timestamps don't show: the source has none, or has reconnected. A group or two give only a guess
+// at the period, and the silence may have been made up since. So a group is only as late as both say.
+type earlyStalls struct {
+	owed   time.Duration // the silences, less what has been made up
+	period time.Duration // the longest group, stalls left out
+	seq    media.Seq     // the last group before them,
+	born   time.Time     // and when it began
+}
+
+// date takes a whole group, and returns its birth. It always counts from before
+// the stall, so that a better guess undoes what a poor one made of it.
+func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) time.Time {
+	if k.steady {
+		e.period = k.period + k.drift()
+	} else if !g.caughtUp() || g.burst.undated() {
+		e.period = max(e.period, g.length())
+	}
+	if e.period < minNumberPeriod || g.seq < e.seq {
+		return born
+	}
+	if g.seq > e.seq && g.seq <= e.seq+maxNumberStep {
+		if late := min(e.owed, born.Sub(e.born)-time.Duration(g.seq-e.seq)*e.period); late >= lateAt {
+			born = born.Add(-late)
+		}
+	}
+	if e.owed = min(e.owed, now.Sub(born)-e.period); e.owed < lateAt {
+		e.owed, e.seq, e.born = 0, g.seq, born
+	}
+	return born
+}
