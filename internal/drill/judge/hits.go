@@ -71,6 +71,9 @@ func (t *trial) count(o outcome) {
 		aside.Froze += trouble.Froze
 		return
 	}
+	if o.froze && !t.froze[t.Viewer.ID] {
+		t.record.AddFreeze(t.example(o.due+o.late, fmt.Sprintf("group %d came %v after it was due", plan.FirstSeq+o.group, o.late.Round(time.Millisecond))))
+	}
 	t.record.Missed += trouble.Skipped
 	t.skipped[t.Viewer.ID] = t.skipped[t.Viewer.ID] || o.skipped
 	t.froze[t.Viewer.ID] = t.froze[t.Viewer.ID] || o.froze

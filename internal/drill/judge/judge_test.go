@@ -265,6 +265,9 @@ func TestHitIsLatenessBeyondThePhysicalMinimum(t *testing.T) {
 			if h := report.Hits[0]; h.Class != c.class || h.Max != c.hit || h.Refetch != c.refetch || report.Froze != c.froze {
 				t.Errorf("want %s, a hit of %v after %v, and %d frozen:\n%+v\n%v", c.class, c.hit, c.refetch, c.froze, h, report)
 			}
+			if told := len(report.FirstFreeze.Story) > 0; told != (c.froze > 0) {
+				t.Errorf("%d froze, and the first freeze is %+v", c.froze, report.FirstFreeze)
+			}
 		})
 	}
 }

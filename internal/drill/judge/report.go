@@ -36,6 +36,7 @@ type Report struct {
 	Promises   []Promise `json:"promises"`
 	record.Counts
 	NeedlessSwitch record.Example         `json:"needless_switch,omitzero"`
+	FirstFreeze    record.Example         `json:"first_freeze,omitzero"`
 	Hits           []Hit                  `json:"hits"`
 	Targets        []Target               `json:"targets"`
 	Gap            float64                `json:"longest_gap_ms"`
@@ -110,7 +111,8 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 	w := New(p, r).world
 	report := &Report{
 		Scenario: p.Path, Failures: r.Failures, Aside: r.Aside, Timeline: w.timeline(r), Spots: r.Spots,
-		Counts: r.Counts, NeedlessSwitch: r.NeedlessSwitch, Promises: w.promises(r), Hits: w.hits(r), Targets: w.targets(r),
+		Counts: r.Counts, NeedlessSwitch: r.NeedlessSwitch, FirstFreeze: r.FirstFreeze,
+		Promises: w.promises(r), Hits: w.hits(r), Targets: w.targets(r),
 		Gap: ms(r.Gaps.Max), GapP99: ms(r.Gaps.Quantile(0.99)), Relays: r.Relays, Seconds: p.Duration.Seconds(), flat: p.Flat,
 	}
 	if p.Flat {

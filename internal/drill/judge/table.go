@@ -85,6 +85,17 @@ func (r *Report) targetRows() []string {
 	if ex := r.NeedlessSwitch; r.Needless > 0 {
 		rows = append(rows, fmt.Sprintf("One needless switch: %s at %.1fs", ex.Who, ex.At.Seconds()))
 	}
+	if ex := r.FirstFreeze; ex.Who != "" {
+		rows = append(rows, fmt.Sprintf("The first freeze, at %.3fs, %s: %s", ex.At.Seconds(), ex.Who, ex.What))
+		rows = append(rows, story(ex)...)
+	}
+	return rows
+}
+
+func story(ex record.Example) (rows []string) {
+	for _, line := range ex.Story {
+		rows = append(rows, "      "+line)
+	}
 	return rows
 }
 
@@ -132,9 +143,7 @@ func (r *Report) promiseRows() (rows []string) {
 		for i, b := range p.Breaches[:min(len(p.Breaches), maxListed)] {
 			rows = append(rows, fmt.Sprintf("  %d after %s; first at %.3fs, %s: %s", b.Count, b.After, b.At.Seconds(), b.Who, b.What))
 			if i == 0 {
-				for _, line := range b.Story {
-					rows = append(rows, "      "+line)
-				}
+				rows = append(rows, story(b.Example)...)
 			}
 		}
 		for _, b := range p.Aside[:min(len(p.Aside), maxListed)] {

@@ -25,6 +25,7 @@ type Record struct {
 	Breaches       []*Breach `json:"breaches"`
 	Hits           []*Hit    `json:"hits"`
 	NeedlessSwitch Example   `json:"needless_switch"`
+	FirstFreeze    Example   `json:"first_freeze"`
 	// Lateness is of the groups that no fault came near.
 	Lateness Histogram `json:"lateness"`
 	Gaps     Histogram `json:"gaps"`
@@ -150,6 +151,13 @@ func (r *Record) AddBreach(b Breach) {
 	r.Breaches = append(r.Breaches, &b)
 }
 
+// AddFreeze keeps the earliest example of a freeze.
+func (r *Record) AddFreeze(e Example) {
+	if e.Who != "" && (r.FirstFreeze.Who == "" || e.At < r.FirstFreeze.At) {
+		r.FirstFreeze = e
+	}
+}
+
 // Hit returns the hits counted under a key, which it adds if it is new.
 func (r *Record) Hit(key HitKey) *Hit {
 	for _, h := range r.Hits {
@@ -182,6 +190,7 @@ func (r *Record) Merge(o *Record) {
 	if r.Needless == 0 {
 		r.NeedlessSwitch = o.NeedlessSwitch
 	}
+	r.AddFreeze(o.FirstFreeze)
 	r.add(o.Counts)
 	for _, b := range o.Breaches {
 		r.AddBreach(*b)
