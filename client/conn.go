@@ -19,6 +19,8 @@ const (
 	// maxSlack bounds what a relay that is often late adds to that. With the move
 	// itself, a viewer must still stay within a second of its usual time.
 	maxSlack = 450 * time.Millisecond
+	// A word that is this late was held up by an outage of the relay, the line or this process.
+	outage = time.Second
 	// Playback must resume within resumeWithin of a death. A move is allowed
 	// crowdedMove of that, besides twice the quickest handshake.
 	resumeWithin, crowdedMove = 3 * time.Second, 250 * time.Millisecond
@@ -52,6 +54,7 @@ type conn struct {
 	clock    relayClock
 	silent   bool
 	slack    time.Duration // see spoke
+	restored time.Time     // when the last outage ended
 	draining bool
 	closed   bool
 
@@ -170,10 +173,14 @@ func (c *conn) ask(now time.Time) {
 
 // spoke learns how far past its promises the relay's word arrives. On a crowded
 // relay it queues behind the burst, and viewers who took that for a death would
-// all dial other relays, and so make those late too.
+// all dial other relays, and so make those late too. An outage teaches nothing,
+// and nor does the backlog behind it: no patience would have covered it.
 func (c *conn) spoke(promise, now time.Time) {
-	if !promise.IsZero() {
-		late := now.Sub(promise)
+	switch late := now.Sub(promise); {
+	case promise.IsZero():
+	case late > outage:
+		c.restored = now
+	case now.Sub(c.restored) > outage:
 		c.slack = min(max(2*late, c.slack-c.slack/64), maxSlack)
 	}
 }

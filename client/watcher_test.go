@@ -115,6 +115,12 @@ func (v *viewing) expectLateness(limit time.Duration) {
 	}
 }
 
+func (v *viewing) forgetLateness() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.worst = 0
+}
+
 func (v *viewing) failure() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -186,6 +192,26 @@ func TestARelayThatGrowsLateIsNotLeft(t *testing.T) {
 			t.Errorf("dialled %d times", n)
 		}
 	})
+}
+
+func TestAnOutageOfTheLineMakesAViewerNoSlowerToLeaveItsRelay(t *testing.T) {
+	for outage := 1500 * time.Millisecond; outage < 3500*time.Millisecond; outage += 450 * time.Millisecond {
+		t.Run(outage.String(), func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				v := w.watch()
+				w.until(5400 * time.Millisecond)
+				w.relays[0].freeze(outage)
+				w.relays[1].crash()
+				w.until(12 * time.Second)
+				w.relays[1].restart()
+				w.until(16 * time.Second)
+				v.forgetLateness()
+				w.relays[0].freeze(time.Minute)
+				w.until(20 * time.Second)
+				v.expectLateness(400 * time.Millisecond)
+			})
+		})
+	}
 }
 
 func TestAStalledUpstreamStartsNoStampede(t *testing.T) {
