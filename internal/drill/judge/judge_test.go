@@ -55,7 +55,12 @@ type run struct {
 
 func perfect(t *testing.T, faults string) *run {
 	t.Helper()
-	s, err := scenario.Parse("test", []byte(base+faults))
+	return perfectIn(t, base+faults)
+}
+
+func perfectIn(t *testing.T, text string) *run {
+	t.Helper()
+	s, err := scenario.Parse("test", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -278,6 +283,20 @@ func TestSwitchWithinTheClocksErrorOfAFaultIsNeeded(t *testing.T) {
 		r.plan.ClockError, r.Events[r.index(9)].Source = clockError, 1
 		if got := r.verdict().Needless; got != want {
 			t.Errorf("%d needless switches with a clock error of %v, want %d", got, clockError, want)
+		}
+	}
+}
+
+func TestTrackMayFollowAnotherOnlyWhileThatOnesFaultLasts(t *testing.T) {
+	const unrelated = "  - {do: reset, links: [[in-b, spare]], at: 21s}\n"
+	for lasts, want := range map[string]int{"20s": 0, "2s": 1} {
+		r := perfectIn(t, strings.Replace(base, "name: tv,", "name: tv, tracks: [video, audio],", 1)+
+			"  - {do: stall, sources: {track: audio}, at: 20s, for: "+lasts+"}\n"+unrelated)
+		for group := 15; group < 29; group++ {
+			r.Events[r.index(group)].Source = 1
+		}
+		if got := r.verdict().Needless; got != want {
+			t.Errorf("%d needless switches 12 s after the audio stalled for %s, want %d", got, lasts, want)
 		}
 	}
 }

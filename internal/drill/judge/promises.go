@@ -211,7 +211,9 @@ func (t *trial) checkSwitches() {
 			return t.world.cost(t.Channel.Sources[e.Source], t.track, int(e.Relay), to.At)
 		}
 		// A channel's tracks prefer one source, so a fault of one can move the others.
-		lasting := cause != nil && len(t.Channel.Tracks) > 1 && to.At < cause.Fault.Undo
+		lasting := slices.ContainsFunc(t.Channel.Sources[from.Source].Faults, func(f *plan.Fault) bool {
+			return f.At <= at && to.At < f.Undo
+		})
 		if cost(from) < unreachable && cost(to) >= cost(from) && !lasting && (cause == nil || to.At > cause.At+hitWindow) {
 			if t.channelLate.Within(to.At-hitWindow, to.At) > 0 {
 				t.record.Aside.Needless++
