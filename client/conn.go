@@ -222,6 +222,7 @@ func (c *conn) check(now time.Time) time.Time {
 	if !c.silent {
 		return earlier(due, refresh)
 	}
+	c.ask(now) // a relay that has restarted can say so only in answer to a packet
 	if limit := due.Add(silenceLimit); now.Before(limit) {
 		return limit
 	}

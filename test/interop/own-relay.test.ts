@@ -11,17 +11,23 @@ import type { Line } from "./peers/library.ts";
 const channel = "news/one";
 const groupMs = 2000;
 
+interface Play {
+  budget?: number;
+  /** The pages know only the first edge. */
+  alone?: boolean;
+}
+
 /**
- * Has a page on each transport play from the first edge, applies a fault just after a group, and checks that playback
- * resumes elsewhere within 3 s with nothing skipped. It returns the most that a group came later than a page's earliest.
+ * Has a page on each transport play from the first edge, applies a fault just after a group, and checks that playback resumes
+ * within 3 s with nothing skipped, elsewhere if it can. It returns the most that a group came later than a page's earliest.
  */
-async function playThrough(t: TestContext, budget: number, fault: (mesh: Mesh) => void): Promise<number> {
+async function playThrough(t: TestContext, { budget = 4000, alone = false }: Play, fault: (mesh: Mesh) => void): Promise<number> {
   const open = await startBrowser(t, ["test/interop/pages/library.ts"]);
   const mesh = await startMesh(t);
   start(t, "source", hitless, ["publish", "--relay", `ws://${mesh.ingressA.listen}`, "--source", "a", "--synthetic", channel]);
   await untilRoutes(mesh.edge, channel, 1);
   start(t, "other-viewer", hitless, ["watch", "--relay", `ws://${mesh.edge.listen}`, channel]).stdout.resume();
-  const relays = [mesh.edge, mesh.edge2, mesh.ingressA].map(({ listen }) => `http://${listen}`).join("+");
+  const relays = (alone ? [mesh.edge] : [mesh.edge, mesh.edge2, mesh.ingressA]).map(({ listen }) => `http://${listen}`).join("+");
 
   const pages = await Promise.all(transports.map(async (name) => {
     const page = await open(name, `test/interop/pages/library.html?channel=${channel}&budget=${budget}&relays=${relays}`, name);
@@ -44,7 +50,8 @@ async function playThrough(t: TestContext, budget: number, fault: (mesh: Mesh) =
   fault(mesh);
   const inFlight = Math.floor(struck / groupMs);
   return Math.max(...await Promise.all(pages.map(async ({ name, read }) => {
-    await until(`${name} to move`, async () => (await read()).some(({ sequence, relay }) => sequence > inFlight && relay !== mesh.edge.listen));
+    const recovered = ({ sequence, relay }: Line): boolean => sequence > inFlight && (alone || relay !== mesh.edge.listen);
+    await until(`${name} to recover`, async () => (await read()).some(recovered));
     const lines = (await read()).slice(1); // A joiner's first group is an old one.
     const ages = lines.map(({ at, sequence }) => at - sequence * groupMs);
     t.diagnostic(`${name}: ages ${ages.join(" ")} ms`);
@@ -60,16 +67,20 @@ function pauseBothEdges({ edge, edge2 }: Mesh): void {
 }
 
 test("a page keeps its margin when its relay and the next are both paused", async (t) => {
-  const late = await playThrough(t, 4000, pauseBothEdges);
+  const late = await playThrough(t, {}, pauseBothEdges);
   assert.ok(late <= 1000, `a group came ${late} ms later than the earliest`);
 });
 
 test("a page with a tight budget notices that in time to lose nothing", async (t) => {
-  await playThrough(t, 2750, pauseBothEdges);
+  await playThrough(t, { budget: 2750 }, pauseBothEdges);
+});
+
+test("a page loses nothing when its only relay restarts at once", async (t) => {
+  await playThrough(t, { alone: true }, ({ edge }) => void edge.restart());
 });
 
 test("a page leaves a relay that runs 8 ms in every 500", async (t) => {
-  await playThrough(t, 4000, ({ edge }) => {
+  await playThrough(t, {}, ({ edge }) => {
     void (async () => {
       while (edge.process.kill("SIGSTOP")) {
         await sleep(492);

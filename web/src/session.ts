@@ -102,7 +102,8 @@ export class Session {
     }
     if (this.#now() - this.#idleSince > linger) this.close();
     const every = this.#promised() === Infinity && !(idle && spare) ? askEvery.idle : askEvery.promised;
-    if (this.#now() - this.#question.at > every) this.askClock();
+    // A relay that has restarted can say so only in answer to a packet.
+    if (this.#now() - this.#question.at > every || this.#silent()) this.askClock();
   }
 
   askClock(): void {
@@ -122,8 +123,12 @@ export class Session {
   }
 
   #failing(): boolean {
+    return this.#draining || this.#silent();
+  }
+
+  #silent(): boolean {
     const due = Math.min(this.#promised(), this.#question.answered ? Infinity : this.#question.at + patience);
-    return this.#draining || this.#now() > Math.max(due, this.#heardAt) + grace;
+    return this.#now() > Math.max(due, this.#heardAt) + grace;
   }
 
   #find(channel: string, track: string): Subscription | undefined {

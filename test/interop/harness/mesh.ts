@@ -11,6 +11,8 @@ export interface Relay {
   /** HOST:PORT for sources, viewers and peers. */
   listen: string;
   admin: string;
+  /** Kills the process, and starts another in its place. */
+  restart(): Promise<void>;
 }
 
 export interface Route {
@@ -43,7 +45,17 @@ export async function startMesh(t: TestContext): Promise<Mesh> {
 async function startRelay(t: TestContext, name: string, peers: string[]): Promise<Relay> {
   const [listen, admin] = [await freeAddress(), await freeAddress()];
   const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin];
-  const relay = { listen, admin, process: start(t, name, hitless, [...args, ...peers.flatMap((p) => ["--peer", p])]) };
+  const launch = (log: string): Process => start(t, log, hitless, [...args, ...peers.flatMap((p) => ["--peer", p])]);
+  const relay: Relay = {
+    listen,
+    admin,
+    process: launch(name),
+    async restart() {
+      relay.process.kill("SIGKILL");
+      await once(relay.process, "exit");
+      relay.process = launch(`${name}-restarted`);
+    },
+  };
   await until(`${name} to be ready`, () => fetch(`http://${admin}/readyz`).then((r) => r.ok, () => false));
   return relay;
 }
