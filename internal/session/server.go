@@ -82,17 +82,24 @@ func (srv *Server) Stats() Stats {
 // and refused early for viewers who would be turned away afterwards.
 func (srv *Server) Guard(conf *tls.Config) *tls.Config {
 	door := &transport.Door{Busy: srv.busy, Pause: srv.hub.HandshakePause, OnRefusal: srv.hub.CountRefusal}
-	return door.Guard(conf)
+	conf = door.Guard(conf)
+	enter := conf.GetConfigForClient
+	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		// Sessions are not all that holds files: so do HLS and handshakes.
+		if transport.ShortOfSpareFiles(hello.Conn) {
+			srv.hub.EvictSpares()
+		}
+		return enter(hello)
+	}
+	return conf
 }
 
 func (srv *Server) busy(p transport.Purpose) bool {
-	if srv.hub.Busy(p == transport.Move) {
-		return true
-	}
 	if p == transport.Spare {
-		return srv.count() >= srv.spareRoom
+		return srv.count() >= srv.spareRoom || !srv.hub.WantsSpares()
 	}
-	return srv.count() >= MaxSessions // a draining relay says that instead, as it will soon be back
+	// A draining relay says that instead, as it will soon be back.
+	return srv.hub.Busy(p == transport.Move) || srv.count() >= MaxSessions
 }
 
 func (srv *Server) count() int {

@@ -110,14 +110,12 @@ func (s *session) authorize(target string) bool {
 		return false
 	}
 	spare := req.purpose == transport.Spare.String()
-	if excess := srv.count() - srv.spareRoom; excess > 0 {
-		if spare { // a browser, which cannot say so at the door
-			s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
-			return false
-		}
-		for range min(excess, 2) { // the second makes up for sessions that found none to put out
-			srv.hub.EvictSpare()
-		}
+	switch excess := srv.count() > srv.spareRoom; {
+	case spare && (excess || !srv.hub.WantsSpares()): // a browser, which cannot say so at the door
+		s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
+		return false
+	case excess:
+		srv.hub.EvictSpares()
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Fail: s.fail,

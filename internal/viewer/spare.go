@@ -9,13 +9,16 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// NoSpareRoom is the reason given to a spare that is closed.
+// NoSpareRoom is the reason given to a spare that is refused or closed.
 const NoSpareRoom = "this relay has no room for a spare connection"
 
 const (
 	// defaultCrowded is the default of Options.Crowded. So many handshakes take one small
 	// neighbour a quarter of a second, which is what a silent death leaves of the margin.
 	defaultCrowded = 500
+	// sparesPerCore bounds the weight of the spares. On QUIC their keep-alives then take a
+	// twentieth of the cores. Without it they could take all that admission leaves to viewers.
+	sparesPerCore = 7500
 	// betweenChannels is how long a session must have been idle to be closed, since its viewer
 	// may have moved here and be changing channel.
 	betweenChannels = 2 * time.Second
@@ -24,8 +27,9 @@ const (
 // spares are the sessions that other relays' viewers keep for a move, while they watch
 // nothing here. They have only room that nobody else wants.
 type spares struct {
-	mu   sync.Mutex
-	idle list.List // of *Viewer, longest idle first
+	mu     sync.Mutex
+	idle   list.List // of *Viewer, longest idle first
+	weight float64   // of those
 }
 
 // note records that v, if it came as a spare, has begun or ceased to be idle.
@@ -35,13 +39,27 @@ func (s *spares) note(v *Viewer, idle bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.remove(v)
+	if idle && v.Session.Context().Err() == nil {
+		v.idleAt, v.idleSince = s.idle.PushBack(v), time.Now()
+		s.weight += weight(v.Session.Kind())
+	}
+}
+
+func (s *spares) remove(v *Viewer) {
 	if v.idleAt != nil {
 		s.idle.Remove(v.idleAt)
 		v.idleAt = nil
+		s.weight -= weight(v.Session.Kind())
 	}
-	if idle && v.Session.Context().Err() == nil {
-		v.idleAt, v.idleSince = s.idle.PushBack(v), time.Now()
-	}
+}
+
+// WantsSpares reports whether the relay has the CPU to keep another spare.
+func (h *Hub) WantsSpares() bool {
+	h.spares.mu.Lock()
+	full := h.spares.weight >= float64(sparesPerCore*h.cores)
+	h.spares.mu.Unlock()
+	return !full && !h.Busy(false)
 }
 
 func (s *spares) count() int {
@@ -50,10 +68,13 @@ func (s *spares) count() int {
 	return s.idle.Len()
 }
 
-// EvictSpare closes the session that has been a spare for longest, if there is one.
-func (h *Hub) EvictSpare() {
-	if v := h.spares.take(); v != nil {
-		v.Session.Close(transport.Code(lite.CodeOverloaded), NoSpareRoom)
+// EvictSpares makes room for a client, by closing the two sessions that have been spares for
+// longest. The second makes up for clients that found none to put out, or one that held no file.
+func (h *Hub) EvictSpares() {
+	for range 2 {
+		if v := h.spares.take(); v != nil {
+			v.Session.Close(transport.Code(lite.CodeOverloaded), NoSpareRoom)
+		}
 	}
 }
 
@@ -67,8 +88,7 @@ func (s *spares) take() *Viewer {
 	if time.Since(v.idleSince) < betweenChannels {
 		return nil
 	}
-	s.idle.Remove(v.idleAt)
-	v.idleAt = nil
+	s.remove(v)
 	return v
 }
 
