@@ -24,7 +24,8 @@ type Feed struct {
 	opened   bool
 	asked    wire.Want // From is as the requesters put it, before any resumption
 	upstream wire.Report
-	lag      lag // at the ingress
+	lag      lag   // at the ingress
+	stray    stray // likewise
 
 	// Downstream.
 	requesters []*requester
@@ -62,7 +63,7 @@ func (f *Feed) from(peer string) bool { return !f.local() && f.hops[1] == peer }
 func (f *Feed) merged() wire.Want {
 	var all wire.Want
 	for _, r := range f.requesters {
-		all.Keep, all.Lag = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag)
+		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
 		if r.want.Carry && (!all.Carry || r.want.From < all.From) {
 			all.Carry, all.From = true, r.want.From
 		}
@@ -81,6 +82,7 @@ func (f *Feed) request(now time.Time) {
 			f.table.cfg.Open(now, f)
 		}
 		f.lag.update(now, want.Lag, &f.upstream)
+		f.stray.update(now, want)
 		f.publish()
 		return
 	}
@@ -154,6 +156,7 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 	case wire.Progress:
 		if f.upstream = m.Report; f.local() {
 			f.lag.update(now, f.asked.Lag, &f.upstream)
+			f.stray.update(now, f.asked)
 		}
 		f.publish()
 	case wire.Begin:
@@ -267,7 +270,7 @@ func (f *Feed) publish() {
 		report.Doubt = true
 	}
 	if f.local() {
-		report.Lag = f.lag.now
+		report.Lag, report.Stray = f.lag.now, f.stray.now
 	}
 	if report == f.report {
 		return

@@ -43,3 +43,19 @@ func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 		l.now = 0
 	}
 }
+
+// stray is the edges' word that a source's numbers are not the channel's. An edge that has
+// no history of the channel goes by it. It outlasts them as a lag does.
+type stray struct {
+	now bool
+	at  time.Time // when it was last said
+}
+
+func (s *stray) update(now time.Time, told wire.Want) {
+	switch {
+	case told.Stray:
+		*s = stray{true, now}
+	case told.Lag > 0 || now.Sub(s.at) > lagHeld: // only counts that agree have a lag
+		s.now = false
+	}
+}

@@ -253,7 +253,7 @@ func (t *Table) Flush(now time.Time) {
 		if len(f.requesters) > 0 {
 			continue
 		}
-		if f.idle, f.asked.Lag = now, 0; !f.opened {
+		if f.idle, f.asked.Lag, f.asked.Stray = now, 0, false; !f.opened {
 			t.close(f)
 		}
 	}

@@ -46,6 +46,7 @@ type Want struct {
 	Carry bool          // frames too, not only progress
 	Keep  time.Duration // the oldest group worth holding or sending, or 0 for the latest at any age; whole ms
 	Lag   time.Duration // how far the requester sees this source behind another, 0 if it can't tell; whole ms
+	Stray bool          // the requester sees that this source's numbers are not the channel's
 	From  media.Seq     // first group to carry
 	Skip  int           // frames of group From that the requester has already,
 	Life  Life          // and the life that they came from
@@ -79,6 +80,7 @@ type Report struct {
 	Gap    time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
 	Steady bool          // groups keep to Period, so numbers tell the time
 	Lag    time.Duration // how far the ingress has been told that it trails another source; whole ms
+	Stray  bool          // the ingress has been told that its numbers are not the channel's
 	// Leeway is the most that Born can be late by, if the source was seen to count afresh, or else 0.
 	// The new count began no earlier than the old one stopped. Whole ms.
 	Leeway time.Duration

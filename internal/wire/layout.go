@@ -226,7 +226,7 @@ func (m *Unsubscribe) code(c *coder) kind {
 }
 
 func (w *Want) code(c *coder) {
-	c.flags(&w.Carry)
+	c.flags(&w.Carry, &w.Stray)
 	c.duration(&w.Keep, time.Millisecond)
 	c.duration(&w.Lag, time.Millisecond)
 	number64(c, &w.From)
@@ -238,7 +238,7 @@ func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
 	restarted := m.Leeway != 0
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Info.Ordered, &m.Info.Unstamped, &restarted)
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Info.Ordered, &m.Info.Unstamped, &restarted, &m.Stray)
 	number64(c, &m.Life)
 	octet(c, &m.Info.Priority)
 	number64(c, &m.Info.Timescale)

@@ -13,8 +13,14 @@ func ForVersion(m Message, version uint64) Message {
 		return m
 	}
 	switch m := m.(type) {
+	case Subscribe:
+		m.Want.Stray = false
+		return m
+	case Update:
+		m.Want.Stray = false
+		return m
 	case Progress:
-		m.Info.Unstamped, m.Leeway = false, 0
+		m.Info.Unstamped, m.Leeway, m.Stray = false, 0, false
 		return m
 	case Advert:
 		if m.Rosters {

@@ -105,13 +105,16 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
 	old := Progress{ID: 1, Report: Report{State: Live, Life: 2, Info: media.Info{Timescale: 3}, Steady: true}}
 	full := old
-	full.Info.Unstamped, full.Leeway = true, time.Second
+	full.Info.Unstamped, full.Leeway, full.Stray = true, time.Second, true
 	// As version 1 codes it: kind, length, feed, state, flags, life, priority, timescale, and five zeros.
 	if got, want := encode(ForVersion(full, 1)), []byte{10, 11, 1, 1, 4, 2, 0, 3, 0, 0, 0, 0, 0}; !bytes.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 	if ForVersion(full, 2) != full {
 		t.Error("version 2 lost something")
+	}
+	if stray := (Want{Stray: true}); ForVersion(Update{Want: stray}, 1) != (Update{}) || ForVersion(Subscribe{Want: stray}, 1).(Subscribe).Want.Stray {
+		t.Error("version 1 is told of a stray count")
 	}
 	if ForVersion(Advert{Rosters: true}, 1) != nil || ForVersion(Advert{}, 1) == nil {
 		t.Error("version 1 takes every advert but rosters")
