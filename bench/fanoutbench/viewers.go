@@ -118,7 +118,7 @@ func (a *audience) record(channel int, seq uint64, err error) {
 		a.Late = append(a.Late, time.Since(a.whole(channel, seq)))
 	}
 	if err != nil && a.Problem == "" {
-		a.Problem = err.Error()
+		a.Problem = fmt.Sprintf("%.1f s into the measurement, after %d groups: %v", time.Since(began(a.first.Load()+1)).Seconds(), len(a.Late), err)
 	}
 	a.Wrong = a.Wrong || errors.Is(err, errWrong)
 }
