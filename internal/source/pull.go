@@ -199,8 +199,13 @@ func (p *pull) receive(stream transport.RecvStream, seq media.Seq) lite.Code {
 	p.setInVain(time.Time{})
 	select {
 	case <-p.informed:
-	case <-p.ctx.Done():
-		return lite.CodeCancel
+	default:
+		stream.Postpone() // the track's info may be behind this group
+		select {
+		case <-p.informed:
+		case <-p.ctx.Done():
+			return lite.CodeCancel
+		}
 	}
 	began := false
 	p.life.tell(func(ingest port.Ingest) {

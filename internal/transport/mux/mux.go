@@ -148,6 +148,9 @@ type RecvStream interface {
 	// It lets an idle stream wait without a goroutine. Do not Read until then.
 	WhenReadable(f func())
 	SetReadDeadline(t time.Time) error
+	// Postpone says that the next Read waits for something that may come later on the
+	// session. A relay otherwise stops reading a session while a stream's reader lags.
+	Postpone()
 	// FinishRank is the place of the stream's FIN among those that the session has
 	// received, from 1. It is 0 before the FIN, and on QUIC, where it is not known.
 	FinishRank() uint64

@@ -6,22 +6,24 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
-func TestConnectionWaitsOnlyForAReaderThatIsUnderWay(t *testing.T) {
+func TestConnectionWaitsForAReaderThatLags(t *testing.T) {
 	const record, records, ahead = 8000, 100, 64 << 10
 	for name, c := range map[string]struct {
 		first  int64 // bytes that the reader takes before it stalls
-		waits  bool
 		resume func(*Session, mux.RecvStream)
 	}{
-		"goes on":      {record, true, func(_ *Session, st mux.RecvStream) { _, _ = io.CopyN(io.Discard, st, (records-1)*record) }},
-		"stops":        {record, true, func(_ *Session, st mux.RecvStream) { st.Stop(0) }},
-		"closes":       {record, true, func(s *Session, _ mux.RecvStream) { s.Close(0, "") }},
-		"has a header": {10, false, func(*Session, mux.RecvStream) {}},
+		"goes on":       {record, func(_ *Session, st mux.RecvStream) { _, _ = io.CopyN(io.Discard, st, (records-1)*record) }},
+		"starts late":   {0, func(_ *Session, st mux.RecvStream) { _, _ = io.CopyN(io.Discard, st, records*record) }},
+		"stops":         {record, func(_ *Session, st mux.RecvStream) { st.Stop(0) }},
+		"closes":        {record, func(s *Session, _ mux.RecvStream) { s.Close(0, "") }},
+		"postpones":     {10, func(_ *Session, st mux.RecvStream) { st.Postpone() }},
+		"never goes on": {10, func(*Session, mux.RecvStream) { time.Sleep(patience) }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			near, far := net.Pipe()
@@ -43,7 +45,7 @@ func TestConnectionWaitsOnlyForAReaderThatIsUnderWay(t *testing.T) {
 				}
 			}()
 			synctest.Wait()
-			if waited := taken.Load()*record <= ahead+2*record; waited != c.waits {
+			if taken.Load()*record > ahead+2*record {
 				t.Errorf("a reader that %s: the session took %d records", name, taken.Load())
 			}
 			c.resume(s, st)

@@ -98,7 +98,7 @@ type Limits struct {
 	Streams uint64        // open streams in each direction
 	Idle    time.Duration // silence after which the session is lost; 0 for never
 	// ReadAhead, if set, is how far behind a stream's reader may fall before the whole
-	// connection waits for it. It suits an end that never stops reading a stream halfway.
+	// connection waits for it. It suits an end that reads, stops or postpones each stream at once.
 	ReadAhead uint64
 }
 

@@ -41,6 +41,7 @@ type stream struct {
 	final      bool   // the peer finished or reset its side
 	rank       uint64 // see FinishRank
 	recvErr    error  // what Read returns once chunks is empty
+	postponed  bool   // until the next Read
 	readable   sync.Cond
 	onReadable func()
 	readBy     deadline
@@ -158,6 +159,7 @@ func (st *stream) Read(p []byte) (int, error) {
 	s := st.session
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	st.postponed = false
 	for len(st.chunks) == 0 {
 		switch {
 		case st.recvErr != nil:

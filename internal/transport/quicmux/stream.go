@@ -339,6 +339,9 @@ func (r *receiver[C]) WhenReadable(f func()) {
 	}()
 }
 
+// Postpone does nothing: no stream holds up another.
+func (r *receiver[C]) Postpone() {}
+
 func (r *receiver[C]) FinishRank() uint64 { return 0 }
 
 func (r *receiver[C]) SetReadDeadline(t time.Time) error { return r.str.SetReadDeadline(t) }
