@@ -51,12 +51,14 @@ func (w *world) survey() {
 	now := w.Elapsed()
 	w.surveyedAt = now
 	for _, r := range w.relays {
-		if !r.healthy() {
+		if !r.serves() {
 			r.failedAt = now
 		}
 	}
 	for _, l := range w.Links {
-		if !l.Working() || l.Slow() || w.delayed[l] > 0 {
+		// The model's relays dial only while both run without a break.
+		starved := w.relays[l.Hosts[0].Index].starved+w.relays[l.Hosts[1].Index].starved > 0
+		if !l.Intact() || starved && !l.Up() || l.Slow() || w.delayed[l] > 0 {
 			w.linkFailed[l] = now
 		}
 	}
@@ -166,9 +168,11 @@ func (w *world) startOf(group int) time.Duration { return w.frameTime(group*w.fr
 func (w *world) endOf(group int) time.Duration   { return w.frameTime((group+1)*w.frames-1) + w.latest }
 
 func (v *viewer) judgeDelivery(d *delivery) {
+	defer func() { v.playedAt[int(d.seq)-d.group] = d.at }()
 	v.judgeWhole(d)
 	v.judgeAge(d)
 	if v.last == nil {
+		v.judgeCount(d)
 		return
 	}
 	if d.source != v.last.source {
@@ -192,6 +196,28 @@ func (v *viewer) judgeDelivery(d *delivery) {
 	}
 	v.result.Skipped += max(skipped, 0)
 	v.result.Lateness = max(v.result.Lateness, d.at-v.endOf(d.group))
+}
+
+// judgeCount fails a joiner who is started on a count that the channel's other viewers
+// have seen to be astray, while theirs could be had.
+func (v *viewer) judgeCount(d *delivery) {
+	if at, played := v.playedAt[int(d.seq)-d.group]; played && d.at-at < lateForGood {
+		return
+	}
+	theirs := false
+	for _, r := range v.relays {
+		for _, o := range r.viewers {
+			if o.track != v.track || o.last == nil || d.at-o.last.at > v.period+time.Second || d.at-o.joined < shadow {
+				continue
+			}
+			s := o.last.source
+			theirs = theirs || v.frameTime((int(o.last.seq)-int(d.seq))*v.frames).Abs() > 2*time.Minute && s.numberOf(o.last.group) == int(o.last.seq) &&
+				v.countedSince(s, v.joined+surveyEvery) && d.source.tracks[v.track].countedAt[r.Index] == v.surveyedAt
+		}
+	}
+	if theirs {
+		v.failf("P2 stray", "it starts on group %d from %s, which is not the channel's count", d.seq, d.source.name)
+	}
 }
 
 // judgeChange allows one return to an earlier source for each fault and each undoing.

@@ -18,6 +18,7 @@ type relay struct {
 	node  *core.Node
 
 	down, paused, starved int
+	waiting               int           // of its pauses, those that are waits for the CPU
 	failedAt              time.Duration // when it was last anything but healthy
 
 	budget    time.Duration // of its viewers; 0 while it has none
@@ -82,6 +83,11 @@ func (r *relay) wake() {
 }
 
 func (r *relay) healthy() bool { return r.Working() && r.down+r.starved == 0 }
+
+// serves reports whether the promises rest on the relay. They do on one that is starved.
+func (r *relay) serves() bool {
+	return r.Node != nil && r.down == 0 && r.paused == r.waiting && r.starved <= 1
+}
 
 func (r *relay) watch() {
 	w := r.world

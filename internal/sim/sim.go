@@ -64,6 +64,7 @@ type world struct {
 	shortened      map[stamp]time.Duration // last frames of short groups; how long the track had been pulled
 	datable        map[stamp]bool          // last frames of groups that their ingress could tell the age of
 	unpaced        map[stamp]bool          // connections and tracks without timestamps that ran at half speed too soon
+	playedAt       map[int]time.Duration   // by the number of the group that began with time, when a count was last delivered
 	result         Result
 }
 
@@ -88,7 +89,7 @@ func newWorld(script string, trace io.Writer) (*world, error) {
 	w := &world{
 		Net: simnet.New(simnet.Topology{}, rand.New(rand.NewPCG(1, 2))), trace: trace, period: 2 * time.Second, frames: 50,
 		delayed: map[*simnet.Link]int{}, linkFailed: map[*simnet.Link]time.Duration{},
-		shortened: map[stamp]time.Duration{}, datable: map[stamp]bool{}, unpaced: map[stamp]bool{},
+		shortened: map[stamp]time.Duration{}, datable: map[stamp]bool{}, unpaced: map[stamp]bool{}, playedAt: map[int]time.Duration{},
 	}
 	w.TickEvery = core.TickEvery
 	w.Boot = func(h *simnet.Host) simnet.Node { return w.relays[h.Index].boot() }

@@ -221,9 +221,11 @@ func pause(a *args) (do, undo func()) {
 func starve(a *args) (do, undo func()) {
 	w, r := a.world, a.relay()
 	start, end := w.repeat(func() time.Duration {
+		r.waiting++
 		r.pause()
 		return w.Between(20*time.Millisecond, 250*time.Millisecond)
 	}, func() time.Duration {
+		r.waiting--
 		r.wake()
 		return w.Between(10*time.Millisecond, 30*time.Millisecond)
 	})

@@ -51,6 +51,8 @@ type candidate struct {
 	restUntil time.Time
 	wasLate   bool      // already, when it was last asked
 	excused   time.Time // it had no chance to send before then
+	trying    time.Time // since when it has been carrying; fetching a shed group again is no new start
+	refetch   bool      // it has stopped carrying only to do that
 	heard     time.Time // its latest frame, or excused
 	answered  bool      // a frame has come since it was asked to carry
 
@@ -145,7 +147,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 				c.learnTransit(now)
 				s.verdict.hear(now, c)
 			case news: // a group's start, which also tells how late the route is now
-				c.lateBy = max(now.Sub(r.Born)-r.Gap-s.frameTime()-c.transit, 0)
+				c.lateBy = max(now.Sub(r.Born)-r.Gap-s.frameTime()-c.transit-s.pauses.heldUp(now), 0)
 			}
 		}
 	}
@@ -200,12 +202,14 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 
 // request tells a candidate's feed what is wanted of it.
 func (s *Splicer) request(now time.Time, c *candidate) {
-	want := wire.Want{Carry: true}
+	want, refetch := wire.Want{Carry: true}, c.refetch
 	if !s.isState {
 		want = s.mediaWant(now, c)
 	}
 	if want.Carry && !c.want.Carry {
-		c.excused, c.heard, c.answered = now, now, false
+		if c.excused, c.heard, c.answered = now, now, false; !refetch {
+			c.trying = now
+		}
 	}
 	if want != c.want {
 		c.want = want
@@ -217,8 +221,9 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
 	if c.role == planned || c == s.active { // an ingress need not hear it by every detour
 		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
+		want.Stray = s.output.started && !c.aligned()
 	}
-	if s.wasShed(now, c) {
+	if c.refetch = s.wasShed(now, c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again
 	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
 		if want.Carry, want.From = true, s.output.next; c.want.Carry {

@@ -17,8 +17,6 @@ const (
 	cutOffAfter = 200 * time.Millisecond
 	// slowAnswer is how long a new route may take to answer while all its links are heard.
 	slowAnswer = 600 * time.Millisecond
-	// starvedFor is how long a relay that keeps losing the CPU may deliver nothing past a group's due time.
-	starvedFor = time.Second
 	// restartSeen is how far into a new count its first report may be, with a group for each frame.
 	restartSeen = 2 * time.Second
 	// A track with long groups is unavailable this long after one was due.
@@ -30,14 +28,13 @@ const (
 
 // condition is what viewers have been told, and the grounds for it.
 type condition struct {
-	now             port.Condition
-	detail          string
-	since           time.Time // the last sign that the track works
-	rested          time.Time // the last time that this was only a sibling's group
-	pathLost        bool      // a route vanished because its path did
-	firstWoke, woke time.Time // the ends of the first and the latest of a run of pauses
-	endedAt         time.Time
-	exists          bool // some source has supplied the track
+	now      port.Condition
+	detail   string
+	since    time.Time // the last sign that the track works
+	rested   time.Time // the last time that this was only a sibling's group
+	pathLost bool      // a route vanished because its path did
+	endedAt  time.Time
+	exists   bool // some source has supplied the track
 	// finished: the last source to stop said that it had finished. Whether any other
 	// was lost is for routing to say, at this relay or at that source's ingress.
 	finished bool
@@ -97,7 +94,7 @@ func (s *Splicer) judge(now time.Time) {
 	}
 	starved := s.starved(now)
 	switch {
-	case (starved || k.now == port.Ended) && s.countsAfresh(now):
+	case (starved || k.now == port.Ended || s.countIsGone(now)) && s.countsAfresh(now):
 		s.renumber(now)
 	case anyLive && s.tooLong() && !s.edge.unstamped && now.Sub(s.output.at) > s.edge.period:
 		s.setCondition(now, port.TooLong, s.whyTooLong())
@@ -196,23 +193,6 @@ func (s *Splicer) restingBesideSibling(now time.Time) bool {
 	return resting
 }
 
-// fallsBehind reports whether the next group is long overdue at a relay that keeps being
-// paused. Silence alone would not do: if the sources have stalled, no other relay is better.
-func (s *Splicer) fallsBehind(now time.Time) bool {
-	k := &s.condition
-	return s.output.started && s.edge.steady && now.Sub(k.woke) < starvedFor && k.woke.Sub(k.firstWoke) > starvedFor &&
-		now.Sub(s.output.at) > s.edge.period+starvedFor
-}
-
-// notePause takes a time for which this relay was not running.
-func (k *condition) notePause(now time.Time, asleep time.Duration) {
-	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
-	if now.Sub(k.woke)-asleep > starvedFor {
-		k.firstWoke = now
-	}
-	k.woke = now
-}
-
 func (s *Splicer) isCutOff(now time.Time) bool {
 	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
 	for _, c := range s.candidates {
@@ -241,6 +221,16 @@ func (s *Splicer) whyUnavailable() string {
 	}
 }
 
+// countIsGone reports whether no source is left that could go on with the numbers delivered:
+// none is lost or has just left, and each has been seen to take up others. Nothing is then gained by waiting.
+func (s *Splicer) countIsGone(now time.Time) bool {
+	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		k := c.clock
+		restarted := k != nil && (k.misaligned || k.leeway > 0 && k.seq+1 < s.output.next && k.appeared.After(s.output.at))
+		return (c.role == planned || c.live()) && (!restarted || !s.progressing(now, c) || !s.passed(now, k.appeared.Add(endedAfter)))
+	}) && !s.host.Lost(s.path) && len(s.host.Absent(s.path, now.Add(-unavailableAfter))) == 0
+}
+
 // countsAfresh reports whether the only sources that work have numbers that can
 // never follow those delivered.
 func (s *Splicer) countsAfresh(now time.Time) bool {
@@ -264,7 +254,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 
 // renumber starts the track again with a new count.
 func (s *Splicer) renumber(now time.Time) {
-	c := s.bestProgressing(now)
+	c := s.bestProgressing(now, s.candidates)
 	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.last.seq, c.clock.seq))
 	s.output = output{info: s.output.info}
 	s.edge.clocks = slices.DeleteFunc(s.edge.clocks, func(k *clock) bool { return now.Sub(k.progress) > s.edge.period+workingSlack })

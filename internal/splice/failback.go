@@ -64,6 +64,24 @@ func (f *failback) rested(now time.Time, c *candidate) bool {
 	return now.Sub(past.at) > forgiveAfter || now.Sub(c.soundFor) >= min(firstHold<<min(past.count, 10), maxHold)
 }
 
+// complaint is until when the channel's tracks avoid a source for the sake of one of them.
+type complaint struct {
+	failing  time.Time // on that track, so the others leave it too
+	unproved time.Time // so they don't go back to it yet, but any that is still there stays
+}
+
+func (ch *Channel) complain(now time.Time, c *candidate) {
+	if ch.unfit == nil {
+		ch.unfit = map[sourceID]complaint{}
+	}
+	maps.DeleteFunc(ch.unfit, func(_ sourceID, k complaint) bool { return now.After(k.unproved) })
+	k := ch.unfit[c.source]
+	if k.unproved = now.Add(unfitFor); !c.sound() {
+		k.failing = k.unproved
+	}
+	ch.unfit[c.source] = k
+}
+
 // preferred returns the route that should be active: the best-ranked that has
 // proved itself, and that no other track of the channel is having to avoid.
 func (s *Splicer) preferred(now time.Time) *candidate {
@@ -76,13 +94,9 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		}
 		fit := c == s.active || s.failback.rested(now, c)
 		if !fit && c.source != s.active.source && now.Sub(s.output.at) < s.edge.period+workingSlack {
-			if s.channel.unfit == nil {
-				s.channel.unfit = map[sourceID]time.Time{}
-			}
-			maps.DeleteFunc(s.channel.unfit, func(_ sourceID, until time.Time) bool { return now.After(until) })
-			s.channel.unfit[c.source] = now.Add(unfitFor)
+			s.channel.complain(now, c)
 		}
-		if now.Before(s.channel.unfit[c.source]) {
+		if k := s.channel.unfit[c.source]; now.Before(k.failing) || now.Before(k.unproved) && c.source != s.active.source {
 			continue
 		}
 		if fit {
@@ -166,7 +180,7 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 func (s *Splicer) moveAtBoundary(now time.Time) {
 	f := &s.failback
 	c := f.successor
-	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.sound() || s.silent(now, c) {
+	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.sound() || s.silent(s.readUntil(now, c), c) {
 		return
 	}
 	if c.report.Gap > c.usualGap+gapAllowance {

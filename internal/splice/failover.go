@@ -56,7 +56,8 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 	if !c.usable() {
 		return causeOfLoss(c)
 	}
-	if !c.want.Carry || !c.answered && !s.passed(now, c.excused.Add(answerWithin)) {
+	read := s.readUntil(now, c)
+	if !c.want.Carry || !c.answered && !s.passed(read, c.excused.Add(answerWithin)) {
 		return ""
 	}
 	g := s.awaited(c)
@@ -65,9 +66,9 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 		return ""
 	case g != nil && (g.Dead || s.short(c, g)), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
 		return causeIncomplete
-	case s.silent(now, c):
+	case s.silent(read, c):
 		return causeSilent
-	case s.passed(now, c.excused.Add(answerWithin)) && (s.slow(now, c) || s.late(now, c) || s.overdue(now, c, g)):
+	case s.passed(read, c.excused.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
 		return causeLate
 	}
 	return ""
@@ -93,7 +94,12 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	if s.edge.period == 0 { // a first group, which is older than its Born yet shows
 		return known && !s.output.started && s.passed(now, born.Add(s.edge.likelyPeriod()+lateAllowance))
 	}
-	return known && (s.edge.steady || !s.output.started) && s.passed(now, s.dueBy(c, born).Add(overdueAfter))
+	due := s.dueBy(c, born)
+	if !s.edge.steady && s.output.started {
+		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
+		known, due = known && now.Sub(s.edge.since) < witnessFor, due.Add(max(guessedPeriod-s.edge.period, 0))
+	}
+	return known && s.passed(now, due.Add(overdueAfter))
 }
 
 // silent reports whether frames have stopped for longer than can be afforded.
@@ -138,7 +144,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 			continue
 		}
 		seq := s.output.next
-		if !s.output.started && now.Sub(c.excused) < s.edge.likelyPeriod()+workingSlack {
+		if !s.output.started && now.Sub(c.trying) < s.edge.likelyPeriod()+workingSlack {
 			// Any first group will do, so c is late only with the one that it is in.
 			if seq = c.inProgress(); !c.live() || seq > other.done {
 				continue

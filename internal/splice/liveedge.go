@@ -22,7 +22,10 @@ const (
 	nearGroups = 30
 	// longGroup is more than a frame of sound lasts.
 	longGroup = 250 * time.Millisecond
-	maxClocks = 32
+	// Until a track has shown its period, it is taken to have the usual one, and no less than the least.
+	guessedPeriod = 2 * time.Second
+	leastPeriod   = 10 * time.Millisecond
+	maxClocks     = 32
 	// forever is longer than any budget, and safe to add to a time.
 	forever = 1000 * time.Hour
 )
@@ -224,7 +227,7 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 }
 
 // likelyPeriod is the period, or a guess until the first group ends.
-func (e *liveEdge) likelyPeriod() time.Duration { return cmp.Or(e.period, 2*time.Second) }
+func (e *liveEdge) likelyPeriod() time.Duration { return cmp.Or(e.period, guessedPeriod) }
 
 // offset is how far k's numbers are ahead of those that m stands for.
 func (e *liveEdge) offset(k *clock, m mark) time.Duration {
@@ -232,6 +235,9 @@ func (e *liveEdge) offset(k *clock, m mark) time.Duration {
 		return 0
 	}
 	d := float64(int64(k.seq-m.seq))*float64(e.likelyPeriod()) - float64(k.born.Sub(m.born))
+	if away := k.born.Sub(m.born) - unavailableAfter; e.period == 0 && away > 0 && d > 0 {
+		d = max(d-float64(away/leastPeriod)*float64(guessedPeriod), 0) // the guess may be far too long
+	}
 	return time.Duration(max(min(d, float64(forever)), -float64(forever)))
 }
 
@@ -242,24 +248,39 @@ func (s *Splicer) align(now time.Time) {
 	if s.output.started {
 		s.compareCounts(s.output.last, farFromHistory)
 	} else if best := s.firstCount(now); best != nil {
-		s.compareCounts(best.clock.mark, farAtStart)
+		far := farAtStart
+		if slices.ContainsFunc(s.candidates, (*candidate).stray) {
+			far = farFromHistory // others have one
+		}
+		s.compareCounts(best.clock.mark, far)
 	}
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.superseded(now, k) })
 }
 
 // firstCount returns the route whose numbers a track goes by until it has delivered a group.
 func (s *Splicer) firstCount(now time.Time) *candidate {
-	best := s.bestProgressing(now)
+	trusted := slices.DeleteFunc(slices.Clone(s.candidates), (*candidate).stray)
+	if !slices.ContainsFunc(trusted, func(c *candidate) bool { return s.progressing(now, c) && s.delay(now, c) < workingSlack }) {
+		trusted = s.candidates
+	}
+	best := s.bestProgressing(now, trusted)
 	if best == nil || best.report.Whole {
 		return best
 	}
 	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
-	for _, c := range s.candidates {
+	for _, c := range trusted {
 		if c.report.Whole && s.progressing(now, c) && (best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
 			return c
 		}
 	}
 	return best
+}
+
+// stray reports whether the source has left the channel's count, by what its ingress knows: an
+// edge has said so, or it has only just started again from nothing.
+func (c *candidate) stray() bool {
+	r := &c.report
+	return c.live() && (r.Stray || r.Leeway > 0 && periods(0, r.Head, r.Period) < witnessFor)
 }
 
 // compareCounts marks the counts that are far from a reference as misaligned.
@@ -320,9 +341,9 @@ func (s *Splicer) superseded(now time.Time, k *clock) bool {
 
 // bestProgressing returns the best-ranked route whose source is getting on,
 // preferring one that keeps to its own time.
-func (s *Splicer) bestProgressing(now time.Time) *candidate {
+func (s *Splicer) bestProgressing(now time.Time, among []*candidate) *candidate {
 	var best *candidate
-	for _, c := range s.candidates {
+	for _, c := range among {
 		if !s.progressing(now, c) {
 			continue
 		}

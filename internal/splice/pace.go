@@ -57,7 +57,7 @@ func (c *candidate) learnTransit(now time.Time) {
 	took := now.Sub(r.Born) - r.Period
 	took = max(took, -c.splicer.frameTime())
 	c.transit = min(max(took, (took+c.transit)/2), c.transit+r.Period/50, unknownSkew)
-	c.lateBy = max(took-c.transit, 0)
+	c.lateBy = max(took-c.transit-c.splicer.pauses.heldUp(now), 0)
 	if c.usualGap += r.Period / 200; r.Gap > 0 {
 		c.usualGap = min(c.usualGap, r.Gap)
 	}
@@ -66,8 +66,8 @@ func (c *candidate) learnTransit(now time.Time) {
 // began returns when c's source began the next group, of which c has g, or should have.
 func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool) {
 	switch {
-	case !s.output.started && (g == nil || c.excused.Before(g.Born)):
-		return c.excused, true // any group since it was asked would have done
+	case !s.output.started && (g == nil || c.trying.Before(g.Born)):
+		return c.trying, true // any group since it was asked would have done
 	case g != nil:
 		return g.Born, true
 	case c.clock != nil:
@@ -97,7 +97,7 @@ func (s *Splicer) lastFrame(c *candidate) time.Time {
 
 // reached returns when the latest frame of a carrying route should have come.
 func (s *Splicer) reached(c *candidate) time.Time {
-	if g := c.hold.Copy(s.output.next); g != nil && s.stamped() {
+	if g := c.hold.Copy(s.output.next); g != nil && (s.stamped() || c.report.Info.Unstamped) {
 		played := playTime(c, g)
 		if c.report.Info.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())

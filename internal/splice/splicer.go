@@ -15,6 +15,7 @@
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
+//	pause.go      what this relay's own pauses excuse
 //	hedge.go      which other routes are asked then
 //	detour.go     paths outside the plan, and the witness
 //	verdict.go    when one of them takes over
@@ -57,10 +58,10 @@ type Host struct {
 
 // Channel is what the splicers of one channel share. The zero value is ready.
 type Channel struct {
-	lead      sourceID               // supplied the latest group of any media track
-	flowing   time.Time              // when that was
-	unfit     map[sourceID]time.Time // failing on some track, until then
-	renumbers time.Time              // when a track was last renumbered
+	lead      sourceID  // supplied the latest group of any media track
+	flowing   time.Time // when that was
+	unfit     map[sourceID]complaint
+	renumbers time.Time // when a track was last renumbered
 }
 
 // Renumbered returns when one of the channel's tracks last started a new count.
@@ -86,6 +87,7 @@ type Splicer struct {
 	verdict        verdict
 	failback       failback
 	condition      condition
+	pauses         pauses
 	latestOfState  *stateGroup
 	switchFrom     *candidate // the route of the segment that is ending
 	switchCause    string
@@ -180,15 +182,6 @@ func (s *Splicer) passed(now, deadline time.Time) bool {
 	return false
 }
 
-// Woke says that this relay was not running for a while. The silence was its
-// own, so nobody else is blamed until there has been time to read the links.
-func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
-	for _, c := range s.candidates {
-		c.heard, c.excused = now, now
-	}
-	s.condition.notePause(now, asleep)
-}
-
 // lookEvery is how often a track is looked at while nothing is wrong with it.
 const lookEvery = 250 * time.Millisecond
 
@@ -230,8 +223,12 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.stream(now)
 }
 
-// settleLimit bounds the wait for the sources' first reports.
-const settleLimit = 300 * time.Millisecond
+const (
+	// settleLimit bounds the wait for the sources' first reports.
+	settleLimit = 300 * time.Millisecond
+	// strayLimit bounds the wait for the channel's own count, while only a stray one is known.
+	strayLimit = 1500 * time.Millisecond
+)
 
 // settled holds back the first group until every source has reported: the best
 // route's may be far behind without its ingress knowing.
@@ -239,10 +236,23 @@ func (s *Splicer) settled(now time.Time) bool {
 	if !s.settledAtStart {
 		s.settledAtStart = !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 			return c.waiting() && now.Sub(c.created) < settleLimit && (c == s.active || c.source != s.active.source)
-		})
+		}) && !s.awaitsCount(now)
 		s.lookAgain(now)
 	}
 	return s.settledAtStart
+}
+
+// awaitsCount reports whether every source that has answered is known to be astray. A relay
+// that has just started may not have the route to another yet.
+func (s *Splicer) awaitsCount(now time.Time) bool {
+	astray := false
+	for _, c := range s.candidates {
+		if c.live() && !c.report.Stray {
+			return false
+		}
+		astray = astray || c.live()
+	}
+	return astray && now.Sub(s.created) < strayLimit
 }
 
 // endSegment notes the route that viewers are leaving. Those that follow it and supply nothing don't count.

@@ -20,7 +20,9 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		// A source that was alone may yet turn out to have been late. One that is
 		// behind now may have been so ever since its ingress first heard it.
 		if k.steady && !k.misaligned {
-			k.sighted = (k.sighted || now.Sub(k.born) < 2*k.period+workingSlack) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+			// Without timestamps, a late group's date is only an estimate.
+			punctual := now.Sub(k.born) < 2*k.period+workingSlack && (!k.unstamped || k.progress.Sub(k.born) < k.period+maxSkew)
+			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
 		}
 	}
 	unsighted := func(name string) bool {

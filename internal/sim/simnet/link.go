@@ -59,8 +59,11 @@ func (l *Link) Other(h *Host) *Host { return l.Hosts[1-l.side(h)] }
 
 // Working reports whether the link could carry traffic both ways.
 func (l *Link) Working() bool {
-	return l.cuts == [2]int{} && l.Hosts[0].Working() && l.Hosts[1].Working()
+	return l.Intact() && l.Hosts[0].Working() && l.Hosts[1].Working()
 }
+
+// Intact reports whether neither direction is cut.
+func (l *Link) Intact() bool { return l.cuts == [2]int{} }
 
 // Up reports whether both programs have been told that the link is up.
 func (l *Link) Up() bool {

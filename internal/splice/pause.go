@@ -1,0 +1,59 @@
+package splice
+
+import "time"
+
+const (
+	// starvedFor is how long a relay must run for a pause to count as its first. It is also
+	// how long one that keeps losing the CPU may deliver nothing past a group's due time.
+	starvedFor = time.Second
+	// burstGap is more than passes between two frames that waited in one socket.
+	burstGap = 5 * time.Millisecond
+)
+
+// pauses is the ends of a run of times for which this relay was not running.
+type pauses struct {
+	first, previous, latest time.Time
+	length                  time.Duration // of the latest
+}
+
+// heldUp returns the most that a pause can have delayed what is read now.
+func (p *pauses) heldUp(now time.Time) time.Duration {
+	if now.Sub(p.latest) > answerWithin {
+		return 0
+	}
+	return p.length
+}
+
+// Woke says that this relay was not running for a while. The silence was its own, so every
+// route starts afresh. That is done once for a run of pauses, or a starved relay would never
+// blame anybody; readUntil allows for the rest.
+func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
+	k, p := &s.condition, &s.pauses
+	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
+	if now.Sub(p.latest)-asleep <= starvedFor {
+		p.previous, p.latest, p.length = p.latest, now, asleep
+		return
+	}
+	*p = pauses{first: now, latest: now, length: asleep}
+	for _, c := range s.candidates {
+		c.heard, c.excused, c.trying = now, now, now
+	}
+}
+
+// readUntil returns the time up to which c has been read. What came during the latest
+// pause may still be in the sockets, until a burst of frames has come and gone.
+func (s *Splicer) readUntil(now time.Time, c *candidate) time.Time {
+	p := &s.pauses
+	if p.previous.IsZero() || now.Sub(p.latest) > answerWithin || !c.heard.Before(p.latest) && now.Sub(c.heard) > burstGap {
+		return now
+	}
+	return p.previous
+}
+
+// fallsBehind reports whether the next group is long overdue at a relay that keeps being
+// paused. Silence alone would not do: if the sources have stalled, no other relay is better.
+func (s *Splicer) fallsBehind(now time.Time) bool {
+	p := &s.pauses
+	return s.output.started && s.edge.steady && now.Sub(p.latest) < starvedFor && p.latest.Sub(p.first) > starvedFor &&
+		now.Sub(s.output.at) > s.edge.period+starvedFor
+}
