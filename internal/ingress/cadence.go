@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/hitless/hitless/internal/media"
 )
 
 // cadence learns how long a track's groups usually are, by their timestamps.
@@ -19,10 +17,10 @@ type cadence struct {
 	spans  []time.Duration
 	counts []int
 
-	lastSeq    media.Seq
-	lastFirst  time.Duration
-	lastLength time.Duration
-	lastAt     time.Time
+	last           *group        // the latest to finish
+	lastStartKnown bool          // its first frame was not stamped long after it was made
+	lastRest       time.Duration // the turn that it took, if the source rested before it
+	rests          bool          // the source's frames don't last until the next group
 
 	slowSince time.Time // the first of the latest run of stretched groups
 }
@@ -34,10 +32,7 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	span, fromStarts := c.span(g)
 	hurried := g.caughtUp() || c.squeezed(g, span)
 	c.discountCut(g, unstamped)
-	c.lastSeq, c.lastFirst, c.lastLength, c.lastAt = g.seq, g.first, g.length(), g.arrived
-	if g.opening && g.frames > 1 || hurried {
-		c.lastAt = time.Time{} // its first frame may have been stamped long after it was made
-	}
+	c.last, c.lastStartKnown = g, !hurried && (!g.opening || g.frames < 2)
 	short = c.short(g)
 	// By arrival times, a group's own length is too rough to improve on a known period.
 	if g.burst.undated() || hurried || unstamped && (c.steady && !fromStarts || c.stretched(g, span)) {
@@ -68,7 +63,7 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 || near >= 4)
 	regular = regular || unstamped && c.steady && c.onlyArrivesUnevenly()
 	// span was the group before, which may have been counted already. This one must agree.
-	c.steady = regular && (c.steady || near > 2 || (cmp.Or(g.length(), span)-c.period).Abs() <= c.period/10)
+	c.steady = regular && (c.steady || near > 2 || (cmp.Or(c.ownSpan(g), span)-c.period).Abs() <= c.period/10)
 	return short || c.short(g) // it may be this group that has shown the track to be steady
 }
 
@@ -84,7 +79,7 @@ func (c *cadence) discountCut(next *group, unstamped bool) {
 	if unstamped { // arrivals show a missing frame only if they are more even than that
 		slack = max(slack, next.longest[0]-frame/2)
 	}
-	if (next.first - c.lastFirst - c.lastLength).Abs() > slack {
+	if (next.first - c.last.first - c.last.length()).Abs() > slack {
 		c.counts[i] = usual
 	}
 }
@@ -135,15 +130,45 @@ func (c *cadence) frameSized() bool { return c.frames < 2 && c.period < minNumbe
 // span measures the length of a group, or returns 0. From one start to the next is best,
 // as the errors of frames that were stamped on arrival then don't add up.
 func (c *cadence) span(g *group) (span time.Duration, fromStarts bool) {
-	follows := !c.lastAt.IsZero() && g.seq == c.lastSeq+1 && g.frames > 0
-	switch step := g.first - c.lastFirst; {
-	case follows && step > 0 && (g.moves == 0 || step <= max(c.lastLength, g.length())*3/2): // more was a stall
-		return step, true
-	case follows && g.length() == 0:
-		return g.arrived.Sub(c.lastAt), true // the timestamps say nothing
-	default:
-		return g.length(), false
+	last := c.last
+	if last == nil || g.seq != last.seq+1 || g.frames == 0 {
+		c.lastRest = 0
+		return c.ownSpan(g), false
 	}
+	turn := g.first - last.first
+	if !c.lastStartKnown {
+		turn = g.last - last.last
+	}
+	// No frames may come for a part of each turn. Once, that may be a stall; twice running, it is the source's way.
+	rested := g.moves > 0 && g.first-last.last-g.longest[len(g.longest)-1] > max(turn/10, seamSlack)
+	usual := max(last.length(), g.length())
+	if c.steady {
+		usual = max(usual, c.period)
+	}
+	if rested && (turn-c.lastRest).Abs() <= turn/4 {
+		c.rests, usual = true, turn
+	}
+	if c.lastRest = 0; rested {
+		c.lastRest = turn
+	}
+	switch {
+	case g.restarts && !c.lastStartKnown:
+		return 0, false
+	case turn > 0 && (c.lastStartKnown || rested) && (g.moves == 0 || turn <= usual*3/2): // more was a stall
+		return turn, c.lastStartKnown
+	case rested && !c.steady:
+		return 0, false
+	default:
+		return c.ownSpan(g), false
+	}
+}
+
+// ownSpan is the length of a group whose frames last until the next.
+func (c *cadence) ownSpan(g *group) time.Duration {
+	if c.rests {
+		return 0
+	}
+	return g.length()
 }
 
 // caughtUp reports whether much of g was stamped at once, and not as one of several even batches.

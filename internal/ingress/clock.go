@@ -87,6 +87,14 @@ func (c *clock) frame(now time.Time, stamp time.Duration) {
 
 func (c *clock) byStamp(stamp time.Duration) time.Time { return c.stampAt.Add(stamp - c.stamp) }
 
+// onTime is the timestamp of a frame that arrives now and is not late.
+func (c *clock) onTime(now time.Time) time.Duration { return c.stamp + now.Sub(c.stampAt) }
+
+// wentBack reports whether a new group's first timestamp lies before those of the groups it follows.
+func (c *clock) wentBack(g *group, first time.Duration) bool {
+	return (c.seqAt.IsZero() || g.seq > c.seq) && (first <= c.first || first < c.highest-maxFrameStep)
+}
+
 // byNumber reports false if the numbers don't tell.
 func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 	steps := int64(seq - c.seq)
@@ -113,9 +121,6 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 	newest := c.seqAt.IsZero() || c.fresh || g.seq > c.seq
 	born := now
 	if g.frames > 0 {
-		if newest && (g.first <= c.first || g.first < c.highest-maxFrameStep) {
-			c.stampAt = time.Time{} // the timestamps went back
-		}
 		c.frame(now, g.first)
 		born = c.byStamp(g.first)
 	}

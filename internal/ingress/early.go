@@ -21,6 +21,8 @@ type earlyStalls struct {
 func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) time.Time {
 	if k.steady {
 		e.period = k.period + k.drift()
+	} else if k.rests {
+		e.period = max(e.period, k.period)
 	} else if !g.caughtUp() || g.burst.undated() {
 		e.period = max(e.period, g.length())
 	}

@@ -44,6 +44,7 @@ type track struct {
 	woke      time.Time     // from a pause that its first data may have waited through,
 	waited    time.Duration // of this length
 	order     order
+	timeline  timeline
 	cadence   cadence
 	clock     clock
 	gaps      gaps
@@ -62,6 +63,7 @@ type group struct {
 	batch, fullest int // frames in the latest batch, and in the largest
 	burst          burst
 	opening        bool // it came in a subscription's opening burst
+	restarts       bool // its timestamps start over
 	numbered       bool // dated by its number, which said earlier than its timestamp
 	announced      bool // Begin has gone out, which waits for the first timestamp
 	ended          bool // End is waiting for the backlog window, or until heldUntil
@@ -70,6 +72,7 @@ type group struct {
 	arrived        time.Time
 	born           time.Time
 	ticks          int64            // the latest frame's timestamp, as sent
+	shift, stamp   time.Duration    // from that to the timeline, and where it lies there
 	first          time.Duration    // the first frame's timestamp
 	last           time.Duration    // the highest
 	longest        [3]time.Duration // steps between frames, the longest first
@@ -79,7 +82,7 @@ func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
 
 func (k *track) pull(now time.Time, s *Source) {
 	k.source, k.pulling, k.firstData, k.woke = s, true, time.Time{}, time.Time{}
-	k.order = order{}
+	k.order, k.timeline = order{}, timeline{}
 	k.clock.newLife()
 	k.report = wire.Report{Info: media.Info{Timescale: 1000}}
 	if k.repullAt.IsZero() {
@@ -143,7 +146,9 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.abort(now, g)
 		return
 	}
-	unstamped := k.report.Info.Unstamped
+	g.ticks += delta
+	stamp := k.timeline.place(now, toDuration(g.ticks, k.report.Info.Timescale), g, &k.clock)
+	unstamped := k.unstamped()
 	if silence := now.Sub(k.clock.heardAt); !k.cadence.steady && silence > minSilence && !k.clock.heardAt.IsZero() {
 		if k.paced && silence > reopenAfter {
 			k.firstData = now
@@ -152,11 +157,10 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 			k.clock.early.owed += silence
 		}
 	}
-	g.ticks += delta
-	stamp := toDuration(g.ticks, k.report.Info.Timescale)
-	if g.frames > 0 && toDuration(delta, k.report.Info.Timescale).Abs() >= minFrameStep/2 {
+	if g.frames > 0 && (stamp-g.stamp).Abs() >= minFrameStep/2 {
 		g.moves, g.batch = g.moves+1, 0
 	}
+	g.stamp = stamp
 	g.batch++
 	g.fullest = max(g.fullest, g.batch)
 	if g.frames++; g.frames == 1 {
@@ -182,6 +186,9 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.send(now)
 	}
 }
+
+// unstamped reports whether the track's frames are dated by their arrival.
+func (k *track) unstamped() bool { return k.report.Info.Unstamped || !k.timeline.tells }
 
 func (k *track) announce(now time.Time, g *group) {
 	g.announced, g.arrived = true, now
@@ -260,7 +267,7 @@ func (k *track) finish(now time.Time, g *group) {
 	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > minSilence {
 		k.notePause(now, now.Sub(ticked)) // the sockets are read before the timers fire
 	}
-	short := k.cadence.finish(g, k.report.Info.Unstamped)
+	short := k.cadence.finish(g, k.unstamped())
 	g.born = k.clock.finish(now, g, &k.cadence)
 	r := &k.report
 	k.clock.lag = k.feed.Lag()
@@ -272,7 +279,7 @@ func (k *track) finish(now time.Time, g *group) {
 	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
 	if since := now.Sub(k.woke); since < wakeWindow || since < LateForGood && k.clock.lastLate >= lateAt {
 		counted := time.Duration(0) // as a silence
-		if k.report.Info.Unstamped && !g.burst.undated() {
+		if k.unstamped() && !g.burst.undated() {
 			counted = min(g.arrived.Sub(g.born), k.waited)
 		}
 		g.born = g.born.Add(counted - k.waited)
@@ -287,7 +294,7 @@ func (k *track) finish(now time.Time, g *group) {
 // notePause takes a time for which this relay was not running. A subscription that had shown nothing
 // before, or neither timestamps nor a period, has no measure of how long its data waited.
 func (k *track) notePause(now time.Time, asleep time.Duration) {
-	if k.pulling && (k.firstData.IsZero() || now.Sub(k.firstData) <= asleep || k.report.Info.Unstamped && !k.cadence.steady) {
+	if k.pulling && (k.firstData.IsZero() || now.Sub(k.firstData) <= asleep || k.unstamped() && !k.cadence.steady) {
 		k.woke, k.waited = now, asleep
 	}
 }

@@ -1,0 +1,36 @@
+package ingress
+
+import "time"
+
+// timeline puts the timestamps of one connection on a line that only goes forward. Where they
+// tell no time, it goes by arrival: at a group whose timestamps start over, and throughout if
+// its first frames are no likely time apart, as when a source counts them or has the wrong timescale.
+type timeline struct {
+	shift  time.Duration // from the source's timestamps to the line
+	latest time.Duration // timestamp, as sent
+	groups int           // begun
+	tells  bool          // the time
+}
+
+const (
+	// slowest: timestamps that run this many times slower than real time are not a slow source's.
+	slowest = 20
+	// trialGroups is how long they have to show that they tell the time. A backlog would hide how slow they are.
+	trialGroups = 4
+)
+
+// place returns where a frame of g lies, which was sent with the given timestamp.
+func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock) time.Duration {
+	opens := g.frames == 0
+	if step := sent - t.latest; t.groups > 0 && t.groups <= trialGroups && step >= max(minFrameStep, now.Sub(c.heardAt)/slowest) && step < maxFrameStep {
+		t.tells = true
+	}
+	if t.latest = sent; opens {
+		t.groups, g.shift = t.groups+1, t.shift
+	}
+	if !c.stampAt.IsZero() && (!t.tells || opens && c.wentBack(g, sent+g.shift)) {
+		t.shift = c.onTime(now) - sent
+		g.shift, g.restarts = t.shift, t.tells
+	}
+	return sent + g.shift
+}
