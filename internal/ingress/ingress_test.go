@@ -23,6 +23,7 @@ type bench struct {
 	t        *testing.T
 	now      time.Time
 	table    *ingress.Table
+	feeds    *feed.Table
 	hold     feed.Hold
 	source   *ingress.Source
 	pulls    int
@@ -43,12 +44,17 @@ func newBench(t *testing.T) *bench {
 		Publish:  func(time.Time, string, string, uint32) error { return nil },
 		Withdraw: func(time.Time, string, string) {},
 	})
-	feeds := feed.NewTable(feed.Config{Name: "a", Open: b.table.Open, Close: b.table.Close})
-	b.hold = feeds.Hold(feed.Track{Channel: "news", Source: "main", Name: "video"}, []string{"a"}, b)
-	b.hold.Want(b.now, wire.Want{Carry: true, Keep: media.MaxBudget}, 1)
-	feeds.Flush(b.now)
+	b.feeds = feed.NewTable(feed.Config{Name: "a", Open: b.table.Open, Close: b.table.Close})
+	b.hold = b.carry("video")
 	b.connect()
 	return b
+}
+
+func (b *bench) carry(track string) feed.Hold {
+	hold := b.feeds.Hold(feed.Track{Channel: "news", Source: "main", Name: track}, []string{"a"}, b)
+	hold.Want(b.now, wire.Want{Carry: true, Keep: media.MaxBudget}, 1)
+	b.feeds.Flush(b.now)
+	return hold
 }
 
 func (b *bench) connect() {

@@ -200,7 +200,7 @@ func (k *track) announce(now time.Time, g *group) {
 		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
 	}
 	g.born = k.clock.begin(now, g, &k.cadence)
-	if owed := k.debt.begin(now, g.seq, k.report.Life == 0 || k.debt.owed > 0 && k.siblingBehind(now)); k.cadence.frameSized() && owed > now.Sub(g.born) {
+	if owed := k.debt.begin(now, g.seq, k.siblingLag(now), k.report.Life == 0); k.cadence.frameSized() && owed > now.Sub(g.born) {
 		g.born = now.Add(-owed)
 	}
 	r := &k.report
@@ -223,15 +223,21 @@ func (k *track) announce(now time.Time, g *group) {
 	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: g.born})
 }
 
-// siblingBehind reports whether a track of the source that has longer groups is late or silent.
-func (k *track) siblingBehind(now time.Time) bool {
+// siblingLag is how late the source's tracks of longer groups are, if this one has a group for each frame.
+func (k *track) siblingLag(now time.Time) (lag time.Duration) {
+	if !k.cadence.frameSized() {
+		return 0
+	}
 	for _, other := range k.table.tracks[k.source.slot] {
-		if r := &other.report; other != k && r.State == wire.Live && r.Steady && r.Period >= minNumberPeriod &&
-			now.Sub(r.Born) > 2*r.Period+paceSlack && now.Sub(other.clock.heardAt) < LateForGood {
-			return true
+		r, c := &other.report, &other.clock
+		if r.State != wire.Live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= LateForGood {
+			continue
+		}
+		if late := now.Sub(c.reached); late > r.Gap+r.Period/time.Duration(max(other.cadence.frames, 1)) {
+			lag = max(lag, late)
 		}
 	}
-	return false
+	return lag
 }
 
 func (k *track) end(now time.Time, g *group) {
