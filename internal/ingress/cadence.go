@@ -172,7 +172,9 @@ func (c *cadence) ownSpan(g *group) time.Duration {
 }
 
 // caughtUp reports whether much of g was stamped at once, and not as one of several even batches.
-func (g *group) caughtUp() bool { return g.fullest > max(g.frames/4, 3*g.frames/(g.moves+1)) }
+func (g *group) caughtUp() bool {
+	return g.fullest > max(g.frames/4, min(3*g.frames/(g.moves+1), 2*cmp.Or(g.leanest, g.fullest)))
+}
 
 // squeezed reports whether g has all its frames in less than the usual time, and began late enough
 // by its number to explain that. Its timestamps then show a source catching up, not a shorter group.
@@ -221,6 +223,14 @@ func (g *group) noteStep(step time.Duration) {
 	for i, long := range g.longest {
 		g.longest[i], step = max(long, step), min(long, step)
 	}
+}
+
+// nextBatch takes a frame that was stamped apart from the one before.
+func (g *group) nextBatch() {
+	if g.moves > 0 {
+		g.leanest = min(cmp.Or(g.leanest, g.batch), g.batch)
+	}
+	g.moves, g.batch = g.moves+1, 0
 }
 
 func median[T int | time.Duration](values []T) T {

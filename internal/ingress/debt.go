@@ -41,14 +41,14 @@ func (d *debt) begin(now time.Time, seq media.Seq, lag time.Duration, reconnecte
 	if seq <= d.seq { // it was overtaken, and is older than what overtook it
 		return d.owed + now.Sub(d.at) + time.Duration(min(d.seq-seq, maxJump))*d.step
 	}
-	took, groups := now.Sub(d.at), time.Duration(min(seq-d.seq, maxJump))
+	took, groups := now.Sub(d.at), int64(min(seq-d.seq, maxJump))
 	d.seq, d.at = seq, now
-	known, lost := d.steps >= 20 && d.step < minNumberPeriod, took-groups*d.step
+	known, lost := d.steps >= 20 && d.step < minNumberPeriod, took-time.Duration(groups)*d.step
 	if d.owed == 0 {
 		if !known || took < minSilence && lag == 0 {
 			d.slip = min(max(d.slip+lost-took/10, 0), minSilence)
 			d.steps = min(d.steps+1, meanOver)
-			d.step += (took/groups - d.step) / time.Duration(d.steps)
+			d.step += (took/time.Duration(groups) - d.step) / time.Duration(d.steps)
 			return 0
 		}
 		d.owed, d.slip, d.since, d.then = d.slip, 0, now, 0

@@ -13,7 +13,9 @@ type delay func(made time.Duration) time.Duration
 func TestSoundWithoutTimestampsIsLateWhenItsVideoIs(t *testing.T) {
 	const step, from = 20 * time.Millisecond, 14 * time.Second
 	slowed := func(by, every, until time.Duration) delay {
-		return func(made time.Duration) time.Duration { return min(max(made-from, 0), until) / every * by }
+		return func(made time.Duration) time.Duration {
+			return time.Duration(int64(min(max(made-from, 0), until)/every)) * by
+		}
 	}
 	onTime, half := slowed(0, step, 0), slowed(step, step, 8*time.Second)
 	for name, c := range map[string]struct {

@@ -19,11 +19,12 @@ type earlyStalls struct {
 // date takes a whole group, and returns its birth. It always counts from before
 // the stall, so that a better guess undoes what a poor one made of it.
 func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) time.Time {
-	if k.steady {
-		e.period = k.period + k.drift()
-	} else if k.rests {
+	switch {
+	case k.steady:
+		e.period = k.period + min(k.drift(), k.period/numberDrift)
+	case k.rests:
 		e.period = max(e.period, k.period)
-	} else if !g.caughtUp() || g.burst.undated() {
+	case !g.caughtUp() || g.burst.undated():
 		e.period = max(e.period, g.length())
 	}
 	if e.period < minNumberPeriod || g.seq < e.seq {

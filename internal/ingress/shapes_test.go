@@ -67,13 +67,13 @@ func (s shape) play(t *testing.T, random *rand.Rand, groups int) (errs []time.Du
 }
 
 func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
-	share := func(percent time.Duration) func(int) time.Duration {
-		return func(int) time.Duration { return period * percent / 100 }
+	share := func(percent int) func(int) time.Duration {
+		return func(int) time.Duration { return period * time.Duration(percent) / 100 }
 	}
 	fills := map[string]func(int) time.Duration{
 		"all": share(100), "most": share(80), "half": share(50), "little": share(15), "none": share(0),
-		"all, then little": func(seq int) time.Duration { return share(100 - 85*time.Duration(min(seq/8, 1)))(seq) },
-		"any":              func(seq int) time.Duration { return share(time.Duration(10 + seq*37%90))(seq) },
+		"all, then little": func(seq int) time.Duration { return share(100 - 85*min(seq/8, 1))(seq) },
+		"any":              func(seq int) time.Duration { return share(10 + seq*37%90)(seq) },
 	}
 	for stamps := range stampers {
 		for fill, busy := range fills {
@@ -85,11 +85,9 @@ func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
 					s.until = s.stall + 9*time.Second
 					errs := s.play(t, random, 40)
 					for seq, err := range errs {
+						// Until two turns have been seen, a rest may be a stall.
 						if seq > 0 && err < -100*time.Millisecond || seq > 2 && err > 300*time.Millisecond {
-							for i := range errs {
-								errs[i] = errs[i].Round(10 * time.Millisecond)
-							}
-							t.Fatalf("run %d: group %d is dated %v early: %v", run, seq, err, errs)
+							t.Fatalf("run %d: group %d is dated %v early", run, seq, err)
 						}
 					}
 				}

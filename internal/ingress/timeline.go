@@ -9,7 +9,8 @@ type timeline struct {
 	shift  time.Duration // from the source's timestamps to the line
 	latest time.Duration // timestamp, as sent
 	groups int           // begun
-	tells  bool          // the time
+	tells  bool          // they have been seen to tell the time
+	blind  bool          // they have been seen not to, so far
 }
 
 const (
@@ -22,13 +23,17 @@ const (
 // place returns where a frame of g lies, which was sent with the given timestamp.
 func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock) time.Duration {
 	opens := g.frames == 0
-	if step := sent - t.latest; t.groups > 0 && t.groups <= trialGroups && step >= max(minFrameStep, now.Sub(c.heardAt)/slowest) && step < maxFrameStep {
-		t.tells = true
+	if t.groups > 0 && !t.tells {
+		step := sent - t.latest
+		// One likely step is enough, even after a stall, unless others have come before it.
+		credible := !t.blind || t.groups <= trialGroups && step >= now.Sub(c.heardAt)/slowest
+		t.tells = credible && step >= minFrameStep && step < maxFrameStep
+		t.blind = !t.tells
 	}
 	if t.latest = sent; opens {
 		t.groups, g.shift = t.groups+1, t.shift
 	}
-	if !c.stampAt.IsZero() && (!t.tells || opens && c.wentBack(g, sent+g.shift)) {
+	if !c.stampAt.IsZero() && (t.blind || opens && c.wentBack(g, sent+g.shift)) {
 		t.shift = c.onTime(now) - sent
 		g.shift, g.restarts = t.shift, t.tells
 	}

@@ -61,6 +61,7 @@ type group struct {
 	frames         int
 	moves          int // of its frames, those stamped apart from the one before, and so not in its batch
 	batch, fullest int // frames in the latest batch, and in the largest
+	leanest        int // and in the smallest but the first and last, which may be partial
 	burst          burst
 	opening        bool // it came in a subscription's opening burst
 	restarts       bool // its timestamps start over
@@ -158,7 +159,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		}
 	}
 	if g.frames > 0 && (stamp-g.stamp).Abs() >= minFrameStep/2 {
-		g.moves, g.batch = g.moves+1, 0
+		g.nextBatch()
 	}
 	g.stamp = stamp
 	g.batch++
@@ -188,7 +189,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 }
 
 // unstamped reports whether the track's frames are dated by their arrival.
-func (k *track) unstamped() bool { return k.report.Info.Unstamped || !k.timeline.tells }
+func (k *track) unstamped() bool { return k.report.Info.Unstamped || k.timeline.blind }
 
 func (k *track) announce(now time.Time, g *group) {
 	g.announced, g.arrived = true, now
