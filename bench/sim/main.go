@@ -141,15 +141,12 @@ func printLateness(runs []run) {
 		}
 		byFault[name] = append(byFault[name], r)
 	}
-	fmt.Printf("%-10s %7s %8s   worst lateness of a run: %s\n", "fault", "runs", "skipped", "p99, max (seed)")
+	fmt.Printf("%-10s %7s   worst lateness of a run: %s\n", "fault", "runs", "p99, max (seed)")
 	for _, name := range slices.Sorted(maps.Keys(byFault)) {
-		list, skipped := byFault[name], 0
+		list := byFault[name]
 		slices.SortStableFunc(list, func(a, b run) int { return cmp.Compare(a.Lateness, b.Lateness) })
-		for _, r := range list {
-			skipped += r.Skipped
-		}
 		worst := list[len(list)-1]
-		fmt.Printf("%-10s %7d %8d   %v, %v (%d)\n", name, len(list), skipped,
+		fmt.Printf("%-10s %7d   %v, %v (%d)\n", name, len(list),
 			list[len(list)*99/100].Lateness.Round(time.Millisecond), worst.Lateness.Round(time.Millisecond), worst.seed)
 	}
 }

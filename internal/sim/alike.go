@@ -13,17 +13,16 @@ import (
 const pacedAfter = 4
 
 // looksLate reports whether a source that is on time can't be told from a late copy of another,
-// which restarted its count a little earlier and has been running lately.
+// which restarted its count a little earlier and has lately been seen to send this track. It can
+// be told if its ingress saw its old count go on after the other's new one had begun.
 func (s *source) looksLate(t int) bool {
 	const near = 5 * time.Minute
+	k := &s.tracks[t]
 	return s.offset != 0 && slices.ContainsFunc(s.sources, func(o *source) bool {
-		for offset, until := range o.countsUntil {
+		for offset, until := range o.tracks[t].sentUntil {
 			lead, began := s.frameTime((offset-s.offset)*s.frames), s.frameTime(-offset*s.frames)+o.shownSkew()
-			wait := lateForGood + 2*s.period + countsAfter
-			if k := &s.tracks[t]; k.oldCountAt-began > 2*maxSkew && k.pulledAt < k.oldCountAt+s.period {
-				wait = s.period + time.Second // its old count overlapped that one, which need only be seen to stop
-			}
-			if o != s && offset != 0 && lead > 0 && lead <= near && s.Elapsed()-until < wait {
+			overlapped := k.oldCountAt-began > 2*maxSkew && k.pulledAt < k.oldCountAt+s.period
+			if o != s && offset != 0 && lead > 0 && lead <= near && !overlapped && s.Elapsed()-until < lateForGood+2*s.period+countsAfter {
 				return true
 			}
 		}

@@ -182,19 +182,13 @@ func (v *viewer) judgeDelivery(d *delivery) {
 	if skipped > 0 {
 		v.tell("skip")
 	}
-	// With less room than this in the budget, freshness wins.
-	began := v.startOf(v.last.group + 1)
-	if v.servedSince == never || v.servedSince > began || v.budget < v.period+2*time.Second {
+	// The promise allows one for each failover. The targets allow none, and none is needed.
+	if v.servedSince == never || v.servedSince > v.startOf(v.last.group+1) {
 		return
 	}
-	faults := since(v.struck, began-shadow)
-	switch {
-	case skipped > faults:
-		v.failf("P2 skip", "%d groups skipped before %d, for %d faults", skipped, d.seq, faults)
-	case skipped > 0 && len(v.struck) == 1:
-		v.failf("target skip", "one fault, and the group before %d is skipped", d.seq)
+	if skipped > 0 {
+		v.failf("P2 skip", "%d groups skipped before %d", skipped, d.seq)
 	}
-	v.result.Skipped += max(skipped, 0)
 	v.result.Lateness = max(v.result.Lateness, d.at-v.endOf(d.group))
 }
 
@@ -259,7 +253,7 @@ func (v *viewer) judgeWhole(d *delivery) {
 func (v *viewer) judgeAge(d *delivery) {
 	age, calm := d.at-v.frameTime(d.group*v.frames)-v.leadingSkew(d), len(v.struck) == 0
 	known := calm || v.anotherCountedSince(d.source, d.at-time.Second) && !v.anyRenumbered() ||
-		(d.at-v.onTimeAt < lateForGood-2*v.period || v.datable[d.final]) && !v.unpaced[stamp{d.final.source, d.final.life, d.final.track, 0}]
+		d.at-v.onTimeAt < lateForGood-2*v.period || v.datable[d.final]
 	if known && age > v.budget {
 		v.failf("P3 stale", "group %d from %s is %v old", d.seq, d.source.name, age)
 	}

@@ -29,9 +29,8 @@ func (b *Breach) Error() string { return fmt.Sprintf("%s at %v: %s", b.Rule, b.A
 // Result is what a run showed.
 type Result struct {
 	Breach *Breach // nil if there was none
-	// While viewers could be served: the groups that they missed, and the longest
-	// time from a group's end at the latest source to its delivery.
-	Skipped  int
+	// Lateness is the longest time from a group's end at the latest source to its
+	// delivery, while viewers could be served.
 	Lateness time.Duration
 	// CutOff is when viewers were first told to try another relay, or 0.
 	CutOff time.Duration
@@ -63,7 +62,6 @@ type world struct {
 	linkFailed     map[*simnet.Link]time.Duration
 	shortened      map[stamp]time.Duration // last frames of short groups; how long the track had been pulled
 	datable        map[stamp]bool          // last frames of groups that their ingress could tell the age of
-	unpaced        map[stamp]bool          // connections and tracks without timestamps that ran at half speed too soon
 	playedAt       map[int]time.Duration   // by the number of the group that began with time, when a count was last delivered
 	result         Result
 }
@@ -89,7 +87,7 @@ func newWorld(script string, trace io.Writer) (*world, error) {
 	w := &world{
 		Net: simnet.New(simnet.Topology{}, rand.New(rand.NewPCG(1, 2))), trace: trace, period: 2 * time.Second, frames: 50,
 		delayed: map[*simnet.Link]int{}, linkFailed: map[*simnet.Link]time.Duration{},
-		shortened: map[stamp]time.Duration{}, datable: map[stamp]bool{}, unpaced: map[stamp]bool{}, playedAt: map[int]time.Duration{},
+		shortened: map[stamp]time.Duration{}, datable: map[stamp]bool{}, playedAt: map[int]time.Duration{},
 	}
 	w.TickEvery = core.TickEvery
 	w.Boot = func(h *simnet.Host) simnet.Node { return w.relays[h.Index].boot() }

@@ -84,8 +84,8 @@ func TestHitsAtEveryPositionInTheGroup(t *testing.T) {
 				for _, at := range positions {
 					script := fmt.Sprint(diamond(skew[0], skew[1]), 12*time.Second+skew[0]+at, " ", fault, " for 8s")
 					r := pass(t, script)
-					if worst = max(worst, r.Lateness-usual); r.Skipped > 0 || worst > target {
-						t.Fatalf("%d groups skipped, and a hit of %v against %v:\n%s", r.Skipped, worst, target, script)
+					if worst = max(worst, r.Lateness-usual); worst > target {
+						t.Fatalf("a hit of %v against %v:\n%s", worst, target, script)
 					}
 				}
 			}
@@ -112,8 +112,8 @@ func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
 			for _, at := range []time.Duration{0, 1000 * ms, 1700 * ms, 1900 * ms, 1960 * ms} {
 				script := fmt.Sprint(diamond(0, 0), "links delay 20ms left-b:3 right-a:3\n", pair[0], "\n", 12*time.Second+at, " ", pair[1], " for 4s")
 				r := pass(t, script)
-				if worst = max(worst, r.Lateness-usual); r.Skipped > 0 || worst > target {
-					t.Fatalf("%d groups skipped, and a hit of %v against %v:\n%s", r.Skipped, worst, target, script)
+				if worst = max(worst, r.Lateness-usual); worst > target {
+					t.Fatalf("a hit of %v against %v:\n%s", worst, target, script)
 				}
 			}
 			t.Logf("worst hit %v", worst.Round(ms))

@@ -61,7 +61,6 @@ type source struct {
 	lag                            time.Duration
 	offset                         int // added to group numbers
 	renumbered                     bool
-	countsUntil                    map[int]time.Duration // by offset, when it last sent a frame of each count
 
 	due       int // the latest frame that is due
 	next      int // the next to encode
@@ -87,16 +86,19 @@ type sourceTrack struct {
 
 	// For the judge.
 	pulledAt   time.Duration
-	onTimeAt   time.Duration   // when this subscription last had a frame on time
-	failedAt   time.Duration   // when the track was last anything but healthy
-	mutedAt    time.Duration   // or refused, last
-	oldCountAt time.Duration   // when its ingress saw the count before this one stop, if that was on time
-	countedAt  []time.Duration // by relay, when it last counted there
+	onTimeAt   time.Duration         // when this subscription last had a frame on time
+	unpaced    bool                  // without timestamps, it ran at half speed too soon, and has not caught up since
+	failedAt   time.Duration         // when the track was last anything but healthy
+	mutedAt    time.Duration         // or refused, last
+	oldCountAt time.Duration         // when its ingress saw the count before this one stop, if that was on time
+	sentUntil  map[int]time.Duration // by offset, when it last sent a frame of each count
+	countedAt  []time.Duration       // by relay, when it last counted there
 }
 
 func (s *source) start() {
-	s.due, s.knownLife, s.countsUntil = -1, make([]int, len(s.relays)), map[int]time.Duration{}
+	s.due, s.knownLife = -1, make([]int, len(s.relays))
 	for t := range s.tracks {
+		s.tracks[t].sentUntil = map[int]time.Duration{}
 		s.tracks[t].mutedAt, s.tracks[t].countedAt = never, slices.Repeat([]time.Duration{never}, len(s.relays))
 	}
 	s.After(s.skew, s.tick)
@@ -120,7 +122,7 @@ func (s *source) tick() {
 	if s.halved > 0 {
 		end = min(end, s.next+s.due%2)
 	}
-	s.next, s.countsUntil[s.offset] = max(s.next, end), s.Elapsed()
+	s.next = max(s.next, end)
 	if s.conn == nil && s.offline == 0 && s.host.Working() {
 		s.connect()
 	}
@@ -225,15 +227,16 @@ func (s *source) pump(t int) {
 			s.openGroup(t, media.Seq(s.numberOf(k.next/s.frames)))
 		}
 		s.sendFrame(t, k.next)
+		k.sentUntil[s.offset] = s.Elapsed()
 		if k.next == s.due {
-			k.onTimeAt = s.Elapsed()
+			k.onTimeAt, k.unpaced = s.Elapsed(), false
 		}
 		if s.unstamped && s.halved > 0 && s.Elapsed()-k.pulledAt < pacedAfter*s.period {
-			s.unpaced[stamp{s.index, s.life, t, 0}] = true
+			k.unpaced = true
 		}
 		if (k.next+1)%s.frames == 0 {
 			// Without timestamps, an ingress needs two periods on time to learn the length of groups.
-			measured := !s.unstamped || k.onTimeAt-k.pulledAt > 2*s.period
+			measured := !s.unstamped || k.onTimeAt-k.pulledAt > 2*s.period && !k.unpaced
 			s.datable[stamp{s.index, s.life, t, k.next}] = measured && s.Elapsed()-k.onTimeAt < lateForGood
 			s.closeGroup(t, (*ingress.Source).End)
 		}
@@ -287,7 +290,7 @@ func (s *source) subscribed(t int) {
 		s.refuse(t)
 		return
 	}
-	k.pulled, k.open, k.pulledAt, k.onTimeAt, k.stamp = true, false, s.Elapsed(), never, new(time.Duration)
+	k.pulled, k.open, k.unpaced, k.pulledAt, k.onTimeAt, k.stamp = true, false, false, s.Elapsed(), never, new(time.Duration)
 	s.send(func(conn *ingress.Source, _ time.Time) {
 		conn.Info(trackNames[t], media.Info{Timescale: 1e6, Unstamped: s.unstamped})
 	})

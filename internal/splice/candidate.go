@@ -221,7 +221,9 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
 	if c.role == planned || c == s.active { // an ingress need not hear it by every detour
 		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
-		want.Stray = s.output.started && !c.aligned()
+		if want.Stray = s.output.started && !c.aligned(); s.output.started && c.aligned() && c.report.Stray {
+			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
+		}
 	}
 	if c.refetch = s.wasShed(now, c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again

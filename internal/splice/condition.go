@@ -176,6 +176,9 @@ func (s *Splicer) allowRest(now time.Time) {
 		if born := c.report.Born; k.since.Equal(k.rested) && c.live() && c.aligned() && c.report.Head > s.output.next &&
 			born.Before(k.since) && born.After(s.output.at) {
 			k.since = born
+			if born.Before(s.created) {
+				k.since = s.created
+			}
 		}
 	}
 }
@@ -225,9 +228,7 @@ func (s *Splicer) whyUnavailable() string {
 // none is lost or has just left, and each has been seen to take up others. Nothing is then gained by waiting.
 func (s *Splicer) countIsGone(now time.Time) bool {
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		k := c.clock
-		restarted := k != nil && (k.misaligned || k.leeway > 0 && k.seq+1 < s.output.next && k.appeared.After(s.output.at))
-		return (c.role == planned || c.live()) && (!restarted || !s.progressing(now, c) || !s.passed(now, k.appeared.Add(endedAfter)))
+		return (c.role != detour || c.live()) && (c.aligned() || !s.progressing(now, c) || !s.passed(now, c.clock.appeared.Add(endedAfter)))
 	}) && !s.host.Lost(s.path) && len(s.host.Absent(s.path, now.Add(-unavailableAfter))) == 0
 }
 

@@ -29,6 +29,7 @@ type output struct {
 	started bool
 	next    media.Seq // lower numbers are settled for good
 	last    mark
+	count   *clock        // of the source that supplied it
 	at      time.Time     // when last was delivered
 	frames  int           // in the latest group that was not short
 	played  time.Duration // from the first of those to the last, by their timestamps
@@ -165,15 +166,23 @@ func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
 	return g.Short || g.Whole && s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames
 }
 
-// skipsFresh reports whether going on with g would pass over a group that could still be
-// in time for ordinary viewers. One viewer's long budget doesn't make the rest wait.
+// ordinary is the budget that waits go by. One viewer's long budget doesn't make the rest wait.
+func (s *Splicer) ordinary() time.Duration {
+	return min(s.budget, max(media.DefaultBudget, 2*s.edge.period))
+}
+
+// pressed reports whether a group has so little of the ordinary budget left that it can wait no longer.
+func (s *Splicer) pressed(now, born time.Time) bool {
+	return now.Sub(born) > s.ordinary()-sendMargin-lastCall
+}
+
+// skipsFresh reports whether going on with g would pass over a group that could still be in time.
 func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool {
-	ordinary := min(s.budget, max(media.DefaultBudget, 2*s.edge.period))
 	before := s.bornOf(from, g)
 	if g.Seq == from.clock.first { // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.period)
 	}
-	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= ordinary-sendMargin
+	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= s.ordinary()-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.
@@ -200,7 +209,7 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 // awaitsLonger reports whether another source may have more of a short group. A
 // source that is stopped mid-group may finish it as if it were whole.
 func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) bool {
-	affordable := now.Sub(g.Grew) < longerWait && s.fresh(now.Add(lastCall), s.bornOf(from, g))
+	affordable := now.Sub(g.Grew) < longerWait && !s.pressed(now, s.bornOf(from, g))
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		// A path that has broken, or is new, says nothing against its source. Nor does
 		// one that may be clogged, until a detour has had time to answer.
@@ -233,7 +242,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.learnSkews(now, g)
 	o.forgetOpen()
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
-	s.edge.supplier = g.Life
+	o.count, s.edge.supplier = c.clock, g.Life
 	s.condition.since, s.condition.pathLost = now, false
 	s.channel.lead, s.channel.flowing = c.source, now
 	s.moveAtBoundary(now)

@@ -157,7 +157,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
-		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.budget-lastCall)) {
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.ordinary()-lastCall)) {
 			return true
 		}
 	}

@@ -169,6 +169,9 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !s.active.usable() || s.offered(now, c, true) != nil {
 		return true
 	}
+	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.finished(g.Seq) {
+		return true // no link is to blame for a short group, and viewers are waiting for the other copy
+	}
 	if s.resting(now, c) || mayPass(cause) && !s.promisesBetter(now, c) {
 		return false
 	}

@@ -246,23 +246,19 @@ func (s *Splicer) align(now time.Time) {
 	e := &s.edge
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
 	if s.output.started {
-		s.compareCounts(s.output.last, farFromHistory)
+		s.compareCounts(s.output.last, s.output.count, farFromHistory)
 	} else if best := s.firstCount(now); best != nil {
 		far := farAtStart
 		if slices.ContainsFunc(s.candidates, (*candidate).stray) {
 			far = farFromHistory // others have one
 		}
-		s.compareCounts(best.clock.mark, far)
+		s.compareCounts(best.clock.mark, best.clock, far)
 	}
-	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.superseded(now, k) })
 }
 
 // firstCount returns the route whose numbers a track goes by until it has delivered a group.
 func (s *Splicer) firstCount(now time.Time) *candidate {
-	trusted := slices.DeleteFunc(slices.Clone(s.candidates), (*candidate).stray)
-	if !slices.ContainsFunc(trusted, func(c *candidate) bool { return s.progressing(now, c) && s.delay(now, c) < workingSlack }) {
-		trusted = s.candidates
-	}
+	trusted := s.leastAstray(now)
 	best := s.bestProgressing(now, trusted)
 	if best == nil || best.report.Whole {
 		return best
@@ -276,19 +272,31 @@ func (s *Splicer) firstCount(now time.Time) *candidate {
 	return best
 }
 
-// stray reports whether the source has left the channel's count, by what its ingress knows: an
-// edge has said so, or it has only just started again from nothing.
-func (c *candidate) stray() bool {
-	r := &c.report
-	return c.live() && (r.Stray || r.Leeway > 0 && periods(0, r.Head, r.Period) < witnessFor)
+// leastAstray returns the routes that a track with no history may take its count from. It passes
+// over a source that an edge has seen to leave the channel's count, and then one that has only
+// just started again from nothing, as long as some other keeps up.
+func (s *Splicer) leastAstray(now time.Time) []*candidate {
+	restarted := func(c *candidate) bool {
+		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
+	}
+	keepsUp := func(c *candidate) bool { return s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack }
+	trusted := s.candidates
+	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted} {
+		if rest := slices.DeleteFunc(slices.Clone(trusted), astray); slices.ContainsFunc(rest, keepsUp) {
+			trusted = rest
+		}
+	}
+	return trusted
 }
 
-// compareCounts marks the counts that are far from a reference as misaligned.
-func (s *Splicer) compareCounts(reference mark, far time.Duration) {
+func (c *candidate) stray() bool { return c.live() && c.report.Stray }
+
+// compareCounts marks the counts that are far from a reference, or are known to differ from its own, as misaligned.
+func (s *Splicer) compareCounts(reference mark, own *clock, far time.Duration) {
 	e := &s.edge
 	compare := func(k *clock) {
 		offset := e.offset(k, reference)
-		k.misaligned = offset > far || offset < -far && k.seq < reference.seq
+		k.misaligned = offset > far || offset < -far && k.seq < reference.seq || e.countsApart(k, own) || e.countsApart(own, k)
 		if !e.steady && k.life == e.supplier {
 			k.misaligned = false // its own groups come as they please
 		}
@@ -323,20 +331,6 @@ func (s *Splicer) expired(now time.Time, k *clock) bool {
 func (e *liveEdge) countsApart(k, other *clock) bool {
 	at, known := e.bornBy(other, k.seq)
 	return known && k.leeway > 0 && k.born.Sub(at) > k.leeway+maxSkew+lagStep
-}
-
-// superseded reports whether k has stopped, and the only sources that go on count apart from it.
-func (s *Splicer) superseded(now time.Time, k *clock) bool {
-	found := false
-	for _, c := range s.candidates {
-		if !s.progressing(now, c) || c.clock.misaligned {
-			continue
-		}
-		if found = s.edge.countsApart(c.clock, k); !found {
-			return false
-		}
-	}
-	return found && now.Sub(k.progress) > s.edge.likelyPeriod()+workingSlack
 }
 
 // bestProgressing returns the best-ranked route whose source is getting on,

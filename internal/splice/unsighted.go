@@ -26,7 +26,7 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		}
 	}
 	unsighted := func(name string) bool {
-		return !slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.sighted && k.source.name == name })
+		return !slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.sighted && !k.misaligned && k.source.name == name })
 	}
 	alone := true
 	for _, c := range s.candidates {

@@ -74,7 +74,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
 		return true // two backlogs, draining side by side, would take turns with every group
 	}
-	if !mayPass(cause) || !s.output.started || !s.fresh(now.Add(lastCall), earliest) {
+	if !mayPass(cause) || !s.output.started || s.pressed(now, earliest) {
 		return false
 	}
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
