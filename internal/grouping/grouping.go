@@ -23,6 +23,8 @@ const (
 	missWindow = 30
 	// maxReorder is the longest that B-frames keep a keyframe from being shown.
 	maxReorder = 250 * time.Millisecond
+	// A lost packet changes the length of samples twice. This often is a variable frame rate.
+	variableChanges = 4
 )
 
 // Output takes one track's groups.
@@ -59,6 +61,10 @@ type track struct {
 	seen  bool
 	lossy bool // its timestamps have had a gap since the last boundary
 	leads bool // it has had a picture that is shown before its group's keyframe
+
+	last     time.Duration // the length of the latest sample
+	changes  [2]int        // of that length, in this group and in the one before
+	reorders bool          // it has B-frames
 
 	open     bool
 	adjacent bool  // the last sample finished a group
@@ -100,14 +106,7 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 			return fmt.Errorf("the timestamps of %s go back, from %v to %v; start hitless publish anew with each encoder",
 				t.name, s.Track.Time(t.dts), s.Track.Time(s.DTS))
 		}
-		if !t.seen {
-			t.frame = s.Length()
-		}
-		if s.Length() > t.frame*7/4 {
-			t.lossy = true // ffmpeg stretches a sample over those that its input lost
-		}
-		t.seen, t.dts = true, s.DTS
-		t.frame += (min(s.Length(), 2*t.frame+time.Millisecond) - t.frame) / 8
+		t.measure(s)
 		if err := c.sample(t, s); err != nil {
 			return err
 		}
@@ -124,20 +123,51 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 	return nil
 }
 
+// measure learns the track's frame rate.
+func (t *track) measure(s fmp4.Sample) {
+	length := s.Length()
+	if !t.seen {
+		t.frame, t.last = length, length
+	}
+	if length > t.frame*7/4 {
+		t.lossy = true // ffmpeg stretches a sample over those that its input lost
+	}
+	if (length - t.last).Abs() > t.last/4 {
+		t.changes[0]++
+	}
+	t.seen, t.dts, t.last, t.reorders = true, s.DTS, length, t.reorders || s.Offset != 0
+	t.frame += (min(length, 2*t.frame+time.Millisecond) - t.frame) / 8
+}
+
+// gap is how long after a boundary the track's first frame may come.
+func (t *track) gap(length time.Duration) time.Duration {
+	if t.changes[0]+t.changes[1] >= variableChanges {
+		return max(t.frame, length/8)
+	}
+	return t.frame
+}
+
+// openEnded reports whether only the next keyframe shows where a group ends. With B-frames
+// and a rate that changes, keyframes differ in how long before their time they are decoded.
+func (t *track) openEnded() bool { return t.reorders && t.changes != [2]int{} }
+
 // wholeGroup reports whether samples hold all of t's open group, up to its boundary.
 // Such a fragment ends where the next keyframe is decoded, which with B-frames is
 // before it is shown. The sound from between the two then opens the next group.
 func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
 	var end time.Duration
-	began := false
+	began, n := false, 0
 	for _, s := range samples {
 		if c.tracks[s.Track] == t {
-			began = began || s.PTS() == t.start
+			began, n = began || s.PTS() == t.start, n+1
 			end = max(end, s.Track.Time(s.DTS+int64(s.Offset)+int64(s.Duration)))
 		}
 	}
+	if t.openEnded() && n == 1 {
+		return false // its duration is that of an earlier picture
+	}
 	short := c.grid.boundary(t.seq+1) - end
-	return began && (short <= rounding || !t.video && c.lead != nil && short <= min(maxReorder, c.length/4))
+	return began && (short <= rounding || (t.openEnded() || !t.video && c.lead != nil) && short <= min(maxReorder, c.length/4))
 }
 
 func (c *Cutter) sample(t *track, s fmp4.Sample) error {
@@ -157,7 +187,7 @@ func (c *Cutter) probe(t *track, s fmp4.Sample) error {
 	c.held, c.heldSize = append(c.held, s), c.heldSize+len(s.Data)+64
 	if t == c.lead && s.Key {
 		c.keys = append(c.keys, s.PTS())
-		if g, ok := fit(c.keys, t.frame, c.length); ok {
+		if g, ok := fit(c.keys, t.gap(c.length), c.length); ok {
 			// After a break in the input, numbers carry on from those before it.
 			if old := c.grid.nearest(g.start); t.seq >= 0 && (g.seq < old-1 || g.seq > old+1) {
 				g.seq = old
@@ -181,7 +211,7 @@ func (c *Cutter) probe(t *track, s fmp4.Sample) error {
 func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	pts := s.PTS()
 	seq := c.grid.nearest(pts)
-	off, tol := pts-c.grid.boundary(seq), tolerance(t.frame, c.length)
+	off, tol := pts-c.grid.boundary(seq), tolerance(t.gap(c.length), c.length)
 	if step := pts - t.start; t == c.lead && s.Key && t.adjacent && off > tol && (step-c.grid.length).Abs() < t.frame/2 {
 		// Groups have proved a little longer than was thought, as 60 frames at 29.97 are.
 		c.grid, off = grid{seq, pts, step.Round(time.Millisecond)}, 0
@@ -214,7 +244,7 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	if err := t.out.Write(s); err != nil {
 		return err
 	}
-	if end := s.Track.Time(s.DTS + int64(s.Duration)); end-t.startDTS >= c.grid.length-rounding &&
+	if end := s.Track.Time(s.DTS + int64(s.Duration)); !t.openEnded() && end-t.startDTS >= c.grid.length-rounding &&
 		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
 		return t.finish()
 	}
@@ -276,7 +306,7 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 			return err
 		}
 	}
-	t.open, t.adjacent, t.lossy = true, false, false
+	t.open, t.adjacent, t.lossy, t.changes = true, false, false, [2]int{0, t.changes[0]}
 	t.seq, t.start, t.startDTS = seq, s.PTS(), s.Track.Time(s.DTS)
 	return t.out.Begin(uint64(seq))
 }
