@@ -36,7 +36,7 @@ link or site whose loss would split the mesh. The exit code is 1 for a mistake.`
 		} else if err != nil {
 			return err
 		}
-		warnings := mesh.Weaknesses()
+		warnings := mesh.Warnings()
 		for _, w := range warnings {
 			w.Text = "warning: " + w.Text
 			fmt.Fprintln(out, w)

@@ -51,6 +51,7 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 		{"token --publish=", 2, "can't be empty"},
 		{"token --watch news --expires soon", 2, "--expires"},
 		{"token --watch news", 0, "\neyJ"},
+		{"token --watch news,sport", 0, `"news,sport" is taken as one name`},
 		{"watch --relay ws://127.0.0.1:1", 2, "needs one CHANNEL"},
 		{"watch --relay ws://127.0.0.1:1,ws://127.0.0.1:2 news", 2, "repeat it"},
 		{"publish --relay ws://127.0.0.1:1 --synthetic --source main\x1b news", 2, "control character"},

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/config"
 	"github.com/hitless/hitless/internal/media"
 )
 
@@ -41,6 +42,9 @@ prefix / covers everything. A relay closes a connection when its token expires.`
 				return usagef("a prefix of --publish or --watch can't be empty or hold *; / covers every channel")
 			}
 			for i, prefix := range prefixes {
+				if doubt := config.Doubt(prefix); doubt != "" {
+					cmd.PrintErrf("warning: %s; repeat the flag for each prefix\n", doubt)
+				}
 				prefixes[i] = media.CleanPath(prefix)
 			}
 		}

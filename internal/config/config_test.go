@@ -99,6 +99,33 @@ func TestEveryMistakeHasItsLineAndKey(t *testing.T) {
 	}
 }
 
+func TestWhatEditorsAndPastesSpoilIsNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		"```yaml\nrelays: {a: }\n```\n":          "m:1: this is a Markdown fence",
+		"relays:\n  a:\n\tsite: x\n":             "m:3: this line is indented with a tab",
+		"relays:\n  a:\n    site:\u00a0x\n":      "m:3: this line has a no-break space",
+		"relays:\n\u00a0\u00a0a:\n":              "m:2: this line has a no-break space",
+		"relays:\n  a:\n    site: Z\xfcrich\n":   "m:3: this line is not UTF-8",
+		"relays:\n  a:\n    stie: New\u00a0York": "m:3: relays.a.stie: unknown key",
+	} {
+		if _, err := Parse("m", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: got %v; want %s", text, err, want)
+		}
+	}
+}
+
+func TestAListThatYAMLReadsAsOneNameGetsAWarning(t *testing.T) {
+	for public, want := range map[string]int{"news sport": 1, "\n      -news\n      -sport": 1, "[“news”]": 1, `["BBC One", news]`: 0} {
+		m, err := Parse("m", []byte("relays:\n  a:\n    public: "+public))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := m.Warnings(); len(got) != want {
+			t.Errorf("public: %s: got %v", public, got)
+		}
+	}
+}
+
 func TestWeaknesses(t *testing.T) {
 	for links, want := range map[string][]string{
 		"abcde":          nil,

@@ -18,6 +18,7 @@ type Mesh struct {
 
 	defaults []entry
 	byName   map[string]*Relay
+	doubts   Problems // values that may not be what was meant
 }
 
 // Relay is one relay's entry.
@@ -59,6 +60,9 @@ func (m *Mesh) Dir() auth.Mesh { return auth.Mesh(filepath.Dir(m.Path)) }
 
 // Relay returns the relay with a name, or nil.
 func (m *Mesh) Relay(name string) *Relay { return m.byName[name] }
+
+// Warnings returns the values that may be slips, and the mesh's Weaknesses.
+func (m *Mesh) Warnings() Problems { return slices.Concat(m.doubts, m.Weaknesses()) }
 
 // Names returns the relays' names, in the file's order.
 func (m *Mesh) Names() []string { return names(m.Relays) }

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/hitless/hitless/internal/yamlfile"
 )
 
 // parser walks the YAML tree itself, because decoding into structs loses the
@@ -29,6 +31,16 @@ type field struct {
 
 // Parse is Load for a file that has already been read.
 func Parse(path string, data []byte) (*Mesh, error) {
+	mesh, err := parse(path, data)
+	if err != nil {
+		if line, advice := yamlfile.Slip(data); line > 0 {
+			return nil, Problems{{path, line, "", advice}}
+		}
+	}
+	return mesh, err
+}
+
+func parse(path string, data []byte) (*Mesh, error) {
 	p := &parser{mesh: &Mesh{Path: path, byName: map[string]*Relay{}}, linked: map[[2]string]int{}}
 	var doc yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
@@ -132,6 +144,9 @@ func (p *parser) setting(f field, into *[]entry, otherKeys ...string) {
 		if e.setting.setList != nil && (v.Tag == "!!bool" || strings.Contains(v.Value, ",") && v.Style == 0) {
 			p.fail(v, "want a list, such as [one, two], and not %s", v.Value)
 		}
+		if doubt := Doubt(v.Value); e.setting.setList != nil && v.Style == 0 && doubt != "" {
+			p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, v.line, v.key, doubt + "; if that is meant, put it in plain quotes"})
+		}
 		e.values = append(e.values, v.Value)
 	}
 	p.check(f, e.setting.apply(new(Settings), e.values))
@@ -191,7 +206,7 @@ func (p *parser) fields(parent field) []field {
 		return nil
 	}
 	if parent.Kind != yaml.MappingNode {
-		p.fail(parent, "want keys with values")
+		p.fail(parent, "want keys with values, indented under it, and a space after each colon")
 		return nil
 	}
 	var fields []field

@@ -134,6 +134,14 @@ func setPublic(s *Settings, prefixes []string) error {
 	return nil
 }
 
+// Doubt says why a name was probably meant otherwise, as a list or in plain quotes. It is "" for most.
+func Doubt(name string) string {
+	if !strings.ContainsAny(name, ", \u00a0“”‘’") {
+		return ""
+	}
+	return fmt.Sprintf("%q is taken as one name, with every character", name)
+}
+
 func setPeers(s *Settings, values []string) error {
 	s.Peers = nil
 	for _, v := range values {
