@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -45,6 +48,17 @@ func clientFlags(cmd *cobra.Command) func(*slog.Logger) (client.Mesh, error) {
 		}
 		return mesh, nil
 	}
+}
+
+// advise names the flag that a refused client lacks.
+func advise(mesh client.Mesh, err error) error {
+	if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
+		return fmt.Errorf("%w\nGive --ca the mesh's %s, or no --ca if the relay has a public-cert", err, auth.CAFile)
+	}
+	if errors.Is(err, client.ErrRefused) && mesh.Token == "" && strings.Contains(err.Error(), auth.ErrUnauthorized.Error()) {
+		return fmt.Errorf("%w\nGive --token, or set HITLESS_TOKEN; 'hitless token' issues one", err)
+	}
+	return err
 }
 
 // clientLog returns the log of publish or watch.

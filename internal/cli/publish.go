@@ -71,12 +71,13 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 		if err != nil {
 			return usageError{err}
 		}
-		return publish(cmd.Context(), p, group, func(ctx context.Context) error {
+		err = publish(cmd.Context(), p, group, func(ctx context.Context) error {
 			if isSynthetic {
 				return publishSynthetic(ctx, p, source)
 			}
 			return publishMP4(ctx, p, cmd.InOrStdin(), group, cfg.Logger)
 		})
+		return advise(cfg.Mesh, err)
 	}
 	return cmd
 }

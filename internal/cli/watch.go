@@ -61,7 +61,7 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 		player.Watcher, player.Channel, player.Log = w, args[0], cfg.Logger
 		player.Out, player.Lines = cmd.OutOrStdout(), player.Lines || isTerminal(cmd.OutOrStdout())
 		if err := <-interruptible(cmd.Context(), time.Second, player.Run); !errors.Is(err, context.Canceled) {
-			return err
+			return advise(cfg.Mesh, err)
 		}
 		return nil
 	}
