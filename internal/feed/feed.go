@@ -23,6 +23,7 @@ type Feed struct {
 	id       wire.FeedID
 	opened   bool
 	asked    wire.Want // From is as the requesters put it, before any resumption
+	carried  time.Time // when it began to ask for frames
 	upstream wire.Report
 	lag      lag   // at the ingress
 	stray    stray // likewise
@@ -71,6 +72,10 @@ func (f *Feed) merged() wire.Want {
 	return all
 }
 
+// shortestCarry is how long a request for frames stands. In a failover one edge withdraws
+// just before the next one asks, and each new request would be sent the cached groups again.
+const shortestCarry = 100 * time.Millisecond
+
 // request brings the upstream's idea of what we want up to date.
 func (f *Feed) request(now time.Time) {
 	want := f.merged()
@@ -89,6 +94,11 @@ func (f *Feed) request(now time.Time) {
 	l := f.table.links[f.hops[1]]
 	if l == nil {
 		return
+	}
+	if !f.asked.Carry {
+		f.carried = now
+	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
+		want.Carry, want.From = true, f.asked.From // until Tick looks again
 	}
 	earlier := want.Carry && (!f.asked.Carry || want.From < f.asked.From)
 	if want.Carry && !earlier {

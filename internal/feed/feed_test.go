@@ -105,6 +105,7 @@ func TestRequestsMergeAndAnEarlierOneIsFetched(t *testing.T) {
 	r.from("u", r.begin(6, 0), frame(6), wire.End{ID: 1, Slot: 6, Frames: 1, Born: r.now})
 	r.expect("f: begin 6+0, f: frame, f: end")
 
+	r.now = r.now.Add(time.Second)
 	r.from("e", wire.Unsubscribe{ID: 1})
 	r.from("f", wire.Update{ID: 1, Want: wire.Want{Keep: media.DefaultBudget}})
 	r.expect("u: update watch")
@@ -113,6 +114,22 @@ func TestRequestsMergeAndAnEarlierOneIsFetched(t *testing.T) {
 	if left := r.table.Feeds(); len(left) != 0 {
 		t.Fatalf("feeds left: %v", left)
 	}
+}
+
+func TestEdgesThatAskAndWithdrawInTurnMakeOneRequest(t *testing.T) {
+	r, watch := newTransit(t), wire.Want{Keep: media.DefaultBudget}
+	r.from("e", subscribe(1, "u", watch))
+	r.from("f", subscribe(1, "u", watch))
+	for _, edge := range []string{"e", "f"} {
+		r.from(edge, wire.Update{ID: 1, Want: carry(7)})
+		r.from(edge, wire.Update{ID: 1, Want: watch})
+	}
+	r.expect("u: subscribe watch, u: update carry 7+0")
+
+	r.now = r.now.Add(time.Second)
+	r.table.Tick(r.now)
+	r.table.Flush(r.now)
+	r.expect("u: update watch")
 }
 
 func TestAnotherPathResumesAtTheNextFrame(t *testing.T) {

@@ -272,6 +272,9 @@ func (t *Table) Tick(now time.Time) {
 		for _, r := range f.requesters {
 			r.retry(now)
 		}
+		if f.asked.Carry && len(f.requesters) > 0 && !f.merged().Carry {
+			t.touch(f)
+		}
 		if len(f.requesters) == 0 && !f.dirty && now.Sub(f.idle) > sourceLinger {
 			t.close(f)
 		}

@@ -136,6 +136,7 @@ type relay struct {
 	events   []string
 	got      []wire.Message
 	gotAt    []time.Time
+	batches  int
 	log      strings.Builder
 	onUp     func(peer string)
 	rejected error
@@ -204,7 +205,7 @@ func (r *relay) LinkQuiet(peer string, quiet bool) {
 
 func (r *relay) Receive(peer string, batch []wire.Message) (err error) {
 	r.whileUp(peer, func() {
-		r.got, err = append(r.got, batch...), r.rejected
+		r.got, r.batches, err = append(r.got, batch...), r.batches+1, r.rejected
 		r.gotAt = append(r.gotAt, slices.Repeat([]time.Time{time.Now()}, len(batch))...)
 	})
 	return err

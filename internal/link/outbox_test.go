@@ -50,6 +50,24 @@ func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
 	})
 }
 
+func TestRequestsOfAMassFailoverTravelInOneBatch(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		var requests []wire.Message
+		for id := range wire.FeedID(400) {
+			requests = append(requests, wire.Update{ID: id, Want: wire.Want{Carry: true, Keep: 4 * time.Second, From: 900_000_000}})
+		}
+		a.post("b", requests...)
+		time.Sleep(oneWay)
+		got, _ := b.received()
+		b.locked(func() {
+			if !reflect.DeepEqual(got, requests) || b.batches != 1 {
+				t.Errorf("%d of %d requests came, in %d batches", len(got), len(requests), b.batches)
+			}
+		})
+	})
+}
+
 func TestOutboxRefusesFramesThatALineHasLongNotTaken(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		a, _ := n.pair()
