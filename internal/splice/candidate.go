@@ -224,6 +224,8 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		if want.Stray = s.output.started && !c.aligned(); s.output.started && c.aligned() && c.report.Stray {
 			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
 		}
+	} else if c.role == retired {
+		want.Lag, want.Stray = c.want.Lag, c.want.Stray // it is about to be closed, which is not worth an update
 	}
 	if c.refetch = s.wasShed(now, c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again

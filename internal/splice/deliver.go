@@ -84,8 +84,10 @@ func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
 	return born.Add(-media.Margin(doubt, s.budget, s.edge.likelyPeriod()))
 }
 
+func (s *Splicer) playing() bool { return s.output.started && s.condition.now != port.Unavailable }
+
 func (s *Splicer) fresh(now, born time.Time) bool {
-	if !s.output.started || s.condition.now == port.Unavailable {
+	if !s.playing() {
 		return now.Sub(born) <= s.budget-joinMargin
 	}
 	return now.Sub(born) <= s.budget-sendMargin

@@ -67,6 +67,7 @@ type liveEdge struct {
 	cadence
 	unstamped bool      // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life // of the last group delivered
+	playing   bool      // viewers have not just joined, or come back
 
 	since, latest time.Time // the run of progress that has been watched without a break
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
@@ -175,7 +176,7 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 	case seq+1 < k.seq && max(k.period, e.period) >= longGroup && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.
 		// A joiner loses little by waiting for k's own group, so it assumes that of all.
-		if e.supplier != 0 {
+		if e.playing {
 			seq++
 		}
 		return e.project(k.mark, seq), true
@@ -279,7 +280,10 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 	restarted := func(c *candidate) bool {
 		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
 	}
-	keepsUp := func(c *candidate) bool { return s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack }
+	keepsUp := func(c *candidate) bool {
+		inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
+		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
+	}
 	trusted := s.candidates
 	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted} {
 		if rest := slices.DeleteFunc(slices.Clone(trusted), astray); slices.ContainsFunc(rest, keepsUp) {
