@@ -186,10 +186,9 @@ func omit(a *args) (do, undo func()) {
 func move(a *args) (do, undo func()) {
 	s, to := a.source(), a.relay()
 	home := s.host
-	moveTo := func(r *relay) func() {
-		return func() { s.leave(false); s.host = r }
-	}
-	return moveTo(to), func() { s.strike(); moveTo(home)() }
+	moveTo := func(r *relay) { s.leave(false); s.host = r }
+	// Either way it is lost and then back, which is a fault and its undoing.
+	return func() { s.undone = append(s.undone, s.Elapsed()); moveTo(to) }, func() { s.strike(); moveTo(home) }
 }
 
 func stop(how func(*simnet.Host)) verb {

@@ -103,6 +103,13 @@ func (s *Splicer) mayLack(c *candidate) bool {
 	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && c.hold.Copy(next) == nil
 }
 
+// othersAreReady reports whether a joiner would wait for c's first group while another standby has one.
+func (s *Splicer) othersAreReady(c *candidate) bool {
+	return !s.output.started && !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other != s.active && other.sound() && other.report.Whole
+	})
+}
+
 // askStandbys has routes carry until it comes to one that can be counted on, which
 // it returns, or else the first that is tardy or may lack the group. If the path is at fault, other paths to the same source go first, and
 // then the routes that are known to work.
@@ -139,7 +146,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			// A route known to be behind may come good, but is nothing to count on.
 			hopeful := c.sound() || c.pending() || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
-				if !s.tardy(now, c) && !s.mayLack(c) {
+				if !s.tardy(now, c) && !s.mayLack(c) && !s.othersAreReady(c) {
 					return c
 				}
 				standby = cmp.Or(standby, c)
