@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/media"
 )
 
 // cadence learns how long a track's groups usually are, by their timestamps.
@@ -25,7 +27,10 @@ type cadence struct {
 	slowSince time.Time // the first of the latest run of stretched groups
 }
 
-const cadenceGroups = 7
+const (
+	cadenceGroups = 7
+	gridSlack     = 25 * time.Microsecond // a tick at 44.1 kHz
+)
 
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group, unstamped bool) (short bool) {
@@ -35,7 +40,7 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	c.last, c.lastStartKnown = g, !hurried && (!g.opening || g.frames < 2)
 	short = c.short(g)
 	// By arrival times, a group's own length is too rough to improve on a known period.
-	if g.burst.undated() || hurried || unstamped && (c.steady && !fromStarts || c.stretched(g, span)) {
+	if g.burst.undated() || hurried || unstamped && c.steady && !fromStarts || c.stretched(g, span) {
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -101,6 +106,17 @@ func (c *cadence) onlyArrivesUnevenly() bool {
 		excess += span - c.period
 	}
 	return c.frames > 1 && c.exact() && excess.Abs() < c.period
+}
+
+// excess is how much longer than usual g really was: it has more frames, or timestamps that can't be a delay's.
+func (c *cadence) excess(g *group) (d time.Duration) {
+	if g.frames > c.frames && c.frames > 0 {
+		d = c.period * time.Duration(g.frames-c.frames) / time.Duration(c.frames)
+	}
+	if g.gridded {
+		d = max(d, g.length()-c.period)
+	}
+	return d
 }
 
 // drift is how much longer than period groups may be on average.
@@ -183,13 +199,13 @@ func (c *cadence) squeezed(g *group, span time.Duration) bool {
 	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
 }
 
-// stretched reports whether g has its usual frames in more than the usual time. By arrival times,
-// that is a source falling behind or one that has lowered its frame rate. Freshness wins: it is
+// stretched reports whether g has its usual frames in more than the usual time. By times of arrival or
+// of sending, that is a source falling behind or one that has lowered its frame rate. Freshness wins: it is
 // taken to be falling behind until it has gone on for as long as any late source must.
 func (c *cadence) stretched(g *group, span time.Duration) bool {
 	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
 	n := float64(len(c.spans))
-	if !c.steady || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= (c.period+c.noise).Seconds()*n {
+	if !c.steady || g.gridded || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= (c.period+c.noise).Seconds()*n {
 		c.slowSince = time.Time{}
 		return false
 	}
@@ -217,6 +233,11 @@ func (g *group) meanStep(took time.Duration, steps int) time.Duration {
 		}
 	}
 	return mean
+}
+
+// onGrid reports whether g's timestamps are more even than any times of sending would be.
+func (g *group) onGrid(info media.Info) bool {
+	return !info.Unstamped && info.Timescale > 1000 && g.frames > 2 && g.moves == g.frames-1 && g.longest[0]-g.step() < gridSlack
 }
 
 func (g *group) noteStep(step time.Duration) {

@@ -25,8 +25,8 @@ type clock struct {
 	seqAt  time.Time
 	seq    media.Seq
 	first  time.Duration
-	frames int  // in that group, once it is whole
-	fresh  bool // no group has begun in this life
+	longer time.Duration // than usual that group really was, once it is whole
+	fresh  bool          // no group has begun in this life
 
 	// A new count began no earlier than the old one stopped. Nothing else tells it from
 	// a late copy of another source's count.
@@ -104,8 +104,7 @@ func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
 	since := time.Duration(steps) * k.period
 	if steps > 0 {
 		since += since/stampDrift + time.Duration(steps)*k.drift()
-		// A group with more frames than usual really was longer.
-		since += k.period * time.Duration(max(c.frames-k.frames, 0)) / time.Duration(k.frames)
+		since += c.longer
 	}
 	return c.seqAt.Add(since), true
 }
@@ -144,7 +143,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 	if c.seqAt.IsZero() {
 		c.early = earlyStalls{seq: g.seq, born: born}
 	}
-	c.seq, c.seqAt, c.reached, c.first, c.frames, c.fresh = g.seq, born, born, g.first, 0, false
+	c.seq, c.seqAt, c.reached, c.first, c.longer, c.fresh = g.seq, born, born, g.first, 0, false
 	return born
 }
 
@@ -176,7 +175,7 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 	}
 	own := born
 	if born = c.early.date(now, g, born, k); g.seq == c.seq {
-		c.frames = g.frames
+		c.longer = k.excess(g)
 		switch { // an estimate that errs must not make later groups late
 		case g.burst.undated():
 		case k.steady:

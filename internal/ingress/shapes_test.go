@@ -95,3 +95,36 @@ func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfSpeedIsToldFromHalfTheFrameRateByEvenTimestamps(t *testing.T) {
+	for _, asSent := range []bool{false, true} {
+		b := newBench(t)
+		b.source.Info("video", media.Info{Timescale: 1e6})
+		start, random := b.now, rand.New(rand.NewPCG(1, 2))
+		// Groups 8 to 11 take twice as long. The slow source then catches up.
+		for seq := range 20 {
+			number, born, step := media.Seq(100+seq), b.now, interval
+			if seq >= 8 && (seq < 12 || !asSent) {
+				step *= 2
+			}
+			if asSent {
+				born = start.Add(time.Duration(seq) * period)
+			}
+			b.source.Begin(b.now, "video", number)
+			var last time.Duration
+			for i := range frames {
+				stamp := b.now.Sub(start)
+				if asSent {
+					stamp += time.Duration(random.Int64N(int64(time.Millisecond / 2)))
+				}
+				b.source.Frame(b.now, "video", number, media.AppendFrame(nil, stamp.Microseconds()-last.Microseconds(), []byte("frame")))
+				if last = stamp; seq < 12 || !asSent || !b.now.After(born.Add(time.Duration(i)*interval)) {
+					b.wait(step)
+				}
+			}
+			b.source.End(b.now, "video", number)
+			b.wait(0)
+			b.wantAge(b.now.Sub(b.hold.Copy(number).Born), b.now.Sub(born))
+		}
+	}
+}

@@ -65,6 +65,7 @@ type group struct {
 	burst          burst
 	opening        bool // it came in a subscription's opening burst
 	restarts       bool // its timestamps start over
+	gridded        bool // its timestamps are the media's own, so it really took that long
 	numbered       bool // dated by its number, which said earlier than its timestamp
 	announced      bool // Begin has gone out, which waits for the first timestamp
 	ended          bool // End is waiting for the backlog window, or until heldUntil
@@ -274,6 +275,7 @@ func (k *track) finish(now time.Time, g *group) {
 	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > minSilence {
 		k.notePause(now, now.Sub(ticked)) // the sockets are read before the timers fire
 	}
+	g.gridded = g.onGrid(k.report.Info)
 	short := k.cadence.finish(g, k.unstamped())
 	g.born = k.clock.finish(now, g, &k.cadence)
 	r := &k.report
