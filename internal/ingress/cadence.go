@@ -63,9 +63,9 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 			c.spread = max(c.spread, (s - c.period).Abs())
 		}
 	}
-	// One group may have been cut short, and groups of one frame may be events,
+	// One group may have been cut short, or several if another had far more frames, and groups of one frame may be events,
 	// which are regular only by chance.
-	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 || near >= 4)
+	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 && slices.Max(c.counts) <= c.frames*3/2 || near >= 4)
 	regular = regular || unstamped && c.steady && c.onlyArrivesUnevenly()
 	// span was the group before, which may have been counted already. This one must agree.
 	c.steady = regular && (c.steady || near > 2 || (cmp.Or(c.ownSpan(g), span)-c.period).Abs() <= c.period/10)
