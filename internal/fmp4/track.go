@@ -97,12 +97,15 @@ func Init(tracks ...*Track) ([]byte, error) {
 // Fragment builds a moof and its mdat from consecutive samples of one track.
 func Fragment(number uint32, samples ...Sample) ([]byte, error) {
 	run := &fmp4.PartTrack{ID: int(samples[0].Track.ID), BaseTime: uint64(samples[0].DTS)}
+	size := 128 // room for the boxes
 	for _, s := range samples {
+		size += 16 + len(s.Data)
 		run.Samples = append(run.Samples, &fmp4.Sample{
 			Duration: s.Duration, PTSOffset: s.Offset, IsNonSyncSample: !s.Key, Payload: s.Data,
 		})
 	}
 	var out seekablebuffer.Buffer
+	out.Grow(size)
 	if err := (fmp4.Part{SequenceNumber: number, Tracks: []*fmp4.PartTrack{run}}).Marshal(&out); err != nil {
 		return nil, fmt.Errorf("building an MP4 fragment: %w", err)
 	}
