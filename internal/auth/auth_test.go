@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -200,6 +201,43 @@ func TestTokensInMoqRelaysForm(t *testing.T) {
 		if _, err := s.Authorize("/", tok); !errors.Is(err, ErrUnauthorized) || strings.Contains(err.Error(), tok[:7]) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestARememberedTokenStillExpiresAndDiesWithItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a")
+		s := must(Load(options(m, "a")))
+		claims := Claims{Scope: Scope{Watch: []string{"news"}}}
+		lasting := token(m, claims.Scope)
+		claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(time.Minute))
+		brief := must(Sign(m.Path(SigningKeyFile), claims))
+		expect := func(what, path, token string, want bool) {
+			t.Helper()
+			for range 2 {
+				if g, err := s.AuthorizeRequest(path, token); g.CanWatch(path) != want {
+					t.Errorf("%s: want %v, and the error is %v", what, want, err)
+				}
+			}
+		}
+		expect("in time", "news/one", brief, true)
+		expect("another channel", "sport", brief, false)
+		expect("another signature", "news/one", brief[:len(brief)-8]+lasting[len(lasting)-8:], false)
+		time.Sleep(2 * time.Minute)
+		expect("expired", "news/one", brief, false)
+		expect("without an end", "news/one", lasting, true)
+		check(t, s.Reload(options(newMesh(t, "a"), "a")))
+		expect("after its key has gone", "news/one", lasting, false)
+	})
+}
+
+func TestRememberedTokensAreBounded(t *testing.T) {
+	var seen seenTokens
+	for i := range maxSeen + 10 {
+		seen.add([32]byte{byte(i), byte(i >> 8), byte(i >> 16)}, new(Claims))
+	}
+	if len(seen.claims) != maxSeen {
+		t.Errorf("%d tokens are held", len(seen.claims))
 	}
 }
 

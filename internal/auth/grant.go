@@ -46,6 +46,16 @@ func (g Grant) Watches() bool { return len(g.watch) > 0 }
 // Authorize decides what a connection to a URL path may do with a token, which
 // may be empty. Public prefixes are added to what a valid token allows.
 func (s *Store) Authorize(path, token string) (Grant, error) {
+	return s.authorize(path, token, (*credentials).verify)
+}
+
+// AuthorizeRequest is Authorize for clients that show their token with every
+// request, as HLS players do. It remembers good signatures until the next Reload.
+func (s *Store) AuthorizeRequest(path, token string) (Grant, error) {
+	return s.authorize(path, token, (*credentials).verifyOnce)
+}
+
+func (s *Store) authorize(path, token string, verify func(*credentials, string) (*Claims, error)) (Grant, error) {
 	if len(path) > media.MaxPath+1 {
 		return Grant{}, fmt.Errorf("%w: the path is over %d bytes", ErrUnauthorized, media.MaxPath)
 	}
@@ -62,7 +72,7 @@ func (s *Store) Authorize(path, token string) (Grant, error) {
 		}
 		return g, nil
 	}
-	claims, err := verify(token, c.keys)
+	claims, err := verify(c, token)
 	if err != nil {
 		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}

@@ -59,13 +59,14 @@ type Store struct {
 	current atomic.Pointer[credentials]
 }
 
-// credentials are never changed once built.
+// credentials are never changed once built, but for seen.
 type credentials struct {
 	mesh, public *tls.Certificate
 	roots        *x509.CertPool
 	keys         []tokenKey
 	open         []string // prefixes watched without a token
 	relays       []string
+	seen         seenTokens
 }
 
 // Load reads and checks a relay's credentials.

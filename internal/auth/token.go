@@ -115,10 +115,11 @@ var (
 	errTooLong     = fmt.Errorf("the token is over %d bytes", MaxToken)
 )
 
-func verify(token string, keys []tokenKey) (*Claims, error) {
+func (c *credentials) verify(token string) (*Claims, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
+	keys := c.keys
 	var key *tokenKey
 	claims := new(Claims)
 	_, err := jwt.ParseWithClaims(token, claims, func(t *jwt.Token) (any, error) {

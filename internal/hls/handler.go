@@ -30,7 +30,7 @@ const (
 	writeTimeout = 30 * time.Second
 )
 
-// Authorize says what a token allows under a URL path; see auth.Store.Authorize.
+// Authorize says what a token allows under a URL path; see auth.Store.AuthorizeRequest.
 type Authorize func(path, token string) (auth.Grant, error)
 
 // Handler serves HLS. It watches a track from the first request for it until

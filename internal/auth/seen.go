@@ -1,0 +1,55 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// maxSeen is more HLS players than one relay can serve.
+const maxSeen = 1 << 16
+
+// seenTokens holds the claims of tokens whose signatures were good.
+type seenTokens struct {
+	mu     sync.Mutex
+	claims map[[sha256.Size]byte]*Claims
+}
+
+// verifyOnce checks a token's signature only the first time, and its times always.
+func (c *credentials) verifyOnce(token string) (*Claims, error) {
+	if len(token) > MaxToken {
+		return nil, errTooLong
+	}
+	id := sha256.Sum256([]byte(token))
+	if claims := c.seen.get(id); claims != nil && jwt.NewValidator().Validate(claims) == nil {
+		return claims, nil
+	}
+	claims, err := c.verify(token)
+	if err == nil {
+		c.seen.add(id, claims)
+	}
+	return claims, err
+}
+
+func (s *seenTokens) get(id [sha256.Size]byte) *Claims {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claims[id]
+}
+
+// add makes room by dropping a token at random, which costs its player one check.
+func (s *seenTokens) add(id [sha256.Size]byte, claims *Claims) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claims == nil {
+		s.claims = map[[sha256.Size]byte]*Claims{}
+	}
+	for other := range s.claims {
+		if len(s.claims) < maxSeen {
+			break
+		}
+		delete(s.claims, other)
+	}
+	s.claims[id] = claims
+}
