@@ -61,6 +61,14 @@ first of its batch, and found the queue at its shortest. Judging 24 probes at a 
 that lose 0.5% it blamed 174 bursts of 500. The excess is now summed until it comes to three sends. The largest runs were made before that change. After it, four relays again carried
 100,000 viewers with no skip or freeze, and dropped 1% to 2% of their packets; that run was void, since the load ran late.
 
+The share lost was then counted from the first loss of the run that proved it. Four losses close together passed for most of the sends, and halved the pace for a minute. A test
+showed it once in 407 runs. The share is now that of the whole burst so far. In virtual time, where the network needs 250 ms for a burst:
+
+| The share is counted from | Runs | Last burst's length: p50, p99, max | Dropped of 20,000: p50, p99, max |
+|---|---|---|---|
+| The first loss | 407 | 255, 357, 408 ms | 32, 297, 351 |
+| The burst's start | 1,137 | 255, 283, 291 ms | 0, 302, 448 |
+
 Four more mistakes on the way:
 
 - An answer that never came counted as late. A relay that woke from a pause took its departed viewers for a full network, and paced the 250 who were left

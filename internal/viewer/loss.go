@@ -22,8 +22,10 @@ type losses struct {
 
 	deepAt time.Time // of the latest send in a burst
 
-	// Since bursts were last within what they may lose.
-	excess     float64
+	excess float64 // since bursts were last within what they may lose
+
+	// Since the burst in which that was began. Counted from its first loss, a chance
+	// run of a few would pass for the share lost, and halve the pace.
 	samples    int
 	lost, bits float64
 	span       time.Duration
@@ -40,14 +42,16 @@ func (l *losses) note(p probe, share float64) (rate float64) {
 		}
 		return 0
 	}
+	if l.excess == 0 && p.at.Sub(l.deepAt) > drainTime {
+		l.restart()
+	}
 	l.deepAt = p.at
 	l.samples, l.lost, l.bits, l.span = l.samples+1, l.lost+share, l.bits+p.bits, l.span+p.gap
-	switch l.excess += share - 2*l.usual - lossMargin; {
-	case l.excess > lossProof && l.span > 0:
-		rate = max(1-l.lost/float64(l.samples), 0.5) * l.bits / l.span.Seconds()
-	case l.excess > 0:
+	if l.excess = max(l.excess+share-2*l.usual-lossMargin, 0); l.excess <= lossProof || l.span == 0 {
 		return 0
 	}
-	*l = losses{usual: l.usual, seen: l.seen, deepAt: l.deepAt}
-	return rate
+	defer l.restart()
+	return max(1-l.lost/float64(l.samples), 0.5) * l.bits / l.span.Seconds()
 }
+
+func (l *losses) restart() { *l = losses{usual: l.usual, seen: l.seen, deepAt: l.deepAt} }

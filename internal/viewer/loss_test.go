@@ -50,3 +50,19 @@ func TestChanceLossesOfSmallGroupsAreSeldomBlamedAndSteadyOnesSoonAre(t *testing
 		t.Errorf("%d bursts that lost 8%% were blamed %d times", bursts, n)
 	}
 }
+
+func TestAChanceRunOfLossesIsNotTakenForTheShareLost(t *testing.T) {
+	var l losses
+	at, rate := time.Unix(0, 0), 0.0
+	for i := 0; rate == 0 && i < 100; i++ {
+		share := 0.0
+		if i >= 96 {
+			share = 1
+		}
+		at = at.Add(probeInterval)
+		rate = l.note(probe{at: at, bits: probeInterval.Seconds(), gap: probeInterval, backlog: time.Second}, share)
+	}
+	if rate < 0.95 || rate > 0.97 {
+		t.Errorf("a burst that lost its last 4 probes in 100 got through at %.2f of its pace", rate)
+	}
+}
