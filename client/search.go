@@ -164,6 +164,7 @@ func (s *Subscription) step(now time.Time) (again time.Time) {
 			again = earlier(again, l.step(now))
 		}
 	}
+	s.releaseDraining()
 	if s.err == nil && !s.deadline.IsZero() && !now.Before(s.deadline) {
 		s.giveUp()
 		again = now
@@ -173,6 +174,19 @@ func (s *Subscription) step(now time.Time) (again time.Time) {
 	}
 	again = earlier(again, s.seek(now))
 	return earlier(again, s.deadline)
+}
+
+// releaseDraining waits for a channel that is off the air at a relay that will stay. No
+// group comes to end that move, so the old relay would wait for the whole of its drain.
+func (s *Subscription) releaseDraining() {
+	if s.signalled == 0 || !slices.ContainsFunc(s.legs, func(l *leg) bool { return l.conn.usable() && !l.answered.IsZero() && l.cutOff.IsZero() }) {
+		return
+	}
+	for _, l := range slices.Clone(s.legs) {
+		if l.conn.draining && len(l.flights) == 0 {
+			l.close()
+		}
+	}
 }
 
 // giveUp tells the application that there are no groups. The search goes on.
