@@ -9,6 +9,7 @@ import (
 	"sync"
 	"unicode"
 
+	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
 )
 
@@ -47,6 +48,9 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	err = cmp.Or(err, checkName("channel", cfg.Channel, media.MaxPath), checkName("source", cfg.Source, media.MaxName))
 	if strings.ContainsFunc(cfg.Source, unicode.IsControl) { // every relay would refuse it, each time
 		err = fmt.Errorf("the source's name %q has a control character", cfg.Source)
+	}
+	if cfg.Channel == lite.NoticePath {
+		err = fmt.Errorf("the channel name %q is reserved for relays", cfg.Channel)
 	}
 	if err != nil {
 		return nil, err

@@ -522,6 +522,9 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		}
 	}
 	inWorld(t, 1, func(w *world) {
+		if _, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: ".hitless"}); err == nil {
+			t.Error("accepted a source for the channel of notices")
+		}
 		v := w.watch()
 		for _, opts := range []client.SubscribeOptions{{Budget: -1}, {Budget: time.Hour}, {Early: true}} {
 			if _, err := v.Subscribe("other", "video", opts); err == nil {

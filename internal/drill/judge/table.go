@@ -65,6 +65,9 @@ func (r *Report) hitRows() []string {
 	rows := []string{"FAULT\tCLASS\tSAMPLES\tHIT P50\tP99\tMAX\tTARGET\tGAP\tSKIPS\tFROZE\t"}
 	for _, h := range r.Hits {
 		note := choose(h.Met, "met", fmt.Sprintf("MISSED, most by %s at %.1fs", h.Worst.Who, h.Worst.At.Seconds()))
+		if h.Samples == 0 {
+			note = "not measured"
+		}
 		if h.Aside > 0 {
 			note += fmt.Sprintf(" (%d more set aside, of up to %.0f ms)", h.Aside, h.AsideMax)
 		}

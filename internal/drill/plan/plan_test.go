@@ -37,6 +37,7 @@ func TestShippedScenariosExpand(t *testing.T) {
 
 func TestMistakesNameTheirLine(t *testing.T) {
 	for text, want := range map[string]string{
+		"viewers:\n\t- count: 1":                                    `f.yaml:5: this line is indented with a tab`,
 		"watchers: []":                                              `f.yaml:4: unknown key "watchers"`,
 		"viewers:\n  - count: 1\n    hot: 0.4":                      `f.yaml:6: "0.4" is not a share`,
 		"viewers:\n  - count: 1\n    rate: 3Mb":                     `f.yaml:6: "3Mb" is not a rate`,

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/hitless/hitless/internal/yamlfile"
 )
 
 // Read reads and checks a scenario file.
@@ -41,6 +43,9 @@ func Parse(path string, text []byte) (*Scenario, error) {
 		return nil, fmt.Errorf("%s: the file is empty", path)
 	}
 	if err != nil {
+		if line, advice := yamlfile.Slip(text); line > 0 {
+			return nil, fmt.Errorf("%s:%d: %s", path, line, advice)
+		}
 		return nil, syntaxError(path, err)
 	}
 	s.index("", root.Content[0])
