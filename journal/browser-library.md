@@ -20,8 +20,7 @@ waits up to 500 ms for its notice, unless the whole session has gone.
 ## Moving
 
 The library never decides that a relay is dead. When one is in doubt it subscribes at the next as well, and the first whole copy wins. A false alarm then
-costs one connection, so the threshold can be 300 ms past the relay's own promise. A standing second connection would save the dial, but doubles the
-connections of every viewer to save them tens of milliseconds in a fault; I did not build it.
+costs one connection, so the threshold can be 300 ms past the relay's own promise. A viewer of a crowded relay also keeps a [spare](spares.md).
 
 I assumed that a second relay which was also cut off would say so. It did not, and a test with a whole site cut off lost two groups. Notices are about
 subscriptions, and @moq/net doesn't subscribe until it has the track's info, which a relay without a path can't give. A relay that has said nothing
@@ -33,6 +32,14 @@ after a page has been frozen.
 The first version closed a connection with its last track. The example page reads the catalog and then opens the media tracks, and its log showed two
 dials. A change of channel would have paid the same, and after a failover would have tried the dead relay first. Healthy connections now linger for 3 s, and
 a new track starts at the relay that delivered last.
+
+## Catching up with the Go library
+
+The first version trusted a relay's promises, and so lacked what the [Go library](client-library.md) had learnt since. It now follows the same rules:
+a question once a group on a tight budget, a limit for a relay that sits on a group, `purpose=move` across a change of channel, and a question to a relay that turns silent.
+
+Tests in Chromium found two faults of its own. With its relay and the next both paused, it waited out the second in full, and a group came 1,146 ms late; a third relay is
+now tried after 300 ms. And a group's notice cancelled the advice to move, so the group that only trickled behind that notice was lost.
 
 ## Age
 

@@ -44,9 +44,7 @@ A second series, whose first pair of runs shared the host (so that the earlier v
 | Silence after 200 ms, not 250; a relay that has answered gets 700 ms to fetch | 1095, 710, 795 | 500, 500, 455 |
 
 A profile of the 15,000 showed no hot spot: handshakes, their allocations and their system calls, about two thirds of it on the viewers' side.
-So no policy meets the target there, and only having the connection already does. `Spare` is off by default because it doubles the connections,
-and so the open files, of every relay, while real viewers do their own share of the handshake on their own machines. That choice is not backed by a measurement
-across machines, and should be reversed if one shows misses.
+So no policy meets the target there, and only having the connection already does. [spares.md](spares.md) says who keeps one.
 
 ## A starved relay
 
@@ -78,6 +76,39 @@ crashed the dead connection stood in the way of a new one. So state tracks now f
 What is left, at less than the scenario's 20 ms: at 3 ms the advice itself can take over a second to go out. At 10 ms the edge refused 45 stock joiners
 as overloaded in one run (91 before), which the judge counts against P4. At 7 ms one stock viewer once got a group 4.04 s old, probably
 from a pause between the relay's last look at the age and its write.
+
+### The library's own limit
+
+The advice was not enough: it needs the CPU that is missing, and one sign of life could hold a viewer for over 3 s.
+
+| What held the viewer | Change |
+|---|---|
+| The relay kept its promises and sent nothing. | The library counts from its last group, and leaves when a move would just end within 3 s: about 750 ms after the usual arrival. A sign of life names the relay's newest group and its age, so a late source, which makes every relay late alike, puts that off. |
+| At 8 ms in 500 the links waited behind the signs of life. The relay lacked the group, blamed the source, and held viewers for 5 s. | A sign that was written 150 ms after it was promised excuses nothing. Signs also take the heartbeat, which had waited behind them. |
+| The group trickled, which a viewer takes for its own line. | A starved relay advises a move once a write has taken 300 ms. |
+
+`faults/starved-edge.yaml` runs an edge for 5%, 2%, 1% and 0.5% of the time under 300 viewers of two tracks. In one run on busy cores P1-P5 held and nobody
+froze or skipped, with hits of 616, 967, 739 and 733 ms against a target of 700. The last two are the limit itself. The 967 was a streaming viewer whose frames still
+trickled, and who had to wait for the advice. A lower limit was not tried: it is also what keeps a crowded mesh from dialling at every late burst.
+
+## Patience that is learnt
+
+A crowded relay's word queues behind its burst, so a connection adds up to 450 ms to its patience, by how late words have been. It also learnt that from
+one stall of the viewer's own line or process, and for minutes then left a dead relay 400 ms later: in `faults/mixed.yaml` a power cut cost those viewers 614 ms, and the rest 250.
+A word that is over 1 s late now teaches nothing, and nor does the backlog behind it.
+
+## A relay that restarts at once
+
+On QUIC a crash closes nothing, and the new process can reset a connection only in answer to a packet. A viewer between groups sends none, and did not dial a relay
+to which it still had a connection. If that was its only relay it stayed dark for 5 s. Both libraries now ask for the clock when a connection turns silent.
+That is one packet, where a second dial to every silent relay would add a handshake for each viewer of one that is merely overloaded.
+
+## Refusals
+
+| Mistake | Now |
+|---|---|
+| A relay knew a mover by its start group. One who changed channel in mid-move had none, and was refused as a newcomer. | The session's URL says `purpose=move`, and the move's dial outlives the change. With 100 viewers who change channel about once a second moving onto a relay that was refusing newcomers, none was refused, and the worst hit was 255 ms. |
+| After one refusal any unanswered dial lengthened the wait, so a relay that came back from silence could take over 3 s to find. | Only a relay that has itself refused is taken to be full. |
 
 ## A tight budget
 

@@ -46,6 +46,7 @@ source from its last delivery before the fault, which cannot depend on who suffe
 | `ended` 165 ms after one of two finished sources returned, in the soak | The judge looked for the exit at two instants, and this one lay between them. | Any exit that lasted into the previous 3 s counts. |
 | The crash of one edge touched 125,000 of 150,000 viewers, which diluted the p99 and loosened their target | After any earlier detour, every relay counted as on the path. | Not one whose neighbours are all linked to each other. |
 | The viewer's own relay survives seven faults well | Viewers had moved away at the first and stayed. | The scenario alternates between the edges. |
+| A needless switch of video while the audio of its source was still stalled | The judge looked only at the latest fault. | Any lasting fault counts, but it must be one of the source that was left. |
 | Every relay's count of skips rose | The median was over the relays whose count was not 0. | The others count as 0. |
 | Skips on a line of 1.3 times the bitrate | The line's buffer was shrunk after connecting, under loopback's 64 KB segments, and TCP stalled for 200 ms at a time. | Both are set before connecting. |
 
@@ -69,6 +70,9 @@ excess. A hit is set aside whole, since the window's quiet groups would otherwis
 
 Stopping the sources' process for 2.5 s, and later the viewers', gave 24 skips and 40 freezes. All were set aside, and the run was void at 31%.
 
+The rule sees only the load's lateness. Five drills at once on six cores gave `tight-links` 592 skips with 0.64% set aside, since the relays were short of
+CPU before the load's timers were 250 ms late. Alone on those cores it had none.
+
 ## What it found in the relay
 
 | Finding | How it showed |
@@ -79,7 +83,7 @@ Stopping the sources' process for 2.5 s, and later the viewers', gave 24 skips a
 | An edge's memory rose by a tenth over a soak, which had been read by eye as flat | Judged by quarters, its live heap rose from 28 to 34 MB, and was levelling off. Each track kept the last group that it had sent to a QUIC viewer, and that group's 60 frames kept 60 slabs of 8 KB. The first guess, a standby's cache, was wrong. Without it: 19.2 and 19.6 MB. |
 | A stock viewer's FIN waited behind another track's group, on a line that had just slowed | P3, at up to 9.6 s, in `faults/mixed.yaml` |
 | Chromium's tab crashed when the relay died | 8 of 81 browser tests, on a null pointer at one instruction; none of 48 without its `WebSocketStream`. Silencing the console did not prevent it, and forcing collections did not provoke it. Probably the test that once hung, since a wait on a page had no limit. |
-| With an idle timeout of 5 s, a QUIC client noticed its relay's restart after 7.5 s | 58 skips among 40 stock viewers. Its own keep-alive had started the timeout afresh, and without that none skipped. A stateless reset changed nothing (58; 56 with 20-byte connection IDs): a keep-alive is too small to be answered with one. |
+| With an idle timeout of 5 s, a QUIC client noticed its relay's restart after 7.5 s | 58 skips among 40 stock viewers. Its own keep-alive had started the timeout afresh, and without that none skipped. A stateless reset changed nothing (58; 56 with 20-byte connection IDs): quic-go answers no packet as small as a keep-alive. The relay's socket now does. |
 | Stock QUIC viewers who had dialled a paused relay noticed its later restart only after 12 to 20 s | The timeout is never under three probe timeouts, which follow from that handshake's round trip, and a viewer that only acknowledges never measures it again. A timeout of 3 s, and keep-alives every second, both failed. Crediting each stream at once, as the drill's client had before, cured it. That is the client's doing: other stock clients may take as long. |
 
 ## What the load costs

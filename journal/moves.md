@@ -107,8 +107,7 @@ itself, shortened to 46 s, kept 28 of the 32 cores busy on average at 76e358a an
 
 Real viewers bring their own processors, so only a run across machines can judge that size.
 
-**`Spare` stays, off by default.** It doubles every relay's connections and open files all the time, to save two round trips and a handshake now and then.
-It is still the only way to meet the targets for a viewer who is far from every relay, or for a crowd in one process.
+So the viewers of a crowded relay make their handshake beforehand; see [spares.md](spares.md).
 
 | Other scenarios, on a busy machine | Before | After |
 |---|---|---|

@@ -27,6 +27,9 @@ The estimate of "due" errs early, taking the least of the last four lags, since 
 added to the hit. With a fixed 40 ms of grace, signs of life were still 1.3% of the profile at 4,000 viewers with no fault, because late
 slots vary more; the grace now grows with the slot. The notice as a write of its own was 7.7%, so it rides in the group's first write.
 
+A promise kept proves only that timers run. So a sign of life also names the relay's newest group and says how long it has had it, which lets a library tell
+a [starved relay](client-library.md#the-librarys-own-limit) from a late source. It uses fields that every notice has, so older libraries read it as before.
+
 ## Age without wall clocks
 
 An age alone is wrong by the time that it spent in a socket. So each notice has the relay's monotonic clock, and the library bounds the

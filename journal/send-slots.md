@@ -30,6 +30,9 @@ The last row is the price of sending to movers first. In the 11,000 runs the loa
 Two all-at-once runs also reported a breach of P1, which a smaller run did not repeat. The likely cause is the late generator reading two buffered
 groups out of order; groups that follow closely are now kept apart.
 
+Within each block of 128 ranks, viewers of one track go together. By rank alone, with several channels, each send read its group from memory afresh,
+and that copy was 12-15% of the relay's time. It is now 8-10%. A viewer's slot moves by at most the block, some 25 ms on two cores.
+
 ## Wrong guesses
 
 - **Rank for everything.** Batches of stream delivery never stop coming, so under saturation the last ranks starved: p99 1,544 ms. First come, first

@@ -31,6 +31,9 @@ QUIC has acknowledgements in place of the ping; see below. They show a slow line
   A line that stalled once for 3 s looked slow, so its viewer lost a second group, and a stock viewer was told `unavailable`. That signal came 5.06 s after
   the last group in a 30-minute run, which pointed to the rule. An eighth of the group is now timed instead. With 40 stock viewers paused three times
   for 2.5 to 3.5 s, signals went from 6 to 0 and groups from 906 to 930. Really slow lines (`faults/viewers.yaml`) got 3,257 groups, against 3,258.
+- **A slow answer passed for a slow line.** After a lost group, a ping that took 50 ms over the round trip was read as a line that had been busy all along. Every later
+  group was then given up unsent, until the viewer was told `unavailable`. A mark sent with the reset now says whether the line is clear, and a trial that predicts a late group
+  is checked against a bare ping.
 - **The FIN queued behind another track.** Up to 128 KB of it can follow a ping, and the allowance for that (what the group itself took) was a guess:
   stock viewers of two tracks got groups 6.3-9.6 s old in `scenarios/faults/mixed.yaml`. Sending one track at a time would cost a round trip for each, so
   a recorder of 40 tracks could not keep up. Now a second ping follows only if large writes came after the first, and they wait for it. Groups shorter
