@@ -87,8 +87,47 @@ The simulator had only sources with true timestamps. Giving a quarter of them no
 A wrong turn: reversing the drift for a late source, in the anchor itself, passed 100,000 seeds. On a busy machine, where groups are uneven,
 the pessimism built up during a backlog and then kept itself going, and the independent check caught it.
 
-Two limits remain. Without timestamps, half speed is the same as longer groups, and after four of them the ingress believes that.
-And a source that falls behind within its first two groups at an ingress is not seen to. Another source's numbers expose both.
+Later sweeps, with faults aimed at a source's first groups, found more:
+
+| Cause | Fix |
+|---|---|
+| Uneven arrivals ratcheted the period down, so every source looked later with each group | What the spans of alike groups differ by is noise, and is allowed for |
+| A stall or a reconnect before the second group hid any lateness | Such silences are owed, up to what the longest group so far can't explain |
+| Half a group sent at once passed for batching. Two of those made a steady period of half the truth, which was then defended for 20 s | Even batches are all alike but the first and last, so the largest is compared with the smallest whole one. Of 1,500 variations of one script, 622 failed before and none after. Comparing with earlier groups' batches left 43, as the first groups have none. |
+| Two groups cut alike made a steady period | Not against a whole one with far more frames |
+
+## Half speed
+
+By arrival times, half speed is the same as half the frame rate. Freshness wins: a group with its usual frames in more than the usual time
+is late, until that has gone on for 20 s. The independent check then found the two cases that this left out.
+
+**Sources that stamp frames as they send them** were believed after four slow groups, and their backlog looked fresh (3.35 s at a budget of 3).
+They now get the same rule. That would have cost 20 s to an encoder that really lowers its frame rate, and a test showed that it
+already did, through its numbers. Timestamps on an exact grid, finer than a millisecond, can't be times of sending, so such a group really lasted that long.
+
+**Sound with a group for each frame** left no silence long enough to open a debt, so its slower pace was learnt, and it was served 8.6 s old.
+Owing every slow step was the first idea. But Opus sends a packet every 400 ms in a silence, which would then be late for ever. So
+the source's video is the witness: while that is late by its frame count, sound learns nothing, and is forgiven only down to the video's lag.
+Sound that is watched without its video has no such witness.
+
+## Sources that don't look like an encoder
+
+A test from outside sent ten frames and rested until the next group, as a script or a shared screen does. It went `unavailable` for ever: the
+rest was taken for a stall, the frames' length for the period, and the source fell behind its own numbers. The simulator's sources had all filled their groups.
+
+So `shapes_test.go` crosses ways of stamping with ways of filling a group, each through a backlog. Over half of its first 49 pairs failed.
+
+| Shape | Answer |
+|---|---|
+| Frames fill only part of the period | One rest may be a stall and teaches nothing. Two alike are the source's way, and the period runs from start to start. |
+| Timestamps count frames, are all 0, or have the wrong timescale | No two frames are a likely time apart, so the track goes by arrival, like lite-04. |
+| They start over in each group, or jump ahead within one | They are shifted to be on time. Shifting them to follow on from the last frame would let a source that sleeps 35 ms for each 33 fall behind for good. |
+
+The first version judged a step by how long it took to arrive, and so disbelieved a true source that stalled after its first frame. The simulator
+found that in 2 of 30,000 seeds. Timestamps that run evenly at 0.9 or 2 times real time are still believed: they are exactly what a slow encoder, or a file played fast, sends.
+
+What is left is a source that fails, or is cut short twice, within its first two groups at an ingress. Remembering a source's timestamps after
+nobody watches would date more of these, but an encoder that pauses while nobody subscribes would then come back late.
 
 ## Restarts from 0
 

@@ -187,9 +187,10 @@ func (c *cadence) ownSpan(g *group) time.Duration {
 	return g.length()
 }
 
-// caughtUp reports whether much of g was stamped at once, and not as one of several even batches.
+// caughtUp reports whether much of g, or what followed a stall, was stamped at once, and not as one of several even batches.
 func (g *group) caughtUp() bool {
-	return g.fullest > max(g.frames/4, min(3*g.frames/(g.moves+1), 2*cmp.Or(g.leanest, g.fullest)))
+	uneven := g.fullest > min(3*g.frames/(g.moves+1), 2*cmp.Or(g.leanest, g.fullest))
+	return uneven && (g.fullest > g.frames/4 || g.longest[0] > minSilence)
 }
 
 // squeezed reports whether g has all its frames in less than the usual time, and began late enough

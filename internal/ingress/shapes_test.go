@@ -21,6 +21,10 @@ var stampers = map[string]stamper{
 	"a count": func(seq, i int, _, _ time.Duration) time.Duration {
 		return time.Duration(seq*frames+i) * time.Millisecond
 	},
+	"far too fast": func(_, _ int, made, _ time.Duration) time.Duration { return made * 1000 },
+	"jumping": func(_, _ int, made, _ time.Duration) time.Duration {
+		return made + time.Duration(int64((made-period/20)/(9*period)))*5*time.Second
+	},
 	"wrong scale": func(_, _ int, made, _ time.Duration) time.Duration { return made / 1000 },
 }
 

@@ -3,7 +3,7 @@ package ingress
 import "time"
 
 // timeline puts the timestamps of one connection on a line that only goes forward. Where they
-// tell no time, it goes by arrival: at a group whose timestamps start over, and throughout if
+// tell no time, it goes by arrival: where they start over or jump ahead, and throughout if
 // its first frames are no likely time apart, as when a source counts them or has the wrong timescale.
 type timeline struct {
 	shift  time.Duration // from the source's timestamps to the line
@@ -21,7 +21,8 @@ const (
 )
 
 // place returns where a frame of g lies, which was sent with the given timestamp.
-func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock) time.Duration {
+// settled says that any opening backlog is over, so that no frame can come much before its time.
+func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, settled bool) time.Duration {
 	opens := g.frames == 0
 	if t.groups > 0 && !t.tells {
 		step := sent - t.latest
@@ -33,9 +34,17 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock) 
 	if t.latest = sent; opens {
 		t.groups, g.shift = t.groups+1, t.shift
 	}
-	if !c.stampAt.IsZero() && (t.blind || opens && c.wentBack(g, sent+g.shift)) {
-		t.shift = c.onTime(now) - sent
-		g.shift, g.restarts = t.shift, t.tells
+	at := sent + g.shift
+	if c.stampAt.IsZero() {
+		return at
 	}
-	return sent + g.shift
+	restarts := opens && c.wentBack(g, at)
+	ahead := at - max(c.highest, c.onTime(now))
+	jumps := settled && (!opens && ahead > minSilence || g.seq == c.seq+1 && ahead > maxFrameStep)
+	if t.blind || restarts || jumps {
+		at = c.onTime(now)
+		t.shift, g.shift = at-sent, at-sent
+		g.restarts = g.restarts || restarts && t.tells
+	}
+	return at
 }
