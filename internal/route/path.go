@@ -152,8 +152,8 @@ func routes(paths []path) []Route {
 	return out
 }
 
-// maxDetourTries bounds the searches of one Detour.
-const maxDetourTries = 24
+// One Detour makes at most detourTries searches, and triesPerShunned more for each path that they may only find again.
+const detourTries, triesPerShunned = 24, 4
 
 // Detour returns another path to r's source, which shares as few links and relays
 // with shun as it can. It reports false if the source is gone, or if every path
@@ -175,7 +175,7 @@ func (t *Table) Detour(r Route, shun []Route) (Route, bool) {
 	// The least shared path may still be one that was tried. Any other lacks at
 	// least one of its links, so each of those is banned in turn.
 	bans := [][]link{nil}
-	for i := 0; i < len(bans) && i < maxDetourTries; i++ {
+	for i := 0; i < len(bans) && i < detourTries+triesPerShunned*len(shun); i++ {
 		p, ok := t.find(source, terms{avoid: avoid, ban: bans[i]})
 		if !ok {
 			continue
