@@ -2,7 +2,7 @@
 //
 //	go run ./bench/sim -seeds 100000
 //	go run ./bench/sim -seeds 100000 -crowded
-//	go run ./bench/sim -near internal/sim/testdata/NAME.txt
+//	go run ./bench/sim -seeds 50000 -near 'internal/sim/testdata/*.txt'
 //	go run ./bench/sim -trace 1234
 //	go run ./bench/sim -trace internal/sim/testdata/NAME.txt
 package main
@@ -14,6 +14,7 @@ import (
 	"log"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -31,7 +32,7 @@ var (
 	first   = flag.Int("first", 0, "the first seed")
 	show    = flag.Int("show", 1, "failing scripts to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
-	near    = flag.String("near", "", "make a seed's script by moving the times in this script file")
+	near    = flag.String("near", "", "make a seed's script by moving the times in one of the script files that match this pattern")
 	trace   = flag.String("trace", "", "trace this script file, or this seed, shrunk if it fails")
 )
 
@@ -63,9 +64,20 @@ func chooseGenerator() error {
 	if *near == "" {
 		return nil
 	}
-	text, err := os.ReadFile(*near)
-	generate = func(seed uint64) string { return sim.Near(string(text), seed) }
-	return err
+	files, err := filepath.Glob(*near)
+	if err != nil || len(files) == 0 {
+		return fmt.Errorf("no script matches %q", *near)
+	}
+	scripts := make([]string, len(files))
+	for i, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		scripts[i] = string(text)
+	}
+	generate = func(seed uint64) string { return sim.Near(scripts[seed%uint64(len(scripts))], seed) }
+	return nil
 }
 
 func one() error {

@@ -86,12 +86,15 @@ func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
 
 func (s *Splicer) playing() bool { return s.output.started && s.condition.now != port.Unavailable }
 
-func (s *Splicer) fresh(now, born time.Time) bool {
-	if !s.playing() {
-		return now.Sub(born) <= s.budget-joinMargin
+// lineMargin is what a group must have left of the budget, to reach the viewers.
+func (s *Splicer) lineMargin() time.Duration {
+	if s.playing() {
+		return sendMargin
 	}
-	return now.Sub(born) <= s.budget-sendMargin
+	return joinMargin
 }
+
+func (s *Splicer) fresh(now, born time.Time) bool { return now.Sub(born) <= s.budget-s.lineMargin() }
 
 // offered returns c's lowest copy that could still be delivered, or nil. A copy
 // that outruns the source's reports waits for them, as they may disown it.
@@ -180,8 +183,9 @@ func (s *Splicer) pressed(now, born time.Time) bool {
 
 // skipsFresh reports whether going on with g would pass over a group that could still be in time.
 func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool {
-	before := s.bornOf(from, g)
-	if g.Seq == from.clock.first { // a source that has just come back has no pace yet to go by
+	before, _ := s.date(from, g)
+	now = now.Add(before.Sub(s.bornOf(from, g))) // the margin for doubt would be held against it too
+	if g.Seq == from.clock.first {               // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.period)
 	}
 	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= s.ordinary()-sendMargin

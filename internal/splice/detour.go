@@ -89,7 +89,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	f.detourAt = now.Add(detourEvery)
 	tried := map[sourceID]bool{}
 	for _, c := range s.candidates {
-		reachable := c.usable() || c.report.State == wire.Broken
+		reachable := c.usable() || c.report.State == wire.Broken || c.returned && c.aligned()
 		if c.role != planned || tried[c.source] || !reachable || len(s.candidates) >= maxCandidates {
 			continue
 		}

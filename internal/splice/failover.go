@@ -97,7 +97,7 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	due := s.dueBy(c, born)
 	if !s.edge.steady && s.output.started {
 		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
-		known, due = known && now.Sub(s.edge.since) < witnessFor, due.Add(max(guessedPeriod-s.edge.period, 0))
+		known, due = known && now.Sub(s.edge.since) < witnessFor, born.Add(max(guessedPeriod, s.output.played+s.frameTime())+c.transit)
 	}
 	return known && s.passed(now, due.Add(overdueAfter))
 }
@@ -139,7 +139,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		if other == c || !other.live() || !other.aligned() || !other.finished(s.output.next) {
 			continue
 		}
-		born := s.edge.born(other.done, s.reported(other, other.done).Add(-other.report.Lag))
+		born := s.bornOf(other, &feed.Copy{Seq: other.done, Born: s.reported(other, other.done)})
 		if !s.fresh(now, born) {
 			continue
 		}
@@ -157,7 +157,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
-		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.ordinary()-lastCall)) {
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.ordinary()-s.lineMargin()-lastCall)) {
 			return true
 		}
 	}

@@ -104,7 +104,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		k.own = cadence{r.Period, r.Steady}
 		k.cadence = k.own
 		// The date of such a first group is an estimate, which must not make other sources look late.
-		if floor := k.progress.Add(-2 * e.period); k.unstamped && r.Period == 0 && e.steady && k.born.Before(floor) {
+		if floor := k.progress.Add(-e.period); k.unstamped && r.Period == 0 && e.steady && k.born.Before(floor) {
 			k.born = floor
 		}
 	}
@@ -261,12 +261,12 @@ func (s *Splicer) align(now time.Time) {
 func (s *Splicer) firstCount(now time.Time) *candidate {
 	trusted := s.leastAstray(now)
 	best := s.bestProgressing(now, trusted)
-	if best == nil || best.report.Whole {
+	if best == nil || best.report.Whole && s.fresh(now, best.report.Born) {
 		return best
 	}
 	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
 	for _, c := range trusted {
-		if c.report.Whole && s.progressing(now, c) && (best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
+		if c != best && c.report.Whole && s.progressing(now, c) && (best.report.Whole || best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
 			return c
 		}
 	}

@@ -139,6 +139,7 @@ func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
 		if c == nil {
 			c = s.newCandidate(now, r)
 		}
+		c.returned = c.returned || c.role == retired
 		c.route, c.role = r, planned
 		next = append(next, c)
 	}
