@@ -201,5 +201,5 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 
 // follows reports whether the highest group's timestamp is about where g's leads.
 func (c *clock) follows(g *group, k *cadence) bool {
-	return g.seq < c.seq && c.first-g.first <= time.Duration(min(c.seq-g.seq, maxNumberStep))*k.period+maxFrameStep
+	return g.seq < c.seq && c.first-g.first <= time.Duration(min(c.seq-g.seq, maxNumberStep))*max(k.period, g.length())+maxFrameStep
 }

@@ -1,6 +1,10 @@
 package ingress
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/media"
+)
 
 // timeline puts the timestamps of one connection on a line that only goes forward. Where they
 // tell no time, it goes by arrival: where they start over or jump ahead, and throughout if
@@ -8,6 +12,7 @@ import "time"
 type timeline struct {
 	shift  time.Duration // from the source's timestamps to the line
 	latest time.Duration // timestamp, as sent
+	seq    media.Seq     // of its group
 	groups int           // begun
 	tells  bool          // they have been seen to tell the time
 	blind  bool          // they have been seen not to, so far
@@ -16,7 +21,7 @@ type timeline struct {
 const (
 	// slowest: timestamps that run this many times slower than real time are not a slow source's.
 	slowest = 20
-	// trialGroups is how long they have to show that they tell the time. A backlog would hide how slow they are.
+	// trialGroups is how long the steps between groups may show that they tell the time. A backlog would hide how slow they are.
 	trialGroups = 4
 )
 
@@ -24,14 +29,15 @@ const (
 // settled says that any opening backlog is over, so that no frame can come much before its time.
 func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, settled bool) time.Duration {
 	opens := g.frames == 0
-	if t.groups > 0 && !t.tells {
+	// Groups may overtake each other, and the step to any but the next says nothing.
+	if t.groups > 0 && !t.tells && (g.seq == t.seq || opens && g.seq == t.seq+1) {
 		step := sent - t.latest
 		// One likely step is enough, even after a stall, unless others have come before it.
-		credible := !t.blind || t.groups <= trialGroups && step >= now.Sub(c.heardAt)/slowest
+		credible := !t.blind || (!opens || t.groups <= trialGroups) && step >= now.Sub(c.heardAt)/slowest
 		t.tells = credible && step >= minFrameStep && step < maxFrameStep
 		t.blind = !t.tells
 	}
-	if t.latest = sent; opens {
+	if t.latest, t.seq = sent, g.seq; opens {
 		t.groups, g.shift = t.groups+1, t.shift
 	}
 	at := sent + g.shift
@@ -40,8 +46,8 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, 
 	}
 	restarts := opens && c.wentBack(g, at)
 	ahead := at - max(c.highest, c.onTime(now))
-	jumps := settled && (!opens && ahead > minSilence || g.seq == c.seq+1 && ahead > maxFrameStep)
-	if t.blind || restarts || jumps {
+	jumps := ahead > maxFrameStep && (!opens || settled && g.seq == c.seq+1) || ahead > minSilence && !opens && settled
+	if t.blind && settled && g.seq >= c.seq || restarts || jumps {
 		at = c.onTime(now)
 		t.shift, g.shift = at-sent, at-sent
 		g.restarts = g.restarts || restarts && t.tells
