@@ -94,7 +94,7 @@ Later sweeps, with faults aimed at a source's first groups, found more:
 | Uneven arrivals ratcheted the period down, so every source looked later with each group | What the spans of alike groups differ by is noise, and is allowed for |
 | A stall or a reconnect before the second group hid any lateness | Such silences are owed, up to what the longest group so far can't explain |
 | Half a group sent at once passed for batching. Two of those made a steady period of half the truth, which was then defended for 20 s | Even batches are all alike but the first and last, so the largest is compared with the smallest whole one. Of 1,500 variations of one script, 622 failed before and none after. Comparing with earlier groups' batches left 43, as the first groups have none. |
-| Two groups cut alike made a steady period | Not against a whole one with far more frames |
+| Two groups cut alike made a steady period, and a standby dated by it made the healthy source look late | Not against a whole one with far more frames. A clean exit, which cuts a group anywhere, wipes a cadence of under four groups. |
 
 ## Half speed
 
@@ -124,9 +124,10 @@ So `shapes_test.go` crosses ways of stamping with ways of filling a group, each 
 | They start over in each group, or jump ahead within one | They are shifted to be on time. Shifting them to follow on from the last frame would let a source that sleeps 35 ms for each 33 fall behind for good. |
 
 The first version judged a step by how long it took to arrive, and so disbelieved a true source that stalled after its first frame. The simulator
-found that in 2 of 30,000 seeds. Timestamps that run evenly at 0.9 or 2 times real time are still believed: they are exactly what a slow encoder, or a file played fast, sends.
+found that in 2 of 30,000 seeds. It also took the step back to an overtaken group for nonsense, which the simulator can't show: in a drill, 3 of 400
+sources that reconnected were dark for 22 s. Timestamps that run evenly at 0.9 or 2 times real time are still believed: they are exactly what a slow encoder, or a file played fast, sends.
 
-What is left is a source that fails, or is cut short twice, within its first two groups at an ingress. Remembering a source's timestamps after
+What is left is a source that fails within its first two groups at an ingress. Remembering a source's timestamps after
 nobody watches would date more of these, but an encoder that pauses while nobody subscribes would then come back late.
 
 ## Restarts from 0

@@ -72,6 +72,14 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	return short || c.short(g) // it may be this group that has shown the track to be steady
 }
 
+// ended takes a clean end, which may have cut the last group anywhere. A young track's cadence rests on too few to outvote it.
+func (c *cadence) ended() (forgot bool) {
+	if forgot = len(c.spans) < cadenceGroups/2+1; forgot {
+		*c = cadence{}
+	}
+	return forgot
+}
+
 // discountCut takes the group that comes after the last. Unless its timestamps run straight
 // on, the last may have been cut a little short, and is no sign that the source's groups vary.
 func (c *cadence) discountCut(next *group, unstamped bool) {

@@ -106,6 +106,9 @@ func (k *track) over(now time.Time, clean bool) {
 	k.pulling, k.repullAt, k.report.State = false, time.Time{}, wire.Away
 	if clean {
 		k.report.State = wire.Ended
+		if k.cadence.ended() {
+			k.clock.seqAt = time.Time{}
+		}
 	} else if k.source != nil {
 		k.repullAt = now.Add(repullAfter)
 		k.later()
