@@ -2,6 +2,7 @@ package viewer_test
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,6 +107,7 @@ func inCrowd(t *testing.T, groupsPerSecond float64, f func(r *rig, join func(n i
 }
 
 func TestBurstsArePacedToWhatTheNetworkTakes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // runners that race pick other probes in each run
 	inCrowd(t, 2500, func(r *rig, join func(int) []*client, play func(int)) {
 		join(1000) // unpaced, they would queue for 300 ms
 		play(6)
