@@ -71,6 +71,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 		if err != nil {
 			return usageError{err}
 		}
+		go warnOfExpiry(cmd.Context(), cfg.Token, log)
 		err = publish(cmd.Context(), p, group, func(ctx context.Context) error {
 			if isSynthetic {
 				return publishSynthetic(ctx, p, source)

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -108,6 +110,23 @@ func TestCheckFindsExpiredCertificates(t *testing.T) {
 			t.Fatal(err)
 		}
 		expect("check --name a", 1, "relays/b/relay.crt expired")
+	})
+}
+
+func TestASourceWarnsInItsTokensLastTwoWeeks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		invoke(t, "init a=a.example")
+		for days, want := range map[time.Duration]int{15: 0, 19: 4} {
+			var log strings.Builder
+			_, out := invoke(t, "token --publish news --expires 720h")
+			ctx, cancel := context.WithTimeout(t.Context(), days*24*time.Hour+time.Hour)
+			warnOfExpiry(ctx, strings.Fields(out)[2], slog.New(slog.NewTextHandler(&log, nil)))
+			cancel()
+			if got := strings.Count(log.String(), "expires soon"); got != want {
+				t.Errorf("%d warnings in %d days of 30, want %d", got, days, want)
+			}
+		}
 	})
 }
 

@@ -33,7 +33,7 @@ prefix / covers everything. A relay closes a connection when its token expires.`
 	flags.StringArrayVar((*[]string)(&claims.Publish), "publish", nil, "allow publishing under `PREFIX`; repeatable")
 	flags.StringArrayVar((*[]string)(&claims.Watch), "watch", nil, "allow watching under `PREFIX`; repeatable")
 	flags.StringVar(&claims.Root, "root", "", "the `PATH` that the prefixes are relative to")
-	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h, or 0 for no end (default 24h, or 8760h with --publish)")
+	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h for 30 days, or 0 for no end (default 24h, or 8760h with --publish)")
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")
 	cmd.MarkFlagsOneRequired("publish", "watch")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
