@@ -12,8 +12,19 @@ part of a failover. `go test ./internal/auth -bench Authorize -count 3`, one cor
 
 The same viewers' TLS handshakes cost about 9 core-seconds, so ES256 adds a fifth. `hitless init` makes an ES256 key, since
 relays are the machines that face the internet. An operator who wants the fifth back puts an HS256 key in `token-keys.json`.
-A cache of verified tokens was not built: real viewers each have their own token, and a relay that takes over has seen none of them,
+Sessions have no cache of verified tokens: real viewers each have their own token, and a relay that takes over has seen none of them,
 so it would speed up only a benchmark.
+
+An HLS player, though, shows its token four times a group. A profile put the signature at 58% of a playlist's cost and 13% of a 750 KB segment's.
+So HLS alone remembers good signatures, until the next reload of the keys, and still checks times and paths at each request.
+With one relay core and 16 connections over TLS on loopback, in three runs each on a busy machine:
+
+| Requests a second | Checked each time | Remembered |
+|---|---|---|
+| Playlists | 7,350-7,720 | 22,700-30,800 |
+| Segments | 900-1,640 | 1,580-1,800 |
+
+A cache in the HLS handler with a lifetime of its own would have kept a deleted key working for that long.
 
 The claims and the rules for `root` and the URL's path follow moq-relay's documentation and `moq-token`'s `claims.rs`.
 Reading them showed two things that a quick version would have got wrong. An empty string grants everything while an empty list
@@ -21,12 +32,20 @@ grants nothing, so our flags refuse an empty prefix, which is what an unset shel
 And a key can carry a `scope`; ignoring that field would silently widen an imported key.
 
 A source's token lasts a year by default, and a viewer's a day. With one short default, both sources of a channel, issued in the same
-minute, would be disconnected in the same minute: the one fault that 1+1 can't hide.
+minute, would be disconnected in the same minute: the one fault that 1+1 can't hide. A year only puts that day off, so `hitless publish` warns in a token's last 14 days.
 
 ## Peers are known by name, not by address
 
 The dialler checks the chain and ignores the host that it dialled. Relays are reached through private addresses, NAT and test proxies
 that no certificate can foresee. The name in the certificate is what routing uses, and a link from the mesh file says which name to expect.
+
+## A renewal keeps the hosts
+
+`hitless certs --all` first issued each certificate afresh, from the address and the `--host` flags of that run. Two years on nobody remembers the flags,
+and the renewal locked out every viewer who used those names. The hosts are now read from the old certificate. Listing them in the mesh file would
+be plainer, but meshes that exist would have lost theirs at the next renewal all the same.
+
+A relay starts with an expired `public-cert`, since its peers never see that one and transit should go on. `hitless check --name` fails on it.
 
 ## Revocation is the mesh file
 

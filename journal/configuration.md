@@ -10,6 +10,10 @@ of settings drives the file, the flags and the variables, with one name and one 
 mesh or an error. Two forms would have been misread, and are refused by name: `public: true`, which would have opened a prefix called
 "true", and `public: a, b`, which is one string in YAML. A rate needs its unit, because `10G` could mean bytes.
 
+For a tab, a no-break space, a pasted fence or Latin-1, the error was the scanner's "found character that cannot start any token", or an unknown key that looked
+right. A file that is rejected is now searched for those four, and its line named. `public: news sport`, a list whose dashes lack their space, and curly
+quotes are all one valid name. A channel may really be called `BBC One`, and a relay must start with a file that it started with before, so they get a warning.
+
 ## Polling contents, not file events
 
 File events miss a Kubernetes volume's swapped symbolic link unless the directory is watched too, and miss network file systems altogether.

@@ -55,3 +55,20 @@ For the first, cutting all audio 250 ms early would keep unlike encoders in step
 the input would break those who only serve HLS, whose budget is 16 s. Pacing a file that comes too fast lost to refusing it: a live encoder whose clock
 runs fast would be held further and further back. Passing the encoder's own sample entries through would carry any channel map, but they hold bitrates,
 so like encoders' catalogs could differ and players would start anew at a failover.
+
+AV1 needed only its codec string: its keyframes carry their own sequence header. libaom has no header before its first packet, so it needs `delay_moov`.
+
+## A variable frame rate
+
+Of twelve kinds of input with frames of unequal length, seven lost frames or groups.
+
+| Cause | Now |
+|---|---|
+| With B-frames, a keyframe is decoded a few frames before it is shown, so by a time that varies. The durations added up to a group while its last frames were still to come. The group was finished without them, and they counted as a missed boundary. | Once the length of samples has changed, such a group waits for the next keyframe. That costs one frame's time. |
+| A keyframe forced on the clock comes with the next frame, which may be several mean frames late. | After four changes of length in two groups, it may be 3/16 of a group late. |
+
+Waiting for the keyframe always would be simpler, and would delay every group of every ordinary encoder. The wider tolerance needs four changes because
+a lost packet makes two, and a lossy feed's second keyframe must not pass for its first.
+
+A picture that stands still for seconds and has B-frames still loses the group after the still: ffmpeg stretches its keyframe, exactly as over a hole in a feed.
+Such an encoder is seconds late anyway, so the manual says to repeat frames.

@@ -73,14 +73,14 @@ func (c collector) collectChannels(out samples) {
 	out.counter("groups_skipped_total", "Groups that no source supplied in time, and that a viewer went without.", n.Skipped)
 	out.counter("groups_stale_total", "Whole groups dropped for their age before any viewer got them.", n.Stale)
 	out.counter("groups_shed_total", "Groups dropped at a full link.", n.Shed)
-	out.counter("hedges_total", "Times that a standby was asked to carry.", n.Hedges)
+	out.counter("hedges_total", "Times that a second route was asked to carry.", n.Hedges)
 	out.counter("source_subscriptions_total", "Subscriptions made to sources.", n.Pulls)
 	out.add(prometheus.CounterValue, "engine_seconds_total", "Time spent under the one lock of routes, feeds and splicers.", n.Engine.Seconds(), nil)
 }
 
 func (c collector) collectViewers(out samples) {
 	v := c.relay.Viewers()
-	out.gauge("viewers", "Sessions with a subscription.", float64(v.Viewers))
+	out.gauge("viewers", "Sessions with a subscription. HLS players are not counted.", float64(v.Viewers))
 	out.gauge("spare_sessions", "Idle sessions that other relays' viewers keep for a move.", float64(v.Spares))
 	out.gauge("subscriptions", "Viewers' subscriptions.", float64(v.Subscriptions))
 	out.gauge("headroom_ratio", "Share of the capacity for viewers that is free.", v.Headroom)
@@ -93,9 +93,9 @@ func (c collector) collectViewers(out samples) {
 	out.counter("viewer_groups_total", help, v.Groups, "outcome", "sent")
 	out.counter("viewer_groups_total", help, v.Stale, "outcome", "stale")
 	out.counter("viewer_groups_total", help, v.Cut, "outcome", "cut")
-	out.counter("viewers_refused_total", "Subscriptions refused for lack of capacity.", v.Refused)
+	out.counter("viewers_refused_total", "Subscriptions and handshakes refused because the relay was full.", v.Refused)
 	sessions := c.relay.Sessions()
-	out.gauge("sessions", "Connections of sources and viewers.", float64(sessions.Sessions))
+	out.gauge("sessions", "Connections of sources and viewers, spares included.", float64(sessions.Sessions))
 	const closed = "Sessions closed for their token, or for a bad message or a limit."
 	out.counter("sessions_rejected_total", closed, sessions.Unauthorized, "reason", "unauthorized")
 	out.counter("sessions_rejected_total", closed, sessions.Malformed, "reason", "malformed")
