@@ -117,10 +117,10 @@ func TestASourceWarnsInItsTokensLastTwoWeeks(t *testing.T) {
 	t.Chdir(t.TempDir())
 	synctest.Test(t, func(t *testing.T) {
 		invoke(t, "init a=a.example")
-		for days, want := range map[time.Duration]int{15: 0, 19: 4} {
+		for days, want := range map[int]int{15: 0, 19: 4} {
 			var log strings.Builder
 			_, out := invoke(t, "token --publish news --expires 720h")
-			ctx, cancel := context.WithTimeout(t.Context(), days*24*time.Hour+time.Hour)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(24*days+1)*time.Hour)
 			warnOfExpiry(ctx, strings.Fields(out)[2], slog.New(slog.NewTextHandler(&log, nil)))
 			cancel()
 			if got := strings.Count(log.String(), "expires soon"); got != want {
