@@ -38,7 +38,7 @@ type candidate struct {
 	role    role
 	created time.Time
 	needed  time.Time
-	// returned: routing has brought it back since its last report, which may be slow to follow.
+	// returned: routing has brought it back since this life began, and its reports may be slow to follow.
 	returned bool
 
 	report   wire.Report // as last observed
@@ -132,7 +132,7 @@ func (c *candidate) left(seq media.Seq) bool {
 func (s *Splicer) observe(now time.Time, c *candidate) {
 	if r := c.hold.Report(); *r != c.report {
 		old := c.report
-		c.report, c.returned = *r, c.returned && r.State != wire.Live
+		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, old.State)
 		if c.role == detour && old.Life == 0 && r.Life != 0 {
 			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far

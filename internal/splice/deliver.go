@@ -73,7 +73,10 @@ func (o *output) forgetOpen() { o.open, o.from, o.sent = nil, nil, 0 }
 func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
 	born = s.edge.born(g.Seq, g.Born.Add(-c.report.Lag))
 	if s.edge.inDoubt {
-		doubt = max(maxSkew-g.Born.Sub(born), 0)
+		late := g.Born.Sub(born)
+		if doubt = max(maxSkew-late, 0); late > maxSkew+lagStep && !s.playing() {
+			doubt = maxSkew // more than skew, so its own date bounds nothing
+		}
 	}
 	return born, doubt
 }
@@ -196,7 +199,7 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 	o := &s.output
 	if !o.started {
 		// A long budget asks for the past, which may be on its way from further upstream.
-		return s.budget > media.DefaultBudget && now.Sub(from.excused) < answerWithin
+		return s.budget > media.DefaultBudget && now.Sub(from.excused) < answerWithin && now.Sub(s.created) < workingSlack
 	}
 	if !s.skipsFresh(now, from, g) || now.Sub(s.condition.since) > s.waitLimit() {
 		o.gap = time.Time{}

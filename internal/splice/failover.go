@@ -146,9 +146,11 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		seq := s.output.next
 		if !s.output.started && now.Sub(c.trying) < s.edge.likelyPeriod()+workingSlack {
 			// Any first group will do, so c is late only with the one that it is in.
-			if seq = c.inProgress(); !c.live() || seq > other.done {
+			// It is late too if it has gone on from a group without finishing it.
+			if seq = c.inProgress(); !c.live() || seq > other.done && (c.report.Whole || c.clock == nil || other.done < c.clock.first) {
 				continue
 			}
+			seq = min(seq, other.done)
 		}
 		usual := s.finishedAt(other, seq).Add(unknownSkew)
 		switch {

@@ -103,12 +103,18 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
 		k.own = cadence{r.Period, r.Steady}
 		k.cadence = k.own
-		// The date of such a first group is an estimate, which must not make other sources look late.
-		if floor := k.progress.Add(-e.period); k.unstamped && r.Period == 0 && e.steady && k.born.Before(floor) {
+		// Until a source keeps the cadence, how late it is is an estimate, which must not make others look late too.
+		if floor := k.progress.Add(-cmp.Or(min(r.Period, e.period), e.period) - maxSkew); e.steady && !e.keptBy(k) && k.born.Before(floor) {
 			k.born = floor
 		}
 	}
 	return k
+}
+
+// keptBy reports whether k keeps the track's cadence. A period far shorter than
+// timestamps show was learnt from groups that were cut short.
+func (e *liveEdge) keptBy(k *clock) bool {
+	return k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped)
 }
 
 // learnPeriod takes the track's cadence from a source that keeps to one, the
@@ -167,22 +173,24 @@ func (e *liveEdge) project(m mark, seq media.Seq) time.Time { return m.born.Add(
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 	switch {
-	case k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped):
+	case e.keptBy(k):
 		// By its own period: a small error in another's would grow with each group since k stopped.
-		// One far shorter than timestamps show was learnt from groups that were cut short.
 		return k.born.Add(periods(k.seq, seq, k.period)), true
 	case e.steady:
 		return e.project(k.mark, seq), true
-	case seq+1 < k.seq && max(k.period, e.period) >= longGroup && k.life != e.supplier:
+	case max(k.period, e.period) < longGroup:
+	case seq < k.seq && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.
 		// A joiner loses little by waiting for k's own group, so it assumes that of all.
 		if e.playing {
 			seq++
 		}
 		return e.project(k.mark, seq), true
-	default:
-		return k.born, seq <= k.seq
+	case seq > k.seq && k.whole && k.seq <= k.first+1 && !e.playing && e.supplier != 0:
+		// An outage came before the track could be steady. What follows it may be a backlog.
+		return k.born.Add(periods(k.seq, seq, max(k.period, guessedPeriod))), true
 	}
+	return k.born, seq <= k.seq
 }
 
 // born corrects one source's own idea of when a group began.

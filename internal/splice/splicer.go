@@ -214,7 +214,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	if s.edge.learnPeriod(s.active.clock); !s.settled(now) {
 		return
 	}
-	s.edge.playing = s.playing()
+	s.edge.playing = s.playing() && now.Sub(s.output.at) < unavailableAfter
 	s.align(now)
 	s.edge.inDoubt = s.leadUnknown(now)
 	for s.deliverNext(now) {

@@ -20,8 +20,8 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		// A source that was alone may yet turn out to have been late. One that is
 		// behind now may have been so ever since its ingress first heard it.
 		if k.steady && !k.misaligned {
-			// Without timestamps, a late group's date is only an estimate.
-			punctual := now.Sub(k.born) < 2*k.period+workingSlack && (!k.unstamped || k.progress.Sub(k.born) < k.period+maxSkew)
+			// Only a group that ends on time has a date that is more than an estimate.
+			punctual := now.Sub(k.born) < 2*k.period+workingSlack && k.whole && k.progress.Sub(k.born) < k.period+maxSkew
 			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
 		}
 	}
