@@ -177,7 +177,7 @@ func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn
 		return nil, err
 	}
 	if first != tlsHandshake {
-		_, _ = io.WriteString(sock, "HTTP/1.0 400 Bad Request\r\n\r\nThis relay needs TLS: use https:// or wss://.\n")
+		_, _ = io.WriteString(sock, "HTTP/1.1 400 This relay needs TLS\r\nConnection: close\r\n\r\nThis relay needs TLS: use https:// or wss://.\n")
 		return nil, errors.New("the client did not use TLS")
 	}
 	conn := tls.Server(sock, t.tls)
