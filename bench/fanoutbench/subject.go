@@ -87,6 +87,9 @@ func (t *trial) startRelays(topology string) (*localmesh.Relay, error) {
 	if err := t.mesh.AddTopology(topology); err != nil {
 		return nil, err
 	}
+	if err := t.touchMemory(len(t.mesh.Relays())); err != nil {
+		return nil, fmt.Errorf("touching memory: %w", err)
+	}
 	measured := t.mesh.Relay("measured")
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 	defer cancel()
