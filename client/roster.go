@@ -14,7 +14,7 @@ import (
 const (
 	// A relay that fails is left alone for this long at most, so that one that
 	// restarts is found well within the three seconds that playback may take.
-	maxBackoff = time.Second
+	firstBackoff, maxBackoff = 50 * time.Millisecond, time.Second
 	// A relay that is full or draining, or that rejects the token, is left for longer.
 	maxRefusedBackoff = 8 * time.Second
 	// A connection that lasted this long wipes its relay's record of failures.
@@ -99,9 +99,12 @@ func (r *roster) failed(relay string, since, now time.Time, refused bool) {
 	if now.Sub(since) > stableAfter {
 		b.failures = 0
 	}
-	delay := min(50*time.Millisecond<<min(b.failures, 8), maxBackoff)
-	if refused {
+	delay := min(firstBackoff<<min(b.failures, 8), maxBackoff)
+	switch {
+	case refused:
 		delay = min(time.Second<<min(b.failures, 8), maxRefusedBackoff)
+	case now.Sub(since) > maxBackoff:
+		delay = firstBackoff // a dial that timed out was its own pause
 	}
 	if r.backoff == nil {
 		r.backoff = map[string]backoff{}
