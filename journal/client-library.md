@@ -109,6 +109,10 @@ That is one packet, where a second dial to every silent relay would add a handsh
 |---|---|
 | A relay knew a mover by its start group. One who changed channel in mid-move had none, and was refused as a newcomer. | The session's URL says `purpose=move`, and the move's dial outlives the change. With 100 viewers who change channel about once a second moving onto a relay that was refusing newcomers, none was refused, and the worst hit was 255 ms. |
 | After one refusal any unanswered dial lengthened the wait, so a relay that came back from silence could take over 3 s to find. | Only a relay that has itself refused is taken to be full. |
+| On a full relay, a new channel's request could be read before the end of the old one's, and be refused for want of the room that the viewer itself held. | The relay waits 200 ms for room before it refuses a viewer whom it has admitted. |
+| A dial to a silent relay timed out after 2 s and was followed by a pause of up to 1 s, so a relay that came back could take just over 3 s to find. | A dial that timed out counts as its own pause. |
+
+The last two showed as rare failures of tests in virtual time, which draw their jitter afresh: 8 in 300 runs of the two tests, and none in 600 since.
 
 ## A tight budget
 

@@ -197,6 +197,25 @@ func TestOverloadRefusesNewcomersAndKeepsRoomForMovers(t *testing.T) {
 	})
 }
 
+func TestAChangeOfChannelMayOvertakeTheEndOfTheOldOneOnAFullRelay(t *testing.T) {
+	inRig(t, viewer.Options{Capacity: 1.5 * bitrate}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		old := c.subscribe("video", lite.Terms{})
+		play(sink, 0, 1)
+		second := c.subscribe("video", lite.Terms{})
+		sleep(time.Second)
+		second.expectEnd("overloaded", 4200*time.Millisecond)
+
+		next := c.subscribe("video", lite.Terms{})
+		sleep(100 * time.Millisecond)
+		old.leave()
+		sleep(500 * time.Millisecond)
+		if len(c.records(2)) != 0 || len(c.records(3)) != 1 || next.end != "" {
+			r.Errorf("one too many got %v; the one in its place %v, and ended with %q", c.records(2), c.records(3), next.end)
+		}
+	})
+}
+
 func TestStandbyWithAnotherTimescaleIsConverted(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink := r.sink("video")

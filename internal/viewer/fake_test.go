@@ -49,6 +49,7 @@ func inRig(t *testing.T, opts viewer.Options, f func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{T: t, directory: viewer.NewDirectory(), start: time.Now(), sinks: map[string]port.Sink{}}
 		r.hub = viewer.NewHub(r, r.directory, opts)
+		r.hub.SetRunnable(0)
 		f(r)
 		for _, c := range r.clients {
 			c.Close(0, "")
@@ -273,6 +274,7 @@ type stream struct {
 	client   *client
 	data     []byte
 	deadline time.Time
+	leave    func()
 	repaired time.Duration
 	follows  *stream       // in its lane
 	end      string        // "fin", or the reset's code
@@ -374,7 +376,13 @@ func (s *stream) expectEnd(want string, at time.Duration) {
 	}
 }
 
-func (s *stream) WhenReadable(f func())         { context.AfterFunc(s.client.ctx, f) }
+// WhenReadable calls f once the client has left the stream or the session.
+func (s *stream) WhenReadable(f func()) {
+	ctx, leave := context.WithCancel(s.client.ctx)
+	s.leave = leave
+	context.AfterFunc(ctx, f)
+}
+
 func (*stream) Read([]byte) (int, error)        { return 0, io.EOF }
 func (*stream) SetReadDeadline(time.Time) error { return nil }
 func (*stream) Stop(transport.Code)             {}

@@ -1,10 +1,6 @@
 package viewer
 
-import (
-	"time"
-
-	"github.com/hitless/hitless/internal/cores"
-)
+import "time"
 
 const (
 	// maxWindow is the longest that viewers may wait for their slots, or for the network.
@@ -63,6 +59,6 @@ func (h *Hub) HandshakePause(newcomer bool) time.Duration {
 		const sooner, atMost = 15, 3
 		behind = max(behind, min(sooner*behind, atMost))
 	}
-	rest := max(behind*behind, float64(cores.Waiting()/(waitingForOne*h.cores)))
+	rest := max(behind*behind, float64(h.slots.packing.runnable()/(waitingForOne*h.cores)))
 	return time.Duration(min(rest, longest)) * time.Millisecond
 }

@@ -18,6 +18,11 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 		if pause := r.hub.HandshakePause(false); pause != 0 {
 			r.Errorf("an idle relay rests %v between handshakes", pause)
 		}
+		r.hub.SetRunnable(6)
+		if pause := r.hub.HandshakePause(false); pause != 3*time.Millisecond {
+			r.Errorf("with six goroutines waiting for its core it rests %v", pause)
+		}
+		r.hub.SetRunnable(0)
 		sink, terms := r.sink("video"), lite.Terms{MaxLatency: 20 * time.Second}
 		deliver := func(seq media.Seq) {
 			sink.Deliver(&media.Group{Seq: seq, Born: time.Now(), Frames: []media.Frame{frame}, Size: len(frame)})

@@ -52,6 +52,7 @@ type subscription struct {
 	rtt      time.Duration
 	rttAt    time.Time
 	admitted bool
+	roomBy   time.Time // see refuse
 	advice   advice
 	cursor   cursor
 
@@ -204,8 +205,7 @@ func (s *subscription) step() (more bool) {
 	case v.epoch != s.epoch:
 		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))
 	case !s.admit(&v):
-		s.viewer.hub.refused.Add(1)
-		s.fail(lite.CodeOverloaded, "this relay is full")
+		s.refuse()
 	default:
 		s.advise(&v)
 		if more = s.send(&v); !more {
@@ -213,6 +213,21 @@ func (s *subscription) step() (more bool) {
 		}
 	}
 	return more
+}
+
+// refuse ends a subscription for which there is no room. A viewer who changes channel
+// brings its own, but the end of the old subscription may be read after the new one.
+func (s *subscription) refuse() {
+	const overtaking = 200 * time.Millisecond
+	if s.roomBy.IsZero() && s.joining && s.viewer.admitted.Load() {
+		s.roomBy = time.Now().Add(overtaking)
+	}
+	if wait := time.Until(s.roomBy); wait > 0 {
+		s.cursor.recheck(min(wait, overtaking/10), s)
+		return
+	}
+	s.viewer.hub.refused.Add(1)
+	s.fail(lite.CodeOverloaded, "this relay is full")
 }
 
 // isMover reports whether the viewer was watching already, here or on another relay.
