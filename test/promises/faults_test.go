@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -21,7 +22,7 @@ var channels = []channel{
 	{name: "shared", first: high, patient: true},
 	{name: "library", first: high, library: true, audio: 50},
 	{name: "zero", audio: 1},
-	{name: "sendstamp", first: high, sendStamp: true},
+	{name: "sendstamp", first: high, stamp: asSent},
 	{name: "legacy", legacy: true},
 	{name: "legacyaudio", legacy: true, audio: 1, patient: true},
 }
@@ -228,6 +229,57 @@ var scenarios = []struct {
 		halveMain(w, 14, 30)
 		w.at(30).ease(backlog, "main")
 	}},
+	{"connections-break", lone, func(w *world) {
+		for _, at := range []float64{10, 16.7, 17.4, 24.1} {
+			w.at(at).strike((*source).reconnect, "main")
+		}
+	}},
+	{"returns-and-resends", chain, func(w *world) {
+		resend(w.at(14), "main", sec/2, 5*sec)
+		resend(w.at(26), "main", 7*sec, 11*sec)
+	}},
+	{"standby-resends-and-takes-over", ladder, func(w *world) {
+		resend(w.at(12), "backup", sec, 9*sec)
+		w.at(19).strike(kill, "main")
+	}},
+	{"slows-with-no-standby-at-first", lone, func(w *world) {
+		halveMain(w, 14, 24)
+		w.layout.backup = "i2"
+		w.start("backup")
+		w.at(32).ease(backlog, "main")
+		w.at(38).strike(kill, "backup")
+	}},
+	{"sources-fail-at-a-starved-edge", layout{ladder.links, "i1", "i2", []string{"e1"}}, func(w *world) {
+		w.at(9).hobble("e1")
+		stallInTurn(w)
+		w.at(37).strike(kill, "main")
+	}},
+	{"source-slows-at-a-starved-edge", layout{ladder.links, "i1", "i2", []string{"e1"}}, func(w *world) {
+		w.at(9).hobble("e1")
+		halveMain(w, 14, 26)
+	}},
+	{"best-source-strays-and-edges-restart", ladder, func(w *world) {
+		w.at(10).strike(kill, "main")
+		w.at(12).startAs(Life{Name: "main", Renumbered: true, Counts: Forever}, elsewhere)
+		for i, relay := range ladder.edges {
+			w.at(float64(22 + 10*i)).crash(relay)
+			w.restart(relay)
+		}
+	}},
+	{"pair-is-renumbered-and-fails", ladder, func(w *world) {
+		w.at(12).strike(kill, "main", "backup")
+		for _, name := range []string{"main", "backup"} {
+			w.at(13).startAs(Life{Name: name, Renumbered: true, Counts: 20 * sec}, elsewhere)
+		}
+		w.at(28).strike(stall, "main")
+	}},
+}
+
+// resend kills a source, which is back after a while with the groups of some time before.
+func resend(w *world, name string, away, of Time) {
+	w.strike(kill, name)
+	sleep(w.ctx, away)
+	w.startAs(Life{Name: name, Resends: of}, func(ch *channel) uint64 { return ch.first })
 }
 
 // halveMain runs the main source at half speed between two seconds of the run.
@@ -266,11 +318,17 @@ func TestPromises(t *testing.T) {
 		t.Skip("needs -faults")
 	}
 	for i, s := range scenarios {
-		t.Run(s.name, func(t *testing.T) {
-			t.Parallel()
-			r := record(t, s.layout, cast{channels: channels, viewers: viewers}, *seed<<8+uint64(i), func(w *world) { s.script(w); sleep(w.ctx, 12*sec) })
-			report(t, s.name, r, Judge(r))
-		})
+		play := func(name string, channels []channel) {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				r := record(t, s.layout, cast{channels: channels, viewers: viewers}, *seed<<8+uint64(i), func(w *world) { s.script(w); sleep(w.ctx, 12*sec) })
+				report(t, name, r, Judge(r))
+			})
+		}
+		play(s.name, channels)
+		if slices.Contains(oddScenarios, s.name) {
+			play("odd-"+s.name, oddChannels)
+		}
 	}
 }
 

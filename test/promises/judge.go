@@ -51,6 +51,7 @@ func Judge(r *Record) []Finding {
 			c.signals()
 			c.oscillation()
 			c.resets()
+			c.strays()
 		}
 		findings = append(findings, c.findings...)
 	}
@@ -267,11 +268,30 @@ func (c *hearing) signals() {
 				}
 			}
 		case Renumbered:
-			if !slices.ContainsFunc(c.lives(), func(l *Life) bool { return l.Renumbered && l.From < e.At }) {
-				c.find("P4", e.At, "renumbered (%s), but no source counts differently", e.Detail)
+			if !slices.ContainsFunc(c.lives(), func(l *Life) bool { return l.Renumbered && l.Counts != Forever && l.From < e.At }) {
+				c.find("P4", e.At, "renumbered (%s), but no source has changed the channel's count", e.Detail)
 			}
 		default:
-			c.find("P4", e.At, "signal %q (%s)", e.Signal, e.Detail)
+			if e.Signal != Overloaded || len(c.groups) > 0 || !c.starved(e.At) {
+				c.find("P4", e.At, "signal %q (%s)", e.Signal, e.Detail)
+			}
+		}
+	}
+}
+
+// starved reports whether a stock viewer's relay was short of CPU at t, and so may refuse newcomers.
+func (c *hearing) starved(t Time) bool {
+	return c.w.Stock && slices.ContainsFunc(c.r.Faults, func(f Fault) bool {
+		return f.Lasts > 0 && f.Struck[0] == c.w.Relays[0] && (Span{f.At, f.At + f.Lasts}).has(t)
+	})
+}
+
+// strays checks that a misaligned source disturbs nobody while the channel's own count can be had.
+func (c *hearing) strays() {
+	for _, e := range c.groups {
+		if l := c.r.Lives[e.Life]; l.Counts == Forever && c.owed[e.Slot] > 0 {
+			c.findTimed("P2", e.At, "slot %d came from %s, which is misaligned", e.Slot, l.Name)
+			return
 		}
 	}
 }

@@ -64,6 +64,14 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			drop(w, 5, 20)
 		}
 	}
+	refused := func(at Time, groups int) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: sec, Lasts: 2 * sec, Struck: []string{"edge"}}}
+			w.Stock, w.To, w.Events = true, at, w.Events[:groups]
+			signal(w, at, Overloaded)
+		}
+	}
+	stray := func(r *Record) { r.Lives[1].Renumbered, r.Lives[1].Counts = true, Forever }
 	for _, c := range []struct {
 		name, want string
 		plant      func(*Record, *Watch)
@@ -117,6 +125,11 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"a false ended", "P4", func(r *Record, w *Watch) { cutOff(r, w); signal(w, 16*sec, Ended) }},
 		{"a false unavailable", "P4", func(_ *Record, w *Watch) { signal(w, 15*sec, Unavailable) }},
 		{"a false renumbered", "P4", func(_ *Record, w *Watch) { signal(w, 15*sec, Renumbered) }},
+		{"a renumbered for a misaligned standby", "P4", func(r *Record, w *Watch) { stray(r); signal(w, 15*sec, Renumbered) }},
+		{"a group from a misaligned standby", "P2", func(r *Record, w *Watch) { stray(r); w.Events[5].Life = 1 }},
+		{"a starved relay refusing a newcomer", "", refused(3*sec, 0)},
+		{"refusing one when it has recovered", "P4", refused(3*sec+sec/10, 0)},
+		{"putting out a viewer", "P4", refused(3*sec, 1)},
 		{"no catalog", "P4", func(r *Record, w *Watch) {
 			r.Watches = append(r.Watches, &Watch{Viewer: "v", Channel: "c", Track: Catalog, Span: w.Span})
 		}},

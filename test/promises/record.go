@@ -60,6 +60,7 @@ type Life struct {
 	// it renumbers the channel, and never if it is a misaligned standby.
 	Counts     Time
 	Renumbered bool
+	Resends    Time              // it starts with the groups of this much time before, at once
 	Sent       map[string][]Sent // by track; whole groups only
 }
 
@@ -103,6 +104,7 @@ const (
 	Unavailable = "unavailable"
 	Ended       = "ended"
 	Renumbered  = "renumbered"
+	Overloaded  = "overloaded"
 )
 
 // udpSchemes are the transports on QUIC.

@@ -15,18 +15,33 @@ const afresh = 1 << 63
 
 // channel says how a channel's sources behave.
 type channel struct {
-	name      string
-	library   bool   // publish through the client package
-	legacy    bool   // lite-04, which has no timestamps
-	sendStamp bool   // stamp frames as they are sent, not with their media time
-	first     uint64 // the number of slot 0
-	audio     int    // frames in an audio group; 0 for no audio
-	patient   bool   // a viewer with a long budget shares its tracks
-	small     bool   // its frames are tiny, so that a crowd is cheap to serve
-	scheme    string // of its sources
-	skew      Time   // of the backup
-	phase     Time   // when slot 0 begins
+	name    string
+	library bool   // publish through the client package
+	legacy  bool   // lite-04, which has no timestamps
+	stamp   clock  // of its frames; media time if nil
+	shape   shape  // of its video groups; evenly full if nil
+	first   uint64 // the number of slot 0
+	audio   int    // frames in an audio group; 0 for no audio
+	patient bool   // a viewer with a long budget shares its tracks
+	small   bool   // its frames are tiny, so that a crowd is cheap to serve
+	scheme  string // of its sources
+	skew    Time   // of the backup
+	phase   Time   // when slot 0 begins
 }
+
+// moment is when a frame is made, in each of the ways that a source could count.
+type moment struct {
+	media, inGroup, sent Time
+	frames               int // before it, since slot 0
+}
+
+// A clock gives a frame's timestamp.
+type clock func(moment) Time
+
+func asSent(m moment) Time { return m.sent }
+
+// A shape says how many frames a group has, how far apart, and how many are sent at a time.
+type shape func(slot int) (frames int, gap Time, batch int)
 
 // tracks gives the frames in a group, by track.
 func (c *channel) tracks() map[string]int {
@@ -54,6 +69,7 @@ type source struct {
 	cancel  context.CancelFunc
 	encoder sync.WaitGroup
 	hangUp  func(clean bool)
+	redial  func() // breaks a stock source's connection; guarded by the world's lock
 
 	stalled  map[string]bool // by track; "" is all
 	lag      Time
@@ -66,7 +82,7 @@ func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
 	ctx, cancel := context.WithCancel(w.ctx)
 	life.Channel, life.Span, life.Sent = ch.name, Span{w.now(), Forever}, map[string][]Sent{}
 	s := &source{w: w, ch: ch, life: life, first: first, cancel: cancel,
-		stalled: map[string]bool{}, skipTo: life.From, stopAt: Forever, steadily: life.From}
+		stalled: map[string]bool{}, skipTo: life.From - life.Resends, stopAt: Forever, steadily: life.From}
 	w.locked(func() { s.id, w.rec.Lives = len(w.rec.Lives), append(w.rec.Lives, life) })
 	cost := uint32(0)
 	if life.Name != "main" {
@@ -121,8 +137,12 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 	for slot := 0; ctx.Err() == nil; slot++ {
 		begins := s.ch.phase + Time(slot*frames)*frameGap
 		sent := Sent{Slot: slot, Due: begins + max(0, s.ch.skew)}
-		for i := range frames {
-			due := begins + skew + Time(i)*frameGap
+		count, gap, batch := frames, frameGap, 1
+		if track == "video" && s.ch.shape != nil {
+			count, gap, batch = s.ch.shape(slot)
+		}
+		for i := range count {
+			due := begins + skew + Time(i-i%batch+batch-1)*gap
 			if !s.await(ctx, track, begins+skew, due) {
 				out.Abort()
 				break
@@ -138,12 +158,12 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 				sent.Seq, sent.From, size = first+uint64(slot), now, 200*frames
 				_ = out.Begin(sent.Seq)
 			}
-			stamp := Time(sent.Seq)*Time(frames)*frameGap + Time(i)*frameGap
-			if s.ch.sendStamp {
-				stamp = now - s.life.From
+			stamp := Time(sent.Seq)*Time(frames)*frameGap + Time(i)*gap
+			if s.ch.stamp != nil {
+				stamp = s.ch.stamp(moment{stamp, Time(i) * gap, now - s.life.From, slot*frames + i})
 			}
-			_ = out.Write(stamp.Microseconds(), label{s.id, slot, i, frames}.payload(track, size))
-			if i == frames-1 {
+			_ = out.Write(stamp.Microseconds(), label{s.id, slot, i, count}.payload(track, size))
+			if i == count-1 {
 				s.w.locked(func() {
 					sent.To, sent.Steadily = now, s.steadily
 					s.life.Sent[track] = append(s.life.Sent[track], sent)
@@ -192,6 +212,15 @@ func (s *source) jump()       { s.disturb(func() { clear(s.stalled); s.lag, s.sk
 // lag stalls a source for d, after which it keeps pace that much later.
 func lag(d Time) func(*source) {
 	return func(s *source) { s.w.locked(func() { s.lag, s.steadily = s.lag+d, s.w.now()+d }) }
+}
+
+// reconnect breaks a stock source's connection, while its encoder goes on.
+func (s *source) reconnect() {
+	var redial func()
+	s.disturb(func() { redial = s.redial })
+	if redial != nil {
+		redial()
+	}
 }
 
 func (s *source) kill() {

@@ -131,6 +131,7 @@ func (s *source) publishStock(cost uint32) func(string) outlet {
 	url := fmt.Sprintf("%s?source=%s&cost=%d", s.url(), s.life.Name, cost)
 	s.w.tasks.Go(func() {
 		dialStock(ctx, url, s.ch.legacy, func(session transport.Session, v lite.Version) {
+			s.w.locked(func() { s.redial = func() { session.Close(0, "") } })
 			session.Accept(func(r transport.RecvStream) { _, _ = io.Copy(io.Discard, r) }, func(stream transport.Stream) {
 				s.answer(session, v, stream, shelves, leaving)
 			})

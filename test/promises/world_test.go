@@ -286,12 +286,23 @@ func (w *world) starve(relay string, until Time) { w.ration(relay, sec/50, sec/5
 func (w *world) ration(relay string, part, cycle, until Time) {
 	w.down(false, relay)
 	w.rec.Faults[len(w.rec.Faults)-1].Lasts = until - w.now()
-	for r := w.mesh.Relay(relay); w.now() < until; sleep(w.ctx, part) {
+	w.throttle(relay, part, cycle, until)
+	w.up("up", relay)
+}
+
+// hobble lets a relay run a quarter of the time from now on. It still owes every promise.
+func (w *world) hobble(relay string) {
+	w.fault(false, "hobble", relay)
+	w.rec.Faults[len(w.rec.Faults)-1].Lasts = Forever
+	w.tasks.Go(func() { w.throttle(relay, sec/25, 4*sec/25, Forever) })
+}
+
+func (w *world) throttle(relay string, part, cycle, until Time) {
+	for r := w.mesh.Relay(relay); w.now() < until && w.ctx.Err() == nil; sleep(w.ctx, part) {
 		r.Pause()
 		sleep(w.ctx, cycle-part)
 		r.Resume()
 	}
-	w.up("up", relay)
 }
 
 // cut freezes a link "a-b" from a to b, from b to a, or both.
