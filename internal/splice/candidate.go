@@ -144,12 +144,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		}
 		if c.live() && !s.isState {
 			c.clock = s.edge.update(now, c.source, r)
-			switch news := c.noteDone(now) && r.Steady; {
-			case news && r.Whole:
-				c.learnTransit(now)
+			if c.noteDone(now) && r.Steady {
+				c.learnDelay(now)
 				s.verdict.hear(now, c)
-			case news: // a group's start, which also tells how late the route is now
-				c.lateBy = max(now.Sub(r.Born)-r.Gap-s.frameTime()-c.transit-s.pauses.heldUp(now), 0)
 			}
 		}
 	}

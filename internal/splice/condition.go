@@ -17,8 +17,6 @@ const (
 	cutOffAfter = 200 * time.Millisecond
 	// slowAnswer is how long a new route may take to answer while all its links are heard.
 	slowAnswer = 600 * time.Millisecond
-	// restartSeen is how far into a new count its first report may be, with a group for each frame.
-	restartSeen = 2 * time.Second
 	// A track with long groups is unavailable this long after one was due.
 	afterDue = 4 * time.Second
 	// lastChance is the further wait for a group that is on its way. It ends before
@@ -222,47 +220,4 @@ func (s *Splicer) whyUnavailable() string {
 	default:
 		return "no source of this channel can be reached"
 	}
-}
-
-// countIsGone reports whether no source is left that could go on with the numbers delivered:
-// none is lost or has just left, and each has been seen to take up others. Nothing is then gained by waiting.
-func (s *Splicer) countIsGone(now time.Time) bool {
-	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return (c.role != detour || c.live()) && (c.aligned() || !s.progressing(now, c) || !s.passed(now, c.clock.appeared.Add(endedAfter)))
-	}) && len(s.host.Absent(s.path, now.Add(-unavailableAfter))) == 0
-}
-
-// countsAfresh reports whether the only sources that work have numbers that can
-// never follow those delivered.
-func (s *Splicer) countsAfresh(now time.Time) bool {
-	o, found := &s.output, false
-	for _, c := range s.candidates {
-		if !o.started || !s.progressing(now, c) {
-			continue
-		}
-		// A source that trails another is late, not renumbered, unless it has only
-		// just started from nothing.
-		k := c.clock
-		restarted := (k.first <= 1 || periods(0, k.first, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
-		// A first report looks punctual even if a backlog is about to follow it.
-		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
-		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {
-			return false
-		}
-	}
-	return found
-}
-
-// renumber starts the track again with a new count.
-func (s *Splicer) renumber(now time.Time) {
-	c := s.bestProgressing(now, s.candidates)
-	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.last.seq, c.clock.seq))
-	s.output = output{info: s.output.info}
-	s.edge.clocks = slices.DeleteFunc(s.edge.clocks, func(k *clock) bool { return now.Sub(k.progress) > s.edge.period+workingSlack })
-	for _, k := range s.edge.clocks {
-		k.misaligned = false
-	}
-	s.active, s.switchFrom, s.condition.since, s.channel.renumbers, s.edge.since = c, nil, now, now, now
-	s.setCondition(now, port.Flowing, "")
-	s.host.Wake(s)
 }

@@ -70,6 +70,11 @@ func TestASourceThatHiccupsIsLeftOnlyOnce(t *testing.T) {
 	run(t, hiccups(6)+"expect edge main spare main")
 }
 
+func TestAFalseAlarmIsSeenByAnotherPath(t *testing.T) {
+	// The path that was left drops out of the plan before its source is on time again.
+	run(t, fmt.Sprint(hiccups(3), lastFrame(8)+300*ms, " crash left for 5s\nexpect edge main spare main"))
+}
+
 func TestARealFailureIsStillMetAfterAFalseAlarm(t *testing.T) {
 	r := run(t, fmt.Sprint(hiccups(1), lastFrame(30)-20*ms, " stall main for 5s\nexpect edge main spare main spare main"))
 	if r.Lateness > 600*ms {

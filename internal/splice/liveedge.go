@@ -14,12 +14,6 @@ const (
 	// last progress. It matches the time for which a late source must keep pace
 	// before its ingress calls it live.
 	witnessFor = 20 * time.Second
-	// A source is misaligned if its numbers are this far from those delivered so
-	// far, or, before the first delivery, from the best working source's.
-	farFromHistory = 75 * time.Second
-	farAtStart     = 5 * time.Minute
-	// Fewer groups than this are never far, however long each may be.
-	nearGroups = 30
 	// longGroup is more than a frame of sound lasts.
 	longGroup = 250 * time.Millisecond
 	// Until a track has shown its period, it is taken to have the usual one, and no less than the least.
@@ -68,6 +62,8 @@ type liveEdge struct {
 	unstamped bool      // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life // of the last group delivered
 	playing   bool      // viewers have not just joined, or come back
+	// agreed is the leeway of each restarted count that has been in step with another source's.
+	agreed map[sourceID]time.Duration
 
 	since, latest time.Time // the run of progress that has been watched without a break
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
@@ -186,7 +182,7 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 			seq++
 		}
 		return e.project(k.mark, seq), true
-	case seq > k.seq && k.whole && k.seq <= k.first+1 && !e.playing && e.supplier != 0:
+	case seq > k.seq && k.seq <= k.first+2 && !e.playing && e.supplier != 0:
 		// An outage came before the track could be steady. What follows it may be a backlog.
 		return k.born.Add(periods(k.seq, seq, max(k.period, guessedPeriod))), true
 	}
@@ -238,92 +234,6 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 // likelyPeriod is the period, or a guess until the first group ends.
 func (e *liveEdge) likelyPeriod() time.Duration { return cmp.Or(e.period, guessedPeriod) }
 
-// offset is how far k's numbers are ahead of those that m stands for.
-func (e *liveEdge) offset(k *clock, m mark) time.Duration {
-	if k.seq+nearGroups > m.seq && m.seq+nearGroups > k.seq {
-		return 0
-	}
-	d := float64(int64(k.seq-m.seq))*float64(e.likelyPeriod()) - float64(k.born.Sub(m.born))
-	if away := k.born.Sub(m.born) - unavailableAfter; e.period == 0 && away > 0 && d > 0 {
-		d = max(d-float64(away/leastPeriod)*float64(guessedPeriod), 0) // the guess may be far too long
-	}
-	return time.Duration(max(min(d, float64(forever)), -float64(forever)))
-}
-
-// align forgets old witnesses, and decides whose numbers count.
-func (s *Splicer) align(now time.Time) {
-	e := &s.edge
-	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
-	if s.output.started {
-		s.compareCounts(s.output.last, s.output.count, farFromHistory)
-	} else if best := s.firstCount(now); best != nil {
-		far := farAtStart
-		if slices.ContainsFunc(s.candidates, (*candidate).stray) {
-			far = farFromHistory // others have one
-		}
-		s.compareCounts(best.clock.mark, best.clock, far)
-	}
-}
-
-// firstCount returns the route whose numbers a track goes by until it has delivered a group.
-func (s *Splicer) firstCount(now time.Time) *candidate {
-	trusted := s.leastAstray(now)
-	best := s.bestProgressing(now, trusted)
-	if best == nil || best.report.Whole && s.fresh(now, best.report.Born) {
-		return best
-	}
-	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
-	for _, c := range trusted {
-		if c != best && c.report.Whole && s.progressing(now, c) && (best.report.Whole || best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
-			return c
-		}
-	}
-	return best
-}
-
-// leastAstray returns the routes that a track with no history may take its count from. It passes
-// over a source that an edge has seen to leave the channel's count, and then one that has only
-// just started again from nothing, as long as some other keeps up.
-func (s *Splicer) leastAstray(now time.Time) []*candidate {
-	restarted := func(c *candidate) bool {
-		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
-	}
-	keepsUp := func(c *candidate) bool {
-		inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
-		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
-	}
-	trusted := s.candidates
-	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted} {
-		if rest := slices.DeleteFunc(slices.Clone(trusted), astray); slices.ContainsFunc(rest, keepsUp) {
-			trusted = rest
-		}
-	}
-	return trusted
-}
-
-func (c *candidate) stray() bool { return c.live() && c.report.Stray }
-
-// compareCounts marks the counts that are far from a reference, or are known to differ from its own, as misaligned.
-func (s *Splicer) compareCounts(reference mark, own *clock, far time.Duration) {
-	e := &s.edge
-	compare := func(k *clock) {
-		offset := e.offset(k, reference)
-		k.misaligned = offset > far || offset < -far && k.seq < reference.seq || e.countsApart(k, own) || e.countsApart(own, k)
-		if !e.steady && k.life == e.supplier {
-			k.misaligned = false // its own groups come as they please
-		}
-	}
-	for _, k := range e.clocks {
-		compare(k)
-	}
-	// A count that no longer tells the time still decides whether its route's groups can be used.
-	for _, c := range s.candidates {
-		if c.clock != nil && !slices.Contains(e.clocks, c.clock) {
-			compare(c.clock)
-		}
-	}
-}
-
 // expired reports whether k is too old to tell the time. Its source may have stopped up to a
 // group after its last progress, so a lead that is only skew counts for that much longer.
 // A greater lead does not, as a source that is late for good would wait the longer.
@@ -336,13 +246,6 @@ func (s *Splicer) expired(now time.Time, k *clock) bool {
 		at, _ := s.edge.bornBy(k, c.clock.seq)
 		return c.clock.born.Sub(at).Abs() > maxSkew+lagStep
 	}))
-}
-
-// countsApart reports whether k trails other by more than it can be late. The two counts then
-// differ, however alike. Without that proof k is taken to be late: freshness wins.
-func (e *liveEdge) countsApart(k, other *clock) bool {
-	at, known := e.bornBy(other, k.seq)
-	return known && k.leeway > 0 && k.born.Sub(at) > k.leeway+maxSkew+lagStep
 }
 
 // bestProgressing returns the best-ranked route whose source is getting on,

@@ -49,15 +49,19 @@ func (c *candidate) tolerated() time.Duration {
 // longSilent reports whether the route has been silent for too long, wherever in its group it is.
 func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c.tolerated()+patience }
 
-// learnTransit takes the report of a finished group, which has just arrived. What is
+// learnDelay takes a report that has just arrived, of a group's end or of the next one's start. What is
 // usual is slow to rise, so that a route that slows down can't teach us to wait for
 // it, and falls by halves, since the group may have been a short one.
-func (c *candidate) learnTransit(now time.Time) {
-	r := &c.report
+func (c *candidate) learnDelay(now time.Time) {
+	r, frame, heldUp := &c.report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
+	if !r.Whole {
+		c.lateBy = max(now.Sub(r.Born)-r.Gap-frame-c.transit-heldUp, 0)
+		return
+	}
 	took := now.Sub(r.Born) - r.Period
-	took = max(took, -c.splicer.frameTime())
+	took = max(took, -frame)
 	c.transit = min(max(took, (took+c.transit)/2), c.transit+r.Period/50, unknownSkew)
-	c.lateBy = max(took-c.transit-c.splicer.pauses.heldUp(now), 0)
+	c.lateBy = max(took-c.transit-heldUp, 0)
 	if c.usualGap += r.Period / 200; r.Gap > 0 {
 		c.usualGap = min(c.usualGap, r.Gap)
 	}

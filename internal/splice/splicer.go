@@ -10,7 +10,8 @@
 //
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
-//	liveedge.go   how old a group is; whose numbers count
+//	liveedge.go   how old a group is
+//	count.go      whose numbers count, and when they start again
 //	unsighted.go  whether a source that was never seen may be earlier
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
@@ -225,12 +226,8 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.stream(now)
 }
 
-const (
-	// settleLimit bounds the wait for the sources' first reports.
-	settleLimit = 300 * time.Millisecond
-	// strayLimit bounds the wait for the channel's own count, while only a stray one is known.
-	strayLimit = 1500 * time.Millisecond
-)
+// settleLimit bounds the wait for the sources' first reports.
+const settleLimit = 300 * time.Millisecond
 
 // settled holds back the first group until every source has reported: the best
 // route's may be far behind without its ingress knowing.
@@ -242,19 +239,6 @@ func (s *Splicer) settled(now time.Time) bool {
 		s.lookAgain(now)
 	}
 	return s.settledAtStart
-}
-
-// awaitsCount reports whether every source that has answered is known to be astray. A relay
-// that has just started may not have the route to another yet.
-func (s *Splicer) awaitsCount(now time.Time) bool {
-	astray := false
-	for _, c := range s.candidates {
-		if c.live() && !c.report.Stray {
-			return false
-		}
-		astray = astray || c.live()
-	}
-	return astray && now.Sub(s.created) < strayLimit
 }
 
 // endSegment notes the route that viewers are leaving. Those that follow it and supply nothing don't count.

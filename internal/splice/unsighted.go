@@ -13,7 +13,7 @@ const joinTime = 2 * time.Second
 // sets the live edge for witnessFor.
 func (s *Splicer) leadUnknown(now time.Time) bool {
 	e := &s.edge
-	if now.Sub(e.since) > witnessFor {
+	if now.Sub(e.since) > witnessFor+2*e.likelyPeriod() { // it may have stopped in the two groups that it needs to show it
 		return false
 	}
 	for _, k := range e.clocks {

@@ -32,7 +32,7 @@ const (
 // verdict follows the source that was last dropped, to learn whether that was needed.
 type verdict struct {
 	changed   time.Time // when it was dropped
-	accused   *candidate
+	accused   sourceID  // zero if its case is closed
 	awaited   media.Seq // the group that it is to finish next
 	dropped   media.Seq // the group that it lost
 	waryUntil time.Time
@@ -43,19 +43,19 @@ type verdict struct {
 func (v *verdict) open(now time.Time, c *candidate, seq media.Seq, cause string) {
 	*v = verdict{changed: now}
 	if mayPass(cause) {
-		v.accused, v.awaited, v.dropped = c, seq, seq
+		v.accused, v.awaited, v.dropped = c.source, seq, seq
 	}
 }
 
-// hear takes the news that c has finished a group. The alarm was false if the
+// hear takes the news that c has finished a group, by whichever path is first. The alarm was false if the
 // accused kept within the long grace until it was on time again.
 func (v *verdict) hear(now time.Time, c *candidate) {
 	switch {
-	case c != v.accused || c.done < v.awaited:
+	case c.source != v.accused || c.done < v.awaited:
 	case c.lateBy > longGrace || c.done > v.awaited && c.report.Period > lateAllowance:
-		v.accused = nil
+		v.accused = sourceID{}
 	case c.done > v.dropped && c.lateBy < lateAllowance:
-		v.accused, v.waryUntil = nil, now.Add(waryFor)
+		v.accused, v.waryUntil = sourceID{}, now.Add(waryFor)
 	default:
 		v.awaited = c.done + 1
 	}
