@@ -45,3 +45,12 @@ ffmpeg and the WebCodecs player decoded every frame while hls.js showed one pict
 of 0 for most video samples when audio is interleaved. Decoders go by timestamps, but Media Source Extensions buffered 1 µs of each group. My first
 guess was that timestamps in Unix time were too large for the browser; printing the buffered ranges showed otherwise. `hitless publish` now repairs the
 durations, and the recipes use `-frag_duration 1`.
+
+## A full relay
+
+Admission counts subscriptions, and HLS players hold none, so any number of them could take the cores from those who were watching.
+A relay keeps nothing about a player, but only a new one asks for `index.m3u8`, so that is what a full relay refuses. Refusing segments would
+have hurt those who already play. A request that says it comes through a cache is let in: all of a CDN's new viewers hang on that one answer, and cost nothing.
+
+With 32 clients reloading a playlist on a one-core relay, the index got 503 once the core was two thirds busy, after 6 s, and 200 again a second after they stopped.
+Every playlist was served meanwhile. A crowd that arrives faster than the relay measures its cores, within about 4 s, still gets in.

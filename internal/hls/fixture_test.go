@@ -66,6 +66,7 @@ type listener struct {
 type relay struct {
 	*Handler
 	catalog *catalog.Catalog
+	full    bool
 
 	mu      sync.Mutex
 	history []*media.Group
@@ -74,7 +75,7 @@ type relay struct {
 
 func newRelay() *relay {
 	r := &relay{catalog: testCatalog(), taps: map[key]listener{}}
-	r.Handler = New(r.tap, auth.Dev("test").Authorize)
+	r.Handler = New(r.tap, auth.Dev("test").Authorize, func() bool { return !r.full })
 	return r
 }
 

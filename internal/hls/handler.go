@@ -37,12 +37,13 @@ type Authorize func(path, token string) (auth.Grant, error)
 // there has been none for a while.
 type Handler struct {
 	authorize Authorize
+	admit     func() bool
 	tracks    table
 }
 
-// New returns a handler that gets its groups from tap.
-func New(tap Tap, authorize Authorize) *Handler {
-	return &Handler{authorize: authorize, tracks: table{tap: tap, memory: memory{limit: maxBytes}, entries: map[key]*entry{}}}
+// New returns a handler that gets its groups from tap, and asks admit about each new player.
+func New(tap Tap, authorize Authorize, admit func() bool) *Handler {
+	return &Handler{authorize: authorize, admit: admit, tracks: table{tap: tap, memory: memory{limit: maxBytes}, entries: map[key]*entry{}}}
 }
 
 // file is the answer to a request.
@@ -98,6 +99,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	if !grant.CanWatch(n.channel) {
 		return refusal{http.StatusForbidden, "the token does not allow watching this channel"}
+	}
+	// Only a new player asks for the index. One behind a cache costs this relay nothing.
+	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached && !h.admit() {
+		return refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}
 	}
 
 	ctx, cancel := context.WithTimeout(r.Context(), patience)

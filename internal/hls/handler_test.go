@@ -58,6 +58,17 @@ video.105.m4s
 	})
 }
 
+func TestAFullRelayRefusesOnlyNewPlayers(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.full = true
+		expect(t, r.get("index.m3u8"), http.StatusServiceUnavailable, "Retry-After", "1", "Cache-Control", "no-store")
+		expect(t, r.get("index.m3u8", "Via", "1.1 cache"), http.StatusOK)
+		expect(t, r.get("index.m3u8", "CDN-Loop", "cache"), http.StatusOK)
+		expect(t, r.get("video.list.m3u8"), http.StatusOK)
+		expect(t, r.get("video.102.m4s"), http.StatusOK)
+	})
+}
+
 func TestAudioOnlyChannel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRelay()

@@ -72,7 +72,8 @@ func Start(cfg Config) (*Relay, error) {
 	meshTLS.NextProtos = []string{transport.MeshALPN}
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{
-		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve, Handler: hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest),
+		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
+		Handler: hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer),
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
 	})
 	if err != nil {

@@ -43,6 +43,16 @@ func (h *Hub) Busy(mover bool) bool {
 	return 1-h.admission.headroom() >= allowedShare(mover) || h.strained(mover)
 }
 
+// AdmitPlayer reports whether there is room for a new HLS player. Those hold no
+// subscription, so a crowd of them alone shows only in the use of the cores.
+func (h *Hub) AdmitPlayer() bool {
+	full := h.Busy(false) || h.coreUse() > 2*maxCoreUse
+	if full {
+		h.CountRefusal()
+	}
+	return !full
+}
+
 // CountRefusal counts a client that was refused before it could subscribe.
 func (h *Hub) CountRefusal() { h.refused.Add(1) }
 
