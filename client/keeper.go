@@ -184,7 +184,7 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 	if relay == "" {
 		return again
 	}
-	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, events: k.events}
+	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
 	u.ctx, u.close = context.WithCancel(k.p.running)
 	k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger)
 	k.workers.Go(u.run)

@@ -15,6 +15,8 @@ const (
 	resendRecent = 1500 * time.Millisecond
 	// trackWait covers a relay that asks for a track just before it is added.
 	trackWait = time.Second
+	// A relay asks for a track's info as it subscribes. Another server may never do so.
+	infoWait = 500 * time.Millisecond
 )
 
 // serve answers a stream that the relay opened.
@@ -104,7 +106,31 @@ func (u *uplink) describe(stream transport.Stream, r *lite.Reader) error {
 	}
 	defer stream.Stop(cancelled)
 	info := media.Info{Priority: t.cfg.Priority, Ordered: true, Timescale: t.cfg.Timescale}
-	return send(stream, lite.TrackInfo{Info: info, MaxLatency: keepFor}.Append(nil), true)
+	err = send(stream, lite.TrackInfo{Info: info, MaxLatency: keepFor}.Append(nil), true)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.described[t] = true
+	u.changed.signal()
+	return err
+}
+
+// awaitDescribed holds a new subscription's groups back until the track's info has gone. A relay
+// reads none before that, so a backlog that filled the session's window would keep it out for good.
+func (u *uplink) awaitDescribed(t *Track) {
+	for timeout := time.After(infoWait); ; {
+		u.mu.Lock()
+		described, changed := u.described[t], u.changed.wait()
+		delete(u.described, t)
+		u.mu.Unlock()
+		if described {
+			return
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 // supply sends a track's groups, one after another, until either end stops.
@@ -138,6 +164,7 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 	if start, ok := request.Start.Seq(); ok && !t.cfg.State {
 		next = max(t.first(resendRecent), uint64(start))
 	}
+	u.awaitDescribed(t)
 	var end uint64 // above the last group that was finished
 	for started := false; ctx.Err() == nil; {
 		closing := isClosed(u.p.closing) // first, so that no group can follow the look

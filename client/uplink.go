@@ -37,11 +37,12 @@ type uplink struct {
 	close   context.CancelFunc
 	sess    *session
 
-	mu       sync.Mutex
-	withdraw func() error // announces the end; nil until the channel is announced
-	supplies int          // subscriptions being served
-	answered uint64       // above the last probe that was answered
-	changed  broadcast
+	mu        sync.Mutex
+	withdraw  func() error    // announces the end; nil until the channel is announced
+	supplies  int             // subscriptions being served
+	answered  uint64          // above the last probe that was answered
+	described map[*Track]bool // its info has been sent since it was last subscribed to
+	changed   broadcast
 
 	// These belong to the keeper.
 	state uplinkState

@@ -141,3 +141,6 @@ Only an early death breaks the promise: after a late one, the next group is with
 A relay dates a group by its arrival, so a publisher must not hand a new subscription a group that has been lying in its buffer: a stalled
 encoder's last group would pass as fresh. It sends only the group in progress, and after a move also one that ended in the last 1.5 s, which
 may have gone into a dead connection. Its liveness probes queue behind its own media, so it waits about 0.8 s where a viewer waits 0.2.
+
+A relay reads no group before it has the track's info. If the groups that are sent again filled the session's window first, the info could never follow, and the publisher
+lost two groups before it gave that connection up. A test with small windows showed it in 2 runs of 116; a real relay's 8 MB would take two groups of 4 MB. Groups now wait for the info.
