@@ -47,6 +47,7 @@ source from its last delivery before the fault, which cannot depend on who suffe
 | The crash of one edge touched 125,000 of 150,000 viewers, which diluted the p99 and loosened their target | After any earlier detour, every relay counted as on the path. | Not one whose neighbours are all linked to each other. |
 | The viewer's own relay survives seven faults well | Viewers had moved away at the first and stayed. | The scenario alternates between the edges. |
 | A needless switch of video while the audio of its source was still stalled | The judge looked only at the latest fault. | Any lasting fault counts, but it must be one of the source that was left. |
+| A false `unavailable`, when a renumbered source that viewers had taken up went back to its old count | The signal was `renumbered`, and right: no source had the viewers' count. | A source that counts differently can serve only a viewer who has subscribed anew. |
 | Every relay's count of skips rose | The median was over the relays whose count was not 0. | The others count as 0. |
 | Skips on a line of 1.3 times the bitrate | The line's buffer was shrunk after connecting, under loopback's 64 KB segments, and TCP stalled for 200 ms at a time. | Both are set before connecting. |
 

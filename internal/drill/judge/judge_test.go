@@ -100,6 +100,13 @@ func (r *run) drop(from, to int) {
 	})
 }
 
+// countApart gives the groups up to last numbers that no source has afterwards.
+func (r *run) countApart(last int) {
+	for group := 1; group <= last; group++ {
+		r.Events[r.index(group)].Seq -= 500_000
+	}
+}
+
 func (r *run) verdict() *judge.Report {
 	slices.SortStableFunc(r.Events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
 	sum := &record.Record{Counts: record.Counts{Sources: 2}}
@@ -179,6 +186,8 @@ func TestPlantedBreachesAreCaught(t *testing.T) {
 		{"unavailable once a healed path counts", "  - {do: pause, relays: [in-a, in-b], at: 20s, for: 6500ms}\n", func(r *run) {
 			r.add(record.Unavailable, 30200*ms)
 		}, "P4"},
+		{"a signal when only another count is left", killA, func(r *run) { r.countApart(9); r.add(record.Unavailable, 21*time.Second); r.add(record.Restarted, 21100*ms) }, ""},
+		{"a second, after subscribing anew", killA, func(r *run) { r.countApart(9); r.add(record.Restarted, 21*time.Second); r.add(record.Unavailable, 21100*ms) }, "P4"},
 		{"a slowed viewer is left in silence", "  - {do: slow, viewers: all, rate: 10kbit, at: 20s}\n", func(r *run) { r.drop(10, 30) }, "P4"},
 		{"a paused viewer hears nothing", "  - {do: pause, viewers: all, at: 20s}\n", func(r *run) { r.drop(10, 30) }, ""},
 		{"playback never returns", killBoth, func(r *run) { r.add(record.Unavailable, 26*time.Second); r.drop(10, 30) }, "P4"},

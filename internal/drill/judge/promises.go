@@ -177,10 +177,26 @@ func (t *trial) checkSignal(e record.Event) {
 	possible := !waiting && t.keepsUp() && t.Channel.Group < t.Viewer.Audience.Budget && !t.hindered(e.At-signalTime, e.At)
 	// A source that returns in the middle of a group needs two to finish one. A path needs no such time.
 	if possible && slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
-		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.reaches(s, e.At-inFlight, e.At)
+		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.reaches(s, e.At-inFlight, e.At) && t.continues(s, e.At)
 	}) {
 		t.breach(4, e.At, t.ranLate(e.At-signalTime, e.At), "unavailable was signalled for a channel that could be served")
 	}
+}
+
+// continues reports whether a source counts as the viewer's subscription does at a time. One
+// that counts differently can be played only after a signal to subscribe anew.
+func (t *trial) continues(s *plan.Source, at time.Duration) bool {
+	for _, e := range slices.Backward(t.Events) {
+		switch {
+		case e.At >= at:
+		case e.Kind == record.Restarted:
+			return true
+		case e.Kind == record.Delivered:
+			group, _ := t.Channel.GroupAt(at)
+			return s.Seq(group)-e.Seq == uint64(group-int(e.Group))
+		}
+	}
+	return true
 }
 
 // checkSwitches checks that failback doesn't oscillate (P5): one change in the
