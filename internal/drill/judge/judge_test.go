@@ -186,8 +186,16 @@ func TestPlantedBreachesAreCaught(t *testing.T) {
 		{"unavailable once a healed path counts", "  - {do: pause, relays: [in-a, in-b], at: 20s, for: 6500ms}\n", func(r *run) {
 			r.add(record.Unavailable, 30200*ms)
 		}, "P4"},
-		{"a signal when only another count is left", killA, func(r *run) { r.countApart(9); r.add(record.Unavailable, 21*time.Second); r.add(record.Restarted, 21100*ms) }, ""},
-		{"a second, after subscribing anew", killA, func(r *run) { r.countApart(9); r.add(record.Restarted, 21*time.Second); r.add(record.Unavailable, 21100*ms) }, "P4"},
+		{"a signal when only another count is left", killA, func(r *run) {
+			r.countApart(9)
+			r.add(record.Unavailable, 21*time.Second)
+			r.add(record.Restarted, 21100*ms)
+		}, ""},
+		{"a second, after subscribing anew", killA, func(r *run) {
+			r.countApart(9)
+			r.add(record.Restarted, 21*time.Second)
+			r.add(record.Unavailable, 21100*ms)
+		}, "P4"},
 		{"a slowed viewer is left in silence", "  - {do: slow, viewers: all, rate: 10kbit, at: 20s}\n", func(r *run) { r.drop(10, 30) }, "P4"},
 		{"a paused viewer hears nothing", "  - {do: pause, viewers: all, at: 20s}\n", func(r *run) { r.drop(10, 30) }, ""},
 		{"playback never returns", killBoth, func(r *run) { r.add(record.Unavailable, 26*time.Second); r.drop(10, 30) }, "P4"},
