@@ -124,7 +124,7 @@ func (v *viewer) survey(counts func(*source) bool) {
 	resting := v.track == catalog && v.last != nil || v.siblingFlows() && slices.ContainsFunc(v.sources, func(s *source) bool {
 		return now-s.tracks[v.track].mutedAt <= v.period // it resumes at a group's start
 	})
-	if v.condition > port.CutOff || !v.relay.Working() || resting {
+	if v.condition > port.CutOff || !v.relay.Working() && !v.relay.serves() || resting {
 		v.heardAt = now
 	} else if now-v.heardAt > signalWithin {
 		v.failf("P4 silence", "neither a group nor a signal since %v", v.heardAt)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -118,6 +119,18 @@ func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
 			}
 			t.Logf("worst hit %v", worst.Round(ms))
 		})
+	}
+}
+
+func TestAGroupThatBothSourcesCutShortWaitsForNoOtherPath(t *testing.T) {
+	// A stall of both has sent the edge looking for other paths, which it still watches.
+	script := diamond(0, 0) + "10.2s stall main for 1.5s\n10.2s stall spare for 1.5s\n13.5s truncate main finish\n13.5s truncate spare finish"
+	var trace strings.Builder
+	if r, err := Run(script, &trace); err != nil || r.Breach != nil {
+		t.Fatal(err, r.Breach)
+	}
+	if line := regexp.MustCompile(`\S+ edge video: group 100006`).FindString(trace.String()); !strings.HasPrefix(line, "13.") {
+		t.Errorf("the group ended at 13.5 s: %q", line)
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *Splicer) judge(now time.Time) {
 	} else {
 		s.allowRest(now)
 	}
-	starved := s.starved(now)
+	starved := s.starved(s.pauses.read(now))
 	switch {
 	case (starved || k.now == port.Ended || s.countIsGone(now)) && s.countsAfresh(now):
 		s.renumber(now)

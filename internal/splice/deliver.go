@@ -223,7 +223,7 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		// A path that has broken, or is new, says nothing against its source. Nor does
 		// one that may be clogged, until a detour has had time to answer.
 		hidden := c.waiting() || c.cutOff() || c.left(g.Seq) || c.live() && now.Sub(g.Grew) < answerWithin
-		if c.source == from.source || !c.aligned() || !s.progressing(now, c) && !hidden {
+		if s.cutShortAt(c.source, g.Seq) || !c.aligned() || !s.progressing(now, c) && !hidden {
 			return false
 		}
 		theirs := c.hold.Copy(g.Seq)
@@ -232,6 +232,14 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 			return false
 		}
 		return !c.want.Carry || theirs == nil || !theirs.Whole && !theirs.Dead
+	})
+}
+
+// cutShortAt reports whether a source's copy of a group has come, by any path, and is short.
+func (s *Splicer) cutShortAt(source sourceID, seq media.Seq) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		g := c.hold.Copy(seq)
+		return c.source == source && c.want.Carry && g != nil && s.short(c, g)
 	})
 }
 

@@ -99,10 +99,6 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
 		k.own = cadence{r.Period, r.Steady}
 		k.cadence = k.own
-		// Until a source keeps the cadence, how late it is is an estimate, which must not make others look late too.
-		if floor := k.progress.Add(-cmp.Or(min(r.Period, e.period), e.period) - maxSkew); e.steady && !e.keptBy(k) && k.born.Before(floor) {
-			k.born = floor
-		}
 	}
 	return k
 }
@@ -173,7 +169,12 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 		// By its own period: a small error in another's would grow with each group since k stopped.
 		return k.born.Add(periods(k.seq, seq, k.period)), true
 	case e.steady:
-		return e.project(k.mark, seq), true
+		// How late such a source is is an estimate, which must not make others look late too.
+		m := k.mark
+		if floor := k.progress.Add(-cmp.Or(min(k.own.period, e.period), e.period) - maxSkew); m.born.Before(floor) {
+			m.born = floor
+		}
+		return e.project(m, seq), true
 	case max(k.period, e.period) < longGroup:
 	case seq < k.seq && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.
@@ -214,7 +215,7 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 	}
 	lag := time.Duration(0)
 	for _, other := range e.clocks {
-		if other.source != k.source && !other.misaligned && !e.countsApart(k, other) && other.steady && now.Sub(other.progress) < e.period+workingSlack {
+		if other.source != k.source && !other.misaligned && !e.countsApart(k, other) && e.keptBy(other) && now.Sub(other.progress) < e.period+workingSlack {
 			at := other.born.Add(max(periods(other.seq, k.seq, other.period), periods(other.seq, k.seq, k.period)))
 			lag = max(lag, k.born.Sub(at), wire.NoLag)
 		}

@@ -29,25 +29,32 @@ func (p *pauses) heldUp(now time.Time) time.Duration {
 // blame anybody; readUntil allows for the rest.
 func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 	k, p := &s.condition, &s.pauses
-	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
 	if now.Sub(p.latest)-asleep <= starvedFor {
 		p.previous, p.latest, p.length = p.latest, now, asleep
 		return
 	}
+	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
 	*p = pauses{first: now, latest: now, length: asleep}
 	for _, c := range s.candidates {
 		c.heard, c.excused, c.trying = now, now, now
 	}
 }
 
-// readUntil returns the time up to which c has been read. What came during the latest
-// pause may still be in the sockets, until a burst of frames has come and gone.
-func (s *Splicer) readUntil(now time.Time, c *candidate) time.Time {
-	p := &s.pauses
-	if p.previous.IsZero() || now.Sub(p.latest) > answerWithin || !c.heard.Before(p.latest) && now.Sub(c.heard) > burstGap {
+// read returns the time up to which the links have been read. What came during the
+// latest pause may still be in the sockets.
+func (p *pauses) read(now time.Time) time.Time {
+	if p.previous.IsZero() || now.Sub(p.latest) > answerWithin {
 		return now
 	}
 	return p.previous
+}
+
+// readUntil is the same for one route, which is up to date once a burst of its frames has come and gone.
+func (s *Splicer) readUntil(now time.Time, c *candidate) time.Time {
+	if !c.heard.Before(s.pauses.latest) && now.Sub(c.heard) > burstGap {
+		return now
+	}
+	return s.pauses.read(now)
 }
 
 // fallsBehind reports whether the next group is long overdue at a relay that keeps being
