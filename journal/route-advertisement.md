@@ -74,3 +74,15 @@ can't steer a standby. **We chose two parts.**
   for the longest step. Our first measurement missed the problem, as it sampled only gateways.
 - **A loss spares the other plans.** A shortest path that doesn't use a lost link is still the shortest, and still wins
   its ties, so only broken plans are redone. The property test compares each kept plan with a fresh one.
+
+## Rosters
+
+Records have no tombstones, so a relay that started after a source was lost never heard of it, and could tell viewers `ended` when the other source finished. Tombstones would
+have to be kept by an ingress that may be the very thing that was lost. So a link opens with the names of each channel that has lost a source. They add no route, so a wrong one can
+only turn `ended` into `unavailable`. They are a message of their own, which a peer of version 1 is not sent.
+
+The first form had a fault: a relay that learnt of a loss started its minute afresh and passed it on, so restarts or a flapping link kept it in the mesh for good. A roster now says how long
+the channel has had no source, and each hop adds 100 ms.
+
+Version 2 was checked against the first release with real processes: six relays with that release's credentials, rolled forwards and back twice, under 8 sources and 32 viewers of both
+builds (the viewers on all four transports). No group was skipped, and the longest gap between 2 s groups was 2.03 s.

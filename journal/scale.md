@@ -41,7 +41,7 @@ the time for 2 s. One run each:
 | Ticks take at most a quarter of the time | 0 | 7,010 | 365 ms | 45% |
 | And each link sorts its own messages, outside the lock | 0 | 637 | 196 ms | 32% |
 
-Sharding the engine by channel would lift the limit altogether, and was not built.
+[engine.md](engine.md) has what was taken from under the lock after that.
 
 ## Wrong guesses
 
@@ -56,7 +56,7 @@ Sharding the engine by channel would lift the limit altogether, and was not buil
 - **The burst is most of the hit at full size.** The hottest channel's 10,000 viewers on a relay are paced over 500 ms, and a failover that shifts the
   burst shifts them all. A faster network, or a declared `egress`, should take most of that out; neither was tried.
 - **A crowded relay's silence freezes a tenth to a third of its viewers.** It shows only when their group is due, and they then have under a second to move.
-  The library's `Spare` saves the handshake, at twice the connections.
+  A crowded relay now has its viewers keep a [spare connection](moves.md), which saves the handshake. That has not been run on many machines.
 - **A collapse is now harder to start, but one that is deep enough may not end.** Viewers back off when they are refused. When even refusals are lost, each
   dials about once a second, as it must to find a healed network within 3 s.
 - **Gateways should carry fewer viewers than edges.** They refuse newcomers first, but keep no extra room for a dead sibling's feeds.
