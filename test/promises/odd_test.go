@@ -21,6 +21,7 @@ var oddChannels = []channel{
 var oddScenarios = []string{
 	"quiet", "source-crashes", "source-stalls", "source-slows", "both-stall", "last-source-lags", "late-for-good-alone",
 	"reconnects", "relays-pause", "last-source-slows", "connections-break", "returns-and-resends", "standby-resends-and-takes-over",
+	"ends-and-returns", "ingress-restarts-in-a-stall", "standby-starts-late",
 }
 
 func rests(int) (int, Time, int)  { return 12, frameGap, 1 }
