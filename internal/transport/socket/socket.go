@@ -5,7 +5,9 @@ package socket
 
 import (
 	"errors"
+	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -51,6 +53,14 @@ func New(c net.Conn) *Conn {
 	s := &Conn{Conn: c}
 	s.kernel.init(s)
 	return s
+}
+
+// Adopt wraps c if it is a socket. Any other connection would gain nothing.
+func Adopt(c net.Conn) net.Conn {
+	if _, ok := c.(*net.TCPConn); ok {
+		return New(c)
+	}
+	return c
 }
 
 // SyscallConn gives access to the socket. There is none for a connection that
@@ -140,6 +150,10 @@ func (c *Conn) Queued() int {
 func (c *Conn) Flush() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.flush()
+}
+
+func (c *Conn) flush() bool {
 	if c.draining {
 		return false
 	}
@@ -175,6 +189,36 @@ func (c *Conn) Drain(unsent int) error {
 		}
 	}
 	return c.waitUnsent(unsent)
+}
+
+// Send writes p to secure, which writes to c, and returns when the kernel has it all. It is
+// for a Conn that is not corked and has one writer. The records share a system call,
+// and one that need not wait keeps its thread's core.
+func (c *Conn) Send(secure io.Writer, p []byte) error {
+	for part := range slices.Chunk(p, MaxWrite) {
+		c.mu.Lock()
+		c.corked = true
+		c.mu.Unlock()
+		if _, err := secure.Write(part); err != nil {
+			return err
+		}
+		for rest := c.uncork(); len(rest) > 0; rest = c.uncork() {
+			if _, err := c.Conn.Write(rest); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// uncork flushes, and hands over what the kernel would not take. If there is any, c stays
+// corked, so that a record from TLS's reader cannot overtake it.
+func (c *Conn) uncork() (rest []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = !c.flush()
+	rest, c.queued = c.queued, nil
+	return rest
 }
 
 // CloseWrite tells the peer that nothing more will be written.
