@@ -26,6 +26,9 @@ type heap struct {
 	live, inUse, goal, allocated uint64
 	free                         uint64 // and not returned to the system
 	cycles                       uint64 // a count of collections
+	// oddPauses is the collector's pauses less two for each finished collection. So it
+	// is one higher while the collector marks, and it rises for good only now and then.
+	oddPauses int64
 }
 
 func readHeap() heap {
@@ -33,18 +36,25 @@ func readHeap() heap {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/sched/pauses/total/gc:seconds"},
 	}
 	metrics.Read(s)
-	return heap{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64(), s[4].Value.Uint64(), s[5].Value.Uint64()}
+	n := func(i int) uint64 { return s[i].Value.Uint64() }
+	h := heap{live: n(0), inUse: n(1), goal: n(2), allocated: n(3), free: n(4), cycles: n(5), oddPauses: -2 * int64(n(5))}
+	for _, count := range s[6].Value.Float64Histogram().Counts {
+		h.oddPauses += int64(count)
+	}
+	return h
 }
 
-// fillsUp reports whether allocating as much again as since before could set a
+// fillsUp reports whether allocating a little more than since before could set a
 // collection off, and none has been set off yet.
 func (h heap) fillsUp(before heap) bool {
 	share := func(size uint64) float64 {
 		return (float64(size) - float64(h.live)) / (float64(h.goal) - float64(h.live))
 	}
-	return share(h.inUse) < latestTrigger && share(h.inUse+h.allocated-before.allocated) > earliestTrigger
+	next := (h.allocated - before.allocated) * 6 / 5
+	return share(h.inUse) < latestTrigger && share(h.inUse+next) > earliestTrigger
 }
 
 // Collector moves the runtime's collections out of a relay's bursts. A burst
@@ -93,9 +103,12 @@ const (
 
 func (c *Collector) choose(now heap, spent time.Duration) chore {
 	due := c.last.allocated > 0 && now.fillsUp(c.last)
+	marking := now.oddPauses > c.last.oddPauses
 	c.last = now
 	cheap := spent-c.spent > thrift*c.cost && now.goal < math.MaxInt64/4 // or collection is off
 	switch {
+	case marking: // another collection would wait for this one, and find nothing
+		return leave
 	// The heap has only grown since that collection, so what is still free was not needed.
 	// The runtime would keep it, since it is within the goal.
 	case cheap && now.cycles == c.cycle && now.free > now.live/worthwhile:

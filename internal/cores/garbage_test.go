@@ -2,6 +2,7 @@ package cores
 
 import (
 	"math"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -36,6 +37,7 @@ func TestALullKeepsTheHeapSmallOnlyWhereThatIsCheap(t *testing.T) {
 		{"garbage", heap{live: 200, inUse: 260, goal: 400}, much, collect},
 		{"garbage, but a collection would be a tenth of the work", heap{live: 200, inUse: 260, goal: 400}, little, leave},
 		{"that much, but the next burst would set one off", heap{live: 200, inUse: 360, goal: 400}, little, collect},
+		{"one is under way", heap{live: 200, inUse: 360, goal: 400, oddPauses: 1}, much, leave},
 		{"hardly any garbage", heap{live: 200, inUse: 210, goal: 400}, much, leave},
 		{"memory that a whole cycle left free", heap{live: 200, inUse: 210, goal: 400, free: 100}, much, release},
 		{"memory that the runtime has just freed", heap{live: 200, inUse: 210, goal: 400, free: 100, cycles: 1}, much, leave},
@@ -52,5 +54,16 @@ func TestALullKeepsTheHeapSmallOnlyWhereThatIsCheap(t *testing.T) {
 func TestTheRuntimeStillReportsTheseFigures(t *testing.T) {
 	if h := readHeap(); h.inUse == 0 || h.goal == 0 || h.allocated < h.live {
 		t.Errorf("%+v", h)
+	}
+}
+
+func TestACollectionPausesTwice(t *testing.T) {
+	const collections = 40
+	before := readHeap()
+	for range collections {
+		runtime.GC()
+	}
+	if odd := readHeap().oddPauses - before.oddPauses; odd < -1 || odd >= collections/2 {
+		t.Errorf("%d collections made %d pauses more than two each", collections, odd)
 	}
 }
