@@ -188,7 +188,7 @@ func (c *hearing) playback() {
 			if !f.Planned && (Span{end - resume, end + margin}).overlaps(Span{f.At, f.At + f.Lasts}) && c.touches(f) {
 				deadline = max(deadline, f.At+resume)
 				// A fault that lasts may hinder later groups too, but the first to end after it has only the 3 s.
-				if before, ok := c.owed[slot-1]; ok && before > f.At {
+				if before, ok := c.owed[slot-1]; ok && before > f.At || c.born[slot] > f.At {
 					deadline = max(deadline, min(f.At+f.Lasts, end-margin)+resume)
 				}
 				// Freshness wins: a group with less than the margin left may give way to the next.
@@ -227,8 +227,8 @@ func (c *hearing) playback() {
 // ages checks P3.
 func (c *hearing) ages() {
 	for _, e := range c.groups {
-		born := c.born[e.Slot]
-		if s, _ := c.sent(e); e.At >= s.Steadily+lateForGood && c.alone(c.r.Lives[e.Life], Span{e.At - defaultBudget, e.At}) {
+		born, known := c.born[e.Slot] // not if only a misaligned source sent it
+		if s, _ := c.sent(e); !known || e.At >= s.Steadily+lateForGood && c.alone(c.r.Lives[e.Life], Span{e.At - defaultBudget, e.At}) {
 			born = s.From
 		}
 		unread := c.w.Stock && anyOverlaps(c.w.Away, Span{born, e.At})
