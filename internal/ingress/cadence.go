@@ -104,7 +104,7 @@ func (c *cadence) short(g *group) bool {
 	}
 	frame := c.period / time.Duration(c.frames)
 	lacks := c.period - cmp.Or(g.length(), frame*time.Duration(g.frames))
-	return c.exact() && !g.seamless || 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2 || lacks > c.period/10
+	return c.exact() && !g.seamless && (!g.gridded || lacks > frame/2) || 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2 || lacks > c.period/10
 }
 
 // onlyArrivesUnevenly reports whether the groups are alike, and what one is late by the next make up.

@@ -27,7 +27,7 @@ const (
 
 // place returns where a frame of g lies, which was sent with the given timestamp.
 // settled says that any opening backlog is over, so that no frame can come much before its time.
-func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, settled bool) time.Duration {
+func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, k *cadence, settled bool) time.Duration {
 	opens := g.frames == 0
 	// Groups may overtake each other, and the step to any but the next says nothing.
 	if t.groups > 0 && !t.tells && (g.seq == t.seq || opens && g.seq == t.seq+1) {
@@ -42,6 +42,21 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, 
 	}
 	at := sent + g.shift
 	if c.stampAt.IsZero() {
+		return at
+	}
+	// A step that came between an overtaken group and the highest doesn't apply to it.
+	if behind := c.seq - g.seq; opens && !t.blind && !c.fresh && g.seq < c.seq && behind <= maxNumberStep && at >= c.first {
+		at = c.first - time.Duration(behind)*k.period
+		g.shift = at - sent
+		return at
+	}
+	// Within a group they may wrap, or leap past its end in less time than that takes. Lateness must hide neither.
+	leaps := k.steady && at-g.last > max(k.period, minSilence)+now.Sub(c.heardAt)
+	if !opens && !t.blind && (at < g.last-maxFrameStep || leaps) {
+		at = g.last + (g.last-g.first)/time.Duration(max(g.frames-1, 1))
+		if g.shift = at - sent; g.seq == c.seq {
+			t.shift = g.shift
+		}
 		return at
 	}
 	restarts := opens && c.wentBack(g, at)

@@ -152,7 +152,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		return
 	}
 	g.ticks += delta
-	stamp := k.timeline.place(now, toDuration(g.ticks, k.report.Info.Timescale), g, &k.clock, now.Sub(k.firstData) > backlogWindow)
+	stamp := k.timeline.place(now, toDuration(g.ticks, k.report.Info.Timescale), g, &k.clock, &k.cadence, now.Sub(k.firstData) > backlogWindow)
 	unstamped := k.unstamped()
 	if silence := now.Sub(k.clock.heardAt); !k.cadence.steady && silence > minSilence && !k.clock.heardAt.IsZero() {
 		if k.paced && silence > reopenAfter {

@@ -1,0 +1,121 @@
+package ingress_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/media"
+)
+
+var steppers = map[string]func(made time.Duration) time.Duration{
+	"run on":     func(made time.Duration) time.Duration { return made },
+	"wrap":       func(made time.Duration) time.Duration { return made % (15 * time.Second) },
+	"start over": func(made time.Duration) time.Duration { return made % period },
+	"jump":       func(made time.Duration) time.Duration { return made + made/(13*time.Second)*5*time.Second },
+}
+
+// playSteps sends each group's frames when sentAt says, and returns by how much each group was dated early.
+// Groups that are sent at one instant are read in an order of the shuffle's choosing.
+func playSteps(t *testing.T, groups int, stamp, sentAt func(time.Duration) time.Duration, shuffle func(int, func(i, j int))) (early []time.Duration) {
+	b := newBench(t)
+	b.source.Info("video", media.Info{Timescale: 1e6})
+	start, rank := b.now, make([]int, groups)
+	for i := range rank {
+		rank[i] = i
+	}
+	shuffle(groups, func(i, j int) { rank[i], rank[j] = rank[j], rank[i] })
+	var all []time.Duration
+	for i := range groups * frames {
+		all = append(all, time.Duration(i)*interval)
+	}
+	slices.SortStableFunc(all, func(x, y time.Duration) int {
+		if d := sentAt(x) - sentAt(y); d != 0 {
+			return int(d)
+		}
+		return rank[x/period] - rank[y/period]
+	})
+	early = make([]time.Duration, groups)
+	for _, made := range all {
+		for at := start.Add(sentAt(made)); b.now.Before(at); {
+			b.wait(min(at.Sub(b.now), 10*time.Millisecond))
+		}
+		seq, delta := media.Seq(100+made/period), stamp(made)
+		if made%period == 0 {
+			b.source.Begin(b.now, "video", seq)
+		} else {
+			delta -= stamp(made - interval)
+		}
+		b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, delta.Microseconds(), []byte("frame")))
+		if (made+interval)%period == 0 {
+			b.source.End(b.now, "video", seq)
+			if g := b.hold.Copy(seq); g != nil && g.Whole {
+				early[made/period] = start.Add(made - made%period).Sub(g.Born)
+			}
+		}
+	}
+	return early
+}
+
+func TestAStepInTimestampsWithinABacklogLeavesLaterGroupsOnTime(t *testing.T) {
+	for name, stamp := range steppers {
+		for _, overtaking := range []bool{false, true} {
+			failed := 0
+			for run := range 200 {
+				random := rand.New(rand.NewPCG(uint64(run), 2))
+				stall := 10*time.Second + time.Duration(random.Int64N(int64(20*time.Second)))
+				until := stall + 7*time.Second
+				shuffle := func(int, func(i, j int)) {}
+				if overtaking {
+					shuffle = random.Shuffle
+				}
+				early := playSteps(t, 24, stamp, func(made time.Duration) time.Duration {
+					if made > stall && made < until {
+						return until
+					}
+					return made
+				}, shuffle)
+				if slices.Min(early) < -100*time.Millisecond || slices.Max(early[until/period+1:]) > 300*time.Millisecond {
+					if failed++; failed == 1 {
+						t.Errorf("timestamps %s, overtaking %v, stall at %v: groups are dated early by %v", name, overtaking, stall, early)
+					}
+				}
+			}
+			t.Logf("%s, overtaking %v: %d of 200", name, overtaking, failed)
+		}
+	}
+}
+
+func TestALateSourceWhoseTimestampsStepIsLiveAgainAfterKeepingPace(t *testing.T) {
+	for name, stamp := range steppers {
+		early := playSteps(t, 20, stamp, func(made time.Duration) time.Duration {
+			if made > 9*time.Second {
+				return made + 5*time.Second
+			}
+			return made
+		}, func(int, func(i, j int)) {})
+		if early[12].Abs() > 300*time.Millisecond || slices.Max(early[16:]) > -4700*time.Millisecond {
+			t.Errorf("timestamps %s: groups are dated early by %v", name, early)
+		}
+	}
+}
+
+func TestHalfTheFramesInTheSameTimeIsNoShortGroup(t *testing.T) {
+	b := newBench(t)
+	b.source.Info("video", media.Info{Timescale: 1e6})
+	for seq := range media.Seq(14) {
+		n := frames >> (seq / 8)
+		step, delta := period/time.Duration(n), time.Duration(seq)*period
+		b.source.Begin(b.now, "video", seq)
+		for range n {
+			b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, delta.Microseconds(), []byte("frame")))
+			delta = step
+			b.wait(step)
+		}
+		b.source.End(b.now, "video", seq)
+		if b.wait(0); b.hold.Copy(seq).Short {
+			t.Errorf("group %d is short", seq)
+		}
+	}
+}
