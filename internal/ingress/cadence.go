@@ -14,10 +14,12 @@ type cadence struct {
 	spread time.Duration // how far the groups near period are from it
 	noise  time.Duration // how far period and dates may be out, if they go by uneven arrivals
 	frames int           // in a usual group
+	step   time.Duration // what a frame usually lasts
 	steady bool          // most recent groups were within a tenth of period
 
 	spans  []time.Duration
 	counts []int
+	steps  []time.Duration // each span over the frames that it held
 
 	last           *group        // the latest to finish
 	lastStartKnown bool          // its first frame was not stamped long after it was made
@@ -27,20 +29,21 @@ type cadence struct {
 	slowSince time.Time // the first of the latest run of stretched groups
 }
 
-const (
-	cadenceGroups = 7
-	gridSlack     = 25 * time.Microsecond // a tick at 44.1 kHz
-)
+const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	span, fromStarts := c.span(g)
+	held := g.frames
+	if fromStarts {
+		held = max(c.last.frames, 1)
+	}
 	hurried := g.caughtUp() || c.squeezed(g, span)
 	c.discountCut(g, unstamped)
 	c.last, c.lastStartKnown = g, !hurried && (!g.opening || g.frames < 2)
 	short = c.short(g)
 	// By arrival times, a group's own length is too rough to improve on a known period.
-	if g.burst.undated() || hurried || unstamped && c.steady && !fromStarts || c.stretched(g, span) {
+	if g.burst.undated() || hurried || unstamped && c.steady && !fromStarts || c.stretched(g, span, held) {
 		return short
 	}
 	// A backlog that is stamped as it is sent says nothing about the length of groups.
@@ -48,10 +51,11 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 		return short
 	}
 	if len(c.spans) == cadenceGroups {
-		c.spans, c.counts = slices.Delete(c.spans, 0, 1), slices.Delete(c.counts, 0, 1)
+		c.spans, c.counts, c.steps = slices.Delete(c.spans, 0, 1), slices.Delete(c.counts, 0, 1), slices.Delete(c.steps, 0, 1)
 	}
 	c.spans, c.counts = append(c.spans, span), append(c.counts, g.frames)
-	c.period, c.frames = median(c.spans), median(c.counts)
+	c.steps = append(c.steps, span/time.Duration(max(held, 1)))
+	c.period, c.frames, c.step = median(c.spans), median(c.counts), median(c.steps)
 	near, evenFrames := 0, unstamped && c.frames > 1 && c.exact() // then only arrivals make groups differ
 	c.spread, c.noise = 0, 0
 	for _, s := range c.spans {
@@ -118,13 +122,21 @@ func (c *cadence) onlyArrivesUnevenly() bool {
 
 // excess is how much longer than usual g really was: it has more frames, or timestamps that can't be a delay's.
 func (c *cadence) excess(g *group) (d time.Duration) {
-	if g.frames > c.frames && c.frames > 0 {
-		d = c.period * time.Duration(g.frames-c.frames) / time.Duration(c.frames)
+	if g.frames > c.frames || !c.exact() {
+		d = max(c.step*time.Duration(g.frames)-c.period, 0)
 	}
 	if g.gridded {
 		d = max(d, g.length()-c.period)
 	}
 	return d
+}
+
+// longest is how long a group may really be: one was lately, and one had the frames for it.
+func (c *cadence) longest() time.Duration {
+	if len(c.spans) == 0 {
+		return 0
+	}
+	return min(slices.Max(c.spans), c.step*time.Duration(slices.Max(c.counts)))
 }
 
 // drift is how much longer than period groups may be on average.
@@ -157,6 +169,9 @@ func (c *cadence) span(g *group) (span time.Duration, fromStarts bool) {
 	last := c.last
 	if last == nil || g.seq != last.seq+1 || g.frames == 0 {
 		c.lastRest = 0
+		if last != nil && g.seq != last.seq && !c.steady && (g.first-last.first)/time.Duration(int64(g.seq-last.seq)) > g.length()*3/2 {
+			return 0, false // groups that overtake each other show no turns, but do show that there may be rests
+		}
 		return c.ownSpan(g), false
 	}
 	turn := g.first - last.first
@@ -170,6 +185,9 @@ func (c *cadence) span(g *group) (span time.Duration, fromStarts bool) {
 		usual = max(usual, c.period)
 	}
 	if rested && (turn-c.lastRest).Abs() <= turn/4 {
+		if !c.rests && !c.steady {
+			c.spans, c.counts, c.steps = nil, nil, nil // they were only the time that the frames took
+		}
 		c.rests, usual = true, turn
 	}
 	if c.lastRest = 0; rested {
@@ -178,7 +196,7 @@ func (c *cadence) span(g *group) (span time.Duration, fromStarts bool) {
 	switch {
 	case g.restarts && !c.lastStartKnown:
 		return 0, false
-	case turn > 0 && (c.lastStartKnown || rested) && (g.moves == 0 || turn <= usual*3/2): // more was a stall
+	case turn > 0 && (c.lastStartKnown || rested) && (g.moves == 0 || g.captured || turn <= usual*3/2): // more was a stall
 		return turn, c.lastStartKnown
 	case rested && !c.steady:
 		return 0, false
@@ -204,17 +222,17 @@ func (g *group) caughtUp() bool {
 // squeezed reports whether g has all its frames in less than the usual time, and began late enough
 // by its number to explain that. Its timestamps then show a source catching up, not a shorter group.
 func (c *cadence) squeezed(g *group, span time.Duration) bool {
-	lost := c.period - cmp.Or(g.length(), span, c.period)
+	lost := c.period - cmp.Or(c.ownSpan(g), span, c.period)
 	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
 }
 
 // stretched reports whether g has its usual frames in more than the usual time. By times of arrival or
 // of sending, that is a source falling behind or one that has lowered its frame rate. Freshness wins: it is
 // taken to be falling behind until it has gone on for as long as any late source must.
-func (c *cadence) stretched(g *group, span time.Duration) bool {
+func (c *cadence) stretched(g *group, span time.Duration, held int) bool {
 	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
 	n := float64(len(c.spans))
-	if !c.steady || g.gridded || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= (c.period+c.noise).Seconds()*n {
+	if !c.steady || g.gridded || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= (max(c.period, c.step*time.Duration(held))+c.noise).Seconds()*n {
 		c.slowSince = time.Time{}
 		return false
 	}
@@ -246,7 +264,7 @@ func (g *group) meanStep(took time.Duration, steps int) time.Duration {
 
 // onGrid reports whether g's timestamps are more even than any times of sending would be.
 func (g *group) onGrid(info media.Info) bool {
-	return !info.Unstamped && info.Timescale > 1000 && g.frames > 2 && g.moves == g.frames-1 && g.longest[0]-g.step() < gridSlack
+	return g.reordered || !info.Unstamped && info.Timescale > 1000 && g.frames > 2 && g.moves == g.frames-1 && g.longest[0]-g.step() < gridSlack
 }
 
 func (g *group) noteStep(step time.Duration) {

@@ -20,6 +20,7 @@ type clock struct {
 	heardAt time.Time
 	resumed time.Time     // the end of the latest silence
 	highest time.Duration // timestamp
+	gained  time.Duration // how much sooner than on time the latest frame came
 
 	// The highest group so far. seqAt is zero if there is none.
 	seqAt  time.Time
@@ -80,7 +81,7 @@ func (c *clock) frame(now time.Time, stamp time.Duration) {
 		c.resumed = now
 	}
 	c.heardAt, c.highest = now, max(c.highest, stamp)
-	if now.Before(c.byStamp(stamp)) {
+	if c.gained = c.byStamp(stamp).Sub(now); c.gained > 0 {
 		c.stampAt, c.stamp = now, stamp
 	}
 }
@@ -90,21 +91,25 @@ func (c *clock) byStamp(stamp time.Duration) time.Time { return c.stampAt.Add(st
 // onTime is the timestamp of a frame that arrives now and is not late.
 func (c *clock) onTime(now time.Time) time.Duration { return c.stamp + now.Sub(c.stampAt) }
 
-// wentBack reports whether a new group's first timestamp lies before those of the groups it follows.
-func (c *clock) wentBack(g *group, first time.Duration) bool {
-	return (c.seqAt.IsZero() || g.seq > c.seq) && (first <= c.first || first < c.highest-maxFrameStep)
-}
-
 // byNumber reports false if the numbers don't tell.
-func (c *clock) byNumber(seq media.Seq, k *cadence) (time.Time, bool) {
-	steps := int64(seq - c.seq)
+func (c *clock) byNumber(g *group, k *cadence) (time.Time, bool) {
+	steps := int64(g.seq - c.seq)
 	if c.seqAt.IsZero() || !k.steady && !c.heardAt.Before(c.countUntil) || k.frames < 2 || k.period < minNumberPeriod || steps > maxNumberStep || steps < -maxReplay {
 		return time.Time{}, false
 	}
-	since := time.Duration(steps) * k.period
+	since, ran := time.Duration(steps)*k.period, g.first-c.first
 	if steps > 0 {
 		since += since/stampDrift + time.Duration(steps)*k.drift()
 		since += c.longer
+		most := time.Duration(steps) * k.longest()
+		if !c.fresh {
+			most = min(most, ran)
+		}
+		since = max(since, most)
+	}
+	// Times of capture know better, unless they have jumped.
+	if g.captured && !g.restarts && !c.fresh && ran-since <= k.period*3/4 {
+		since = max(since, ran)
 	}
 	return c.seqAt.Add(since), true
 }
@@ -115,7 +120,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		c.seqAt = time.Time{} // the new life counts afresh, or the old count had barely begun
 	}
 	if c.fresh && now.Sub(c.heardAt) > LateForGood {
-		c.seqAt = time.Time{} // it was away for longer than a late source has to wait
+		c.seqAt, c.leeway = time.Time{}, 0 // it was away for longer than a late source has to wait
 	}
 	newest := c.seqAt.IsZero() || c.fresh || g.seq > c.seq
 	born := now
@@ -123,7 +128,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		c.frame(now, g.first)
 		born = c.byStamp(g.first)
 	}
-	if at, ok := c.byNumber(g.seq, k); ok && at.Before(born) {
+	if at, ok := c.byNumber(g, k); ok && at.Before(born) {
 		born, g.numbered = at, true
 	}
 	if !newest {

@@ -13,7 +13,9 @@ import (
 // and one that slows down to have longer frames, unless the source's video is late too.
 type debt struct {
 	seq   media.Seq
-	at    time.Time     // when seq arrived
+	at    time.Time     // when seq was born, by its timestamp,
+	stamp time.Duration // which was this
+	away  bool          // the source has reconnected since
 	step  time.Duration // mean time between groups
 	steps int           // that went into the mean
 	owed  time.Duration
@@ -24,6 +26,13 @@ type debt struct {
 	then  time.Duration
 }
 
+// witness is what a source's video says about its sound.
+type witness struct {
+	seen   bool          // there is video, and it keeps time
+	lag    time.Duration // how much later it is than the sound's timestamps say that the sound is
+	slowed bool          // its frames are late in a way that its own timestamps hide, so it isn't the line
+}
+
 const (
 	minSilence = 500 * time.Millisecond
 	mutedAfter = 300 * time.Millisecond
@@ -32,40 +41,63 @@ const (
 	maxJump    = 1 << 20 // groups; it keeps durations from overflowing
 )
 
-// begin returns how late a group is. lag is how late the source's other tracks are, and
-// reconnected says that it has been away. Neither is put down to muting.
-func (d *debt) begin(now time.Time, seq media.Seq, lag time.Duration, reconnected bool) time.Duration {
+// begin returns how much older a group is than its timestamp says. Neither its video's lag nor
+// the time for which a source that has reconnected was away is put down to muting.
+func (d *debt) begin(g *group, video witness, reconnected bool) time.Duration {
 	if d.at.IsZero() {
-		d.seq, d.at = seq, now
+		d.seq, d.at, d.stamp = g.seq, g.born, g.first
 	}
-	if seq <= d.seq { // it was overtaken, and is older than what overtook it
-		return d.owed + now.Sub(d.at) + time.Duration(min(d.seq-seq, maxJump))*d.step
+	if d.away = d.away || reconnected; g.seq <= d.seq {
+		return d.overtaken(g)
 	}
-	took, groups := now.Sub(d.at), int64(min(seq-d.seq, maxJump))
-	d.seq, d.at = seq, now
-	known, lost := d.steps >= 20 && d.step < minNumberPeriod, took-time.Duration(groups)*d.step
+	// Going by births, a delay that timestamps show is not counted twice.
+	took, ran, groups, away := g.born.Sub(d.at), g.first-d.stamp, int64(min(g.seq-d.seq, maxJump)), d.away
+	d.seq, d.at, d.stamp, d.away = g.seq, g.born, g.first, false
+	lost := took - time.Duration(groups)*d.step
+	switch { // times of capture show all that was lost, unless they started anew
+	case g.captured && !away:
+		lost = min(took-ran, 0)
+	case g.captured && ran > 0 && ran < took+minSilence:
+		lost = took - ran
+	}
 	if d.owed == 0 {
-		if !known || took < minSilence && lag == 0 {
+		known := d.steps >= 20 && d.step < minNumberPeriod
+		if !known || g.captured && !away || took < minSilence && !video.slowed {
 			d.slip = min(max(d.slip+lost-took/10, 0), minSilence)
-			d.steps = min(d.steps+1, meanOver)
-			d.step += (took/time.Duration(groups) - d.step) / time.Duration(d.steps)
+			if !away && ran < minSilence {
+				d.steps = min(d.steps+1, meanOver)
+				d.step += (ran/time.Duration(groups) - d.step) / time.Duration(d.steps)
+			}
 			return 0
 		}
-		d.owed, d.slip, d.since, d.then = d.slip, 0, now, 0
+		d.owed, d.slip, d.since, d.then = d.slip, 0, g.born, 0
 	}
 	if lost > 0 && took < minSilence {
 		lost += lost / numberDrift // the mean has taken in the first few slow steps
 	}
-	d.owed = max(d.owed+lost, 0)
-	d.firm = d.firm || reconnected || lag > firmLag
-	switch steady := now.Sub(d.since); {
+	d.owed, d.firm = max(d.owed+lost, 0), d.firm || away || video.lag > firmLag
+	d.forgive(took, video)
+	return d.owed
+}
+
+// forgive drops what a track can't really owe, once it has stopped paying off.
+func (d *debt) forgive(took time.Duration, video witness) {
+	switch steady := d.at.Sub(d.since); {
 	case took >= minSilence || d.owed < d.then-mutedAfter/2:
-		d.since, d.then = now, d.owed
-	case steady >= LateForGood && (lag == 0 || d.owed < d.then+paceSlack):
+		d.since, d.then = d.at, d.owed
+	case steady >= LateForGood && (video.lag == 0 || d.owed < d.then+paceSlack):
 		d.owed = 0
-	case steady > mutedAfter && !d.firm:
-		d.owed = min(d.owed, lag)
+	case steady > mutedAfter && (!d.firm || video.seen && video.lag == 0):
+		d.owed = min(d.owed, video.lag)
 	}
 	d.firm = d.firm && d.owed > 0
-	return d.owed
+}
+
+// overtaken returns what a group owes that is no higher than the latest, and so is older than that.
+func (d *debt) overtaken(g *group) time.Duration {
+	before := time.Duration(min(d.seq-g.seq, maxJump)) * d.step
+	if g.captured && !d.away {
+		before = d.stamp - g.first
+	}
+	return max(d.owed+g.born.Sub(d.at)+before, 0)
 }

@@ -22,6 +22,8 @@ func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) 
 	switch {
 	case k.steady:
 		e.period = k.period + min(k.drift(), k.period/numberDrift)
+	case g.captured:
+		e.period = max(e.period, k.period, k.longest(), g.length())
 	case k.rests:
 		e.period = max(e.period, k.period)
 	case !g.caughtUp() || g.burst.undated():

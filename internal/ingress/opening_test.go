@@ -63,3 +63,24 @@ func TestOpeningBurstMayBeReadInAnyOrder(t *testing.T) {
 		b.wantAge(b.play(20, 24), period)
 	}
 }
+
+func TestRestingSourceWhoseFirstGroupsOvertakeEachOtherIsOnTime(t *testing.T) {
+	const sent, backlog = 12, 6
+	for seed := range uint64(100) {
+		b := newBench(t)
+		for _, i := range rand.New(rand.NewPCG(seed, 1)).Perm(backlog) {
+			b.send(media.Seq(10+i), time.Duration(10+i)*period, sent, 0)
+			b.source.End(b.now, "video", media.Seq(10+i))
+		}
+		for seq := media.Seq(10 + backlog); seq < 24; seq++ {
+			for range frames - sent {
+				b.wait(interval)
+			}
+			b.send(seq, time.Duration(seq)*period, sent, interval)
+			b.source.End(b.now, "video", seq)
+			if age := b.now.Sub(b.hold.Copy(seq).Born); (age - sent*interval).Abs() > 2*interval {
+				t.Fatalf("seed %d: group %d ends at an age of %v", seed, seq, age)
+			}
+		}
+	}
+}

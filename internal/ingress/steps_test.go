@@ -13,19 +13,23 @@ var steppers = map[string]func(made time.Duration) time.Duration{
 	"run on":     func(made time.Duration) time.Duration { return made },
 	"wrap":       func(made time.Duration) time.Duration { return made % (15 * time.Second) },
 	"start over": func(made time.Duration) time.Duration { return made % period },
-	"jump":       func(made time.Duration) time.Duration { return made + made/(13*time.Second)*5*time.Second },
+	"jump": func(made time.Duration) time.Duration {
+		return made + time.Duration(int64(made/(13*time.Second)))*5*time.Second
+	},
 }
 
 // playSteps sends each group's frames when sentAt says, and returns by how much each group was dated early.
-// Groups that are sent at one instant are read in an order of the shuffle's choosing.
-func playSteps(t *testing.T, groups int, stamp, sentAt func(time.Duration) time.Duration, shuffle func(int, func(i, j int))) (early []time.Duration) {
+// Groups that are sent at one instant are read in a random order, if random is not nil.
+func playSteps(t *testing.T, groups int, stamp, sentAt func(time.Duration) time.Duration, random *rand.Rand) (early []time.Duration) {
 	b := newBench(t)
 	b.source.Info("video", media.Info{Timescale: 1e6})
-	start, rank := b.now, make([]int, groups)
-	for i := range rank {
-		rank[i] = i
+	// A stream's reader takes some frames at each turn.
+	start, rank := b.now, make([]int, groups*frames)
+	for i := 0; random != nil && i < len(rank); i++ {
+		if rank[i] = random.IntN(100); i%frames > 0 {
+			rank[i] = rank[i-1] + rank[i]*(random.IntN(20)/19)
+		}
 	}
-	shuffle(groups, func(i, j int) { rank[i], rank[j] = rank[j], rank[i] })
 	var all []time.Duration
 	for i := range groups * frames {
 		all = append(all, time.Duration(i)*interval)
@@ -34,7 +38,7 @@ func playSteps(t *testing.T, groups int, stamp, sentAt func(time.Duration) time.
 		if d := sentAt(x) - sentAt(y); d != 0 {
 			return int(d)
 		}
-		return rank[x/period] - rank[y/period]
+		return rank[x/interval] - rank[y/interval]
 	})
 	early = make([]time.Duration, groups)
 	for _, made := range all {
@@ -66,16 +70,15 @@ func TestAStepInTimestampsWithinABacklogLeavesLaterGroupsOnTime(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(run), 2))
 				stall := 10*time.Second + time.Duration(random.Int64N(int64(20*time.Second)))
 				until := stall + 7*time.Second
-				shuffle := func(int, func(i, j int)) {}
-				if overtaking {
-					shuffle = random.Shuffle
+				if !overtaking {
+					random = nil
 				}
 				early := playSteps(t, 24, stamp, func(made time.Duration) time.Duration {
 					if made > stall && made < until {
 						return until
 					}
 					return made
-				}, shuffle)
+				}, random)
 				if slices.Min(early) < -100*time.Millisecond || slices.Max(early[until/period+1:]) > 300*time.Millisecond {
 					if failed++; failed == 1 {
 						t.Errorf("timestamps %s, overtaking %v, stall at %v: groups are dated early by %v", name, overtaking, stall, early)
@@ -94,7 +97,7 @@ func TestALateSourceWhoseTimestampsStepIsLiveAgainAfterKeepingPace(t *testing.T)
 				return made + 5*time.Second
 			}
 			return made
-		}, func(int, func(i, j int)) {})
+		}, nil)
 		if early[12].Abs() > 300*time.Millisecond || slices.Max(early[16:]) > -4700*time.Millisecond {
 			t.Errorf("timestamps %s: groups are dated early by %v", name, early)
 		}
@@ -116,6 +119,26 @@ func TestHalfTheFramesInTheSameTimeIsNoShortGroup(t *testing.T) {
 		b.source.End(b.now, "video", seq)
 		if b.wait(0); b.hold.Copy(seq).Short {
 			t.Errorf("group %d is short", seq)
+		}
+	}
+}
+
+func TestALateSourceThatRestsIsLiveAgainAfterKeepingPace(t *testing.T) {
+	b := newBench(t)
+	b.source.Info("video", media.Info{Timescale: 1e6, Unstamped: true})
+	start := b.now
+	for seq := range media.Seq(18) {
+		if seq == 5 {
+			b.wait(5 * time.Second)
+		}
+		b.source.Begin(b.now, "video", seq)
+		for delta, n := b.now.Sub(start), 0; n < 12; delta, n = interval, n+1 {
+			b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, delta.Microseconds(), []byte("frame")))
+			b.wait(interval)
+		}
+		b.source.End(b.now, "video", seq)
+		if b.wait(period - 12*interval); seq > 15 {
+			b.wantAge(b.now.Sub(b.hold.Copy(seq).Born), period)
 		}
 	}
 }

@@ -23,49 +23,81 @@ const (
 	slowest = 20
 	// trialGroups is how long the steps between groups may show that they tell the time. A backlog would hide how slow they are.
 	trialGroups = 4
+	// edgeSlack is the most that a live frame comes sooner than all before it.
+	edgeSlack = 10 * time.Millisecond
 )
 
-// place returns where a frame of g lies, which was sent with the given timestamp.
-// settled says that any opening backlog is over, so that no frame can come much before its time.
-func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, k *cadence, settled bool) time.Duration {
+// stepTo returns the step to a frame of g from the latest. Groups may overtake each other, and the step to any but the next says nothing.
+func (t *timeline) stepTo(sent time.Duration, g *group) (step time.Duration, ok bool) {
+	return sent - t.latest, t.groups > 0 && (g.seq == t.seq || g.frames == 0 && g.seq == t.seq+1)
+}
+
+// place returns where a frame of g lies, which was sent with the given timestamp. Any opening backlog is over by settles.
+func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, k *cadence, settles time.Time) time.Duration {
+	t.judge(sent, g, now.Sub(c.heardAt))
 	opens := g.frames == 0
-	// Groups may overtake each other, and the step to any but the next says nothing.
-	if t.groups > 0 && !t.tells && (g.seq == t.seq || opens && g.seq == t.seq+1) {
-		step := sent - t.latest
-		// One likely step is enough, even after a stall, unless others have come before it.
-		credible := !t.blind || (!opens || t.groups <= trialGroups) && step >= now.Sub(c.heardAt)/slowest
-		t.tells = credible && step >= minFrameStep && step < maxFrameStep
-		t.blind = !t.tells
-	}
 	if t.latest, t.seq = sent, g.seq; opens {
 		t.groups, g.shift = t.groups+1, t.shift
 	}
-	at := sent + g.shift
-	if c.stampAt.IsZero() {
-		return at
-	}
-	// A step that came between an overtaken group and the highest doesn't apply to it.
-	if behind := c.seq - g.seq; opens && !t.blind && !c.fresh && g.seq < c.seq && behind <= maxNumberStep && at >= c.first {
-		at = c.first - time.Duration(behind)*k.period
-		g.shift = at - sent
-		return at
-	}
-	// Within a group they may wrap, or leap past its end in less time than that takes. Lateness must hide neither.
-	leaps := k.steady && at-g.last > max(k.period, minSilence)+now.Sub(c.heardAt)
-	if !opens && !t.blind && (at < g.last-maxFrameStep || leaps) {
-		at = g.last + (g.last-g.first)/time.Duration(max(g.frames-1, 1))
-		if g.shift = at - sent; g.seq == c.seq {
-			t.shift = g.shift
-		}
-		return at
-	}
+	at, settled := sent+g.shift, now.After(settles)
 	restarts := opens && c.wentBack(g, at)
-	ahead := at - max(c.highest, c.onTime(now))
-	jumps := ahead > maxFrameStep && (!opens || settled && g.seq == c.seq+1) || ahead > minSilence && !opens && settled
-	if t.blind && settled && g.seq >= c.seq || restarts || jumps {
+	switch {
+	case c.stampAt.IsZero():
+		return at
+	case opens && !t.blind && c.misplaced(g, at):
+		// A step that came between an overtaken group and the highest doesn't apply to it.
+		at = c.first - time.Duration(c.seq-g.seq)*k.period
+	case !opens && !t.blind && g.breaksAt(at, now.Sub(c.heardAt), k):
+		at = g.last + (g.last-g.first)/time.Duration(max(g.frames-1, 1))
+		if g.seq == c.seq {
+			t.shift = at - sent
+		}
+	case t.blind && settled && g.seq >= c.seq, restarts, c.jumpsTo(now, at, g, settles):
 		at = c.onTime(now)
-		t.shift, g.shift = at-sent, at-sent
-		g.restarts = g.restarts || restarts && t.tells
+		// The group before may be part of a backlog that is still being read, and needs room for the rest.
+		if end := c.first + k.period; restarts && !t.blind && k.steady && k.last.seq != c.seq && end-at > lateAt {
+			at = end
+		}
+		t.shift, g.restarts = at-sent, g.restarts || restarts && t.tells
 	}
+	g.shift = at - sent
 	return at
+}
+
+// judge takes a frame that came after some wait, until the timestamps have been seen to tell the time.
+func (t *timeline) judge(sent time.Duration, g *group, waited time.Duration) {
+	step, ok := t.stepTo(sent, g)
+	if !ok || t.tells {
+		return
+	}
+	// One likely step is enough, even after a stall, unless others have come before it.
+	credible := !t.blind || (g.frames > 0 || t.groups <= trialGroups) && step >= waited/slowest
+	t.tells = credible && step >= minFrameStep && step < maxFrameStep
+	t.blind = !t.tells
+}
+
+// wentBack reports whether a new group's first timestamp lies before those of the groups it follows.
+func (c *clock) wentBack(g *group, first time.Duration) bool {
+	return (c.seqAt.IsZero() || g.seq > c.seq) && (first <= c.first || first < c.highest-maxFrameStep)
+}
+
+// misplaced reports whether a group that was overtaken would begin after the one that overtook it.
+func (c *clock) misplaced(g *group, first time.Duration) bool {
+	return !c.fresh && g.seq < c.seq && c.seq-g.seq <= maxNumberStep && first >= c.first
+}
+
+// jumpsTo reports whether a frame of g has come further before its time than a backlog explains.
+func (c *clock) jumpsTo(now time.Time, at time.Duration, g *group, settles time.Time) bool {
+	ahead := at - max(c.highest, c.onTime(now))
+	if g.frames == 0 {
+		return ahead > maxFrameStep && now.After(settles) && g.seq == c.seq+1
+	}
+	// Until a frame has come at the live edge, what follows a still picture may well be ahead.
+	atEdge := c.heardAt.After(settles) && c.gained < edgeSlack
+	return ahead > maxFrameStep || ahead > minSilence && atEdge
+}
+
+// breaksAt reports whether g's timestamps wrap, or leap past its end in less time than that takes. Lateness hides neither.
+func (g *group) breaksAt(at, waited time.Duration, k *cadence) bool {
+	return at < g.last-maxFrameStep || k.steady && at-g.last > max(k.period, minSilence)+waited
 }

@@ -45,6 +45,7 @@ type track struct {
 	waited    time.Duration // of this length
 	order     order
 	timeline  timeline
+	capture   capture
 	cadence   cadence
 	clock     clock
 	gaps      gaps
@@ -66,6 +67,8 @@ type group struct {
 	opening        bool // it came in a subscription's opening burst
 	restarts       bool // its timestamps start over
 	gridded        bool // its timestamps are the media's own, so it really took that long
+	captured       bool // the connection's timestamps are known to be times of capture
+	reordered      bool // it has B-frames
 	numbered       bool // dated by its number, which said earlier than its timestamp
 	announced      bool // Begin has gone out, which waits for the first timestamp
 	ended          bool // End is waiting for the backlog window, or until heldUntil
@@ -152,7 +155,12 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		return
 	}
 	g.ticks += delta
-	stamp := k.timeline.place(now, toDuration(g.ticks, k.report.Info.Timescale), g, &k.clock, &k.cadence, now.Sub(k.firstData) > backlogWindow)
+	sent := toDuration(g.ticks, k.report.Info.Timescale)
+	if step, ok := k.timeline.stepTo(sent, g); ok {
+		k.capture.frame(step, g, k.report.Info)
+	}
+	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.firstData.Add(backlogWindow))
+	g.captured = k.capture.proven() && !k.timeline.blind
 	unstamped := k.unstamped()
 	if silence := now.Sub(k.clock.heardAt); !k.cadence.steady && silence > minSilence && !k.clock.heardAt.IsZero() {
 		if k.paced && silence > reopenAfter {
@@ -201,13 +209,11 @@ func (k *track) announce(now time.Time, g *group) {
 		k.firstData = now
 	}
 	g.opening = now.Sub(k.firstData) < backlogWindow
-	if k.report.Life == 0 && (g.seq < k.debt.seq || now.Sub(k.debt.at) > LateForGood) {
+	if k.report.Life == 0 && (g.seq < k.debt.seq || now.Sub(k.clock.heardAt) > LateForGood) {
 		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
 	}
 	g.born = k.clock.begin(now, g, &k.cadence)
-	if owed := k.debt.begin(now, g.seq, k.siblingLag(now), k.report.Life == 0); k.cadence.frameSized() && owed > now.Sub(g.born) {
-		g.born = now.Add(-owed)
-	}
+	k.chargeDebt(now, g)
 	r := &k.report
 	first := r.Life == 0
 	if first {
@@ -228,21 +234,30 @@ func (k *track) announce(now time.Time, g *group) {
 	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: g.born})
 }
 
-// siblingLag is how late the source's tracks of longer groups are, if this one has a group for each frame.
-func (k *track) siblingLag(now time.Time) (lag time.Duration) {
+// chargeDebt makes g older by what the track owes, if that has a group for each frame.
+func (k *track) chargeDebt(now time.Time, g *group) {
+	if owed := k.debt.begin(g, k.video(now, g), k.report.Life == 0); k.cadence.frameSized() {
+		g.born = g.born.Add(-owed)
+	}
+}
+
+// video asks the source's tracks of longer groups about g, if this one has a group for each frame.
+func (k *track) video(now time.Time, g *group) (w witness) {
 	if !k.cadence.frameSized() {
-		return 0
+		return w
 	}
 	for _, other := range k.table.tracks[k.source.slot] {
 		r, c := &other.report, &other.clock
 		if r.State != wire.Live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= LateForGood {
 			continue
 		}
-		if late := now.Sub(c.reached); late > r.Gap+r.Period/time.Duration(max(other.cadence.frames, 1)) {
-			lag = max(lag, late)
+		usual := r.Gap + r.Period/time.Duration(max(other.cadence.frames, 1))
+		if w.seen = true; now.Sub(c.reached) > usual {
+			w.lag = max(w.lag, g.born.Sub(c.reached))
+			w.slowed = w.slowed || !other.capture.proven() && c.byStamp(c.highest).Sub(c.reached) > r.Gap
 		}
 	}
-	return lag
+	return w
 }
 
 func (k *track) end(now time.Time, g *group) {
