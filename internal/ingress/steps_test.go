@@ -66,8 +66,8 @@ func TestAStepInTimestampsWithinABacklogLeavesLaterGroupsOnTime(t *testing.T) {
 	for name, stamp := range steppers {
 		for _, overtaking := range []bool{false, true} {
 			failed := 0
-			for run := range 200 {
-				random := rand.New(rand.NewPCG(uint64(run), 2))
+			for run := range runs(200) {
+				random := rand.New(rand.NewPCG(run, 2))
 				stall := 10*time.Second + time.Duration(random.Int64N(int64(20*time.Second)))
 				until := stall + 7*time.Second
 				if !overtaking {
@@ -139,6 +139,19 @@ func TestALateSourceThatRestsIsLiveAgainAfterKeepingPace(t *testing.T) {
 		b.source.End(b.now, "video", seq)
 		if b.wait(period - 12*interval); seq > 15 {
 			b.wantAge(b.now.Sub(b.hold.Copy(seq).Born), period)
+		}
+	}
+}
+
+func TestAFirstBacklogReadInAnyOrderLeavesLaterGroupsOnTime(t *testing.T) {
+	for name, stamp := range steppers {
+		for run := range runs(50) {
+			random := rand.New(rand.NewPCG(run, 2))
+			until := 5*time.Second + time.Duration(random.Int64N(int64(7*time.Second)))
+			early := playSteps(t, 12, stamp, func(made time.Duration) time.Duration { return max(made, until) }, random)
+			if slices.Max(early[until/period+1:]) > 300*time.Millisecond {
+				t.Fatalf("timestamps %s, backlog at %v: groups are dated early by %v", name, until, early)
+			}
 		}
 	}
 }

@@ -183,6 +183,9 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	} else if stamp > g.last && (unstamped || stamp-g.last < maxFrameStep) {
 		g.noteStep(stamp - g.last)
 		g.last = stamp
+		if g.seq < k.clock.seq { // none of its frames can be newer than those of the group that overtook it
+			stamp = min(stamp, k.clock.highest)
+		}
 		k.clock.frame(now, stamp)
 	}
 	k.clock.advance(g, &k.cadence)

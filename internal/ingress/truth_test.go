@@ -232,8 +232,16 @@ func (c *broadcast) misdated(t *testing.T) string {
 	return ""
 }
 
+// runs cuts a number of seeds down for a short test.
+func runs(n uint64) uint64 {
+	if testing.Short() {
+		return n / 10
+	}
+	return n
+}
+
 func TestTrueTimestampsGiveTrueAges(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+runs(*seeds); seed++ {
 		if what := newBroadcast(seed).misdated(t); what != "" {
 			t.Errorf("seed %d, %s", seed, what)
 		}
