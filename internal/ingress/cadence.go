@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/hitless/hitless/internal/media"
 )
 
 // cadence learns how long a track's groups usually are, by their timestamps.
@@ -21,10 +19,7 @@ type cadence struct {
 	counts []int
 	steps  []time.Duration // each span over the frames that it held
 
-	last           *group        // the latest to finish
-	lastStartKnown bool          // its first frame was not stamped long after it was made
-	lastRest       time.Duration // the turn that it took, if the source rested before it
-	rests          bool          // the source's frames don't last until the next group
+	turns turns
 
 	slowSince time.Time // the first of the latest run of stretched groups
 }
@@ -33,47 +28,61 @@ const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
 func (c *cadence) finish(g *group, unstamped bool) (short bool) {
-	span, fromStarts := c.span(g)
-	held := g.frames
-	if fromStarts {
-		held = max(c.last.frames, 1)
+	rested := c.turns.rests
+	s := c.turns.measure(g, c.period, c.steady)
+	if c.turns.rests && !rested && !c.steady {
+		c.spans, c.counts, c.steps = nil, nil, nil // they were only the time that the frames took
 	}
-	hurried := g.caughtUp() || c.squeezed(g, span)
+	hurried := g.caughtUp() || c.squeezed(g, s)
 	c.discountCut(g, unstamped)
-	c.last, c.lastStartKnown = g, !hurried && (!g.opening || g.frames < 2)
+	c.turns.last, c.turns.startKnown = g, !hurried && (!g.opening || g.frames < 2)
 	short = c.short(g)
 	// By arrival times, a group's own length is too rough to improve on a known period.
-	if g.burst.undated() || hurried || unstamped && c.steady && !fromStarts || c.stretched(g, span, held) {
+	rough := g.burst.undated() || unstamped && c.steady && !s.fromStarts
+	if rough || hurried || c.stretched(g, s) || c.stampedAtOnce(g, s) {
 		return short
 	}
-	// A backlog that is stamped as it is sent says nothing about the length of groups.
-	if span <= 0 || g.frames > 1 && span < time.Duration(g.frames)*minFrameStep || span < c.period/2 && g.arrived.Sub(g.born) > c.period+lateAt {
-		return short
-	}
-	if len(c.spans) == cadenceGroups {
-		c.spans, c.counts, c.steps = slices.Delete(c.spans, 0, 1), slices.Delete(c.counts, 0, 1), slices.Delete(c.steps, 0, 1)
-	}
-	c.spans, c.counts = append(c.spans, span), append(c.counts, g.frames)
-	c.steps = append(c.steps, span/time.Duration(max(held, 1)))
+	c.learn(g, s, unstamped)
+	return short || c.short(g) // it may be this group that has shown the track to be steady
+}
+
+func (c *cadence) learn(g *group, s span, unstamped bool) {
+	c.spans, c.counts = remember(c.spans, s.length), remember(c.counts, g.frames)
+	c.steps = remember(c.steps, s.length/time.Duration(max(s.frames, 1)))
 	c.period, c.frames, c.step = median(c.spans), median(c.counts), median(c.steps)
 	near, evenFrames := 0, unstamped && c.frames > 1 && c.exact() // then only arrivals make groups differ
 	c.spread, c.noise = 0, 0
-	for _, s := range c.spans {
+	for _, length := range c.spans {
+		off := (length - c.period).Abs()
 		if evenFrames {
-			c.noise += 2 * min((s-c.period).Abs(), lateAt) / time.Duration(len(c.spans))
+			c.noise += 2 * min(off, lateAt) / time.Duration(len(c.spans))
 		}
-		if (s - c.period).Abs() <= c.period/10 {
-			near++
-			c.spread = max(c.spread, (s - c.period).Abs())
+		if c.isNear(length) {
+			near, c.spread = near+1, max(c.spread, off)
 		}
 	}
-	// One group may have been cut short, or several if another had far more frames, and groups of one frame may be events,
-	// which are regular only by chance.
-	regular := near*2 > len(c.spans) && (c.frames > 1 && near >= 2 && slices.Max(c.counts) <= c.frames*3/2 || near >= 4)
-	regular = regular || unstamped && c.steady && c.onlyArrivesUnevenly()
-	// span was the group before, which may have been counted already. This one must agree.
-	c.steady = regular && (c.steady || near > 2 || (cmp.Or(c.ownSpan(g), span)-c.period).Abs() <= c.period/10)
-	return short || c.short(g) // it may be this group that has shown the track to be steady
+	regular := c.enough(near) || evenFrames && c.steady && c.makesUpForDelays()
+	// s may be the group before, which may have been counted already. This one must agree.
+	c.steady = regular && (c.steady || near > 2 || c.isNear(cmp.Or(c.turns.ownLength(g), s.length)))
+}
+
+func (c *cadence) isNear(length time.Duration) bool { return (length - c.period).Abs() <= c.period/10 }
+
+// enough reports whether so many recent groups near the period show the track to be regular. Two will do,
+// unless both may have been cut short, as another had far more frames, or they are single frames, which may be events.
+func (c *cadence) enough(near int) bool {
+	needed := 4
+	if c.frames > 1 && slices.Max(c.counts) <= c.frames*3/2 {
+		needed = 2
+	}
+	return near >= needed && near*2 > len(c.spans)
+}
+
+// stampedAtOnce reports whether s is no length at all, or that of a backlog which is stamped as it is sent.
+func (c *cadence) stampedAtOnce(g *group, s span) bool {
+	tooShort := g.frames > 1 && s.length < time.Duration(g.frames)*minFrameStep
+	shortAndLate := s.length < c.period/2 && g.arrived.Sub(g.born) > c.period+lateAt
+	return s.length <= 0 || tooShort || shortAndLate
 }
 
 // ended takes a clean end, which may have cut the last group anywhere. A young track's cadence rests on too few to outvote it.
@@ -96,7 +105,7 @@ func (c *cadence) discountCut(next *group, unstamped bool) {
 	if unstamped { // arrivals show a missing frame only if they are more even than that
 		slack = max(slack, next.longest[0]-frame/2)
 	}
-	if (next.first - c.last.first - c.last.length()).Abs() > slack {
+	if (next.first - c.turns.last.first - c.turns.last.length()).Abs() > slack {
 		c.counts[i] = usual
 	}
 }
@@ -108,19 +117,22 @@ func (c *cadence) short(g *group) bool {
 	}
 	frame := c.period / time.Duration(c.frames)
 	lacks := c.period - cmp.Or(g.length(), frame*time.Duration(g.frames))
-	return c.exact() && !g.seamless && (!g.gridded || lacks > frame/2) || 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2 || lacks > c.period/10
+	// Even timestamps that fill the period show a lower frame rate.
+	lacksAFrame := c.exact() && !g.seamless && (!g.gridded || lacks > frame/2)
+	lacksSeveral := 2*c.alike() >= len(c.counts) && g.frames+1 < c.frames && lacks > frame/2
+	return lacksAFrame || lacksSeveral || lacks > c.period/10
 }
 
-// onlyArrivesUnevenly reports whether the groups are alike, and what one is late by the next make up.
-func (c *cadence) onlyArrivesUnevenly() bool {
+// makesUpForDelays reports whether what one group is late by, the next make up.
+func (c *cadence) makesUpForDelays() bool {
 	var excess time.Duration
-	for _, span := range c.spans {
-		excess += span - c.period
+	for _, length := range c.spans {
+		excess += length - c.period
 	}
-	return c.frames > 1 && c.exact() && excess.Abs() < c.period
+	return excess.Abs() < c.period
 }
 
-// excess is how much longer than usual g really was: it has more frames, or timestamps that can't be a delay's.
+// excess is how much longer than usual g really was: it has the frames for that, or timestamps that can't be a delay's.
 func (c *cadence) excess(g *group) (d time.Duration) {
 	if g.frames > c.frames || !c.exact() {
 		d = max(c.step*time.Duration(g.frames)-c.period, 0)
@@ -163,76 +175,21 @@ func (c *cadence) mayBeEven() bool { return len(c.spans) < cadenceGroups || c.fr
 // frameSized reports whether the track has a group for each frame, as sound often does.
 func (c *cadence) frameSized() bool { return c.frames < 2 && c.period < minNumberPeriod }
 
-// span measures the length of a group, or returns 0. From one start to the next is best,
-// as the errors of frames that were stamped on arrival then don't add up.
-func (c *cadence) span(g *group) (span time.Duration, fromStarts bool) {
-	last := c.last
-	if last == nil || g.seq != last.seq+1 || g.frames == 0 {
-		c.lastRest = 0
-		if last != nil && g.seq != last.seq && !c.steady && (g.first-last.first)/time.Duration(int64(g.seq-last.seq)) > g.length()*3/2 {
-			return 0, false // groups that overtake each other show no turns, but do show that there may be rests
-		}
-		return c.ownSpan(g), false
-	}
-	turn := g.first - last.first
-	if !c.lastStartKnown {
-		turn = g.last - last.last
-	}
-	// No frames may come for a part of each turn. Once, that may be a stall; twice running, it is the source's way.
-	rested := g.moves > 0 && g.first-last.last-g.longest[len(g.longest)-1] > max(turn/10, seamSlack)
-	usual := max(last.length(), g.length())
-	if c.steady {
-		usual = max(usual, c.period)
-	}
-	if rested && (turn-c.lastRest).Abs() <= turn/4 {
-		if !c.rests && !c.steady {
-			c.spans, c.counts, c.steps = nil, nil, nil // they were only the time that the frames took
-		}
-		c.rests, usual = true, turn
-	}
-	if c.lastRest = 0; rested {
-		c.lastRest = turn
-	}
-	switch {
-	case g.restarts && !c.lastStartKnown:
-		return 0, false
-	case turn > 0 && (c.lastStartKnown || rested) && (g.moves == 0 || g.captured || turn <= usual*3/2): // more was a stall
-		return turn, c.lastStartKnown
-	case rested && !c.steady:
-		return 0, false
-	default:
-		return c.ownSpan(g), false
-	}
-}
-
-// ownSpan is the length of a group whose frames last until the next.
-func (c *cadence) ownSpan(g *group) time.Duration {
-	if c.rests {
-		return 0
-	}
-	return g.length()
-}
-
-// caughtUp reports whether much of g, or what followed a stall, was stamped at once, and not as one of several even batches.
-func (g *group) caughtUp() bool {
-	uneven := g.fullest > min(3*g.frames/(g.moves+1), 2*cmp.Or(g.leanest, g.fullest))
-	return uneven && (g.fullest > g.frames/4 || g.longest[0] > minSilence)
-}
-
 // squeezed reports whether g has all its frames in less than the usual time, and began late enough
 // by its number to explain that. Its timestamps then show a source catching up, not a shorter group.
-func (c *cadence) squeezed(g *group, span time.Duration) bool {
-	lost := c.period - cmp.Or(c.ownSpan(g), span, c.period)
+func (c *cadence) squeezed(g *group, s span) bool {
+	lost := c.period - cmp.Or(c.turns.ownLength(g), s.length, c.period)
 	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
 }
 
 // stretched reports whether g has its usual frames in more than the usual time. By times of arrival or
 // of sending, that is a source falling behind or one that has lowered its frame rate. Freshness wins: it is
 // taken to be falling behind until it has gone on for as long as any late source must.
-func (c *cadence) stretched(g *group, span time.Duration, held int) bool {
+func (c *cadence) stretched(g *group, s span) bool {
+	usualFrames := c.frames > 1 && max(g.frames-c.frames, c.frames-g.frames) <= c.frames/10
 	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
-	n := float64(len(c.spans))
-	if !c.steady || g.gridded || c.frames < 2 || max(g.frames-c.frames, c.frames-g.frames) > c.frames/10 || span.Seconds()*(n-1) <= (max(c.period, c.step*time.Duration(held))+c.noise).Seconds()*n {
+	n, usual := float64(len(c.spans)), max(c.period, c.step*time.Duration(s.frames))+c.noise
+	if longer := s.length.Seconds()*(n-1) > usual.Seconds()*n; !c.steady || g.gridded || !usualFrames || !longer {
 		c.slowSince = time.Time{}
 		return false
 	}
@@ -240,45 +197,12 @@ func (c *cadence) stretched(g *group, span time.Duration, held int) bool {
 	return g.arrived.Sub(c.slowSince) < LateForGood
 }
 
-// length is how long g lasts by its own frames, or 0 if they don't tell.
-func (g *group) length() time.Duration {
-	played := g.last - g.first
-	if g.moves == 0 || g.moves == 1 && played > minSilence {
-		return 0
+// remember appends a value to those of the recent groups.
+func remember[T any](recent []T, value T) []T {
+	if len(recent) == cadenceGroups {
+		recent = slices.Delete(recent, 0, 1)
 	}
-	return g.meanStep(played, g.moves) * time.Duration(g.moves+1)
-}
-
-// meanStep is the mean of some steps between g's frames, which took so long in all. A few
-// far longer than the others are left out: on arrival times, they are stalls.
-func (g *group) meanStep(took time.Duration, steps int) time.Duration {
-	n := time.Duration(steps)
-	mean := took / n
-	for _, step := range g.longest {
-		if took, n = took-step, n-1; n > 0 && took > 0 && step > minSilence && step > 4*took/n {
-			mean = took / n
-		}
-	}
-	return mean
-}
-
-// onGrid reports whether g's timestamps are more even than any times of sending would be.
-func (g *group) onGrid(info media.Info) bool {
-	return g.reordered || !info.Unstamped && info.Timescale > 1000 && g.frames > 2 && g.moves == g.frames-1 && g.longest[0]-g.step() < gridSlack
-}
-
-func (g *group) noteStep(step time.Duration) {
-	for i, long := range g.longest {
-		g.longest[i], step = max(long, step), min(long, step)
-	}
-}
-
-// nextBatch takes a frame that was stamped apart from the one before.
-func (g *group) nextBatch() {
-	if g.moves > 0 {
-		g.leanest = min(cmp.Or(g.leanest, g.batch), g.batch)
-	}
-	g.moves, g.batch = g.moves+1, 0
+	return append(recent, value)
 }
 
 func median[T int | time.Duration](values []T) T {

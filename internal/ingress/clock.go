@@ -101,6 +101,7 @@ func (c *clock) byNumber(g *group, k *cadence) (time.Time, bool) {
 	if steps > 0 {
 		since += since/stampDrift + time.Duration(steps)*k.drift()
 		since += c.longer
+		// Groups may be as long as the longest, as far as their timestamps bear that out.
 		most := time.Duration(steps) * k.longest()
 		if !c.fresh {
 			most = min(most, ran)

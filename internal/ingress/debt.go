@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/wire"
 )
 
 // debt dates a track that has a group for each frame, when its timestamps may
@@ -11,6 +12,7 @@ import (
 // behind by that much or was muted. A backlog pays the debt off by arriving
 // fast. A track that just goes on at its usual pace is taken to have been muted,
 // and one that slows down to have longer frames, unless the source's video is late too.
+// Where timestamps are times of capture, only a reconnect can hide anything.
 type debt struct {
 	seq   media.Seq
 	at    time.Time     // when seq was born, by its timestamp,
@@ -29,7 +31,7 @@ type debt struct {
 // witness is what a source's video says about its sound.
 type witness struct {
 	seen   bool          // there is video, and it keeps time
-	lag    time.Duration // how much later it is than the sound's timestamps say that the sound is
+	lag    time.Duration // how much later it is than the sound, going by the sound's timestamps
 	slowed bool          // its frames are late in a way that its own timestamps hide, so it isn't the line
 }
 
@@ -100,4 +102,30 @@ func (d *debt) overtaken(g *group) time.Duration {
 		before = d.stamp - g.first
 	}
 	return max(d.owed+g.born.Sub(d.at)+before, 0)
+}
+
+// chargeDebt makes g older by what the track owes, if that has a group for each frame.
+func (k *track) chargeDebt(now time.Time, g *group) {
+	if owed := k.debt.begin(g, k.video(now, g), k.report.Life == 0); k.cadence.frameSized() {
+		g.born = g.born.Add(-owed)
+	}
+}
+
+// video asks the source's tracks of longer groups about g, if this one has a group for each frame.
+func (k *track) video(now time.Time, g *group) (w witness) {
+	if !k.cadence.frameSized() {
+		return w
+	}
+	for _, other := range k.table.tracks[k.source.slot] {
+		r, c := &other.report, &other.clock
+		if r.State != wire.Live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= LateForGood {
+			continue
+		}
+		usual := r.Gap + r.Period/time.Duration(max(other.cadence.frames, 1))
+		if w.seen = true; now.Sub(c.reached) > usual {
+			w.lag = max(w.lag, g.born.Sub(c.reached))
+			w.slowed = w.slowed || !other.capture.proven() && c.byStamp(c.highest).Sub(c.reached) > r.Gap
+		}
+	}
+	return w
 }

@@ -24,7 +24,7 @@ func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) 
 		e.period = k.period + min(k.drift(), k.period/numberDrift)
 	case g.captured:
 		e.period = max(e.period, k.period, k.longest(), g.length())
-	case k.rests:
+	case k.turns.rests:
 		e.period = max(e.period, k.period)
 	case !g.caughtUp() || g.burst.undated():
 		e.period = max(e.period, g.length())

@@ -30,11 +30,3 @@ func (k *track) closeSeam(now time.Time, next *group) {
 		k.finish(now, g)
 	}
 }
-
-// step is the mean time between the frames of a group that has several.
-func (g *group) step() time.Duration { return (g.last - g.first) / time.Duration(g.frames-1) }
-
-// runsInto reports whether no frame is missing between g and next.
-func (g *group) runsInto(next *group) bool {
-	return (next.first - g.last - g.step()).Abs() < g.step()/4
-}

@@ -55,7 +55,7 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, 
 	case t.blind && settled && g.seq >= c.seq, restarts, c.jumpsTo(now, at, g, settles):
 		at = c.onTime(now)
 		// The group before may be part of a backlog that is still being read, and needs room for the rest.
-		if end := c.first + k.period; restarts && !t.blind && k.steady && k.last.seq != c.seq && end-at > lateAt {
+		if end := c.first + k.period; restarts && !t.blind && k.steady && k.turns.last.seq != c.seq && end-at > lateAt {
 			at = end
 		}
 		t.shift, g.restarts = at-sent, g.restarts || restarts && t.tells

@@ -56,35 +56,6 @@ type track struct {
 	unsent   bool
 }
 
-// group is a group that the source has begun.
-type group struct {
-	seq            media.Seq
-	frames         int
-	moves          int // of its frames, those stamped apart from the one before, and so not in its batch
-	batch, fullest int // frames in the latest batch, and in the largest
-	leanest        int // and in the smallest but the first and last, which may be partial
-	burst          burst
-	opening        bool // it came in a subscription's opening burst
-	restarts       bool // its timestamps start over
-	gridded        bool // its timestamps are the media's own, so it really took that long
-	captured       bool // the connection's timestamps are known to be times of capture
-	reordered      bool // it has B-frames
-	numbered       bool // dated by its number, which said earlier than its timestamp
-	announced      bool // Begin has gone out, which waits for the first timestamp
-	ended          bool // End is waiting for the backlog window, or until heldUntil
-	heldUntil      time.Time
-	seamless       bool // it has a frame fewer than usual, but none is missing
-	arrived        time.Time
-	born           time.Time
-	ticks          int64            // the latest frame's timestamp, as sent
-	shift, stamp   time.Duration    // from that to the timeline, and where it lies there
-	first          time.Duration    // the first frame's timestamp
-	last           time.Duration    // the highest
-	longest        [3]time.Duration // steps between frames, the longest first
-}
-
-func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
-
 func (k *track) pull(now time.Time, s *Source) {
 	k.source, k.pulling, k.firstData, k.woke = s, true, time.Time{}, time.Time{}
 	k.order, k.timeline = order{}, timeline{}
@@ -155,34 +126,13 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		return
 	}
 	g.ticks += delta
-	sent := toDuration(g.ticks, k.report.Info.Timescale)
-	if step, ok := k.timeline.stepTo(sent, g); ok {
-		k.capture.frame(step, g, k.report.Info)
-	}
-	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.firstData.Add(backlogWindow))
-	g.captured = k.capture.proven() && !k.timeline.blind
-	unstamped := k.unstamped()
-	if silence := now.Sub(k.clock.heardAt); !k.cadence.steady && silence > minSilence && !k.clock.heardAt.IsZero() {
-		if k.paced && silence > reopenAfter {
-			k.firstData = now
-		}
-		if (unstamped || k.clock.fresh) && k.cadence.mayBeEven() {
-			k.clock.early.owed += silence
-		}
-	}
-	if g.frames > 0 && (stamp-g.stamp).Abs() >= minFrameStep/2 {
-		g.nextBatch()
-	}
-	g.stamp = stamp
-	g.batch++
-	g.fullest = max(g.fullest, g.batch)
-	if g.frames++; g.frames == 1 {
-		g.first, g.last = stamp, stamp
+	stamp := k.place(now, g)
+	k.noteSilence(now)
+	if g.count(stamp); g.frames == 1 {
 		k.closeSeam(now, g)
 		k.announce(now, g)
-	} else if stamp > g.last && (unstamped || stamp-g.last < maxFrameStep) {
-		g.noteStep(stamp - g.last)
-		g.last = stamp
+	} else if stamp > g.last && (k.unstamped() || stamp-g.last < maxFrameStep) {
+		g.reach(stamp)
 		if g.seq < k.clock.seq { // none of its frames can be newer than those of the group that overtook it
 			stamp = min(stamp, k.clock.highest)
 		}
@@ -200,6 +150,31 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	if span := g.length(); outgrown && span > max(k.report.Period, 2*time.Second)+time.Second {
 		k.report.Period, k.report.Steady = span.Truncate(time.Microsecond), false
 		k.send(now)
+	}
+}
+
+// place returns where on the timeline g's latest frame lies.
+func (k *track) place(now time.Time, g *group) time.Duration {
+	sent := toDuration(g.ticks, k.report.Info.Timescale)
+	if step, ok := k.timeline.stepTo(sent, g); ok {
+		k.capture.frame(step, g, k.report.Info)
+	}
+	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.firstData.Add(backlogWindow))
+	g.captured = k.capture.proven() && !k.timeline.blind
+	return stamp
+}
+
+// noteSilence takes a frame, which may end a silence that numbers can't measure yet.
+func (k *track) noteSilence(now time.Time) {
+	silence := now.Sub(k.clock.heardAt)
+	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {
+		return
+	}
+	if k.paced && silence > reopenAfter {
+		k.firstData = now
+	}
+	if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
+		k.clock.early.owed += silence
 	}
 }
 
@@ -235,32 +210,6 @@ func (k *track) announce(now time.Time, g *group) {
 		}
 	}
 	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: g.born})
-}
-
-// chargeDebt makes g older by what the track owes, if that has a group for each frame.
-func (k *track) chargeDebt(now time.Time, g *group) {
-	if owed := k.debt.begin(g, k.video(now, g), k.report.Life == 0); k.cadence.frameSized() {
-		g.born = g.born.Add(-owed)
-	}
-}
-
-// video asks the source's tracks of longer groups about g, if this one has a group for each frame.
-func (k *track) video(now time.Time, g *group) (w witness) {
-	if !k.cadence.frameSized() {
-		return w
-	}
-	for _, other := range k.table.tracks[k.source.slot] {
-		r, c := &other.report, &other.clock
-		if r.State != wire.Live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= LateForGood {
-			continue
-		}
-		usual := r.Gap + r.Period/time.Duration(max(other.cadence.frames, 1))
-		if w.seen = true; now.Sub(c.reached) > usual {
-			w.lag = max(w.lag, g.born.Sub(c.reached))
-			w.slowed = w.slowed || !other.capture.proven() && c.byStamp(c.highest).Sub(c.reached) > r.Gap
-		}
-	}
-	return w
 }
 
 func (k *track) end(now time.Time, g *group) {
