@@ -29,10 +29,13 @@ after the other gateway's death, run by run. The builds took turns, but for the 
 | Its whole process | 61%, 61% | 53%, 40%, 40% |
 | An edge's engine, with 800 tracks | 11%, 10% | 10%, 8%, 8% |
 
-The other 17 relays and the load filled the remaining six cores, so all five runs were void, and their hits prove nothing. They varied widely when the gateway was then starved for 2 s:
-nobody froze in the one run in which it had its cores to itself, and 3,645 to 8,526 of 10,400 viewers did in the other four, two of each build, in which other work shared them.
+The other 17 relays and the load filled the remaining six cores, so all five runs were void, and their hits prove nothing. When the gateway was then starved for 2 s, between none and
+8,526 of 10,400 viewers froze, and the worst run, on the newer build and with other work on its cores, skipped 2,616 groups and breached P2 and P4.
 
-What is left is flat. No function has more than a twentieth of the gateway's time under the lock, and the dearest lines are those that first touch a feed or a route:
+[engine/small-gateway.yaml](engine/small-gateway.yaml) fits the machine. Its gateway has one core, and for 2 s gets a fifth of it, which is less than it needs. In six valid runs promises held and nothing was skipped, but
+19, 1,271 and 1,128 of 3,200 viewers froze. The build from before starved edges could leave a source (bc4ece3) had 1,795, 841 and 0, so that change shows no effect here.
+
+What is left is flat. No function under the lock has over 3% of the process's time, and the dearest lines are those that first touch a feed or a route:
 cache misses, about one for each structure and frame.
 
 [engine/crowded-gateway.yaml](engine/crowded-gateway.yaml) adds the gateway's own viewers at full-size density, 6,250 on two cores, with six edges. Promises held in both runs, and nobody froze or changed

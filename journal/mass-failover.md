@@ -34,3 +34,4 @@ The misses follow the machine's load. Profiles of the ingress and a gateway show
   for timestamps that tell no time. It then dated every group a period too early, which made the standby's stale too. No simulated source sends groups out of order.
 - **Needless switches came only on the full machine**: 3, 80 and 313 summed over viewers in three of five runs, once with a fourth change of source that breached P5, against none in three runs with 440 channels or in virtual time. Those that were read had the cause `silent`, at
   the end of an aligned group, on many ingresses at once and also at the source's own. So the sources' frames were some 200 ms late, though the load's timers were not. That the load was to blame was not shown.
+  A likely cause of the fourth change is that a false alarm was learnt by one path only, and from the ends of groups only; 4f7b2dc mends both. That run was not repeated.

@@ -78,8 +78,8 @@ can't steer a standby. **We chose two parts.**
 ## Rosters
 
 Records have no tombstones, so a relay that started after a source was lost never heard of it, and could tell viewers `ended` when the other source finished. Tombstones would
-have to be kept by an ingress that may be the very thing that was lost. So a link opens with the names of each channel that has lost a source. They add no route, so a wrong one can
-only turn `ended` into `unavailable`. They are a message of their own, which a peer of version 1 is not sent.
+have to be kept by an ingress that may be the very thing that was lost. So a link opens with the names of each channel that has lost a source. They add no route.
+They are a message of their own, which a peer of version 1 is not sent.
 
 The first form had a fault: a relay that learnt of a loss started its minute afresh and passed it on, so restarts or a flapping link kept it in the mesh for good. A roster now says how long
 the channel has had no source, and each hop adds 100 ms.
