@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/socket"
 	"github.com/hitless/hitless/internal/wire"
 )
 
@@ -206,7 +207,7 @@ func (d *dialer) connect(ctx context.Context) ([]*lane, error) {
 		if err != nil {
 			return err
 		}
-		lanes[i] = newLane(tls.Client(conn, config), c)
+		lanes[i] = newLane(tls.Client(socket.Adopt(conn), config), c)
 		return lanes[i].conn.HandshakeContext(ctx)
 	}
 	err := open(controlLane)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport/socket"
 	"github.com/hitless/hitless/internal/wire"
 )
 
@@ -62,8 +63,15 @@ func (n *lane) Read(p []byte) (int, error) {
 }
 
 func (n *lane) write(p []byte) error {
-	size, err := n.conn.Write(p)
-	n.sent.Add(uint64(size))
+	var err error
+	if sock, ok := n.conn.NetConn().(*socket.Conn); ok {
+		err = sock.Send(n.conn, p)
+	} else {
+		_, err = n.conn.Write(p)
+	}
+	if err == nil {
+		n.sent.Add(uint64(len(p)))
+	}
 	return err
 }
 
