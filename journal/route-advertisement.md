@@ -78,11 +78,12 @@ can't steer a standby. **We chose two parts.**
 ## Rosters
 
 Records have no tombstones, so a relay that started after a source was lost never heard of it, and could tell viewers `ended` when the other source finished. Tombstones would
-have to be kept by an ingress that may be the very thing that was lost. So a link opens with the names of each channel that has lost a source. They add no route.
+have to be kept by an ingress that may be the very thing that was lost. So a link opens with the names of each channel that a source has left. They add no route.
 They are a message of their own, which a peer of version 1 is not sent.
 
 The first form had a fault: a relay that learnt of a loss started its minute afresh and passed it on, so restarts or a flapping link kept it in the mesh for good. A roster now says how long
-the channel has had no source, and each hop adds 100 ms.
+the channel has had no source, and each hop adds 100 ms. It was also sent only after a loss, so a relay that restarted after a finish took that source's return for a newcomer that
+replaced one lost since, and said `ended`.
 
 Version 2 was checked against the first release with real processes: six relays with that release's credentials, rolled forwards and back twice, under 8 sources and 32 viewers of both
 builds (the viewers on all four transports). No group was skipped, and the longest gap between 2 s groups was 2.03 s.

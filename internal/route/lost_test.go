@@ -39,6 +39,7 @@ func TestARelayThatRestartsLearnsOfEarlierLosses(t *testing.T) {
 		"lose main@a, restart main@e, publish main@a":                  false,
 		"lose main@a, restart main@e, publish new@b":                   false,
 		"lose main@a, finish spare@b, restart main@e, publish spare@b": true,
+		"finish main@a, restart main@e, lose spare@b, publish main@a":  true,
 		"lose main@a, reborn new@e":                                    false,
 	} {
 		m := play(t, events)

@@ -7,8 +7,8 @@ import (
 )
 
 // A relay that starts after a source was lost would never hear of it, as records have no
-// tombstones. So a link opens with the roster of each channel that has lost one, and a
-// relay that learns something from a roster passes its own on. A roster adds no route.
+// tombstones. So a link opens with the roster of each channel that one has left, and a
+// relay that learns of a loss from a roster passes its own on. A roster adds no route.
 
 // rosterTransit is added to a roster's idle time at each hop, so that none can circle for ever.
 const rosterTransit = 100 * time.Millisecond
@@ -34,9 +34,7 @@ func (it rosterItem) names(source string) bool {
 
 func (t *Table) offerRosters(p *peer) {
 	for _, channel := range slices.Sorted(maps.Keys(t.departed)) {
-		if len(t.departed[channel].lost) > 0 {
-			t.putRoster(p, channel)
-		}
+		t.putRoster(p, channel)
 	}
 }
 
@@ -54,15 +52,13 @@ func (t *Table) putRoster(p *peer, channel string) {
 
 // receiveRoster counts each unfinished source that we don't know of as lost, until its record
 // comes. One that only we know of is a newcomer to the peer, and takes the place of such a source.
+// Finished ones are remembered so that their return is not taken for a newcomer.
 func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	ours := t.roster(theirs.channel)
 	unknown := slices.DeleteFunc(slices.Clone(theirs.unfinished), ours.names)
 	newcomers := len(slices.DeleteFunc(slices.Concat(ours.unfinished, ours.finished), theirs.names))
-	if len(unknown) <= newcomers {
-		return
-	}
 	learnt, at := false, t.now.Add(-theirs.idle)
-	for _, source := range unknown[newcomers:] {
+	for _, source := range unknown[min(newcomers, len(unknown)):] {
 		learnt = t.remember(theirs.channel, source, false, at) || learnt
 	}
 	for _, source := range slices.DeleteFunc(theirs.finished, ours.names) {
