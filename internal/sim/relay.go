@@ -172,7 +172,9 @@ func (r *relay) send(peer string, m wire.Message) bool {
 			w.breach("P5 loop", "%s passes a frame that came by %v to a feed by %v", r.Name, r.passing, hops)
 		}
 	}
-	r.countRequest(m)
+	if r.countRequest(m); r.requests > 2*maxRequests {
+		return true // a spin over a link with no delay would never let time pass
+	}
 	w.logMessage(r, peer, m)
 	return r.Send(peer, m)
 }

@@ -41,11 +41,12 @@ type candidate struct {
 	// returned: routing has brought it back since this life began, and its reports may be slow to follow.
 	returned bool
 
-	report   wire.Report // as last observed
-	clock    *clock      // of report.Life
-	done     media.Seq   // the highest group finished, if doneAt is set
-	doneAt   time.Time   // when we learnt that
-	soundFor time.Time   // working without a break since then; zero if not working
+	report    wire.Report // as last observed
+	clock     *clock      // of report.Life
+	done      media.Seq   // the highest group finished, if doneAt is set
+	doneAt    time.Time   // when we learnt that
+	alignedAt time.Time   // when its numbers last counted
+	soundFor  time.Time   // working without a break since then; zero if not working
 
 	want      wire.Want
 	askedAt   time.Time     // when it was asked to carry as a hedge; zero if it is none
@@ -220,7 +221,11 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
 	if c.role == planned || c == s.active { // an ingress need not hear it by every detour
 		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
-		if want.Stray = s.output.started && !c.aligned(); s.output.started && c.aligned() && c.report.Stray {
+		if c.aligned() {
+			c.alignedAt = now
+		}
+		// Not at once: the ingress's echo causes a step, so a verdict that wavered would spin.
+		if want.Stray = s.output.started && now.Sub(c.alignedAt) > shortestHedge; s.output.started && c.aligned() && c.report.Stray {
 			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
 		}
 	} else if c.role == retired {

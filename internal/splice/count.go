@@ -73,7 +73,13 @@ func (s *Splicer) compareCounts(reference mark, own *clock, far time.Duration) {
 // countsApart reports whether k trails other by more than it can be late. The two counts then
 // differ, however alike. Without that proof k is taken to be late: freshness wins.
 func (e *liveEdge) countsApart(k, other *clock) bool {
-	at, known := e.bornBy(other, k.seq)
+	// By their own periods only. The track's depends on who is misaligned, so the answer would flip with every step.
+	at, known := other.born, k.seq <= other.seq
+	if other.own.steady {
+		at, known = at.Add(periods(other.seq, k.seq, other.own.period)), true
+	} else if k.own.steady {
+		at, known = at.Add(periods(other.seq, k.seq, k.own.period)), true
+	}
 	return known && k.leeway > 0 && e.agreed[k.source] != k.leeway && k.born.Sub(at) > k.leeway+maxSkew+lagStep
 }
 
@@ -111,7 +117,7 @@ func (s *Splicer) firstCount(now time.Time) *candidate {
 
 // leastAstray returns the routes that a track with no history may take its count from. It passes
 // over a source that an edge has seen to leave the channel's count, and then one that has only
-// just started again from nothing, as long as some other keeps up.
+// just started again from nothing, as long as some other keeps up. Then it passes over those that don't.
 func (s *Splicer) leastAstray(now time.Time) []*candidate {
 	restarted := func(c *candidate) bool {
 		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
@@ -121,7 +127,7 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
 	}
 	trusted := s.candidates
-	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted} {
+	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted, func(c *candidate) bool { return !keepsUp(c) }} {
 		if rest := slices.DeleteFunc(slices.Clone(trusted), astray); slices.ContainsFunc(rest, keepsUp) {
 			trusted = rest
 		}

@@ -11,7 +11,7 @@ import (
 
 const (
 	detourEvery   = 400 * time.Millisecond
-	detourRounds  = 4
+	detourRounds  = 6
 	maxCandidates = 16
 
 	// The witness is chosen between one and two of these after a change of routes,
@@ -79,6 +79,13 @@ func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 	return d
 }
 
+// hurried reports whether there is no time left to try paths one by one: a round of detours
+// has failed too, or the group is overdue and a standby has failed to bring it.
+func (s *Splicer) hurried(now time.Time) bool {
+	f := &s.failover
+	return f.rounds > 1 || !s.isState && now.Sub(f.since) > answerWithin && s.overdue(now, s.active, s.awaited(s.active))
+}
+
 // tryDetours adds paths that avoid the failed ones. Their links may well still
 // pass heartbeats, so routing will not do this for us.
 func (s *Splicer) tryDetours(now time.Time) (added bool) {
@@ -102,6 +109,9 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	}
 	if added {
 		f.rounds++
+	}
+	if s.hurried(now) {
+		f.detourAt = now.Add(detourEvery / 2)
 	}
 	return added
 }

@@ -55,7 +55,7 @@ func (s *Splicer) hedge(now time.Time) {
 		return
 	}
 	standby := s.askStandbys(now, cause)
-	if (standby == nil || s.tardy(now, standby)) && s.tryDetours(now) {
+	if (standby == nil || s.tardy(now, standby) || s.hurried(now)) && s.tryDetours(now) {
 		standby = s.askStandbys(now, cause)
 	}
 	// A route that is gone, or long silent while the standby flows, won't win the
