@@ -15,6 +15,7 @@ type group struct {
 	born      time.Time
 	numbered  bool // dated by its number, which said earlier than its timestamp
 	opening   bool // it came in a subscription's opening burst
+	joined    bool // and went on after that
 	burst     burst
 	announced bool // Begin has gone out, which waits for the first timestamp
 	ended     bool // End is waiting for the backlog window, or until heldUntil

@@ -155,3 +155,13 @@ func TestAFirstBacklogReadInAnyOrderLeavesLaterGroupsOnTime(t *testing.T) {
 		}
 	}
 }
+
+// An edge tells a source's ingress of its lag only once the source is steady.
+func TestTimestampsThatStartOverAreSteadyAsSoonAsAny(t *testing.T) {
+	b := newBench(t)
+	b.group(10, 0, interval)
+	b.group(11, 0, interval)
+	if b.wait(100 * time.Millisecond); !b.hold.Report().Steady {
+		t.Fatalf("report %+v", b.hold.Report())
+	}
+}

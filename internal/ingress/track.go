@@ -140,6 +140,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	}
 	k.clock.advance(g, &k.cadence)
 	g.burst.frame(g, now.Sub(k.firstData) < backlogWindow)
+	g.joined = g.opening && now.Sub(k.firstData) > backlogWindow
 	k.paced = k.paced || g.moves > 2
 	k.gaps.frame(now, k.firstData.Add(backlogWindow))
 	k.feed.Apply(now, wire.Frame{Slot: g.slot(), Data: f})
