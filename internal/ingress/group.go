@@ -92,7 +92,8 @@ func (g *group) step() time.Duration { return (g.last - g.first) / time.Duration
 
 // runsInto reports whether no frame is missing between g and next.
 func (g *group) runsInto(next *group) bool {
-	return (next.first - g.last - g.step()).Abs() < g.step()/4
+	heldUp := !g.captured && g.longest[0] > 2*g.step() // its last frame may then be stamped where a missing one belongs
+	return !heldUp && (next.first-g.last-g.step()).Abs() < g.step()/4
 }
 
 // caughtUp reports whether much of g, or what followed a stall, was stamped at once, and not as one of several even batches.
