@@ -127,8 +127,46 @@ The first version judged a step by how long it took to arrive, and so disbelieve
 found that in 2 of 30,000 seeds. It also took the step back to an overtaken group for nonsense, which the simulator can't show: in a drill, 3 of 400
 sources that reconnected were dark for 22 s. Timestamps that run evenly at 0.9 or 2 times real time are still believed: they are exactly what a slow encoder, or a file played fast, sends.
 
-What is left is a source that fails within its first two groups at an ingress. Remembering a source's timestamps after
+The independent check then played such sources through its faults, where a backlog's streams are read in any order.
+
+| Cause | Fix | Bad replays of 200, before and after |
+|---|---|---|
+| A group that opened after a higher one took the shift of a wrap between them, and lay up to 12 s ahead | It is placed by its number | 52 and 0 |
+| With timestamps that start over, a group was placed while the one before was half read | It leaves room for the rest | 54 and 0 |
+| The same in a subscription's first backlog, with no period to go by | An overtaken group never moves the clock | 129 and 0 |
+
+Without timestamps, a resting source's first rests still look like stalls. Its second and third groups are dated up to 2.3 s early.
+
+What is also left is a source that fails within its first two groups at an ingress. Remembering a source's timestamps after
 nobody watches would date more of these, but an encoder that pauses while nobody subscribes would then come back late.
+
+## Healthy sources with true timestamps
+
+Every rule above guards against a source whose timestamps hide something, and each can misfire on one whose timestamps don't. That is the worse
+error: a healthy source that looks late is dark for up to 20 s. `truth_test.go` draws encoders (B-frames, scene cuts, stills, AAC, Opus with silences),
+lines and reconnects from a seed. It fails if a live group is dated 250 ms too old, or a late one that much too fresh.
+
+| Failing seeds of 3,000, with `-first 100000 -seeds 3000 -ambiguous` | e4451ad | With rests and half speed, bf27930 | With the fixes below |
+|---|---|---|---|
+| Video or AAC too old | 91 | 86 | 6 |
+| Video too fresh | 0 | 22 | 0 |
+| Opus with silences too old | 371 | 489 | 139 |
+
+A seed counts once, under its first wrong group.
+
+| Cause | Fix |
+|---|---|
+| With scene cuts, the median length and the median count came from different groups. Whole groups looked stretched, and the wrong period was defended for 20 s. | A frame's usual time is learnt from one group's length and its own count. Numbers allow for the longest recent group, as far as timestamps bear it out. |
+| A still picture looked like a stall, and a silence like a debt | Timestamps are believed once 16 steps are alike to a tick finer than 25 µs, or once they show B-frames. No times of sending do either. |
+| Sound was charged for batches and hiccups that its timestamps showed already | The debt goes by births, not arrivals. Video that is only held up by the line opens none. |
+| A reconnect during a silence was owed for 20 s | Believed timestamps that run on say what was lost. Video that is on time forgives the rest. |
+| The frame after a still, in a subscription's first group, was taken for a jump, so the group looked fresh | A short jump counts only after a frame has come at the live edge. |
+
+A wrong turn: letting believed timestamps replace the numbers both ways. An error that came in with a reconnect then never cancelled,
+and 13 of 4,000 seeds with scene cuts failed against 2. They may only make a group younger than its number says.
+
+Of the 139, all but two have timestamps in milliseconds, or that start anew with a reconnect. A source that stamps what a timer sends is just as even in
+milliseconds, so there a silence beside late video, or across a reconnect, is still owed. Freshness wins. Of the 6, all have uneven groups.
 
 ## Restarts from 0
 
