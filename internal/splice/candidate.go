@@ -219,7 +219,8 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 
 func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
-	if c.role == planned || c == s.active { // an ingress need not hear it by every detour
+	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
+	if s.settledAtStart && (c.role == planned || c == s.active) {
 		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
 		if c.aligned() {
 			c.alignedAt = now

@@ -32,6 +32,7 @@ type condition struct {
 	rested   time.Time // the last time that this was only a sibling's group
 	pathLost bool      // a route vanished because its path did
 	endedAt  time.Time
+	hasEnded bool // since the last delivery
 	exists   bool // some source has supplied the track
 	// finished: the last source to stop said that it had finished. Whether any other
 	// was lost is for routing to say, at this relay or at that source's ingress.
@@ -77,12 +78,15 @@ func (s *Splicer) setCondition(now time.Time, c port.Condition, detail string) {
 func (s *Splicer) judge(now time.Time) {
 	k := &s.condition
 	if s.ended(now) {
-		s.edge.clocks = nil
+		s.edge.clocks, k.hasEnded = nil, true
 		s.setCondition(now, port.Ended, "every source has finished")
 		return
 	}
 	anyLive := slices.ContainsFunc(s.candidates, (*candidate).live)
 	if k.now == port.Ended && !anyLive {
+		if slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned && c.waiting() }) {
+			s.setCondition(now, port.Flowing, "") // a source is back, though it has sent nothing yet
+		}
 		return
 	}
 	if s.stateServed(now) && anyLive {
@@ -92,7 +96,7 @@ func (s *Splicer) judge(now time.Time) {
 	}
 	starved := s.starved(s.pauses.read(now))
 	switch {
-	case (starved || k.now == port.Ended || s.countIsGone(now)) && s.countsAfresh(now):
+	case (starved || k.hasEnded || s.countIsGone(now)) && s.countsAfresh(now):
 		s.renumber(now)
 	case anyLive && s.tooLong() && !s.edge.unstamped && now.Sub(s.output.at) > s.edge.period:
 		s.setCondition(now, port.TooLong, s.whyTooLong())

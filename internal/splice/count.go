@@ -123,7 +123,7 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
 	}
 	keepsUp := func(c *candidate) bool {
-		inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
+		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
 		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
 	}
 	trusted := s.candidates

@@ -260,7 +260,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o.forgetOpen()
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
 	o.count, s.edge.supplier = c.clock, g.Life
-	s.condition.since, s.condition.pathLost = now, false
+	s.condition.since, s.condition.pathLost, s.condition.hasEnded = now, false, false
 	s.channel.lead, s.channel.flowing = c.source, now
 	s.moveAtBoundary(now)
 }

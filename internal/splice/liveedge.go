@@ -210,13 +210,18 @@ const lagStep = 50 * time.Millisecond
 // lag is what to tell k's ingress, for the sake of relays that join after the
 // source that it trails has gone. told is the last answer.
 func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duration {
-	if k == nil || k.misaligned || !k.steady {
+	if k == nil || k.misaligned || !k.steady && !k.whole {
 		return 0
 	}
 	lag := time.Duration(0)
 	for _, other := range e.clocks {
 		if other.source != k.source && !other.misaligned && !e.countsApart(k, other) && e.keptBy(other) && now.Sub(other.progress) < e.period+workingSlack {
-			at := other.born.Add(max(periods(other.seq, k.seq, other.period), periods(other.seq, k.seq, k.period)))
+			at := other.born.Add(periods(other.seq, k.seq, other.period))
+			if k.steady {
+				at = other.born.Add(max(at.Sub(other.born), periods(other.seq, k.seq, k.period)))
+			} else if k.born.Sub(at) < 2*other.period {
+				continue // its first dates are rough, and show only a lag of whole groups
+			}
 			lag = max(lag, k.born.Sub(at), wire.NoLag)
 		}
 	}
