@@ -148,7 +148,7 @@ lines and reconnects from a seed. It fails if a live group is dated 250 ms too o
 
 | Failing seeds of 3,000, with `-first 100000 -seeds 3000 -ambiguous` | e4451ad | With rests and half speed, bf27930 | With the fixes below |
 |---|---|---|---|
-| Video or AAC too old | 91 | 86 | 6 |
+| Video or AAC too old | 91 | 86 | 4 |
 | Video too fresh | 0 | 22 | 0 |
 | Opus with silences too old | 371 | 489 | 139 |
 
@@ -166,7 +166,7 @@ A wrong turn: letting believed timestamps replace the numbers both ways. An erro
 and 13 of 4,000 seeds with scene cuts failed against 2. They may only make a group younger than its number says.
 
 Of the 139, all but two have timestamps in milliseconds, or that start anew with a reconnect. A source that stamps what a timer sends is just as even in
-milliseconds, so there a silence beside late video, or across a reconnect, is still owed. Freshness wins. Of the 6, all have uneven groups.
+milliseconds, so there a silence beside late video, or across a reconnect, is still owed. Freshness wins. The 4 are videos with stills that also reconnect.
 
 ## Restarts from 0
 

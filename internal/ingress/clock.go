@@ -109,7 +109,7 @@ func (c *clock) byNumber(g *group, k *cadence) (time.Time, bool) {
 		since = max(since, most)
 	}
 	// Times of capture know better, unless they have jumped.
-	if g.captured && !g.restarts && !c.fresh && ran-since <= k.period*3/4 {
+	if g.captured && !g.restarts && !c.fresh && (steps < 0 || ran-since <= k.period*3/4) {
 		since = max(since, ran)
 	}
 	return c.seqAt.Add(since), true

@@ -148,7 +148,8 @@ func TestAFirstBacklogReadInAnyOrderLeavesLaterGroupsOnTime(t *testing.T) {
 		for run := range runs(50) {
 			random := rand.New(rand.NewPCG(run, 2))
 			until := 5*time.Second + time.Duration(random.Int64N(int64(7*time.Second)))
-			early := playSteps(t, 12, stamp, func(made time.Duration) time.Duration { return max(made, until) }, random)
+			ran := time.Duration(run%2) * 10 * time.Second // before the subscription, so that the backlog holds a step
+			early := playSteps(t, 12, func(made time.Duration) time.Duration { return stamp(ran + made) }, func(made time.Duration) time.Duration { return max(made, until) }, random)
 			if slices.Max(early[until/period+1:]) > 300*time.Millisecond {
 				t.Fatalf("timestamps %s, backlog at %v: groups are dated early by %v", name, until, early)
 			}
