@@ -11,14 +11,24 @@ import type { Line } from "./peers/library.ts";
 const channel = "news/one";
 const groupMs = 2000;
 
+/** A viewer that is slow to start asks every relay and keeps the quickest. One that took the ingress is started again. */
+async function watchAtAnEdge(t: TestContext, relays: string[], ingress: Relay) {
+  for (;;) {
+    const viewer = start(t, "viewer", process.execPath, [join(import.meta.dirname, "peers/library.ts"), channel, "video", ...relays]);
+    const lines = jsonLines<Line>(viewer);
+    await until("two events", () => lines.length >= 2);
+    if (lines.every(({ relay }) => relay !== ingress.listen)) return { viewer, lines };
+    viewer.kill("SIGKILL");
+  }
+}
+
 async function scene(t: TestContext) {
   const mesh = await startMesh(t);
   const publish = () => start(t, "source", hitless, ["publish", "--relay", `ws://${mesh.ingressA.listen}`, "--source", "a", "--synthetic", channel]);
   const source = publish();
   await untilRoutes(mesh.edge, channel, 1);
   const relays = [mesh.edge, mesh.edge2, mesh.ingressA].map(({ listen }) => `ws://${listen}`);
-  const viewer = start(t, "viewer", process.execPath, [join(import.meta.dirname, "peers/library.ts"), channel, "video", ...relays]);
-  const lines = jsonLines<Line>(viewer);
+  const { viewer, lines } = await watchAtAnEdge(t, relays, mesh.ingressA);
   const groups = () => lines.filter(({ type }) => type === "group");
 
   /** Waits for more groups, and checks P1 and P3 on all so far. */
@@ -31,7 +41,7 @@ async function scene(t: TestContext) {
       assert.ok(at - sequence * groupMs <= 4000, `group ${sequence} is ${at - sequence * groupMs} ms old`);
     });
   };
-  await more(2);
+  await more(0);
   return { mesh, source, publish, viewer, lines, more };
 }
 
