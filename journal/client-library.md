@@ -89,7 +89,7 @@ The advice was not enough: it needs the CPU that is missing, and one sign of lif
 
 `faults/starved-edge.yaml` runs an edge for 5%, 2%, 1% and 0.5% of the time under 300 viewers of two tracks. In one run on busy cores P1-P5 held and nobody
 froze or skipped, with hits of 616, 967, 739 and 733 ms against a target of 700. The last two are the limit itself. The 967 was a streaming viewer whose frames still
-trickled, and who had to wait for the advice. A lower limit was not tried: it is also what keeps a crowded mesh from dialling at every late burst.
+trickled, and who had to wait for the advice. In a second run the worst was 816 ms, and one viewer froze, 743 ms after its group was due. A lower limit was not tried: it is also what keeps a crowded mesh from dialling at every late burst.
 
 ## Patience that is learnt
 

@@ -12,7 +12,7 @@ and 1,250 for a pause, and 1,441 viewers froze. [Cheaper handshakes](moves.md) s
 ## What they give
 
 `scenarios/faults/crowd.yaml`, with its count, its fault and `spare: false` varied: one relay's viewers, a fifth on QUIC, move to five neighbours, 80 ms from the sources.
-Relays and viewers shared six cores of an AMD EPYC VM. In the first round (seed 0) nothing else was seen on those cores. In the second (seed 2) other work ran on them,
+Relays and viewers shared six cores of an AMD EPYC VM. The first round (seed 0) had a quieter machine. In the second (seed 2) other work ran on those cores,
 and the crowded relay needed over a third more CPU for the same 6,500 viewers. Hits are p99 / max in ms.
 
 | Movers | Fault, and target | Round | With spares | Without |
@@ -29,7 +29,7 @@ and the crowded relay needed over a third more CPU for the same 6,500 viewers. H
 
 Nobody froze or skipped where a cell has only hits. A run is void when the viewers' own process falls behind, here under its half of the handshakes, and its counts include what was set aside.
 Real viewers bring their own processors, so the last column overstates the harm. On 32 cores, 3,000 movers without spares had a p99 of 345-370 for a crash and 665-690 for a pause,
-and 6,500 had 585-680 for a crash. So with spares six cores did better than 32 without. **15,000 movers with spares have not been run across machines.**
+and 6,500 had 585-680 for a crash. That was a larger mesh, so it compares only roughly. **15,000 movers with spares have not been run across machines.**
 
 ## What they cost
 
