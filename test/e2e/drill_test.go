@@ -49,20 +49,31 @@ func requireHeld(t *testing.T, report *judge.Report) {
 
 func TestDrillSIGKILLCostsNoGroup(t *testing.T) {
 	t.Parallel()
-	for victim, class := range map[string]string{"source": "crash", "ingress": "crash", "transit": "crash", "edge": "own relay crashes"} {
+	for _, victim := range []string{"source", "ingress", "transit"} {
 		t.Run(victim, func(t *testing.T) {
 			t.Parallel()
-			report := runDrill(t, ciScenarios+"kill-"+victim+".yaml")
-			requireHeld(t, report)
-			if len(report.Hits) == 0 || report.Hits[0].Class != class || report.Missed > 0 {
-				t.Errorf("want viewers hit by a %q, and no group skipped:\n%v", class, report)
-			}
-			for _, relay := range report.Relays {
-				if relay.Converged > 7*time.Second {
-					t.Errorf("relay %s did not list both routes before the fault", relay.Name)
-				}
-			}
+			requireNoSkip(t, victim, "crash")
 		})
+	}
+}
+
+// It runs alone. The movers' new relay must fetch their channels from the ingress within
+// about a second, which it can't while other meshes and encoders fill two cores.
+func TestDrillSIGKILLOfTheViewersRelayCostsNoGroup(t *testing.T) {
+	requireNoSkip(t, "edge", "own relay crashes")
+}
+
+func requireNoSkip(t *testing.T, victim, class string) {
+	t.Helper()
+	report := runDrill(t, ciScenarios+"kill-"+victim+".yaml")
+	requireHeld(t, report)
+	if len(report.Hits) == 0 || report.Hits[0].Class != class || report.Missed > 0 {
+		t.Errorf("want viewers hit by a %q, and no group skipped:\n%v", class, report)
+	}
+	for _, relay := range report.Relays {
+		if relay.Converged > 7*time.Second {
+			t.Errorf("relay %s did not list both routes before the fault", relay.Name)
+		}
 	}
 }
 
