@@ -17,6 +17,7 @@ The edges of a region do so one after another, and their gateway passed on every
 
 Hits did not change, since no link there is short of bandwidth. The rest are a few frames that were on their way when a withdrawn request was renewed. To save those, the sender would have to remember what it
 sent before a withdrawal, and the requester could no longer ask again for a group that was shed. Not built. The test allows one frame in 10,000.
+In the minute after the ingress returned, 470 of 20 million crossed again, against 17 on an older build; that was not traced.
 
 ## With real processes
 
