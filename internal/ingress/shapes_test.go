@@ -89,8 +89,7 @@ func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
 					s.until = s.stall + 9*time.Second
 					errs := s.play(t, random, 40)
 					for seq, err := range errs {
-						// Until two turns have been seen, a rest may be a stall.
-						if seq > 0 && err < -100*time.Millisecond || seq > 2 && err > 300*time.Millisecond {
+						if seq > 0 && (err < -100*time.Millisecond || err > 300*time.Millisecond) {
 							t.Fatalf("run %d: group %d is dated %v early", run, seq, err)
 						}
 					}

@@ -127,7 +127,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	}
 	g.ticks += delta
 	stamp := k.place(now, g)
-	k.noteSilence(now)
+	k.noteSilence(now, g)
 	if g.count(stamp); g.frames == 1 {
 		k.closeSeam(now, g)
 		k.announce(now, g)
@@ -166,7 +166,7 @@ func (k *track) place(now time.Time, g *group) time.Duration {
 }
 
 // noteSilence takes a frame, which may end a silence that numbers can't measure yet.
-func (k *track) noteSilence(now time.Time) {
+func (k *track) noteSilence(now time.Time, g *group) {
 	silence := now.Sub(k.clock.heardAt)
 	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {
 		return
@@ -174,7 +174,9 @@ func (k *track) noteSilence(now time.Time) {
 	if k.paced && silence > reopenAfter {
 		k.firstData = now
 	}
-	if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
+	// A silence between groups that leaves a turn of a likely length is far more often a rest than a stall.
+	rested := !k.clock.fresh && len(k.open) == 1 && g.seq == k.clock.seq+1 && now.Sub(k.clock.seqAt) <= reopenAfter
+	if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() && !rested {
 		k.clock.early.owed += silence
 	}
 }
