@@ -7,16 +7,20 @@ transport and the process launcher with the product, so it cannot see a mistake 
 
     go test ./test/promises -faults -parallel 8 -v -timeout 40m [-seed N] [-keep DIR]
 
-`TestPromises` is 41 scenarios in five minutes on about five cores. Each has seven kinds of channel (library and stock
+`TestPromises` is 49 scenarios, and 16 of them again with odd sources, in seven minutes on about five cores. Each has seven kinds of channel (library and stock
 sources; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and ten kinds of
 viewer (library and stock, whole and stream, budgets of 3, 4 and 20 s, changing channel, napping, behind a line that
 freezes), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls
 at seven places in a group. It also gives each source and viewer one of `ws`, `wss`, `tls`, `moql` and `https`.
 
+The runs named `odd-` have ten other channels. Their frames fill a quarter of the period or come all at once, with timestamps and without;
+their frame rate halves; or their timestamps are all 0, start over, count frames, jump or wrap.
+
 `TestCrowds` is 18 scenarios in 13 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
 Each has 1,200 or more viewers of small groups, all judged, on relays limited to two cores. Edges crash, pause, starve, drain, are cut off
 and are too small, and the relay that holds the spares fails first. The record keeps the edges' load gauges, which explain a refusal.
 
+The two can run side by side, with `-run`. `HITLESS_TEST_BINARY` names the relay to check, if it is not the tree's.
 Without `-faults`, only the judge's tests run: they plant breaches of each promise, and five flawed groups.
 
 ## What is promised, and how it is checked
@@ -24,9 +28,9 @@ Without `-faults`, only the judge's tests run: they plant breaches of each promi
 | | Promise | Check |
 |---|---|---|
 | P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
-| P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. |
+| P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. No owed group may come from a misaligned source. |
 | P3 | Nothing older than the budget | From the first frame at the earlier source, or from when that was due if both stalled, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
-| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that counts differently. `too long` and `overloaded` are always false here. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
+| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a starved relay says it to a newcomer. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 
 A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
@@ -62,6 +66,10 @@ The documents promise more than those five. This says where each claim is tested
 | A relay that starts after a loss learns of it, and withholds `ended` | routing | `lost-then-restarts-then-clean` |
 | Half speed without timestamps gives no false `too long` and no stale group | protocol, moq-lite | `last-source-slows`, `source-slows` |
 | Viewers leave a relay that is starved or sits on a group | playing, moq-lite | `edge-starves`; `edge-hardly-runs`, at 8 ms in 500 |
+| Odd timestamps, and frames that fill part of the period, cost no promise | moq-lite | The `odd-` runs |
+| A source that reconnects or sends old groups again replays nothing | architecture | `connections-break`, `returns-and-resends`, `standby-resends-and-takes-over` |
+| A starved edge leaves a failed source, and signals in time | architecture | The two `-at-a-starved-edge`, at 40 ms in 160 |
+| An edge with no history avoids a stray count | protocol | `best-source-strays-and-edges-restart` |
 | A mover who changes channel is admitted as a mover | moq-lite | `client`'s tests. The crowds change channel, but don't aim at this. |
 | A blocked or closed log stops no relay; a renewed certificate keeps its hosts | configuration, deployment | `test/e2e`, and the packages' tests |
 
@@ -111,6 +119,10 @@ Those scenarios have not shown these faults since the fixes. [What is still open
 - It blamed the relay for groups that a stock viewer on QUIC finished out of order. On a starved machine one thread can stall while the
   timers don't. QMux tells the true order, and there readers were over 100 ms late for 82 of 125,000 groups, against 37 of 78,000 on QUIC;
   in a calmer run, for none of 204,000. Such stalls now void what is near them, but only those that QMux happens to show.
+- It took every `overloaded` for false. An edge that runs a tenth of the time had a send window of 1.3 to 1.9 s, and refused stock viewers who subscribed
+  anew, as deployment.md says that it does. Only that is now allowed: a newcomer, at a relay that the script is starving. This is **looser**, and nobody else has reviewed it.
+- On a starved edge it held a viewer who had just woken to 1 s, where the others had 2 s. All now have 2 s, which is **looser** too.
+- It dated a group that only a misaligned source had sent from the start of the run.
 
 ## Other tests that had been changed
 
@@ -217,10 +229,72 @@ Each of the simulator's three looser rules was undone in turn for 12,000 crowded
 | `scripts/test` runs `grouping`, `route`, `sim` and `splice` without the race detector | They start no goroutine. What the relay shares with them is still raced in its own tests. |
 | The helpers of `client`, `link`, `route`, `transport`, `qmux`, `viewer` and `web` | The same assertions, or more. |
 
+## A seventh review
+
+Every change to an existing test, scenario or judge from 06862fe to 82f62d8. No simulator script was changed or removed, and no limit or seed.
+
+| Change | As strict as before, and as the promise? |
+|---|---|
+| Simulator: any skip fails, at any budget; a starved relay is held to P2 and P4; a joiner may not start on a stray count | Stricter. The tests that counted skips themselves now rest on that. |
+| Simulator: `unpaced` ends when the source catches up; `looksLate` needs the other count to have been sent, and not to have overlapped | Stricter. What is left of `looksLate`, up to 27 s, is a breach of P2 that guarantees.md lists. |
+| Simulator: a `move` allows one more return to a source | **Looser**, and allowed: a reconnect is a new source, which is taken back after a hold. |
+| Simulator: a relay's messages are dropped beyond twice the limit on requests | As strict. The run has failed by then. |
+| Drill: a lasting fault excuses a switch only if it is of the source that was left, but now on channels of one track too | Stricter and **looser**. It is a target, and leaving a faulty source is no needless switch. |
+| Drill: `unavailable` is true if no healthy source has the viewer's count | **Looser**, and the design asks for that signal. It is a little wide: it takes the plain code too, and doesn't ask that the viewer then subscribes anew. |
+| `TestBurstsArePacedToWhatTheNetworkTakes` sends from one runner | **Looser**: a workload changed to keep a limit, 50 ms, that racing runners came within 1 ms of. No promise rests on it, and `TestAFullNetworkIsSeenPastPoorLines` races them, at 100 ms. |
+| `ahead_test.go`: a connection may wait 5 s for a reader that took only a header, unless it postpones | **Looser** for that reader, and stricter for one that has not started. It holds up only its own connection. |
+| `internal/viewer`'s tests set the run queue's length, where they read the runtime's | As strict, with one more assertion. |
+| The ingress's new seeded tests play a tenth of their seeds under `-short` | As strict without it. |
+| The drill that kills the viewers' relay runs alone, not beside other meshes | **Looser**: the same scenario and assertions on a quieter machine. It had failed on two full cores, where the mesh lacks the room that the promises assume. |
+| `library.test.ts` starts its viewer again until it plays from an edge | The same assertions, after a set-up that is retried. It no longer shows that a slow starter keeps to the first relay listed, which is no promise. |
+| `shapes_test.go` dates a source's second and third groups too; `steps_test.go` puts a step in a first backlog | Stricter. |
+| `tlsrecord`'s tests are gone | With the package. |
+| `restart-edge.yaml` and `own-relay.test.ts` add library viewers; the helpers of `client`, `hls`, `ingress`, `link` and `session` | The same assertions, or more. |
+
 ## Open findings
 
+These runs shared 32 cores with other work, at load averages of 80 to 100. None was void.
+
+| Commit | Seed | Run | Passed | Failed |
+|---|---|---|---|---|
+| 0fdf1d6 | 51 | The 59 scenarios that then existed | 58 | `edge-starves`, by [the judge's mistake](#the-judges-own-mistakes) about `overloaded` |
+| eae9ceb | 57 | All 83 | 71 | 9 `odd-` runs, `source-slows-at-a-starved-edge` and 2 crowds |
+| 37daa45 | 58 | `TestPromises`, 65 | 54 | 10 `odd-` runs and `restarts-from-zero-twice` |
+
+Six scenarios were run again at a832887, with seed 58. The recorder did not run late near any of these findings.
+
+| Breach | Scenario | Last seen | Cause |
+|---|---|---|---|
+| **P2, P4:** lite-04 audio with a group a frame is dark for 15 s after its second restart from 0, until the new count passes the old one's last number. | `restarts-from-zero-twice`, in 4 of 6 runs with seed 58, one of them at 0fdf1d6 | a832887 | A race. Probably the old count's last group, still fresh for a 20 s viewer, is delivered again after the renumbering. |
+| **P3:** a group 5.2 s old, in the backlog of a lone source that ran at half speed and whose timestamps start over. | `odd-last-source-slows`, 3 of 3 runs; 3.1 s at a 3 s budget with seed 57 | a832887 | Not found. |
+| **P2:** a viewer with a 3 s budget skips the third group of a lite-04 source that rests between groups, with no fault. Once it stayed dark for 20 s. | About two in five `odd-` runs | a832887 | A rest was taken for a stall until two had been seen, which dated that group 2.3 s early. 82f62d8 has a change for it, which this check has not run. |
+| **P2:** the same source loses groups after a backlog that is a restarted ingress's first data. | `odd-ingress-restarts-in-a-stall` | a832887 | Not found. |
+| **P2:** a streaming viewer gets a group 1.7 s late, after a lite-04 source that sends each group at once has reconnected. | `odd-reconnects`, seeds 57 and 58 | 37daa45 | Not found. |
+| **P2:** at a 3 s budget, playback resumes 3.1 to 3.4 s after a source slows, on a starved edge with a standby that leads by 400 ms. | `source-slows-at-a-starved-edge`, about half the seeds | eae9ceb | The standby's whole group waits 1.1 s for the slow source to be judged late, and is then too old. |
+| **P2:** 6 of 1,200 viewers resumed 3.02 s after their edge crashed. | `spares-relay-restarts-first`, seed 57 | eae9ceb | The other edge took 3 s to gain them all. Probably the machine's load: it passed with seed 51, and with 57 at a832887. |
+| **P2, P4:** an edge refused the last newcomers of a crowd for 4 s, before any fault. | `only-edge-pauses`, seed 57 | eae9ceb | Its use of its cores was 0.34 to 0.36, over the documented third. Probably the machine's load: it passed as the last did. |
+| **P1, or the recorder:** a stock viewer on WebTransport finished one audio group 190 ms after the next. | `slows-with-no-standby-at-first`, seed 52 | 0fdf1d6 | The recorder's sources ran 120 ms late just then, though its own timer showed nothing. |
+
+### What odd sources and starved edges found
+
+The 24 runs that were added after 0fdf1d6 found these. Each is fixed, and its scenario has since been run without it.
+
+| Breach | Scenario | Cause |
+|---|---|---|
+| P2: four groups 1.2 to 1.7 s late when a source halves its frame rate | `odd-source-crashes` and four more | Fewer frames in the usual time made a group short, so the edge waited for a longer copy. |
+| P2, P4: dark for 20 s after a backlog in which timestamps wrap or start over | `odd-source-stalls`, `odd-both-stall`, `odd-relays-pause` | A group that was overtaken took the later one's shift, and moved the clock. The first guess, that the step swallowed the lateness, was wrong: read in order, no replay failed. Read in random order, 52 and 118 of 200 did. |
+| P2, P4: dark for 25 s or more after a jump in a reconnecting source's backlog | `odd-returns-and-resends` | The jump was believed. |
+| P2, P4: a late lite-04 source that rests never counted as live again | `odd-late-for-good-alone` | Each of its groups passed for one that catches up, so two wrong spans stayed, and their drift restarted the 20 s. |
+| P2, P4: a resting source with true timestamps went dark after its first backlog | `odd-ingress-restarts-in-a-stall` | Overtaken groups taught it the frames' own length as its period. |
+| P3: 11.6 s old | `odd-standby-starts-late` | An edge told no lag of a standby that was not yet steady. |
+| P4: `ended` for newcomers, 3.6 s after the source was back | `odd-ends-and-returns` | Only a frame ended that state. |
+| P4: 25 s without a signal for stock viewers | `source-slows-at-a-starved-edge` | The wait counted only the time for which the edge ran. |
+| Cold edges started on a stray count that led by 400 ms, for video but not audio | `best-source-strays-and-edges-restart`, seed 55 | Not confirmed. That seed has passed once since. |
+
+### Seed 41
+
 At 06862fe, with seed 41 on eight cores, the 51 scenarios that then existed all passed. None was void, the recorder never ran late, and the crowds had no finding
-of any kind. Eight more were then written from the documents' new claims. Six passed, and **two fail**, with seeds 41 and 42 alike.
+of any kind. Eight more were then written from the documents' new claims. Six passed, and two failed, with seeds 41 and 42 alike. Both are fixed, and passed with seeds 51 and 57.
 
 | Breach | Scenario | Cause |
 |---|---|---|
