@@ -1,7 +1,7 @@
 # The simulator
 
 **Problem.** Most mistakes in failover need two events within a few ms of each other, or a join in the middle of a
-recovery. Real processes give a few such trials a minute, and don't repeat. The simulator gives about 50 a second on a core.
+recovery. Real processes give a few such trials a minute, and don't repeat. The simulator gives 40 to 60 a second on a core.
 
 ## Decisions
 
@@ -71,59 +71,78 @@ The judge's excuses were removed together, and 35 of 15,000 seeds failed.
 | `ended` is blamed only for sources that the viewer saw | 9 | Those read were the stricter rule's own: sources out of reach, or back for 30 ms. It now blames whatever the edge or the last ingress lived to see. |
 | An undoing allows a return to a source | | Kept: that is a failback. |
 
-[The manual](../docs/simulator.md#what-is-checked) lists what is still not demanded. Telling a restarted relay of earlier losses would
-close one of those, at the price of tombstones and a new protocol version.
+[The manual](../docs/simulator.md#what-is-checked) lists what is still not demanded.
 
 ## The remaining excuses, against the promises
 
-Each was removed in turn, to see what it hides. None is as strict as its promise.
+Each was removed in turn, to see what it hid.
 
-| Excuse | Against the promise | Without it |
+| Excuse | Without it | Outcome |
 |---|---|---|
-| An earlier source sets the age for only 20 s | Laxer in the letter, by at most the skew: P3 names no limit. It fits the exception for a source that is late for good. The code allowed 20 s less two groups, and now allows the full 20 s. | With no limit, 2 of 6,000 seeds fail, by 11 and 96 ms, over 20 s after the earlier source stopped. |
-| A source without timestamps never runs at half speed | Laxer: P3 and P4 make no such exception. The generator also leaves it out beside a healthy standby, where a relay can tell. | 5 of 20,000 fail with a false `too long`, a real breach of P4. One of them also breaks P2. [Neither is fixed](#half-speed-without-timestamps). |
-| It owes no age in its first two groups at an ingress | Laxer, but narrow: a calm run, another source or an earlier group on time still makes the age due. | 0 of 30,000. The generator seldom strikes that early, so this shows little. |
-| No blame for `ended` if the edge and the last ingress both restarted after the loss | Laxer: P4 has no exception. The code also excuses a connection that never counted at either relay: one under 3 s old, or out of reach. | 10 of 30,000. Shrunk, three have a source out of reach, and seven have one that came back from a clean exit just as `ended` was sent. None has a lost source, so these seeds don't test the double restart. |
+| An earlier source sets the age for only 20 s | 2 of 6,000 seeds fail, by 11 and 96 ms | Kept. It fits the exception for a source that is late for good. |
+| A source without timestamps never runs at half speed | 5 of 20,000: a false `too long`, and a healthy standby dated by a period of 4 s | Gone. Version 2 of the mesh protocol says that a source has no timestamps. Such a source gets `unavailable`, and another's shorter period corrects its own. |
+| No blame for `ended` if the edge and the last ingress both restarted | 10 of 30,000, none with a lost source | Narrowed to a loss that no relay in reach saw. Relays now pass losses on as a link opens, so one outlasts a restart of each in turn. |
+| A starved relay owes nothing | 1 of 10,000 crowded seeds, once the two faults [below](#a-starved-edge) were fixed | Gone. |
+| A skip for each fault of the last 6 s, and any skip at a budget under a group plus 2 s | 2 of 50,000 crowded seeds, both with two restarted counts | Gone: no skip is allowed. The count of faults let an unrelated one excuse a skip, and one fault excuse several. |
+| No age at all from a connection without timestamps that ran at half speed early | Narrowing it failed none of 50,000 | It ends when the source has caught up, and covers only what that source's ingress could tell. |
+| A source whose count restarted after another's is owed nothing while the other runs | 1 of 12,000: seed 6003, where viewers got nothing though the ingress had proof of a separate count | The relay [was fixed](counts.md#two-counts-that-are-alike). It holds only without that proof, and only while the other has been sending that track. |
 
-## Half speed without timestamps
+## Crowded seeds, and neighbours
 
-Two breaches are open, and the generator still hides both: `fault` in `internal/sim/random.go` writes `stall` for `halve`
-if the source is `unstamped`. At 4b6ffd3 without that exception, seeds 3072, 4526, 9154, 10795 and 12736 of the first 20,000 fail.
+Uniform schedules seldom put two events near each other, a group's end or a timer, and the failures that were left needed that. Crowded seeds
+aim at such moments. At 52ef408, 100,000 fresh ones from 20,000,000 had 6 failures with 6 causes.
 
-**A false `too long` (P4).** Frames are stamped as they arrive, so 2 s groups at half speed measure 4 s. The ingress reports that
-period, and the splicer finds it over the budget. The right signal is `unavailable`. `hitless play` exits on `too long`, so it
-does not resume when the source recovers.
+A failing seed passes after almost any change, as seeds 9990 and 11349 did. So `-near` moves a script's times. For those two, 2,500 neighbours each pass.
+Run on every saved script, it found far more than fresh seeds did: 16 scripts had failing neighbours, one in 25 of 150, though each had been "fixed".
 
-```
-links a-b
-source main a unstamped
-4s halve main for 30s
-16s watch b budget 3500ms
-```
-
-Here the track is first pulled during the fault. The ingress sees just what a healthy source with 4 s groups and half the frame
-rate would send, and for that source `too long` is the documented signal. So no better estimate of the period can fix it.
-
-| Option | Result |
+| Cause | Fix |
 |---|---|
-| No `too long` once the track has delivered a group | Fixes 3072 and 9154. The other three still fail. |
-| Never `too long`, as an experiment | 1 of 20,000 fails, by the P2 breach below. It takes away a documented signal, from sources with timestamps too. |
-| Report that the timestamps are arrival times, and for such a source say `unavailable`, with both figures | Not built, and the likely fix. Version 1 of the protocol refuses unknown flags in `Progress`, so a rolling upgrade needs a version 2. The timescale is no marker, as a real source may use the same one. `internal/viewer` has two checks of its own that need the flag too. A lite-04 source whose groups really are too long would change signal. |
+| A standby that had shown only cut groups was dated 3.7 s early, and set the live edge for a source that was on time | A count that doesn't keep the track's cadence shows only what its arrivals prove, and the skew. |
+| A hole that the margin for an unseen source had made stale was still waited for, and asked of a dozen routes | The margin counts for holes too. It showed only as too many requests. |
+| A standby was back, but its feed said `ended` from behind a slow link, so no detour was tried | Routing's word is enough for a detour. |
+| Fetching a shed group again gave a slow route a new wait | Only a real start does. |
+| A joiner counted on a source that had dropped its first group, or on a slow path to a whole one | Each is late. |
+| After a 30 s outage, groups of 500 ms looked like another count, by the guess of 2 s | The guess is not applied to an outage. |
+| A source that was late or slow when first seen steady passed for having shown its lead | Only a group that ends on time shows it. |
 
-**A healthy standby is taken to be late (P2).** This is seed 4526, shrunk for the other rule:
+Fresh crowded seeds then brought two more.
 
-```
-links delay 3ms r2-r0:0
-source main r2 cost 2 skew 154ms unstamped
-source spare r0 cost 2 skew 369ms jitter 35ms
-1.768s watch r2
-12.447s halve main jump for 15.336s
-12.468s crash r2 for 531ms
-```
+| Cause | Fix |
+|---|---|
+| With two or three slow links, detours were tried one by one, 400 ms apart | After two rounds, or once the group is overdue, they are 200 ms apart and wait for no standby. Failing neighbours of two such seeds fell from 246 and 186 of 300 to 13 and 0 of 200. `faults/tight-links.yaml` had 38 hedges at the median relay against 28, one run each, and the same bytes. |
+| Whether two counts differ was judged by the track's period, which depends on the answer. It flipped at each step, and the ingress's echo made requests spin | Each count's own period is used, and a stray count is reported only after 100 ms. Over a link with no delay the simulator never returned, so it now drops a spinning relay's messages. |
 
-The viewer plays from `spare` until `main` recovers with a jump. Then `spare` is told that it lags by 4.25 s and 2.25 s for its last
-two groups, its whole group is cut, and nothing has resumed 3 s after the last group was due. Those lags are what `liveEdge.bornBy` gives
-if it counts back from the new number of `main` by a period of 4 s, the one learnt at half speed. No fix has been tried.
+Correcting a period by timestamps with another source's longer one was tried for the cut groups, and did nothing: the wrong date came from the ingress.
+
+## A starved edge
+
+Every waking excused every route, and put off `unavailable` by the time asleep. So an edge that ran a fifth of the time never left a stalled source
+(`faults/starved-failover.yaml`: 87 breaches of P2, and now none), and one that ran a quarter took 25 s to signal. The judge had excused starved relays altogether.
+
+Counting only running time was not built: the 450 ms that a stall may last would be over 2 s. With no excuse at all, each waking would look like
+silence until the sockets had been read. So only the first pause of a run starts routes afresh. After a later one, deadlines are
+compared with the waking before, until the route's burst of frames has been read.
+
+## What still fails
+
+At 780a9f3, on ranges that no fix had seen, 3 of 100,000 plain seeds from 40,000,000 fail, and 5 of 100,000 crowded ones from 30,000,000. None is fixed.
+
+| Seed | Rule | What the script has |
+|---|---|---|
+| 40016427 | P3, by 363 ms | The earlier source comes back behind a link at 5% of the rate, while a source that is late for good is playing. |
+| 40055795, 40081374 | P1 | A source exits just before a group's last frame, at the moment that the other fails. Not traced. |
+| 30006173, 30061999 | P3, by 8 and 111 ms | The only source with the track runs at half speed, without timestamps or in batches. |
+| 30004352 | P2 | The last source restarted from 0 twice, once while disconnected, and is dated by its earlier count. |
+| 30002050 | A skip | One group for two crashes, which P2 allows. The copy was passed over as too late for players. |
+| 30086301 | A stray count | The channel's count is behind a slow link as a joiner comes. |
+
+Earlier sweeps and the neighbours of saved scripts show these as well:
+
+- A source that is late, slow or paused before its ingress has two groups of it can be dated late, by seconds (P3).
+- A group that its source finishes one frame short passes for whole in an ingress's first groups, or without timestamps during a pause of the ingress (P1).
+- With two or three slow links at once, the good path can still be found too late (P2).
+- A first viewer with a budget of 3.5 s can wait 3.2 s when the best source has another count and runs at half speed.
+- Seed 903205 (crowded) leaves a source and comes back with no fault, just after a join. Seeds 924574 and 941244 break P2. None was traced.
 
 ## Where the simulator was wrong
 
@@ -138,6 +157,7 @@ dropped.
 - **Changes of source** were counted as oscillation, but three sources give three changes for one fault. Only returns to a
   source that was left count now, and with no fault none is allowed.
 - **A truncation, a reset or a jump** had no undoing, so the failback after it counted as oscillation.
+- **A move** to another ingress had no undoing either.
 - **Two restarts at the same number**, seconds apart, are a replay to anybody who sees them. The generator doesn't repeat a count.
 
 Random faults also say little about routing's repair rules: with any one of five removed, the property test still passed,

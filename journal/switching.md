@@ -39,6 +39,9 @@ source that it dropped. If waiting would have been harmless, the track waits 450
 That bounds the changes by construction. The price is one real failure with a hit near 450 ms, within the maximum of 600 but over the p99.
 Never failing back after a false alarm would avoid that, and leave the operator's preferred source unused.
 
+The edge first followed the route that it had dropped, and only by the ends of its groups. A change of path, or an end that the next
+group's start had overtaken, hid the false alarm. It now follows the source, by any report on any path.
+
 Sources that still send always get 450 ms. With 190, queues on a nearly full link moved hundreds of viewers (the second row below).
 To leave room for that wait, slowness is read from the frames' timestamps, before the group is due.
 
@@ -53,6 +56,11 @@ The silent hits are those of overlapping faults, and are not traced.
 Backlogs needed more. With two sources of frame-sized audio draining side by side, each had groups that the other lacked, and they took
 turns. Holding a new source for 450 ms only made them take turns every 450 ms. Now a group that is too late for players is no
 reason for a second change.
+
+## Tracks that follow each other
+
+A track leaves a source that fails on another track, so that a channel comes from one source. It also left while that other track was only waiting out
+its hold, so 5 s without sound moved the picture away after the sound had recovered, and back 10 s later. A hold now keeps tracks from returning, and moves none away.
 
 ## Congestion
 

@@ -53,4 +53,5 @@ The first splicer passed the demo and every kill test, and failed 1.5% of the si
 | A standby's progress is enough to detect a slow route. | With the standby stalled too, a link at 90% of the rate was never left. | A group 450 ms later than usual is evidence by itself, and starts detours. |
 | Skew can be learnt from when reports arrive. | A slow standby path hid a 498 ms skew, and the edge switched four times. | The sources' own dates give a floor. |
 | The largest budget should govern waiting. | One 10 s viewer made the edge wait for a half-speed source's old groups, and starved the 4 s viewers. | Waiting is judged by the ordinary budget. |
+| The same, for a short group. | With an HLS viewer on the track, it waited 2.7 s for a longer copy and was lost to the others. | Every wait goes by the ordinary budget, and ends when the other source's copy is short too. |
 | Ticking every splicer is cheap. | It was 19% of an edge's CPU with 600 channels. | Each step computes its next deadline. |
