@@ -129,7 +129,8 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 		c.frame(now, g.first)
 		born = c.byStamp(g.first)
 	}
-	if at, ok := c.byNumber(g, k); ok && at.Before(born) {
+	at, counted := c.byNumber(g, k)
+	if g.counted = counted; counted && at.Before(born) {
 		born, g.numbered = at, true
 	}
 	if !newest {

@@ -13,6 +13,7 @@ type group struct {
 	seq       media.Seq
 	arrived   time.Time // its first frame
 	born      time.Time
+	counted   bool // its number tells when it was due
 	numbered  bool // dated by its number, which said earlier than its timestamp
 	opening   bool // it came in a subscription's opening burst
 	joined    bool // and went on after that

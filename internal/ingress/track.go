@@ -240,7 +240,7 @@ func (k *track) finishWaiting(now time.Time) {
 }
 
 func (k *track) finish(now time.Time, g *group) {
-	if !k.feed.HoldsState() && !g.burst.date(g) {
+	if !k.feed.HoldsState() && !g.burst.date(g) && !g.counted {
 		k.abort(now, g)
 		return
 	}
