@@ -245,7 +245,7 @@ Every change to an existing test, scenario or judge from 06862fe to 82f62d8. No 
 | `ahead_test.go`: a connection may wait 5 s for a reader that took only a header, unless it postpones | **Looser** for that reader, and stricter for one that has not started. It holds up only its own connection. |
 | `internal/viewer`'s tests set the run queue's length, where they read the runtime's | As strict, with one more assertion. |
 | The ingress's new seeded tests play a tenth of their seeds under `-short` | As strict without it. |
-| The drill that kills the viewers' relay runs alone, not beside other meshes | **Looser**: the same scenario and assertions on a quieter machine. It had failed on two full cores, where the mesh lacks the room that the promises assume. |
+| The drill that kills the viewers' relay runs alone, not beside other meshes | **Looser**: the same scenario and assertions on a quieter machine. It had skipped a group in one run of eight, under the race detector on two full cores. P2 allows that skip, and the target doesn't. |
 | `library.test.ts` starts its viewer again until it plays from an edge | The same assertions, after a set-up that is retried. It no longer shows that a slow starter keeps to the first relay listed, which is no promise. |
 | `shapes_test.go` dates a source's second and third groups too; `steps_test.go` puts a step in a first backlog | Stricter. |
 | `tlsrecord`'s tests are gone | With the package. |
@@ -260,16 +260,16 @@ These runs shared 32 cores with other work, at load averages of 80 to 100. None 
 | 0fdf1d6 | 51 | The 59 scenarios that then existed | 58 | `edge-starves`, by [the judge's mistake](#the-judges-own-mistakes) about `overloaded` |
 | eae9ceb | 57 | All 83 | 71 | 9 `odd-` runs, `source-slows-at-a-starved-edge` and 2 crowds |
 | 37daa45 | 58 | `TestPromises`, 65 | 54 | 10 `odd-` runs and `restarts-from-zero-twice` |
+| 82f62d8 | 58 | The 16 `odd-` runs and `restarts-from-zero-twice` | 13 | The first four below |
 
-Six scenarios were run again at a832887, with seed 58. The recorder did not run late near any of these findings.
+The recorder's timer did not run late near any of these findings.
 
 | Breach | Scenario | Last seen | Cause |
 |---|---|---|---|
-| **P2, P4:** lite-04 audio with a group a frame is dark for 15 s after its second restart from 0, until the new count passes the old one's last number. | `restarts-from-zero-twice`, in 4 of 6 runs with seed 58, one of them at 0fdf1d6 | a832887 | A race. Probably the old count's last group, still fresh for a 20 s viewer, is delivered again after the renumbering. |
-| **P3:** a group 5.2 s old, in the backlog of a lone source that ran at half speed and whose timestamps start over. | `odd-last-source-slows`, 3 of 3 runs; 3.1 s at a 3 s budget with seed 57 | a832887 | Not found. |
-| **P2:** a viewer with a 3 s budget skips the third group of a lite-04 source that rests between groups, with no fault. Once it stayed dark for 20 s. | About two in five `odd-` runs | a832887 | A rest was taken for a stall until two had been seen, which dated that group 2.3 s early. 82f62d8 has a change for it, which this check has not run. |
-| **P2:** the same source loses groups after a backlog that is a restarted ingress's first data. | `odd-ingress-restarts-in-a-stall` | a832887 | Not found. |
-| **P2:** a streaming viewer gets a group 1.7 s late, after a lite-04 source that sends each group at once has reconnected. | `odd-reconnects`, seeds 57 and 58 | 37daa45 | Not found. |
+| **P2, P4:** lite-04 audio with a group a frame is dark for 15 s after its second restart from 0, until the new count passes the old one's last number. | `restarts-from-zero-twice`, in 5 of 7 runs with seed 58, one of them at 0fdf1d6 | 82f62d8 | A race. Probably the old count's last group, still fresh for a 20 s viewer, is delivered again after the renumbering. |
+| **P3:** a group 3.1 s old at a 3 s budget, and at a832887 one 5.2 s old at 4 s, in the backlog of a lone source that ran at half speed and whose timestamps start over. | `odd-last-source-slows`, seeds 57 and 58 | 82f62d8 | Not found. |
+| **P2:** a lite-04 source that rests between groups loses one after a backlog that is a restarted ingress's first data. | `odd-ingress-restarts-in-a-stall` | 82f62d8 | Not found. |
+| **P2:** a streaming viewer gets a group 1.7 s late, after a lite-04 source that sends each group at once has reconnected. | `odd-reconnects`, seeds 57 and 58 | 82f62d8 | Not found. |
 | **P2:** at a 3 s budget, playback resumes 3.1 to 3.4 s after a source slows, on a starved edge with a standby that leads by 400 ms. | `source-slows-at-a-starved-edge`, about half the seeds | eae9ceb | The standby's whole group waits 1.1 s for the slow source to be judged late, and is then too old. |
 | **P2:** 6 of 1,200 viewers resumed 3.02 s after their edge crashed. | `spares-relay-restarts-first`, seed 57 | eae9ceb | The other edge took 3 s to gain them all. Probably the machine's load: it passed with seed 51, and with 57 at a832887. |
 | **P2, P4:** an edge refused the last newcomers of a crowd for 4 s, before any fault. | `only-edge-pauses`, seed 57 | eae9ceb | Its use of its cores was 0.34 to 0.36, over the documented third. Probably the machine's load: it passed as the last did. |
@@ -286,6 +286,7 @@ The 24 runs that were added after 0fdf1d6 found these. Each is fixed, and its sc
 | P2, P4: dark for 25 s or more after a jump in a reconnecting source's backlog | `odd-returns-and-resends` | The jump was believed. |
 | P2, P4: a late lite-04 source that rests never counted as live again | `odd-late-for-good-alone` | Each of its groups passed for one that catches up, so two wrong spans stayed, and their drift restarted the 20 s. |
 | P2, P4: a resting source with true timestamps went dark after its first backlog | `odd-ingress-restarts-in-a-stall` | Overtaken groups taught it the frames' own length as its period. |
+| P2: with no fault, a 3 s viewer skipped the third group of a lite-04 source that rests | About two in five `odd-` runs | A rest was taken for a stall until two had been seen, which dated that group 2.3 s early. |
 | P3: 11.6 s old | `odd-standby-starts-late` | An edge told no lag of a standby that was not yet steady. |
 | P4: `ended` for newcomers, 3.6 s after the source was back | `odd-ends-and-returns` | Only a frame ended that state. |
 | P4: 25 s without a signal for stock viewers | `source-slows-at-a-starved-edge` | The wait counted only the time for which the edge ran. |
