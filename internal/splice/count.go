@@ -184,7 +184,10 @@ func (s *Splicer) renumber(now time.Time) {
 	c := s.bestProgressing(now, s.candidates)
 	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.last.seq, c.clock.seq))
 	s.output = output{info: s.output.info}
-	s.edge.clocks = slices.DeleteFunc(s.edge.clocks, func(k *clock) bool { return now.Sub(k.progress) > s.edge.period+workingSlack })
+	s.edge.clocks = slices.DeleteFunc(s.edge.clocks, func(k *clock) bool {
+		// The count that is left behind may have stopped only a moment ago.
+		return now.Sub(k.progress) > s.edge.period+workingSlack || k.source.name == c.source.name && k != c.clock
+	})
 	for _, k := range s.edge.clocks {
 		k.misaligned = false
 	}
