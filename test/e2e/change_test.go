@@ -56,8 +56,10 @@ func TestEditingTheMeshFileCostsViewersNothing(t *testing.T) {
 	t.Logf("worst lateness: %v", worstLateness(viewer))
 }
 
+// It runs alone. Beside encoders on two cores, a relay that restarts can be too starved to keep
+// its links, and the next restart then leaves no path.
 func TestRollingRestartSkipsNoGroup(t *testing.T) {
-	o := operate(t, "", "in1,in2 mid1,in1 mid1,in2:3 mid2,in2 mid2,in1:3 edge1,mid1 edge1,mid2 edge2,mid1 edge2,mid2")
+	o := operateAlone(t, "", "in1,in2 mid1,in1 mid1,in2:3 mid2,in2 mid2,in1:3 edge1,mid1 edge1,mid2 edge2,mid1 edge2,mid2")
 	token := o.run("token", "--publish", "/", "--watch", "/")
 	o.publish("pair", "main", 0, o.reach(token, "in1", "in2"))
 	o.publish("pair", "backup", 10, o.reach(token, "in2", "in1"))

@@ -31,6 +31,11 @@ type operated struct {
 // operate starts the relays that links name. A link is "a,b" or "a,b:COST".
 func operate(t *testing.T, defaults, links string) *operated {
 	t.Parallel()
+	return operateAlone(t, defaults, links)
+}
+
+// operateAlone is operate for a test that must not share its cores.
+func operateAlone(t *testing.T, defaults, links string) *operated {
 	o := &operated{Mesh: meshtest.New(t, ""), t: t, dir: auth.Mesh(t.TempDir())}
 	o.file = o.dir.Path("mesh.yaml")
 	o.run("init", "first=localhost")
