@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -161,7 +162,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 // noteDone reports whether the source has just finished a group.
 func (c *candidate) noteDone(now time.Time) bool {
 	r := &c.report
-	done, ended := r.Head, r.Born.Add(r.Period)
+	done, ended := r.Head, r.Born.Add(cmp.Or(r.Period, guessedPeriod))
 	if !r.Whole {
 		if done == 0 {
 			return false
