@@ -150,7 +150,9 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		if !s.output.started && now.Sub(c.trying) < s.edge.likelyPeriod()+workingSlack {
 			// Any first group will do, so c is late only with the one that it is in.
 			// It is late too if it has gone on from a group without finishing it.
-			if seq = c.inProgress(); !c.live() || seq > other.done && (c.report.Whole || c.clock == nil || other.done < c.clock.first) {
+			// Or if that group began so long after the viewers came that they would wait too long for it.
+			inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew
+			if seq = c.inProgress(); !c.live() || seq > other.done && inTime && (c.report.Whole || c.clock == nil || other.done < c.clock.first) {
 				continue
 			}
 			seq = min(seq, other.done)
