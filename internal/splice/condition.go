@@ -171,7 +171,7 @@ func (s *Splicer) ended(now time.Time) bool {
 // that back if it turns out that its news was only slow to come.
 func (s *Splicer) allowRest(now time.Time) {
 	k := &s.condition
-	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) {
+	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() {
 		k.since, k.rested = s.channel.flowing, s.channel.flowing
 	}
 	for _, c := range s.candidates {
@@ -196,6 +196,19 @@ func (s *Splicer) restingBesideSibling(now time.Time) bool {
 		resting = resting || c.usable() && !c.report.Doubt && c.source == s.channel.lead
 	}
 	return resting
+}
+
+// lostInFlow reports whether a regular track went quiet because the source that was supplying it
+// is gone. The silence of the others is then a stall, unless that source was seen to rest too.
+func (s *Splicer) lostInFlow() bool {
+	o := &s.output
+	if o.count == nil || !s.edge.steady {
+		return false
+	}
+	o.rests = o.rests || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.source.name == o.count.source.name && c.live() && !c.report.Doubt
+	})
+	return !o.rests && o.count.source.name != s.channel.lead.name
 }
 
 func (s *Splicer) isCutOff(now time.Time) bool {

@@ -30,6 +30,7 @@ type output struct {
 	next    media.Seq // lower numbers are settled for good
 	last    mark
 	count   *clock        // of the source that supplied it
+	rests   bool          // that source has since been seen to have nothing to say
 	at      time.Time     // when last was delivered
 	frames  int           // in the latest group that was not short
 	played  time.Duration // from the first of those to the last, by their timestamps
@@ -201,7 +202,7 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 		// A long budget asks for the past, which may be on its way from further upstream.
 		return s.budget > media.DefaultBudget && now.Sub(from.excused) < answerWithin && now.Sub(s.created) < workingSlack
 	}
-	if !s.skipsFresh(now, from, g) || now.Sub(s.condition.since) > s.waitLimit() {
+	if !s.skipsFresh(now, from, g) || s.cannotFill(now, from, g) || now.Sub(s.condition.since) > s.waitLimit() {
 		o.gap = time.Time{}
 		return false
 	}
@@ -212,6 +213,19 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 	return now.Sub(cmp.Or(g.Grew, o.gap)) < gapWait || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		coming := s.offered(now, c, false)
 		return coming != nil && coming.Seq < g.Seq && now.Sub(coming.Grew) < c.tolerated()
+	})
+}
+
+// cannotFill reports whether the groups missing before g are here already, whole, and stale by
+// their own dates, which no later report can change. Nor may another source have them.
+func (s *Splicer) cannotFill(now time.Time, from *candidate, g *feed.Copy) bool {
+	for seq := s.output.next; seq < g.Seq; seq++ {
+		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(own.Born) <= s.budget-sendMargin {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.source != from.source && (c.usable() || c.left(s.output.next))
 	})
 }
 
@@ -259,7 +273,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.learnSkews(now, g)
 	o.forgetOpen()
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
-	o.count, s.edge.supplier = c.clock, g.Life
+	o.count, o.rests, s.edge.supplier = c.clock, false, g.Life
 	s.condition.since, s.condition.pathLost, s.condition.hasEnded = now, false, false
 	s.channel.lead, s.channel.flowing = c.source, now
 	s.moveAtBoundary(now)
