@@ -92,7 +92,7 @@ Later sweeps, with faults aimed at a source's first groups, found more:
 | Cause | Fix |
 |---|---|
 | Uneven arrivals ratcheted the period down, so every source looked later with each group | What the spans of alike groups differ by is noise, and is allowed for |
-| A stall or a reconnect before the second group hid any lateness | Such silences are owed, up to what the longest group so far can't explain |
+| A stall or a reconnect before the second group hid any lateness | Such silences are owed, up to what the longest group so far can't explain. A short one between groups is [a rest](#sources-that-dont-look-like-an-encoder) |
 | Half a group sent at once passed for batching. Two of those made a steady period of half the truth, which was then defended for 20 s | Even batches are all alike but the first and last, so the largest is compared with the smallest whole one. Of 1,500 variations of one script, 622 failed before and none after. Comparing with earlier groups' batches left 43, as the first groups have none. |
 | Two groups cut alike made a steady period, and a standby dated by it made the healthy source look late | Not against a whole one with far more frames. A clean exit, which cuts a group anywhere, wipes a cadence of under four groups. |
 
@@ -119,7 +119,7 @@ So `shapes_test.go` crosses ways of stamping with ways of filling a group, each 
 
 | Shape | Answer |
 |---|---|
-| Frames fill only part of the period | One rest may be a stall and teaches nothing. Two alike are the source's way, and the period runs from start to start. |
+| Frames fill only part of the period | One rest may be a stall and teaches no period. Two alike are the source's way, and the period runs from start to start. |
 | Timestamps count frames, are all 0, or have the wrong timescale | No two frames are a likely time apart, so the track goes by arrival, like lite-04. |
 | They start over in each group, or jump ahead within one | They are shifted to be on time. Shifting them to follow on from the last frame would let a source that sleeps 35 ms for each 33 fall behind for good. |
 
@@ -135,7 +135,9 @@ The independent check then played such sources through its faults, where a backl
 | With timestamps that start over, a group was placed while the one before was half read | It leaves room for the rest | 54 and 0 |
 | The same in a subscription's first backlog, with no period to go by | An overtaken group never moves the clock | 129 and 0 |
 
-Without timestamps, a resting source's first rests still look like stalls. Its second and third groups are dated up to 2.3 s early.
+Without timestamps, a resting source's first rests were owed as stalls, so its second and third groups were dated up to 2.3 s early at every
+subscription. A silence between one early group and the next now counts as a rest, if the two begin within 2.5 s of each other. The price is
+that a real stall of that shape is not seen.
 
 What is also left is a source that fails within its first two groups at an ingress. Remembering a source's timestamps after
 nobody watches would date more of these, but an encoder that pauses while nobody subscribes would then come back late.
@@ -174,12 +176,7 @@ Two encoders that restart from 0 three seconds apart look like one count with a 
 served in part or not at all for 20 s, even to viewers who had just been told to subscribe anew to it.
 
 An edge that saw the restart can't mend this alone, since another that joined later reports the lag to the ingress. So the ingress
-decides. A count that it saw go back to 0 or 1 is reported with the value for "no lag", which older relays read as 1 ms. An edge
-forgets a stopped count that leads every working source by over 1 s, if all of those say so.
-
-The price: aligned encoders that restart together, one of them over 1 s late from its first frame, look the same. Once the earlier has
-stopped, the later is taken to be live without the 20 s wait. One that falls behind after the restart is still dated by its ingress.
-An ingress that was not subscribed across the restart knows nothing, and the later count is then still taken to lag.
+reports how late the new count can be at most. [counts.md](counts.md#two-counts-that-are-alike) has that rule, and the case that no relay can tell.
 
 ## One record of lost sources
 

@@ -50,7 +50,7 @@ Passing one range says little about the next: fresh ranges kept bringing new cau
 
 | Seed | Rule | Cause | Fix |
 |---|---|---|---|
-| 212586, 2083663 | P2, P4 | Two sources restarted from 0, seconds apart. The later was taken to lag the earlier. | The ingress says that the count is its own; see [age](age.md#restarts-from-0). |
+| 212586, 2083663 | P2, P4 | Two sources restarted from 0, seconds apart. The later was taken to lag the earlier. | The ingress bounds how late the count can be; see [counts](counts.md#two-counts-that-are-alike). |
 | 2064264 | P2 | A track was muted in group 0 of one count, and next seen at group 8 of another. | A count that had barely begun dates no later life, as at the edge. |
 | 2023514 | P3, by 3 ms | A late source without timestamps was forgiven 0.1% for its clock, 18 ms in all. | That is held against it too. The error of its learnt period remains. |
 | 2067130 | P2 | A source 1.05 s late stayed active. The first guess was the failback's hold. In fact its rival's batches had no timestamps, so their end was put 160 ms late, and the laggard had taught a long transit. | A group ends a gap before the next begins, and one that a rival has waits at most 900 ms. |
@@ -123,6 +123,18 @@ Counting only running time was not built: the 450 ms that a stall may last would
 silence until the sockets had been read. So only the first pause of a run starts routes afresh. After a later one, deadlines are
 compared with the waking before, until the route's burst of frames has been read.
 
+## Waits that nothing could end
+
+| Found by | Cause | Fix | Failing variations of 500, before and after |
+|---|---|---|---|
+| Crowded seed 903205 (P5, with no fault) | A first report has no period, so the standby's group was taken to have ended as it began. The best source looked late. | The usual 2 s stand in for the period | 260 and 0 |
+| Crowded seed 924574 (P2) | A joiner waited for the best source's first group, however late that began, beside a standby with a whole one | It waits only for one that begins within 650 ms | 174 and 0 |
+| `faults/mixed.yaml`, seed 4 (P4) | One source's sound had stalled and the other was lost. With video flowing, that passed for a rest. | A regular track rests only if the source that last supplied it is seen to rest too | |
+| The independent check (P2) | A fresh group waited 700 ms for an earlier one that was already here, and stale | No wait, unless another source may have it | |
+
+Any lost source could have ended a rest, but then a muted track would be `unavailable` whenever a standby died. The first version of the last fix went by the edge's
+date for the earlier group. That includes a margin, which the next report can take back, and a group was skipped that had been delivered before. It goes by the copy's own date.
+
 ## What still fails
 
 At 780a9f3, on ranges that no fix had seen, 3 of 100,000 plain seeds from 40,000,000 fail, and 5 of 100,000 crowded ones from 30,000,000. None is fixed.
@@ -130,7 +142,7 @@ At 780a9f3, on ranges that no fix had seen, 3 of 100,000 plain seeds from 40,000
 | Seed | Rule | What the script has |
 |---|---|---|
 | 40016427 | P3, by 363 ms | The earlier source comes back behind a link at 5% of the rate, while a source that is late for good is playing. |
-| 40055795, 40081374 | P1 | A source exits just before a group's last frame, at the moment that the other fails. Not traced. |
+| 40055795, 40081374 | P1 | A source exits just before a group's last frame, and the other fails before sending its own. No whole copy existed: the judge asks just before the survey that would show the second failure. It is left as it is. |
 | 30006173, 30061999 | P3, by 8 and 111 ms | The only source with the track runs at half speed, without timestamps or in batches. |
 | 30004352 | P2 | The last source restarted from 0 twice, once while disconnected, and is dated by its earlier count. |
 | 30002050 | A skip | One group for two crashes, which P2 allows. The copy was passed over as too late for players. |
@@ -140,9 +152,14 @@ Earlier sweeps and the neighbours of saved scripts show these as well:
 
 - A source that is late, slow or paused before its ingress has two groups of it can be dated late, by seconds (P3).
 - A group that its source finishes one frame short passes for whole in an ingress's first groups, or without timestamps during a pause of the ingress (P1).
-- With two or three slow links at once, the good path can still be found too late (P2).
+- With two or three slow links at once, the good path can still be found too late (P2; crowded 941244 and 53036897).
 - A first viewer with a budget of 3.5 s can wait 3.2 s when the best source has another count and runs at half speed.
-- Seed 903205 (crowded) leaves a source and comes back with no fault, just after a join. Seeds 924574 and 941244 break P2. None was traced.
+- A joiner takes a stray count when the channel's own is behind a link at 90% of the rate (crowded 511224), before any detour has been tried.
+- A lone source without timestamps whose ingress pauses for 3 s, two groups after a restart, is dated late by the pause (P2, P4).
+- A standby that was renumbered for a while also sends that life's cached groups to an edge with a long budget. One can take the slot of the open group, which is then skipped (crowded 51001187).
+
+With the four fixes above, none of 30,000 plain seeds from 52,000,000 fails, and 1 of 40,000 crowded ones from 53,000,000, which has three slow links. Of 15,000 neighbours of the saved
+scripts 26 fail, against 91 before them. Those 27 all failed before too.
 
 ## Where the simulator was wrong
 
