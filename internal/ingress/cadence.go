@@ -189,7 +189,7 @@ func (c *cadence) stretched(g *group, s span) bool {
 	usualFrames := c.frames > 1 && max(g.frames-c.frames, c.frames-g.frames) <= c.frames/10
 	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
 	n, usual := float64(len(c.spans)), max(c.period, c.step*time.Duration(s.frames))+c.noise
-	if longer := s.length.Seconds()*(n-1) > usual.Seconds()*n; !c.steady || g.gridded || !usualFrames || !longer {
+	if longer := s.length.Seconds()*(n-1) > usual.Seconds()*n; !c.steady || g.gridded && !g.restarts || !usualFrames || !longer {
 		c.slowSince = time.Time{}
 		return false
 	}
