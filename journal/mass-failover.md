@@ -36,3 +36,10 @@ The misses follow the machine's load. Profiles of the ingress and a gateway show
 - **Needless switches came only on the full machine**: 3, 80 and 313 summed over viewers in three of five runs, once with a fourth change of source that breached P5, against none in three runs with 440 channels or in virtual time. Those that were read had the cause `silent`, at
   the end of an aligned group, on many ingresses at once and also at the source's own. So the sources' frames were some 200 ms late, though the load's timers were not. That the load was to blame was not shown.
   A likely cause of the fourth change is that a false alarm was learnt by one path only, and from the ends of groups only; 4f7b2dc mends both. That run was not repeated.
+
+## Resuming past another count
+
+A request skips the groups that the relay already has, by number. When a source restarted from 0 twice within a long budget, the first
+count's copies were still there, so "from 0" went upstream as "from 375", and sound was dark for 15 s. The first guess was that the edge still dated
+groups by the old count, and mending that left 3 failures in 14 runs. What gave it away was that the sound came back at exactly the old count's last number.
+A feed now doesn't resume when an earlier life has whole copies at or past the present one's head, and asks again if it learns that later. 12 runs of 12 then passed.

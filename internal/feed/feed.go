@@ -23,6 +23,7 @@ type Feed struct {
 	id       wire.FeedID
 	opened   bool
 	asked    wire.Want // From is as the requesters put it, before any resumption
+	resumed  bool      // upstream was asked for less than that
 	carried  time.Time // when it began to ask for frames
 	upstream wire.Report
 	lag      lag   // at the ingress
@@ -110,6 +111,7 @@ func (f *Feed) request(now time.Time) {
 	f.asked = want
 	if earlier {
 		want = f.resume(now, want)
+		f.resumed = want.From > f.asked.From
 	} else if want.Carry {
 		want.From = maxSeq // an upstream only ever lowers From, so this leaves it alone
 	}
@@ -132,7 +134,7 @@ const maxSeq = media.Seq(1<<62 - 1)
 // from another that broke. Only what was there before the request is copied;
 // frames never flow from one feed to another.
 func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
-	if want.Keep == 0 {
+	if want.Keep == 0 || f.recounts() {
 		return want
 	}
 	for {
@@ -156,6 +158,14 @@ func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
 	}
 }
 
+// recounts reports whether the source's present life uses numbers that an earlier one's copies have.
+func (f *Feed) recounts() bool {
+	r := &f.upstream
+	return r.State == wire.Live && slices.ContainsFunc(f.table.byOrigin[f.origin], func(sibling *Feed) bool {
+		return slices.ContainsFunc(sibling.copies, func(c *Copy) bool { return c.Whole && c.Life != r.Life && c.Seq >= r.Head })
+	})
+}
+
 // Apply takes a message from upstream. The feed's ID in it is not looked at.
 func (f *Feed) Apply(now time.Time, m wire.Message) {
 	switch m := m.(type) {
@@ -164,9 +174,13 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 			f.frame(now, c, m.Data)
 		}
 	case wire.Progress:
+		newLife := m.Life != f.upstream.Life
 		if f.upstream = m.Report; f.local() {
 			f.lag.update(now, f.asked.Lag, &f.upstream)
 			f.stray.update(now, f.asked)
+		} else if newLife && f.resumed && f.asked.Carry && f.recounts() {
+			f.asked.From = maxSeq // so that the request is made again, from where it was meant to start
+			f.table.touch(f)
 		}
 		f.publish()
 	case wire.Begin:

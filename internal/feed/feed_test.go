@@ -208,3 +208,23 @@ func TestHopListsThatCouldLoopAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesOfAnEarlierCountAreNotResumedPast(t *testing.T) {
+	restarted := wire.Progress{ID: 1, Report: wire.Report{State: wire.Live, Life: 10}}
+	for _, toldFirst := range []bool{true, false} {
+		r := newTransit(t)
+		r.from("e", subscribe(1, "u", carry(0)))
+		for seq := range media.Seq(3) {
+			r.from("u", r.begin(seq, 0), frame(wire.Slot(seq)), wire.End{ID: 1, Slot: wire.Slot(seq), Frames: 1, Born: r.now})
+		}
+		r.from("f", subscribe(1, "v", wire.Want{Keep: media.DefaultBudget}))
+		if toldFirst {
+			r.from("v", restarted)
+		}
+		r.from("f", wire.Update{ID: 1, Want: carry(0)})
+		r.from("v", restarted)
+		if last := r.sent[len(r.sent)-1]; last != "v: update carry 0+0" {
+			t.Errorf("told first %v: the last message is %q", toldFirst, last)
+		}
+	}
+}
