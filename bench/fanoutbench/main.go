@@ -179,6 +179,9 @@ func (o *options) compare() error {
 			if len(r.hop) > 0 {
 				fmt.Printf("  the hop adds %s ms (p50/p99) to a frame\n", quantiles(r.hop, "%.2f/%.2f"))
 			}
+			if r.refused > 0 {
+				fmt.Printf("  %d subscriptions were refused as overload in the warm-up, and asked again\n", r.refused)
+			}
 			if r.missing > 0 {
 				fmt.Printf("  first problem: %q\n%s\n", r.problem, r.log)
 				failed = append(failed, s.name)

@@ -51,6 +51,7 @@ type result struct {
 	memory       float64         // bytes that each viewer added to the peak of resident memory
 	late, hop    []time.Duration // sorted
 	missing      int             // groups
+	refused      int             // subscriptions that were then asked for again
 	problem, log string
 }
 
@@ -195,6 +196,7 @@ func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*re
 			return nil, fmt.Errorf("%w (%s)", errWrong, seen.Problem)
 		}
 		r.late = append(r.late, seen.Late...)
+		r.refused += seen.Refused
 		r.problem = cmp.Or(r.problem, seen.Problem)
 	}
 	slices.Sort(r.late)

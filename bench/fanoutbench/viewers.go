@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -33,6 +34,7 @@ type tally struct {
 	Timed   map[string]time.Duration // for each frame, if asked for: how long after it was emitted
 	Problem string                   // the first thing that went wrong
 	Wrong   bool
+	Refused int // subscriptions, before the measurement
 }
 
 // audience is the viewers of one process.
@@ -168,6 +170,11 @@ func (a *audience) subscribe(s transport.Session, channel int) error {
 			return err
 		}
 	}
+	return a.ask(s, channel)
+}
+
+// ask subscribes to a channel. Until the measurement it asks again if the relay is full, as a player would.
+func (a *audience) ask(s transport.Session, channel int) error {
 	terms := lite.Terms{Ordered: true, MaxLatency: 2 * period}
 	st, err := send(s, lite.Subscribe{ID: mediaSubscription, Path: channelPath(channel), Track: track, Terms: terms}.Append(nil))
 	if err != nil {
@@ -175,6 +182,16 @@ func (a *audience) subscribe(s transport.Session, channel int) error {
 	}
 	go func() {
 		_, err := io.Copy(io.Discard, st)
+		if reset, ok := errors.AsType[*transport.StreamError](err); ok && lite.Code(reset.Code) == lite.CodeOverloaded && currentGroup() < a.first.Load() {
+			a.mu.Lock()
+			a.Refused++
+			a.mu.Unlock()
+			st.Reset(0)
+			time.Sleep(period/2 + rand.N(period/2))
+			if err = a.ask(s, channel); err == nil {
+				return
+			}
+		}
 		a.record(channel, 0, errors.Join(errors.New("a subscription ended"), err))
 	}()
 	return nil
