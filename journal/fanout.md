@@ -147,7 +147,62 @@ A whole send is about 370.
 | The same from a group that was joined once | 205, 179, 174 |
 | Records sealed by us, in place | 188, 161, 163 |
 
-Only the last gains more than 2%, and 5% is still not worth owning a record layer.
+Only the last gains more than 2%.
+
+## Round 8: our own TLS records, built and removed
+
+e4f8601 sealed records in the socket's queue, and left only the handshake to `crypto/tls`. db753ad removed it; revert that to have it back.
+
+| Idle machine, 2 cores, alternately | Viewers a core | Of the bare loop | KB a viewer |
+|---|---|---|---|
+| **`crypto/tls`** | 3,204, 3,366, 3,443 | 0.81, 0.86, 0.87 | 27-28 |
+| Our own records | 3,755, 3,839, 3,767 | 0.84, 1.02, 1.05 | 21-22 |
+
+That is 12%, where round 7 predicted 5%, and it would meet the target. It stays out because a second record layer, with its own key updates
+and alerts, would have to follow every fix to the standard one.
+
+Without it the gap to the bare loop has no single cause. In samples of `perf`, 32,100 against 27,100: copies 1,300 more, kernel 900, cipher 600, and 2,200
+spread over the runtime and our code. A relay with one viewer already uses 3% of a core, mostly to wake for its timers. Larger QMux records would save one
+copy, but a slow line's viewer would then see nothing for as long as a record takes; they were not built.
+
+## Round 9: less between the bursts
+
+Each of these came from a profile, and was not timed by itself.
+
+| Finding | Change |
+|---|---|
+| A tenth of a relay's time went on waking for each viewer's keep-alive, idle timer and loss probe | A ping rides in a group's write, and timers share wake-ups |
+| With several channels each send read its group from memory afresh: 12-15% of the time | Neighbours who watch one track go together: 8-10% |
+| Half of a viewer's memory was the collector's headroom | A lull collects early where that is cheap, but never behind a collection that is under way |
+| An ingress short of CPU filled 800 sources' windows, 6 GB, and forwarded nothing | A session stops reading while a stream's reader lags by 64 KB |
+
+The last first spared streams of which under 1 KB had been read, since a group may wait for its track's info. But a starved relay's readers are
+the ones that have not started. Now such a reader says so (`Postpone`), and one that is stuck is waited for 5 s.
+
+QUIC still takes 172-267 KB a viewer. With 200 viewers on a core, each had about 50 KB of live heap and 25 KB of stacks. quic-go's copies of packets in flight
+added 42 KB, and its garbage and the holes that handshakes leave about 85 KB. None of the four is ours to change without a fork.
+
+## Round 10: a link's writes
+
+Wrong guess: that marking sets the transit hop's p99. Matched against the collector's trace, three quarters of the frames over 2 ms met no collection.
+The relay switched threads 10,000 times a second, because each TLS record was a blocking write, long enough for the runtime to hand its core on.
+
+| 800 channels on 2 cores, alternately | Cores used | p99 of a hop, ms |
+|---|---|---|
+| A blocking write for each record | 1.15, 1.14, 1.14 | 2.1, 2.1, 1.4 |
+| The same with a scheduler slice of 0.2 ms in place of 2.8 | 1.25, 1.22, 1.26 | 2.7, 1.7, 2.2 |
+| One raw write for each batch ([trial](engine/transit-trials.patch)) | 0.86, 0.80, 0.86 | 2.0, 1.4, 1.7 |
+| Both | 0.98, 0.94, 0.97 | 2.0, 1.7, 2.9 |
+| Second series: blocking | 1.28, 1.30, 1.25 | 2.2, 5.3, 9.2 |
+| Second series: **`socket.Conn.Send`** | 0.91, 0.89, 1.01 | 3.5, 3.2, 2.5 |
+| `GOGC=250`, whose heap was still growing | 1.28 | 12.8 |
+
+The saving in CPU holds in every pair. The tail differs more between machines than between rows. On 4 cores it is under 1 ms.
+
+## From 2 to 16 cores
+
+One relay on 16 cores carried 2,803 viewers a core, and one on 2 cores 3,791. Eight relays of 2 cores each, which share nothing, carried 2,941-3,524 when run
+at once. So most of the loss is the machine's, and the bare loop loses as much.
 
 ## Traps in measuring
 
@@ -156,8 +211,12 @@ Only the last gains more than 2%, and 5% is still not worth owning a record laye
 - With 800 channels the heap grows for 15 s, and first touches of memory were 30% of a transit relay's
   time. Warm up for eight groups or more.
 - Viewers that subscribe before the routes arrive are rightly told `unavailable`.
-- Five of 24 transit runs had channels go `unavailable`, four of them the first on a new virtual machine. Memory there can take 3 s
-  a gigabyte to touch, and each relay needs 300 MB a second at first. Nine runs with thin channels did not repeat it. It was not traced further.
-- On a machine loaded ten times over, 18 stock WebSocket viewers of 2,400 once lost group after group and were told `unavailable`. The guess
-  was that a slow answer to the ping after a lost group passes for a slow line. A test of that in virtual time lost nothing, so the cause is unknown.
+- Memory on a new virtual machine can take 4 s a gigabyte to touch, and a relay with 800 channels needs 300 MB a second at first. The kernel then had 160% of a
+  transit relay's 200%, and channels were rightly told `unavailable`. The benchmark now touches memory first.
+- Two other failures of transit runs have no proven cause. In one series, half of the runs lost one to five channels about 8 s in; 24 runs since the
+  ingress keeps the timestamps of opening groups that overtake each other have not. And once, on a congested host, every channel stopped at the ingress; 36 tries did not repeat it.
+- On an overloaded machine, stock WebSocket viewers lost group after group because a slow answer to a ping passed for a slow line. Since that was fixed, 14 runs
+  beside six busy processes a core lost nothing. With 600 viewers there the relay lacks the CPU, and half or more of the groups go stale.
+- `--capacity` does not switch off the refusal of newcomers on cores that are a third busy. Viewers that ask again every second or two can themselves keep a
+  relay there: with 6,250 on 2 cores it was 36% busy while they asked, and 17% once they stopped.
 - With 400 viewers, memory a viewer is mostly the relay's fixed cost.

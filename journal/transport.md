@@ -39,6 +39,11 @@ That does not cover the *viewer's* socket buffer, which can hold several groups 
 `WriteConfirmed` puts a QMux ping behind the last byte, and the FIN follows the pong. It costs a
 round trip for each group, which is why viewers that check ages themselves are spared it.
 
+## What a relay reads ahead
+
+The windows are sized for long paths, 8 MB a session. A relay stops reading a session while one stream's reader is 64 KB
+behind, which leaves the rest in the kernel; see [fanout](fanout.md#round-9-less-between-the-bursts).
+
 ## What stock peers do that the letter does not
 
 - Clients offer `qmux-02.moq-lite-05` and the like, never the draft's bare name. All are served.
@@ -49,9 +54,9 @@ round trip for each group, which is why viewers that check ages themselves are s
 
 ## QUIC
 
-- The relay asks for a 3 s idle timeout and pings after 1 s of silence. A killed relay sends nothing
-  on UDP, and a browser would otherwise wait 14-22 s. QMux keeps 30 s: TCP reports a crash at once,
-  and a ping each second from every viewer would be two more wake-ups for each group.
+- The relay asks for a 5 s idle timeout and pings after 2.3 s of silence, so no keep-alive is needed between 2 s groups.
+  A killed relay sends nothing on UDP, and a browser would otherwise wait 14-22 s. One that has restarted resets its
+  earlier life's connections. QMux keeps 30 s: TCP reports a crash at once.
 - quic-go refuses a connection when 32 wait to be accepted. 256 goroutines wait in `Accept`, and
   each is one more place in that queue. 12,500 connections then joined four cores with no refusal.
 - Wrong guess: that finishing a stream after its last write cannot fail. A peer that reads a short
