@@ -213,7 +213,7 @@ at once. So most of the loss is the machine's, and the bare loop loses as much.
 - Viewers that subscribe before the routes arrive are rightly told `unavailable`.
 - Memory on a new virtual machine can take 4 s a gigabyte to touch, and a relay with 800 channels needs 300 MB a second at first. The kernel then had 160% of a
   transit relay's 200%, and channels were rightly told `unavailable`. The benchmark now touches memory first.
-- Two other failures of transit runs have no proven cause. In one series, half of the runs lost one to five channels about 8 s in; 24 runs since the
+- Two other failures of transit runs have no proven cause. In one series, half of the runs lost one to six channels about 8 s in; 23 runs since the
   ingress keeps the timestamps of opening groups that overtake each other have not. And once, on a congested host, every channel stopped at the ingress; 36 tries did not repeat it.
 - On an overloaded machine, stock WebSocket viewers lost group after group because a slow answer to a ping passed for a slow line. Since that was fixed, 14 runs
   beside six busy processes a core lost nothing. With 600 viewers there the relay lacks the CPU, and half or more of the groups go stale.
