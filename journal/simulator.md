@@ -123,6 +123,9 @@ Counting only running time was not built: the 450 ms that a stall may last would
 silence until the sockets had been read. So only the first pause of a run starts routes afresh. After a later one, deadlines are
 compared with the waking before, until the route's burst of frames has been read.
 
+With a 3 s budget and a standby that leads by 400 to 500 ms, waiting to read the links left no time to fetch a slow source's group. A standby is now asked at the
+last call by the real time, though only what has been read can change the source. Of 5,000 such schedules, 71 broke P2 or skipped before, and 30 still do.
+
 ## Waits that nothing could end
 
 | Found by | Cause | Fix | Failing variations of 500, before and after |

@@ -38,6 +38,9 @@ func (s *Splicer) hedge(now time.Time) {
 	f := &s.failover
 	s.endHedges(now)
 	cause := s.trouble(now, s.active)
+	if cause == "" && s.cannotWaitToRead(now) {
+		cause = causeLate
+	}
 	if cause == "" {
 		f.rounds, f.since, f.detourAt = 0, time.Time{}, time.Time{}
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {

@@ -57,6 +57,17 @@ func (s *Splicer) readUntil(now time.Time, c *candidate) time.Time {
 	return s.pauses.read(now)
 }
 
+// cannotWaitToRead reports whether a standby must be asked though the active route's group may only be
+// waiting in a socket. After one more pause, there would be no time left to fetch it.
+func (s *Splicer) cannotWaitToRead(now time.Time) bool {
+	c, next := s.active, s.output.next
+	if !s.output.started || !s.edge.steady || !c.live() || !s.readUntil(now, c).Before(now) {
+		return false
+	}
+	g := c.hold.Copy(next)
+	return g != nil && !g.Whole && s.pressed(now, s.bornOf(c, g)) && s.late(now, c)
+}
+
 // fallsBehind reports whether the next group is long overdue at a relay that keeps being
 // paused. Silence alone would not do: if the sources have stalled, no other relay is better.
 func (s *Splicer) fallsBehind(now time.Time) bool {
