@@ -36,7 +36,7 @@ func (t *turns) measure(g *group, period time.Duration, steady bool) span {
 		usual = max(usual, period)
 	}
 	rested, again := t.noteRest(g, turn.length)
-	stalled := g.moves > 0 && !g.captured && !again && turn.length > usual*3/2
+	stalled := max(g.moves, last.moves) > 0 && !g.captured && !again && turn.length > usual*3/2
 	switch {
 	case g.restarts && !t.startKnown && !last.joined: // it lies where it arrived, which says nothing beside a backlog
 	case turn.length > 0 && (t.startKnown || rested) && !stalled:
