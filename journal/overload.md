@@ -90,3 +90,16 @@ untouched viewers from 385 to 115. A higher `GOGC` was not tried; it makes them 
 - That packets were the limit, as the larger runs suggested. Here the network took 100,000 a second, and the cores gave out first.
 - That the gateway's collapse was the viewers' stampede. In one run the groups stopped while dials were still few, which pointed to the hedges.
 - That one good run meant a cure. The collapse was bistable: the same scenario held once, and failed when a tracer slowed the gateway for 3 s.
+
+## Refusals that keep a relay full
+
+Arrivals are left out of the measure of the cores, at the price that they have on TLS. On QUIC a handshake costs 2.3 ms, not 1, and a refused subscription about
+0.4 ms, not 0.1. So a crowd that asked again every second or two kept the relay over a third busy by asking. Of 25,000 thin viewers on 8 cores, half of them on QUIC, with 20 s to get in:
+
+| Left out | Admitted | Refusals |
+|---|---|---|
+| TLS's prices | 6,753; the cores were 37-41% busy, and 17% once they stopped asking | 244,000 |
+| QUIC's handshake too | 24,792 | 35,000 |
+| And its refusals | 24,999 and 25,000 | 52,000 and 18,000 |
+
+The first two rows are one run each. A higher price for every refusal would hide a fifth of a small relay's real load when viewers on TLS ask again, and was not tried.

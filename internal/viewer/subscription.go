@@ -227,6 +227,7 @@ func (s *subscription) refuse() {
 		return
 	}
 	s.viewer.hub.refused.Add(1)
+	s.viewer.hub.usage.arrived(s.viewer.Session.Kind(), quicRefusalCost)
 	s.fail(lite.CodeOverloaded, "this relay is full")
 }
 

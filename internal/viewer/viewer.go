@@ -61,6 +61,7 @@ type Viewer struct {
 
 // NewViewer returns the Viewer for a session.
 func (h *Hub) NewViewer(cfg Config) *Viewer {
+	h.usage.arrived(cfg.Session.Kind(), quicJoinCost)
 	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1)}
 	if v.Spare {
 		h.spares.note(v, true)
