@@ -28,6 +28,8 @@ touch for the first time.
 | The same again, on hosts that stole a quarter of the CPU | Collapse at 600,000. The gateways' metrics stopped answering first, with half their cores idle. | The engine's lock, below. |
 | The same again | Played through everything, with breaches, and void. | |
 | 900,000, 10% on QUIC, on the same machines | Every promise held, and nobody skipped. | |
+| `resubscribe-burst` at 961358e, four relays to each of 15 machines | Promises held, and nobody froze or skipped. Hits for the three faults were 119-157 ms, but their undoing cost up to 260 at p99. At 32 s every region left some sources as silent within 400 ms, which made the worst hit, 801 ms, and most of the 409 such switches. A stall at those sources or their ingress would explain it; that was not shown. | |
+| `crowded-relay` on the same machines, with spares | The crash of a relay with 15,000 viewers froze nobody; without spares that and the pause had frozen 1,441 between them, on three times the cores. The pause was void, as the load ran 467 ms late just before it. One viewer asked its spare at 2.39 s and had the group 700 ms later, a breach of P2. | |
 
 ## A gateway's lock
 
@@ -55,8 +57,8 @@ the time for 2 s. One run each:
 
 - **The burst is most of the hit at full size.** The hottest channel's 10,000 viewers on a relay are paced over 500 ms, and a failover that shifts the
   burst shifts them all. A faster network, or a declared `egress`, should take most of that out; neither was tried.
-- **A crowded relay's silence freezes a tenth to a third of its viewers.** It shows only when their group is due, and they then have under a second to move.
-  A crowded relay now has its viewers keep a [spare connection](moves.md), which saves the handshake. That has not been run on many machines.
+- **A crowded relay's silence still freezes some of its viewers.** It shows only when their group is due, and they then have under a second to move.
+  A [spare connection](spares.md) saves the handshake, but the neighbour may still have to fetch the channel from another region.
 - **A collapse is now harder to start, but one that is deep enough may not end.** Viewers back off when they are refused. When even refusals are lost, each
   dials about once a second, as it must to find a healed network within 3 s.
 - **Gateways should carry fewer viewers than edges.** They refuse newcomers first, but keep no extra room for a dead sibling's feeds.

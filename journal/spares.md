@@ -29,7 +29,7 @@ and the crowded relay needed over a third more CPU for the same 6,500 viewers. H
 
 Nobody froze or skipped where a cell has only hits. A run is void when the viewers' own process falls behind, here under its half of the handshakes, and its counts include what was set aside.
 Real viewers bring their own processors, so the last column overstates the harm. On 32 cores, 3,000 movers without spares had a p99 of 345-370 for a crash and 665-690 for a pause,
-and 6,500 had 585-680 for a crash. That was a larger mesh, so it compares only roughly. **15,000 movers with spares have not been run across machines.**
+and 6,500 had 585-680 for a crash. That was a larger mesh, so it compares only roughly. [scale.md](scale.md) has the one run of 15,000 movers with spares.
 
 ## What they cost
 
