@@ -30,7 +30,7 @@ Without `-faults`, only the judge's tests run: they plant breaches of each promi
 | P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
 | P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. No owed group may come from a misaligned source. |
 | P3 | Nothing older than the budget | From the first frame at the earlier source, or from when that was due if both stalled, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
-| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a starved relay says it to a newcomer. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
+| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a starved relay says it to a stock viewer's new subscription. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 
 A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
@@ -75,7 +75,7 @@ The documents promise more than those five. This says where each claim is tested
 
 ## What it found
 
-No run broke P1, showed a loop or a dead route, or cost a viewer with the default budget a group in a failover.
+No run showed a loop or a dead route, or broke P1 beyond doubt.
 The breaches were in ages and signals, mostly where a source's timestamps say nothing or an edge lacks history.
 
 | Breach | Scenario | Cause |
@@ -120,7 +120,7 @@ Those scenarios have not shown these faults since the fixes. [What is still open
   timers don't. QMux tells the true order, and there readers were over 100 ms late for 82 of 125,000 groups, against 37 of 78,000 on QUIC;
   in a calmer run, for none of 204,000. Such stalls now void what is near them, but only those that QMux happens to show.
 - It took every `overloaded` for false. An edge that runs a tenth of the time had a send window of 1.3 to 1.9 s, and refused stock viewers who subscribed
-  anew, as deployment.md says that it does. Only that is now allowed: a newcomer, at a relay that the script is starving. This is **looser**, and nobody else has reviewed it.
+  anew, as deployment.md says that it does. Only that is now allowed: a new subscription, at a relay that the script is starving. This is **looser**; see [the eighth review](#an-eighth-review).
 - On a starved edge it held a viewer who had just woken to 1 s, where the others had 2 s. All now have 2 s, which is **looser** too.
 - It dated a group that only a misaligned source had sent from the start of the run.
 
@@ -252,28 +252,66 @@ Every change to an existing test, scenario or judge from 06862fe to bd41643. No 
 | `tlsrecord`'s tests are gone | With the package. |
 | `restart-edge.yaml` and `own-relay.test.ts` add library viewers; the helpers of `client`, `hls`, `ingress`, `link` and `session` | The same assertions, or more. |
 
+## An eighth review
+
+The seventh review's author had changed this judge, so somebody else read those changes, from 06862fe to 7cd6486, and every change to an existing
+test from bd41643 to 7cd6486. Kept records were judged again with each looser rule undone. **The three runs at 7cd6486 have the same findings
+without those rules.** The judge was left as it is.
+
+| Change | Do the promises or the documents allow it? |
+|---|---|
+| A starved relay may say `overloaded` to a stock viewer's new subscription | **In part.** The design refuses new viewers before a promise is at risk. But the 151 refusals that prompted it, with seed 51, were of no newcomers: those sessions had been playing, were told `unavailable`, and asked again. moq-lite.md gives them the movers' room, and the send window of 1.9 s was over that limit too. 96 stock viewers had no group for 5 to 8.8 s, which the promises allow only if a relay that runs a tenth of the time is dead. The drill's judge draws that line at a fifth. The rule is **too wide**: it reads no load gauge, and covers the edges that run a quarter of the time, which owe every promise. No record needed it there. |
+| A viewer who has just woken has 2 s on a starved edge, like the others | **Yes.** P2 gives no figure for later groups, and one over 1 s is still printed as `target`. It is a little wide, since a group that begins just after the fault can be the first to end after it. In 14 earlier records it removed two findings, and changed no verdict. |
+| Those 2 s apply in the two `-at-a-starved-edge` scenarios | **Not in full.** The starving never ends, so the first group after a source's fault has the 2 s too, and playback could resume after 4 s. P2 says 3. In those records it excused 14 findings, all in two runs that failed anyway. Timed directly at 7cd6486, every viewer resumed within 2.7 s of each fault. |
+| Half speed is a new fault every 250 ms, as it already was in `source-slows` | **Wide.** Each step excuses a skip and starts the 3 s again, where P2 allows one skip for the failover. The skips are printed as `target`, and no viewer had two at 7cd6486. |
+| A group that only a misaligned source sent is dated from its first frame | Yes. There is no earlier source, and it had been dated from the start of the run. |
+| A misaligned standby justifies no `renumbered`, and may supply no owed group; a restart must reset old connections | Stricter. Each has a planted breach. |
+| The harness's clocks, shapes and rations | The existing scenarios keep their faults, times and seeds. |
+| `bench/fanoutbench`: a viewer refused in the warm-up asks again | **Looser**, and allowed: a full relay may refuse, and the count is printed. A measured group that is missing still fails the run. Such a run shows what a relay carries, and not that it admits a crowd at once. |
+| Eight simulator scripts, and a test each in `feed` and `splice` | Only additions. With the code of bd41643 both tests and six scripts fail. One other script is the `splice` test's input, and the last guards against too wide a fix. |
+
 ## Open findings
 
-These runs shared 32 cores with other work, at load averages of 80 to 100. None was void.
+The runs at 7cd6486 had 24 cores, two runs at a time, at load averages of about 20. Each was run once. None was void, and the recorder never ran late.
+The earlier ones shared 32 cores with other work, at load averages of 80 to 100.
 
 | Commit | Seed | Run | Passed | Failed |
 |---|---|---|---|---|
-| 0fdf1d6 | 51 | The 59 scenarios that then existed | 58 | `edge-starves`, by [the judge's mistake](#the-judges-own-mistakes) about `overloaded` |
+| 0fdf1d6 | 51 | The 59 scenarios that then existed | 58 | `edge-starves`, for [`overloaded`](#an-eighth-review) |
 | eae9ceb | 57 | All 83 | 71 | 9 `odd-` runs, `source-slows-at-a-starved-edge` and 2 crowds |
 | 37daa45 | 58 | `TestPromises`, 65 | 54 | 10 `odd-` runs and `restarts-from-zero-twice` |
-| 82f62d8 | 58 | The 16 `odd-` runs and `restarts-from-zero-twice` | 13 | The first three below, and `odd-reconnects` |
+| 82f62d8 | 58 | The 16 `odd-` runs and `restarts-from-zero-twice` | 13 | `restarts-from-zero-twice` and 3 `odd-` runs |
+| 7cd6486 | 61 | `TestPromises`, 65 | 64 | `odd-ingress-restarts-in-a-stall` |
+| 7cd6486 | 61 | `TestCrowds`, 18 | 18 | |
+| 7cd6486 | 58 | `TestPromises`, 65 | 64 | `odd-ingress-restarts-in-a-stall` |
 
-The recorder's timer did not run late near any of these findings.
+**One breach is open: P2, in `odd-ingress-restarts-in-a-stall`.** A lone lite-04 source, whose frames fill a quarter of each period, stalls. Its ingress
+restarts meanwhile, and the source then sends its backlog and keeps pace. Viewers lose the next two groups. With seed 58 that was every viewer who was reading
+throughout, for a gap of 5.8 s. With seed 61 it was the one with a 3 s budget, for 5 s.
 
-| Breach | Scenario | Last seen | Cause |
-|---|---|---|---|
-| **P2, P4:** lite-04 audio with a group a frame is dark for 15 s after its second restart from 0, until the new count passes the old one's last number. | `restarts-from-zero-twice`, with seed 58: 5 of 8 runs before 30dcbd2, one of them at 0fdf1d6, and 1 of 8 since | bd41643 | A race. 30dcbd2 forgets the old count at a renumbering, which was not enough. |
-| **P3:** a group up to 5.2 s old at a 4 s budget, in the backlog of a lone source that ran at half speed and whose timestamps start over. | `odd-last-source-slows`, seeds 57 and 58 | 384717f | Not found. |
-| **P2:** a lite-04 source that rests between groups loses one after a backlog that is a restarted ingress's first data. | `odd-ingress-restarts-in-a-stall` | 384717f | Not found. |
-| **P2:** at a 3 s budget, playback resumes 3.1 to 3.4 s after a source slows, on a starved edge with a standby that leads by 400 ms. | `source-slows-at-a-starved-edge`, about half the seeds | eae9ceb | The standby's whole group waits 1.1 s for the slow source to be judged late, and is then too old. |
-| **P2:** 6 of 1,200 viewers resumed 3.02 s after their edge crashed. | `spares-relay-restarts-first`, seed 57 | eae9ceb | The other edge took 3 s to gain them all. Probably the machine's load: it passed with seed 51, and with 57 at a832887. |
-| **P2, P4:** an edge refused the last newcomers of a crowd for 4 s, before any fault. | `only-edge-pauses`, seed 57 | eae9ceb | Its use of its cores was 0.34 to 0.36, over the documented third. Probably the machine's load: it passed as the last did. |
-| **P1, or the recorder:** a stock viewer on WebTransport finished one audio group 190 ms after the next. | `slows-with-no-standby-at-first`, seed 52 | 0fdf1d6 | The recorder's sources ran 120 ms late just then, though its own timer showed nothing. |
+The new ingress gets one old group and then 6 s of silence, which it holds against the source. The backlog should pay that off at 2 s a group. But
+until two rests have been seen, a group counts only for the 0.5 s that its frames take. A replay into an ingress dates those two groups up to 3.6 s
+early, and the third rightly. The first guess, that the backlog was the ingress's first data, was wrong: without the old group, none of 201 replays errs.
+
+P2 allows the other findings at 7cd6486, though those players would freeze. The crowds had none.
+
+| Scenario | Seed | Finding |
+|---|---|---|
+| `lagging-standby-takes-over` | 61 | The edge paused while a lite-04 standby that trailed by 0.9 s was playing. Two library viewers **with the default budget** skipped a group. |
+| The same | 58 | Five viewers got lite-04 audio 1.02 s late. |
+| `source-slows-at-a-starved-edge` | 58 | Five viewers of a lite-04 channel got a group 1.12 s late, and one with a 3 s budget skipped it. |
+| `three-at-once` | 61 | A viewer with a 3 s budget skipped a group. |
+
+These earlier breaches did not recur at 7cd6486. Two runs of a scenario, or one of a crowd, prove little about those that were rare or needed a busy machine.
+
+| Breach | Scenario | Last seen | Cause | Now |
+|---|---|---|---|---|
+| P2, P4: lite-04 audio with a group a frame was dark for 15 s after its second restart from 0. | `restarts-from-zero-twice`, with seed 58: 5 of 8 runs before 30dcbd2, and 1 of 8 after | bd41643 | The old count was still a witness. And a feed resumed past the old count's copies, which had the new one's numbers. | Fixed by 30dcbd2 and 961358e. A test in `feed` fails without the latter. |
+| P3: a group up to 5.2 s old at a 4 s budget, from a lone source at half speed whose timestamps start over. | `odd-last-source-slows`, seeds 57 and 58 | 384717f | Its turns go by arrival, and were learnt as the period. | Fixed by 3c240a2. Only this scenario tests it. |
+| P2: at a 3 s budget, playback resumed 3.1 to 3.4 s after a source slowed, on a starved edge with a standby that led by 400 ms. | `source-slows-at-a-starved-edge`, about half the seeds | eae9ceb | The edge waited one more pause to read its links before it asked the standby. | **Rarer, and not cured**, since 35d34e4: 30 of 5,000 simulated schedules fail, against 71. |
+| P2: 6 of 1,200 viewers resumed 3.02 s after their edge crashed. | `spares-relay-restarts-first`, seed 57 | eae9ceb | The other edge took 3 s to gain them all. Probably the machine's load. | No fix was aimed at it. |
+| P2, P4: an edge refused the last newcomers of a crowd for 4 s, before any fault. | `only-edge-pauses`, seed 57 | eae9ceb | Its use of its cores was 0.34 to 0.36, over the documented third. Probably the machine's load. | 7cd6486 leaves more of QUIC's arrivals out of that measure, which may help. |
+| P1, or the recorder: a stock viewer on WebTransport finished one audio group 190 ms after the next. | `slows-with-no-standby-at-first`, seed 52 | 0fdf1d6 | The recorder's sources ran 120 ms late just then, though its own timer showed nothing. | Not explained. |
 
 ### What odd sources and starved edges found
 
