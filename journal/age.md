@@ -170,6 +170,9 @@ and 13 of 4,000 seeds with scene cuts failed against 2. They may only make a gro
 Of the 139, all but two have timestamps in milliseconds, or that start anew with a reconnect. A source that stamps what a timer sends is just as even in
 milliseconds, so there a silence beside late video, or across a reconnect, is still owed. Freshness wins. The 4 are videos with stills that also reconnect.
 
+The independent check's last breach was such a source whose backlog was a restarted ingress's first data. The stall was paid off at the frames' own length, a quarter
+of the period, so two live groups were dropped. The latest rest now counts towards that guess. A backlog that ends within a rest still costs the next group.
+
 ## Restarts from 0
 
 Two encoders that restart from 0 three seconds apart look like one count with a source 3 s late. When the first then died, the second was

@@ -12,6 +12,7 @@ import (
 type earlyStalls struct {
 	owed   time.Duration // the silences, less what has been made up
 	period time.Duration // the longest group, stalls left out
+	rest   time.Duration // the latest silence that was taken for part of a turn
 	seq    media.Seq     // the last group before them,
 	born   time.Time     // and when it began
 }
@@ -27,7 +28,7 @@ func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) 
 	case k.turns.rests:
 		e.period = max(e.period, k.period)
 	case !g.caughtUp() || g.burst.undated():
-		e.period = max(e.period, g.length())
+		e.period = max(e.period, g.length()+e.rest)
 	}
 	if e.period < minNumberPeriod || g.seq < e.seq {
 		return born

@@ -131,3 +131,15 @@ func TestHalfSpeedIsToldFromHalfTheFrameRateByEvenTimestamps(t *testing.T) {
 		}
 	}
 }
+
+func TestARestingSourceIsOnTimeAfterABacklogThatCameBeforeItsPeriodWasKnown(t *testing.T) {
+	for until := 6 * time.Second; until < 8*time.Second; until += 100 * time.Millisecond {
+		s := shape{stamps: "none", busy: func(int) time.Duration { return period / 4 }, stall: 400 * time.Millisecond, until: until}
+		rest := int((until - period/4 + period - 1) / period) // the first group that a whole rest follows
+		for seq, err := range s.play(t, rand.New(rand.NewPCG(1, 2)), 8) {
+			if seq > rest && err.Abs() > 300*time.Millisecond {
+				t.Errorf("after a stall until %v, group %d is dated %v early", until, seq, err)
+			}
+		}
+	}
+}

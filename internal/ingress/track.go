@@ -176,7 +176,9 @@ func (k *track) noteSilence(now time.Time, g *group) {
 	}
 	// A silence between groups that leaves a turn of a likely length is far more often a rest than a stall.
 	rested := !k.clock.fresh && len(k.open) == 1 && g.seq == k.clock.seq+1 && now.Sub(k.clock.seqAt) <= reopenAfter
-	if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() && !rested {
+	if rested {
+		k.clock.early.rest = silence
+	} else if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
 		k.clock.early.owed += silence
 	}
 }
