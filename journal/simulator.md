@@ -164,6 +164,8 @@ Earlier sweeps and the neighbours of saved scripts show these as well:
 With the four fixes above, none of 30,000 plain seeds from 52,000,000 fails, and 1 of 40,000 crowded ones from 53,000,000, which has three slow links. Of 15,000 neighbours of the saved
 scripts 26 fail, against 91 before them. Those 27 all failed before too.
 
+The last sweeps, of 100,000 fresh seeds each, failed 70023980 and 72004037, and of crowded ones 71024696, 71027442, 71027536, 71076806, 71077414 and 71082554. None has been traced.
+
 ## Where the simulator was wrong
 
 Each of these reported a failure that a relay could not have avoided. The rule or the model was corrected, and no seed was
