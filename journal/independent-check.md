@@ -285,6 +285,7 @@ The earlier ones shared 32 cores with other work, at load averages of 80 to 100.
 | 7cd6486 | 61 | `TestCrowds`, 18 | 18 | |
 | 7cd6486 | 58 | `TestPromises`, 65 | 64 | `odd-ingress-restarts-in-a-stall` |
 | 0538e4b | 58 | `TestPromises`, 65, unchanged, run by the author of the fix | 65 | |
+| 0538e4b | 61 | The 22 with odd, slow or paused sources, likewise | 22 | |
 
 **The breach at 7cd6486 was of P2, in `odd-ingress-restarts-in-a-stall`.** 0538e4b [fixed it](age.md#sources-that-dont-look-like-an-encoder). A lone lite-04 source, whose frames fill a quarter of each period, stalls. Its ingress
 restarts meanwhile, and the source then sends its backlog and keeps pace. Viewers lose the next two groups. With seed 58 that was every viewer who was reading
