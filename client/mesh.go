@@ -37,8 +37,11 @@ type Mesh struct {
 type Sockets struct{ dialer transport.Dialer }
 
 // NewSockets returns n sockets, which open on first use. conf verifies the relays.
-func NewSockets(n int, conf *tls.Config) *Sockets {
-	return &Sockets{transport.Dialer{TLS: conf, SharedSockets: max(n, 1)}}
+func NewSockets(n int, conf *tls.Config) *Sockets { return NewSocketsOn(nil, n, conf) }
+
+// NewSocketsOn is NewSockets on one of the machine's addresses.
+func NewSocketsOn(local net.IP, n int, conf *tls.Config) *Sockets {
+	return &Sockets{transport.Dialer{TLS: conf, SharedSockets: max(n, 1), SharedAddr: local}}
 }
 
 // Close closes the sockets, and so the connections on them.

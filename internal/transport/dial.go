@@ -56,6 +56,8 @@ type Dialer struct {
 	// that many UDP sockets, which stay open until Close. Otherwise each session
 	// has its own.
 	SharedSockets int
+	// SharedAddr, if set, is the local address of those sockets.
+	SharedAddr net.IP
 	// StockWindows advertises the small QMux flow-control windows of the stock
 	// browser client.
 	StockWindows bool
@@ -250,7 +252,7 @@ func (d *Dialer) sharedSocket() (*quic.Transport, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.shared) < d.SharedSockets {
-		conn, err := net.ListenUDP("udp", nil)
+		conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: d.SharedAddr})
 		if err != nil {
 			return nil, err
 		}
