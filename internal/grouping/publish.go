@@ -16,8 +16,6 @@ import (
 const (
 	// margin is what the catalog tells players to buffer beyond one group.
 	margin = time.Second
-	// Video is sent in one timescale, so that unlike encoders can form a pair.
-	videoTimescale = 90_000
 
 	// Input that is this far ahead of the clock is a file, read without -re. A live
 	// feed may open with a backlog, so less is only a mistake if the input ends there.
@@ -98,7 +96,7 @@ func Publish(ctx context.Context, p *client.Publisher, in *fmp4.Reader, length t
 func published(t *fmp4.Track) *fmp4.Track {
 	out := &fmp4.Track{ID: 1, Timescale: t.Timescale, Codec: t.Codec}
 	if t.Codec.IsVideo() {
-		out.Timescale = videoTimescale
+		out.Timescale = catalog.VideoTimescale
 	}
 	return out
 }
