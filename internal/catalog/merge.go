@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
+	"slices"
 )
+
+// maxMerged bounds the work of a merge. A rendition takes about 1.5 KB, and a channel has 64 tracks at most.
+const maxMerged = 128 << 10
 
 // Merge returns the catalog of a channel whose tracks may come from different sources. It
 // is the first of the sources' catalogs, with the tracks that only the others have. A track
@@ -13,9 +17,15 @@ import (
 // Fields that this package doesn't know are kept. If nothing changes, or the first is no
 // catalog, Merge returns the first as it is.
 func Merge(frames [][]byte, supplier func(track string) int) []byte {
+	// Like encoders are the rule, and cost no parsing.
+	if !slices.ContainsFunc(frames, func(f []byte) bool { return !bytes.Equal(f, frames[0]) }) {
+		return frames[0]
+	}
 	documents := make([]object, len(frames))
 	for i, frame := range frames {
-		documents[i] = parseObject(frame)
+		if len(frame) <= maxMerged {
+			documents[i] = parseObject(frame)
+		}
 	}
 	if documents[0] == nil {
 		return frames[0]

@@ -276,6 +276,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o.count, o.rests, s.edge.supplier = c.clock, false, g.Life
 	s.condition.since, s.condition.pathLost, s.condition.hasEnded = now, false, false
 	s.channel.lead, s.channel.flowing = c.source, now
+	s.channel.suppliers.set(s.track, c.source)
 	s.moveAtBoundary(now)
 }
 

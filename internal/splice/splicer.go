@@ -24,6 +24,7 @@
 //	failback.go   planned moves
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
+//	catalog.go    one catalog for tracks that come from different sources
 package splice
 
 import (
@@ -61,6 +62,7 @@ type Host struct {
 type Channel struct {
 	lead      sourceID  // supplied the latest group of any media track
 	flowing   time.Time // when that was
+	suppliers suppliers
 	unfit     map[sourceID]complaint
 	renumbers time.Time // when a track was last renumbered
 }
@@ -90,6 +92,7 @@ type Splicer struct {
 	condition      condition
 	pauses         pauses
 	latestOfState  *stateGroup
+	merger         merger
 	switchFrom     *candidate // the route of the segment that is ending
 	switchCause    string
 	settledAtStart bool
@@ -164,6 +167,7 @@ func (s *Splicer) Close() {
 		c.hold.Release()
 	}
 	s.host.tracks--
+	s.channel.suppliers.forget(s.track)
 	s.candidates, s.active, s.sink = nil, nil, discard{}
 }
 

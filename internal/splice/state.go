@@ -15,12 +15,13 @@ import (
 // is numbered upwards.
 type stateGroup struct {
 	copy      *feed.Copy
+	merged    bool // copy is the edge's own work
 	seq       media.Seq
 	delivered bool
 }
 
-// stepState serves the latest group of the source that supplies the channel's
-// media. State is small, so every route carries it.
+// stepState serves the latest group of the best source that supplies any of the
+// channel's media. State is small, so every route carries it.
 func (s *Splicer) stepState(now time.Time) {
 	var from *candidate
 	for _, c := range s.candidates {
@@ -38,12 +39,14 @@ func (s *Splicer) stepState(now time.Time) {
 	}
 	s.active = from
 	s.describe(from)
-	o, g, shown := &s.output, from.latest(), s.latestOfState
-	if shown == nil || shown.copy.Life != g.Life || shown.copy.Seq != g.Seq {
-		if shown != nil && shown.delivered && shown.copy.Life != g.Life && samePayloads(shown.copy, g) {
+	o, g, shown := &s.output, s.mergeCatalogs(from), s.latestOfState
+	merged := g != from.latest()
+	otherAuthor := shown != nil && (shown.copy.Life != g.Life || (merged || shown.merged) && shown.copy != g)
+	if shown == nil || otherAuthor || shown.copy.Seq != g.Seq {
+		if otherAuthor && shown.delivered && samePayloads(shown.copy, g) {
 			return // another source says the same, as far as it has got
 		}
-		shown = &stateGroup{seq: max(g.Seq, o.next)}
+		shown = &stateGroup{seq: max(g.Seq, o.next), merged: merged}
 		s.latestOfState, o.next = shown, shown.seq+1
 		o.cut(s.sink)
 	}
@@ -71,12 +74,13 @@ func (s *Splicer) stateServed(now time.Time) bool {
 }
 
 func (s *Splicer) stateRank(c *candidate) int {
+	supplies := s.channel.suppliers.has(c.source) || len(s.channel.suppliers.of) == 0 && c.source == s.channel.lead
 	switch {
 	case !c.live():
 		return 0
-	case c.source == s.channel.lead && c.latest().Whole:
+	case supplies && c.latest().Whole:
 		return 4
-	case c.source == s.channel.lead:
+	case supplies:
 		return 3
 	case c == s.active:
 		return 2
