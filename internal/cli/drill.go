@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strconv"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/hitless/hitless/internal/drill"
 	"github.com/hitless/hitless/internal/drill/judge"
+	"github.com/hitless/hitless/internal/drill/lastmile"
 	"github.com/hitless/hitless/internal/drill/plan"
 )
 
@@ -23,7 +25,8 @@ func newDrill() *cobra.Command {
 		Short: "Check the promises from outside, under a scenario's faults",
 		Long: `Start the scenario's relays, sources and viewers on this machine, apply its
 faults, and judge what the viewers got. It exits with 0 only if every promise
-held and the run was not void. Targets are reported as met or missed.
+held, with 1 if one was breached, and with 3 if the load itself ran too late to
+tell. Targets are reported as met or missed.
 
 The subcommands run one part each, for a drill across many machines.`,
 		Example: "  hitless drill scenarios/faults/source.yaml",
@@ -36,6 +39,9 @@ The subcommands run one part each, for a drill across many machines.`,
 		p, err := plan.Read(args[0])
 		if err != nil {
 			return err
+		}
+		if lastmile.Needed(p) && !lastmile.IsIsolated() {
+			return runIsolated(cmd)
 		}
 		dir := *out
 		if dir == "" {
@@ -100,11 +106,27 @@ func printReport(cmd *cobra.Command, report *judge.Report, asJSON bool) error {
 	} else {
 		fmt.Fprint(cmd.OutOrStdout(), report)
 	}
-	switch {
-	case len(report.Void) > 0:
-		return errors.New("the run is void")
-	case !report.Held:
+	switch report.Outcome {
+	case judge.Failed:
 		return errors.New("the drill failed")
+	case judge.Inconclusive:
+		return fmt.Errorf("the drill was inconclusive (%w)", exitCode(3))
+	}
+	return nil
+}
+
+// runIsolated hands the whole command to a copy of this process with a network of its own.
+func runIsolated(cmd *cobra.Command) error {
+	child, err := lastmile.Isolated(cmd.Context())
+	if err != nil {
+		return err
+	}
+	child.Stdout, child.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	err = child.Run()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
+		return exitCode(exit.ExitCode())
+	} else if err != nil {
+		return fmt.Errorf("ports and lines need a network namespace: %w", err)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func commands() []*cobra.Command {
 }
 
 // Main runs the command that the process's arguments name, and returns its exit
-// code: 0 on success, 2 for a mistake in the command line, and 1 otherwise.
+// code: 0 on success, 2 for a mistake in the command line, 3 for an inconclusive drill, and 1 otherwise.
 //
 // The command's context ends at the first SIGINT or SIGTERM. A second one kills
 // the process.
@@ -93,13 +93,24 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	root.PrintErrf("%s: %v\n", cmd.CommandPath(), err)
+	code, chosen := errors.AsType[exitCode](err)
+	if error(code) != err { //nolint:errorlint // a bare code has nothing to say
+		root.PrintErrf("%s: %v\n", cmd.CommandPath(), err)
+	}
+	if chosen {
+		return int(code)
+	}
 	if !ran || errors.As(err, new(usageError)) {
 		root.PrintErrf("Run '%s --help' for usage.\n", cmd.CommandPath())
 		return 2
 	}
 	return 1
 }
+
+// exitCode is an error that picks the process's exit code.
+type exitCode int
+
+func (c exitCode) Error() string { return fmt.Sprintf("exit code %d", int(c)) }
 
 func noteRun(cmd *cobra.Command, ran *bool) {
 	if run := cmd.RunE; run != nil {

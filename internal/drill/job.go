@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/drill/fleet"
+	"github.com/hitless/hitless/internal/drill/lastmile"
 	"github.com/hitless/hitless/internal/drill/load"
 	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/record"
@@ -36,6 +37,9 @@ type Job struct {
 	// Credentials is a directory that Credentials.Make filled, or "" for --dev relays.
 	Credentials Credentials
 	Progress    io.Writer
+
+	// atHome, if set, starts the viewers' processes behind their ports and lines.
+	atHome func(start func() error) error
 }
 
 func (j *Job) say(line string) {
@@ -97,6 +101,7 @@ func (j *Job) Relays(ctx context.Context, o RelayOptions) error {
 
 func (j *Job) mesh(tokenFile string) (m *load.Mesh, err error) {
 	m = &load.Mesh{Plan: j.Plan, Clock: plan.NewClock(j.Start), Hosts: j.Hosts}
+	m.Homes = lastmile.IsIsolated()
 	m.TLS, m.Token, err = j.Credentials.client(tokenFile, j.Hosts)
 	return m, err
 }
@@ -143,5 +148,15 @@ func (j *Job) spawn(part, log string, stdout io.Writer, args ...string) (*localm
 		"--shard", j.Shard.String(), "--out", j.Dir, "--credentials", string(j.Credentials),
 	}, args...)...)
 	cmd.Stdout = stdout
-	return localmesh.StartProcess(cmd, filepath.Join(j.Dir, log+".log"))
+	var process *localmesh.Process
+	start := func() (err error) {
+		process, err = localmesh.StartProcess(cmd, filepath.Join(j.Dir, log+".log"))
+		return err
+	}
+	if part == "viewers" && j.atHome != nil {
+		err = j.atHome(start)
+	} else {
+		err = start()
+	}
+	return process, err
 }

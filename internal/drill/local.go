@@ -14,6 +14,7 @@ import (
 
 	"github.com/hitless/hitless/internal/drill/fleet"
 	"github.com/hitless/hitless/internal/drill/judge"
+	"github.com/hitless/hitless/internal/drill/lastmile"
 	"github.com/hitless/hitless/internal/drill/load"
 	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/record"
@@ -30,7 +31,8 @@ const (
 	quietFaults = 4
 )
 
-// Local runs a whole drill on this machine, with records and logs in dir.
+// Local runs a whole drill on this machine, with records and logs in dir. If the
+// plan has ports or lines, the process must be one that lastmile.Isolated started.
 func Local(ctx context.Context, p *plan.Plan, o RelayOptions, dir string, progress io.Writer) (*judge.Report, error) {
 	j := &Job{Plan: p, Shard: plan.Shard{Count: 1}, Dir: dir, Progress: progress}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
@@ -39,13 +41,14 @@ func Local(ctx context.Context, p *plan.Plan, o RelayOptions, dir string, progre
 	if earlier, _ := filepath.Glob(filepath.Join(dir, "*"+record.Suffix)); len(earlier) > 0 {
 		return nil, fmt.Errorf("%s already holds a drill's records", dir)
 	}
-	for range p.Relays {
-		addr, claim, err := localmesh.ReserveAddr()
-		if err != nil {
-			return nil, err
-		}
-		defer claim.Close()
-		j.Hosts = append(j.Hosts, addr)
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	place := j.onLoopback
+	if lastmile.Needed(p) {
+		place = j.behindLastMile
+	}
+	if err := place(ctx); err != nil {
+		return nil, err
 	}
 	network, err := newNetwork(ctx, p, j.Hosts)
 	defer network.close()
@@ -67,6 +70,29 @@ func Local(ctx context.Context, p *plan.Plan, o RelayOptions, dir string, progre
 		return nil, err
 	}
 	return Judge(p, dir)
+}
+
+// onLoopback gives each relay a port, until ctx ends.
+func (j *Job) onLoopback(ctx context.Context) error {
+	for range j.Plan.Relays {
+		addr, claim, err := localmesh.ReserveAddr()
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = claim.Close() })
+		j.Hosts = append(j.Hosts, addr)
+	}
+	return nil
+}
+
+// behindLastMile builds the ports and lines, until ctx ends. A --dev relay serves
+// only loopback, so these relays get credentials.
+func (j *Job) behindLastMile(ctx context.Context) (err error) {
+	if j.atHome, err = lastmile.Open(ctx, j.Plan); err != nil {
+		return err
+	}
+	j.Hosts, j.Credentials = lastmile.Hosts(j.Plan), Credentials(filepath.Join(j.Dir, "credentials"))
+	return j.Credentials.Make(j.Plan, j.Hosts)
 }
 
 // play runs the load as child processes, so that it shares no scheduler with the

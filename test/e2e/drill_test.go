@@ -32,17 +32,16 @@ func runDrill(t *testing.T, args ...string) *judge.Report {
 	if json.Unmarshal(out, report) != nil {
 		t.Fatalf("no report (%v):\n%s", err, &stderr)
 	}
-	if passed := report.Held && len(report.Void) == 0; passed != (err == nil) {
+	if cmd.ProcessState.ExitCode() != map[judge.Outcome]int{judge.Held: 0, judge.Failed: 1, judge.Inconclusive: 3}[report.Outcome] {
 		t.Errorf("the drill exited with %v after this report:\n%v", err, report)
 	}
 	return report
 }
 
-// requireHeld fails the test for a breach, in a void run too: what a late load
-// can explain has been set aside already.
+// requireHeld fails the test unless the drill showed that the promises held.
 func requireHeld(t *testing.T, report *judge.Report) {
 	t.Helper()
-	if !report.Held || report.Groups == 0 {
+	if report.Outcome != judge.Held || report.Groups == 0 {
 		t.Fatal(report)
 	}
 }

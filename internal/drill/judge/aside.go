@@ -16,10 +16,13 @@ const (
 	maxAsideHits = 0.10 // of the viewers whom one entry's faults touch in one way
 )
 
-// felt returns the time in which a late process spoils what is seen: it needs as
-// long again to catch up, and a second more for any move that it provoked.
+// aftermath is how long samples stay unfair after a stall, for any move that it provoked.
+// It explains no harm, since a move must do none.
+const aftermath = time.Second
+
+// felt returns the time for which a late process holds things up: it needs as long again to catch up.
 func felt(late record.Period) record.Period {
-	return record.Period{From: late.From, To: late.To + (late.To - late.From) + time.Second}
+	return record.Period{From: late.From, To: late.To + (late.To - late.From)}
 }
 
 // ViewersLate says that the process of the viewers being judged ran late.
@@ -43,15 +46,29 @@ func (t *trial) findLateness() {
 			t.channelLate = t.channelLate.With(t.sourcesLate[s.Relays[0]]...)
 		}
 	}
-	t.late = t.channelLate.With(t.viewersLate...)
+	t.heldUp = t.channelLate.With(t.viewersLate...)
+	for _, p := range t.heldUp {
+		t.spoilt = t.spoilt.With(record.Period{From: p.From, To: p.To + aftermath})
+	}
 	if t.Track == 0 {
 		t.record.ViewerTime += t.To - t.From
-		t.record.Aside.ViewerTime += t.late.Within(t.From, t.To)
+		t.record.Aside.ViewerTime += t.spoilt.Within(t.From, t.To)
 	}
 }
 
 // ranLate reports whether the viewer's process, or a source's, spoilt any of a time.
-func (t *trial) ranLate(from, to time.Duration) bool { return t.late.Within(from, to) > 0 }
+func (t *trial) ranLate(from, to time.Duration) bool { return t.spoilt.Within(from, to) > 0 }
+
+// explains reports whether the load held things up, during a time, for as long as a delay.
+func (t *trial) explains(delay, from, to time.Duration) bool {
+	heldUp := t.heldUp.Within(from, to)
+	return heldUp > 0 && heldUp >= delay
+}
+
+// harmAside reports whether a breach, a skip or a freeze was set aside.
+func (r *Report) harmAside() bool {
+	return r.Aside.Skipped+r.Aside.Froze > 0 || slices.ContainsFunc(r.Promises, func(p Promise) bool { return len(p.Aside) > 0 })
+}
 
 // LatePart is a process of the load that ran late.
 type LatePart struct {

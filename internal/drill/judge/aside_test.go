@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/drill/judge"
 	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/record"
 )
@@ -27,10 +28,11 @@ func TestOnlyWhatALateLoadExplainsIsSetAside(t *testing.T) {
 		plant           func(*run)
 		breached, aside string
 	}{
-		{"a skip while the viewer ran late", func(r *run) { r.drop(7, 7); r.viewerLate = stall(16*time.Second, 300*ms) }, "", "P2"},
-		{"a skip while its source ran late", func(r *run) { r.drop(7, 7); r.sourceLate = stall(16*time.Second, 300*ms) }, "", "P2"},
-		{"a skip before that", func(r *run) { r.drop(6, 6); r.viewerLate = stall(16100*ms, 300*ms) }, "P2", ""},
-		{"a skip after that", func(r *run) { r.drop(8, 9); r.viewerLate = stall(17*time.Second, 300*ms) }, "P2", "P2"},
+		{"a skip while the viewer ran late", func(r *run) { r.drop(7, 7); r.viewerLate = stall(16*time.Second, time.Second) }, "", "P2"},
+		{"a skip while its source ran late", func(r *run) { r.drop(7, 7); r.sourceLate = stall(16*time.Second, time.Second) }, "", "P2"},
+		{"skips that a short stall can't explain", func(r *run) { r.drop(7, 8); r.viewerLate = stall(17500*ms, 250*ms) }, "P2", ""},
+		{"a skip before that", func(r *run) { r.drop(6, 6); r.viewerLate = stall(16100*ms, time.Second) }, "P2", ""},
+		{"a skip after that", func(r *run) { r.drop(8, 9); r.viewerLate = stall(18*time.Second, time.Second) }, "P2", "P2"},
 		{"P1 is never excused", func(r *run) { r.deliver(5, 0, 12500*ms); r.viewerLate = stall(12*time.Second, time.Second) }, "P1", ""},
 		{"nor is the order on TLS", func(r *run) { swapOnWire(r, plan.TLS, 4); r.viewerLate = stall(11*time.Second, time.Second) }, "P1", ""},
 		{"the order on QUIC is not known in a stall", func(r *run) { swapOnWire(r, plan.QUIC, 4); r.viewerLate = stall(11*time.Second, time.Second) }, "", "P1"},
@@ -45,7 +47,7 @@ func TestOnlyWhatALateLoadExplainsIsSetAside(t *testing.T) {
 			r.deliver(10, 0, 40*time.Second)
 			r.Events = append(r.Events[:r.index(10)], r.Events[len(r.Events)-1])
 			r.To, r.viewerLate = 40*time.Second, stall(39*time.Second, 300*ms)
-		}, "P2 P3 P4", "P2"},
+		}, "P2 P3 P4", ""},
 		{"switches from a late source", func(r *run) { oscillate(r); r.sourceLate = stall(21*time.Second, 300*ms) }, "", "P5"},
 		{"a late viewer switches no source", func(r *run) { oscillate(r); r.viewerLate = stall(21*time.Second, 300*ms) }, "P5", ""},
 	} {
@@ -62,7 +64,25 @@ func TestOnlyWhatALateLoadExplainsIsSetAside(t *testing.T) {
 			if breached(report) != c.breached || strings.Join(aside, " ") != c.aside || strings.Contains(report.String(), "set aside:") != (c.aside != "") {
 				t.Errorf("want %q breached and %q set aside:\n%v", c.breached, c.aside, report)
 			}
+			want := judge.Failed
+			if c.breached == "" {
+				want = judge.Inconclusive
+			}
+			if report.Outcome != want {
+				t.Errorf("the outcome is %q, want %q", report.Outcome, want)
+			}
 		})
+	}
+}
+
+func TestFreezeIsSetAsideOnlyIfTheStallCoversIt(t *testing.T) {
+	for late, froze := range map[time.Duration]int{1400 * ms: 0, 1600 * ms: 1} {
+		r := perfect(t, "")
+		r.Events[r.index(10)].At += late
+		r.viewerLate = stall(22*time.Second, 250*ms)
+		if report := r.verdict(); report.Froze != froze || report.Aside.Froze != 1-froze || report.Outcome == judge.Held {
+			t.Errorf("for a group %v late, want %d frozen:\n%v", late, froze, report)
+		}
 	}
 }
 

@@ -16,10 +16,11 @@ type outcome struct {
 	window  *window
 	skipped bool
 	late    time.Duration
+	raw     time.Duration // the same, with no time allowed for the port or the line's rate
 	gap     time.Duration // since the delivery before
 	froze   bool
 	relay   int  // the viewer's, when it began to wait for the group
-	aside   bool // the load ran late while it waited
+	aside   bool // the load ran late while it waited, and that explains any harm
 }
 
 // measure takes the join time, the lateness and the hits, and checks the skips.
@@ -43,6 +44,7 @@ func (t *trial) measure() {
 			byWindow[w] = append(byWindow[w], o)
 		} else if !o.skipped && !o.aside {
 			t.record.Lateness.Add(o.late)
+			t.record.RawLateness.Add(o.raw)
 		}
 	}
 	for w, outcomes := range byWindow {
@@ -83,7 +85,7 @@ func (t *trial) measureJoin() {
 	if len(t.deliveries) == 0 || t.windowAt(t.asked) != nil || !t.servable(t.asked, t.deliveries[0].At) || t.ranLate(t.asked, t.deliveries[0].At) {
 		return
 	}
-	took := t.deliveries[0].At - t.asked - t.Viewer.Audience.Rate.Time(t.Channel.GroupSize())
+	took := t.deliveries[0].At - t.asked - t.Viewer.Audience.Transfer(t.Channel.GroupSize()) - t.Viewer.Audience.RTT()
 	if t.world.census.carried(t.Channel, t.From) {
 		t.record.WarmJoin.Add(took)
 	} else {
@@ -123,7 +125,8 @@ func (t *trial) outcomes() (outcomes []outcome) {
 		}
 		o := outcome{group: group, due: t.due(group, relay, supplier), skipped: !delivered, relay: waitedAt}
 		o.window = t.windowAt(o.due)
-		o.aside = t.ranLate(o.due-inFlight, born(t.Channel, t.track, group)+t.Viewer.Audience.Budget)
+		stale := born(t.Channel, t.track, group) + t.Viewer.Audience.Budget
+		o.aside = t.explains(stale-o.due, o.due-inFlight, stale)
 		if delivered {
 			e := t.deliveries[i]
 			if i == 0 || o.due < t.asked {
@@ -131,9 +134,9 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			}
 			offset := e.At - time.Duration(group)*t.Channel.Group
 			o.late, o.gap, o.froze = e.At-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
-			// A short stall of the load doesn't explain a long freeze.
-			spoilt := t.late.Within(min(o.due, e.At)-inFlight, e.At)
-			o.aside = spoilt > 0 && o.late-spoilt <= playerMargin
+			o.raw = o.late + t.lineTime(relay) - t.Viewer.Audience.RTT()/2
+			waited := min(o.due, e.At) - inFlight
+			o.aside = t.ranLate(waited, e.At) && (!o.froze || t.explains(offset-earliest-playerMargin, waited, e.At))
 			earliest = min(earliest, offset)
 			if !o.aside && t.owed(group-1) {
 				t.record.Gaps.Add(o.gap)
@@ -188,7 +191,7 @@ func (t *trial) score(w *window, outcomes []outcome, usual time.Duration) {
 		if o.skipped {
 			row.Skipped++
 		}
-		row.Gap, froze = max(row.Gap, o.gap), froze || o.froze
+		row.Gap, row.Raw, froze = max(row.Gap, o.gap), max(row.Raw, o.raw), froze || o.froze
 	}
 	if froze {
 		row.Froze++

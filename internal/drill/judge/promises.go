@@ -51,10 +51,12 @@ func (t *trial) checkResumption() {
 		if w.Undo || w.class == untouched || len(t.deliveries) == 0 || w.At < t.deliveries[0].At || limit > t.To {
 			continue
 		}
-		if t.couldResume(w.At) && !slices.ContainsFunc(t.deliveries, func(e record.Event) bool {
-			return e.At <= limit && t.ended(e) > w.At
-		}) {
-			t.breach(2, limit, t.ranLate(w.At, limit), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), resumeTime)
+		resumed := t.To + 1
+		if i := slices.IndexFunc(t.deliveries, func(e record.Event) bool { return e.At > w.At && t.ended(e) > w.At }); i >= 0 {
+			resumed = t.deliveries[i].At
+		}
+		if resumed > limit && t.couldResume(w.At) {
+			t.breach(2, limit, t.explains(resumed-limit, w.At, resumed), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), resumeTime)
 		}
 	}
 }
@@ -104,7 +106,7 @@ func (t *trial) checkAges() {
 			birth = began
 		}
 		if over := e.At - birth - limit; over > 0 {
-			aside := over <= max(time.Duration(e.LagMS)*time.Millisecond, t.late.Within(birth, e.At))
+			aside := over <= time.Duration(e.LagMS)*time.Millisecond || t.explains(over, birth, e.At)
 			t.breach(3, e.At, aside, "group %d was %v at the age of %v; the budget is %v", e.Seq, e.Kind, (e.At - birth).Round(time.Millisecond), budget)
 		}
 	}
@@ -136,7 +138,7 @@ func (t *trial) checkSignals() {
 		limit := since + signalTime
 		excused := t.paused(since, limit) || t.Viewer.Stock && !t.relayLives(t.relays[0], since, limit)
 		if !told && until > limit && !excused {
-			t.breach(4, limit, until-limit <= t.late.Within(since, until), "neither a group nor a signal came for %v", (until - since).Round(time.Millisecond))
+			t.breach(4, limit, t.explains(until-limit, since, until), "neither a group nor a signal came for %v", (until - since).Round(time.Millisecond))
 		}
 	}
 	for _, e := range t.Events {
@@ -179,7 +181,9 @@ func (t *trial) checkSignal(e record.Event) {
 	if possible && slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.reaches(s, e.At-inFlight, e.At) && t.continues(s, e.At)
 	}) {
-		t.breach(4, e.At, t.ranLate(e.At-signalTime, e.At), "unavailable was signalled for a channel that could be served")
+		// It takes a delay of what the budget leaves a whole group to make a channel stale.
+		aside := t.explains(t.Viewer.Audience.Budget-t.Channel.Group, e.At-signalTime, e.At)
+		t.breach(4, e.At, aside, "unavailable was signalled for a channel that could be served")
 	}
 }
 
@@ -242,7 +246,8 @@ func (t *trial) checkSwitches() {
 		}
 		// A viewer's first group may be from a source that merely came first.
 		if switches++; switches > 3 {
-			t.breach(5, to.At, t.channelLate.Within(since, to.At) > 0, "the source changed %d times with no fault in between", switches)
+			// Each stall of a source's process explains one switch away and one back.
+			t.breach(5, to.At, switches <= 3+2*t.channelLate.Count(since-aftermath, to.At), "the source changed %d times with no fault in between", switches)
 		}
 	}
 }

@@ -26,8 +26,9 @@ var targets = [...]struct {
 
 // Report is the verdict on a drill.
 type Report struct {
-	Scenario string `json:"scenario"`
-	// Held: no promise was breached, and nothing else failed.
+	Scenario string  `json:"scenario"`
+	Outcome  Outcome `json:"outcome"`
+	// Held: no promise was breached, and nothing else failed, apart from what was set aside.
 	Held bool `json:"held"`
 	// Void gives the reasons, if any, why the run proves nothing either way.
 	Void       []string  `json:"void"`
@@ -41,6 +42,8 @@ type Report struct {
 	Targets        []Target               `json:"targets"`
 	Gap            float64                `json:"longest_gap_ms"`
 	GapP99         float64                `json:"gap_p99_ms"`
+	RawLateness    Spread                 `json:"raw_lateness_ms"`  // away from faults
+	PortUse        float64                `json:"port_use_offered"` // of the fullest relay's egress, if the scenario has one
 	LoadLag        float64                `json:"load_generator_lag_ms"`
 	LoadLagP99     float64                `json:"load_generator_lag_p99_ms"` // of the worst process
 	Late           []LatePart             `json:"late"`
@@ -54,6 +57,25 @@ type Report struct {
 
 	flat bool // the scenario asks for that
 }
+
+// Spread sums up some times, in ms.
+type Spread struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// Outcome is a drill's result in a word.
+type Outcome string
+
+// The outcomes.
+const (
+	Held Outcome = "held"
+	// Failed: a promise was breached, or something else failed, and a late load doesn't explain it.
+	Failed Outcome = "failed"
+	// Inconclusive: nothing failed, but the run is void, or harm to viewers was set aside.
+	Inconclusive Outcome = "inconclusive"
+)
 
 // Promise is the verdict on one promise.
 type Promise struct {
@@ -85,6 +107,7 @@ type Hit struct {
 	Max         float64        `json:"max_ms"`
 	TargetP99   float64        `json:"target_p99_ms"`
 	TargetMax   float64        `json:"target_max_ms"`
+	Raw         float64        `json:"raw_lateness_max_ms"`
 	Gap         float64        `json:"longest_gap_ms"`
 	Skipped     int            `json:"groups_skipped"`
 	Froze       int            `json:"froze"`
@@ -115,6 +138,8 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 		Promises: w.promises(r), Hits: w.hits(r), Targets: w.targets(r),
 		Gap: ms(r.Gaps.Max), GapP99: ms(r.Gaps.Quantile(0.99)), Relays: r.Relays, Seconds: p.Duration.Seconds(), flat: p.Flat,
 	}
+	report.RawLateness = Spread{ms(r.RawLateness.Quantile(0.5)), ms(r.RawLateness.Quantile(0.99)), ms(r.RawLateness.Max)}
+	report.PortUse = float64(p.Mesh.Egress.Time(slices.Max(w.census.burst))) / float64(p.Channels[0].Group)
 	if p.Flat {
 		report.judgeLeaks()
 	}
@@ -130,6 +155,14 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 			r.Viewers, w.census.viewers, r.Sources, len(p.Sources)))
 	}
 	report.judgeLoad(r)
+	switch {
+	case !report.Held:
+		report.Outcome = Failed
+	case len(report.Void) > 0 || report.harmAside():
+		report.Outcome = Inconclusive
+	default:
+		report.Outcome = Held
+	}
 	return report
 }
 
@@ -182,7 +215,7 @@ func (w *world) hits(r *record.Record) (hits []Hit) {
 		h := Hit{
 			Fault: w.entryName(row.Entry, "faults on other channels"), Class: target.name, Samples: row.Hits.Count,
 			P99: ms(worst.Hits.Quantile(0.99)), Position: worst.Tenth * 10, P50: ms(row.Hits.Quantile(0.5)), Max: ms(row.Hits.Max),
-			TargetP99: target.p99, TargetMax: target.max, Gap: ms(row.Gap), Skipped: row.Skipped, Froze: row.Froze,
+			TargetP99: target.p99, TargetMax: target.max, Raw: ms(row.Raw), Gap: ms(row.Gap), Skipped: row.Skipped, Froze: row.Froze,
 			Refetch: ms(row.Refetch), RefetchRate: row.RefetchRate, Worst: row.Worst, Aside: row.Aside.Count, AsideMax: ms(row.Aside.Max),
 		}
 		if row.Undo {

@@ -22,6 +22,10 @@ func (r *Report) String() string {
 		r.Groups, r.Missed, r.Excused, r.GapP99, r.Gap)
 	fmt.Fprintf(&b, "%d source switches, %d moves between relays, %d signals; the load generator's timers were late by %.0f ms at p99, %.0f ms at most\n",
 		r.Switches, r.Moves, r.Signals, r.LoadLagP99, r.LoadLag)
+	fmt.Fprintf(&b, "raw lateness away from faults p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", r.RawLateness.P50, r.RawLateness.P99, r.RawLateness.Max)
+	if r.PortUse > 0 {
+		fmt.Fprintf(&b, "the viewers asked for %.0f%% of the fullest port\n", 100*r.PortUse)
+	}
 	if r.Refusals > 0 {
 		fmt.Fprintf(&b, "%d refusals by relays that were full, which kept %d newcomers waiting\n", r.Refusals, r.Refused)
 	}
@@ -41,6 +45,10 @@ func (r *Report) String() string {
 	}
 	for _, reason := range r.Void[:min(len(r.Void), maxListed)] {
 		fmt.Fprintf(&b, "VOID: %s\n", reason)
+	}
+	if r.Outcome == Inconclusive {
+		b.WriteString("INCONCLUSIVE: nothing failed, but " + choose(len(r.Void) > 0, "the run is void.\n", "viewers came to harm while the load ran late.\n"))
+		return b.String()
 	}
 	fmt.Fprintf(&b, "Promises %s. Targets %s.\n", choose(r.promisesHeld(), "held", "BREACHED"), choose(r.TargetsMet, "met", "MISSED"))
 	return b.String()
@@ -62,7 +70,7 @@ func choose(ok bool, yes, no string) string {
 }
 
 func (r *Report) hitRows() []string {
-	rows := []string{"FAULT\tCLASS\tSAMPLES\tHIT P50\tP99\tMAX\tTARGET\tGAP\tSKIPS\tFROZE\t"}
+	rows := []string{"FAULT\tCLASS\tSAMPLES\tHIT P50\tP99\tMAX\tTARGET\tRAW\tGAP\tSKIPS\tFROZE\t"}
 	for _, h := range r.Hits {
 		note := choose(h.Met, "met", fmt.Sprintf("MISSED, most by %s at %.1fs", h.Worst.Who, h.Worst.At.Seconds()))
 		if h.Samples == 0 {
@@ -74,8 +82,8 @@ func (r *Report) hitRows() []string {
 		if h.Refetch > 0 {
 			note += fmt.Sprintf(" (after %.0f ms to fetch again at %g Mbit/s)", h.Refetch, h.RefetchRate/1e6)
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%.0f\t%.0f\t%.0f\t%.0f/%.0f\t%.0f\t%d\t%d\t%s",
-			h.Fault, h.Class, h.Samples, h.P50, h.P99, h.Max, h.TargetP99, h.TargetMax, h.Gap, h.Skipped, h.Froze, note))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%.0f\t%.0f\t%.0f\t%.0f/%.0f\t%.0f\t%.0f\t%d\t%d\t%s",
+			h.Fault, h.Class, h.Samples, h.P50, h.P99, h.Max, h.TargetP99, h.TargetMax, h.Raw, h.Gap, h.Skipped, h.Froze, note))
 	}
 	return rows
 }

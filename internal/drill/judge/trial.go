@@ -22,8 +22,9 @@ type trial struct {
 	admitted   time.Duration  // when it joined, or got in after being refused
 	windows    []*window      // in order of time
 
-	channelLate record.Periods // spoilt by a late source
-	late        record.Periods // or by the viewer's own process
+	channelLate record.Periods // when a source's process held things up
+	heldUp      record.Periods // when that, or the viewer's own, did
+	spoilt      record.Periods // when what was seen is no fair sample
 }
 
 // window is the time after a fault, or its undoing, that concerns the channel.
@@ -163,8 +164,12 @@ func (t *trial) due(group, relay int, supplier *plan.Source) time.Duration {
 
 // lineTime returns how long a group takes from a relay to the viewer.
 func (t *trial) lineTime(relay int) time.Duration {
-	line := t.Viewer.Audience.Rate.Time(t.Channel.GroupSize() * len(t.Channel.Tracks))
-	return max(line, t.world.Mesh.Egress.Time(t.world.census.burst[relay]))
+	return max(t.transfer(), t.world.Mesh.Egress.Time(t.world.census.burst[relay])) + t.Viewer.Audience.RTT()/2
+}
+
+// transfer returns how long a group of each track occupies the viewer's line.
+func (t *trial) transfer() time.Duration {
+	return t.Viewer.Audience.Transfer(t.Channel.GroupSize() * len(t.Channel.Tracks))
 }
 
 // owed reports whether a group could reach the viewer within its budget.
@@ -178,7 +183,7 @@ func (t *trial) owed(group int) bool {
 
 // keepsUp reports whether the viewer's line can carry the channel at all.
 func (t *trial) keepsUp() bool {
-	return t.Viewer.Audience.Rate.Time(t.Channel.GroupSize()*len(t.Channel.Tracks)) < t.Channel.Group
+	return t.transfer() < t.Channel.Group
 }
 
 // hindered reports whether the viewer itself is paused or slowed during a time.

@@ -15,11 +15,17 @@ type libraryPlayer struct {
 	*viewer
 	urls    []string
 	watcher *client.Watcher
-	open    []int // the connections that are up; under the viewer's lock
+	own     *client.Sockets // nil if it uses the process's
+	open    []int           // the connections that are up; under the viewer's lock
 }
 
 func newLibraryPlayer(v *viewer) (player, error) {
 	config := client.WatcherConfig{Mesh: v.through(v.Relays, v.Transport, v.line)}
+	var own *client.Sockets
+	if v.home != nil {
+		own = client.NewSocketsOn(v.home, 1, v.TLS)
+		config.Dial, config.Sockets = v.line.from(v.home), own
+	}
 	if spare := v.Audience.Spare; spare != nil {
 		config.Spare, config.NoSpare = *spare, !*spare
 	}
@@ -29,14 +35,19 @@ func newLibraryPlayer(v *viewer) (player, error) {
 	case "stream":
 		config.Delivery = client.DeliveryStream
 	}
-	p := &libraryPlayer{viewer: v, urls: config.Relays}
+	p := &libraryPlayer{viewer: v, urls: config.Relays, own: own}
 	config.Trace = p.trace
 	var err error
 	p.watcher, err = client.NewWatcher(config)
 	return p, err
 }
 
-func (p *libraryPlayer) close() { p.watcher.Close() }
+func (p *libraryPlayer) close() {
+	p.watcher.Close()
+	if p.own != nil {
+		p.own.Close()
+	}
+}
 
 func (p *libraryPlayer) relay(url string) int16 {
 	return int16(p.Relays[max(slices.Index(p.urls, url), 0)])

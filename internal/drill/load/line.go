@@ -29,13 +29,29 @@ type line struct {
 	slow bool         // it is, or will be, given a rate
 }
 
-func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	if !l.gate.Pass(ctx) || l.ctx.Err() != nil {
-		return nil, net.ErrClosed
-	}
+// dialFunc opens a TCP connection.
+type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// from returns how to dial over the line, from a local address. Either may be nil.
+func (l *line) from(local net.IP) dialFunc {
 	var dialer net.Dialer
+	if local != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: local}
+	}
+	if l == nil {
+		return dialer.DialContext
+	}
 	if l.slow {
 		dialer.Control = narrow
+	}
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		return l.dial(ctx, &dialer, network, addr)
+	}
+}
+
+func (l *line) dial(ctx context.Context, dialer *net.Dialer, network, addr string) (net.Conn, error) {
+	if !l.gate.Pass(ctx) || l.ctx.Err() != nil {
+		return nil, net.ErrClosed
 	}
 	raw, err := dialer.DialContext(ctx, network, addr)
 	if err != nil {

@@ -17,6 +17,8 @@ type Mesh struct {
 	Hosts []string // HOST:PORT of each relay of the plan
 	TLS   *tls.Config
 	Token string
+	// Homes says that viewers who have a line must connect from their own addresses.
+	Homes bool
 
 	sockets *client.Sockets // for the QUIC viewers
 	pulse
@@ -35,7 +37,7 @@ func (m *Mesh) through(relays []int, over plan.Transport, l *line) client.Mesh {
 		mesh.Relays = append(mesh.Relays, m.url(r, over))
 	}
 	if l != nil {
-		mesh.Dial = l.dial
+		mesh.Dial = l.from(nil)
 	}
 	return mesh
 }

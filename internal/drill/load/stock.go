@@ -36,8 +36,9 @@ type stockPlayer struct {
 func newStockPlayer(v *viewer) (player, error) {
 	p := &stockPlayer{viewer: v, byID: map[uint64]*record.Subscription{}}
 	p.dialer.TLS, p.dialer.StockWindows = v.TLS, true
-	if v.line != nil {
-		p.dialer.NetDial = v.line.dial
+	p.dialer.NetDial = v.line.from(v.home)
+	if v.home != nil {
+		p.dialer.SharedSockets, p.dialer.SharedAddr = 1, v.home
 	}
 	return p, nil
 }
@@ -46,6 +47,7 @@ func (p *stockPlayer) close() {
 	if p.session != nil {
 		p.session.Close(0, "")
 	}
+	p.dialer.Close()
 }
 
 func (p *stockPlayer) event(kind record.Kind) record.Event {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/drill/lastmile"
 	"github.com/hitless/hitless/internal/drill/plan"
 	"github.com/hitless/hitless/internal/drill/probe"
 	"github.com/hitless/hitless/internal/drill/record"
@@ -32,7 +34,8 @@ const (
 type viewer struct {
 	*Mesh
 	*plan.Viewer
-	line   *line // nil if nothing ever slows or pauses it
+	line   *line  // nil if nothing ever slows or pauses it
+	home   net.IP // where it must connect from, if it has a line of packets
 	ledger *ledger
 
 	mu     sync.Mutex
@@ -61,6 +64,9 @@ func (m *Mesh) Viewers(ctx context.Context, shard plan.Shard, progress func(stri
 	progress(fmt.Sprintf("viewers %v: %d are ready", shard, len(all)))
 	for _, planned := range all {
 		v := &viewer{Mesh: m, Viewer: planned, line: lines[planned.Audience], ledger: book}
+		if m.Homes && planned.Audience.Line != nil {
+			v.home = lastmile.Home(v.ID).AsSlice()
+		}
 		viewers.Go(func() error {
 			if !m.Clock.Wait(playing, v.Stays[0].From) {
 				return nil

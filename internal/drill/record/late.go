@@ -41,6 +41,16 @@ func (ps Periods) Within(from, to time.Duration) (sum time.Duration) {
 	return sum
 }
 
+// Count returns how many of the periods touch a stretch of time.
+func (ps Periods) Count(from, to time.Duration) (n int) {
+	for _, p := range ps {
+		if p.From < to && from < p.To {
+			n++
+		}
+	}
+	return n
+}
+
 // Lag tells how late one process of the load ran its timers.
 type Lag struct {
 	Timers Histogram `json:"timers"`

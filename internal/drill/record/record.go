@@ -28,9 +28,11 @@ type Record struct {
 	FirstFreeze    Example   `json:"first_freeze"`
 	// Lateness is of the groups that no fault came near.
 	Lateness Histogram `json:"lateness"`
-	Gaps     Histogram `json:"gaps"`
-	WarmJoin Histogram `json:"warm_join"`
-	ColdJoin Histogram `json:"cold_join"`
+	// RawLateness is of the same, with no time allowed for ports or lines' rates.
+	RawLateness Histogram `json:"raw_lateness"`
+	Gaps        Histogram `json:"gaps"`
+	WarmJoin    Histogram `json:"warm_join"`
+	ColdJoin    Histogram `json:"cold_join"`
 
 	Timeline Timeline        `json:"timeline"`
 	Spots    map[string]Spot `json:"spots"` // by relay
@@ -99,6 +101,7 @@ type Hit struct {
 	Aside   Histogram     `json:"aside"` // those near which the load ran late
 	Worst   Example       `json:"worst"`
 	Gap     time.Duration `json:"gap"` // the longest between two deliveries
+	Raw     time.Duration `json:"raw"` // the worst raw lateness
 	Skipped int           `json:"skipped"`
 	Froze   int           `json:"froze"`
 	// Refetch is the most that was taken off a hit for bytes fetched again, over
@@ -179,7 +182,7 @@ func (h *Hit) Merge(other *Hit) {
 	}
 	h.Hits.Merge(other.Hits)
 	h.Aside.Merge(other.Aside)
-	h.Gap = max(h.Gap, other.Gap)
+	h.Gap, h.Raw = max(h.Gap, other.Gap), max(h.Raw, other.Raw)
 	h.Skipped += other.Skipped
 	h.Froze += other.Froze
 }
@@ -199,6 +202,7 @@ func (r *Record) Merge(o *Record) {
 		r.Hit(h.HitKey).Merge(h)
 	}
 	r.Lateness.Merge(o.Lateness)
+	r.RawLateness.Merge(o.RawLateness)
 	r.Gaps.Merge(o.Gaps)
 	r.WarmJoin.Merge(o.WarmJoin)
 	r.ColdJoin.Merge(o.ColdJoin)

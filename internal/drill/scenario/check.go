@@ -13,6 +13,7 @@ const (
 	maxRelays   = 5000
 	maxChannels = 100_000
 	maxViewers  = 20_000_000
+	maxLines    = 60_000 // each needs an address of its own
 	maxSources  = 8
 	maxFrames   = 16384
 	maxBitrate  = 200e6
@@ -66,6 +67,11 @@ func (s *Scenario) check() error {
 	})
 	each(c, "channels", s.Channels, c.channels)
 	each(c, "viewers", s.Viewers, c.viewers)
+	viewers := 0
+	for _, v := range s.Viewers {
+		viewers += v.Count
+	}
+	c.require(viewers <= maxLines || !s.HasLines(), "viewers", "a scenario with lines may have %d viewers at most", maxLines)
 	each(c, "faults", s.Faults, c.fault)
 	return errors.Join(c.errs...)
 }
@@ -96,7 +102,11 @@ func (c *checker) viewers(v *Viewers) {
 	between(c, "behind", v.Behind, 0, 1000)
 	c.require(v.Zipf >= 0 && v.Zipf <= 10, "zipf", "must be from 0 to 10")
 	c.require(v.QUIC+v.WebSocket <= 1, "quic", "quic and websocket add up to more than 100%%")
-	c.require(v.QUIC == 0 || v.Rate == 0, "rate", "only TCP lines can be slowed; remove quic")
+	c.require(v.QUIC == 0 || v.Rate == 0, "rate", "slows only TCP; use line instead")
+	if l := v.Line; l != nil {
+		between(c, "line.rtt", l.RTT, 0, 10*time.Second)
+		between(c, "line.jitter", l.Jitter, 0, 10*time.Second)
+	}
 	c.require(slices.Contains([]string{"", "whole", "stream"}, v.Delivery), "delivery", "must be whole or stream")
 	c.require(v.Join.Min >= 0 && v.Join.Max < c.Duration, "join", "must fall within the drill")
 	c.require(v.Change == Span{} || v.Change.Min >= minInterval, "change", "must be at least %v", minInterval)

@@ -93,6 +93,7 @@ func (s *Scenario) Errorf(key, format string, args ...any) error {
 
 func (s *Scenario) setDefaults() {
 	s.Sample = cmp.Or(s.Sample, time.Second)
+	s.Mesh.Egress = cmp.Or(s.Mesh.Egress, s.Mesh.Port)
 	for i := range s.Mesh.Links {
 		s.Mesh.Links[i].Cost = cmp.Or(s.Mesh.Links[i].Cost, 1)
 	}

@@ -2,7 +2,10 @@
 // its viewers and a schedule of faults. docs/drills.md explains every key.
 package scenario
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Scenario is one file. Times count from the drill's start.
 type Scenario struct {
@@ -38,6 +41,8 @@ type Mesh struct {
 	Regions *Regions `yaml:"regions"`
 	// Egress is the rate at which one relay can send to its viewers; 0 is unlimited.
 	Egress Rate `yaml:"egress"`
+	// Port puts each relay's viewers behind a real port of this rate, on one machine.
+	Port Rate `yaml:"port"`
 	// Direct links relays without proxies, so with no delay, faults or byte counts.
 	Direct bool `yaml:"direct"`
 }
@@ -127,10 +132,41 @@ type Viewers struct {
 	Join     Span          `yaml:"join"`
 	Change   Span          `yaml:"change"`
 	Budget   time.Duration `yaml:"budget"`
-	// Rate is the speed of the viewer's line; 0 is unlimited.
+	// Rate is the speed at which the viewer reads each TCP connection; 0 is unlimited.
 	Rate Rate `yaml:"rate"`
+	// Line is what all of a viewer's packets cross. Nil is a perfect one.
+	Line *ViewerLine `yaml:"line"`
 	// Behind makes the viewer ask to start this many groups in the past.
 	Behind int `yaml:"behind"`
+}
+
+// ViewerLine is one viewer's line. Rate is towards the viewer, and Loss is each way.
+type ViewerLine struct {
+	Rate   Rate          `yaml:"rate"`
+	RTT    time.Duration `yaml:"rtt"`
+	Jitter time.Duration `yaml:"jitter"`
+	Loss   Share         `yaml:"loss"`
+}
+
+// Transfer returns how long so many bytes take over a viewer's line, without its delay.
+func (v *Viewers) Transfer(bytes int) time.Duration {
+	if v.Line == nil {
+		return v.Rate.Time(bytes)
+	}
+	return max(v.Rate.Time(bytes), v.Line.Rate.Time(bytes))
+}
+
+// RTT returns the round trip of a viewer's line.
+func (v *Viewers) RTT() time.Duration {
+	if v.Line == nil {
+		return 0
+	}
+	return v.Line.RTT
+}
+
+// HasLines reports whether any viewer has a line.
+func (s *Scenario) HasLines() bool {
+	return slices.ContainsFunc(s.Viewers, func(v Viewers) bool { return v.Line != nil })
 }
 
 // Fault is one entry of the schedule, which may strike many times.
