@@ -13,6 +13,7 @@ import (
 
 	"github.com/hitless/hitless/internal/feed"
 	"github.com/hitless/hitless/internal/ingress"
+	"github.com/hitless/hitless/internal/monitor"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/route"
 	"github.com/hitless/hitless/internal/splice"
@@ -48,6 +49,7 @@ type Node struct {
 	Feeds   *feed.Table
 	Sources *ingress.Table
 
+	monitor  *monitor.Table
 	host     splice.Host
 	channels map[string]*channel
 	watches  []*Watch          // every track being spliced
@@ -69,14 +71,34 @@ func New(cfg Config) *Node {
 		Send: func(peer string, a wire.Advert) { cfg.Send(peer, a) },
 	})
 	n.Sources = ingress.NewTable(ingress.Config{
-		Name: cfg.Name, Incarnation: cfg.Incarnation, Publish: n.Routes.Publish, Withdraw: n.Routes.Withdraw,
-		Finish: n.Routes.Finish, Lost: n.Routes.Lost,
+		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: n.Routes.Lost,
+		Publish: n.publish, Withdraw: n.leaveBy(n.Routes.Withdraw), Finish: n.leaveBy(n.Routes.Finish),
 	})
 	n.Feeds = feed.NewTable(feed.Config{Name: cfg.Name, Send: cfg.Send, Outlet: cfg.Outlet, Open: n.Sources.Open, Close: n.Sources.Close})
+	n.monitor = monitor.NewTable(monitor.Config{
+		Name: cfg.Name, Feeds: n.Feeds, IsState: n.IsState, Declared: func(string, string) []string { return nil }, Tell: n.Routes.SetHealth,
+	})
 	n.host = splice.Host{
 		Feeds: n.Feeds, Detour: n.Routes.Detour, Lost: n.Routes.Lost, Absent: n.Routes.Absent, Wake: n.wake, OnSwitch: cfg.OnSwitch,
 	}
 	return n
+}
+
+// publish advertises a local source, and has it monitored.
+func (n *Node) publish(now time.Time, channel, source string, cost uint32) error {
+	err := n.Routes.Publish(now, channel, source, cost)
+	if err == nil {
+		n.monitor.Add(now, channel, source)
+	}
+	return err
+}
+
+// leaveBy returns what undoes publish, given how the mesh is to be told.
+func (n *Node) leaveBy(withdraw func(now time.Time, channel, source string)) func(time.Time, string, string) {
+	return func(now time.Time, channel, source string) {
+		n.monitor.Remove(now, channel, source)
+		withdraw(now, channel, source)
+	}
 }
 
 // IsState reports whether a track is a state track. Any goroutine may call it.
@@ -108,6 +130,7 @@ func (n *Node) Tick(now time.Time) {
 	if n.awake = now; n.host.Started.IsZero() {
 		n.host.Started = now
 	}
+	n.monitor.Tick(now)
 	n.Routes.Tick(now)
 	n.Sources.Tick(now)
 	n.Feeds.Tick(now)

@@ -160,7 +160,10 @@ func (s *source) end(seq media.Seq) time.Duration {
 	return s.start + period*time.Duration(seq+1-firstSeq) - frameTime
 }
 
-func (s *source) Pull(string) {
+func (s *source) Pull(name string) {
+	if name != track {
+		return
+	}
 	s.pulls++
 	s.world.After(time.Millisecond, func() {
 		s.host.Do(func() {
@@ -173,8 +176,8 @@ func (s *source) Pull(string) {
 	})
 }
 
-func (s *source) Release(string) { s.pulled = false }
-func (s *source) Replaced()      {}
+func (s *source) Release(name string) { s.pulled = s.pulled && name != track }
+func (s *source) Replaced()           {}
 
 // viewer stands for all the viewers of one channel at one relay.
 type viewer struct {

@@ -55,6 +55,11 @@ func (r *Relay) Topology() route.Topology {
 	return read(r.engine, func(n *core.Node) route.Topology { return n.Routes.Topology() })
 }
 
+// LostChannels returns the channels that lately lost their last source.
+func (r *Relay) LostChannels() []string {
+	return read(r.engine, func(n *core.Node) []string { return n.Routes.LostChannels() })
+}
+
 // RouteStats returns the route table's counters and sizes.
 func (r *Relay) RouteStats() route.Stats {
 	return read(r.engine, func(n *core.Node) route.Stats { return n.Routes.Stats() })

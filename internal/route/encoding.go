@@ -20,6 +20,11 @@ const (
 	kindUnfollow
 	kindRecords
 	kindRoster
+	kindHasHealth
+	kindFollowHealth
+	kindUnfollowHealth
+	kindHealthBlocked
+	kindHealth
 )
 
 const (
@@ -36,6 +41,9 @@ type item interface{ append(b []byte) []byte }
 
 // helloItem opens a session, and says which life of the relay is speaking.
 type helloItem struct{ incarnation uint64 }
+
+// hasHealthItem comes before the hello of a relay that passes on health records.
+type hasHealthItem struct{}
 
 // syncedItem follows the offers that open a session.
 type syncedItem struct{}
@@ -57,7 +65,8 @@ type linkEntry struct {
 	gone bool
 }
 
-// requestItem asks for a relay's links, or starts or stops following its records.
+// requestItem asks for a relay's links, starts or stops following its source records
+// or its health records, or says that those can't be had.
 type requestItem struct {
 	kind byte
 	life lifeID
@@ -78,6 +87,20 @@ type rosterItem struct {
 	channel              string
 	idle                 time.Duration // how long it has had no source; whole ms, under forgetAfter
 	unfinished, finished []string
+}
+
+// healthItem is like recordsItem, for the health of an ingress's sources.
+type healthItem struct {
+	life      lifeID
+	seq, base uint64
+	more      bool
+	entries   []healthEntry
+	size      int // the sum of the entries' sizes
+}
+
+type healthEntry struct {
+	sourceKey
+	record string // empty if gone
 }
 
 type recordEntry struct {
@@ -116,6 +139,8 @@ func (it helloItem) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(b, kindHello), it.incarnation)
 }
 
+func (hasHealthItem) append(b []byte) []byte { return append(b, kindHasHealth) }
+
 func (syncedItem) append(b []byte) []byte { return append(b, kindSynced) }
 
 func (it requestItem) append(b []byte) []byte { return appendHead(b, it.kind, it.life, it.have) }
@@ -142,6 +167,15 @@ func (it recordsItem) append(b []byte) []byte {
 		if !e.state.gone() {
 			b = binary.AppendUvarint(b, uint64(e.cost))
 		}
+	}
+	return b
+}
+
+func (it healthItem) append(b []byte) []byte {
+	b = binary.AppendUvarint(appendHead(b, kindHealth, it.life, it.seq), it.seq-it.base)
+	b = binary.AppendUvarint(append(b, bit(it.more)), uint64(len(it.entries)))
+	for _, e := range it.entries {
+		b = appendString(appendString(appendString(b, e.channel), e.source), e.record)
 	}
 	return b
 }
@@ -215,16 +249,36 @@ func (r *reader) item() (item, error) {
 		it = syncedItem{}
 	case kindLinks:
 		it = r.links()
-	case kindAsk, kindFollow, kindUnfollow:
+	case kindAsk, kindFollow, kindUnfollow, kindFollowHealth, kindUnfollowHealth, kindHealthBlocked:
 		it = requestItem{kind, lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	case kindRecords:
 		it = r.records()
 	case kindRoster:
 		it = r.roster()
+	case kindHasHealth:
+		it = hasHealthItem{}
+	case kindHealth:
+		it = r.health()
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}
 	return it, r.err
+}
+
+func (r *reader) health() healthItem {
+	var it healthItem
+	it.life, it.seq, it.base = r.version()
+	it.more = r.number("flag", 1) == 1
+	for range r.number("count of health records", maxPart) {
+		var e healthEntry
+		e.channel = r.text("length of a channel's path", media.MaxPath)
+		e.source = r.text("length of a source's name", media.MaxName)
+		if e.record = r.text("length of a health record", MaxHealth); r.err != nil {
+			break
+		}
+		it.entries, it.size = append(it.entries, e), it.size+e.size()
+	}
+	return it
 }
 
 func (r *reader) roster() rosterItem {

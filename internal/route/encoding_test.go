@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"strings"
@@ -156,15 +157,17 @@ func TestBadAdvertsAreRefusedWithAReason(t *testing.T) {
 	}
 	long := recordsItem{life: peerLife, seq: 6, entries: []recordEntry{{sourceKey: sourceKey{strings.Repeat("x", media.MaxPath+1), ""}}}}
 	for reason, data := range map[string][]byte{
-		"unknown kind":            {0x7f},
-		"cut short":               encode(published)[:20],
-		"second hello":            encode(helloItem{7}),
-		"does not match":          encode(linksItem{life: 5, seq: 1, name: "far"}),
-		"out of order":            encode(linksItem{life: peerLife, seq: 3, base: 2, entries: []linkEntry{{to: 2}, {to: 1}}}),
-		"channel's path":          encode(long),
-		"are mixed":               encode(flood[0], published),
-		"more than 32768 sources": encode(flood...),
-		"more than 1024 links":    encode(links),
+		"unknown kind":              {0x7f},
+		"cut short":                 encode(published)[:20],
+		"second hello":              encode(helloItem{7}),
+		"does not match":            encode(linksItem{life: 5, seq: 1, name: "far"}),
+		"out of order":              encode(linksItem{life: peerLife, seq: 3, base: 2, entries: []linkEntry{{to: 2}, {to: 1}}}),
+		"channel's path":            encode(long),
+		"are mixed":                 encode(flood[0], published),
+		"more than 32768 sources":   encode(flood...),
+		"length of a health record": encode(healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, strings.Repeat("x", MaxHealth+1)}}}),
+		"health records or":         bytes.Repeat(encode(healthItem{life: peerLife, seq: 1, more: true, entries: make([]healthEntry, maxPart)}), MaxSources/maxPart+1),
+		"more than 1024 links":      encode(links),
 	} {
 		table := linked(t)
 		if err := table.Receive(epoch, "peer", data); err == nil || !strings.Contains(err.Error(), reason) || !table.Has("c") {
@@ -192,6 +195,7 @@ func FuzzReceive(f *testing.F) {
 		f.Add(encode(it, published))
 	}
 	f.Add(encode(rosterItem{"c", time.Second, []string{"main", "spare"}, []string{"third"}}))
+	f.Add(encode(hasHealthItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}"}}}))
 	far := lifeOf("far", 3)
 	f.Add(encode(
 		linksItem{life: peerLife, seq: 3, base: 2, draining: true, entries: []linkEntry{{to: far}}},

@@ -63,20 +63,25 @@ func (t *Table) settle() {
 }
 
 func (t *Table) setReachable(n *node, reachable bool) {
+	var next *peer
 	if reachable {
-		t.follow(n, t.graph.walk(t.graph.plain, n, n.hash)[1].peer)
-	} else {
-		t.follow(n, nil)
+		next = t.graph.walk(t.graph.plain, n, n.hash)[1].peer
 	}
+	t.follow(n, next)
+	t.followHealth(n, next)
 	if reachable == n.reachable {
 		return
 	}
 	n.reachable, n.since = reachable, t.now
 	if reachable {
+		delete(t.lostRelays, n.name)
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil
 		t.dropRecords(n)
+		if !n.draining && !t.Reachable(n.name) {
+			t.lostRelays.add(n.name, t.now)
+		}
 	}
 }
 

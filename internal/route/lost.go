@@ -97,6 +97,10 @@ func (t *Table) arrive(c *channel, source string) {
 // forgetDepartures drops what is known of channels that have long had no source.
 func (t *Table) forgetDepartures() {
 	maps.DeleteFunc(t.departed, func(channel string, d *departures) bool {
-		return t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)
+		expired := t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)
+		if expired && len(d.lost) > 0 {
+			t.lostChannels.add(channel, d.at)
+		}
+		return expired
 	})
 }

@@ -51,6 +51,7 @@ type node struct {
 
 	links   linkSet
 	records recordSet
+	health  healthSet
 	queued  bool
 	since   time.Time // of the last change of reachable; while false, of the last mention
 }

@@ -38,6 +38,7 @@ func (t *Table) list(r *record) {
 	if c == nil {
 		c = &channel{name: r.channel}
 		t.channels[c.name] = c
+		delete(t.lostChannels, c.name)
 	}
 	t.arrive(c, r.source)
 	c.records = append(c.records, r)

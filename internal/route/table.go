@@ -4,8 +4,9 @@
 //
 // The advertisement has two parts, so that a relay's death costs the same for 8
 // channels as for 8,000. Each relay's links are flooded (links.go). Each
-// ingress's source records are passed down its best-path tree (records.go). Hop
-// lists are never advertised; they are computed here (graph.go, plan.go).
+// ingress's source records are passed down its best-path tree (records.go), and so
+// are its sources' health records (health.go). Hop lists
+// are never advertised; they are computed here (graph.go, plan.go).
 //
 // Both parts belong to one life of a relay, named by its name and incarnation.
 // A restarted relay is thus a new node, and its old life vanishes like any other
@@ -72,6 +73,8 @@ type Table struct {
 	departed map[string]*departures
 	local    map[sourceKey]*history
 
+	lostChannels, lostRelays missing
+
 	// Work for the next flush.
 	pending  bool
 	touched  [][2]lifeID // links whose state may differ from the graph's
@@ -97,6 +100,10 @@ type peer struct {
 	synced       bool  // and it has done the same
 	staged       *recordsItem
 	out, rosters outbox // for the next flush
+
+	hasHealth    bool // it passes on health records
+	stagedHealth *healthItem
+	health       outbox
 }
 
 // New returns the table of a relay with no links and no sources.
@@ -109,11 +116,14 @@ func New(cfg Config) *Table {
 		channels: map[string]*channel{},
 		departed: map[string]*departures{},
 		local:    map[sourceKey]*history{},
+
+		lostChannels: missing{},
+		lostRelays:   missing{},
 	}
 	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
 	t.name(t.self, cfg.Name, cfg.Incarnation)
 	t.self.reachable = true
-	t.self.links.seq, t.self.records.seq = 1, 1
+	t.self.links.seq, t.self.records.seq, t.self.health.seq = 1, 1, 1
 	t.self.records.held = true
 	t.graph.reset(t)
 	return t
@@ -129,6 +139,7 @@ func (t *Table) LinkUp(now time.Time, name string, cost uint32) {
 		p = &peer{name: name, cost: cost}
 		t.linked[name] = p
 		t.peers = append(t.peers, p)
+		t.cfg.Send(name, wire.Advert{Data: hasHealthItem{}.append(nil), Health: true})
 		t.put(p, helloItem{t.cfg.Incarnation}.append(nil))
 		t.transmit(p)
 	case p.cost != cost:
@@ -156,6 +167,7 @@ func (t *Table) LinkDown(now time.Time, name string) {
 	for _, n := range t.nodes {
 		t.stopRelyingOn(p, n)
 		n.records.forget(p)
+		n.health.forget(p)
 	}
 	t.changeOwnLink(linkEntry{to: p.node.id, gone: true})
 	t.flush()
@@ -169,8 +181,10 @@ func (t *Table) Receive(now time.Time, name string, data []byte) error {
 	if p == nil {
 		return fmt.Errorf("advert from %q, whose link is not up", name)
 	}
-	t.stats.Received.Adverts++
-	t.stats.Received.Bytes += uint64(len(data))
+	if len(data) == 0 || data[0] < kindHasHealth { // health has adverts of its own, which are no route updates
+		t.stats.Received.Adverts++
+		t.stats.Received.Bytes += uint64(len(data))
+	}
 	defer t.maybeFlush()
 	for r := (reader{b: data}); len(r.b) > 0; {
 		it, err := r.item()
@@ -185,8 +199,12 @@ func (t *Table) Receive(now time.Time, name string, data []byte) error {
 }
 
 func (t *Table) handle(p *peer, it item) error {
-	if hello, ok := it.(helloItem); ok {
-		return t.greet(p, hello)
+	switch it := it.(type) {
+	case helloItem:
+		return t.greet(p, it)
+	case hasHealthItem:
+		p.hasHealth = true
+		return nil
 	}
 	if p.node == nil {
 		return errors.New("no hello")
@@ -200,11 +218,16 @@ func (t *Table) handle(p *peer, it item) error {
 		return t.receiveRecords(p, it)
 	case rosterItem:
 		t.receiveRoster(p, it)
+	case healthItem:
+		return t.receiveHealth(p, it)
 	case requestItem:
-		if it.kind == kindAsk {
+		switch it.kind {
+		case kindAsk:
 			t.receiveAsk(p, it)
-		} else {
+		case kindFollow, kindUnfollow:
 			t.receiveFollow(p, it)
+		default:
+			t.receiveHealthRequest(p, it)
 		}
 	}
 	return nil
@@ -252,6 +275,8 @@ func (t *Table) Tick(now time.Time) {
 		t.reviewLocal()
 		t.forgetUnreachable()
 		t.forgetDepartures()
+		t.lostChannels.expire(now)
+		t.lostRelays.expire(now)
 	}
 	t.maybeFlush()
 	t.sweepPlans()
@@ -292,6 +317,7 @@ func (t *Table) flush() {
 		n.queued = false
 		t.sendLinks(n)
 		t.sendRecords(n)
+		t.sendHealth(n)
 	}
 	clear(t.queue)
 	t.queue = t.queue[:0]
@@ -337,5 +363,8 @@ func (t *Table) transmit(p *peer) {
 		t.stats.Sent.Bytes += uint64(len(data))
 		t.cfg.Send(p.name, wire.Advert{Data: data, Rosters: i < len(p.rosters)})
 	}
-	p.rosters, p.out = nil, nil
+	for _, data := range p.health {
+		t.cfg.Send(p.name, wire.Advert{Data: data, Health: true})
+	}
+	p.rosters, p.out, p.health = nil, nil, nil
 }

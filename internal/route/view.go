@@ -11,6 +11,7 @@ type Traffic struct {
 	Bytes   uint64
 	Links   uint64 // updates of one relay's links
 	Records uint64 // updates of one source
+	Health  uint64 // health records, whose adverts and bytes are not counted above
 }
 
 // Stats is a table's counters and sizes.
@@ -42,6 +43,8 @@ func (t *Table) Reachable(relay string) bool {
 type Topology struct {
 	Relays []Relay `json:"relays"`
 	Links  []Link  `json:"links"`
+	// Lost names the relays that went out of reach lately without draining.
+	Lost []string `json:"lost"`
 }
 
 // Relay is one relay of a Topology.
@@ -60,7 +63,7 @@ type Link struct {
 
 // Topology describes the mesh as this relay sees it.
 func (t *Table) Topology() Topology {
-	var top Topology
+	top := Topology{Lost: t.lostRelayNames()}
 	for _, n := range t.nodes {
 		if !n.reachable {
 			continue

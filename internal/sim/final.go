@@ -71,12 +71,14 @@ func (v *viewer) checkPlaying(routes []route.Route) {
 }
 
 // checkHoldings fails if failovers have left feeds or groups behind. Each viewer
-// accounts for a feed at each hop of its plan, and each feed for a budget of groups.
+// accounts for a feed at each hop of its plan, each source for one of each track at its
+// ingress, and each feed for a budget of groups.
 func (w *world) checkHoldings() {
-	feeds, needed, budget := 0, 0, time.Duration(0)
+	feeds, needed, monitored, budget := 0, 0, 0, time.Duration(0)
 	for _, r := range w.relays {
 		if r.Working() {
 			budget = max(budget, r.budget)
+			monitored += r.node.Sources.Len() * len(trackNames)
 			for _, planned := range r.node.Routes.Plan(channel) {
 				needed += len(r.viewers) * len(planned.Hops)
 			}
@@ -93,7 +95,7 @@ func (w *world) checkHoldings() {
 		}
 	}
 	// A route that has left the plan may stay active, while its successor's hold lasts.
-	if feeds > 2*needed {
+	if feeds > 2*needed+monitored {
 		w.breach("pinned state", "%d feeds are open, and the plans need %d", feeds, needed)
 	}
 }

@@ -152,6 +152,7 @@ func FeedOf(m Message) (FeedID, bool) {
 type Advert struct {
 	Data    []byte
 	Rosters bool // it holds rosters and nothing else, so a peer can do without it
+	Health  bool // likewise for what concerns sources' health
 }
 
 // MaxAdvert is the most bytes in an Advert.

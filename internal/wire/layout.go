@@ -32,6 +32,7 @@ const (
 	kindPiece
 	kindFence
 	kindRosters
+	kindHealth
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -48,7 +49,7 @@ var zeros [MaxPiece]byte
 // limit returns the most bytes in the body of a message of this kind.
 func (k kind) limit() uint64 {
 	switch k {
-	case kindAdvert, kindRosters:
+	case kindAdvert, kindRosters, kindHealth:
 		return MaxAdvert
 	case kindPiece, kindIdle:
 		return MaxPiece
@@ -124,7 +125,8 @@ var readers = [...]func(*coder) Message{
 	kindIdle:        read((*Idle).code),
 	kindFence:       read((*Fence).code),
 	kindAdvert:      read((*Advert).code),
-	kindRosters:     readRosters,
+	kindRosters:     readAdvert(Advert{Rosters: true}),
+	kindHealth:      readAdvert(Advert{Health: true}),
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),
 	kindUnsubscribe: read((*Unsubscribe).code),
@@ -192,16 +194,21 @@ func (m *Advert) code(c *coder) kind {
 	if c.reading {
 		m.Data = bytes.Clone(m.Data)
 	}
-	if m.Rosters {
+	switch {
+	case m.Rosters:
 		return kindRosters
+	case m.Health:
+		return kindHealth
 	}
 	return kindAdvert
 }
 
-func readRosters(c *coder) Message {
-	m := Advert{Rosters: true}
-	m.code(c)
-	return m
+func readAdvert(empty Advert) func(*coder) Message {
+	return func(c *coder) Message {
+		m := empty
+		m.code(c)
+		return m
+	}
 }
 
 func (m *Subscribe) code(c *coder) kind {

@@ -3,12 +3,15 @@ package wire
 // The protocol versions that this build speaks.
 const (
 	OldestVersion = 1
-	NewestVersion = 2
+	NewestVersion = 3
 )
 
 // ForVersion returns as much of m as a peer of that version understands, or nil if that is
-// nothing. Version 2 only adds to version 1, so one reader serves both.
+// nothing. Each version only adds to the last, so one reader serves all.
 func ForVersion(m Message, version uint64) Message {
+	if a, ok := m.(Advert); ok && a.Health && version < 3 {
+		return nil
+	}
 	if version >= 2 {
 		return m
 	}

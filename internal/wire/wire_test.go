@@ -64,6 +64,8 @@ func fill(v reflect.Value, n *int) {
 		*p = true
 	case *int:
 		*p = *n
+	case *Advert: // it is of one kind at most
+		*p = Advert{Data: []byte("data"), Rosters: true}
 	case *State:
 		*p = Broken
 	default:
@@ -89,7 +91,7 @@ func samples() (all []Message) {
 			all = append(all, zero)
 		}
 	}
-	return append(all, Frame{ID: math.MaxUint64, Slot: 255, Data: frame(0)})
+	return append(all, Advert{Health: true}, Frame{ID: math.MaxUint64, Slot: 255, Data: frame(0)})
 }
 
 func TestMessagesSurviveAnySplit(t *testing.T) {
@@ -118,6 +120,12 @@ func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
 	}
 	if ForVersion(Advert{Rosters: true}, 1) != nil || ForVersion(Advert{}, 1) == nil {
 		t.Error("version 1 takes every advert but rosters")
+	}
+}
+
+func TestOnlyAPeerOfVersion3IsSentHealth(t *testing.T) {
+	if health := (Advert{Health: true}); ForVersion(health, 1) != nil || ForVersion(health, 2) != nil || ForVersion(health, 3) == nil {
+		t.Error("health goes to the wrong versions")
 	}
 }
 

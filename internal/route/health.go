@@ -1,0 +1,268 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// MaxHealth is the most bytes in one source's health record. Two tracks take about 150.
+	MaxHealth = 16 << 10
+	// maxIngressHealth bounds one ingress's records, with their names, so that a snapshot
+	// fills no more than a quarter of a link's control queue.
+	maxIngressHealth = 16 << 20
+)
+
+// healthSet is the health records of the sources at one life of one ingress.
+//
+// They travel down the same tree as its source records, but have versions of their own,
+// so a change of health is no route update and alters no plan. A relay whose next hop is
+// too old to supply them drops them, and has its followers do the same: unknown health is
+// better than health that is out of date.
+type healthSet struct {
+	seq       uint64 // 0 if none is held
+	all       map[sourceKey]string
+	size      int  // the sum of its entries' sizes
+	blocked   bool // an older relay is on the way from the ingress
+	parent    *peer
+	followers []healthFollower
+
+	// For the next flush.
+	base  uint64      // the version before the news; 0 if only a snapshot tells it
+	dirty []sourceKey // the records that changed after base
+}
+
+type healthFollower struct {
+	follower
+	blocked bool // it has been told so
+}
+
+// SetHealth tells the mesh about a local source. The table doesn't read the record.
+// One that is empty, or over a limit, withdraws the last.
+func (t *Table) SetHealth(now time.Time, channel, source, record string) {
+	t.now = now
+	s, e := &t.self.health, healthEntry{sourceKey{channel, source}, record}
+	if len(record) > MaxHealth || s.size+s.growth(e) > maxIngressHealth {
+		e.record = ""
+		t.stats.Refused++
+	}
+	if s.all[e.sourceKey] != e.record {
+		s.seq++
+		s.apply(e)
+		t.enqueue(t.self)
+	}
+}
+
+// Health returns the record of a route's source, or "" if none has come.
+func (t *Table) Health(r Route) string {
+	for _, n := range t.byName[r.Ingress()] {
+		if record := n.health.all[sourceKey{r.Channel, r.Source}]; record != "" {
+			return record
+		}
+	}
+	return ""
+}
+
+func (e healthEntry) size() int {
+	if e.record == "" {
+		return 0
+	}
+	return len(e.channel) + len(e.source) + len(e.record)
+}
+
+func (s *healthSet) growth(e healthEntry) int {
+	return e.size() - healthEntry{e.sourceKey, s.all[e.sourceKey]}.size()
+}
+
+func (s *healthSet) apply(e healthEntry) {
+	s.size += s.growth(e)
+	if s.base != 0 {
+		s.dirty = append(s.dirty, e.sourceKey)
+	}
+	if e.record == "" {
+		delete(s.all, e.sourceKey)
+		return
+	}
+	if s.all == nil {
+		s.all = map[sourceKey]string{}
+	}
+	s.all[e.sourceKey] = e.record
+}
+
+func (s *healthSet) drop() { s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil }
+
+func (s *healthSet) unfollow(p *peer) {
+	s.followers = slices.DeleteFunc(s.followers, func(f healthFollower) bool { return f.peer == p })
+}
+
+// forget drops a peer whose link is down.
+func (s *healthSet) forget(p *peer) {
+	s.unfollow(p)
+	if s.parent == p {
+		s.parent = nil
+	}
+}
+
+// followHealth makes p, which is nil if n is out of reach, the peer that supplies n's health records.
+func (t *Table) followHealth(n *node, p *peer) {
+	s := &n.health
+	if p == nil {
+		s.drop()
+	} else if !p.hasHealth {
+		t.blockHealth(n)
+		p = nil
+	}
+	if s.parent == p {
+		return
+	}
+	if s.parent != nil {
+		t.putHealth(s.parent, requestItem{kindUnfollowHealth, n.id, 0}.append(nil))
+	}
+	if s.parent = p; p != nil {
+		s.blocked = false
+		t.requestHealth(n)
+	}
+}
+
+func (t *Table) requestHealth(n *node) {
+	t.putHealth(n.health.parent, requestItem{kindFollowHealth, n.id, n.health.seq}.append(nil))
+}
+
+func (t *Table) blockHealth(n *node) {
+	if s := &n.health; !s.blocked {
+		s.drop()
+		s.blocked = true
+		t.enqueue(n)
+	}
+}
+
+func (t *Table) receiveHealthRequest(p *peer, it requestItem) {
+	// The peer may have heard of the ingress before we have.
+	n := t.node(it.life)
+	switch {
+	case n == nil:
+	case it.kind != kindHealthBlocked:
+		if n.health.unfollow(p); it.kind == kindFollowHealth {
+			n.health.followers = append(n.health.followers, healthFollower{follower: follower{p, it.have}})
+			t.enqueue(n)
+		}
+	case n.health.parent == p:
+		held := n.health.seq != 0
+		if t.blockHealth(n); held {
+			t.requestHealth(n) // a request that crossed this item named a version that we have now dropped
+		}
+	}
+}
+
+func (t *Table) receiveHealth(p *peer, part healthItem) error {
+	t.stats.Received.Health += uint64(len(part.entries))
+	it, err := p.assembleHealth(part)
+	if it == nil {
+		return err
+	}
+	n := t.byID[it.life]
+	if n == nil || n.health.parent != p || it.seq <= n.health.seq {
+		return nil
+	}
+	s := &n.health
+	if it.base > s.seq {
+		t.requestHealth(n)
+		return nil
+	}
+	if it.base == 0 {
+		s.drop()
+	}
+	s.seq, s.blocked = it.seq, false
+	for _, e := range it.entries {
+		s.apply(e)
+	}
+	if s.size > maxIngressHealth {
+		s.drop()
+		return fmt.Errorf("relay %q has more than %d bytes of health records", n.name, maxIngressHealth)
+	}
+	t.enqueue(n)
+	return nil
+}
+
+// assembleHealth collects the parts of an update, and returns it once it is whole.
+func (p *peer) assembleHealth(part healthItem) (*healthItem, error) {
+	it := p.stagedHealth
+	switch {
+	case it == nil:
+		it = &part
+	case it.life != part.life || it.seq != part.seq || it.base != part.base:
+		return nil, errors.New("parts of two updates are mixed")
+	default:
+		it.entries, it.size = append(it.entries, part.entries...), it.size+part.size
+	}
+	if len(it.entries) > MaxSources || it.size > maxIngressHealth {
+		return nil, fmt.Errorf("an update has more than %d health records or %d bytes", MaxSources, maxIngressHealth)
+	}
+	if p.stagedHealth = nil; part.more {
+		p.stagedHealth = it
+		return nil, nil
+	}
+	return it, nil
+}
+
+// sendHealth brings the followers of n's health up to date.
+func (t *Table) sendHealth(n *node) {
+	s := &n.health
+	slices.SortFunc(s.dirty, sourceKey.compare)
+	s.dirty = slices.Compact(s.dirty)
+	var delta, snapshot [][]byte
+	for i := range s.followers {
+		f := &s.followers[i]
+		var parts [][]byte
+		switch {
+		case s.blocked && !f.blocked:
+			t.putHealth(f.peer, requestItem{kindHealthBlocked, n.id, 0}.append(nil))
+			f.has, f.blocked = 0, true
+			continue
+		case f.has >= s.seq:
+			continue
+		case s.base != 0 && f.has >= s.base && len(s.dirty) <= MaxSources:
+			if delta == nil {
+				delta = n.encodeHealth(s.base, s.dirty)
+			}
+			parts = delta
+			t.stats.Sent.Health += uint64(len(s.dirty))
+		default:
+			if snapshot == nil {
+				snapshot = n.encodeHealth(0, slices.SortedFunc(maps.Keys(s.all), sourceKey.compare))
+			}
+			parts = snapshot
+			t.stats.Sent.Health += uint64(len(s.all))
+		}
+		for _, part := range parts {
+			t.putHealth(f.peer, part)
+		}
+		f.has, f.blocked = s.seq, false
+	}
+	s.base, s.dirty = s.seq, nil
+}
+
+// encodeHealth returns the parts of an update that tells the records of keys.
+func (n *node) encodeHealth(base uint64, keys []sourceKey) [][]byte {
+	var parts [][]byte
+	for more := true; more; {
+		it := healthItem{life: n.id, seq: n.health.seq, base: base}
+		for ; len(keys) > 0 && len(it.entries) < maxPart && it.size < advertSize; keys = keys[1:] {
+			e := healthEntry{keys[0], n.health.all[keys[0]]}
+			it.entries, it.size = append(it.entries, e), it.size+e.size()
+		}
+		more = len(keys) > 0
+		it.more = more
+		parts = append(parts, it.append(nil))
+	}
+	return parts
+}
+
+// putHealth adds an encoded item to p's next adverts of health.
+func (t *Table) putHealth(p *peer, encoded []byte) {
+	t.pending = true
+	p.health.add(encoded)
+}

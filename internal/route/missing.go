@@ -1,0 +1,42 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// missedFor is how long operators are shown a relay that vanished, or a channel whose sources
+// did. It leaves time to page somebody, and clears one that was removed for good.
+const missedFor = time.Hour
+
+// missing is the names of things that have vanished, and when each did.
+type missing map[string]time.Time
+
+func (m missing) add(name string, now time.Time) {
+	if len(m) < maxMeshSources {
+		m[name] = now
+	}
+}
+
+func (m missing) expire(now time.Time) {
+	maps.DeleteFunc(m, func(_ string, at time.Time) bool { return now.Sub(at) >= missedFor })
+}
+
+// LostChannels returns, sorted, the channels that have no source left, and lost one
+// that had not finished.
+func (t *Table) LostChannels() []string {
+	names := slices.Collect(maps.Keys(t.lostChannels))
+	for channel, d := range t.departed {
+		if len(d.lost) > 0 && !t.Has(channel) {
+			names = append(names, channel)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// lostRelayNames returns, sorted, the relays that went out of reach without draining.
+func (t *Table) lostRelayNames() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.lostRelays)), t.Reachable)
+}
