@@ -72,9 +72,10 @@ func (r *Report) harmAside() bool {
 
 // LatePart is a process of the load that ran late.
 type LatePart struct {
-	Part string         `json:"part"`
-	Max  float64        `json:"max_ms"`
-	When record.Periods `json:"when"`
+	Part  string         `json:"part"`
+	Max   float64        `json:"max_ms"`
+	When  record.Periods `json:"when"`
+	Worst record.Stall   `json:"worst"`
 }
 
 // judgeLoad says how late the load ran, and whether too much was set aside for that.
@@ -83,7 +84,7 @@ func (r *Report) judgeLoad(sum *record.Record) {
 		lag := sum.Lags[part]
 		r.LoadLag, r.LoadLagP99 = max(r.LoadLag, ms(lag.Timers.Max)), max(r.LoadLagP99, ms(lag.Timers.Quantile(0.99)))
 		if len(lag.Late) > 0 {
-			r.Late = append(r.Late, LatePart{part, ms(lag.Timers.Max), lag.Late})
+			r.Late = append(r.Late, LatePart{part, ms(lag.Timers.Max), lag.Late, lag.Worst})
 		}
 	}
 	if share := r.asideShare(); share > maxAsideTime {
@@ -119,8 +120,9 @@ func (r *Report) asideRows() []string {
 			breaches, a.Needless, a.Groups, a.Skipped, a.Froze),
 	}
 	for _, l := range r.Late[:min(len(r.Late), maxListed)] {
-		rows = append(rows, fmt.Sprintf("  %s ran late %d times from %.1fs to %.1fs, by up to %.0f ms",
-			l.Part, len(l.When), l.When[0].From.Seconds(), l.When[len(l.When)-1].To.Seconds(), l.Max))
+		rows = append(rows, fmt.Sprintf("  %s ran late %d times from %.1fs to %.1fs, by up to %.0f ms; at %.1fs it used %.0f%% of its cores and the kernel %.0f%%, with %d page faults and %d collections",
+			l.Part, len(l.When), l.When[0].From.Seconds(), l.When[len(l.When)-1].To.Seconds(), l.Max,
+			l.Worst.From.Seconds(), 100*l.Worst.User, 100*l.Worst.Kernel, l.Worst.PageFaults, l.Worst.Collections))
 	}
 	return append(rows, more(len(r.Late))...)
 }

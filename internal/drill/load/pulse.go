@@ -21,8 +21,14 @@ type pulse struct {
 // takePulse runs until the drill ends, and calls late whenever it ran too late.
 func (m *Mesh) takePulse(ctx context.Context, late func(record.Period)) (lag record.Lag, steps record.Timeline) {
 	steps = record.NewTimeline(m.Plan.Duration)
+	var before effort
 	for t := time.Duration(0); t < m.Plan.Duration && m.Clock.Wait(ctx, t); t += lagStep {
 		now := m.Clock.Now()
+		after := readEffort(now)
+		if t > 0 && now-before.at > lag.Worst.To-lag.Worst.From {
+			lag.Worst = after.since(before)
+		}
+		before = after
 		lag.Timers.Add(now - t)
 		step := steps.At(m.Plan.Duration, t)
 		step.Lag = max(step.Lag, now-t)

@@ -56,6 +56,19 @@ type Lag struct {
 	Timers Histogram `json:"timers"`
 	// Late is when they were overdue by TooLate or more.
 	Late Periods `json:"late"`
+	// Worst is the longest that one was overdue.
+	Worst Stall `json:"worst"`
+}
+
+// Stall says what a process did while its timers waited. One that used little of
+// its cores was not run by its machine.
+type Stall struct {
+	Period
+	// User and Kernel are shares of the process's cores.
+	User        float64 `json:"user"`
+	Kernel      float64 `json:"kernel"`
+	PageFaults  int64   `json:"page_faults"`
+	Collections int     `json:"garbage_collections"`
 }
 
 // Aside sums up what was seen while the load ran late, and so proves nothing.

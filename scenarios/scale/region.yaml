@@ -1,0 +1,39 @@
+about: >
+  One region at full density: 12 relays of 25,000 viewers, with the sources in two other sites 80 ms away.
+  Most viewers watch aligned channels. The staggered ones let each fault meet every position in a group.
+duration: 190s
+sample: 15s
+clock_error: 50ms
+mesh:
+  regions: {count: 1, relays: 12, inside: {rtt: 2ms}}
+  relays: [a-0, a-1, b-0, b-1]
+  links:
+    - {between: [a-1, a-0], rtt: 2ms}
+    - {between: [b-1, b-0], rtt: 2ms}
+    - {between: [a-0, r0-0], rtt: 80ms, cost: 10}
+    - {between: [a-1, r0-1], rtt: 80ms, cost: 10}
+    - {between: [b-0, r0-0], rtt: 80ms, cost: 10}
+    - {between: [b-1, r0-1], rtt: 80ms, cost: 10}
+channels:
+  - name: aligned
+    count: 400
+    sources: &sources [{at: [a-0, a-1]}, {at: [b-0, b-1], cost: 100, skew: -200ms..200ms}]
+  - {name: staggered, count: 400, stagger: true, sources: *sources}
+viewers:
+  - count: 300000
+    at: [r0]
+    zipf: 0.8
+    hot: 40%
+    stock: 2%
+    quic: 36% # which leaves a relay open files for its dead neighbour's viewers
+    fallback: [r0]
+    join: 5s..55s
+    change: 1m..10m
+faults:
+  - {name: every active source killed, do: kill, sources: {}, at: 66s, position: 95%, for: 7s}
+  - {name: edge crashes, do: kill, relays: [r0-5], at: 82s, position: 95%, for: 7s}
+  - {name: edge pauses, do: pause, relays: [r0-6], at: 100s, position: 95%, for: 7s}
+  - {name: edge drains, do: drain, relays: [r0-7], at: 118s, position: 50%, for: 9s}
+  - {name: gateway crashes, do: kill, relays: [r0-0], at: 136s, position: 20%, for: 7s}
+  - {name: gateway pauses, do: pause, relays: [r0-1], at: 154s, position: 50%, for: 7s}
+  - {name: gateway drains, do: drain, relays: [r0-1], at: 172s, position: 95%, for: 9s}
