@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/hitless/hitless/internal/auth"
 )
 
 const (
@@ -40,6 +42,9 @@ func (m *Mesh) prepare() (roster, error) {
 	}
 	queue := make([]string, 0, len(m.Relays))
 	for _, relay := range m.Relays {
+		if auth.HoldsToken(withoutQuery(relay)) {
+			return roster{}, errors.New("a relay's URL holds a token, which belongs after ?jwt=")
+		}
 		u, err := url.Parse(relay)
 		if err != nil || u.Host == "" || !slices.Contains(schemes, u.Scheme) {
 			return roster{}, fmt.Errorf("relay %q is not a URL such as tls://HOST:PORT; the schemes are %s",

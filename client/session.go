@@ -163,7 +163,7 @@ func codeOf(err error) lite.Code {
 		return lite.Code(reset.Code)
 	}
 	if closed, ok := errors.AsType[*transport.SessionError](err); ok && closed.Remote {
-		return lite.Code(closed.Code)
+		return lite.ClosedWith(uint32(closed.Code))
 	}
 	if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection, not a finished stream
 		return lite.CodeEnded

@@ -234,7 +234,7 @@ func TestARememberedTokenStillExpiresAndDiesWithItsKey(t *testing.T) {
 func TestRememberedTokensAreBounded(t *testing.T) {
 	var seen seenTokens
 	for i := range maxSeen + 10 {
-		seen.add([32]byte{byte(i), byte(i >> 8), byte(i >> 16)}, new(Claims))
+		seen.add([32]byte{byte(i), byte(i >> 8), byte(i >> 16)}, new(verified))
 	}
 	if len(seen.claims) != maxSeen {
 		t.Errorf("%d tokens are held", len(seen.claims))

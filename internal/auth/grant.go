@@ -3,7 +3,6 @@ package auth
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
@@ -12,6 +11,8 @@ import (
 // ErrUnauthorized is wrapped by every error from Authorize. No such error
 // quotes the token.
 var ErrUnauthorized = errors.New("unauthorized")
+
+var errNoToken = fmt.Errorf("%w: a token is needed (?jwt=)", ErrUnauthorized)
 
 // Grant is what one connection may do. The zero Grant allows nothing.
 //
@@ -23,7 +24,9 @@ type Grant struct {
 	// Expires is when the connection must be closed. Zero means never.
 	Expires time.Time
 
-	publish, watch []string // full prefixes, all at or under Root
+	rights           // they count only at or under Root
+	token  *verified // nil without one
+	store  *Store
 }
 
 // Channel returns the full path for a path that the connection sent.
@@ -32,10 +35,36 @@ func (g Grant) Channel(relative string) string {
 }
 
 // CanPublish reports whether the connection may be a source of a channel.
-func (g Grant) CanPublish(channel string) bool { return underAny(channel, g.publish) }
+func (g Grant) CanPublish(channel string) bool { return g.holds(channel) && g.publish.match(channel) }
 
 // CanWatch reports whether the connection may see and subscribe to a channel.
-func (g Grant) CanWatch(channel string) bool { return underAny(channel, g.watch) }
+func (g Grant) CanWatch(channel string) bool { return g.holds(channel) && g.watch.match(channel) }
+
+func (g Grant) holds(channel string) bool {
+	_, ok := media.CutPath(channel, g.Root)
+	return ok
+}
+
+// Identity returns the token's id, by which it can be revoked, and its subject,
+// as arguments for a logger. It returns none without a token.
+func (g Grant) Identity() []any {
+	switch {
+	case g.token == nil:
+		return nil
+	case g.token.claims.Subject == "":
+		return []any{"token", g.token.id}
+	default:
+		return []any{"token", g.token.id, "subject", g.token.claims.Subject}
+	}
+}
+
+// Revoked returns an error if a Reload has taken away the token or its key.
+func (g Grant) Revoked() error {
+	if g.token == nil {
+		return nil
+	}
+	return g.store.current.Load().honours(g.token)
+}
 
 // Publishes reports whether there is any channel that the connection may publish.
 func (g Grant) Publishes() bool { return len(g.publish) > 0 }
@@ -55,65 +84,38 @@ func (s *Store) AuthorizeRequest(path, token string) (Grant, error) {
 	return s.authorize(path, token, (*credentials).verifyOnce)
 }
 
-func (s *Store) authorize(path, token string, verify func(*credentials, string) (*Claims, error)) (Grant, error) {
+func (s *Store) authorize(path, token string, verify func(*credentials, string) (*verified, error)) (Grant, error) {
 	if len(path) > media.MaxPath+1 {
 		return Grant{}, fmt.Errorf("%w: the path is over %d bytes", ErrUnauthorized, media.MaxPath)
 	}
-	g := Grant{Root: media.CleanPath(path)}
+	if HoldsToken(path) {
+		// It would become part of channels' names, which are logged and shown.
+		return Grant{}, fmt.Errorf("%w: the URL's path holds a token, which belongs after ?jwt=", ErrUnauthorized)
+	}
+	g := Grant{Root: media.CleanPath(path), store: s}
 	if s.dev {
-		g.publish, g.watch = []string{g.Root}, []string{g.Root}
+		g.publish, g.watch = patterns{subtree("")}, patterns{subtree("")}
 		return g, nil
 	}
 	c := s.current.Load()
-	g.watch = narrow(c.open, g.Root)
+	g.watch = c.open.reaching(g.Root)
 	if token == "" {
 		if !g.Watches() {
-			return Grant{}, fmt.Errorf("%w: a token is needed (?jwt=)", ErrUnauthorized)
+			return Grant{}, errNoToken
 		}
 		return g, nil
 	}
-	claims, err := verify(c, token)
-	if err != nil {
+	var err error
+	if g.token, err = verify(c, token); err != nil {
 		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
-	g.publish = narrow(cleanAll(claims.Root, claims.Publish), g.Root)
-	g.watch = append(g.watch, narrow(cleanAll(claims.Root, claims.Watch), g.Root)...)
-	if claims.ExpiresAt != nil {
-		g.Expires = claims.ExpiresAt.Time
+	g.publish = g.token.publish.reaching(g.Root)
+	g.watch = append(g.watch, g.token.watch.reaching(g.Root)...)
+	if expiry := g.token.claims.ExpiresAt; expiry != nil {
+		g.Expires = expiry.Time
 	}
 	if !g.Publishes() && !g.Watches() {
 		return Grant{}, fmt.Errorf("%w: the token allows nothing under %q", ErrUnauthorized, "/"+g.Root)
 	}
 	return g, nil
-}
-
-func cleanAll(root string, paths []string) []string {
-	full := make([]string, len(paths))
-	for i, p := range paths {
-		full[i] = media.JoinPath(media.CleanPath(root), media.CleanPath(p))
-	}
-	return full
-}
-
-func under(path, prefix string) bool {
-	_, ok := media.CutPath(path, prefix)
-	return ok
-}
-
-func underAny(path string, prefixes []string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return under(path, prefix) })
-}
-
-// narrow returns the part of prefixes that lies under root.
-func narrow(prefixes []string, root string) []string {
-	var kept []string
-	for _, prefix := range prefixes {
-		switch {
-		case under(root, prefix):
-			return []string{root}
-		case under(prefix, root):
-			kept = append(kept, prefix)
-		}
-	}
-	return kept
 }

@@ -13,16 +13,16 @@ const maxSeen = 1 << 16
 // seenTokens holds the claims of tokens whose signatures were good.
 type seenTokens struct {
 	mu     sync.Mutex
-	claims map[[sha256.Size]byte]*Claims
+	claims map[[sha256.Size]byte]*verified
 }
 
 // verifyOnce checks a token's signature only the first time, and its times always.
-func (c *credentials) verifyOnce(token string) (*Claims, error) {
+func (c *credentials) verifyOnce(token string) (*verified, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
 	id := sha256.Sum256([]byte(token))
-	if claims := c.seen.get(id); claims != nil && jwt.NewValidator().Validate(claims) == nil {
+	if claims := c.seen.get(id); claims != nil && jwt.NewValidator().Validate(claims.claims) == nil {
 		return claims, nil
 	}
 	claims, err := c.verify(token)
@@ -32,18 +32,18 @@ func (c *credentials) verifyOnce(token string) (*Claims, error) {
 	return claims, err
 }
 
-func (s *seenTokens) get(id [sha256.Size]byte) *Claims {
+func (s *seenTokens) get(id [sha256.Size]byte) *verified {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.claims[id]
 }
 
 // add makes room by dropping a token at random, which costs its player one check.
-func (s *seenTokens) add(id [sha256.Size]byte, claims *Claims) {
+func (s *seenTokens) add(id [sha256.Size]byte, claims *verified) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.claims == nil {
-		s.claims = map[[sha256.Size]byte]*Claims{}
+		s.claims = map[[sha256.Size]byte]*verified{}
 	}
 	for other := range s.claims {
 		if len(s.claims) < maxSeen {

@@ -31,10 +31,14 @@ type Options struct {
 	// Dir is the credentials directory.
 	Dir string
 	// PublicCert and PublicKey, if set, are shown to sources and viewers in
-	// place of the mesh certificate.
+	// place of the mesh certificate, unless they ask for that one.
 	PublicCert, PublicKey string
 	// Public lists the path prefixes that may be watched without a token.
 	Public []string
+	// Audience is what a token's aud must name, if it has one.
+	Audience string
+	// Revoked lists tokens that are refused, whole or by their ids.
+	Revoked []string
 	// Relays, if not empty, are the only names accepted as peers. Dropping a
 	// name revokes its certificates.
 	Relays []string
@@ -64,7 +68,9 @@ type credentials struct {
 	mesh, public *tls.Certificate
 	roots        *x509.CertPool
 	keys         []tokenKey
-	open         []string // prefixes watched without a token
+	open         patterns // watched without a token
+	audience     string
+	revoked      map[string]bool // by id
 	relays       []string
 	seen         seenTokens
 }
@@ -91,7 +97,7 @@ func Dev(name string) *Store {
 }
 
 // Reload replaces the credentials for later handshakes and joins; established
-// connections are untouched. On error the old ones stay.
+// connections learn of it from Grant.Revoked. On error the old ones stay.
 func (s *Store) Reload(o Options) error {
 	roots, err := LoadRoots(filepath.Join(o.Dir, CAFile))
 	if err != nil {
@@ -108,7 +114,8 @@ func (s *Store) Reload(o Options) error {
 	if err := verifyRelay(mesh.Leaf, roots); err != nil {
 		return fmt.Errorf("%s: %w", certPath, err)
 	}
-	c := &credentials{mesh: mesh, public: mesh, roots: roots, open: cleanAll("", o.Public), relays: o.Relays}
+	c := &credentials{mesh: mesh, public: mesh, roots: roots, relays: o.Relays}
+	c.open, c.audience, c.revoked = subtrees("", o.Public), o.Audience, revokedIDs(o.Revoked)
 	if o.PublicCert != "" {
 		if c.public, err = loadPair(o.PublicCert, o.PublicKey); err != nil {
 			return err
@@ -126,8 +133,12 @@ func (s *Store) Reload(o Options) error {
 func (s *Store) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return s.current.Load().public, nil
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			c := s.current.Load()
+			if c.public != c.mesh && trusts(hello, c.mesh.Leaf) {
+				return c.mesh, nil
+			}
+			return c.public, nil
 		},
 	}
 }

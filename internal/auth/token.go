@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
@@ -13,38 +15,19 @@ import (
 // MaxToken is the most bytes in a token.
 const MaxToken = 4096
 
-// Scope is a set of channels, in the claims that moq-relay uses. Each prefix is
-// relative to Root; "" is all of Root, and an empty list is nothing.
-type Scope struct {
-	Root    string           `json:"root,omitempty"`
-	Publish jwt.ClaimStrings `json:"put,omitempty"`
-	Watch   jwt.ClaimStrings `json:"get,omitempty"`
-}
+// A JWT's first two parts are JSON objects, whose base64 starts with "ey".
+var tokenShape = regexp.MustCompile(`ey[\w-]{10,}\.ey[\w-]{6,}\.`)
 
-func (s Scope) covers(other Scope) bool {
-	within := func(asked, allowed []string) bool {
-		allowed = cleanAll(s.Root, allowed)
-		for _, path := range cleanAll(other.Root, asked) {
-			if !underAny(path, allowed) {
-				return false
-			}
-		}
-		return true
-	}
-	return within(other.Publish, s.Publish) && within(other.Watch, s.Watch)
-}
-
-// Claims are a token's contents.
-type Claims struct {
-	Scope
-	jwt.RegisteredClaims
-}
+// HoldsToken reports whether text has what looks like a JWT in it, and so must not be logged.
+func HoldsToken(text string) bool { return tokenShape.MatchString(text) }
 
 // tokenKey is a JSON Web Key. It is used with its own algorithm only, whatever
 // a token's header says.
 type tokenKey struct {
 	jose.JSONWebKey
-	scope *Scope // if set, the most that its tokens may allow
+	scope *rights // if set, the most that its tokens may allow
+	// material is the same for two entries that verify the same signatures.
+	material string
 }
 
 func (k *tokenKey) UnmarshalJSON(data []byte) error {
@@ -57,8 +40,24 @@ func (k *tokenKey) UnmarshalJSON(data []byte) error {
 	if secret, ok := k.Key.([]byte); ok && len(secret) < 32 {
 		return fmt.Errorf("key %q: a shared secret needs at least 32 bytes", k.KeyID)
 	}
-	return json.Unmarshal(data, &struct{ Scope **Scope }{&k.scope})
+	material, err := jose.JSONWebKey{Key: k.verifier().Key, Algorithm: k.Algorithm}.MarshalJSON()
+	if err != nil {
+		return err
+	}
+	k.material = string(material)
+	var extra struct{ Scope *json.RawMessage }
+	if err := json.Unmarshal(data, &extra); err != nil || extra.Scope == nil {
+		return err
+	}
+	scope, err := parseRights(*extra.Scope, nil)
+	if err != nil {
+		return fmt.Errorf("the scope of key %q: %w", k.KeyID, err)
+	}
+	k.scope = &scope
+	return nil
 }
+
+func (k *tokenKey) allows(r rights) bool { return k.scope == nil || k.scope.contain(r) }
 
 // verifier returns the part of the key that a relay needs.
 func (k *tokenKey) verifier() jose.JSONWebKey {
@@ -95,7 +94,7 @@ func Sign(keyPath string, claims Claims) (string, error) {
 		return "", fmt.Errorf("%s holds no private key", keyPath)
 	}
 	key := keys[0]
-	if key.scope != nil && !key.scope.covers(claims.Scope) {
+	if !key.allows(claims.rights()) {
 		return "", errBeyondScope
 	}
 	token := jwt.NewWithClaims(jwt.GetSigningMethod(key.Algorithm), claims)
@@ -112,16 +111,26 @@ func Sign(keyPath string, claims Claims) (string, error) {
 var (
 	errUnknownKey  = errors.New("the token is signed by an unknown key")
 	errBeyondScope = errors.New("the token allows more than its key's scope")
+	errRevoked     = errors.New("the token has been revoked")
+	errAudience    = errors.New(`the token's "aud" does not name this mesh's token-audience`)
 	errTooLong     = fmt.Errorf("the token is over %d bytes", MaxToken)
 )
 
-func (c *credentials) verify(token string) (*Claims, error) {
+// verified is a token whose signature is good.
+type verified struct {
+	rights
+	claims jwt.RegisteredClaims
+	id     string
+	key    string // the material of the key that signed it
+}
+
+func (c *credentials) verify(token string) (*verified, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
 	keys := c.keys
 	var key *tokenKey
-	claims := new(Claims)
+	claims := new(payload)
 	_, err := jwt.ParseWithClaims(token, claims, func(t *jwt.Token) (any, error) {
 		id, _ := t.Header["kid"].(string)
 		for i, k := range keys {
@@ -141,8 +150,34 @@ func (c *credentials) verify(token string) (*Claims, error) {
 		}
 		return nil, jwt.ErrTokenMalformed
 	}
-	if key.scope != nil && !key.scope.covers(claims.Scope) {
+	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material}
+	if v.rights, err = parseRights(claims.raw, registeredFields); err != nil {
+		return nil, fmt.Errorf("in the token, %w", err)
+	}
+	if !key.allows(v.rights) {
 		return nil, errBeyondScope
 	}
-	return claims, nil
+	return v, c.honours(v)
+}
+
+// honours returns why a token is no good under these credentials, which may be
+// later than those that verified it. It checks no signature, so it is cheap.
+func (c *credentials) honours(v *verified) error {
+	switch {
+	case c.revoked[v.id]:
+		return errRevoked
+	case len(v.claims.Audience) > 0 && (c.audience == "" || !slices.Contains(v.claims.Audience, c.audience)):
+		return errAudience
+	}
+	err := errUnknownKey
+	for _, k := range c.keys {
+		if k.material != v.key {
+			continue
+		}
+		if k.allows(v.rights) {
+			return nil
+		}
+		err = errBeyondScope
+	}
+	return err
 }

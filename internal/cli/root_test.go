@@ -121,7 +121,7 @@ func TestASourceWarnsInItsTokensLastTwoWeeks(t *testing.T) {
 			var log strings.Builder
 			_, out := invoke(t, "token --publish news --expires 720h")
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(24*days+1)*time.Hour)
-			warnOfExpiry(ctx, strings.Fields(out)[2], slog.New(slog.NewTextHandler(&log, nil)))
+			warnOfExpiry(ctx, strings.Fields(out)[4], slog.New(slog.NewTextHandler(&log, nil)))
 			cancel()
 			if got := strings.Count(log.String(), "expires soon"); got != want {
 				t.Errorf("%d warnings in %d days of 30, want %d", got, days, want)

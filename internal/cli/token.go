@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -22,7 +23,8 @@ func newToken() *cobra.Command {
 		Long: `Print a token that allows publishing or watching the channels under each prefix.
 
 A prefix matches whole segments: news covers news/one, and not newsroom. The
-prefix / covers everything. A relay closes a connection when its token expires.`,
+prefix / covers everything. A relay closes a connection when its token expires,
+or when its id is listed under revoked-tokens in the mesh file.`,
 		Example: `  hitless token --publish news/one --expires 8760h
   hitless token --watch news --watch sport`,
 		Args: cobra.NoArgs,
@@ -33,6 +35,7 @@ prefix / covers everything. A relay closes a connection when its token expires.`
 	flags.StringArrayVar((*[]string)(&claims.Publish), "publish", nil, "allow publishing under `PREFIX`; repeatable")
 	flags.StringArrayVar((*[]string)(&claims.Watch), "watch", nil, "allow watching under `PREFIX`; repeatable")
 	flags.StringVar(&claims.Root, "root", "", "the `PATH` that the prefixes are relative to")
+	flags.StringVar(&claims.Subject, "subject", "", "the `NAME` of the holder, which relays log beside the token's id")
 	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h for 30 days, or 0 for no end (default 24h, or 8760h with --publish)")
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")
 	cmd.MarkFlagsOneRequired("publish", "watch")
@@ -56,7 +59,7 @@ prefix / covers everything. A relay closes a connection when its token expires.`
 			}
 		}
 		now := time.Now()
-		claims.IssuedAt = jwt.NewNumericDate(now)
+		claims.ID, claims.IssuedAt = rand.Text()[:16], jwt.NewNumericDate(now)
 		if *lifetime < 0 {
 			return usagef("--expires %v is negative", *lifetime)
 		} else if *lifetime > 0 {
@@ -72,6 +75,7 @@ prefix / covers everything. A relay closes a connection when its token expires.`
 		if err != nil {
 			return err
 		}
+		cmd.PrintErrln("id", claims.ID)
 		if claims.ExpiresAt != nil {
 			cmd.PrintErrln("expires", claims.ExpiresAt.UTC().Format(time.RFC3339))
 		}

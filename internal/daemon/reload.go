@@ -48,6 +48,7 @@ func (d *daemon) reload(first bool) {
 		d.log.Error("reload failed; keeping the earlier settings", "error", err)
 		return
 	}
+	d.relay.CloseRevoked()
 	d.relay.SetPeers(peers(s))
 	d.relay.Expel(func(peer string) bool {
 		_, listed := s.Sites[peer]

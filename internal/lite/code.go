@@ -2,8 +2,8 @@ package lite
 
 import "strconv"
 
-// Code is why a stream was reset or a session closed. Those below 64 mean the
-// same to the reference implementation; it leaves the rest to applications.
+// Code is why a stream was reset or a session closed. moq-lite leaves those from
+// 64 up to applications. Below that, sessions have numbers of their own: see Closing.
 type Code uint32
 
 // The codes that a relay sends. docs/moq-lite.md says what a client should do about each.
@@ -28,6 +28,27 @@ const (
 	CodeEnded       Code = 73 // every source finished; in notices, and in place of track info
 	CodeSpare       Code = 74 // in a group's notice, keep a spare connection; in the first clock notice, this is one
 )
+
+// closingCodes are the numbers that moq-lite registers for closing a session.
+var closingCodes = map[Code]uint32{CodeUnauthorized: 0x2, CodeProtocol: 0x3, CodeTimeout: 0x11, CodeUnsupported: 0x15}
+
+// Closing returns the number with which a session is closed for this reason.
+func (c Code) Closing() uint32 {
+	if number, ok := closingCodes[c]; ok {
+		return number
+	}
+	return uint32(c)
+}
+
+// ClosedWith returns the reason for a session that was closed with a number.
+func ClosedWith(number uint32) Code {
+	for c, n := range closingCodes {
+		if n == number {
+			return c
+		}
+	}
+	return Code(number)
+}
 
 var codeNames = map[Code]string{
 	CodeCancel: "cancelled", CodeStale: "stale", CodeTimeout: "timeout", CodeUnauthorized: "unauthorized",

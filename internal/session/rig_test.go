@@ -164,7 +164,7 @@ func (p *peer) expectClose(want lite.Code) {
 	p.rig.Helper()
 	receive(p.rig.T, p.Context().Done())
 	var closed *transport.SessionError
-	if _, err := p.OpenUni(p.rig.Context()); !errors.As(err, &closed) || !closed.Remote || lite.Code(closed.Code) != want {
+	if _, err := p.OpenUni(p.rig.Context()); !errors.As(err, &closed) || !closed.Remote || uint32(closed.Code) != want.Closing() {
 		p.rig.Fatalf("the session ended with %v, want %v", err, want)
 	}
 }

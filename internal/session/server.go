@@ -112,7 +112,7 @@ func (srv *Server) count() int {
 func (srv *Server) Serve(conn transport.Session) {
 	version, ok := lite.ParseVersion(conn.Protocol())
 	if !ok {
-		conn.Close(transport.Code(lite.CodeUnsupported), "this relay speaks moq-lite-05 and moq-lite-04")
+		conn.Close(transport.Code(lite.CodeUnsupported.Closing()), "this relay speaks moq-lite-05 and moq-lite-04")
 		return
 	}
 	s := &session{server: srv, conn: conn, version: version, ready: make(chan struct{}), first: make(chan struct{})}
@@ -144,6 +144,15 @@ func (srv *Server) list() []*session {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
 	return slices.Collect(maps.Keys(srv.sessions))
+}
+
+// CloseRevoked closes the sessions whose tokens a reload of the credentials has taken away.
+func (srv *Server) CloseRevoked() {
+	for _, s := range srv.list() {
+		if s.isReady() {
+			s.closeIfRevoked()
+		}
+	}
 }
 
 // Drain refuses new sessions, and asks those that it has to move: sources at

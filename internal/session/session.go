@@ -32,6 +32,7 @@ type session struct {
 
 	// ready is closed once the session is authorised, and the fields after it are set.
 	ready  chan struct{}
+	grant  auth.Grant
 	viewer *viewer.Viewer
 	source *source.Session // nil unless it may publish
 
@@ -124,10 +125,13 @@ func (s *session) authorize(target string) bool {
 	if grant.Publishes() {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
-			Name: req.source, Cost: req.cost, Hop: srv.hub.Hop(), Log: srv.log, Fail: s.fail,
+			Name: req.source, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail,
+			Log: srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})
 	}
+	s.grant = grant
 	close(s.ready)
+	s.closeIfRevoked() // by a reload since it was authorised
 	if grant.Expires.IsZero() {
 		s.after(0, nil)
 	} else {
@@ -137,6 +141,20 @@ func (s *session) authorize(target string) bool {
 		})
 	}
 	return true
+}
+
+// closeIfRevoked dismisses a ready session whose token is no longer good.
+func (s *session) closeIfRevoked() {
+	err := s.grant.Revoked()
+	if err == nil {
+		return
+	}
+	srv := s.server
+	srv.unauthorized.Add(1)
+	if s.publishes() || srv.complaints.Allow() {
+		srv.log.With(s.grant.Identity()...).Warn("closing a session", "remote", s.conn.RemoteAddr().String(), "reason", err.Error())
+	}
+	go s.dismiss(lite.CodeUnauthorized, err.Error())
 }
 
 func (s *session) isReady() bool {
@@ -176,7 +194,7 @@ func (s *session) fail(err error) {
 	if srv.complaints.Allow() {
 		srv.log.Warn("closing a session", "remote", s.conn.RemoteAddr().String(), "code", code.String(), "reason", err.Error())
 	}
-	s.conn.Close(transport.Code(code), err.Error())
+	s.conn.Close(transport.Code(code.Closing()), err.Error())
 }
 
 // dismiss closes a session that has done nothing wrong.
@@ -188,7 +206,7 @@ func (s *session) dismiss(code lite.Code, reason string) {
 		case <-s.conn.Context().Done():
 		}
 	}
-	s.conn.Close(transport.Code(code), reason)
+	s.conn.Close(transport.Code(code.Closing()), reason)
 }
 
 func (s *session) askToMove() {

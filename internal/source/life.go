@@ -70,7 +70,7 @@ func (l *life) attach() error {
 		return err
 	}
 	l.ingest = ingest
-	s.Log.Debug("source announced", "channel", l.channel, "source", s.Name, "cost", s.Cost)
+	s.Log.Info("source announced", "channel", l.channel, "source", s.Name, "cost", s.Cost)
 	return nil
 }
 

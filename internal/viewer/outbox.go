@@ -48,7 +48,7 @@ func (o *outbox) flush() {
 		_ = o.stream.SetWriteDeadline(time.Now().Add(patience))
 		_, err := o.stream.Write(b)
 		if isTimeout(err) {
-			o.session.Close(transport.Code(lite.CodeTimeout), "the viewer has stopped reading")
+			o.session.Close(transport.Code(lite.CodeTimeout.Closing()), "the viewer has stopped reading")
 		}
 		o.mu.Lock()
 		o.broken = err != nil

@@ -1,0 +1,148 @@
+package auth
+
+import (
+	"crypto/elliptic"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"math/big"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// signAny signs claims that Sign could not write.
+func signAny(m Mesh, claims string) string {
+	var parsed jwt.MapClaims
+	if err := json.Unmarshal([]byte(claims), &parsed); err != nil {
+		panic(err)
+	}
+	key := must(loadKeys(m.Path(SigningKeyFile)))[0]
+	token := jwt.NewWithClaims(jwt.SigningMethodES256, parsed)
+	token.Header["kid"] = key.KeyID
+	return must(token.SignedString(key.Key))
+}
+
+func TestWhatClaimsAllow(t *testing.T) {
+	m := newMesh(t, "a")
+	o := options(m, "a")
+	o.Audience = "tv"
+	s := must(Load(o))
+	for _, c := range []struct{ claims, path, want string }{
+		{`{"subscribe": ["news/one"]}`, "/", "news/one"},
+		{`{"subscribe": ["news/one"]}`, "/news/one", "news/one"},
+		{`{"subscribe": ["news/one"]}`, "/news/one/hd", "allows nothing"},
+		{`{"root": "news", "subscribe": ["*"]}`, "/", "news/one news/two"},
+		{`{"root": "news", "subscribe": [""]}`, "/", "news"},
+		{`{"subscribe": ["news/**"]}`, "/", "news news/one news/one/hd news/two"},
+		{`{"subscribe": ["**/one"]}`, "/", "news/one sport/one"},
+		{`{"subscribe": ["**/one"]}`, "/sport", "sport/one"},
+		{`{"subscribe": ["n*s/t*", "s*t/**/*e"]}`, "/", "news/two sport/one"},
+		{`{"subscribe": ["news/one*e", "sport/one"]}`, "/", "sport/one"},
+		{`{"get": ["*", "sport"]}`, "/", "sport/one"},
+		{`{"subscribe": ["**/a/**"]}`, "/", "a pattern may have"},
+		{`{"subscribe": [null]}`, "/", "a pattern may have"},
+		{`{"get": "sport", "iss": "x", "sub": "y", "jti": "z", "aud": ["mail", "tv"]}`, "/", "sport/one"},
+		{`{"get": "sport", "aud": "mail"}`, "/", "token-audience"},
+		{`{"rooot": "news", "get": ""}`, "/", `"rooot" is not known`},
+		{`{"root": null, "get": ""}`, "/", "is null"},
+	} {
+		g, err := s.Authorize(c.path, signAny(m, c.claims))
+		var watch []string
+		for _, channel := range []string{"news", "news/one", "news/one/hd", "news/two", "sport/one"} {
+			if g.CanWatch(channel) {
+				watch = append(watch, channel)
+			}
+		}
+		if g.Publishes() || err == nil && strings.Join(watch, " ") != c.want || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s at %s: watches %v, error %v; want %s", c.claims, c.path, watch, err, c.want)
+		}
+	}
+	if _, err := must(Load(options(m, "a"))).Authorize("/", signAny(m, `{"get": "", "aud": "tv"}`)); !errors.Is(err, errAudience) {
+		t.Errorf("at a relay without an audience: %v", err)
+	}
+}
+
+// A key's scope rests on contains, so it must never say yes wrongly.
+func TestAPatternContainsOnlyWhatItMatches(t *testing.T) {
+	words := func(parts ...string) (all []string) {
+		for level := []string{""}; strings.Count(level[0], "/") < 3; all = append(all, level...) {
+			var next []string
+			for _, stem := range level {
+				for _, part := range parts {
+					next = append(next, stem+"/"+part)
+				}
+			}
+			level = next
+		}
+		return all
+	}
+	var all patterns
+	for _, text := range words("a", "*", "a*", "*a", "**") {
+		var p pattern
+		if p.UnmarshalJSON([]byte(strconv.Quote(text))) == nil {
+			all = append(all, p)
+		}
+	}
+	paths := words("a", "ab", "ba")
+	for _, p := range all {
+		if !p.contains(p) {
+			t.Fatalf("%v does not contain itself", p)
+		}
+		for _, q := range all {
+			for _, path := range paths {
+				if p.contains(q) && q.matches(path[1:]) && !p.matches(path[1:]) {
+					t.Fatalf("%v is said to contain %v, but lacks %s", p, q, path)
+				}
+			}
+		}
+	}
+}
+
+func TestAReloadRevokesATokenOrItsKey(t *testing.T) {
+	m := newMesh(t, "a")
+	o := options(m, "a")
+	s := must(Load(o))
+	named, unnamed, kept := signAny(m, `{"put": "", "jti": "van"}`), signAny(m, `{"put": ""}`), signAny(m, `{"put": "news"}`)
+	grants := map[string]Grant{}
+	for _, tok := range []string{named, unnamed, kept} {
+		grants[tok] = must(s.AuthorizeRequest("/", tok))
+	}
+	expect := func(tok string, want error) {
+		t.Helper()
+		if _, err := s.AuthorizeRequest("/", tok); !errors.Is(err, want) || !errors.Is(grants[tok].Revoked(), want) {
+			t.Errorf("a new session gets %v, and an old one %v; want %v", err, grants[tok].Revoked(), want)
+		}
+	}
+	// The holder of a token can make this second signature without the key.
+	dot := strings.LastIndexByte(unnamed, '.') + 1
+	signature := must(base64.RawURLEncoding.DecodeString(unnamed[dot:]))
+	new(big.Int).Sub(elliptic.P256().Params().N, new(big.Int).SetBytes(signature[32:])).FillBytes(signature[32:])
+	twin := unnamed[:dot] + base64.RawURLEncoding.EncodeToString(signature)
+	grants[twin] = must(s.Authorize("/", twin))
+
+	o.Revoked = []string{"van", unnamed}
+	check(t, m.AddTokenKey())
+	check(t, m.Share("a"))
+	check(t, s.Reload(o))
+	expect(named, errRevoked)
+	expect(unnamed, errRevoked)
+	expect(twin, errRevoked)
+	expect(kept, nil)
+	check(t, s.Reload(options(newMesh(t, "a"), "a")))
+	expect(kept, errUnknownKey)
+}
+
+func TestATokenInThePathIsNeverQuoted(t *testing.T) {
+	m := newMesh(t, "a")
+	tok := token(m, Scope{Publish: []string{""}})
+	for _, s := range []*Store{must(Load(options(m, "a"))), Dev("a")} {
+		for _, path := range []string{"/" + tok, "/news&jwt=" + tok} {
+			if _, err := s.Authorize(path, tok); err == nil || strings.Contains(err.Error(), tok[:20]) {
+				t.Errorf("got %v", err)
+			}
+		}
+	}
+}
