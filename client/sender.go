@@ -64,8 +64,9 @@ func (u *uplink) announce(stream transport.Stream, r *lite.Reader) error {
 		return err
 	}
 	u.mu.Lock()
-	u.withdraw = func() error { return send(stream, lite.Announce{Suffix: suffix}.Append(nil), false) }
+	u.withdraw = func() error { return u.say(stream, lite.Announce{Suffix: suffix}.Append(nil)) }
 	u.mu.Unlock()
+	go u.listTracks(stream, suffix)
 	stream.WhenReadable(func() {
 		if _, err := stream.ReadByte(); turnedAway(err) || codeOf(err) == lite.CodeReplaced {
 			u.report(uplinkDown, err)
@@ -105,8 +106,11 @@ func (u *uplink) describe(stream transport.Stream, r *lite.Reader) error {
 		return nil
 	}
 	defer stream.Stop(cancelled)
-	info := media.Info{Priority: t.cfg.Priority, Ordered: true, Timescale: t.cfg.Timescale}
-	err = send(stream, lite.TrackInfo{Info: info, MaxLatency: keepFor}.Append(nil), true)
+	info := lite.TrackInfo{Info: media.Info{Priority: t.cfg.Priority, Ordered: true, Timescale: t.cfg.Timescale}, MaxLatency: keepFor}
+	if d := t.declaration(); d.Period > 0 && u.takesTiming() {
+		info.Declared = d
+	}
+	err = send(stream, info.Append(nil), true)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.described[t] = true
@@ -202,18 +206,21 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 		return false
 	}
 	defer stream.Reset(cancelled)
-	head := lite.GroupHeader{Subscription: subscription, Seq: media.Seq(g.seq)}.Append(nil)
 	for sent := 0; ; {
 		now, changed := t.view(g)
 		if now.aborted {
 			return false
 		}
 		if now.finished || len(now.frames) > sent {
+			var head []byte
+			if sent == 0 {
+				head = lite.GroupHeader{Subscription: subscription, Seq: media.Seq(g.seq), Birth: u.birth(t, g)}.Append(nil)
+			}
 			if stream.SetWriteDeadline(time.Now().Add(keepFor)) != nil ||
 				stream.WriteFrames(head, now.frames[sent:], now.finished) != nil {
 				return false
 			}
-			head, sent = nil, len(now.frames)
+			sent = len(now.frames)
 		}
 		if now.finished {
 			return true

@@ -11,6 +11,7 @@ import (
 	"github.com/quic-go/quic-go/quicvarint"
 
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/timetable"
 )
 
 const (
@@ -27,6 +28,10 @@ type TrackConfig struct {
 	Name      string
 	Timescale uint64 // timestamp units a second; 0 means 1,000,000
 	Priority  uint8  // higher goes first
+	// Period is the time from the start of one group to the start of the next. Setting it declares that
+	// groups are numbered by that time and never rest, that timestamps are the media's own, and that Finish
+	// is called only for whole groups. Relays then know each group's age, and need not guess it.
+	Period time.Duration
 	// State marks a track whose latest group never goes stale, and is sent to any
 	// relay that asks, however late. A track named "catalog.json" always is one.
 	State bool
@@ -44,18 +49,21 @@ type Track struct {
 	size    int    // of groups
 	next    uint64 // the lowest number that may begin
 	changed broadcast
+
+	timetable timetable.Timetable
 }
 
 // outgoing is a group being published. It belongs to its Track's lock, but
 // frames is only ever appended to, so a copy of the slice may be read without.
 type outgoing struct {
-	seq       uint64
-	frames    []media.Frame
-	size      int
-	timestamp int64
-	written   time.Time // its last frame
-	finished  bool
-	aborted   bool
+	seq          uint64
+	frames       []media.Frame
+	size         int
+	timestamp    int64
+	first, reach time.Duration // the first frame's timestamp, and how far the highest lies beyond it
+	written      time.Time     // its last frame
+	finished     bool
+	aborted      bool
 }
 
 var errNoGroup = errors.New("no group is open; call Begin first")
@@ -66,7 +74,8 @@ func newTrack(p *Publisher, cfg TrackConfig) (*Track, error) {
 	}
 	cfg.Timescale = cmp.Or(cfg.Timescale, 1_000_000)
 	cfg.State = cfg.State || cfg.Name == "catalog.json"
-	return &Track{p: p, cfg: cfg}, checkName("track", cfg.Name, media.MaxName)
+	t := &Track{p: p, cfg: cfg, timetable: timetable.Timetable{Period: cfg.Period}}
+	return t, cmp.Or(checkName("track", cfg.Name, media.MaxName), t.declaration().Validate())
 }
 
 // change runs f under the lock, and wakes the senders.
@@ -126,6 +135,7 @@ func (t *Track) Write(timestamp int64, payload []byte) error {
 		g.frames, g.timestamp, g.written = append(g.frames, frame), timestamp, time.Now()
 		g.size += len(frame)
 		t.size += len(frame)
+		t.keepTime(g)
 		return nil
 	})
 }
@@ -136,6 +146,7 @@ func (t *Track) Finish() error {
 		if t.open == nil {
 			return errNoGroup
 		}
+		t.timetable.End()
 		t.open.finished, t.open = true, nil
 		return nil
 	})

@@ -42,7 +42,11 @@ type uplink struct {
 	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
+	timing    bool            // the relay takes declarations
+	clock     relayClock
 	changed   broadcast
+
+	announcing sync.Mutex
 
 	// These belong to the keeper.
 	state uplinkState
@@ -103,7 +107,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 		switch n.Kind {
 		case lite.NoticeClock:
 			u.mu.Lock()
-			u.answered = uint64(n.Seq) + 1
+			u.answered, u.timing = uint64(n.Seq)+1, u.timing || n.Text == lite.TakesTiming
+			u.clock.read(n.Now, time.Now())
 			u.changed.signal()
 			u.mu.Unlock()
 		case lite.NoticeMove:

@@ -41,5 +41,5 @@ func (g *gaps) usual(now time.Time) time.Duration {
 	if len(g.windows) == 0 {
 		return 0
 	}
-	return median(g.windows).Truncate(time.Millisecond) + time.Millisecond
+	return slices.Sorted(slices.Values(g.windows))[len(g.windows)/2].Truncate(time.Millisecond) + time.Millisecond
 }

@@ -1,6 +1,6 @@
 // Package ingress turns what local sources send into feeds. It subscribes to a
-// source's track while a feed wants it, works out how old each group is, and
-// reports the source's progress.
+// source's track while a feed wants it, dates each group by the source's declaration or
+// else by package guess, and reports the source's progress.
 //
 // The package is a pure state machine.
 package ingress
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/feed"
+	"github.com/hitless/hitless/internal/guess"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/wire"
@@ -82,7 +83,7 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path must have 1 to %d bytes, and a source's name at most %d", media.MaxPath, media.MaxName)
 	}
-	s := &Source{table: t, slot: slot{channel, name}, puller: p}
+	s := &Source{table: t, slot: slot{channel, name}, puller: p, declared: map[string]media.Declaration{}}
 	old := t.sources[s.slot]
 	if old == nil && len(t.sources) >= MaxSources {
 		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
@@ -117,6 +118,13 @@ func (t *Table) Open(now time.Time, f *feed.Feed) {
 		t.tracks[at] = map[string]*track{}
 	}
 	k := &track{table: t, name: id.Name, feed: f}
+	k.guess.Siblings = func(yield func(*guess.Track) bool) {
+		for _, other := range t.tracks[at] {
+			if !yield(&other.guess) {
+				return
+			}
+		}
+	}
 	t.tracks[at][id.Name] = k
 	if s := t.sources[at]; s != nil {
 		k.pull(now, s)
@@ -152,7 +160,9 @@ func (t *Table) Tick(now time.Time) {
 func (t *Table) Woke(now time.Time, asleep time.Duration) {
 	for _, tracks := range t.tracks {
 		for _, k := range tracks {
-			k.notePause(now, asleep)
+			if k.pulling {
+				k.guess.Paused(now, asleep)
+			}
 		}
 	}
 }
@@ -160,10 +170,11 @@ func (t *Table) Woke(now time.Time, asleep time.Duration) {
 // Source is one life of one source. Calls after it has left are ignored, so its
 // frames can never finish a successor's group.
 type Source struct {
-	table  *Table
-	slot   slot
-	puller port.Puller
-	gone   bool
+	table    *Table
+	slot     slot
+	puller   port.Puller
+	gone     bool
+	declared map[string]media.Declaration // by track
 }
 
 // track returns the named track if this source is being asked for it.
@@ -174,10 +185,17 @@ func (s *Source) track(name string) *track {
 	return nil
 }
 
+// Declare takes what the source says of a track, whether or not anybody wants it. It holds from the track's next Info.
+func (s *Source) Declare(track string, d media.Declaration) {
+	if _, known := s.declared[track]; known || len(s.declared) < media.MaxTracks {
+		s.declared[track] = d
+	}
+}
+
 // Info describes a track.
 func (s *Source) Info(track string, info media.Info) {
 	if k := s.track(track); k != nil && info.Timescale > 0 {
-		k.report.Info = info
+		k.describe(info, s.declared[track])
 	}
 }
 
@@ -185,6 +203,13 @@ func (s *Source) Info(track string, info media.Info) {
 func (s *Source) Begin(now time.Time, track string, seq media.Seq) {
 	if k := s.track(track); k != nil {
 		k.begin(now, seq)
+	}
+}
+
+// Born gives the birth of a group that has no frames yet.
+func (s *Source) Born(track string, seq media.Seq, born time.Time) {
+	if _, g := s.group(track, seq); g != nil && g.frames == 0 {
+		g.stated = born
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/feed"
+	"github.com/hitless/hitless/internal/guess"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/wire"
 )
@@ -17,14 +18,8 @@ const (
 	reportEvery = 100 * time.Millisecond
 	// repullAfter is the wait before asking again for a track that was refused.
 	repullAfter = time.Second
-	// backlogWindow: a new subscription may open with a burst of old groups, and
-	// only the newest shows how old the others are. None is finished until then.
-	backlogWindow = 40 * time.Millisecond
-	// reopenAfter: until numbers tell the time, what follows such a silence is
-	// treated like a subscription's opening burst.
-	reopenAfter = 2500 * time.Millisecond
-	// wakeWindow is how long a relay may take to read what waited while it was paused.
-	wakeWindow = 500 * time.Millisecond
+	// pausedAfter is a gap between ticks that the dates of waiting data must allow for.
+	pausedAfter = 500 * time.Millisecond
 )
 
 // track supplies one feed, from whichever life of its source is connected.
@@ -38,29 +33,39 @@ type track struct {
 	pulling  bool
 	repullAt time.Time
 
-	open      []*group
-	firstData time.Time     // of this subscription, or since it was reopened
-	paced     bool          // the frames of a group have been seen to come one by one
-	woke      time.Time     // from a pause that its first data may have waited through,
-	waited    time.Duration // of this length
-	order     order
-	timeline  timeline
-	capture   capture
-	cadence   cadence
-	clock     clock
-	gaps      gaps
-	debt      debt
+	open     []*group
+	order    order
+	gaps     gaps
+	declared declared
+	// guess runs beside a declaration too, so that it is ready if the frames contradict that.
+	guess guess.Track
 
 	report   wire.Report
 	reported time.Time
 	unsent   bool
 }
 
+// group is a group that the source has begun.
+type group struct {
+	seq       media.Seq
+	stated    time.Time // its birth, if the source gave that
+	announced bool      // Begin has gone out, which waits for the first timestamp
+	ended     bool      // End is waiting for the estimator
+
+	frames      int
+	ticks       int64         // the latest frame's timestamp, as sent
+	first       time.Duration // the first frame's
+	reach, step time.Duration // how far the highest lies beyond that, and the longest step on the way
+	guess       *guess.Group
+}
+
+func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
+
 func (k *track) pull(now time.Time, s *Source) {
-	k.source, k.pulling, k.firstData, k.woke = s, true, time.Time{}, time.Time{}
-	k.order, k.timeline = order{}, timeline{}
-	k.clock.newLife()
+	k.source, k.pulling, k.order, k.declared = s, true, order{}, declared{}
+	k.guess.Subscribed()
 	k.report = wire.Report{Info: media.Info{Timescale: 1000}}
+	k.guess.Info = k.report.Info
 	if k.repullAt.IsZero() {
 		k.send(now) // a track that was refused stays Away until it shows a group
 	}
@@ -70,19 +75,13 @@ func (k *track) pull(now time.Time, s *Source) {
 
 // over ends the subscription, or says that there is no source to ask.
 func (k *track) over(now time.Time, clean bool) {
-	for _, g := range k.open {
-		g.heldUntil = time.Time{}
+	for _, g := range slices.Clone(k.open) {
+		k.giveUp(now, g)
 	}
-	k.finishWaiting(now)
-	for len(k.open) > 0 {
-		k.abort(now, k.open[0])
-	}
+	k.guess.Over(clean)
 	k.pulling, k.repullAt, k.report.State = false, time.Time{}, wire.Away
 	if clean {
 		k.report.State = wire.Ended
-		if k.cadence.ended() {
-			k.clock.seqAt = time.Time{}
-		}
 	} else if k.source != nil {
 		k.repullAt = now.Add(repullAfter)
 		k.later()
@@ -90,18 +89,33 @@ func (k *track) over(now time.Time, clean bool) {
 	k.send(now)
 }
 
+// describe takes what the source says of the track, before its groups.
+func (k *track) describe(info media.Info, d media.Declaration) {
+	k.report.Info, k.guess.Info = info, info
+	if d.Period > 0 && !k.feed.HoldsState() {
+		k.declared = newDeclared(d)
+	}
+	// Edges are told now, so that they know a track that starts silent for one that never rests.
+	if k.reportTiming(); k.declared.believed() && k.repullAt.IsZero() {
+		k.unsent = true
+		k.later()
+	}
+}
+
 func (k *track) begin(now time.Time, seq media.Seq) {
-	switch k.order.admit(now, seq, k.cadence.period) {
+	switch k.order.admit(now, seq, k.report.Period) {
 	case repeated:
 		return
 	case restarted:
 		for len(k.open) > 0 {
 			k.abort(now, k.open[0])
 		}
-		k.report.Life, k.clock.seqAt = 0, time.Time{}
+		k.report.Life = 0
+		k.guess.Recounted()
+		k.declared = newDeclared(k.declared.Declaration)
 	case inOrder:
 	}
-	g := &group{seq: seq}
+	g := &group{seq: seq, guess: guess.NewGroup(seq)}
 	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.slot() == g.slot() }); i >= 0 {
 		k.giveUp(now, k.open[i])
 	}
@@ -126,166 +140,125 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		return
 	}
 	g.ticks += delta
-	stamp := k.place(now, g)
-	k.noteSilence(now, g)
-	if g.count(stamp); g.frames == 1 {
-		k.closeSeam(now, g)
-		k.announce(now, g)
-	} else if stamp > g.last && (k.unstamped() || stamp-g.last < maxFrameStep) {
-		g.reach(stamp)
-		if g.seq < k.clock.seq { // none of its frames can be newer than those of the group that overtook it
-			stamp = min(stamp, k.clock.highest)
+	stamp := media.TimeOf(g.ticks, k.report.Timescale)
+	k.guess.Frame(now, g.guess, stamp, len(k.open) == 1)
+	if g.frames++; g.frames == 1 {
+		g.first = stamp
+		if before := k.find(g.seq - 1); before != nil && before.guess.FollowedBy(g.guess) {
+			k.finish(now, before)
 		}
-		k.clock.frame(now, stamp)
+		k.announce(now, g)
+	} else {
+		reach := max(g.reach, stamp-g.first)
+		g.reach, g.step = reach, max(g.step, reach-g.reach)
+		k.declared.frame(now, g)
 	}
-	k.clock.advance(g, &k.cadence)
-	g.burst.frame(g, now.Sub(k.firstData) < backlogWindow)
-	g.joined = g.opening && now.Sub(k.firstData) > backlogWindow
-	k.paced = k.paced || g.moves > 2
-	k.gaps.frame(now, k.firstData.Add(backlogWindow))
+	k.gaps.frame(now, k.guess.Settles())
 	k.feed.Apply(now, wire.Frame{Slot: g.slot(), Data: f})
-
-	// A group that outlasts every budget is never delivered, so say how long it is getting.
-	// One with no more frames than usual has only stalled.
-	outgrown := g.frames > k.cadence.frames*3/2
-	if span := g.length(); outgrown && span > max(k.report.Period, 2*time.Second)+time.Second {
-		k.report.Period, k.report.Steady = span.Truncate(time.Microsecond), false
+	if k.reportTiming() {
 		k.send(now)
 	}
 }
 
-// place returns where on the timeline g's latest frame lies.
-func (k *track) place(now time.Time, g *group) time.Duration {
-	sent := toDuration(g.ticks, k.report.Info.Timescale)
-	if step, ok := k.timeline.stepTo(sent, g); ok {
-		k.capture.frame(step, g, k.report.Info)
-	}
-	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.firstData.Add(backlogWindow))
-	g.captured = k.capture.proven() && !k.timeline.blind
-	return stamp
-}
+// dated reports whether the source's word alone dates g.
+func (k *track) dated(g *group) bool { return k.declared.believed() && !g.stated.IsZero() }
 
-// noteSilence takes a frame, which may end a silence that numbers can't measure yet.
-func (k *track) noteSilence(now time.Time, g *group) {
-	silence := now.Sub(k.clock.heardAt)
-	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {
-		return
+// birth returns when g began, given the estimate. A period alone can't date a group that was late
+// from the start, so the earlier answer wins.
+func (k *track) birth(g *group, guessed time.Time) time.Time {
+	if born := k.declared.timetable.Born(g.seq); k.dated(g) || k.declared.believed() && born.Before(guessed) {
+		return born
 	}
-	if k.paced && silence > reopenAfter {
-		k.firstData = now
-	}
-	// A silence between groups that leaves a turn of a likely length is far more often a rest than a stall.
-	rested := !k.clock.fresh && len(k.open) == 1 && g.seq == k.clock.seq+1 && now.Sub(k.clock.seqAt) <= reopenAfter
-	if rested {
-		k.clock.early.rest = silence
-	} else if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
-		k.clock.early.owed += silence
-	}
+	return guessed
 }
-
-// unstamped reports whether the track's frames are dated by their arrival.
-func (k *track) unstamped() bool { return k.report.Info.Unstamped || k.timeline.blind }
 
 func (k *track) announce(now time.Time, g *group) {
-	g.announced, g.arrived = true, now
-	if k.firstData.IsZero() {
-		k.firstData = now
-	}
-	g.opening = now.Sub(k.firstData) < backlogWindow
-	if k.report.Life == 0 && (g.seq < k.debt.seq || now.Sub(k.clock.heardAt) > LateForGood) {
-		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
-	}
-	g.born = k.clock.begin(now, g, &k.cadence)
-	k.chargeDebt(now, g)
+	g.announced = true
+	k.declared.begin(now, g)
+	born := k.birth(g, k.guess.Begin(now, g.guess))
 	r := &k.report
-	first := r.Life == 0
+	first, retimed := r.Life == 0, k.reportTiming()
 	if first {
 		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
-		k.reportCadence(now)
+		k.reportGap(now)
 	}
-	r.Leeway = k.clock.leeway.Truncate(time.Millisecond)
+	r.Leeway = k.guess.Leeway().Truncate(time.Millisecond)
 	if first || g.seq > r.Head {
 		// The report of the last group's end already implies that the next has begun.
 		expected := !first && r.Whole && g.seq == r.Head+1
-		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, g.born
+		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
 		if first {
 			k.send(now)
-		} else if !expected {
+		} else if !expected || retimed {
 			k.sendSoon(now)
 		}
 	}
-	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: g.born})
+	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: born})
 }
 
 func (k *track) end(now time.Time, g *group) {
 	if !g.announced {
 		k.announce(now, g)
 	}
-	if g.ended = true; now.Sub(k.firstData) < backlogWindow {
-		k.later()
+	if g.ended = true; k.dated(g) && k.declared.Whole {
+		k.finish(now, g)
 		return
 	}
-	if k.awaitSeam(now, g); !g.heldUntil.IsZero() {
+	var next *guess.Group
+	if after := k.find(g.seq + 1); after != nil {
+		next = after.guess
+	}
+	k.guess.End(now, g.guess, next)
+	if k.finishWaiting(now) {
 		k.later()
 	}
-	k.finishWaiting(now)
 }
 
-func (k *track) finishWaiting(now time.Time) {
+// finishWaiting finishes the groups that the estimator is ready to judge, and reports whether any still wait.
+func (k *track) finishWaiting(now time.Time) (waiting bool) {
 	for i := 0; i < len(k.open); {
-		if g := k.open[i]; g.ended && !now.Before(g.heldUntil) {
+		if g := k.open[i]; g.ended && !k.guess.Opening(now) && g.guess.Ready(now) {
 			k.finish(now, g)
 		} else {
+			waiting = waiting || g.ended
 			i++
 		}
 	}
+	return waiting
 }
 
 func (k *track) finish(now time.Time, g *group) {
-	if !k.feed.HoldsState() && !g.burst.date(g) && !g.counted {
+	if !k.feed.HoldsState() && !g.guess.Datable() && !k.dated(g) {
 		k.abort(now, g)
 		return
 	}
 	k.close(g)
-	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > minSilence {
-		k.notePause(now, now.Sub(ticked)) // the sockets are read before the timers fire
+	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > pausedAfter {
+		k.guess.Paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
 	}
-	g.gridded = g.onGrid(k.report.Info)
-	short := k.cadence.finish(g, k.unstamped())
-	g.born = k.clock.finish(now, g, &k.cadence)
-	r := &k.report
-	k.clock.lag = k.feed.Lag()
-	k.reportCadence(now)
-	if g.seq == r.Head {
-		r.Whole, r.Born = true, g.born
+	estimate := k.guess.Finish(now, g.guess, k.feed.Lag())
+	k.declared.end(g)
+	k.reportTiming()
+	k.reportGap(now)
+	if r := &k.report; g.seq == r.Head {
+		r.Whole, r.Born = true, k.birth(g, estimate.Born)
 	}
-	g.born = g.born.Add(-k.cadence.noise)
-	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
-	if since := now.Sub(k.woke); since < wakeWindow || since < LateForGood && k.clock.lastLate >= lateAt {
-		counted := time.Duration(0) // as a silence
-		if k.unstamped() && !g.burst.undated() {
-			counted = min(g.arrived.Sub(g.born), k.waited)
-		}
-		g.born = g.born.Add(counted - k.waited)
-	} else {
-		k.woke = time.Time{}
-	}
-	// The report goes first, so that whoever gets the group knows its cadence.
+	// The report goes first, so that whoever gets the group knows its period.
 	k.sendSoon(now)
-	k.feed.Apply(now, wire.End{Slot: g.slot(), Frames: g.frames, Born: g.born, Short: short})
+	k.feed.Apply(now, wire.End{Slot: g.slot(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short)})
 }
 
-// notePause takes a time for which this relay was not running. A subscription that had shown nothing
-// before, or neither timestamps nor a period, has no measure of how long its data waited.
-func (k *track) notePause(now time.Time, asleep time.Duration) {
-	if k.pulling && (k.firstData.IsZero() || now.Sub(k.firstData) <= asleep || k.unstamped() && !k.cadence.steady) {
-		k.woke, k.waited = now, asleep
-	}
+// reportTiming brings the report's period up to date, and says whether it has changed.
+func (k *track) reportTiming() bool {
+	timing := k.declared.timing(k.guess.Timing())
+	changed := timing != k.report.Timing
+	k.report.Timing = timing
+	return changed
 }
 
-func (k *track) reportCadence(now time.Time) {
+func (k *track) reportGap(now time.Time) {
 	k.report.Gap = k.gaps.usual(now)
-	k.report.Period, k.report.Steady = k.cadence.period.Truncate(time.Microsecond), k.cadence.steady
+	k.guess.Gap = k.report.Gap
 }
 
 func (k *track) abort(now time.Time, g *group) {
@@ -330,10 +303,7 @@ func (k *track) later() {
 
 // tick does what is due, and reports whether anything is still put off.
 func (k *track) tick(now time.Time) bool {
-	settling := k.pulling && now.Sub(k.firstData) < backlogWindow
-	if !settling {
-		k.finishWaiting(now)
-	}
+	waiting := k.finishWaiting(now)
 	if k.unsent && now.Sub(k.reported) >= reportEvery {
 		k.send(now)
 	}
@@ -341,11 +311,5 @@ func (k *track) tick(now time.Time) bool {
 	if refused && !now.Before(k.repullAt) {
 		k.pull(now, k.source)
 	}
-	return settling || k.unsent || refused || slices.ContainsFunc(k.open, func(g *group) bool { return g.ended })
-}
-
-// toDuration converts a timestamp. Only differences matter, so it may wrap.
-func toDuration(ticks int64, timescale uint64) time.Duration {
-	scale := int64(timescale)
-	return time.Duration(ticks/scale)*time.Second + time.Duration(float64(ticks%scale)/float64(scale)*float64(time.Second))
+	return waiting || k.unsent || refused
 }

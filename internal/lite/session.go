@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
+
+	"github.com/hitless/hitless/internal/media"
 )
 
 // Role is what a client says that it will do.
@@ -139,6 +141,9 @@ type Announce struct {
 	Active bool
 	Suffix string
 	Hops   []uint64 // on lite-04 the sender lists itself too
+	// Track, if set, makes this a declaration for a channel that is already announced. See TakesTiming.
+	Track    string
+	Declared media.Declaration
 }
 
 // Append appends the message.
@@ -148,6 +153,9 @@ func (m Announce) Append(b []byte) []byte {
 	b = quicvarint.Append(b, uint64(len(m.Hops)))
 	for _, hop := range m.Hops {
 		b = quicvarint.Append(b, hop)
+	}
+	if m.Track != "" {
+		b = appendDeclaration(appendString(b, m.Track), m.Declared)
 	}
 	return sized(b, start)
 }
@@ -166,6 +174,9 @@ func (r *Reader) Announce() (Announce, error) {
 	}
 	for ; count > 0 && f.err == nil; count-- {
 		m.Hops = append(m.Hops, f.uint())
+	}
+	if len(f.b) > 0 {
+		m.Track, m.Declared = f.string(), f.declaration()
 	}
 	return m, f.done()
 }

@@ -30,14 +30,15 @@ func (r *Reader) TrackRequest() (TrackRequest, error) {
 // TrackInfo describes a track.
 type TrackInfo struct {
 	media.Info
-	MaxLatency time.Duration // how long the publisher keeps a group
+	MaxLatency time.Duration     // how long the publisher keeps a group
+	Declared   media.Declaration // see TakesTiming
 }
 
 // Append appends the message.
 func (m TrackInfo) Append(b []byte) []byte {
 	start := len(b)
 	b = appendDuration(appendBool(append(b, m.Priority), m.Ordered), m.MaxLatency, time.Millisecond)
-	return sized(quicvarint.Append(b, m.Timescale), start)
+	return sized(appendDeclaration(quicvarint.Append(b, m.Timescale), m.Declared), start)
 }
 
 // TrackInfo reads a TrackInfo.
@@ -45,7 +46,7 @@ func (r *Reader) TrackInfo() (TrackInfo, error) {
 	var m TrackInfo
 	f := r.message()
 	m.Priority, m.Ordered, m.MaxLatency, m.Timescale = f.byte(), f.bool(), f.duration(time.Millisecond), f.uint()
-	if m.Timescale == 0 {
+	if m.Declared = f.declaration(); m.Timescale == 0 {
 		f.fail("timescale 0")
 	}
 	return m, f.done()
@@ -189,17 +190,18 @@ func (r *Reader) Reply() (Reply, error) {
 type GroupHeader struct {
 	Subscription uint64
 	Seq          media.Seq
+	Birth        Birth // see TakesTiming
 }
 
 // Append appends the stream's type and the message.
 func (m GroupHeader) Append(b []byte) []byte {
 	b = append(b, StreamGroup)
-	return sized(quicvarint.Append(quicvarint.Append(b, m.Subscription), uint64(m.Seq)), len(b))
+	return sized(appendBirth(quicvarint.Append(quicvarint.Append(b, m.Subscription), uint64(m.Seq)), m.Birth), len(b))
 }
 
 // GroupHeader reads a GroupHeader.
 func (r *Reader) GroupHeader() (GroupHeader, error) {
 	f := r.message()
-	m := GroupHeader{Subscription: f.uint(), Seq: media.Seq(f.uint())}
+	m := GroupHeader{Subscription: f.uint(), Seq: media.Seq(f.uint()), Birth: f.birth()}
 	return m, f.done()
 }

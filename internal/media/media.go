@@ -32,6 +32,8 @@ type Info struct {
 	// Unstamped: the source sent no timestamps, so its frames bear their arrival times.
 	// Those cannot tell a source that runs slow from one whose groups are long.
 	Unstamped bool
+	// Timing is set by the ingress for its source, and by the splicer for the spliced track.
+	Timing
 }
 
 // Frame is one frame as moq-lite-05 puts it on a group stream: the zigzag

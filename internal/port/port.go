@@ -34,8 +34,12 @@ type Puller interface {
 // Ingest takes one source's data. A track's Info comes before its groups.
 // Groups may overlap and arrive out of order. The core keeps each frame.
 type Ingest interface {
+	// Declare says what the source knows of a track, before its Info. It may come unasked.
+	Declare(track string, d media.Declaration)
 	Info(track string, info media.Info)
 	Begin(track string, seq media.Seq)
+	// Born follows Begin if the source gives the time at which the group's first frame was due.
+	Born(track string, seq media.Seq, born time.Time)
 	Frame(track string, seq media.Seq, f media.Frame)
 	// End says that the source finished the group; Abort that it never will.
 	End(track string, seq media.Seq)
@@ -70,7 +74,8 @@ type Demand interface {
 // each frame, and then Deliver or Cut. After a Cut the same number may be opened
 // again from another source. Delivered numbers rise, except across Renumbered.
 type Sink interface {
-	// Info comes before the first group.
+	// Info comes before the first group, and again when it changes. Its Timing is the
+	// spliced track's: a declared period is there at once, and a guessed one after a group.
 	Info(media.Info)
 	Open(seq media.Seq, born time.Time)
 	Append(media.Frame)

@@ -10,16 +10,18 @@ import (
 	"unicode/utf8"
 
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/source"
 )
 
 // request is what a session's URL asks for.
 type request struct {
-	path    string
-	token   string
-	source  string
-	cost    uint32
-	stream  bool
-	purpose string
+	path     string
+	token    string
+	source   string
+	cost     uint32
+	stream   bool
+	purpose  string
+	declared source.Declarations
 }
 
 // parseRequest reads a URL's path and query. Its errors never quote them, since
@@ -44,6 +46,9 @@ func parseRequest(target string) (request, error) {
 			return request{}, errors.New("cost= must be a whole number from 0 to 4294967295")
 		}
 		r.cost = uint32(cost)
+	}
+	if r.declared, err = source.ParseDeclarations(query); err != nil {
+		return request{}, err
 	}
 	switch query.Get("delivery") {
 	case "", "whole":

@@ -125,6 +125,7 @@ func (s *session) authorize(target string) bool {
 	if grant.Publishes() {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
+			Declared: req.declared, Epoch: srv.hub.Epoch(),
 			Name: req.source, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail,
 			Log: srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})

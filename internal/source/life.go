@@ -71,6 +71,11 @@ func (l *life) attach() error {
 	}
 	l.ingest = ingest
 	s.Log.Info("source announced", "channel", l.channel, "source", s.Name, "cost", s.Cost)
+	for track, d := range s.Declared {
+		if track != "" && d.Period > 0 {
+			ingest.Declare(track, d)
+		}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,15 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// maxOpenGroups is how many unfinished groups a track may have at once.
-const maxOpenGroups = 128
+const (
+	// maxOpenGroups is how many unfinished groups a track may have at once.
+	maxOpenGroups = 128
+	// answerWait is how long a request for a track may go unanswered. A stock publisher never answers one that came
+	// before the track existed. With the ingress's wait before it asks again, this stays under the 3 s in which a source must count.
+	answerWait = 1500 * time.Millisecond
+)
+
+var errUnanswered = errors.New("the publisher did not answer")
 
 // pull is one subscription to a source's track.
 type pull struct {
@@ -65,7 +73,7 @@ func (p *pull) run() {
 		}
 	}
 	clear(p.open)
-	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut); {
+	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut) && !errors.Is(context.Cause(p.ctx), errUnanswered); {
 	case released || l.ingest == nil:
 		p.interrupted = p.next > 0
 		return
@@ -119,13 +127,18 @@ func (p *pull) subscribe() error {
 		return err
 	}
 	p.setInVain(time.Now())
+	unanswered := time.AfterFunc(answerWait+p.life.session.Session.RTT(), func() { p.cancel(errUnanswered) })
 	info, err := p.info(replies)
+	unanswered.Stop()
 	if err != nil {
 		return fmt.Errorf("track info: %w", err)
 	}
 	p.life.tell(func(ingest port.Ingest) {
 		delete(p.life.broken, p.track)
-		ingest.Info(p.track, info)
+		if d := cmp.Or(info.Declared, p.life.session.Declared.of(p.track)); d.Period > 0 {
+			ingest.Declare(p.track, d)
+		}
+		ingest.Info(p.track, info.Info)
 	})
 	close(p.informed)
 
@@ -144,19 +157,20 @@ func (p *pull) subscribe() error {
 	}
 }
 
-func (p *pull) info(replies *lite.Reader) (media.Info, error) {
+func (p *pull) info(replies *lite.Reader) (lite.TrackInfo, error) {
 	if p.life.session.Version < lite.V05 {
 		ok, err := replies.Reply()
-		return media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale, Unstamped: true}, err
+		info := media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale, Unstamped: true}
+		return lite.TrackInfo{Info: info}, err
 	}
 	stream, r, err := p.request(lite.TrackRequest{Path: p.life.path, Track: p.track}.Append(nil))
 	if err != nil {
-		return media.Info{}, err
+		return lite.TrackInfo{}, err
 	}
 	info, err := r.TrackInfo()
 	_ = stream.Close()
 	stream.Stop(transport.Code(lite.CodeCancel))
-	return info.Info, err
+	return info, err
 }
 
 // awaitTrailing waits for groups that the subscription's FIN overtook. end is the
@@ -195,7 +209,8 @@ func (p *pull) awaitTrailing(end lite.Bound) {
 }
 
 // receive passes a group to the core, and returns the code to stop its stream with.
-func (p *pull) receive(stream transport.RecvStream, seq media.Seq) lite.Code {
+func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lite.Code {
+	seq := header.Seq
 	p.setInVain(time.Time{})
 	select {
 	case <-p.informed:
@@ -212,6 +227,11 @@ func (p *pull) receive(stream transport.RecvStream, seq media.Seq) lite.Code {
 		if began = !p.over && p.open[seq] == nil && len(p.open) < maxOpenGroups; began {
 			p.open[seq], p.next = stream, max(p.next, seq+1)
 			ingest.Begin(p.track, seq)
+			if b := header.Birth; b.Now > 0 {
+				// No birth lies ahead, and one that is older than any budget is only that.
+				epoch := p.life.session.Epoch
+				ingest.Born(p.track, seq, epoch.Add(min(b.Now, time.Since(epoch))-min(b.Age, time.Hour)))
+			}
 		}
 	})
 	if !began {

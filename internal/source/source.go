@@ -39,7 +39,10 @@ type Config struct {
 	Name    string // of the source; may be empty
 	Cost    uint32
 	Hop     uint64 // this relay's id in announcements
-	Log     *slog.Logger
+	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.
+	Declared Declarations
+	Epoch    time.Time // zero of the clock in notices, on which publishers give births
+	Log      *slog.Logger
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
@@ -142,6 +145,10 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 	}
 	s.mu.Unlock()
 	switch {
+	case m.Active && m.Track != "":
+		if l != nil && m.Declared.Period > 0 && len(m.Track) <= media.MaxName {
+			l.tell(func(ingest port.Ingest) { ingest.Declare(m.Track, m.Declared) })
+		}
 	case !m.Active && l != nil:
 		go l.leave(true, true)
 	case m.Active && l == nil && !slices.Contains(m.Hops, s.Hop):
@@ -181,7 +188,7 @@ func (s *Session) Group(stream transport.RecvStream, header lite.GroupHeader) {
 	s.mu.Unlock()
 	code := lite.CodeCancel
 	if p != nil {
-		code = p.receive(stream, header.Seq)
+		code = p.receive(stream, header)
 	}
 	stream.Stop(transport.Code(code))
 }

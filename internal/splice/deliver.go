@@ -280,9 +280,13 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.moveAtBoundary(now)
 }
 
-// describe gives the sink the track's description, before its first group.
+// describe gives the sink the track's description, before its first group and when it changes.
 func (s *Splicer) describe(c *candidate) {
-	if info := c.report.Info; c.live() && info != s.output.info || s.output.info.Timescale == 0 && info.Timescale != 0 {
+	info := c.report.Info
+	if s.edge.period > 0 {
+		info.Period, info.Steady = s.edge.period, s.edge.steady
+	}
+	if c.live() && info != s.output.info || s.output.info.Timescale == 0 && info.Timescale != 0 {
 		s.output.info = info
 		s.sink.Info(info)
 	}

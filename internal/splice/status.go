@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/status"
 )
@@ -42,6 +43,9 @@ func (s *Splicer) Status() status.Track {
 
 func (s *Splicer) describeRoute(c *candidate) status.Route {
 	r := status.Route{Channel: s.path, Source: c.route.Source, Cost: c.route.Cost, Hops: c.route.Hops, State: "standby"}
+	if c.report.Life != 0 || c.report.Basis != media.Guessed {
+		r.Timing = c.report.Basis.String()
+	}
 	switch {
 	case !c.aligned():
 		r.State = "misaligned"

@@ -13,6 +13,8 @@ type Route struct {
 	// "failed" (watched and not working), "misaligned", "unstable" (flapping) or
 	// "idle" (nobody here watches the channel).
 	State string `json:"state"`
+	// Timing is "declared", "guessed" or "contradicted", on a feed whose source has answered.
+	Timing string `json:"timing,omitempty"`
 	// Health is the source's encoded health.Record. Only the routes of a channel have it, not a track's feeds.
 	Health string `json:"-"`
 }

@@ -129,3 +129,6 @@ func (c *coder) rest(b *[]byte) {
 		c.buf = append(c.buf, *b...)
 	}
 }
+
+// optional reports whether a message has a last field that is written only if set.
+func (c *coder) optional(set bool) bool { return set || c.reading && len(c.buf) > 0 }

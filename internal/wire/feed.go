@@ -69,18 +69,17 @@ const (
 
 // Report is a feed's progress.
 type Report struct {
-	State  State
-	Doubt  bool // a link on the path has gone quiet
-	Life   Life // 0 until a group has begun; the rest is then unset
-	Info   media.Info
-	Head   media.Seq     // the highest group begun
-	Whole  bool          // whether Head is finished
-	Born   time.Time     // Head's first frame, by this source's own timestamps
-	Period time.Duration // usual length of a group, 0 if unknown; whole µs
-	Gap    time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
-	Steady bool          // groups keep to Period, so numbers tell the time
-	Lag    time.Duration // how far the ingress has been told that it trails another source; whole ms
-	Stray  bool          // the ingress has been told that its numbers are not the channel's
+	State State
+	Doubt bool // a link on the path has gone quiet
+	Life  Life // 0 until a group has begun; the rest is then unset
+	// Info has the period, in whole µs. A declared one is reported before the first group.
+	media.Info
+	Head  media.Seq     // the highest group begun
+	Whole bool          // whether Head is finished
+	Born  time.Time     // Head's first frame, by this source's own timestamps
+	Gap   time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
+	Lag   time.Duration // how far the ingress has been told that it trails another source; whole ms
+	Stray bool          // the ingress has been told that its numbers are not the channel's
 	// Leeway is the most that Born can be late by, if the source was seen to count afresh, or else 0.
 	// The new count began no earlier than the old one stopped. Whole ms.
 	Leeway time.Duration

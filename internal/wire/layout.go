@@ -257,6 +257,9 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
+	if c.optional(m.Basis != media.Guessed) {
+		number(c, &m.Basis, media.Contradicted)
+	}
 	if c.reading && m.Life != 0 && m.Info.Timescale == 0 {
 		c.fail("a track's timescale is 0")
 	}

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/hitless/hitless/internal/media"
+
 // The protocol versions that this build speaks.
 const (
 	OldestVersion = 1
@@ -11,6 +13,10 @@ const (
 func ForVersion(m Message, version uint64) Message {
 	if a, ok := m.(Advert); ok && a.Health && version < 3 {
 		return nil
+	}
+	if p, ok := m.(Progress); ok && version < 3 {
+		p.Basis = media.Guessed
+		m = p
 	}
 	if version >= 2 {
 		return m

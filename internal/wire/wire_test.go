@@ -66,6 +66,8 @@ func fill(v reflect.Value, n *int) {
 		*p = *n
 	case *Advert: // it is of one kind at most
 		*p = Advert{Data: []byte("data"), Rosters: true}
+	case *media.Basis:
+		*p = media.Contradicted
 	case *State:
 		*p = Broken
 	default:
@@ -105,7 +107,7 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 }
 
 func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
-	old := Progress{ID: 1, Report: Report{State: Live, Life: 2, Info: media.Info{Timescale: 3}, Steady: true}}
+	old := Progress{ID: 1, Report: Report{State: Live, Life: 2, Info: media.Info{Timescale: 3, Timing: media.Timing{Steady: true}}}}
 	full := old
 	full.Info.Unstamped, full.Leeway, full.Stray = true, time.Second, true
 	// As version 1 codes it: kind, length, feed, state, flags, life, priority, timescale, and five zeros.
@@ -114,6 +116,10 @@ func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
 	}
 	if ForVersion(full, 2) != full {
 		t.Error("version 2 lost something")
+	}
+	declared := full
+	if declared.Basis = media.Declared; ForVersion(declared, 2) != full || ForVersion(declared, 3) != declared {
+		t.Error("the basis of a period is for version 3 only")
 	}
 	if stray := (Want{Stray: true}); ForVersion(Update{Want: stray}, 1) != (Update{}) || ForVersion(Subscribe{Want: stray}, 1).(Subscribe).Want.Stray {
 		t.Error("version 1 is told of a stray count")

@@ -1,4 +1,4 @@
-package ingress
+package guess
 
 import (
 	"time"
@@ -28,12 +28,12 @@ const (
 )
 
 // stepTo returns the step to a frame of g from the latest. Groups may overtake each other, and the step to any but the next says nothing.
-func (t *timeline) stepTo(sent time.Duration, g *group) (step time.Duration, ok bool) {
+func (t *timeline) stepTo(sent time.Duration, g *Group) (step time.Duration, ok bool) {
 	return sent - t.latest, t.groups > 0 && (g.seq == t.seq || g.frames == 0 && g.seq == t.seq+1)
 }
 
 // place returns where a frame of g lies, which was sent with the given timestamp. Any opening backlog is over by settles.
-func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, k *cadence, settles time.Time) time.Duration {
+func (t *timeline) place(now time.Time, sent time.Duration, g *Group, c *clock, k *cadence, settles time.Time) time.Duration {
 	t.judge(sent, g, now.Sub(c.heardAt))
 	opens := g.frames == 0
 	if t.latest, t.seq = sent, g.seq; opens {
@@ -65,7 +65,7 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *group, c *clock, 
 }
 
 // judge takes a frame that came after some wait, until the timestamps have been seen to tell the time.
-func (t *timeline) judge(sent time.Duration, g *group, waited time.Duration) {
+func (t *timeline) judge(sent time.Duration, g *Group, waited time.Duration) {
 	step, ok := t.stepTo(sent, g)
 	if !ok || t.tells {
 		return
@@ -77,17 +77,17 @@ func (t *timeline) judge(sent time.Duration, g *group, waited time.Duration) {
 }
 
 // wentBack reports whether a new group's first timestamp lies before those of the groups it follows.
-func (c *clock) wentBack(g *group, first time.Duration) bool {
+func (c *clock) wentBack(g *Group, first time.Duration) bool {
 	return (c.seqAt.IsZero() || g.seq > c.seq) && (first <= c.first || first < c.highest-maxFrameStep)
 }
 
 // misplaced reports whether a group that was overtaken would begin after the one that overtook it.
-func (c *clock) misplaced(g *group, first time.Duration) bool {
+func (c *clock) misplaced(g *Group, first time.Duration) bool {
 	return !c.fresh && g.seq < c.seq && c.seq-g.seq <= maxNumberStep && first >= c.first
 }
 
 // jumpsTo reports whether a frame of g has come further before its time than a backlog explains.
-func (c *clock) jumpsTo(now time.Time, at time.Duration, g *group, settles time.Time) bool {
+func (c *clock) jumpsTo(now time.Time, at time.Duration, g *Group, settles time.Time) bool {
 	ahead := at - max(c.highest, c.onTime(now))
 	if g.frames == 0 {
 		return ahead > maxFrameStep && now.After(settles) && g.seq == c.seq+1
@@ -98,6 +98,6 @@ func (c *clock) jumpsTo(now time.Time, at time.Duration, g *group, settles time.
 }
 
 // breaksAt reports whether g's timestamps wrap, or leap past its end in less time than that takes. Lateness hides neither.
-func (g *group) breaksAt(at, waited time.Duration, k *cadence) bool {
+func (g *Group) breaksAt(at, waited time.Duration, k *cadence) bool {
 	return at < g.last-maxFrameStep || k.steady && at-g.last > max(k.period, minSilence)+waited
 }

@@ -1,15 +1,14 @@
-package ingress
+package guess
 
 import (
 	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/wire"
 )
 
-// group is a group that the source has begun, and what its own frames show.
-type group struct {
+// Group is a group that the source has begun, and what its own frames show.
+type Group struct {
 	seq       media.Seq
 	arrived   time.Time // its first frame
 	born      time.Time
@@ -18,13 +17,10 @@ type group struct {
 	opening   bool // it came in a subscription's opening burst
 	joined    bool // and went on after that
 	burst     burst
-	announced bool // Begin has gone out, which waits for the first timestamp
-	ended     bool // End is waiting for the backlog window, or until heldUntil
-	heldUntil time.Time
-	seamless  bool // it has a frame fewer than usual, but none is missing
+	heldUntil time.Time // see Track.End
+	seamless  bool      // it has a frame fewer than usual, but none is missing
 
-	ticks int64         // the latest frame's timestamp, as sent
-	shift time.Duration // from that to the timeline, on which the rest lie
+	shift time.Duration // from timestamps as sent to the timeline, on which the rest lie
 	stamp time.Duration // the latest frame's timestamp
 	first time.Duration // the first frame's
 	last  time.Duration // the highest
@@ -41,10 +37,11 @@ type group struct {
 	longest        [3]time.Duration // steps between frames, the longest first
 }
 
-func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
+// NewGroup returns a group with no frames.
+func NewGroup(seq media.Seq) *Group { return &Group{seq: seq} }
 
 // count takes a frame's timestamp.
-func (g *group) count(stamp time.Duration) {
+func (g *Group) count(stamp time.Duration) {
 	if g.frames == 0 {
 		g.first, g.last = stamp, stamp
 	} else if (stamp - g.stamp).Abs() >= minFrameStep/2 {
@@ -58,7 +55,7 @@ func (g *group) count(stamp time.Duration) {
 }
 
 // reach takes a timestamp that is higher than all before it.
-func (g *group) reach(stamp time.Duration) {
+func (g *Group) reach(stamp time.Duration) {
 	step := stamp - g.last
 	for i, long := range g.longest {
 		g.longest[i], step = max(long, step), min(long, step)
@@ -67,7 +64,7 @@ func (g *group) reach(stamp time.Duration) {
 }
 
 // length is how long g lasts by its own frames, or 0 if they don't tell.
-func (g *group) length() time.Duration {
+func (g *Group) length() time.Duration {
 	played := g.last - g.first
 	if g.moves == 0 || g.moves == 1 && played > minSilence {
 		return 0
@@ -77,7 +74,7 @@ func (g *group) length() time.Duration {
 
 // meanStep is the mean of some steps between g's frames, which took so long in all. A few
 // far longer than the others are left out: on arrival times, they are stalls.
-func (g *group) meanStep(took time.Duration, steps int) time.Duration {
+func (g *Group) meanStep(took time.Duration, steps int) time.Duration {
 	n := time.Duration(steps)
 	mean := took / n
 	for _, step := range g.longest {
@@ -89,22 +86,22 @@ func (g *group) meanStep(took time.Duration, steps int) time.Duration {
 }
 
 // step is the mean time between the frames of a group that has several.
-func (g *group) step() time.Duration { return (g.last - g.first) / time.Duration(g.frames-1) }
+func (g *Group) step() time.Duration { return (g.last - g.first) / time.Duration(g.frames-1) }
 
 // runsInto reports whether no frame is missing between g and next.
-func (g *group) runsInto(next *group) bool {
+func (g *Group) runsInto(next *Group) bool {
 	heldUp := !g.captured && g.longest[0] > 2*g.step() // its last frame may then be stamped where a missing one belongs
 	return !heldUp && (next.first-g.last-g.step()).Abs() < g.step()/4
 }
 
 // caughtUp reports whether much of g, or what followed a stall, was stamped at once, and not as one of several even batches.
-func (g *group) caughtUp() bool {
+func (g *Group) caughtUp() bool {
 	uneven := g.fullest > min(3*g.frames/(g.moves+1), 2*cmp.Or(g.leanest, g.fullest))
 	return uneven && (g.fullest > g.frames/4 || g.longest[0] > minSilence)
 }
 
 // onGrid reports whether g's timestamps can't be times of sending: they are out of order, or too even.
-func (g *group) onGrid(info media.Info) bool {
+func (g *Group) onGrid(info media.Info) bool {
 	fine := !info.Unstamped && info.Timescale > 1000
 	return g.reordered || fine && g.frames > 2 && g.moves == g.frames-1 && g.longest[0]-g.step() < gridSlack
 }

@@ -1,4 +1,4 @@
-package ingress
+package guess
 
 import (
 	"time"
@@ -19,7 +19,7 @@ type earlyStalls struct {
 
 // date takes a whole group, and returns its birth. It always counts from before
 // the stall, so that a better guess undoes what a poor one made of it.
-func (e *earlyStalls) date(now time.Time, g *group, born time.Time, k *cadence) time.Time {
+func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) time.Time {
 	switch {
 	case k.steady:
 		e.period = k.period + min(k.drift(), k.period/numberDrift)

@@ -1,11 +1,11 @@
-package ingress
+package guess
 
 import "time"
 
 // turns measures groups. A group's turn runs from its start to the next one's, which is the best
 // measure, as the errors of frames that were stamped on arrival then don't add up.
 type turns struct {
-	last       *group        // the latest to finish
+	last       *Group        // the latest to finish
 	startKnown bool          // its first frame was not stamped long after it was made
 	lastRest   time.Duration // the turn before it, if the source rested in that
 	rests      bool          // the source's frames don't last until the next group
@@ -19,7 +19,7 @@ type span struct {
 }
 
 // measure takes a group that has finished after t.last.
-func (t *turns) measure(g *group, period time.Duration, steady bool) span {
+func (t *turns) measure(g *Group, period time.Duration, steady bool) span {
 	last, own := t.last, span{frames: g.frames}
 	if last == nil || g.seq != last.seq+1 || g.frames == 0 {
 		if t.lastRest = 0; steady || !t.mayHaveRested(g) {
@@ -49,7 +49,7 @@ func (t *turns) measure(g *group, period time.Duration, steady bool) span {
 
 // noteRest reports whether no frames came for a part of the turn before g. Once, that may be a stall.
 // If it did so again in a turn of about the same length, it is the source's way.
-func (t *turns) noteRest(g *group, turn time.Duration) (rested, again bool) {
+func (t *turns) noteRest(g *Group, turn time.Duration) (rested, again bool) {
 	rested = g.moves > 0 && g.first-t.last.last-g.longest[len(g.longest)-1] > max(turn/10, seamSlack)
 	again = rested && (turn-t.lastRest).Abs() <= turn/4
 	if t.lastRest, t.rests = 0, t.rests || again; rested {
@@ -59,12 +59,12 @@ func (t *turns) noteRest(g *group, turn time.Duration) (rested, again bool) {
 }
 
 // mayHaveRested reports whether the turns from the last group to g, which is not the next, took far longer than g's frames.
-func (t *turns) mayHaveRested(g *group) bool {
+func (t *turns) mayHaveRested(g *Group) bool {
 	return t.last != nil && g.seq != t.last.seq && (g.first-t.last.first)/time.Duration(int64(g.seq-t.last.seq)) > g.length()*3/2
 }
 
 // ownLength is how long g lasts by its own frames, if they last until the next group.
-func (t *turns) ownLength(g *group) time.Duration {
+func (t *turns) ownLength(g *Group) time.Duration {
 	if t.rests {
 		return 0
 	}

@@ -1,9 +1,10 @@
-package ingress
+package guess
 
 import (
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/timetable"
 )
 
 // clock says when a group should have begun, had its source kept to real time.
@@ -49,9 +50,7 @@ type clock struct {
 }
 
 const (
-	// LateForGood is how long a late source must keep real-time pace before its
-	// groups count as live again.
-	LateForGood = 20 * time.Second
+	lateForGood = timetable.LateForGood
 	lateAt      = 300 * time.Millisecond
 	paceSlack   = time.Second
 
@@ -92,7 +91,7 @@ func (c *clock) byStamp(stamp time.Duration) time.Time { return c.stampAt.Add(st
 func (c *clock) onTime(now time.Time) time.Duration { return c.stamp + now.Sub(c.stampAt) }
 
 // byNumber reports false if the numbers don't tell.
-func (c *clock) byNumber(g *group, k *cadence) (time.Time, bool) {
+func (c *clock) byNumber(g *Group, k *cadence) (time.Time, bool) {
 	steps := int64(g.seq - c.seq)
 	if c.seqAt.IsZero() || !k.steady && !c.heardAt.Before(c.countUntil) || k.frames < 2 || k.period < minNumberPeriod || steps > maxNumberStep || steps < -maxReplay {
 		return time.Time{}, false
@@ -116,11 +115,11 @@ func (c *clock) byNumber(g *group, k *cadence) (time.Time, bool) {
 }
 
 // begin takes a group's first frame, and returns when the group was born.
-func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
+func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 	if c.fresh && (min(g.seq, c.seq) <= 1 || c.seq > g.seq+maxReplay) {
 		c.seqAt = time.Time{} // the new life counts afresh, or the old count had barely begun
 	}
-	if c.fresh && now.Sub(c.heardAt) > LateForGood {
+	if c.fresh && now.Sub(c.heardAt) > lateForGood {
 		c.seqAt, c.leeway = time.Time{}, 0 // it was away for longer than a late source has to wait
 	}
 	newest := c.seqAt.IsZero() || c.fresh || g.seq > c.seq
@@ -136,7 +135,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 	if !newest {
 		return born
 	}
-	if !c.lateSince.IsZero() && now.Sub(c.lateSince) >= LateForGood && now.Sub(born) < c.lastLate+k.period+paceSlack {
+	if !c.lateSince.IsZero() && now.Sub(c.lateSince) >= lateForGood && now.Sub(born) < c.lastLate+k.period+paceSlack {
 		c.stampAt, c.stamp, c.lateSince, c.leeway, c.early.owed, born = now, g.first, time.Time{}, 0, 0, now
 	}
 	if g.numbered && g.seq > c.seq {
@@ -155,7 +154,7 @@ func (c *clock) begin(now time.Time, g *group, k *cadence) time.Time {
 }
 
 // advance takes a later frame of a group. It goes by their count, as a stall stretches arrival times.
-func (c *clock) advance(g *group, k *cadence) {
+func (c *clock) advance(g *Group, k *cadence) {
 	if g.seq == c.seq && g.frames <= k.frames {
 		c.reached = g.born.Add(k.period * time.Duration(g.frames-1) / time.Duration(k.frames))
 	}
@@ -174,7 +173,7 @@ func (c *clock) pace(since time.Time, late time.Duration) {
 }
 
 // finish returns a whole group's birth, which later frames may have moved earlier.
-func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
+func (c *clock) finish(now time.Time, g *Group, k *cadence) time.Time {
 	born := g.born
 	// A jump in the timestamps after the group says nothing about it.
 	if at := c.byStamp(g.first); g.frames > 0 && !c.stampAt.IsZero() && at.Before(born) && (g.seq == c.seq || c.follows(g, k)) {
@@ -194,7 +193,7 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 		if !g.numbered || c.lastLate < lateAt || g.frames < k.frames*9/10 { // fewer frames explain a longer group
 			c.countUntil = time.Time{}
 		} else if k.steady {
-			c.countUntil = now.Add(LateForGood)
+			c.countUntil = now.Add(lateForGood)
 		}
 	}
 	if g.numbered {
@@ -207,6 +206,6 @@ func (c *clock) finish(now time.Time, g *group, k *cadence) time.Time {
 }
 
 // follows reports whether the highest group's timestamp is about where g's leads.
-func (c *clock) follows(g *group, k *cadence) bool {
+func (c *clock) follows(g *Group, k *cadence) bool {
 	return g.seq < c.seq && c.first-g.first <= time.Duration(min(c.seq-g.seq, maxNumberStep))*max(k.period, g.length())+maxFrameStep
 }

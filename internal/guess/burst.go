@@ -1,4 +1,4 @@
-package ingress
+package guess
 
 import "time"
 
@@ -16,7 +16,7 @@ const minFrameStep = 2 * time.Millisecond
 // undated reports whether the group's start can only be estimated.
 func (b *burst) undated() bool { return b.frames > 1 }
 
-func (b *burst) frame(g *group, opening bool) {
+func (b *burst) frame(g *Group, opening bool) {
 	switch {
 	case g.frames > b.frames+1:
 	case opening && g.last-g.first <= time.Duration(b.frames)*minFrameStep+backlogWindow/4:
@@ -28,7 +28,7 @@ func (b *burst) frame(g *group, opening bool) {
 
 // date gives the first frames as long each as the rest took. It reports false
 // if too few are left to tell, and nothing else has dated the group.
-func (b *burst) date(g *group) bool {
+func (b *burst) date(g *Group) bool {
 	if !b.undated() || g.born.Before(g.arrived.Add(-backlogWindow)) {
 		return true
 	}

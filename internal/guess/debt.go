@@ -1,10 +1,9 @@
-package ingress
+package guess
 
 import (
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/wire"
 )
 
 // debt dates a track that has a group for each frame, when its timestamps may
@@ -45,7 +44,7 @@ const (
 
 // begin returns how much older a group is than its timestamp says. Neither its video's lag nor
 // the time for which a source that has reconnected was away is put down to muting.
-func (d *debt) begin(g *group, video witness, reconnected bool) time.Duration {
+func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 	if d.at.IsZero() {
 		d.seq, d.at, d.stamp = g.seq, g.born, g.first
 	}
@@ -87,7 +86,7 @@ func (d *debt) forgive(took time.Duration, video witness) {
 	switch steady := d.at.Sub(d.since); {
 	case took >= minSilence || d.owed < d.then-mutedAfter/2:
 		d.since, d.then = d.at, d.owed
-	case steady >= LateForGood && (video.lag == 0 || d.owed < d.then+paceSlack):
+	case steady >= lateForGood && (video.lag == 0 || d.owed < d.then+paceSlack):
 		d.owed = 0
 	case steady > mutedAfter && (!d.firm || video.seen && video.lag == 0):
 		d.owed = min(d.owed, video.lag)
@@ -96,7 +95,7 @@ func (d *debt) forgive(took time.Duration, video witness) {
 }
 
 // overtaken returns what a group owes that is no higher than the latest, and so is older than that.
-func (d *debt) overtaken(g *group) time.Duration {
+func (d *debt) overtaken(g *Group) time.Duration {
 	before := time.Duration(min(d.seq-g.seq, maxJump)) * d.step
 	if g.captured && !d.away {
 		before = d.stamp - g.first
@@ -105,26 +104,26 @@ func (d *debt) overtaken(g *group) time.Duration {
 }
 
 // chargeDebt makes g older by what the track owes, if that has a group for each frame.
-func (k *track) chargeDebt(now time.Time, g *group) {
-	if owed := k.debt.begin(g, k.video(now, g), k.report.Life == 0); k.cadence.frameSized() {
+func (k *Track) chargeDebt(now time.Time, g *Group) {
+	if owed := k.debt.begin(g, k.video(now, g), !k.live); k.cadence.frameSized() {
 		g.born = g.born.Add(-owed)
 	}
 }
 
 // video asks the source's tracks of longer groups about g, if this one has a group for each frame.
-func (k *track) video(now time.Time, g *group) (w witness) {
+func (k *Track) video(now time.Time, g *Group) (w witness) {
 	if !k.cadence.frameSized() {
 		return w
 	}
-	for _, other := range k.table.tracks[k.source.slot] {
-		r, c := &other.report, &other.clock
-		if r.State != wire.Live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= LateForGood {
+	for other := range k.Siblings {
+		r, c := &other.timing, &other.clock
+		if !other.live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= lateForGood {
 			continue
 		}
-		usual := r.Gap + r.Period/time.Duration(max(other.cadence.frames, 1))
+		usual := other.Gap + r.Period/time.Duration(max(other.cadence.frames, 1))
 		if w.seen = true; now.Sub(c.reached) > usual {
 			w.lag = max(w.lag, g.born.Sub(c.reached))
-			w.slowed = w.slowed || !other.capture.proven() && c.byStamp(c.highest).Sub(c.reached) > r.Gap
+			w.slowed = w.slowed || !other.capture.proven() && c.byStamp(c.highest).Sub(c.reached) > other.Gap
 		}
 	}
 	return w

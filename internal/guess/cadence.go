@@ -1,4 +1,4 @@
-package ingress
+package guess
 
 import (
 	"cmp"
@@ -27,7 +27,7 @@ type cadence struct {
 const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
-func (c *cadence) finish(g *group, unstamped bool) (short bool) {
+func (c *cadence) finish(g *Group, unstamped bool) (short bool) {
 	rested := c.turns.rests
 	s := c.turns.measure(g, c.period, c.steady)
 	if c.turns.rests && !rested && !c.steady {
@@ -46,7 +46,7 @@ func (c *cadence) finish(g *group, unstamped bool) (short bool) {
 	return short || c.short(g) // it may be this group that has shown the track to be steady
 }
 
-func (c *cadence) learn(g *group, s span, unstamped bool) {
+func (c *cadence) learn(g *Group, s span, unstamped bool) {
 	c.spans, c.counts = remember(c.spans, s.length), remember(c.counts, g.frames)
 	c.steps = remember(c.steps, s.length/time.Duration(max(s.frames, 1)))
 	c.period, c.frames, c.step = median(c.spans), median(c.counts), median(c.steps)
@@ -79,7 +79,7 @@ func (c *cadence) enough(near int) bool {
 }
 
 // stampedAtOnce reports whether s is no length at all, or that of a backlog which is stamped as it is sent.
-func (c *cadence) stampedAtOnce(g *group, s span) bool {
+func (c *cadence) stampedAtOnce(g *Group, s span) bool {
 	tooShort := g.frames > 1 && s.length < time.Duration(g.frames)*minFrameStep
 	shortAndLate := s.length < c.period/2 && g.arrived.Sub(g.born) > c.period+lateAt
 	return s.length <= 0 || tooShort || shortAndLate
@@ -95,7 +95,7 @@ func (c *cadence) ended() (forgot bool) {
 
 // discountCut takes the group that comes after the last. Unless its timestamps run straight
 // on, the last may have been cut a little short, and is no sign that the source's groups vary.
-func (c *cadence) discountCut(next *group, unstamped bool) {
+func (c *cadence) discountCut(next *Group, unstamped bool) {
 	i, usual := len(c.counts)-1, max(c.frames, next.frames)
 	if i < 0 || c.counts[i] >= usual || c.counts[i] < usual*9/10 {
 		return
@@ -111,7 +111,7 @@ func (c *cadence) discountCut(next *group, unstamped bool) {
 }
 
 // short reports whether g was finished early. The more alike the others are, the less it need lack.
-func (c *cadence) short(g *group) bool {
+func (c *cadence) short(g *Group) bool {
 	if !c.steady || c.frames < 2 || g.frames >= c.frames {
 		return false
 	}
@@ -133,7 +133,7 @@ func (c *cadence) makesUpForDelays() bool {
 }
 
 // excess is how much longer than usual g really was: it has the frames for that, or timestamps that can't be a delay's.
-func (c *cadence) excess(g *group) (d time.Duration) {
+func (c *cadence) excess(g *Group) (d time.Duration) {
 	if g.frames > c.frames || !c.exact() {
 		d = max(c.step*time.Duration(g.frames)-c.period, 0)
 	}
@@ -177,7 +177,7 @@ func (c *cadence) frameSized() bool { return c.frames < 2 && c.period < minNumbe
 
 // squeezed reports whether g has all its frames in less than the usual time, and began late enough
 // by its number to explain that. Its timestamps then show a source catching up, not a shorter group.
-func (c *cadence) squeezed(g *group, s span) bool {
+func (c *cadence) squeezed(g *Group, s span) bool {
 	lost := c.period - cmp.Or(c.turns.ownLength(g), s.length, c.period)
 	return g.numbered && g.frames >= c.frames && lost > c.period/numberDrift && g.arrived.Sub(g.born) > lost/2
 }
@@ -185,7 +185,7 @@ func (c *cadence) squeezed(g *group, s span) bool {
 // stretched reports whether g has its usual frames in more than the usual time. By times of arrival or
 // of sending, that is a source falling behind or one that has lowered its frame rate. Freshness wins: it is
 // taken to be falling behind until it has gone on for as long as any late source must.
-func (c *cadence) stretched(g *group, s span) bool {
+func (c *cadence) stretched(g *Group, s span) bool {
 	usualFrames := c.frames > 1 && max(g.frames-c.frames, c.frames-g.frames) <= c.frames/10
 	// A subscription starts up to a group behind, so n groups may have come in the time of n-1.
 	n, usual := float64(len(c.spans)), max(c.period, c.step*time.Duration(s.frames))+c.noise
@@ -194,7 +194,7 @@ func (c *cadence) stretched(g *group, s span) bool {
 		return false
 	}
 	c.slowSince = cmp.Or(c.slowSince, g.arrived)
-	return g.arrived.Sub(c.slowSince) < LateForGood
+	return g.arrived.Sub(c.slowSince) < lateForGood
 }
 
 // remember appends a value to those of the recent groups.

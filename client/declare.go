@@ -1,0 +1,97 @@
+package client
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// declaration is what relays are told of the track.
+func (t *Track) declaration() media.Declaration {
+	if t.cfg.Period == 0 || t.cfg.State {
+		return media.Declaration{}
+	}
+	return media.Declaration{Period: t.cfg.Period, Whole: true}
+}
+
+// keepTime enters the latest frame of the open group in the timetable.
+func (t *Track) keepTime(g *outgoing) {
+	if t.cfg.Period == 0 {
+		return
+	}
+	stamp := media.TimeOf(g.timestamp, t.cfg.Timescale)
+	if len(g.frames) == 1 {
+		g.first = stamp
+		t.timetable.Begin(g.written, media.Seq(g.seq), stamp)
+	}
+	g.reach = min(max(g.reach, stamp-g.first), t.cfg.Period)
+	t.timetable.Frame(g.written, media.Seq(g.seq), g.reach)
+}
+
+// takesTiming reports whether the relay takes declarations. It says so in its first notice, which another server never sends.
+func (u *uplink) takesTiming() bool {
+	for timeout := time.After(time.Until(u.sess.asked.Add(infoWait))); ; {
+		u.mu.Lock()
+		answered, takes, changed := u.answered > 0, u.timing, u.changed.wait()
+		u.mu.Unlock()
+		if answered {
+			return takes
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return false
+		}
+	}
+}
+
+// birth returns when a group with frames began, on the relay's clock. That clock is read from
+// the relay's notices, so the answer errs towards older by the time that the quickest took.
+func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
+	u.mu.Lock()
+	takes, zero := u.timing, u.clock.latest
+	u.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !takes || t.declaration().Period == 0 || len(g.frames) == 0 {
+		return lite.Birth{}
+	}
+	now := time.Now()
+	return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
+}
+
+// listTracks announces each track that has a period, so that the relay can follow its health while nobody watches.
+// It goes on until the uplink or the Publisher closes.
+func (u *uplink) listTracks(stream transport.Stream, suffix string) {
+	listed := map[*Track]bool{}
+	for p := u.p; u.takesTiming(); {
+		var message []byte
+		p.mu.Lock()
+		for _, t := range p.tracks {
+			if d := t.declaration(); d.Period > 0 && !listed[t] {
+				listed[t], message = true, lite.Announce{Active: true, Suffix: suffix, Track: t.cfg.Name, Declared: d}.Append(message)
+			}
+		}
+		added := p.added.wait()
+		p.mu.Unlock()
+		if len(message) > 0 && u.say(stream, message) != nil {
+			return
+		}
+		select {
+		case <-added:
+		case <-p.closing:
+			return
+		case <-u.ctx.Done():
+			return
+		}
+	}
+}
+
+// say writes to the stream of announcements, which listTracks and the withdrawal share.
+func (u *uplink) say(stream transport.Stream, message []byte) error {
+	u.announcing.Lock()
+	defer u.announcing.Unlock()
+	return send(stream, message, false)
+}

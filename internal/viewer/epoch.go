@@ -1,0 +1,6 @@
+package viewer
+
+import "time"
+
+// Epoch returns the zero of the clock in notices.
+func (h *Hub) Epoch() time.Time { return h.started }
