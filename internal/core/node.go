@@ -38,6 +38,7 @@ type Config struct {
 	// Send queues a message for a peer. It may refuse a Begin or a Frame.
 	Send      func(peer string, m wire.Message) bool
 	Outlet    func(peer string) feed.Outlet // see feed.Config
+	Memory    *feed.Memory                  // bounds the caches, if set
 	Directory port.Directory
 	OnSwitch  func(status.Switch)
 }
@@ -74,7 +75,9 @@ func New(cfg Config) *Node {
 		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: n.Routes.Lost,
 		Publish: n.publish, Withdraw: n.leaveBy(n.Routes.Withdraw), Finish: n.leaveBy(n.Routes.Finish),
 	})
-	n.Feeds = feed.NewTable(feed.Config{Name: cfg.Name, Send: cfg.Send, Outlet: cfg.Outlet, Open: n.Sources.Open, Close: n.Sources.Close})
+	n.Feeds = feed.NewTable(feed.Config{
+		Name: cfg.Name, Send: cfg.Send, Outlet: cfg.Outlet, Open: n.Sources.Open, Close: n.Sources.Close, Memory: cfg.Memory,
+	})
 	n.monitor = monitor.NewTable(monitor.Config{
 		Name: cfg.Name, Feeds: n.Feeds, IsState: n.IsState, Declared: func(string, string) []string { return nil }, Tell: n.Routes.SetHealth,
 	})

@@ -15,8 +15,9 @@ const (
 	MaxCacheGroups = 4096
 )
 
-// MaxTotalBytes is what all of a relay's feeds may hold. Past it, the largest feed loses its groups.
-const MaxTotalBytes = 8 << 30
+// maxCopyBytes is the largest group as it is cached. The limit on a group counts only its
+// frames' payloads, and each frame has a header of two varints besides.
+const maxCopyBytes = media.MaxGroup + media.MaxGroupFrames*2*8
 
 // Copy is what a feed has received of one group. Frames only ever grows, and
 // nothing changes once it is Whole or Dead.
@@ -91,10 +92,17 @@ func (*cache) stale(now, born time.Time, keep time.Duration) bool {
 	return keep > 0 && now.Sub(born) > keep
 }
 
-// add caches c in place of any copy with its number, and offers it downstream.
+// add caches c in place of any copy with its number, and offers it downstream. Its cost doesn't
+// grow with the cache, which holds 1,500 groups for sound with a group a frame and a 30 s budget.
 func (f *Feed) add(now time.Time, c *Copy) {
-	f.drop(func(old *Copy) bool { return old.Seq == c.Seq || f.keep == 0 })
-	f.evict(now)
+	if i, found := f.search(c.Seq); found {
+		f.forget(f.copies[i])
+		f.copies = slices.Delete(f.copies, i, i+1)
+	}
+	for len(f.copies) > 0 && (f.keep == 0 || f.expired(now, f.copies[0]) || len(f.copies) > MaxCacheGroups) {
+		f.forget(f.copies[0])
+		f.copies[0], f.copies = nil, f.copies[1:]
+	}
 	i, _ := f.search(c.Seq)
 	f.copies = slices.Insert(f.copies, i, c)
 	f.size += c.Size
@@ -104,25 +112,14 @@ func (f *Feed) add(now time.Time, c *Copy) {
 	f.changed()
 }
 
-func (f *Feed) evict(now time.Time) {
-	count := len(f.copies)
-	f.drop(func(c *Copy) bool {
-		count--
-		return f.stale(now, c.Born, f.keep) || f.size > MaxCacheBytes || count >= MaxCacheGroups
-	})
+// expired reports whether c must go. It is asked of the lowest numbers first.
+func (f *Feed) expired(now time.Time, c *Copy) bool {
+	return f.stale(now, c.Born, f.keep) || f.size > MaxCacheBytes
 }
 
-// trim brings the table within MaxTotalBytes.
-func (t *Table) trim() {
-	total := int64(0)
-	for _, f := range t.feeds {
-		total += int64(f.size)
-	}
-	for total > MaxTotalBytes {
-		f := slices.MaxFunc(t.feeds, func(a, b *Feed) int { return cmp.Compare(a.size, b.size) })
-		total -= int64(f.size)
-		f.drop(func(*Copy) bool { return true })
-	}
+// evict drops expired groups wherever they are: after a new count the highest numbers may be the oldest.
+func (f *Feed) evict(now time.Time) {
+	f.drop(func(c *Copy) bool { return f.expired(now, c) })
 }
 
 func (f *Feed) drop(unwanted func(*Copy) bool) {
@@ -130,8 +127,13 @@ func (f *Feed) drop(unwanted func(*Copy) bool) {
 		if !unwanted(c) {
 			return false
 		}
-		f.abort(c)
-		f.size -= c.Size
+		f.forget(c)
 		return true
 	})
+}
+
+// forget accounts for a copy that is leaving the cache.
+func (f *Feed) forget(c *Copy) {
+	f.abort(c)
+	f.size -= c.Size
 }

@@ -236,7 +236,7 @@ func (f *Feed) begin(now time.Time, m wire.Begin) {
 
 func (f *Feed) frame(now time.Time, c *Copy, data media.Frame) {
 	if c.cursor++; c.cursor > len(c.Frames) {
-		if c.Size+len(data) > media.MaxGroup || len(c.Frames) >= media.MaxGroupFrames {
+		if c.Size+len(data) > maxCopyBytes || len(c.Frames) >= media.MaxGroupFrames {
 			f.abort(c)
 			return
 		}

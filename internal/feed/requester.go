@@ -40,11 +40,12 @@ func (r *requester) set(now time.Time, want wire.Want) {
 	}
 	if r.want = want; want.Carry {
 		for _, c := range r.feed.copies {
-			if !old.Carry || c.Seq < old.From {
-				r.offer(now, c)
+			if old.Carry && c.Seq >= old.From {
+				break
 			}
+			r.offer(now, c)
 		}
-	} else {
+	} else if old.Carry {
 		r.stop()
 	}
 	r.feed.table.touch(r.feed)

@@ -44,6 +44,8 @@ type Config struct {
 	// In between, the ingress supplies it through Apply.
 	Open  func(now time.Time, f *Feed)
 	Close func(f *Feed)
+	// Memory, if set, bounds the caches.
+	Memory *Memory
 }
 
 // Outlet queues a frame for one peer, or refuses it.
@@ -96,6 +98,9 @@ func (t *Table) Forwarding() bool {
 		return slices.ContainsFunc(f.requesters, func(r *requester) bool { return r.link != nil && r.want.Carry })
 	})
 }
+
+// Linked reports whether any link is up.
+func (t *Table) Linked() bool { return len(t.links) > 0 }
 
 // LinkUp reopens the feeds that were waiting for peer.
 func (t *Table) LinkUp(peer string) {
@@ -265,7 +270,6 @@ func (t *Table) Tick(now time.Time) {
 		return
 	}
 	t.swept = now
-	t.trim()
 	for i := len(t.feeds) - 1; i >= 0; i-- {
 		f := t.feeds[i]
 		f.evict(now)
@@ -279,6 +283,7 @@ func (t *Table) Tick(now time.Time) {
 			t.close(f)
 		}
 	}
+	t.trim(now)
 }
 
 func (t *Table) close(f *Feed) {

@@ -45,7 +45,7 @@ func (m *Manager) Accept(conn *tls.Conn) {
 }
 
 func (m *Manager) accept(n *lane) (peer string, err error) {
-	defer guard(m.ctx, n)()
+	defer guard(m.ctx, longestHandshake, n)()
 	peer, hello, err := m.greet(n)
 	if err != nil {
 		refuse(err, n)
@@ -72,6 +72,8 @@ func (m *Manager) greet(n *lane) (peer string, hello wire.Hello, err error) {
 	if peer, err = n.peer(); err != nil {
 		return "", hello, err
 	}
+	// The dialler has two more stages to get through: its other connections, and the greetings.
+	_ = n.conn.SetDeadline(time.Now().Add(2 * longestHandshake))
 	if hello, err = expect[wire.Hello](n); err != nil {
 		return peer, hello, abandoned(err)
 	}
@@ -116,7 +118,7 @@ func (m *Manager) gather(key gatheringKey, index int, n *lane) ([]*lane, error) 
 
 	select {
 	case <-g.complete:
-	case <-time.After(handshakeTimeout):
+	case <-time.After(longestHandshake):
 	case <-m.ctx.Done():
 	}
 

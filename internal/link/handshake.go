@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// handshakeTimeout bounds each stage of setting a link up. It can be generous
-	// because a dialler doesn't wait for one attempt to fail before the next.
+	// A dialler gives each stage of setting a link up handshakeTimeout at first, which
+	// bounds what a cut in the middle costs. A peer that proves slower gets up to longestHandshake.
 	handshakeTimeout = 3 * time.Second
+	longestHandshake = 4 * handshakeTimeout
 
 	// zombieWait is how long a link to an earlier run of a peer may go on being
 	// heard before that run is taken to be alive.
@@ -137,10 +138,10 @@ func refuse(err error, lanes ...*lane) {
 	closeLanes(lanes...)
 }
 
-// guard bounds a handshake on lanes by its timeout and by ctx, until release is called.
-func guard(ctx context.Context, lanes ...*lane) (release func() bool) {
+// guard bounds a handshake on lanes by a timeout and by ctx, until release is called.
+func guard(ctx context.Context, timeout time.Duration, lanes ...*lane) (release func() bool) {
 	for _, n := range lanes {
-		_ = n.conn.SetDeadline(time.Now().Add(handshakeTimeout))
+		_ = n.conn.SetDeadline(time.Now().Add(timeout))
 	}
 	return context.AfterFunc(ctx, func() { closeLanes(lanes...) })
 }

@@ -86,6 +86,8 @@ type Manager struct {
 	dialers    map[Peer]*dialer // keyed with Cost left 0
 	gatherings map[gatheringKey]*gathering
 	complaints map[string]time.Time // when each recent problem was logged
+	settingUp  int                  // connections to listed peers that are open, and not yet part of a link
+	answered   time.Time            // when a listed peer last did
 }
 
 // New returns a running Manager with no peers.
@@ -99,6 +101,7 @@ func New(cfg Config) *Manager {
 		cfg:        cfg,
 		process:    rand.Uint64(),
 		epoch:      time.Now(),
+		answered:   time.Now(),
 		links:      map[string]*link{},
 		dialers:    map[Peer]*dialer{},
 		gatherings: map[gatheringKey]*gathering{},

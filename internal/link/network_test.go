@@ -32,6 +32,7 @@ type network struct {
 	pipes   []*pipe           // two for each connection
 	muted   map[*relay]bool   // what these send is held back
 	perByte time.Duration
+	dials   int
 	free    map[*relay]time.Time // when each sender's line is next free
 }
 
@@ -72,7 +73,7 @@ func (n *network) mute(muted bool, relays ...*relay) {
 func (n *network) dial(ctx context.Context, from *relay, addr string) (net.Conn, error) {
 	var to *relay
 	var cut bool
-	n.locked(func() { to = n.relays[addr]; cut = n.muted[from] || n.muted[to] })
+	n.locked(func() { n.dials++; to = n.relays[addr]; cut = n.muted[from] || n.muted[to] })
 	if cut {
 		<-ctx.Done()
 	}
@@ -85,7 +86,10 @@ func (n *network) dial(ctx context.Context, from *relay, addr string) (net.Conn,
 	n.carry(to, far, near)
 	config := to.store.PeerServerTLS()
 	config.NextProtos = []string{transport.MeshALPN}
-	to.Accept(tls.Server(server, config))
+	go func() {
+		sleep(n.ctx, to.handshakeWait())
+		to.Accept(tls.Server(server, config))
+	}()
 	return client, nil
 }
 
@@ -140,6 +144,18 @@ type relay struct {
 	log      strings.Builder
 	onUp     func(peer string)
 	rejected error
+
+	handshake time.Duration // what each takes of its one core
+	busyUntil time.Time
+}
+
+// handshakeWait queues a handshake, and returns how long it takes to get through.
+func (r *relay) handshakeWait() (wait time.Duration) {
+	r.locked(func() {
+		wait = max(time.Until(r.busyUntil), 0) + r.handshake
+		r.busyUntil = time.Now().Add(wait)
+	})
+	return wait
 }
 
 // start runs a relay at an address.

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -22,12 +24,12 @@ type engine struct {
 	mu     sync.Mutex
 	node   *core.Node
 	outbox *link.Outbox
-	linked int           // times that a link has come up
 	busy   time.Duration // spent on events
 }
 
 // do applies one batch of events, and sends what follows from them.
 func (e *engine) do(events func(n *core.Node, now time.Time)) {
+	defer dieOfPanic()
 	e.mu.Lock()
 	now := time.Now()
 	events(e.node, now)
@@ -39,9 +41,20 @@ func (e *engine) do(events func(n *core.Node, now time.Time)) {
 }
 
 func read[T any](e *engine, get func(*core.Node) T) T {
+	defer dieOfPanic()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return get(e.node)
+}
+
+// dieOfPanic, when deferred, ends the process on a panic. The core's state can't be trusted
+// after one, and a caller such as net/http would recover and leave the relay looking healthy.
+func dieOfPanic() {
+	if p := recover(); p != nil {
+		report := fmt.Sprintf("%v\n\n%s", p, debug.Stack())
+		go panic(report) // nothing can recover on a goroutine of its own
+		select {}
+	}
 }
 
 func (e *engine) run(ctx context.Context) {
@@ -73,10 +86,7 @@ func restAfter(tick time.Duration) time.Duration {
 }
 
 func (e *engine) LinkUp(peer string, cost uint32) {
-	e.do(func(n *core.Node, now time.Time) {
-		e.linked++
-		n.LinkUp(now, peer, cost)
-	})
+	e.do(func(n *core.Node, now time.Time) { n.LinkUp(now, peer, cost) })
 }
 
 func (e *engine) LinkDown(peer string) {

@@ -14,6 +14,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/feed"
 	"github.com/hitless/hitless/internal/hls"
 	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/session"
@@ -46,22 +47,29 @@ type Relay struct {
 	listener *transport.Listener
 	switches *switchLog
 
-	started  time.Time
 	peers    atomic.Int64 // how many are listed
+	caughtUp atomic.Bool
 	draining atomic.Bool
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 }
 
+// cacheShare is the part of the process's memory that feeds may cache: a third. The collector
+// needs as much again to work cheaply, and the rest is for viewers and HLS.
+const cacheShare = 3
+
 // Start binds the relay's port and begins dialling its peers.
 func Start(cfg Config) (*Relay, error) {
-	r := &Relay{engine: &engine{}, switches: newSwitchLog(), started: time.Now()}
+	r := &Relay{engine: &engine{}, switches: newSwitchLog()}
 	directory := viewer.NewDirectory()
 	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Log: cfg.Log})
 	r.engine.outbox, r.engine.flush = link.NewOutbox(r.links), r.links.Flush
+	memory := feed.NewMemory(cores.Memory() / cacheShare)
+	cfg.Viewers.Horizon = memory.Horizon
 	r.engine.node = core.New(core.Config{
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
 		Send: r.engine.outbox.Send, Outlet: r.engine.outbox.Outlet, Directory: directory, OnSwitch: r.switches.add,
+		Memory: memory,
 	})
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
@@ -102,16 +110,19 @@ func (r *Relay) SetPeers(peers []link.Peer) {
 // Expel closes the links to unwanted peers.
 func (r *Relay) Expel(unwanted func(peer string) bool) { r.links.Expel(unwanted) }
 
-// aloneAfter is how long a relay waits for a first link before it counts as
-// ready without one. Its peers may simply not have been started yet.
+// aloneAfter is how long none of its peers may answer before a relay counts as
+// ready without a link. They may simply not have been started yet.
 const aloneAfter = 3 * time.Second
 
 // Ready reports whether the relay has caught up with the mesh and isn't draining.
 func (r *Relay) Ready() bool {
-	return !r.draining.Load() && read(r.engine, func(n *core.Node) bool {
-		linked := r.engine.linked > 0 || r.peers.Load() == 0 || time.Since(r.started) > aloneAfter
-		return linked && n.Routes.Ready(time.Now())
-	})
+	if !r.caughtUp.Load() {
+		alone := r.peers.Load() == 0 || r.links.Unanswered() > aloneAfter
+		if read(r.engine, func(n *core.Node) bool { return (alone || n.Feeds.Linked()) && n.Routes.Ready(time.Now()) }) {
+			r.caughtUp.Store(true)
+		}
+	}
+	return r.caughtUp.Load() && !r.draining.Load()
 }
 
 const (

@@ -50,6 +50,8 @@ type Options struct {
 	Lull func()
 	// CPU, if set, returns the CPU time that the process has used.
 	CPU func() time.Duration
+	// Horizon, if set, returns the age past which the relay has no memory for groups.
+	Horizon func() time.Duration
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
 	Crowded int
 }
@@ -85,6 +87,7 @@ type Hub struct {
 	usage     *usage
 	pauses    pauses
 	spares    spares
+	horizon   func() time.Duration
 	crowded   int64
 	stop      context.CancelFunc
 	cores     int
@@ -119,6 +122,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		admission: admission,
 		usage:     &usage{read: opts.CPU, cores: cores, began: time.Now()},
 		cores:     cores,
+		horizon:   opts.Horizon,
 		crowded:   int64(cmp.Or(opts.Crowded, defaultCrowded)),
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),

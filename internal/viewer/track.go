@@ -40,6 +40,7 @@ type track struct {
 	rhythm rhythm
 	view   view
 	gaps   gaps
+	pinned int // dropped groups that the array under view.groups still refers to
 }
 
 // view is a track at one moment. A copy stays valid: the slices in it are only
@@ -184,14 +185,27 @@ func (t *track) Deliver(g *media.Group) {
 		t.rhythm.observe(g, previous, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
 		v.unstamped = t.source.Unstamped
-		kept := v.groups
-		for len(kept) > 0 && now.Sub(kept[0].Born) > t.budget {
-			kept = kept[1:]
-		}
-		// Copied, so that no array keeps a dropped group alive.
-		v.groups = append(slices.Clip(kept), g)
+		v.groups = append(t.dropOld(now, v.groups), g)
 		t.noteGap(v.groups, previous)
 	})
+}
+
+// dropOld returns the groups that are within the budget, and that the relay has memory for.
+func (t *track) dropOld(now time.Time, groups []*media.Group) []*media.Group {
+	oldest := t.budget
+	if horizon := t.hub.horizon; horizon != nil {
+		oldest = min(oldest, horizon())
+	}
+	for len(groups) > 0 && now.Sub(groups[0].Born) > oldest {
+		groups = groups[1:]
+		t.pinned++
+	}
+	// Views share the array, so only a copy lets dropped groups go. That is put off
+	// until they are an eighth of it, since a track may hold 1,500.
+	if t.pinned*8 > len(groups) {
+		groups, t.pinned = slices.Clip(groups), 0
+	}
+	return groups
 }
 
 // Signal implements port.Sink.

@@ -58,9 +58,12 @@ type intake struct {
 
 // free records that n units are no longer held, and reports whether the limit
 // rose. It rises only in steps of half the size, to keep updates rare.
-func (w *intake) free(n, size uint64) bool {
+func (w *intake) free(n, size uint64) bool { return w.freeInSteps(n, size, size/2) }
+
+// freeInSteps is free for a limit that moves once it can rise by step.
+func (w *intake) freeInSteps(n, size, step uint64) bool {
 	w.freed += n
-	if w.limit-w.freed > size/2 {
+	if w.limit-w.freed > size-step {
 		return false
 	}
 	w.limit = w.freed + size

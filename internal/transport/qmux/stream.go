@@ -82,7 +82,8 @@ func (st *stream) retire() {
 }
 
 func (s *Session) freeStream(dir uint64) {
-	if w := &s.accepted[dir]; w.free(1, s.limits.Streams) && s.err == nil {
+	// The steps are small, because subscriptions may hold most of the streams for good.
+	if w := &s.accepted[dir]; w.freeInSteps(1, s.limits.Streams, s.limits.Streams/16) && s.err == nil {
 		s.queue(frameMaxStreams+dir, w.limit)
 		s.flush()
 	}
