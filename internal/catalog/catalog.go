@@ -35,10 +35,12 @@ type Rendition struct {
 	Description string    `json:"description,omitempty"` // decoder configuration, in hex
 	Width       int       `json:"codedWidth,omitempty"`
 	Height      int       `json:"codedHeight,omitempty"`
+	Framerate   float64   `json:"framerate,omitempty"`
+	Language    string    `json:"language,omitempty"` // as in ISO 639-2, such as "deu"
 	SampleRate  int       `json:"sampleRate,omitempty"`
 	Channels    int       `json:"numberOfChannels,omitempty"`
-	Bitrate     int64     `json:"bitrate,omitempty"`
-	Jitter      int64     `json:"jitter,omitempty"` // milliseconds that a player should buffer
+	Bitrate     int64     `json:"bitrate,omitempty"` // that the encoder declares
+	Jitter      int64     `json:"jitter,omitempty"`  // milliseconds that a player should buffer
 }
 
 // Container says how a track's frames are wrapped.
@@ -59,6 +61,15 @@ func Parse(frame []byte) (*Catalog, error) {
 // Frame encodes the catalog. Equal catalogs give equal bytes, so a failover
 // between like encoders changes nothing for a player.
 func (c *Catalog) Frame() ([]byte, error) { return json.Marshal(c) }
+
+// Rendition returns the rendition of a track.
+func (c *Catalog) Rendition(track string) (Rendition, bool) {
+	r, ok := c.Video.Renditions[track]
+	if !ok {
+		r, ok = c.Audio.Renditions[track]
+	}
+	return r, ok
+}
 
 // Names returns the section's tracks in sorted order.
 func (s Section) Names() []string { return slices.Sorted(maps.Keys(s.Renditions)) }

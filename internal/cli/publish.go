@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"math"
 	"time"
 
@@ -76,7 +75,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 			if isSynthetic {
 				return publishSynthetic(ctx, p, source)
 			}
-			return publishMP4(ctx, p, cmd.InOrStdin(), group, cfg.Logger)
+			return publishMP4(ctx, p, cfg, cmd.InOrStdin(), group)
 		})
 		return advise(cfg.Mesh, err)
 	}
@@ -100,12 +99,14 @@ func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed
 	return p.Close(closing)
 }
 
-func publishMP4(ctx context.Context, p *client.Publisher, in io.Reader, group time.Duration, log *slog.Logger) error {
+func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherConfig, in io.Reader, group time.Duration) error {
+	channelTime := grouping.AskChannelTime(cfg.Mesh, cfg.Channel) // while ffmpeg analyses its feed
+	defer channelTime.Close()
 	reader, err := fmp4.NewReader(in)
 	if err != nil {
 		return err
 	}
-	return grouping.Publish(ctx, p, reader, group, log)
+	return grouping.Publish(ctx, reader, grouping.Config{Publisher: p, Group: group, ChannelTime: channelTime, Log: cfg.Logger})
 }
 
 func publishSynthetic(ctx context.Context, p *client.Publisher, source synthetic.Source) error {
@@ -113,7 +114,11 @@ func publishSynthetic(ctx context.Context, p *client.Publisher, source synthetic
 	if err != nil {
 		return err
 	}
-	err = grouping.PublishCatalog(p, &catalog.Catalog{Video: catalog.Section{Renditions: map[string]catalog.Rendition{
+	list, err := grouping.AddCatalog(p)
+	if err != nil {
+		return err
+	}
+	err = list.Set(&catalog.Catalog{Video: catalog.Section{Renditions: map[string]catalog.Rendition{
 		synthetic.Track: {Codec: "synthetic", Container: catalog.Container{Kind: "synthetic"}},
 	}}})
 	if err != nil {

@@ -26,7 +26,7 @@ func BenchmarkGroup(b *testing.B) {
 			fragment()
 			w, err := NewWriter(io.Discard, track)
 			for err == nil && b.Loop() {
-				err = w.WriteGroup(track, frames)
+				err = w.WriteGroup(0, track, frames)
 			}
 			if err != nil {
 				b.Fatal(err)

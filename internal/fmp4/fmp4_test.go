@@ -50,7 +50,11 @@ func TestSamplesSurviveTheRoundTrip(t *testing.T) {
 }
 
 func TestParameterSetsFollowTheDelimiterAndAreAddedOnce(t *testing.T) {
-	codec, key := testVideo.Codec.(*codecs.H264), testSamples[0]
+	tracks, err := ParseInit(testMovie(t, testSamples...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	codec, key := testVideo.Codec.(*codecs.H264), testSamples[0].On(tracks[0])
 	want := slices.Concat(key.Data[:6], []byte{0, 0, 0, 21}, codec.SPS, []byte{0, 0, 0, 4}, codec.PPS, key.Data[6:])
 	if got := key.SelfContained().SelfContained().Data; !bytes.Equal(got, want) {
 		t.Errorf("got %x, want %x", got, want)

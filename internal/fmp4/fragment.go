@@ -127,6 +127,7 @@ func (p *fragmentParser) run(trun *mp4.Trun) error {
 		}
 		p.cursor, p.dts = end, p.dts+int64(s.Duration)
 		if track != nil {
+			s.DTS += track.edit
 			p.samples = append(p.samples, s)
 		}
 	}

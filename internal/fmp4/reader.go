@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 
 	"github.com/hitless/hitless/internal/media"
@@ -26,17 +27,20 @@ var ErrCutOff = errors.New("the input stopped without an MP4 trailer, so the enc
 
 // Reader reads fragmented MP4 from a pipe.
 type Reader struct {
-	// Tracks are the stream's audio and video tracks.
+	// Tracks are the stream's audio and video tracks. When a header is sent again, those
+	// that it changes are replaced by new ones with the same IDs.
 	Tracks []*Track
+	// Omitted names the streams that are neither, such as subtitles and time codes.
+	Omitted []string
 
 	in       *bufio.Reader
 	position int64
-	timings  map[*Track]*timing
+	timings  map[uint32]*timing // by track ID
 }
 
 // NewReader reads the stream's header.
 func NewReader(in io.Reader) (*Reader, error) {
-	r := &Reader{in: bufio.NewReaderSize(in, 64<<10), timings: map[*Track]*timing{}}
+	r := &Reader{in: bufio.NewReaderSize(in, 64<<10)}
 	start, err := r.in.Peek(8)
 	if err != nil {
 		return nil, fmt.Errorf("no MP4 on the input (%w); %s", err, fragmentAdvice)
@@ -44,29 +48,45 @@ func NewReader(in io.Reader) (*Reader, error) {
 	if string(start[4:]) != "ftyp" {
 		return nil, errors.New("the input is not MP4; " + fragmentAdvice)
 	}
-	var header []byte
 	for {
 		kind, size, err := r.peek()
 		switch {
 		case err != nil:
 		case kind == "mdat" || kind == "moof", kind == "moov" && size > maxHeader:
 			err = errUnfragmented
-		case kind == "ftyp" || kind == "moov":
-			header, err = r.read(header, size, maxHeader)
+		case kind == "moov":
+			return r, r.readHeader(size)
 		default:
 			err = r.skip(size)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if kind == "moov" {
-			r.Tracks, err = parseEncoderHeader(header)
-			for _, t := range r.Tracks {
-				r.timings[t] = new(timing)
-			}
-			return r, err
+	}
+}
+
+// readHeader reads a moov box, which may be the first or one that is sent again.
+func (r *Reader) readHeader(size int64) error {
+	header, err := r.read(nil, size, maxHeader)
+	if err != nil {
+		return err
+	}
+	tracks, omitted, err := parseMovie(findBox(header, "moov"))
+	if err != nil {
+		return err
+	}
+	alike := func(a, b *Track) bool { return a.ID == b.ID && a.Codec.IsVideo() == b.Codec.IsVideo() }
+	if r.Tracks != nil && !slices.EqualFunc(r.Tracks, tracks, alike) {
+		return errors.New("a second MP4 header has other streams than the first; start hitless publish anew")
+	}
+	timings := map[uint32]*timing{}
+	for i, t := range tracks {
+		if timings[t.ID] = new(timing); r.Tracks != nil && reflect.DeepEqual(t, r.Tracks[i]) {
+			tracks[i], timings[t.ID] = r.Tracks[i], r.timings[t.ID]
 		}
 	}
+	r.Tracks, r.Omitted, r.timings = tracks, omitted, timings
+	return nil
 }
 
 // Next returns the samples of the next fragment. It returns io.EOF at the trailer
@@ -82,8 +102,11 @@ func (r *Reader) Next() ([]Sample, error) {
 			// Reading it spares the encoder a broken pipe. It has finished either way.
 			_ = r.skip(size)
 			return nil, io.EOF
+		case kind == "ftyp":
+			r.position = 0 // a new file, whose offsets count from here
+			err = r.skip(size)
 		case kind == "moov":
-			err = errors.New("a second MP4 header arrived; start hitless publish anew with each encoder")
+			err = r.readHeader(size)
 		case kind == "moof":
 			start = r.position
 			fragment, err = r.read(nil, size, maxHeader)
@@ -91,7 +114,7 @@ func (r *Reader) Next() ([]Sample, error) {
 			if fragment, err = r.read(fragment, size, maxFragment); err == nil && kind == "mdat" {
 				samples, err := parseFragments(fragment, start, r.Tracks)
 				for i := 0; err == nil && i < len(samples); i++ {
-					err = r.timings[samples[i].Track].repair(&samples[i])
+					err = r.timings[samples[i].Track.ID].repair(&samples[i])
 				}
 				return samples, err
 			}

@@ -2,7 +2,6 @@
 package fmp4
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -12,13 +11,32 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
-// Track is one track of an initialization segment.
+// Track is one track of an initialization segment. One that is made in code needs
+// only the first three fields; ParseInit sets the rest.
 type Track struct {
 	ID        uint32
 	Timescale uint32
-	Codec     codecs.Codec
+	Codec     codecs.Codec // of several parameter sets it has the first, and it may have none
 
+	Entry         string // the type of the sample entry, such as "avc3"
+	Config        []byte // the decoder configuration: an avcC, hvcC, av1C or dOps box's body, or AAC's own
+	Width, Height int
+	Language      string // as in ISO 639-2, or ""
+	Bitrate       int64  // that the encoder declares, or 0
+
+	trak     []byte // the body of the encoder's own box
+	tkhd     mp4.Tkhd
+	mdhd     mp4.Mdhd
 	defaults mp4.Trex
+	sets     [][]byte // H.264 or H.265 parameter sets
+	edit     int64    // what the edit list adds to the times in fragments
+}
+
+// As returns the track under another ID and timescale, for samples that Fragment writes.
+func (t *Track) As(id, timescale uint32) *Track {
+	out := *t
+	out.ID, out.Timescale, out.defaults, out.edit = id, timescale, mp4.Trex{}, 0
+	return &out
 }
 
 // Sample is one coded picture or block of sound. Times are in its track's timescale.
@@ -52,47 +70,14 @@ func (s Sample) On(t *Track) Sample {
 	return s
 }
 
+// Later returns the sample moved on by ticks of another timescale.
+func (s Sample) Later(ticks, timescale int64) Sample {
+	s.DTS += rescale(ticks, timescale, int64(s.Track.Timescale))
+	return s
+}
+
 // rescale returns v*to/from without overflowing on timestamps in Unix time.
 func rescale(v, from, to int64) int64 { return v/from*to + v%from*to/from }
-
-// ParseInit returns the audio and video tracks of an initialization segment.
-func ParseInit(segment []byte) ([]*Track, error) {
-	var parsed fmp4.Init
-	if err := parsed.Unmarshal(bytes.NewReader(segment)); err != nil {
-		return nil, fmt.Errorf("reading the MP4 header: %w", err)
-	}
-	extends, err := mp4.ExtractBoxWithPayload(bytes.NewReader(segment), nil,
-		mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeMvex(), mp4.BoxTypeTrex()})
-	if err != nil {
-		return nil, fmt.Errorf("reading the MP4 header: %w", err)
-	}
-	if len(extends) == 0 {
-		return nil, errUnfragmented
-	}
-	tracks := make([]*Track, len(parsed.Tracks))
-	for i, t := range parsed.Tracks {
-		tracks[i] = &Track{ID: uint32(t.ID), Timescale: t.TimeScale, Codec: t.Codec}
-		for _, box := range extends {
-			if trex, ok := box.Payload.(*mp4.Trex); ok && trex.TrackID == tracks[i].ID {
-				tracks[i].defaults = *trex
-			}
-		}
-	}
-	return tracks, nil
-}
-
-// Init builds an initialization segment.
-func Init(tracks ...*Track) ([]byte, error) {
-	var segment fmp4.Init
-	for _, t := range tracks {
-		segment.Tracks = append(segment.Tracks, &fmp4.InitTrack{ID: int(t.ID), TimeScale: t.Timescale, Codec: t.Codec})
-	}
-	var out seekablebuffer.Buffer
-	if err := segment.Marshal(&out); err != nil {
-		return nil, fmt.Errorf("building the MP4 header: %w", err)
-	}
-	return out.Bytes(), nil
-}
 
 // Fragment builds a moof and its mdat from consecutive samples of one track.
 func Fragment(number uint32, samples ...Sample) ([]byte, error) {

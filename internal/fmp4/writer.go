@@ -3,64 +3,80 @@ package fmp4
 import (
 	"fmt"
 	"io"
+	"reflect"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
-// Writer joins the groups of several CMAF tracks into one fragmented MP4.
+// Writer joins the groups of several CMAF tracks into one fragmented MP4, whichever
+// encoders they come from.
+//
+// ffmpeg and the players built on it read only a stream's first header. So the Writer keeps
+// to that header wherever the samples can carry what has changed: video has its parameter sets,
+// and AAC is given ADTS headers. Only another codec takes a new header, in which the track has
+// another ID. A reader that ignores it then skips that track until the first codec returns.
 type Writer struct {
 	out       io.Writer
-	tracks    map[*Track]*written
+	tracks    []*written
 	fragments uint32
 }
 
 type written struct {
-	track *Track
-	next  int64 // the lowest decode time that may follow
+	first, track *Track // as the first header and the latest describe it
+	next         int64  // the lowest decode time that may follow
+	adts         bool   // the AAC has changed since the header; a decoder then needs telling of its return too
 }
 
 // NewWriter writes the header for tracks, whose IDs may collide.
 func NewWriter(out io.Writer, tracks ...*Track) (*Writer, error) {
-	w := &Writer{out: out, tracks: map[*Track]*written{}}
-	own := make([]*Track, len(tracks))
+	w := &Writer{out: out}
 	for i, t := range tracks {
-		own[i] = &Track{ID: uint32(i + 1), Timescale: t.Timescale, Codec: t.Codec}
-		w.tracks[t] = &written{track: own[i]}
+		own := t.As(uint32(i+1), t.Timescale)
+		w.tracks = append(w.tracks, &written{first: own, track: own})
 	}
-	header, err := Init(own...)
-	if err == nil {
-		_, err = out.Write(header)
-	}
-	return w, err
+	return w, w.writeHeader()
 }
 
-// WriteGroup writes the frames of one of t's groups as one fragment.
-func (w *Writer) WriteGroup(t *Track, frames [][]byte) error {
-	to := w.tracks[t]
+func (w *Writer) writeHeader() error {
+	tracks := make([]*Track, len(w.tracks))
+	for i, t := range w.tracks {
+		tracks[i] = t.track
+	}
+	header, err := Init(tracks...)
+	if err == nil {
+		_, err = w.out.Write(header)
+	}
+	return err
+}
+
+// WriteGroup writes a group of the nth track as one fragment. from describes its frames.
+func (w *Writer) WriteGroup(n int, from *Track, frames [][]byte) error {
 	var samples []Sample
 	for _, frame := range frames {
-		parsed, err := ParseFragments(frame, t)
+		parsed, err := ParseFragments(frame, from)
 		if err != nil {
 			return err
 		}
 		if len(parsed) == 0 {
-			return fmt.Errorf("a frame has no samples of MP4 track %d", t.ID)
+			return fmt.Errorf("a frame has no samples of MP4 track %d", from.ID)
 		}
 		samples = append(samples, parsed...)
 	}
 	if len(samples) == 0 {
 		return nil
 	}
-	for i := range samples {
-		s := &samples[i]
-		s.Track = to.track
-		// An encoder with more B-frames than the last starts decoding earlier. Decode
-		// times must rise, so they give way, and presentation times stay.
-		if early := to.next - s.DTS; early > 0 && early < int64(t.Timescale) {
-			s.DTS, s.Offset = to.next, s.Offset-int32(early)
+	to := w.tracks[n]
+	if !carries(to.track, from) {
+		if to.track, to.next = to.first, 0; !carries(to.first, from) {
+			to.track = from.As(to.first.ID+uint32(len(w.tracks)), from.Timescale)
 		}
-		to.next = s.DTS + 1
-		if i > 0 && s.DTS > samples[i-1].DTS {
-			samples[i-1].Duration = uint32(s.DTS - samples[i-1].DTS)
+		if err := w.writeHeader(); err != nil {
+			return err
 		}
+	}
+	if err := to.convert(from, samples); err != nil {
+		return err
 	}
 	w.fragments++
 	fragment, err := Fragment(w.fragments, samples...)
@@ -68,4 +84,40 @@ func (w *Writer) WriteGroup(t *Track, frames [][]byte) error {
 		_, err = w.out.Write(fragment)
 	}
 	return err
+}
+
+// carries reports whether a header can stay for samples that another describes.
+func carries(header, from *Track) bool {
+	if reflect.TypeOf(header.Codec) != reflect.TypeOf(from.Codec) {
+		return false
+	}
+	_, isOpus := from.Codec.(*codecs.Opus)
+	return !isOpus || reflect.DeepEqual(header.Codec, from.Codec)
+}
+
+// convert makes a group's samples the track's own.
+func (to *written) convert(from *Track, samples []Sample) error {
+	aac, isAAC := from.Codec.(*codecs.MPEG4Audio)
+	to.adts = isAAC && (to.adts || !reflect.DeepEqual(to.track.Codec, from.Codec))
+	for i := range samples {
+		s := &samples[i]
+		*s = s.SelfContained().On(to.track)
+		if to.adts {
+			var err error
+			packet := mpeg4audio.ADTSPacket{Type: aac.Config.Type, SampleRate: aac.Config.SampleRate, ChannelConfig: aac.Config.ChannelConfig, AU: s.Data}
+			if s.Data, err = (mpeg4audio.ADTSPackets{&packet}).Marshal(); err != nil {
+				return fmt.Errorf("describing the changed sound: %w", err)
+			}
+		}
+		// An encoder with more B-frames than the last starts decoding earlier. Decode
+		// times must rise, so they give way, and presentation times stay.
+		if early := to.next - s.DTS; early > 0 && early < int64(to.track.Timescale) {
+			s.DTS, s.Offset = to.next, s.Offset-int32(early)
+		}
+		to.next = s.DTS + 1
+		if i > 0 && s.DTS > samples[i-1].DTS {
+			samples[i-1].Duration = uint32(s.DTS - samples[i-1].DTS)
+		}
+	}
+	return nil
 }

@@ -39,8 +39,8 @@ type Output interface {
 type Cutter struct {
 	length time.Duration
 	log    *slog.Logger
-	tracks map[*fmp4.Track]*track
-	lead   *track // the first video track, whose keyframes set the grid; nil if there is none
+	tracks map[uint32]*track // by the input's ID, which outlasts a change of header
+	lead   *track            // the first video track, whose keyframes set the grid; nil if there is none
 
 	grid   grid
 	locked bool
@@ -56,11 +56,14 @@ type track struct {
 	out   Output
 	video bool
 
-	dts   int64
+	dts   time.Duration
 	frame time.Duration // the length of a sample, smoothed
 	seen  bool
 	lossy bool // its timestamps have had a gap since the last boundary
 	leads bool // it has had a picture that is shown before its group's keyframe
+
+	frozen int           // samples in a row whose time has hardly moved
+	idle   time.Duration // media that has come since the last finished group
 
 	last     time.Duration // the length of the latest sample
 	changes  [2]int        // of that length, in this group and in the one before
@@ -76,13 +79,13 @@ type track struct {
 
 // New returns a Cutter for groups of about the given length.
 func New(length time.Duration, log *slog.Logger) *Cutter {
-	return &Cutter{length: length, log: log, tracks: map[*fmp4.Track]*track{}, grid: grid{length: length}, locked: true}
+	return &Cutter{length: length, log: log, tracks: map[uint32]*track{}, grid: grid{length: length}, locked: true}
 }
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
 	t := &track{name: name, out: out, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
-	c.tracks[in] = t
+	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
 		c.lead, c.locked = t, false
 	}
@@ -101,10 +104,9 @@ func (c *Cutter) Started() bool {
 // Write takes the samples of one fragment.
 func (c *Cutter) Write(samples []fmp4.Sample) error {
 	for _, s := range samples {
-		t := c.tracks[s.Track]
-		if t.seen && s.DTS < t.dts {
-			return fmt.Errorf("the timestamps of %s go back, from %v to %v; start hitless publish anew with each encoder",
-				t.name, s.Track.Time(t.dts), s.Track.Time(s.DTS))
+		t := c.tracks[s.Track.ID]
+		if err := c.checkProgress(t, s); err != nil {
+			return err
 		}
 		t.measure(s)
 		if err := c.sample(t, s); err != nil {
@@ -135,7 +137,7 @@ func (t *track) measure(s fmp4.Sample) {
 	if (length - t.last).Abs() > t.last/4 {
 		t.changes[0]++
 	}
-	t.seen, t.dts, t.last, t.reorders = true, s.DTS, length, t.reorders || s.Offset != 0
+	t.seen, t.dts, t.last, t.reorders = true, s.Track.Time(s.DTS), length, t.reorders || s.Offset != 0
 	t.frame += (min(length, 2*t.frame+time.Millisecond) - t.frame) / 8
 }
 
@@ -158,7 +160,7 @@ func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
 	var end time.Duration
 	began, n := false, 0
 	for _, s := range samples {
-		if c.tracks[s.Track] == t {
+		if c.tracks[s.Track.ID] == t {
 			began, n = began || s.PTS() == t.start, n+1
 			end = max(end, s.Track.Time(s.DTS+int64(s.Offset)+int64(s.Duration)))
 		}
@@ -195,14 +197,14 @@ func (c *Cutter) probe(t *track, s fmp4.Sample) error {
 			held := c.held
 			c.grid, c.locked, c.held, c.heldSize, c.keys = g, true, nil, 0, nil
 			for _, s := range held {
-				if err := c.sample(c.tracks[s.Track], s); err != nil {
+				if err := c.sample(c.tracks[s.Track.ID], s); err != nil {
 					return err
 				}
 			}
 			return nil
 		}
 	}
-	if first := c.held[0]; s.Track == first.Track && s.PTS()-first.PTS() > probeGroups*c.length || c.heldSize > probeBytes {
+	if first := c.held[0]; s.Track.ID == first.Track.ID && s.PTS()-first.PTS() > probeGroups*c.length || c.heldSize > probeBytes {
 		return c.offBoundary(c.lead)
 	}
 	return nil
@@ -312,7 +314,7 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 }
 
 func (t *track) finish() error {
-	t.open, t.adjacent = false, true
+	t.open, t.adjacent, t.idle = false, true, 0
 	return t.out.Finish()
 }
 

@@ -113,7 +113,7 @@ func join(t *testing.T, pick func(i int) int, sources ...[]*recorder) []byte {
 				}
 				frames = append(frames, frame)
 			}
-			if err := w.WriteGroup(tracks[n], frames); err != nil {
+			if err := w.WriteGroup(n, r.mp4, frames); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -163,6 +163,7 @@ func TestOrdinaryEncoderOutputIsCutIntoPlayableGroups(t *testing.T) {
 		{name: "a time code", args: picture("30") + sound + "-t 9 -timecode 10:00:00:00" + x264 + forced + unixTime + byFrame,
 			first: 900000000, groups: 4, codecs: "video=avc1.64000a audio=mp4a.40.2"},
 		{name: "5.1 sound", args: sound + "-t 9 -channel_layout 5.1" + unixTime + byFrame, first: 900000000, groups: 4},
+		{name: "Opus in 5.1", args: sound + "-t 9 -c:a libopus -ac 6" + unixTime + byFrame, first: 900000000, groups: 4, codecs: "audio=opus"},
 		{name: "audio only", args: " -f lavfi -i sine=r=44100 -t 9" + unixTime + byFrame, first: 900000000, groups: 4, codecs: "audio=mp4a.40.2"},
 		{name: "renditions", args: picture("30") + sound + "-t 9 -map 0 -map 0 -map 1 -map 1 -s:v:1 48x32 -b:a:1 32k" + x264 + forced + unixTime + byFrame,
 			first: 900000000, groups: 4, codecs: "video=avc1.64000a video1=avc1.64000a audio=mp4a.40.2 audio1=mp4a.40.2"},
@@ -231,7 +232,6 @@ func TestInputThatCannotWorkNamesTheOptionToChange(t *testing.T) {
 		{"keyframes that wander", made("-force_key_frames 0,2,4,5.2,7.2,9.2,10.4,12.4,14.4" + byFrame), "-force_key_frames"},
 		{"one rendition off the boundary", made("-map 0 -map 0 -g:v:0 50 -g:v:1 70 -sc_threshold 0" + byFrame), "video1 has no keyframe"},
 		{"MP2 audio", made("-g 50 -c:a mp2" + byFrame), "-c:a aac"},
-		{"Opus in 5.1", made("-t 1 -c:a libopus -ac 6" + byFrame), "-ac 2"},
 		{"AAC in 5.1(side)", made("-t 1 -af aformat=channel_layouts=5.1(side)" + byFrame), "-channel_layout 5.1"},
 		{"a codec that the parser lacks", made("-t 1 -c:a alac" + byFrame), `"alac"`},
 	} {

@@ -1,11 +1,13 @@
 package grouping
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
@@ -20,128 +22,163 @@ const (
 	// Input that is this far ahead of the clock is a file, read without -re. A live
 	// feed may open with a backlog, so less is only a mistake if the input ends there.
 	maxLead, maxLeadAtEnd = time.Minute, 10 * time.Second
+	// silentGroups is how many groups' time a stream may be absent before the log says so.
+	silentGroups = 3
 
 	videoPriority, audioPriority, catalogPriority = 60, 80, 100
 )
 
-// PublishCatalog adds the catalog's track to p, with its one group.
-func PublishCatalog(p *client.Publisher, c *catalog.Catalog) error {
-	frame, err := c.Frame()
-	if err != nil {
-		return err
-	}
-	t, err := p.AddTrack(client.TrackConfig{Name: catalog.Track, Priority: catalogPriority, State: true})
-	if err != nil {
-		return err
-	}
-	return errors.Join(t.Begin(0), t.Write(0, frame), t.Finish())
+// CatalogTrack is a source's catalog.
+type CatalogTrack struct {
+	track *client.Track
+	frame []byte // the latest
+	seq   uint64
 }
 
-// Publish sends the rest of an encoder's output through p, in groups of about the
-// given length. It returns nil if the encoder finished, or at the first group
-// boundary after ctx is done.
-func Publish(ctx context.Context, p *client.Publisher, in *fmp4.Reader, length time.Duration, log *slog.Logger) error {
-	cutter := New(length, log)
-	var list catalog.Catalog
-	var outputs []*cmafOutput
-	for _, t := range in.Tracks {
-		out := &cmafOutput{ctx: ctx, mp4: published(t)}
-		priority := uint8(audioPriority)
-		if t.Codec.IsVideo() {
-			priority = videoPriority
-		}
-		name, err := list.Add(out.mp4, length+margin)
-		if err != nil {
-			return err
-		}
-		out.Track, err = p.AddTrack(client.TrackConfig{Name: name, Timescale: uint64(out.mp4.Timescale), Priority: priority})
-		if err != nil {
-			return err
-		}
-		cutter.AddTrack(t, name, out)
-		outputs = append(outputs, out)
-	}
-	if err := PublishCatalog(p, &list); err != nil {
+// AddCatalog adds the catalog's track to p.
+func AddCatalog(p *client.Publisher) (*CatalogTrack, error) {
+	t, err := p.AddTrack(client.TrackConfig{Name: catalog.Track, Priority: catalogPriority, State: true})
+	return &CatalogTrack{track: t}, err
+}
+
+// Set publishes a catalog, unless it is the same as the last.
+func (t *CatalogTrack) Set(c *catalog.Catalog) error {
+	frame, err := c.Frame()
+	if err != nil || bytes.Equal(frame, t.frame) {
 		return err
 	}
-	start := time.Now()
+	seq := t.seq
+	t.frame, t.seq = frame, seq+1
+	return errors.Join(t.track.Begin(seq), t.track.Write(0, frame), t.track.Finish())
+}
+
+// Config says where an encoder's output goes.
+type Config struct {
+	Publisher *client.Publisher
+	// Group is about how long a group lasts.
+	Group time.Duration
+	// ChannelTime, if set, lets an MPEG-TS feed count on from the wraps that the channel has seen.
+	ChannelTime *ChannelTime
+	Log         *slog.Logger
+}
+
+// source is one run of Publish.
+type source struct {
+	Config
+	tracks  []*fmp4.Track // as the input's latest header has them
+	outputs []*cmafOutput // for each of those
+	silence map[uint32]*time.Timer
+	catalog *CatalogTrack
+	cutter  *Cutter
+}
+
+// Publish sends the rest of an encoder's output. It returns nil if the encoder
+// finished, or at the first group boundary after ctx is done.
+func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
+	s := &source{Config: cfg}
+	if s.catalog, err = AddCatalog(s.Publisher); err != nil {
+		return err
+	}
+	if err := s.describe(ctx, in.Tracks); err != nil {
+		return err
+	}
+	for _, stream := range in.Omitted {
+		s.Log.Warn("leaving out a stream that is neither video nor audio", "stream", stream)
+	}
+	defer s.reportSilence()()
+	s.restartCutter()
+	times, start := unwrapper{question: s.ChannelTime, log: s.Log}, time.Now()
 	for {
-		samples, err := in.Next()
-		if err == nil {
-			err = cutter.Write(samples)
+		samples, stop := in.Next()
+		if !slices.Equal(in.Tracks, s.tracks) {
+			if err := s.describe(ctx, in.Tracks); err != nil {
+				return err
+			}
+		}
+		for _, sample := range samples {
+			s.silence[sample.Track.ID].Reset(s.silenceLimit())
+		}
+		fragments, moved := times.add(samples, time.Now())
+		if moved {
+			s.restartCutter()
+		}
+		if stop != nil {
+			fragments = append(fragments, times.flush()...)
+		}
+		for _, fragment := range fragments {
+			if err := s.cutter.Write(fragment); err != nil {
+				return err
+			}
 		}
 		// The tenth allows for an encoder whose clock runs fast, however long it runs.
-		lead := time.Duration(outputs[0].groups)*length - time.Since(start)/10*11
-		switch {
-		case lead > maxLead, lead > maxLeadAtEnd && errors.Is(err, io.EOF):
+		lead := time.Duration(s.outputs[0].groups)*s.Group - time.Since(start)/10*11
+		switch finished := errors.Is(stop, io.EOF); {
+		case lead > maxLead, lead > maxLeadAtEnd && finished:
 			return errors.New("the input comes faster than it plays, so viewers miss most of it; give ffmpeg -re before -i")
-		case errors.Is(err, io.EOF) && !cutter.Started():
-			return fmt.Errorf("the input ended before two keyframes %v apart, so nothing was published; %s", length, cutter.advice())
-		case errors.Is(err, io.EOF):
+		case finished && !s.cutter.Started():
+			return fmt.Errorf("the input ended before two keyframes %v apart, so nothing was published; %s", s.Group, s.cutter.advice())
+		case finished:
 			return nil
-		case err != nil:
+		case stop != nil:
+			return stop
+		case ctx.Err() != nil && !slices.ContainsFunc(s.outputs, func(o *cmafOutput) bool { return o.open }):
+			return nil
+		}
+	}
+}
+
+// describe publishes the catalog of a header's tracks. For the first header it adds the tracks too.
+func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
+	var list catalog.Catalog
+	for i, t := range tracks {
+		mp4 := published(t)
+		name, err := list.Add(mp4, s.Group+margin)
+		if err != nil {
 			return err
 		}
-		stopped := ctx.Err() != nil
-		for _, out := range outputs {
-			stopped = stopped && !out.open
+		if i == len(s.outputs) {
+			cfg := client.TrackConfig{Name: name, Timescale: uint64(mp4.Timescale), Priority: audioPriority}
+			if t.Codec.IsVideo() {
+				cfg.Priority = videoPriority
+			}
+			track, err := s.Publisher.AddTrack(cfg)
+			if err != nil {
+				return err
+			}
+			s.outputs = append(s.outputs, &cmafOutput{Track: track, ctx: ctx, name: name, clock: mp4})
 		}
-		if stopped {
-			return nil
+		if !slices.Contains(s.tracks, t) {
+			r, _ := list.Rendition(name)
+			s.Log.Info("publishing a track", "track", name, "format", r.Format(), "codec", r.Codec, "language", r.Language)
 		}
 	}
+	s.tracks = tracks
+	return s.catalog.Set(&list)
 }
 
-// published returns an input track as viewers see it, alone in its MP4.
-func published(t *fmp4.Track) *fmp4.Track {
-	out := &fmp4.Track{ID: 1, Timescale: t.Timescale, Codec: t.Codec}
-	if t.Codec.IsVideo() {
-		out.Timescale = catalog.VideoTimescale
+// restartCutter drops the groups in progress, and has the grid found anew.
+func (s *source) restartCutter() {
+	s.cutter = New(s.Group, s.Log)
+	for i, out := range s.outputs {
+		out.Abort()
+		s.cutter.AddTrack(s.tracks[i], out.name, out)
 	}
-	return out
 }
 
-// cmafOutput sends each sample as a frame that is one MP4 fragment. It begins no
-// group once ctx is done.
-type cmafOutput struct {
-	*client.Track
-	ctx      context.Context
-	mp4      *fmp4.Track
-	open     bool
-	fragment uint32
-	groups   int // finished
-}
+func (s *source) silenceLimit() time.Duration { return silentGroups*s.Group + margin }
 
-func (o *cmafOutput) Begin(seq uint64) error {
-	if o.open = o.ctx.Err() == nil; !o.open {
-		return nil
+// reportSilence logs each time that the input stops bringing a stream, until stop is called.
+// That is no reason to exit: the other streams may still be on the air, and this one may return.
+func (s *source) reportSilence() (stop func()) {
+	s.silence = map[uint32]*time.Timer{}
+	for i, out := range s.outputs {
+		s.silence[s.tracks[i].ID] = time.AfterFunc(s.silenceLimit(), func() {
+			s.Log.Warn("the input has stopped bringing this track", "track", out.name, "for", s.silenceLimit())
+		})
 	}
-	return o.Track.Begin(seq)
-}
-
-func (o *cmafOutput) Write(s fmp4.Sample) error {
-	if !o.open {
-		return nil
+	return func() {
+		for _, timer := range s.silence {
+			timer.Stop()
+		}
 	}
-	s = s.On(o.mp4).SelfContained()
-	o.fragment++
-	frame, err := fmp4.Fragment(o.fragment, s)
-	if err != nil {
-		return err
-	}
-	return o.Track.Write(s.DTS, frame)
-}
-
-func (o *cmafOutput) Finish() error {
-	if !o.open {
-		return nil
-	}
-	o.open = false
-	o.groups++
-	return o.Track.Finish()
-}
-
-func (o *cmafOutput) Abort() {
-	o.open = false
-	o.Track.Abort()
 }

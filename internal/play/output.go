@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
+	"log/slog"
 	"strconv"
 	"strings"
 	"time"
@@ -18,7 +18,7 @@ import (
 // lines writes a line of key=value pairs for each group and each signal.
 type lines struct{ out io.Writer }
 
-func (lines) catalog(*catalog.Catalog) error { return nil }
+func (lines) catalog(*catalog.Catalog) {}
 
 func (l lines) group(track string, g *client.Group) error {
 	size, check := 0, ""
@@ -63,26 +63,27 @@ func payloads(g *client.Group) [][]byte {
 // movie writes fragmented MP4.
 type movie struct {
 	writer *fmp4.Writer
-	tracks map[string]*fmp4.Track
+	tracks map[string]*movieTrack
+	log    *slog.Logger
 }
 
-func rendition(list *catalog.Catalog, track string) catalog.Rendition {
-	if r, ok := list.Video.Renditions[track]; ok {
-		return r
-	}
-	return list.Audio.Renditions[track]
+type movieTrack struct {
+	index  int               // in the MP4
+	listed catalog.Rendition // by the latest catalog that had it
+	format string            // of the latest group
 }
 
-func newMovie(out io.Writer, list *catalog.Catalog, names []string) (*movie, error) {
-	m := &movie{tracks: map[string]*fmp4.Track{}}
+func newMovie(out io.Writer, list *catalog.Catalog, names []string, log *slog.Logger) (*movie, error) {
+	m := &movie{tracks: map[string]*movieTrack{}, log: log}
 	var tracks []*fmp4.Track
 	for _, name := range names {
-		t, err := rendition(list, name).MP4()
+		r, _ := list.Rendition(name)
+		t, err := r.MP4()
 		if err != nil {
 			return nil, fmt.Errorf("track %q: %w", name, err)
 		}
 		if m.tracks[name] == nil {
-			m.tracks[name], tracks = t, append(tracks, t)
+			m.tracks[name], tracks = &movieTrack{len(tracks), r, r.Format()}, append(tracks, t)
 		}
 	}
 	var err error
@@ -90,23 +91,32 @@ func newMovie(out io.Writer, list *catalog.Catalog, names []string) (*movie, err
 	return m, err
 }
 
-// catalog checks that the header still fits. Video may change its parameters,
-// since they travel with each keyframe.
-func (m *movie) catalog(list *catalog.Catalog) error {
-	for name, was := range m.tracks {
-		now, err := rendition(list, name).MP4()
-		if err != nil {
-			continue // a standby that lacks a track harms nobody
-		}
-		if now.Timescale != was.Timescale || reflect.TypeOf(now.Codec) != reflect.TypeOf(was.Codec) {
-			return fmt.Errorf("track %q changed its codec or sample rate, which one MP4 cannot hold; watch again", name)
+func (m *movie) catalog(list *catalog.Catalog) {
+	for name, t := range m.tracks {
+		if r, ok := list.Rendition(name); ok {
+			t.listed = r
 		}
 	}
-	return nil
 }
 
 func (m *movie) group(track string, g *client.Group) error {
-	if err := m.writer.WriteGroup(m.tracks[track], payloads(g)); err != nil {
+	if len(g.Frames) == 0 {
+		return nil
+	}
+	t := m.tracks[track]
+	r, ok := catalog.OfGroup(g.Frames[0].Payload)
+	if !ok {
+		r = t.listed
+	}
+	if format := r.Format(); format != t.format {
+		m.log.Warn("the track's format has changed", "track", track, "from", t.format, "to", format, "source", g.Source)
+		t.format = format
+	}
+	from, err := r.MP4()
+	if err == nil {
+		err = m.writer.WriteGroup(t.index, from, payloads(g))
+	}
+	if err != nil {
 		return fmt.Errorf("group %d of track %q: %w", g.Seq, track, err)
 	}
 	return nil

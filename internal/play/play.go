@@ -40,7 +40,7 @@ type Player struct {
 }
 
 type output interface {
-	catalog(*catalog.Catalog) error
+	catalog(*catalog.Catalog)
 	group(track string, g *client.Group) error
 	signal(track string, s client.Signal) error
 }
@@ -199,7 +199,8 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 		return err
 	}
 	if p.output != nil {
-		return p.output.catalog(list)
+		p.output.catalog(list)
+		return nil
 	}
 	tracks := p.Tracks
 	for _, section := range []catalog.Section{list.Video, list.Audio} {
@@ -212,12 +213,13 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	}
 	cmaf := !p.Lines
 	for _, track := range tracks {
-		cmaf = cmaf && rendition(list, track).Container.Kind == catalog.CMAF
+		r, _ := list.Rendition(track)
+		cmaf = cmaf && r.Container.Kind == catalog.CMAF
 	}
 	if !cmaf {
 		return p.start(ctx, lines{p.Out}, tracks)
 	}
-	out, err := newMovie(p.Out, list, tracks)
+	out, err := newMovie(p.Out, list, tracks, p.Log)
 	if err != nil {
 		return err
 	}
