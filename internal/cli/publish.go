@@ -110,7 +110,7 @@ func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherCo
 }
 
 func publishSynthetic(ctx context.Context, p *client.Publisher, source synthetic.Source) error {
-	track, err := p.AddTrack(client.TrackConfig{Name: synthetic.Track, Timescale: synthetic.Timescale})
+	track, err := p.AddTrack(client.TrackConfig{Name: synthetic.Track, Timescale: synthetic.Timescale, Period: source.Group})
 	if err != nil {
 		return err
 	}

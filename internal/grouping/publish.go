@@ -137,7 +137,7 @@ func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
 			return err
 		}
 		if i == len(s.outputs) {
-			cfg := client.TrackConfig{Name: name, Timescale: uint64(mp4.Timescale), Priority: audioPriority}
+			cfg := client.TrackConfig{Name: name, Timescale: uint64(mp4.Timescale), Priority: audioPriority, Period: s.Group}
 			if t.Codec.IsVideo() {
 				cfg.Priority = videoPriority
 			}
