@@ -8,7 +8,26 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "Viewers of {{ $value }} channels get nothing from {{ $labels.instance }}"
+          summary: "{{ $value }} channels are off the air, or have no picture, at {{ $labels.instance }}"
+      # Every relay holds the same health records, so an alert that rests on them alone fires once for the mesh.
+      - alert: HitlessTrackSilent
+        expr: max without (instance) (hitless_channels_silent_track) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} channels have a track that no source supplies"
+      - alert: HitlessStandbyMismatched
+        expr: max without (instance) (hitless_channels_mismatched) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The sources of {{ $value }} channels differ in their tracks or formats"
+      - alert: HitlessDeclarationContradicted
+        expr: max without (instance) (hitless_channels_contradicted) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A source of {{ $value }} channels doesn't keep to the timing that it declares"
       - alert: HitlessNoStandby
         expr: hitless_channels_no_standby > 0
         for: 1m

@@ -23,6 +23,10 @@ tests:
     input_series:
       - {series: 'hitless_channels_off_air{instance="a"}', values: 1x40}
       - {series: 'hitless_channels_no_standby{instance="a"}', values: 2x40}
+      - {series: 'hitless_channels_silent_track{instance="a"}', values: 1x40}
+      - {series: 'hitless_channels_mismatched{instance="a"}', values: 3x40}
+      - {series: 'hitless_channels_mismatched{instance="b"}', values: 3x40}
+      - {series: 'hitless_channels_contradicted{instance="a"}', values: 1x40}
       - {series: 'hitless_channels_shared_path{instance="a"}', values: 1x40}
       - {series: 'hitless_channels_misaligned{instance="a"}', values: 1x40}
       - {series: 'hitless_groups_skipped_total{instance="a"}', values: 0+1x40}
@@ -40,13 +44,18 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 18}]
     alert_rule_test:
       - alertname: HitlessNoStandby
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: 2 channels have no working standby at a}
+      - alertname: HitlessStandbyMismatched
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: The sources of 3 channels differ in their tracks or formats}
   - name: busy cores warn before viewers are refused, but not on a relay without a crowd
     interval: 1m
     input_series:

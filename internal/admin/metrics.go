@@ -57,17 +57,24 @@ func (c collector) collectProcess(out samples, p Process) {
 }
 
 func (c collector) collectChannels(out samples) {
-	t := total(c.channels())
-	out.gauge("channels", "Channels that have a source, or viewers here.", float64(t.Channels))
+	_, t := c.channels()
+	out.gauge("channels", "Channels that have a source or viewers here, or lately lost their last source.", float64(t.Channels))
 	out.gauge("channels_watched", "Channels that have viewers here.", float64(t.Watched))
 	for risk, help := range map[report.Risk]string{
-		report.OffAir:     "Channels whose viewers here get nothing.",
-		report.NoStandby:  "Channels with no working standby.",
-		report.Misaligned: "Watched channels whose sources number their groups differently.",
-		report.SharedPath: "Watched channels whose standbys all share a relay or link with the active route.",
+		report.OffAir:       "Channels that no source gives a picture, or whose viewers here get nothing.",
+		report.SilentTrack:  "Channels with a track that no source supplies, while another flows.",
+		report.Mismatched:   "Channels whose sources differ in their tracks or formats.",
+		report.Contradicted: "Channels with a source whose frames contradict what it declares.",
+		report.NoStandby:    "Channels with no working standby.",
+		report.Misaligned:   "Channels whose sources number their groups differently.",
+		report.SharedPath:   "Watched channels whose standbys all share a relay or link with the active route.",
 	} {
 		out.gauge("channels_"+string(risk), help, float64(t.Risks[risk]))
 	}
+	for _, health := range []string{"working", "stalled", "unknown"} {
+		out.gauge("sources", "Sources in the mesh, by what their ingresses say of them.", float64(t.Sources[health]), "health", health)
+	}
+	out.gauge("sources_guessed", "Sources in the mesh whose timing is estimated.", float64(t.Guessed))
 	n := c.relay.Counters()
 	out.counter("groups_spliced_total", "Whole groups handed to a track's viewers.", n.Delivered)
 	out.counter("groups_skipped_total", "Groups that no source supplied in time, and that a viewer went without.", n.Skipped)
@@ -102,9 +109,8 @@ func (c collector) collectViewers(out samples) {
 }
 
 func (c collector) collectMesh(out samples, p Process) {
-	relays, _ := c.mesh(p)
 	states := map[string]float64{"up": 0, "draining": 0, "unreachable": 0}
-	for _, r := range relays {
+	for _, r := range relays(c.relay.Topology(), p) {
 		states[r.State]++
 	}
 	for state, n := range states {
@@ -113,12 +119,15 @@ func (c collector) collectMesh(out samples, p Process) {
 	out.gauge("name_conflicts", "Names that two live relays share.", float64(len(c.relay.Conflicts())))
 	stats := c.relay.RouteStats()
 	out.gauge("routes", "Routes held: one for each live source in the mesh.", float64(stats.Sources))
-	out.counter("route_updates_refused_total", "Route updates ignored because the mesh is over a limit.", stats.Refused)
+	out.counter("route_updates_refused_total", "Route updates and health records ignored because the mesh is over a limit.", stats.Refused)
 	const updates, bytes = "Updates of one relay's links or of one source.", "Bytes of route updates."
 	out.counter("route_updates_total", updates, stats.Sent.Links+stats.Sent.Records, "direction", "sent")
 	out.counter("route_updates_total", updates, stats.Received.Links+stats.Received.Records, "direction", "received")
 	out.counter("route_update_bytes_total", bytes, stats.Sent.Bytes, "direction", "sent")
 	out.counter("route_update_bytes_total", bytes, stats.Received.Bytes, "direction", "received")
+	const records = "Sources' health records."
+	out.counter("health_updates_total", records, stats.Sent.Health, "direction", "sent")
+	out.counter("health_updates_total", records, stats.Received.Health, "direction", "received")
 }
 
 func collectLink(out samples, l link.Status) {

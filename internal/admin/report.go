@@ -3,43 +3,84 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/report"
+	"github.com/hitless/hitless/internal/route"
 	"github.com/hitless/hitless/internal/status"
 )
 
 const (
 	reportedSwitches = 50
 	expiryNotice     = 14 * 24 * time.Hour
+	// failureNoticed is how far apart a switch and routing can be in noticing one failure.
+	// A splicer leaves a silent path at once, and its link takes seconds to go down.
+	failureNoticed = 5 * time.Second
 )
 
-func (s *server) report(match string, limit int) report.Report {
-	p := s.process()
+// query is what a request for /status asks for.
+type query struct {
+	match   string // part of a channel's name, in any case
+	limit   int
+	channel string // to describe whether it matches or not
+}
+
+func (q query) excludes(channel string) bool {
+	return !strings.Contains(strings.ToLower(channel), strings.ToLower(q.match))
+}
+
+func (s *server) report(q query) report.Report {
+	p, topology := s.process(), s.relay.Topology()
 	r := report.Report{
 		Name: p.Name, Version: p.Version, State: s.state(), Started: p.Started, Now: time.Now(),
-		Problems: s.problems(p), Viewers: s.relay.Viewers().Viewers, Counters: s.relay.Counters(),
+		Problems: s.problems(p), Viewers: s.relay.Viewers().Viewers, Counters: s.relay.Counters(), Relays: relays(topology, p),
 	}
-	r.Relays, r.Links = s.mesh(p)
+	for _, l := range topology.Links {
+		r.Links = append(r.Links, report.Link(l))
+	}
 	for _, l := range s.relay.Links() {
 		r.Peers = append(r.Peers, report.Peer{Name: peerName(l), State: linkState(l), Cost: l.Cost, RTT: l.RTT, Error: l.Error})
 	}
 
-	channels := s.channels()
-	r.Totals = total(channels)
-	channels = slices.DeleteFunc(channels, func(c report.Channel) bool { return !strings.Contains(c.Name, match) })
-	slices.SortFunc(channels, func(a, b report.Channel) int {
-		return cmp.Or(urgency(a)-urgency(b), b.Viewers-a.Viewers, cmp.Compare(a.Name, b.Name))
-	})
-	r.Matching, r.Channels = len(channels), channels[:min(limit, len(channels))]
+	r.Channels, r.Totals = s.channels()
+	for _, c := range r.Channels {
+		if c.Name == q.channel {
+			r.Chosen = &c
+		}
+	}
+	r.Channels = slices.DeleteFunc(r.Channels, func(c report.Channel) bool { return q.excludes(c.Name) })
+	slices.SortFunc(r.Channels, byUrgency)
+	r.Matching, r.Channels = len(r.Channels), r.Channels[:min(q.limit, len(r.Channels))]
 
-	r.Switches = slices.DeleteFunc(slices.Clone(s.relay.Switches()), func(sw status.Switch) bool { return !strings.Contains(sw.Channel, match) })
+	r.Switches = slices.DeleteFunc(slices.Clone(s.relay.Switches()), func(sw status.Switch) bool { return q.excludes(sw.Channel) })
 	slices.SortStableFunc(r.Switches, func(a, b status.Switch) int { return b.At.Compare(a.At) })
 	r.Switches = r.Switches[:min(reportedSwitches, len(r.Switches))]
+	for i, sw := range r.Switches {
+		r.Switches[i].Failed = failedPart(sw, topology.Failures)
+	}
 	return r
+}
+
+// failedPart names the relay of a switch's old route that failed at about that time, or else
+// the link. Of several it takes the nearest, since the rest may only have been behind it.
+func failedPart(sw status.Switch, failures map[route.Part]time.Time) string {
+	failed := func(part route.Part) bool {
+		return sw.Cause != "failback" && failures[part].Sub(sw.At).Abs() < failureNoticed
+	}
+	hops := sw.From.Hops
+	if i := slices.IndexFunc(hops, func(hop string) bool { return failed(route.Part{A: hop}) }); i >= 0 {
+		return "relay " + hops[i]
+	}
+	for i := 1; i < len(hops); i++ {
+		if part := (route.Part{A: min(hops[i-1], hops[i]), B: max(hops[i-1], hops[i])}); failed(part) {
+			return "link " + part.A + " to " + part.B
+		}
+	}
+	return ""
 }
 
 func (s *server) problems(p Process) []string {
@@ -58,8 +99,8 @@ func (s *server) problems(p Process) []string {
 	return list
 }
 
-func (s *server) mesh(p Process) (relays []report.Relay, links []report.Link) {
-	topology := s.relay.Topology()
+// relays lists those that are within reach, those that the mesh file lists, and those that vanished lately.
+func relays(topology route.Topology, p Process) (list []report.Relay) {
 	reached := map[string]bool{}
 	for _, r := range topology.Relays {
 		state := "up"
@@ -67,18 +108,19 @@ func (s *server) mesh(p Process) (relays []report.Relay, links []report.Link) {
 			state = "draining"
 		}
 		reached[r.Name] = true
-		relays = append(relays, report.Relay{Name: r.Name, Site: p.Sites[r.Name], State: state, Sources: r.Sources})
+		list = append(list, report.Relay{Name: r.Name, Site: p.Sites[r.Name], State: state, Sources: r.Sources})
 	}
-	for name, site := range p.Sites {
+	expected := topology.Lost
+	if len(p.Sites) > 0 { // dropping a relay from the mesh file says that it is not missed
+		expected = slices.Collect(maps.Keys(p.Sites))
+	}
+	for _, name := range expected {
 		if !reached[name] {
-			relays = append(relays, report.Relay{Name: name, Site: site, State: "unreachable"})
+			list = append(list, report.Relay{Name: name, Site: p.Sites[name], State: "unreachable"})
 		}
 	}
-	slices.SortFunc(relays, func(a, b report.Relay) int { return cmp.Compare(a.Name, b.Name) })
-	for _, l := range topology.Links {
-		links = append(links, report.Link(l))
-	}
-	return relays, links
+	slices.SortFunc(list, func(a, b report.Relay) int { return cmp.Compare(a.Name, b.Name) })
+	return list
 }
 
 func peerName(l link.Status) string { return cmp.Or(l.Peer, l.Addr) }
@@ -91,87 +133,4 @@ func linkState(l link.Status) string {
 		return "quiet"
 	}
 	return "up"
-}
-
-// channels describes every channel, in no order. A watched channel has the risks
-// of all its tracks, and the routes of the one most at risk.
-func (s *server) channels() []report.Channel {
-	routes := map[string][]status.Route{}
-	for _, r := range s.relay.Routes("") {
-		routes[r.Channel] = append(routes[r.Channel], r)
-	}
-	watched := map[string]report.Channel{}
-	for _, t := range s.relay.Tracks() {
-		c, risks := watched[t.Channel], trackRisks(t)
-		if len(c.Routes) == 0 || len(risks) > len(c.Risks) {
-			c.Routes = markSpares(t.Feeds)
-		}
-		c.Name, c.Sources, c.Viewers = t.Channel, len(routes[t.Channel]), max(c.Viewers, t.Viewers)
-		c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool {
-			return !slices.Contains(c.Risks, r) && !slices.Contains(risks, r)
-		})
-		watched[t.Channel] = c
-	}
-	var list []report.Channel
-	for _, c := range watched {
-		list = append(list, c)
-	}
-	for name, all := range routes {
-		if _, ok := watched[name]; !ok {
-			c := report.Channel{Name: name, Sources: len(all), Routes: all}
-			if len(all) < 2 {
-				c.Risks = []report.Risk{report.NoStandby}
-			}
-			list = append(list, c)
-		}
-	}
-	return list
-}
-
-// markSpares tells a second path to the active source from a standby source.
-func markSpares(feeds []status.Route) []status.Route {
-	feeds = slices.Clone(feeds)
-	for i, f := range feeds {
-		if f.State == "standby" && slices.ContainsFunc(feeds, func(a status.Route) bool { return a.State == "active" && a.Source == f.Source }) {
-			feeds[i].State = "spare_path"
-		}
-	}
-	return feeds
-}
-
-func trackRisks(t status.Track) []report.Risk {
-	var risks []report.Risk
-	switch {
-	case t.Condition == "ended":
-		return nil
-	case t.Condition != "flowing":
-		risks = append(risks, report.OffAir)
-	case t.NoStandby:
-		risks = append(risks, report.NoStandby)
-	case t.SharedPath:
-		risks = append(risks, report.SharedPath)
-	}
-	if t.Misaligned {
-		risks = append(risks, report.Misaligned)
-	}
-	return risks
-}
-
-func urgency(c report.Channel) int {
-	if len(c.Risks) == 0 {
-		return len(report.Risks)
-	}
-	return slices.Index(report.Risks, c.Risks[0])
-}
-
-func total(channels []report.Channel) report.Totals {
-	t := report.Totals{Channels: len(channels), Risks: map[report.Risk]int{}}
-	for _, c := range channels {
-		t.Watched += min(c.Viewers, 1)
-		t.AtRisk += min(len(c.Risks), 1)
-		for _, risk := range c.Risks {
-			t.Risks[risk]++
-		}
-	}
-	return t
 }

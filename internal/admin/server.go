@@ -28,6 +28,8 @@ type Relay interface {
 	Draining() bool
 	// Routes returns every channel's for "".
 	Routes(channel string) []status.Route
+	// LostChannels is sorted.
+	LostChannels() []string
 	Tracks() []status.Track
 	Switches() []status.Switch
 	Counters() status.Counters
@@ -119,7 +121,11 @@ func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) serveRoutes(w http.ResponseWriter, r *http.Request) {
-	writeJSON(w, s.relay.Routes(media.CleanPath(r.FormValue("channel"))))
+	routes := s.relay.Routes(media.CleanPath(r.FormValue("channel")))
+	for i := range routes {
+		newSource(&routes[i]).describe()
+	}
+	writeJSON(w, routes)
 }
 
 func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
@@ -131,7 +137,7 @@ func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	writeJSON(w, s.report(r.FormValue("match"), limit))
+	writeJSON(w, s.report(query{match: strings.TrimSpace(r.FormValue("match")), limit: limit, channel: media.CleanPath(r.FormValue("channel"))}))
 }
 
 func writeJSON(w http.ResponseWriter, v any) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -29,9 +30,9 @@ func newRoutes() *cobra.Command {
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(routes)
 		}
-		rows := [][]any{{"CHANNEL", "SOURCE", "STATE", "COST", "HOPS"}}
+		rows := [][]any{{"CHANNEL", "SOURCE", "STATE", "HEALTH", "TIMING", "COST", "HOPS"}}
 		for _, r := range routes {
-			rows = append(rows, []any{r.Channel, r.Source, r.State, r.Cost, hopList(r.Hops)})
+			rows = append(rows, []any{r.Channel, r.Source, r.State, orDash(r.Health), orDash(r.Timing), r.Cost, hopList(r.Hops)})
 		}
 		return printTable(cmd.OutOrStdout(), rows)
 	}
@@ -56,6 +57,8 @@ func adminFlags(cmd *cobra.Command) (relay *adminclient.Client, asJSON *bool) {
 func adminError(err error) error {
 	return fmt.Errorf("%w\nIs a relay running there? --admin HOST:PORT names its admin port", err)
 }
+
+func orDash(text string) string { return cmp.Or(text, "-") }
 
 // hopList reads from this relay to the ingress, against the flow of the data.
 func hopList(hops []string) string { return strings.Join(hops, " < ") }

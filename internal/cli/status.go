@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -18,7 +17,7 @@ func newStatus() *cobra.Command {
 		Use:   "status [MATCH]",
 		Short: "Show a running relay's links, channels at risk and recent switches",
 		Long: `Show a running relay's links, its channels with those at risk first, and its recent
-switches. With MATCH, show only channels whose names contain it.`,
+switches. With MATCH, show only channels whose names contain it, in any case.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	relay, asJSON := adminFlags(cmd)
@@ -50,15 +49,21 @@ func printStatus(w io.Writer, r report.Report) error {
 			fmt.Fprintf(w, "! Relay %s is %s.\n", inert(relay.Name), relay.State)
 		}
 	}
+	for _, c := range r.Channels {
+		for _, reason := range c.Reasons {
+			fmt.Fprintf(w, "! %s: %s\n", inert(c.Name), inert(reason))
+		}
+	}
 
 	peers := [][]any{{"PEER", "COST", "RTT", "LINK"}}
 	for _, p := range r.Peers {
 		peers = append(peers, []any{p.Name, p.Cost, p.RTT.Round(10 * time.Microsecond), strings.TrimSuffix(p.State+": "+p.Error, ": ")})
 	}
-	switches := [][]any{{"AGO", "CHANNEL", "TRACK", "CAUSE", "FROM", "TO", "HIT", "VIEWERS"}}
+	switches := [][]any{{"AGO", "CHANNEL", "TRACK", "CAUSE", "FROM", "TO", "HIT", "VIEWERS", "FAILED"}}
 	for _, s := range r.Switches {
 		switches = append(switches, []any{
 			r.Now.Sub(s.At).Round(time.Second), s.Channel, s.Track, s.Cause, s.From.Source, s.To.Source, s.Hit.Round(time.Millisecond), s.Viewers,
+			orDash(s.Failed),
 		})
 	}
 	for _, rows := range [][][]any{peers, channelRows(r), switches} {
@@ -73,14 +78,14 @@ func printStatus(w io.Writer, r report.Report) error {
 }
 
 func channelRows(r report.Report) [][]any {
-	rows := [][]any{{"CHANNEL", "VIEWERS", "RISK", "SOURCE", "STATE", "HOPS"}}
+	rows := [][]any{{"CHANNEL", "VIEWERS", "RISK", "SOURCE", "STATE", "HEALTH", "TIMING", "HOPS"}}
 	for _, c := range r.Channels {
-		row := []any{c.Name, c.Viewers, cmp.Or(strings.Trim(fmt.Sprint(c.Risks), "[]"), "-")}
+		row := []any{c.Name, c.Viewers, orDash(strings.Trim(fmt.Sprint(c.Risks), "[]"))}
 		if len(c.Routes) == 0 {
-			rows = append(rows, append(row, "-", "-", "-"))
+			rows = append(rows, append(row, "-", "-", "-", "-", "-"))
 		}
 		for _, route := range c.Routes {
-			rows = append(rows, append(row, route.Source, route.State, hopList(route.Hops)))
+			rows = append(rows, append(row, route.Source, route.State, orDash(route.Health), orDash(route.Timing), hopList(route.Hops)))
 			row = []any{"", "", ""}
 		}
 	}

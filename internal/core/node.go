@@ -79,7 +79,7 @@ func New(cfg Config) *Node {
 		Name: cfg.Name, Send: cfg.Send, Outlet: cfg.Outlet, Open: n.Sources.Open, Close: n.Sources.Close, Memory: cfg.Memory,
 	})
 	n.monitor = monitor.NewTable(monitor.Config{
-		Name: cfg.Name, Feeds: n.Feeds, IsState: n.IsState, Declared: func(string, string) []string { return nil }, Tell: n.Routes.SetHealth,
+		Name: cfg.Name, Feeds: n.Feeds, IsState: n.IsState, Declared: n.Sources.Declared, Timing: n.Sources.Timing, Tell: n.Routes.SetHealth,
 	})
 	n.host = splice.Host{
 		Feeds: n.Feeds, Detour: n.Routes.Detour, Lost: n.Routes.Lost, Absent: n.Routes.Absent, Wake: n.wake, OnSwitch: cfg.OnSwitch,

@@ -46,7 +46,8 @@ func (n *Node) RoutesOf(path string) []status.Route {
 	}
 	routes := []status.Route{}
 	for _, r := range n.Routes.Routes(path) {
-		out := status.Route{Channel: path, Source: r.Source, Cost: r.Cost, Hops: r.Hops, State: "idle", Health: n.Routes.Health(r)}
+		health := n.Routes.Health(r)
+		out := status.Route{Channel: path, Source: r.Source, Cost: r.Cost, Hops: r.Hops, State: "idle", Record: health.Record, Recorded: health.Made}
 		for _, f := range feeds {
 			same := f.Source == r.Source && f.Hops[len(f.Hops)-1] == r.Hops[len(r.Hops)-1]
 			if same && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, out.State) {

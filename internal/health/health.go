@@ -2,42 +2,64 @@
 // every relay holds a copy of. A record changes only when the source's condition does.
 package health
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"math"
+	"time"
+)
 
-// Record is the condition of one source. One with no tracks says nothing: the source
-// has no catalog and declares none, or its record has not reached this relay.
+// Record is the condition of one source. It has no tracks if the source has no catalog and declares none.
 type Record struct {
 	Tracks []Track `json:"tracks"` // sorted by name
 }
 
 // Track is one track that a source's catalog lists, or that it declares.
 type Track struct {
-	Name string `json:"name"`
+	Name  string `json:"name"`
+	Video bool   `json:"video,omitempty"`
 	// Format is what a player's decoder is set up for, such as "AAC 48000 Hz 2 ch".
 	// It is empty for a track that is not in the catalog.
 	Format string `json:"format,omitempty"`
 	// Stalled: it has lately finished no group that a viewer could still be given.
 	Stalled bool `json:"stalled,omitempty"`
-	// Guessed: the source doesn't declare the track's timing, so the ingress estimates it.
+	// Guessed: the ingress estimates the track's timing, for want of a declaration that it believes.
 	Guessed bool `json:"guessed,omitempty"`
-	// Contradicted: its frames don't keep to what the source declared.
-	Contradicted bool `json:"contradicted,omitempty"`
+	// Contradiction says how the frames differ from what the source declared.
+	Contradiction string `json:"contradiction,omitempty"`
+	Count         Count  `json:"count,omitzero"`
 }
 
-// Encode returns the record as relays pass it on, which is "" if it has no tracks.
-func (r Record) Encode() string {
-	if len(r.Tracks) == 0 {
-		return ""
+// Count is how far a track's group numbers had got when its record was made. Relays know
+// a record's age, so they can compare two counts without a common clock. The zero value is
+// for a track whose numbers don't tell the time.
+type Count struct {
+	At     float64       `json:"at"` // a group's number, and the share of it that had passed
+	Period time.Duration `json:"period"`
+	// Slack is how far the track may stray from this count before a new record is made.
+	Slack time.Duration `json:"slack"`
+}
+
+// After returns the count as it will be after some time.
+func (c Count) After(d time.Duration) Count {
+	if c.Period > 0 {
+		c.At += float64(d) / float64(c.Period)
 	}
-	b, _ := json.Marshal(r) // strings and booleans can't fail
+	return c
+}
+
+// Apart returns the time between two counts of the same moment, in seconds, since it may be centuries.
+func (c Count) Apart(other Count) float64 { return math.Abs(c.At-other.At) * c.Period.Seconds() }
+
+// Encode returns the record as relays pass it on.
+func (r Record) Encode() string {
+	b, _ := json.Marshal(r) // it fails only for a count that is not finite
 	return string(b)
 }
 
-// Decode undoes Encode. Fields from newer relays are ignored, and a record that can't be read says nothing.
-func Decode(encoded string) Record {
-	var r Record
+// Decode undoes Encode, and reports false if there is no record. Fields from newer relays are ignored.
+func Decode(encoded string) (r Record, ok bool) {
 	if json.Unmarshal([]byte(encoded), &r) != nil {
-		return Record{}
+		return Record{}, false
 	}
-	return r
+	return r, true
 }

@@ -22,6 +22,8 @@ type Config struct {
 	IsState func(track string) bool
 	// Declared names the tracks for which a source has declared a period.
 	Declared func(channel, source string) []string
+	// Timing says whether a track's timing is guessed, and how its frames contradict a declaration, if they do.
+	Timing func(channel, source, track string) (guessed bool, contradiction string)
 	// Tell gives the mesh a source's encoded record. An empty one withdraws it.
 	Tell func(now time.Time, channel, source, record string)
 }

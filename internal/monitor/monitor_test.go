@@ -41,6 +41,7 @@ func newBench(t *testing.T) *bench {
 	b.table = NewTable(Config{
 		Name: "a", Feeds: b.feeds, IsState: func(string) bool { return false },
 		Declared: func(string, string) []string { return b.declared },
+		Timing:   func(string, string, string) (bool, string) { return false, "" },
 		Tell:     func(_ time.Time, _, _, record string) { b.records = append(b.records, record) },
 	})
 	b.table.Add(b.now, "c", "main")
@@ -58,10 +59,12 @@ func (b *bench) wait(d time.Duration) {
 
 func (b *bench) send(track string, born time.Time, payload string) {
 	f := b.open[track]
-	b.seq++
+	if track == catalog.Track {
+		b.seq++
+	}
 	f.Apply(b.now, wire.Begin{Seq: b.seq, Life: 1, Born: born})
 	f.Apply(b.now, wire.Frame{Slot: wire.Slot(b.seq), Data: media.AppendFrame(nil, 0, []byte(payload))})
-	f.Apply(b.now, wire.Progress{Report: wire.Report{State: wire.Live, Life: 1, Head: b.seq, Whole: true, Born: born, Info: media.Info{Timing: media.Timing{Period: period}}}})
+	f.Apply(b.now, wire.Progress{Report: wire.Report{State: wire.Live, Life: 1, Head: b.seq, Whole: true, Born: born, Info: media.Info{Timing: media.Timing{Period: period, Steady: true}}}})
 	f.Apply(b.now, wire.End{Slot: wire.Slot(b.seq), Frames: 1, Born: born})
 }
 
@@ -74,6 +77,7 @@ func (b *bench) describe(text string) {
 func (b *bench) play(groups int, late time.Duration, tracks ...string) {
 	for range groups {
 		b.wait(period)
+		b.seq++
 		for _, track := range tracks {
 			b.send(track, b.now.Add(-period-late), "")
 		}
@@ -84,7 +88,8 @@ func (b *bench) play(groups int, late time.Duration, tracks ...string) {
 func (b *bench) expect(want string) {
 	b.Helper()
 	var got []string
-	for _, k := range health.Decode(b.records[len(b.records)-1]).Tracks {
+	record, _ := health.Decode(b.records[len(b.records)-1])
+	for _, k := range record.Tracks {
 		got = append(got, k.Name+map[bool]string{true: "!"}[k.Stalled])
 	}
 	if strings.Join(got, " ") != want {
@@ -92,14 +97,19 @@ func (b *bench) expect(want string) {
 	}
 }
 
-func TestAHealthySourceIsToldOfOnce(t *testing.T) {
+func TestAHealthySourceIsToldOfOnlyAsItStartsOrIsRenumbered(t *testing.T) {
 	b := newBench(t)
 	b.describe(twoKinds)
 	for range 50 {
 		b.play(2, 500*time.Millisecond, "video", "audio")
+		b.seq--
 		b.send(catalog.Track, b.now, twoKinds)
 	}
-	if b.expect("audio video"); len(b.records) != 1 || !strings.Contains(b.records[0], "H.264") {
+	if b.expect("audio video"); len(b.records) != 2 || !strings.Contains(b.records[1], `"video":true,"format":"H.264","count"`) {
+		t.Errorf("told %q", b.records)
+	}
+	b.seq += 100
+	if b.play(50, 0, "video", "audio"); len(b.records) != 3 {
 		t.Errorf("told %q", b.records)
 	}
 }
@@ -157,7 +167,7 @@ func TestASourceWithNoCatalogIsAskedSeldomButFoundOnceItHasOne(t *testing.T) {
 		}
 		b.wait(time.Second)
 	}
-	if asked > 150 {
+	if b.expect(""); asked > 150 {
 		t.Errorf("it was asked for %d s of an hour", asked)
 	}
 	for opened := b.opened; b.opened == opened; {

@@ -17,6 +17,9 @@ const (
 	maxCatalog = 256 << 10
 	// longestRest is the most time between requests to a source that has refused its catalog.
 	longestRest = 5 * time.Minute
+	// startTime is how long a source may be connected before it is said to have no tracks.
+	// A receiver has to wait for a keyframe, and then for its encoder's header.
+	startTime = 10 * time.Second
 )
 
 // source is one source, and the listener of its catalog's feed.
@@ -32,10 +35,12 @@ type source struct {
 	latest  media.Frame       // of the catalog, until it is parsed
 	copy    *feed.Copy        // that it came from,
 	frames  int               // and how many frames that had
-	formats map[string]string // by track, from the last catalog that could be read
+	formats map[string]string // by track, from the last catalog that could be read,
+	videos  []string          // and which of those tracks are video
 
-	tracks []*track // sorted by name
-	record health.Record
+	tracks []*track      // sorted by name
+	record health.Record // the last that the mesh was told,
+	told   time.Time     // and when; zero if none
 }
 
 func (s *source) hold(now time.Time, track string, keep time.Duration, l feed.Listener) feed.Hold {
@@ -72,16 +77,33 @@ func (s *source) review(now time.Time) {
 	s.holdTracks(now)
 	var record health.Record
 	for _, k := range s.tracks {
-		record.Tracks = append(record.Tracks, k.describe(now, s.formats[k.name]))
+		if k.hold.Report().State == wire.Ended {
+			continue
+		}
+		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Stalled: k.stalled(now)}
+		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
+			t.Count = k.count(now, t.Guessed)
+		}
+		record.Tracks = append(record.Tracks, t)
 	}
-	s.tell(now, record)
-}
-
-func (s *source) tell(now time.Time, record health.Record) {
-	if !slices.Equal(record.Tracks, s.record.Tracks) {
-		s.record = record
+	if s.isNews(now, record) {
+		s.record, s.told = record, now
 		s.table.cfg.Tell(now, s.channel, s.name, record.Encode())
 	}
+}
+
+// isNews reports whether a record says anything that relays can't work out from the last.
+func (s *source) isNews(now time.Time, record health.Record) bool {
+	if s.told.IsZero() {
+		return len(record.Tracks) > 0 || now.Sub(s.connected) >= startTime
+	}
+	return !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
+		expected := was.Count.After(now.Sub(s.told))
+		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
+		sameCount := is.Count.Period == 0 || expected.Period > 0 && expected.Apart(is.Count) <= expected.Slack.Seconds()
+		was.Count = is.Count
+		return sameCount && was == is
+	})
 }
 
 // askForCatalog holds the catalog's feed. The ingress repeats a refused request every
@@ -102,7 +124,7 @@ func (s *source) readCatalog() {
 	s.Changed() // a publisher may leave the catalog's group open
 	if _, payload, ok := s.latest.Split(); ok && len(payload) <= maxCatalog {
 		if c, err := catalog.Parse(payload); err == nil {
-			s.formats = c.Formats()
+			s.formats, s.videos = c.Formats(), c.Video.Names()
 		}
 	}
 	s.latest = nil
@@ -143,5 +165,5 @@ func (s *source) close(now time.Time) {
 		k.hold.Release()
 	}
 	s.closed, s.catalog, s.tracks, s.copy = true, feed.Hold{}, nil, nil
-	s.tell(now, health.Record{})
+	s.table.cfg.Tell(now, s.channel, s.name, "")
 }

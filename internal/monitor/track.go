@@ -1,17 +1,25 @@
 package monitor
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/feed"
 	"github.com/hitless/hitless/internal/health"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/wire"
 )
 
-// unknownPeriod stands in for a period that the ingress has yet to learn: the longest
-// with which a group can still be delivered within the default budget.
-const unknownPeriod = media.DefaultBudget
+const (
+	// unknownPeriod stands in for a period that the ingress has yet to learn: the longest
+	// with which a group can still be delivered within the default budget.
+	unknownPeriod = media.DefaultBudget
+	// A track's count is told again once it is this far out. An encoder's clock takes hours to
+	// drift by a second. A guessed period may be a thousandth out, and gets as long.
+	declaredSlack = time.Second
+	guessedSlack  = 10 * time.Second
+)
 
 // track follows one media track of a source.
 type track struct {
@@ -39,13 +47,24 @@ func (k *track) Changed() {
 // Heard is never called, since the monitor doesn't carry.
 func (*track) Heard(time.Time) {}
 
-// describe counts the track as stalled once the group after its latest is a whole budget
+// stalled reports whether the group after its latest is a whole budget
 // overdue. That covers a source that is silent, slow, late, or never finishes a group.
-func (k *track) describe(now time.Time, format string) health.Track {
-	r := k.hold.Report()
-	period := min(r.Period, media.MaxBudget)
+func (k *track) stalled(now time.Time) bool {
+	period := min(k.hold.Report().Period, media.MaxBudget)
 	if period == 0 {
 		period = unknownPeriod
 	}
-	return health.Track{Name: k.name, Format: format, Stalled: now.Sub(k.born) > 2*period+media.DefaultBudget}
+	return now.Sub(k.born) > 2*period+media.DefaultBudget
+}
+
+func (k *track) count(now time.Time, guessed bool) health.Count {
+	r := k.hold.Report()
+	if r.State != wire.Live || !r.Steady || r.Period == 0 {
+		return health.Count{}
+	}
+	c := health.Count{At: float64(r.Head), Period: r.Period, Slack: declaredSlack}.After(now.Sub(r.Born))
+	if c.At = math.Round(c.At*100) / 100; guessed { // more digits would only lengthen the record
+		c.Slack = guessedSlack
+	}
+	return c
 }

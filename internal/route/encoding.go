@@ -100,7 +100,8 @@ type healthItem struct {
 
 type healthEntry struct {
 	sourceKey
-	record string // empty if gone
+	record string        // empty if gone
+	age    time.Duration // of the record; whole ms
 }
 
 type recordEntry struct {
@@ -176,6 +177,7 @@ func (it healthItem) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, bit(it.more)), uint64(len(it.entries)))
 	for _, e := range it.entries {
 		b = appendString(appendString(appendString(b, e.channel), e.source), e.record)
+		b = binary.AppendUvarint(b, uint64(e.age.Milliseconds()))
 	}
 	return b
 }
@@ -273,7 +275,8 @@ func (r *reader) health() healthItem {
 		var e healthEntry
 		e.channel = r.text("length of a channel's path", media.MaxPath)
 		e.source = r.text("length of a source's name", media.MaxName)
-		if e.record = r.text("length of a health record", MaxHealth); r.err != nil {
+		e.record = r.text("length of a health record", MaxHealth)
+		if e.age = time.Duration(r.number("age of a health record", math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond; r.err != nil {
 			break
 		}
 		it.entries, it.size = append(it.entries, e), it.size+e.size()

@@ -165,7 +165,7 @@ func TestBadAdvertsAreRefusedWithAReason(t *testing.T) {
 		"channel's path":            encode(long),
 		"are mixed":                 encode(flood[0], published),
 		"more than 32768 sources":   encode(flood...),
-		"length of a health record": encode(healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, strings.Repeat("x", MaxHealth+1)}}}),
+		"length of a health record": encode(healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, strings.Repeat("x", MaxHealth+1), 0}}}),
 		"health records or":         bytes.Repeat(encode(healthItem{life: peerLife, seq: 1, more: true, entries: make([]healthEntry, maxPart)}), MaxSources/maxPart+1),
 		"more than 1024 links":      encode(links),
 	} {
@@ -195,7 +195,7 @@ func FuzzReceive(f *testing.F) {
 		f.Add(encode(it, published))
 	}
 	f.Add(encode(rosterItem{"c", time.Second, []string{"main", "spare"}, []string{"third"}}))
-	f.Add(encode(hasHealthItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}"}}}))
+	f.Add(encode(hasHealthItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}", time.Second}}}))
 	far := lifeOf("far", 3)
 	f.Add(encode(
 		linksItem{life: peerLife, seq: 3, base: 2, draining: true, entries: []linkEntry{{to: far}}},

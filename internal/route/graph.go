@@ -46,6 +46,7 @@ func (t *Table) settle() {
 				lost = map[link]bool{}
 			}
 			lost[linkOf(a, b)] = true
+			t.failures.add(Part{min(a.name, b.name), max(a.name, b.name)}, t.now)
 		}
 	}
 	t.touched, t.reshaped = nil, false
@@ -74,13 +75,12 @@ func (t *Table) setReachable(n *node, reachable bool) {
 	}
 	n.reachable, n.since = reachable, t.now
 	if reachable {
-		delete(t.lostRelays, n.name)
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil
 		t.dropRecords(n)
-		if !n.draining && !t.Reachable(n.name) {
-			t.lostRelays.add(n.name, t.now)
+		if delete(t.failures, Part{A: n.name}); !n.draining {
+			t.failures.add(Part{A: n.name}, t.now)
 		}
 	}
 }

@@ -9,12 +9,18 @@ import (
 )
 
 const (
-	// MaxHealth is the most bytes in one source's health record. Two tracks take about 150.
+	// MaxHealth is the most bytes in one source's health record. Two tracks take about 300.
 	MaxHealth = 16 << 10
 	// maxIngressHealth bounds one ingress's records, with their names, so that a snapshot
 	// fills no more than a quarter of a link's control queue.
 	maxIngressHealth = 16 << 20
 )
+
+// Health is what a source's ingress says of it.
+type Health struct {
+	Record string    // empty if none has come
+	Made   time.Time // later than the truth by the time that it spent on links
+}
 
 // healthSet is the health records of the sources at one life of one ingress.
 //
@@ -24,7 +30,7 @@ const (
 // better than health that is out of date.
 type healthSet struct {
 	seq       uint64 // 0 if none is held
-	all       map[sourceKey]string
+	all       map[sourceKey]Health
 	size      int  // the sum of its entries' sizes
 	blocked   bool // an older relay is on the way from the ingress
 	parent    *peer
@@ -44,26 +50,26 @@ type healthFollower struct {
 // One that is empty, or over a limit, withdraws the last.
 func (t *Table) SetHealth(now time.Time, channel, source, record string) {
 	t.now = now
-	s, e := &t.self.health, healthEntry{sourceKey{channel, source}, record}
+	s, e := &t.self.health, healthEntry{sourceKey: sourceKey{channel, source}, record: record}
 	if len(record) > MaxHealth || s.size+s.growth(e) > maxIngressHealth {
 		e.record = ""
 		t.stats.Refused++
 	}
-	if s.all[e.sourceKey] != e.record {
+	if s.all[e.sourceKey].Record != e.record {
 		s.seq++
-		s.apply(e)
+		s.apply(now, e)
 		t.enqueue(t.self)
 	}
 }
 
-// Health returns the record of a route's source, or "" if none has come.
-func (t *Table) Health(r Route) string {
+// Health returns the health of a route's source.
+func (t *Table) Health(r Route) Health {
 	for _, n := range t.byName[r.Ingress()] {
-		if record := n.health.all[sourceKey{r.Channel, r.Source}]; record != "" {
-			return record
+		if h := n.health.all[sourceKey{r.Channel, r.Source}]; h.Record != "" {
+			return h
 		}
 	}
-	return ""
+	return Health{}
 }
 
 func (e healthEntry) size() int {
@@ -74,10 +80,10 @@ func (e healthEntry) size() int {
 }
 
 func (s *healthSet) growth(e healthEntry) int {
-	return e.size() - healthEntry{e.sourceKey, s.all[e.sourceKey]}.size()
+	return e.size() - healthEntry{sourceKey: e.sourceKey, record: s.all[e.sourceKey].Record}.size()
 }
 
-func (s *healthSet) apply(e healthEntry) {
+func (s *healthSet) apply(now time.Time, e healthEntry) {
 	s.size += s.growth(e)
 	if s.base != 0 {
 		s.dirty = append(s.dirty, e.sourceKey)
@@ -87,9 +93,9 @@ func (s *healthSet) apply(e healthEntry) {
 		return
 	}
 	if s.all == nil {
-		s.all = map[sourceKey]string{}
+		s.all = map[sourceKey]Health{}
 	}
-	s.all[e.sourceKey] = e.record
+	s.all[e.sourceKey] = Health{e.record, now.Add(-e.age)}
 }
 
 func (s *healthSet) drop() { s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil }
@@ -177,7 +183,7 @@ func (t *Table) receiveHealth(p *peer, part healthItem) error {
 	}
 	s.seq, s.blocked = it.seq, false
 	for _, e := range it.entries {
-		s.apply(e)
+		s.apply(t.now, e)
 	}
 	if s.size > maxIngressHealth {
 		s.drop()
@@ -226,13 +232,13 @@ func (t *Table) sendHealth(n *node) {
 			continue
 		case s.base != 0 && f.has >= s.base && len(s.dirty) <= MaxSources:
 			if delta == nil {
-				delta = n.encodeHealth(s.base, s.dirty)
+				delta = n.encodeHealth(t.now, s.base, s.dirty)
 			}
 			parts = delta
 			t.stats.Sent.Health += uint64(len(s.dirty))
 		default:
 			if snapshot == nil {
-				snapshot = n.encodeHealth(0, slices.SortedFunc(maps.Keys(s.all), sourceKey.compare))
+				snapshot = n.encodeHealth(t.now, 0, slices.SortedFunc(maps.Keys(s.all), sourceKey.compare))
 			}
 			parts = snapshot
 			t.stats.Sent.Health += uint64(len(s.all))
@@ -246,12 +252,15 @@ func (t *Table) sendHealth(n *node) {
 }
 
 // encodeHealth returns the parts of an update that tells the records of keys.
-func (n *node) encodeHealth(base uint64, keys []sourceKey) [][]byte {
+func (n *node) encodeHealth(now time.Time, base uint64, keys []sourceKey) [][]byte {
 	var parts [][]byte
 	for more := true; more; {
 		it := healthItem{life: n.id, seq: n.health.seq, base: base}
 		for ; len(keys) > 0 && len(it.entries) < maxPart && it.size < advertSize; keys = keys[1:] {
-			e := healthEntry{keys[0], n.health.all[keys[0]]}
+			e := healthEntry{sourceKey: keys[0]}
+			if h, held := n.health.all[keys[0]]; held {
+				e.record, e.age = h.Record, max(now.Sub(h.Made), 0)
+			}
 			it.entries, it.size = append(it.entries, e), it.size+e.size()
 		}
 		more = len(keys) > 0

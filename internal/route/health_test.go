@@ -18,7 +18,7 @@ func setHealth(m *routing.Mesh, s routing.Source, record string) {
 
 func (m mesh) expectHealth(relay, want string) {
 	m.t.Helper()
-	if got := m.at(relay).Health(m.at(relay).Routes("c")[0]); got != want {
+	if got := m.at(relay).Health(m.at(relay).Routes("c")[0]).Record; got != want {
 		m.t.Fatalf("at %v, %s has %q, not %q", m.Elapsed(), relay, got, want)
 	}
 }
@@ -58,6 +58,10 @@ func TestHealthBehindAnOldRelayIsUnknownUntilItIsUpgraded(t *testing.T) {
 	m.Old = nil
 	restart("old")
 	m.expectHealth("x", "well")
+	made := func(relay string) time.Time { return m.at(relay).Health(m.at(relay).Routes("c")[0]).Made }
+	if late := made("x").Sub(made("a")); late < 0 || late > 50*time.Millisecond {
+		t.Errorf("three links have made the record %v younger", late)
+	}
 }
 
 func TestAnIngressWithManySourcesSendsTheirHealthInParts(t *testing.T) {
@@ -98,7 +102,7 @@ func TestHealthIsNeverOutOfDate(t *testing.T) {
 			table := routing.Table(h)
 			for _, channel := range table.Channels() {
 				for _, r := range table.Routes(channel) {
-					got, want := table.Health(r), routing.Table(m.Host(r.Ingress())).Health(r)
+					got, want := table.Health(r).Record, routing.Table(m.Host(r.Ingress())).Health(r).Record
 					if got != want && (got != "" || len(m.Old) == 0) {
 						t.Fatalf("seed %d: %s has %q for %+v, not %q", seed, h.Name, got, r, want)
 					}
@@ -131,6 +135,9 @@ func TestWhatVanishedIsListedForAnHourOrUntilItReturns(t *testing.T) {
 	m.Host("a").Start()
 	m.Run(10 * time.Second)
 	expect(nil, nil)
+	if failures := m.at("e").Topology().Failures; failures[route.Part{A: "a"}].IsZero() || failures[route.Part{A: "a", B: "e"}].IsZero() {
+		t.Errorf("the failures are %v", failures)
+	}
 	m.Host("a").Crash()
 	m.Run(time.Hour + time.Minute)
 	expect(nil, nil)

@@ -11,16 +11,16 @@ import (
 const missedFor = time.Hour
 
 // missing is the names of things that have vanished, and when each did.
-type missing map[string]time.Time
+type missing[K comparable] map[K]time.Time
 
-func (m missing) add(name string, now time.Time) {
+func (m missing[K]) add(name K, now time.Time) {
 	if len(m) < maxMeshSources {
 		m[name] = now
 	}
 }
 
-func (m missing) expire(now time.Time) {
-	maps.DeleteFunc(m, func(_ string, at time.Time) bool { return now.Sub(at) >= missedFor })
+func (m missing[K]) expire(now time.Time) {
+	maps.DeleteFunc(m, func(_ K, at time.Time) bool { return now.Sub(at) >= missedFor })
 }
 
 // LostChannels returns, sorted, the channels that have no source left, and lost one
@@ -36,7 +36,16 @@ func (t *Table) LostChannels() []string {
 	return slices.Compact(names)
 }
 
-// lostRelayNames returns, sorted, the relays that went out of reach without draining.
-func (t *Table) lostRelayNames() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.lostRelays)), t.Reachable)
+// Part is the link between two relays, of which A sorts first, or relay A if B is empty.
+type Part struct{ A, B string }
+
+// lostRelays returns, sorted, the relays that went out of reach without draining, and are not back.
+func (t *Table) lostRelays() (names []string) {
+	for part := range t.failures {
+		if part.B == "" && !t.Reachable(part.A) {
+			names = append(names, part.A)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

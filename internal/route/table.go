@@ -73,7 +73,8 @@ type Table struct {
 	departed map[string]*departures
 	local    map[sourceKey]*history
 
-	lostChannels, lostRelays missing
+	lostChannels missing[string]
+	failures     missing[Part]
 
 	// Work for the next flush.
 	pending  bool
@@ -117,8 +118,8 @@ func New(cfg Config) *Table {
 		departed: map[string]*departures{},
 		local:    map[sourceKey]*history{},
 
-		lostChannels: missing{},
-		lostRelays:   missing{},
+		lostChannels: missing[string]{},
+		failures:     missing[Part]{},
 	}
 	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
 	t.name(t.self, cfg.Name, cfg.Incarnation)
@@ -276,7 +277,7 @@ func (t *Table) Tick(now time.Time) {
 		t.forgetUnreachable()
 		t.forgetDepartures()
 		t.lostChannels.expire(now)
-		t.lostRelays.expire(now)
+		t.failures.expire(now)
 	}
 	t.maybeFlush()
 	t.sweepPlans()

@@ -2,7 +2,9 @@ package route
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 )
 
 // Traffic counts routing messages in one direction.
@@ -45,6 +47,8 @@ type Topology struct {
 	Links  []Link  `json:"links"`
 	// Lost names the relays that went out of reach lately without draining.
 	Lost []string `json:"lost"`
+	// Failures says when each relay last did so, and each link last went down, if that was lately.
+	Failures map[Part]time.Time `json:"-"`
 }
 
 // Relay is one relay of a Topology.
@@ -63,7 +67,7 @@ type Link struct {
 
 // Topology describes the mesh as this relay sees it.
 func (t *Table) Topology() Topology {
-	top := Topology{Lost: t.lostRelayNames()}
+	top := Topology{Lost: t.lostRelays(), Failures: maps.Clone(t.failures)}
 	for _, n := range t.nodes {
 		if !n.reachable {
 			continue

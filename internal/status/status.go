@@ -13,11 +13,18 @@ type Route struct {
 	// "failed" (watched and not working), "misaligned", "unstable" (flapping) or
 	// "idle" (nobody here watches the channel).
 	State string `json:"state"`
-	// Timing is "declared", "guessed" or "contradicted", on a feed whose source has answered.
+	// Timing is "declared", "guessed" or "contradicted", if that is known.
 	Timing string `json:"timing,omitempty"`
-	// Health is the source's encoded health.Record. Only the routes of a channel have it, not a track's feeds.
-	Health string `json:"-"`
+	// Health is what the source's ingress says of it: "working", "stalled" on some track, or "unknown".
+	Health string `json:"health,omitempty"`
+
+	// The encoded health.Record that this is drawn from, and when it was made. A track's feeds lack them.
+	Record   string    `json:"-"`
+	Recorded time.Time `json:"-"`
 }
+
+// Ingress returns the relay that the source publishes to.
+func (r Route) Ingress() string { return r.Hops[len(r.Hops)-1] }
 
 // Track is a track that this relay splices.
 type Track struct {
@@ -48,6 +55,8 @@ type Switch struct {
 	Cause   string        `json:"cause"`
 	Hit     time.Duration `json:"hit_ns"` // how much later than usual that group was whole
 	Viewers int           `json:"viewers"`
+	// Failed names the relay or link of the old route that went down at that time, if any did.
+	Failed string `json:"failed,omitempty"`
 }
 
 // Counters only rise.
