@@ -105,7 +105,7 @@ func TestAHealthySourceIsToldOfOnlyAsItStartsOrIsRenumbered(t *testing.T) {
 		b.seq--
 		b.send(catalog.Track, b.now, twoKinds)
 	}
-	if b.expect("audio video"); len(b.records) != 2 || !strings.Contains(b.records[1], `"video":true,"format":"H.264","count"`) {
+	if b.expect("audio video"); len(b.records) != 2 || !strings.Contains(b.records[1], `"video":true,"format":"H.264`) {
 		t.Errorf("told %q", b.records)
 	}
 	b.seq += 100

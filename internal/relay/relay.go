@@ -81,7 +81,7 @@ func Start(cfg Config) (*Relay, error) {
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
-		Handler: hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer),
+		Handler: r.withReadiness(hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)),
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
 	})
 	if err != nil {
