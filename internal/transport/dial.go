@@ -136,6 +136,7 @@ func (d *Dialer) dialTCP(ctx context.Context, t *target) (Session, error) {
 		return nil, err
 	}
 	withFile(conn, delayAcks)
+	withFile(conn, socket.PreferBBR)
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	cfg, err := t.handshake(ctx, socket.New(conn))
 	if !stop() || err != nil {

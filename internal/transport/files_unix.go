@@ -27,10 +27,21 @@ func fileLimit() float64 {
 
 // abandoned reports whether a TCP client has hung up since its hello. A QUIC
 // client that gives up a handshake says nothing.
-func abandoned(conn net.Conn) (gone bool) {
+func abandoned(conn net.Conn) bool {
+	n, err := peekByte(conn)
+	return n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+}
+
+// hasUnread reports whether bytes wait in a TCP connection's socket.
+func hasUnread(conn net.Conn) bool {
+	n, _ := peekByte(conn)
+	return n > 0
+}
+
+func peekByte(conn net.Conn) (n int, err error) {
+	err = errors.ErrUnsupported
 	withFile(conn, func(fd uintptr) {
-		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
-		gone = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+		n, _, err = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
 	})
-	return gone
+	return n, err
 }

@@ -16,14 +16,16 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/transport/qmux"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // handshakeTimeout bounds the time from a connection to its session or request.
 const handshakeTimeout = 10 * time.Second
 
 // relayLimits are what a relay lets a source or viewer send. The stream window
-// carries 200 Mbit/s over a round trip of 80 ms.
-var relayLimits = qmux.Limits{Session: 8 << 20, Stream: 4 << 20, Streams: 512, ReadAhead: 64 << 10, Idle: 30 * time.Second}
+// carries 200 Mbit/s over a round trip of 80 ms. A source may publish 1,024 channels,
+// each with a group open for picture and for sound, or two as they overlap.
+var relayLimits = qmux.Limits{Session: 8 << 20, Stream: 4 << 20, Streams: 4096, ReadAhead: 64 << 10, Idle: 30 * time.Second}
 
 // Config says what a Listener serves.
 type Config struct {
@@ -48,7 +50,7 @@ type Config struct {
 	// connection's NetConn is a syscall.Conn.
 	MeshTLS *tls.Config
 	OnMesh  func(*tls.Conn)
-	// Log receives the reasons for refused handshakes. Nil discards them.
+	// Log receives the reasons for refused handshakes, and a warning if BBR is missing. Nil discards them.
 	Log *slog.Logger
 }
 
@@ -84,6 +86,9 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := socket.CheckBBR(); err != nil && !cfg.Dev {
+		cfg.Log.Warn(err.Error())
+	}
 	l := &Listener{cfg: cfg, complaints: rate.NewLimiter(1, 20), sessions: map[Session]struct{}{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	if l.udp, err = serveUDP(l, udp); err != nil {
@@ -107,7 +112,9 @@ func bind(addr string) (net.Listener, *net.UDPConn, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		withFile(tcp, delayAcks) // for the connections that it accepts
+		// The connections that it accepts inherit these.
+		withFile(tcp, delayAcks)
+		withFile(tcp, socket.PreferBBR)
 		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcp.Addr().(*net.TCPAddr).AddrPort()))
 		if err == nil {
 			return tcp, udp, nil

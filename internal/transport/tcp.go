@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -21,13 +19,9 @@ import (
 )
 
 const (
-	maxHandshakes = 4096 // pending on TCP; udpPlaces scales it for UDP
-	// handshakeGrace is how long a handshake is safe from being evicted for a
-	// newer one. Without eviction, silent connections could lock everyone out;
-	// without the grace, a crowd would evict its own members.
-	handshakeGrace = 2 * time.Second
-	acceptPause    = 20 * time.Millisecond
-	tlsHandshake   = 0x16 // the first byte from a TLS client
+	maxHandshakes = 4096 // of each kind that is pending on TCP; udpPlaces scales it for UDP
+	acceptPause   = 20 * time.Millisecond
+	tlsHandshake  = 0x16 // the first byte from a TLS client
 )
 
 // tcpServer sorts TCP connections into sessions, peers and HTTP.
@@ -38,17 +32,16 @@ type tcpServer struct {
 	http     *http.Server
 	forHTTP  chan net.Conn
 
-	pendingMu sync.Mutex
-	pending   list.List // of handshake, oldest first: peers, and clients that have sent no hello
+	// Those who have sent no hello are apart from would-be peers, and cannot push them out.
+	silent, peers pending
 }
 
-// entryKey finds a connection's place in pending, in its handshake's context.
-type entryKey struct{}
-
-type handshake struct {
-	conn  net.Conn
-	began time.Time
+// caller follows a TCP connection, in its context, through its handshake.
+type caller struct {
+	leave func() // takes it out of the pending that it is in
 }
+
+type callerKey struct{}
 
 func serveTCP(l *Listener, listener net.Listener) *tcpServer {
 	t := &tcpServer{Listener: l, listener: listener, forHTTP: make(chan net.Conn)}
@@ -74,12 +67,17 @@ func isMesh(alpn string) bool { return strings.HasPrefix(alpn, MeshALPN) }
 // configFor is the only way to a mesh ALPN token, so a connection that
 // negotiated one has passed MeshTLS's checks.
 func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Context().Value(callerKey{}).(*caller)
+	c.leave()
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
 		// From here the files and the Door bound it, and both can say why they refuse.
-		t.release(hello.Context().Value(entryKey{}).(*list.Element))
 		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files))
 	}
+	if !t.peers.makeRoom() {
+		return nil, errors.New("too many peers' handshakes are in progress")
+	}
+	c.leave = t.peers.add(hello.Conn)
 	if mesh.GetConfigForClient != nil {
 		if conf, err := mesh.GetConfigForClient(hello); conf != nil || err != nil {
 			return conf, err
@@ -90,7 +88,7 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 func (t *tcpServer) acceptLoop() {
 	for t.ctx.Err() == nil {
-		if !t.makeRoom() {
+		if !t.silent.makeRoom() {
 			time.Sleep(acceptPause)
 			continue
 		}
@@ -99,45 +97,21 @@ func (t *tcpServer) acceptLoop() {
 			return
 		}
 		if err != nil { // out of files, most likely
-			t.cfg.Log.Warn("cannot accept connections", "error", err)
-			time.Sleep(10 * acceptPause)
+			if !t.silent.evict() && !t.peers.evict() {
+				t.cfg.Log.Warn("cannot accept connections", "error", err)
+				time.Sleep(10 * acceptPause)
+			}
 			continue
 		}
-		t.pendingMu.Lock()
-		entry := t.pending.PushBack(handshake{conn, time.Now()})
-		t.pendingMu.Unlock()
-		go t.serve(socket.New(conn), entry)
+		go t.serve(socket.New(conn), &caller{t.silent.add(conn)})
 	}
 }
 
-// makeRoom reports whether another handshake may begin.
-func (t *tcpServer) makeRoom() bool {
-	t.pendingMu.Lock()
-	defer t.pendingMu.Unlock()
-	if t.pending.Len() < maxHandshakes {
-		return true
-	}
-	oldest := t.pending.Front().Value.(handshake)
-	if time.Since(oldest.began) < handshakeGrace {
-		return false
-	}
-	t.pending.Remove(t.pending.Front())
-	_ = oldest.conn.Close()
-	return true
-}
-
-// release takes a connection out of pending, if it is still there.
-func (t *tcpServer) release(entry *list.Element) {
-	t.pendingMu.Lock()
-	defer t.pendingMu.Unlock()
-	t.pending.Remove(entry)
-}
-
-func (t *tcpServer) serve(sock *socket.Conn, entry *list.Element) {
+func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 	stop := context.AfterFunc(t.ctx, func() { _ = sock.Close() })
-	secure, err := t.handshake(context.WithValue(context.Background(), entryKey{}, entry), sock)
+	secure, err := t.handshake(context.WithValue(context.Background(), callerKey{}, c), sock)
 	stop()
-	t.release(entry)
+	c.leave()
 	if err != nil || t.ctx.Err() != nil {
 		if err != nil && !hungUp(err) {
 			t.complain("handshake failed", sock.RemoteAddr().String(), err)

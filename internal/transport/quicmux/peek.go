@@ -21,8 +21,19 @@ import (
 // fullPacket is the most that one frame carries.
 const fullPacket = 1452
 
-func field(owner any, name string) reflect.Value {
-	return reflect.ValueOf(owner).Elem().FieldByName(name)
+// field follows names from owner, through pointers and interfaces. It is not valid if one is missing.
+func field(owner any, names ...string) reflect.Value {
+	v := reflect.ValueOf(owner)
+	for _, name := range names {
+		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
+			v = v.Elem()
+		}
+		if v.Kind() != reflect.Struct {
+			return reflect.Value{}
+		}
+		v = v.FieldByName(name)
+	}
+	return v
 }
 
 // expose returns a pointer to a private field, and so checks its type.
@@ -30,12 +41,15 @@ func expose(v reflect.Value) reflect.Value { return reflect.NewAt(v.Type(), v.Ad
 
 func mutexIn(v reflect.Value) *sync.Mutex { return expose(v).Interface().(*sync.Mutex) }
 
-// underlying returns the QUIC stream of either library's unidirectional stream.
-func underlying(str writer) *quic.SendStream {
+// underlying returns the QUIC stream of either library's unidirectional stream, or else nil.
+func underlying(str any) *quic.SendStream {
 	if web, ok := str.(*webtransport.SendStream); ok {
-		return expose(field(web, "str")).Elem().Interface().(*quic.SendStream)
+		if inner := field(web, "str"); inner.IsValid() {
+			str = expose(inner).Elem().Interface()
+		}
 	}
-	return str.(*quic.SendStream)
+	raw, _ := str.(*quic.SendStream)
+	return raw
 }
 
 // peek returns at most how many of a stream's bytes the peer lacks, those of a write in

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -27,6 +28,8 @@ type session struct {
 	lanes  lanes
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+
+	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
 }
 
 func (s *session) init(conn *quic.Conn, info mux.Info) {

@@ -92,6 +92,7 @@ const (
 type sender[C code] struct {
 	session *session
 	str     sendSide[C]
+	raw     *quic.SendStream // under str, if that is unidirectional
 	state   atomic.Int32
 	torn    error // why WriteFrames failed
 
@@ -101,7 +102,7 @@ type sender[C code] struct {
 }
 
 func newSender[C code](s *session, str sendSide[C]) *sender[C] {
-	return &sender[C]{session: s, str: str}
+	return &sender[C]{session: s, str: str, raw: underlying(str)}
 }
 
 func (w *sender[C]) JoinLane(lane uint64, late mux.Code) {
@@ -121,6 +122,9 @@ func (w *sender[C]) cannotWrite() error {
 func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
+	}
+	if len(p) > fullPacket {
+		w.session.useBBR(w.raw)
 	}
 	if w.queue(p) {
 		return len(p), nil

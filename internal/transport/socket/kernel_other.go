@@ -30,3 +30,9 @@ func Parallel(c *net.UDPConn) net.PacketConn { return c }
 
 // Progress reads the kernel's counters.
 func (*Conn) Progress() mux.Progress { return mux.Progress{} }
+
+// PreferBBR does nothing: a socket cannot choose here.
+func PreferBBR(uintptr) {}
+
+// CheckBBR has nothing to advise.
+func CheckBBR() error { return nil }

@@ -1,0 +1,184 @@
+// Package bbr is congestion control for QUIC in the manner of BBR. It sends at the
+// rate that the path has lately delivered, so the random loss of a radio or a long line
+// does not slow it. Heavy loss and ECN marks do.
+//
+// It is a pure state machine. Times are durations since any one origin, and never 0.
+package bbr
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	packet        = 1500
+	initialWindow = 32 * packet // as quic-go's own sender
+	// startupGain doubles the delivery rate in each round trip.
+	startupGain = 2.77
+	// ackDelay is how long a QUIC receiver may hold an acknowledgement. The window covers it.
+	ackDelay = 25 * time.Millisecond
+	// A burst is what the path carries in burstTime, which a home router's buffer holds.
+	// Each one costs a wake-up and a system call, so it has a least size as well.
+	burstTime          = 5 * time.Millisecond
+	minBurst, maxBurst = 10 * packet, 64 << 10
+	// timerSlack is how late a timer may fire without costing the sender its rate.
+	timerSlack = 2 * time.Millisecond
+	// A round is congested if it loses at least heavyLosses packets, and more than one in
+	// heavyLossIn. A random loss of 1% does that in under one round in a hundred.
+	heavyLosses, heavyLossIn = 4, 20
+	// minRTTLife is how long the least round trip is believed, since routes change.
+	minRTTLife = 10 * time.Second
+	// minRate, in bytes a second, keeps acknowledgements coming after an outage.
+	minRate = 8 * packet
+)
+
+// cycle is the pace of successive rounds, as multiples of the path's rate: one looks
+// for more, and the next drains the queue that this may have built.
+var cycle = [...]float64{1.25, 0.75, 1, 1, 1, 1, 1, 1}
+
+// Sender decides when one connection may send.
+type Sender struct {
+	sampler
+	pacer
+
+	rate     float64     // of the path, in bytes a second: the greatest of rates
+	rates    [10]float64 // the best sample of each recent round, newest first; longer than a cycle
+	minRTT   time.Duration
+	minRTTAt time.Duration
+
+	round    round
+	startup  bool
+	flat     int     // rounds of startup that have not raised the rate by a quarter
+	baseline float64 // the rate that growth is measured from
+	phase    int     // in cycle
+	gain     float64
+	window   int64
+}
+
+// round is one round trip. It ends when a packet that was sent during it is acknowledged.
+type round struct {
+	after       int64 // the last packet sent before it
+	acked, lost int
+	marked      bool
+	best        float64
+}
+
+// New returns a sender for a path whose least round trip so far is minRTT.
+func New(minRTT time.Duration) *Sender {
+	s := &Sender{minRTT: max(minRTT, time.Microsecond), startup: true, gain: startupGain}
+	s.adjust()
+	return s
+}
+
+// Window is how many bytes may be in flight.
+func (s *Sender) Window() int64 { return s.window }
+
+// CanSend reports whether the window has room.
+func (s *Sender) CanSend(inFlight int64) bool {
+	s.inFlight = inFlight
+	if inFlight >= s.window {
+		s.held()
+	}
+	return inFlight < s.window
+}
+
+// HasBudget reports whether the pace allows a packet. Ask it whenever CanSend is true.
+func (s *Sender) HasBudget(now time.Duration) bool {
+	if !s.allows(now) {
+		s.held()
+		return false
+	}
+	s.allowed(now)
+	return true
+}
+
+// OnSent records a packet that will be acknowledged. Numbers must increase.
+func (s *Sender) OnSent(now time.Duration, number, size int64) {
+	if s.minRTTAt == 0 {
+		s.minRTTAt = now
+	}
+	s.spend(now, size)
+	s.sent(now, number, float64(s.inFlight) <= s.rate*s.minRTT.Seconds()/2)
+	s.inFlight += size
+}
+
+// OnAcked records an acknowledgement of one packet.
+func (s *Sender) OnAcked(now time.Duration, number, size int64) {
+	s.round.acked++
+	f, rate := s.acked(now, number, size)
+	if f == nil {
+		return
+	}
+	if rtt := now - f.sentAt; rtt > 0 && (rtt <= s.minRTT || f.quiet && now-s.minRTTAt > minRTTLife) {
+		s.minRTT, s.minRTTAt = rtt, now
+	}
+	s.round.best = max(s.round.best, rate)
+	if number > s.round.after {
+		s.endRound(f.appLimited)
+	} else if rate <= s.rate {
+		return
+	}
+	s.rates[0] = max(s.rates[0], rate)
+	s.rate = slices.Max(s.rates[:])
+	s.adjust()
+	// A sender that is never idle has to make a lull, to see the path without its own queue.
+	if now-s.minRTTAt > minRTTLife*3/2 {
+		s.window = max(int64(s.rate*s.minRTT.Seconds()/2), 4*packet)
+	}
+}
+
+// OnLost records that a packet was lost.
+func (s *Sender) OnLost() { s.round.lost++ }
+
+// OnFound records that a packet which was taken for lost has arrived.
+func (s *Sender) OnFound() { s.round.lost = max(s.round.lost-1, 0) }
+
+// OnMarked records that a router has marked a packet as having met congestion.
+func (s *Sender) OnMarked() { s.round.marked = true }
+
+// endRound updates the rate and the gain. A round in which the application ran out of
+// data says only that the path is at least so fast, so it pushes out no older round.
+func (s *Sender) endRound(appLimited bool) {
+	r := s.round
+	s.round = round{after: s.last}
+	congested := r.marked || r.lost >= heavyLosses && r.lost*heavyLossIn > r.acked+r.lost
+	switch {
+	case congested:
+		clear(s.rates[:])
+		s.rates[0] = max(r.best, s.rate/2) // no deeper than Reno cuts
+	case !appLimited:
+		copy(s.rates[1:], s.rates[:])
+		s.rates[0] = 0
+	}
+
+	if s.startup {
+		if s.rate >= 1.25*s.baseline {
+			s.baseline, s.flat = s.rate, 0
+		} else if !appLimited {
+			s.flat++
+		}
+		if congested || s.flat == 3 {
+			s.startup, s.phase, s.gain, s.baseline = false, 1, 1/startupGain, s.rate
+		}
+		return
+	}
+	// A probe's result is known a round later. While probes find more, another follows.
+	if s.phase++; s.phase == len(cycle) || s.phase == 2 && !congested && s.rate > 1.1*s.baseline {
+		s.phase, s.baseline = 0, s.rate
+	}
+	s.gain = cycle[s.phase]
+}
+
+// adjust derives the pace and the window from the rate and the round trip.
+func (s *Sender) adjust() {
+	rate, windowGain := max(s.rate, minRate), 2.0
+	if s.startup {
+		rate, windowGain = max(rate, initialWindow/(startupGain*s.minRTT.Seconds()+ackDelay.Seconds())), startupGain
+	}
+	s.burst = min(max(rate*burstTime.Seconds(), minBurst), maxBurst)
+	s.pace = s.gain * rate
+	s.window = int64(rate*(windowGain*s.minRTT.Seconds()+ackDelay.Seconds()) + s.burst)
+	if s.startup {
+		s.pace = max(s.pace, 2*initialWindow/s.minRTT.Seconds())
+	}
+}

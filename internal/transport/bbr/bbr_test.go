@@ -1,0 +1,131 @@
+package bbr
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	mbit  = 125_000 // bytes a second
+	group = 750_000 // 2 s at 3 Mbit/s
+	ms    = time.Millisecond
+)
+
+// path is a bottleneck with a queue, in virtual time, and a sender on it.
+type path struct {
+	rate        float64
+	rtt, buffer time.Duration
+	loss        float64
+	marks       bool // it marks packets that have queued for 5 ms
+
+	sender     *Sender
+	dice       *rand.Rand
+	now, free  time.Duration // free is when the queue empties
+	flying     []outcome
+	number     int64
+	sent, lost int
+	queued     time.Duration // in all
+}
+
+type outcome struct {
+	number       int64
+	at           time.Duration
+	lost, marked bool
+}
+
+// send returns how long it takes until size bytes are acknowledged, and then idles for the rest of period.
+func (p *path) send(size int, period time.Duration) time.Duration {
+	if p.sender == nil {
+		p.sender, p.dice, p.now = New(p.rtt), rand.New(rand.NewPCG(1, 2)), time.Hour
+	}
+	began := p.now
+	for left := size / packet; left > 0 || len(p.flying) > 0; p.now += ms / 4 {
+		for ; len(p.flying) > 0 && p.flying[0].at <= p.now; p.flying = p.flying[1:] {
+			switch o := p.flying[0]; {
+			case o.lost:
+				p.sender.OnLost()
+				p.lost++
+				left++
+			case o.marked:
+				p.sender.OnMarked()
+				fallthrough
+			default:
+				p.sender.OnAcked(p.now, o.number, packet)
+			}
+		}
+		for ; p.sender.CanSend(int64(len(p.flying)*packet)) && p.sender.HasBudget(p.now) && left > 0; left-- {
+			p.transmit()
+		}
+	}
+	took := p.now - began
+	p.now = max(p.now, began+period)
+	return took
+}
+
+func (p *path) transmit() {
+	p.number++
+	p.sent++
+	p.sender.OnSent(p.now, p.number, packet)
+	wait := max(p.free-p.now, 0)
+	p.queued += wait
+	if wait <= p.buffer {
+		p.free = p.now + wait + time.Duration(packet/p.rate*float64(time.Second))
+	}
+	p.flying = append(p.flying, outcome{p.number, p.free + p.rtt, wait > p.buffer || p.dice.Float64() < p.loss, p.marks && wait > 5*ms})
+}
+
+// use is the share of the path's rate that ten seconds' worth of bytes gets.
+func (p *path) use() float64 { return 10 / p.send(int(10*p.rate), 0).Seconds() }
+
+func TestGroupsCrossLossyLinesAtTheirRate(t *testing.T) {
+	for _, rate := range []float64{4, 6, 12, 30, 100, 1000} {
+		for _, rtt := range []time.Duration{ms, 30 * ms, 80 * ms} {
+			for _, loss := range []float64{0, 0.01, 0.02} {
+				p := path{rate: rate * mbit, rtt: rtt, buffer: 100 * ms, loss: loss}
+				// A packet can be lost twice, and the first group has to find the rate too.
+				limit := time.Duration(1.1*group/p.rate*float64(time.Second)) + 4*rtt + 10*ms
+				for i := range 60 {
+					if took := p.send(group, 2*time.Second); took > limit && (i > 0 || took > limit+3*rtt) {
+						t.Errorf("%v Mbit/s, %v, loss %v: group %d took %v, over %v", rate, rtt, loss, i, took, limit)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAFullPathIsUsedAndNotFlooded(t *testing.T) {
+	for name, p := range map[string]*path{
+		"bloated buffer": {buffer: 5 * time.Second},
+		"shallow buffer": {buffer: 15 * ms},
+		"ECN":            {buffer: 5 * time.Second, marks: true},
+	} {
+		p.rate, p.rtt = 20*mbit, 50*ms
+		for range 6 {
+			if use := p.use(); use < 0.8 {
+				t.Errorf("%s: %.2f of the path is used", name, use)
+			}
+		}
+		if wait, loss := p.queued/time.Duration(p.sent), float64(p.lost)/float64(p.sent); wait > p.rtt || loss > 0.03 {
+			t.Errorf("%s: a packet queues for %v, and %.3f are lost", name, wait, loss)
+		}
+	}
+}
+
+func TestTheSenderFollowsAPathThatChanges(t *testing.T) {
+	p := path{rate: 100 * mbit, rtt: 20 * ms, buffer: 50 * ms, loss: 0.01}
+	p.use()
+	p.rate, p.sent, p.lost = 5*mbit, 0, 0
+	if p.use(); p.lost*4 > p.sent {
+		t.Errorf("after a fall to a twentieth, %d of %d packets were lost", p.lost, p.sent)
+	}
+	p.rate = 100 * mbit
+	if use := p.use(); use < 0.8 {
+		t.Errorf("after a rise, %.2f of the path is used", use)
+	}
+	p.rtt = 200 * ms
+	if p.use(); p.use() < 0.7 {
+		t.Error("a longer route starves the sender")
+	}
+}

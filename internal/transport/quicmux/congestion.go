@@ -1,0 +1,102 @@
+package quicmux
+
+import (
+	"reflect"
+	"time"
+	"unsafe"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/hitless/hitless/internal/transport/bbr"
+)
+
+// quic-go's senders take every loss for congestion, and so carry 1.5 Mbit/s at 80 ms and 1% loss.
+// It has an interface for others, but does not export it. This file puts package bbr behind it.
+
+// sendAlgorithm is that interface, with the library's private integer types spelt as int64.
+type sendAlgorithm interface {
+	TimeUntilSend() int64
+	HasPacingBudget(now int64) bool
+	OnPacketSent(now, number, size int64, ackEliciting bool)
+	CanSend(inFlight int64) bool
+	GetCongestionWindow() int64
+	MaybeExitSlowStart()
+	OnPacketAcked(number, size, priorInFlight, now int64)
+	OnCongestionEvent(number int64)
+	OnECNCongestionEvent(largestAcked, marks, now int64)
+	OnSpuriousLoss(number int64)
+	SetMaxDatagramSize(size int64)
+}
+
+// controller is called only by the connection's own goroutine.
+type controller struct{ bbr *bbr.Sender }
+
+func (c *controller) TimeUntilSend() int64               { return int64(c.bbr.NextSend()) }
+func (c *controller) HasPacingBudget(now int64) bool     { return c.bbr.HasBudget(time.Duration(now)) }
+func (c *controller) CanSend(inFlight int64) bool        { return c.bbr.CanSend(inFlight) }
+func (c *controller) GetCongestionWindow() int64         { return c.bbr.Window() }
+func (c *controller) OnCongestionEvent(int64)            { c.bbr.OnLost() }
+func (c *controller) OnSpuriousLoss(int64)               { c.bbr.OnFound() }
+func (c *controller) OnECNCongestionEvent(_, _, _ int64) { c.bbr.OnMarked() }
+func (c *controller) MaybeExitSlowStart()                {}
+func (c *controller) SetMaxDatagramSize(int64)           {}
+
+func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
+	if ackEliciting {
+		c.bbr.OnSent(time.Duration(now), number, size)
+	}
+}
+
+func (c *controller) OnPacketAcked(number, size, _, now int64) {
+	c.bbr.OnAcked(time.Duration(now), number, size)
+}
+
+// useBBR gives the connection a controller, unless it has one on its present path: the
+// library goes back to its own when a client's address changes. It waits for str's turn to send.
+func (s *session) useBBR(str *quic.SendStream) {
+	path := s.conn.RemoteAddr()
+	if str == nil || s.bbrPath.Load() == path {
+		return
+	}
+	// A limiter runs on the connection's goroutine, and this one lets nothing through.
+	// Any other error is reported again by the write that follows.
+	_, _ = str.WriteWithLimit([]byte{0}, func(int) int {
+		if s.bbrPath.Swap(path) != path {
+			install(s.conn, &controller{bbr.New(s.conn.ConnectionStats().MinRTT)})
+		}
+		return 0
+	})
+}
+
+// install changes nothing if the library is not laid out as expected, as may be
+// in a program that imports package client and builds with another version.
+func install(conn *quic.Conn, c sendAlgorithm) {
+	if slot := field(conn, "sentPacketHandler", "congestion"); slot.IsValid() && fits(reflect.ValueOf(c), slot.Type()) {
+		*(*sendAlgorithm)(unsafe.Pointer(slot.UnsafeAddr())) = c
+	}
+}
+
+// fits reports whether c, as a sendAlgorithm, can be called as an iface: both have the same methods,
+// and these take and return the same kinds. Looking them up also keeps the linker from dropping them.
+func fits(c reflect.Value, iface reflect.Type) bool {
+	if iface.Kind() != reflect.Interface || iface.NumMethod() != reflect.TypeFor[sendAlgorithm]().NumMethod() {
+		return false
+	}
+	for i := range iface.NumMethod() {
+		want := iface.Method(i)
+		if got := c.MethodByName(want.Name); !got.IsValid() || kinds(got.Type()) != kinds(want.Type) {
+			return false
+		}
+	}
+	return true
+}
+
+func kinds(function reflect.Type) (signature string) {
+	for t := range function.Ins() {
+		signature += t.Kind().String() + ","
+	}
+	for t := range function.Outs() {
+		signature += ">" + t.Kind().String()
+	}
+	return signature
+}
