@@ -18,8 +18,8 @@ func newDemo() *cobra.Command {
 		Long: `Run six relays, two sources and ten viewers on loopback for half a minute. Kill a
 source, stall one, and kill two relays, and show each group as the viewers get it.
 
-With ffmpeg installed there is also a channel of real video to watch. The exit
-code is 1 if a viewer missed a group.`,
+With ffmpeg installed there is also a channel of real video, with ten viewers of its
+own and a page that plays it. The exit code is 1 if a viewer missed a group.`,
 		Args: cobra.NoArgs,
 	}
 	var o demo.Options

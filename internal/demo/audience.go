@@ -2,7 +2,6 @@ package demo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -23,9 +22,31 @@ const (
 	maxUsual = 150 * time.Millisecond
 )
 
-// audience is the viewers. It judges by what they get, and prints a line for
+// checker returns the source of a group, if the group is whole.
+type checker func(*client.Group) (source string, err error)
+
+func checkSynthetic(g *client.Group) (string, error) { return synthetic.CheckGroup(g.Seq, payloads(g)) }
+
+func checkVideo(g *client.Group) (string, error) {
+	if len(g.Frames) != videoFrames {
+		return "", fmt.Errorf("group %d of the video has %d pictures of %d", g.Seq, len(g.Frames), videoFrames)
+	}
+	return g.Source, nil
+}
+
+func payloads(g *client.Group) [][]byte {
+	out := make([][]byte, len(g.Frames))
+	for i, f := range g.Frames {
+		out[i] = f.Payload
+	}
+	return out
+}
+
+// audience is the viewers of one channel. It judges by what they get, and prints a line for
 // each group once all of them have it or have passed it.
 type audience struct {
+	channel  string
+	check    checker
 	out      io.Writer
 	edges    map[string]string // names by URL
 	watchers []*client.Watcher
@@ -55,8 +76,8 @@ type line struct {
 }
 
 // gather starts viewers on both edges. Each falls back on the other edge.
-func gather(out io.Writer, a, b *localmesh.Relay) (*audience, error) {
-	aud := &audience{out: out, edges: map[string]string{a.URL(): a.Name, b.URL(): b.Name}, pending: map[uint64]*line{}}
+func gather(channel string, check checker, out io.Writer, a, b *localmesh.Relay) (*audience, error) {
+	aud := &audience{channel: channel, check: check, out: out, edges: map[string]string{a.URL(): a.Name, b.URL(): b.Name}, pending: map[uint64]*line{}}
 	for i := range viewerCount {
 		a, b = b, a
 		w, err := client.NewWatcher(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{a.URL(), b.URL()}, InOrder: true}})
@@ -86,7 +107,7 @@ func (a *audience) fail(err error) {
 }
 
 func (a *audience) watch(viewer int, w *client.Watcher) error {
-	sub, err := w.Subscribe(channel, synthetic.Track, client.SubscribeOptions{})
+	sub, err := w.Subscribe(a.channel, synthetic.Track, client.SubscribeOptions{})
 	if err != nil {
 		return err
 	}
@@ -97,18 +118,14 @@ func (a *audience) watch(viewer int, w *client.Watcher) error {
 		}
 		if g, ok := event.(*client.Group); ok {
 			if err := a.receive(viewer, g, time.Now()); err != nil {
-				return fmt.Errorf("viewer %d: %w", viewer, err)
+				return fmt.Errorf("viewer %d of %s: %w", viewer, a.channel, err)
 			}
 		}
 	}
 }
 
 func (a *audience) receive(viewer int, g *client.Group, at time.Time) error {
-	payloads := make([][]byte, len(g.Frames))
-	for i, f := range g.Frames {
-		payloads[i] = f.Payload
-	}
-	source, err := synthetic.CheckGroup(g.Seq, payloads)
+	source, err := a.check(g)
 	if err != nil {
 		return err
 	}
@@ -131,7 +148,8 @@ func (a *audience) receive(viewer int, g *client.Group, at time.Time) error {
 	l.viewers++
 	l.sources[source] = true
 	l.edges[a.edges[g.Relay]]++
-	l.late = max(l.late, at.Sub(time.UnixMicro(g.Frames[len(g.Frames)-1].Timestamp)))
+	made := float64(g.Frames[len(g.Frames)-1].Timestamp) / float64(g.Timescale) // both channels are on Unix time
+	l.late = max(l.late, at.Sub(time.UnixMicro(int64(made*1e6))))
 	for _, seq := range slices.Sorted(maps.Keys(a.pending)) {
 		if seq <= slices.Min(a.last[:]) {
 			a.print(seq, a.pending[seq])
@@ -181,7 +199,7 @@ func (a *audience) await(ctx context.Context, n int) error {
 			return err
 		}
 		if sleep(ctx, 20*time.Millisecond) != nil {
-			return errors.New("the viewers have stopped getting groups")
+			return fmt.Errorf("the viewers of %s have stopped getting groups", a.channel)
 		}
 	}
 }

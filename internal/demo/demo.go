@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hitless/hitless/internal/localmesh"
 )
 
@@ -24,6 +26,8 @@ const (
 `
 	// groupsAFault is how many groups are watched after a fault, and before the first.
 	groupsAFault = 2
+	// playerMargin is how late a group may be for a usual player.
+	playerMargin = time.Second
 	// patience ends a demo that has gone wrong.
 	patience = 45 * time.Second
 )
@@ -41,10 +45,10 @@ type Options struct {
 
 type demo struct {
 	Options
-	mesh     *localmesh.Mesh
-	sources  map[string]*source
-	audience *audience
-	results  []result
+	mesh      *localmesh.Mesh
+	sources   map[string]*source
+	audiences []*audience // of the synthetic channel, and of the video if there is one
+	results   []result
 }
 
 // Run runs the demo and removes all trace of it. Ending ctx is no error; a
@@ -64,7 +68,7 @@ func Run(ctx context.Context, o Options) error {
 	if err = d.play(ctx); ctx.Err() != nil {
 		err = nil
 	}
-	return errors.Join(err, d.summarise())
+	return errors.Join(err, d.summarise(err == nil))
 }
 
 func (d *demo) play(ctx context.Context) error {
@@ -76,16 +80,29 @@ func (d *demo) play(ctx context.Context) error {
 	lookout := d.mesh.Relay("edge2")
 	fmt.Fprintf(d.Out, "Live page: http://%s/\n", lookout.AdminAddr)
 	if d.FFmpeg != "" {
-		fmt.Fprintf(d.Out, "Video:     http://%s/hls/%s/index.m3u8 (green frame: main; blue: backup)\n", lookout.Addr, videoChannel)
+		url, stop, err := servePlayer(lookout)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		fmt.Fprintf(d.Out, "Player:    %s (green frame: main; blue: backup)\n", url)
+		fmt.Fprintf(d.Out, "HLS:       http://%s/hls/%s/index.m3u8\n", lookout.Addr, videoChannel)
 	}
-	var err error
-	if d.audience, err = gather(d.Out, d.mesh.Relay("edge1"), lookout); err != nil {
-		return err
+	for _, name := range d.channels() {
+		check, out := checkSynthetic, d.Out
+		if name == videoChannel {
+			check, out = checkVideo, io.Discard // it has its columns in the summary
+		}
+		a, err := gather(name, check, out, d.mesh.Relay("edge1"), lookout)
+		if err != nil {
+			return err
+		}
+		defer a.leave()
+		d.audiences = append(d.audiences, a)
 	}
-	defer d.audience.leave()
 
 	fmt.Fprintln(d.Out, "\nNo faults yet")
-	if err := d.audience.settle(ctx); err != nil {
+	if err := d.eachAudience(func(a *audience) error { return a.settle(ctx) }); err != nil {
 		return err
 	}
 	for {
@@ -98,6 +115,22 @@ func (d *demo) play(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+func (d *demo) channels() []string {
+	if d.FFmpeg == "" {
+		return []string{channel}
+	}
+	return []string{channel, videoChannel}
+}
+
+// eachAudience calls f for all audiences at once.
+func (d *demo) eachAudience(f func(*audience) error) error {
+	var all errgroup.Group
+	for _, a := range d.audiences {
+		all.Go(func() error { return f(a) })
+	}
+	return all.Wait()
 }
 
 func (d *demo) startMesh(ctx context.Context) error {
@@ -114,12 +147,17 @@ func (d *demo) startMesh(ctx context.Context) error {
 			return err
 		}
 	}
-	return d.awaitPair(ctx)
+	for _, name := range d.channels() {
+		if err := d.awaitPair(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitPair waits until both edges know both sources. A viewer who came sooner
 // could start on the backup.
-func (d *demo) awaitPair(ctx context.Context) error {
+func (d *demo) awaitPair(ctx context.Context, channel string) error {
 	for _, edge := range []string{"edge1", "edge2"} {
 		for ; ; time.Sleep(20 * time.Millisecond) {
 			routes, err := d.mesh.Relay(edge).Admin().Routes(ctx, channel)
@@ -136,24 +174,36 @@ func (d *demo) awaitPair(ctx context.Context) error {
 
 // result is what the viewers saw of one fault.
 type result struct {
-	fault string
-	tally
+	fault   string
+	tallies []tally // of each audience
 }
 
-func (d *demo) summarise() error {
+func (d *demo) summarise(completed bool) error {
 	if len(d.results) == 0 {
 		return nil
 	}
-	const row = "%-28s %14v %10v\n"
-	fmt.Fprintf(d.Out, "\n"+row, "Fault", "Groups skipped", "Worst hit")
-	skipped := 0
-	for _, r := range d.results {
-		fmt.Fprintf(d.Out, row, r.fault, r.skipped, millis(r.hit))
-		skipped += r.skipped
+	const columns = " %14v %10v"
+	fmt.Fprintf(d.Out, "\n%-28s"+columns, "Fault", "Groups skipped", "Worst hit")
+	if len(d.audiences) > 1 {
+		fmt.Fprintf(d.Out, columns, "Video: skipped", "Worst hit")
 	}
-	fmt.Fprintln(d.Out, "\nThe hit is how much later than usual a group reached a viewer.")
-	if skipped > 0 {
-		return fmt.Errorf("viewers missed %d groups", skipped)
+	var all tally
+	for _, r := range d.results {
+		fmt.Fprintf(d.Out, "\n%-28s", r.fault)
+		for _, t := range r.tallies {
+			fmt.Fprintf(d.Out, columns, t.skipped, millis(t.hit))
+			all = tally{all.skipped + t.skipped, max(all.hit, t.hit)}
+		}
+	}
+	fmt.Fprintln(d.Out, "\n\nThe hit is how much later than usual a group reached a viewer.")
+	if all.hit > playerMargin {
+		fmt.Fprintf(d.Out, "A player with %v of margin would have frozen.\n", playerMargin)
+	}
+	if all.skipped > 0 {
+		return fmt.Errorf("viewers missed %d groups", all.skipped)
+	}
+	if !completed {
+		return nil
 	}
 	fmt.Fprintln(d.Out, "Every viewer got every group: whole, once, and in order.")
 	return nil

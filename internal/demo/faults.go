@@ -55,8 +55,14 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	}
 	action, undo := f.do(active)
 	fmt.Fprintf(d.Out, "\n%s: %s\n", f.name, action)
-	defer func() { d.results = append(d.results, result{f.name, d.audience.takeTally()}) }()
-	if err := d.audience.await(ctx, groupsAFault); err != nil {
+	defer func() {
+		r := result{fault: f.name}
+		for _, a := range d.audiences {
+			r.tallies = append(r.tallies, a.takeTally())
+		}
+		d.results = append(d.results, r)
+	}()
+	if err := d.eachAudience(func(a *audience) error { return a.await(ctx, groupsAFault) }); err != nil {
 		return err
 	}
 	fmt.Fprintln(d.Out, "  bringing it back")
@@ -66,11 +72,11 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	if _, err := d.awaitHealth(ctx); err != nil {
 		return err
 	}
-	return d.audience.await(ctx, 1)
+	return d.eachAudience(func(a *audience) error { return a.await(ctx, 1) })
 }
 
-// awaitHealth returns the active route once every relay is ready, and both
-// sources work.
+// awaitHealth returns the synthetic channel's active route once every relay is ready,
+// and both sources work on every channel.
 func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -79,6 +85,18 @@ func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 			return status.Route{}, err
 		}
 	}
+	var active status.Route
+	for _, name := range slices.Backward(d.channels()) {
+		var err error
+		if active, err = d.awaitStandby(ctx, name); err != nil {
+			return active, err
+		}
+	}
+	return active, nil
+}
+
+// awaitStandby returns a channel's active route once it has a working standby.
+func (d *demo) awaitStandby(ctx context.Context, channel string) (status.Route, error) {
 	for {
 		report, err := d.mesh.Relay("edge2").Admin().Status(ctx, channel, 1)
 		for _, c := range report.Channels {

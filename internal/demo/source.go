@@ -14,6 +14,7 @@ import (
 const (
 	videoChannel = "demo/video"
 	videoGroup   = 2 * time.Second
+	videoFrames  = 60 // in a group
 )
 
 // source is one of the pair. It publishes both channels, and they fail together.
@@ -55,16 +56,15 @@ func (d *demo) startSource(s *source) error {
 // encoderArgs time the video by Unix time, so that both encoders number their
 // groups alike. An encoder starts with the group in progress, and catches up.
 func encoderArgs(colour string) []string {
-	now := time.Now()
-	start := now.Truncate(videoGroup)
-	behind := now.Sub(start).Seconds()
+	start := time.Now().Truncate(videoGroup).Unix()
 	// The realtime filter paces frames by their timestamps, here squeezed so that
-	// those already due come at once.
+	// those already due come at once. Its limit is raised, or it would take a stall for a
+	// jump in time and stay behind for good.
 	return strings.Fields(fmt.Sprintf(`-v error -nostdin -f lavfi -i testsrc2=size=640x360:rate=30
-		-vf drawbox=color=%s:thickness=28,setpts=max(0\,PTS-%.3f/TB),realtime,setpts=N/30/TB
-		-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -b:v 800k -g 60 -sc_threshold 0 -x264-params repeat-headers=1
-		-output_ts_offset %d -avoid_negative_ts disabled -use_editlist 0
-		-f mp4 -movflags empty_moov+default_base_moof+frag_discont -frag_duration 1 -`, colour, behind, start.Unix()))
+		-vf drawbox=color=%s:thickness=28,setpts=max(0\,PTS-(RTCSTART/1e6-%d)/TB),realtime=limit=86400,setpts=N/30/TB
+		-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p -b:v 800k -g 60 -sc_threshold 0 -x264-params repeat-headers=1
+		-output_ts_offset %[2]d -avoid_negative_ts disabled -use_editlist 0
+		-f mp4 -movflags empty_moov+default_base_moof+frag_discont -frag_duration 1 -`, colour, start))
 }
 
 func (s *source) kill() {

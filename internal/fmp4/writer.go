@@ -4,9 +4,17 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+const (
+	// maxOverlap is more than B-frames can make one encoder's decode times overlap another's.
+	maxOverlap = time.Second
+	// maxGap is the longest outage that is left in the movie. A player waits such a gap out.
+	maxGap = time.Minute
 )
 
 // Writer joins the groups of several CMAF tracks into one fragmented MP4, whichever
@@ -16,10 +24,14 @@ import (
 // to that header wherever the samples can carry what has changed: video has its parameter sets,
 // and AAC is given ADTS headers. Only another codec takes a new header, in which the track has
 // another ID. A reader that ignores it then skips that track until the first codec returns.
+//
+// Times are kept, until they go back or leap ahead. The movie then goes on from its end.
 type Writer struct {
 	out       io.Writer
 	tracks    []*written
 	fragments uint32
+	end       time.Duration // of the track that is furthest on
+	shift     time.Duration // added to the times of every track, so that they stay in step
 }
 
 type written struct {
@@ -68,16 +80,22 @@ func (w *Writer) WriteGroup(n int, from *Track, frames [][]byte) error {
 	}
 	to := w.tracks[n]
 	if !carries(to.track, from) {
-		if to.track, to.next = to.first, 0; !carries(to.first, from) {
-			to.track = from.As(to.first.ID+uint32(len(w.tracks)), from.Timescale)
+		// The timescale stays, since decode times must go on rising.
+		if to.track = to.first; !carries(to.first, from) {
+			to.track = from.As(to.first.ID+uint32(len(w.tracks)), to.first.Timescale)
 		}
 		if err := w.writeHeader(); err != nil {
 			return err
 		}
 	}
-	if err := to.convert(from, samples); err != nil {
+	if start := from.Time(samples[0].DTS); w.fragments > 0 && (start+w.shift < to.track.Time(to.next)-maxOverlap || start+w.shift > w.end+maxGap) {
+		w.shift = w.end - start
+	}
+	if err := to.convert(from, samples, w.shift); err != nil {
 		return err
 	}
+	last := samples[len(samples)-1]
+	w.end = max(w.end, to.track.Time(last.DTS+int64(last.Duration)))
 	w.fragments++
 	fragment, err := Fragment(w.fragments, samples...)
 	if err == nil {
@@ -96,12 +114,12 @@ func carries(header, from *Track) bool {
 }
 
 // convert makes a group's samples the track's own.
-func (to *written) convert(from *Track, samples []Sample) error {
+func (to *written) convert(from *Track, samples []Sample, shift time.Duration) error {
 	aac, isAAC := from.Codec.(*codecs.MPEG4Audio)
 	to.adts = isAAC && (to.adts || !reflect.DeepEqual(to.track.Codec, from.Codec))
 	for i := range samples {
 		s := &samples[i]
-		*s = s.SelfContained().On(to.track)
+		*s = s.SelfContained().On(to.track).Later(int64(shift), int64(time.Second))
 		if to.adts {
 			var err error
 			packet := mpeg4audio.ADTSPacket{Type: aac.Config.Type, SampleRate: aac.Config.SampleRate, ChannelConfig: aac.Config.ChannelConfig, AU: s.Data}
@@ -111,7 +129,7 @@ func (to *written) convert(from *Track, samples []Sample) error {
 		}
 		// An encoder with more B-frames than the last starts decoding earlier. Decode
 		// times must rise, so they give way, and presentation times stay.
-		if early := to.next - s.DTS; early > 0 && early < int64(to.track.Timescale) {
+		if early := to.next - s.DTS; early > 0 {
 			s.DTS, s.Offset = to.next, s.Offset-int32(early)
 		}
 		to.next = s.DTS + 1

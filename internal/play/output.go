@@ -1,7 +1,6 @@
 package play
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -122,9 +121,4 @@ func (m *movie) group(track string, g *client.Group) error {
 	return nil
 }
 
-func (m *movie) signal(_ string, s client.Signal) error {
-	if s.Kind == client.Renumbered {
-		return errors.New("the channel's timeline has started anew, which one MP4 cannot hold; watch again")
-	}
-	return nil
-}
+func (*movie) signal(string, client.Signal) error { return nil }

@@ -29,7 +29,7 @@ func TestDemoServesVideoAndCleansUpOnInterrupt(t *testing.T) {
 		}
 		return nil
 	})
-	video := regexp.MustCompile(`Video: +http://([^/]+)(\S+)`).FindStringSubmatch(demo.Log())
+	video := regexp.MustCompile(`HLS: +http://([^/]+)(\S+)`).FindStringSubmatch(demo.Log())
 	if playlist, err := (adminclient.Client{Addr: video[1]}).Get(t.Context(), video[2]); err != nil || !strings.Contains(string(playlist), "avc1") {
 		t.Errorf("the video's playlist: %s, %v", playlist, err)
 	}

@@ -15,40 +15,71 @@ interface Rendition {
 type Catalog = Partial<Record<"video" | "audio", { renditions: Record<string, Rendition> }>>;
 type Report = (track: string, event: Event) => void;
 
+/** A codec string for each box that configures a decoder. A SourceBuffer needs only the family; the header tells it the rest. */
+const families = { avcC: "avc1.640028", hvcC: "hvc1.1.6.L120.90", av1C: "av01.0.08M.08", esds: "mp4a.40.2", dOps: "opus" };
+
 /** Plays a channel's first video and first audio rendition until it ends, and then closes the viewer. */
 export async function play(viewer: Viewer, channel: string, video: HTMLVideoElement, report: Report): Promise<void> {
   try {
-    const catalog = await readCatalog(viewer, channel, report);
-    if (!catalog) return;
-    const source = new MediaSource();
-    video.src = URL.createObjectURL(source);
-    await next(source, "sourceopen");
-
-    // Every buffer must exist before any gets data.
-    const tracks = (["video", "audio"] as const).flatMap((kind) =>
-      Object.entries(catalog[kind]?.renditions ?? {}).slice(0, 1).map(([name, { codec, container }]) => {
-        if (container.init === undefined) throw new Error(`${name} is in a ${container.kind} container, not MP4`);
-        const init = Uint8Array.from(atob(container.init), (c) => c.charCodeAt(0));
-        return { name, init, buffer: source.addSourceBuffer(`${kind}/mp4; codecs="${codec}"`) };
-      }),
-    );
-    await Promise.all(tracks.map(async ({ name, init, buffer }) => {
-      await append(buffer, [init]);
-      for await (const event of viewer.watch(channel, name)) {
-        report(name, event);
-        if (event.type !== "group") continue;
-        await append(buffer, event.frames.map(({ payload }) => payload));
-        cue(video, event);
-        await forget(buffer, video.currentTime - history);
-      }
-    }));
-    source.endOfStream();
+    while (await playTimeline(viewer, channel, video, report)) video.removeAttribute("src");
   } finally {
     viewer.close();
   }
 }
 
-// Keyframes carry their own parameter sets, so the first catalog serves for any source.
+/** Plays until the channel stops, and returns whether it has only started a new timeline, as after an encoder's restart. */
+async function playTimeline(viewer: Viewer, channel: string, video: HTMLVideoElement, report: Report): Promise<boolean> {
+  const catalog = await readCatalog(viewer, channel, report);
+  if (!catalog) return false;
+  const source = new MediaSource();
+  video.src = URL.createObjectURL(source);
+  await next(source, "sourceopen");
+
+  // Every buffer must exist before any gets data.
+  const tracks = (["video", "audio"] as const).flatMap((kind) =>
+    Object.entries(catalog[kind]?.renditions ?? {}).slice(0, 1).map(([name, { codec, container }]) => {
+      if (container.init === undefined) throw new Error(`${name} is in a ${container.kind} container, not MP4`);
+      return { kind, name, init: atob(container.init), buffer: source.addSourceBuffer(`${kind}/mp4; codecs="${codec}"`) };
+    }),
+  );
+  const renumbered = await Promise.all(tracks.map(async ({ kind, name, init, buffer }) => {
+    await append(buffer, [bytes(init)]);
+    for await (const event of viewer.watch(channel, name)) {
+      report(name, event);
+      if (event.type === "renumbered") return true;
+      if (event.type !== "group") continue;
+      const own = initOf(event) ?? init;
+      if (own !== init) {
+        // The group is from an encoder with other settings, or even another codec.
+        const codec = Object.entries(families).find(([box]) => own.includes(box))?.[1] ?? "";
+        buffer.changeType(`${kind}/mp4; codecs="${codec}"`);
+        await append(buffer, [bytes((init = own))]);
+      }
+      await append(buffer, event.frames.map(({ payload }) => payload));
+      cue(video, event);
+      await forget(buffer, video.currentTime - history);
+    }
+    return false;
+  }));
+  source.endOfStream();
+  return renumbered.includes(true);
+}
+
+/** The initialization segment that a group needs, one character a byte. Its first frame has it in a `free` box. */
+function initOf({ frames: [first] }: Group): string | undefined {
+  const data = first?.payload ?? new Uint8Array();
+  const view = new DataView(data.buffer, data.byteOffset, data.length);
+  const text = (from: number, to: number): string => String.fromCharCode(...data.subarray(from, to));
+  for (let at = 0; at + 8 <= data.length; at += Math.max(view.getUint32(at), 8)) {
+    if (text(at + 4, at + 8) === "free" && text(at + 12, at + 16) === "ftyp") return text(at + 8, at + view.getUint32(at));
+  }
+  return undefined;
+}
+
+function bytes(text: string): Uint8Array {
+  return Uint8Array.from(text, (c) => c.charCodeAt(0));
+}
+
 async function readCatalog(viewer: Viewer, channel: string, report: Report): Promise<Catalog | undefined> {
   for await (const event of viewer.watch(channel, "catalog.json")) {
     report("catalog", event);
