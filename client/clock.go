@@ -3,7 +3,6 @@ package client
 import "time"
 
 const (
-	clockRefresh = 30 * time.Second
 	// clockDrift is the most that two monotonic clocks are taken to drift apart:
 	// one part in this many.
 	clockDrift = 2000
@@ -18,9 +17,8 @@ type relayClock struct {
 	latest   time.Time // from any notice; promises use it, and so err towards patience
 	updated  time.Time
 
-	probe   uint64    // number of the last question
-	asked   time.Time // when it was sent; zero once it is answered
-	refresh time.Time // when to ask again
+	probe uint64    // number of the last question
+	asked time.Time // when it was sent; zero once it is answered
 }
 
 // read takes in a notice that the relay wrote at its time stamp.
@@ -35,17 +33,16 @@ func (c *relayClock) read(stamp time.Duration, now time.Time) {
 	}
 }
 
-// answered takes in a clock notice, after read.
-func (c *relayClock) answered(probe uint64, stamp time.Duration, now time.Time) {
+// answered takes in a clock notice, after read, and reports whether it answers the last question.
+func (c *relayClock) answered(probe uint64, stamp time.Duration) bool {
 	if probe != c.probe || c.asked.IsZero() {
-		return
+		return false
 	}
 	c.earliest, c.asked = later(c.earliest, c.asked.Add(-stamp)), time.Time{}
-	c.refresh = now.Add(clockRefresh)
-	if c.latest.Sub(c.earliest) > clockDoubt && probe < 4 {
-		// A busy relay or a full socket delayed the answer; a long path would too.
-		c.refresh = now.Add(clockDoubt << probe)
-	}
+	return true
 }
+
+// loose reports whether a busy relay or a full socket delayed the answers. A long path would too.
+func (c *relayClock) loose() bool { return c.latest.Sub(c.earliest) > clockDoubt }
 
 func (c *relayClock) known() bool { return !c.earliest.IsZero() }

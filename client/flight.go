@@ -2,14 +2,11 @@ package client
 
 import (
 	"cmp"
-	"errors"
-	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/move"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -21,13 +18,13 @@ const (
 	maxFlights = 2048
 )
 
-var errGroupTooLarge = errors.New("the group is over the limit of size")
-
 // flight is a group on its way. Its frames and its notices come on different
 // streams, in any order. It belongs to the Watcher's lock.
 type flight struct {
-	seq  uint64
-	seen time.Time
+	request *request
+	seq     uint64
+	seen    time.Time
+	intake  intake
 
 	// A group that is cut may be sent again, and the goroutines of the two streams
 	// may run in either order. Whichever is finished counts.
@@ -45,93 +42,93 @@ type flight struct {
 }
 
 // flight returns the flight of group seq, or nil if there is no room for it.
-func (l *leg) flight(seq uint64, now time.Time) *flight {
-	i, found := slices.BinarySearchFunc(l.flights, seq, func(f *flight, seq uint64) int { return cmp.Compare(f.seq, seq) })
+func (r *request) flight(seq uint64, now time.Time) *flight {
+	i, found := slices.BinarySearchFunc(r.flights, seq, func(f *flight, seq uint64) int { return cmp.Compare(f.seq, seq) })
 	if !found {
-		if len(l.flights) >= maxFlights {
+		if len(r.flights) >= maxFlights {
 			return nil
 		}
-		l.flights = slices.Insert(l.flights, i, &flight{seq: seq, seen: now})
+		r.flights = slices.Insert(r.flights, i, &flight{request: r, seq: seq, seen: now})
 	}
-	return l.flights[i]
+	return r.flights[i]
 }
+
+// bornAt is the earliest that the group can have begun, once it is dated.
+func (f *flight) bornAt() time.Time { return f.request.conn.clock.earliest.Add(f.born) }
 
 func isVouched(f *flight) bool { return f.vouched }
 
 // drop forgets a flight, and stops its streams.
-func (l *leg) drop(f *flight) {
-	l.sub.withdraw(f)
+func (r *request) drop(f *flight) {
+	r.sub.withdraw(f)
 	for _, stream := range f.attempts {
 		stream.Stop(cancelled)
 	}
-	l.flights = without(l.flights, f)
+	r.flights = without(r.flights, f)
 }
 
 // settle hands whole groups to the subscription, in order, and returns when to
 // look again.
-func (l *leg) settle(now time.Time) time.Time {
-	s := l.sub
-	for len(l.flights) > 0 && l.conn.clock.known() {
-		f := l.flights[0]
-		born := l.conn.clock.earliest.Add(f.born)
-		if f.seq < l.floor && len(f.attempts) == 0 {
-			l.drop(f) // a notice may come twice, and a stream after its group was given up
+func (r *request) settle(now time.Time) time.Time {
+	s := r.sub
+	for len(r.flights) > 0 && r.conn.clock.known() {
+		f := r.flights[0]
+		if f.seq < r.floor && len(f.attempts) == 0 {
+			r.drop(f) // a notice may come twice, and a stream after its group was given up
 			continue
 		}
 		if f.finished && f.vouched {
 			if s.timescale == 0 {
-				if !l.asking {
-					l.askTimescale()
+				if !r.asking {
+					r.askTimescale()
 				}
 				break
 			}
 			if uint64(len(f.frames)) == f.count {
-				s.arrived(l, f, born, now)
+				s.arrived(r, f)
 			}
-			l.floor = max(l.floor, f.seq+1)
-			l.drop(f)
+			r.floor = max(r.floor, f.seq+1)
+			r.drop(f)
 			continue
 		}
 		if f.dated && !f.state {
-			s.preview(l, f, born, now)
+			s.preview(f, now)
 		}
-		if len(l.flights) == 1 && l.over.IsZero() {
+		if len(r.flights) == 1 && r.over.IsZero() {
 			break
 		}
 		// A later group is waiting. This one is worth its own budget while its frames
 		// are coming, and otherwise only the time by which streams can cross.
 		limit := f.seen.Add(s.budget)
 		if f.dated {
-			limit = born.Add(s.budget)
+			limit = f.bornAt().Add(s.budget)
 		}
 		// What is missing may never come: the stream, or a notice that preceded a later one.
-		if f.seq < l.floor || len(f.attempts) == 0 && (!f.finished || slices.ContainsFunc(l.flights, isVouched)) {
-			limit = earlier(limit, l.flights[min(1, len(l.flights)-1)].seen.Add(streamWait))
+		if f.seq < r.floor || len(f.attempts) == 0 && (!f.finished || slices.ContainsFunc(r.flights, isVouched)) {
+			limit = earlier(limit, r.flights[min(1, len(r.flights)-1)].seen.Add(streamWait))
 		}
-		if limit = later(limit, l.conn.w.awake); now.Before(limit) {
+		if limit = later(limit, s.w.time(s.w.policy.Awake())); now.Before(limit) {
 			return limit
 		}
-		l.floor = max(l.floor, f.seq+1)
-		l.drop(f)
+		r.floor = max(r.floor, f.seq+1)
+		r.drop(f)
 	}
 	return time.Time{}
 }
 
 // receive reads one group stream to its end, on that stream's goroutine.
-func (c *conn) receive(stream transport.RecvStream, r *lite.Reader, header lite.GroupHeader) {
-	c.fed.mark()
+func (c *conn) receive(stream transport.RecvStream, reader *lite.Reader, header lite.GroupHeader) {
 	seq := uint64(header.Seq)
-	var l *leg
+	var r *request
 	var f *flight
 	c.w.update(func(now time.Time) {
-		i := slices.IndexFunc(c.legs, func(l *leg) bool { return l.id == header.Subscription })
-		if i < 0 {
+		if r = find(c.requests, func(r *request) bool { return r.id == header.Subscription }); r == nil {
 			return
 		}
-		l = c.legs[i]
-		if f = l.flight(seq, now); f != nil {
-			l.trace(Trace{Kind: TraceGroupOpened, Seq: seq})
+		if f = r.flight(seq, now); f != nil {
+			r.trace(Trace{Kind: TraceGroupOpened, Seq: seq})
 			f.attempts = append(f.attempts, stream)
+			f.intake.begin(c.w.millis(now))
 		}
 	})
 	if f == nil {
@@ -140,35 +137,35 @@ func (c *conn) receive(stream transport.RecvStream, r *lite.Reader, header lite.
 	}
 
 	var progress func([]Frame)
-	if l.sub.early {
+	if r.sub.early {
 		progress = func(frames []Frame) {
 			c.w.update(func(time.Time) {
 				if n := len(f.attempts); n > 0 && f.attempts[n-1] == stream && !f.finished {
-					l.sub.show(f, stream, frames)
+					r.sub.show(f, stream, frames)
 				}
 			})
 		}
 	}
-	frames, err := c.readFrames(stream, r, progress)
+	frames, err := readFrames(&meter{stream, &f.intake, c.w.epoch}, reader, c.w.cfg.KeepBytes, progress)
 	if err != nil {
 		stream.Stop(cancelled)
 	}
-	c.w.update(func(now time.Time) {
+	c.w.update(func(time.Time) {
 		f.attempts = without(f.attempts, stream)
 		if err != nil {
-			l.excused = later(l.excused, now.Add(l.sub.period)) // its source failed, or the line is slow
-			l.trace(Trace{Kind: TraceGroupReset, ID: header.Subscription, Seq: seq, Frames: frames, Err: err})
+			r.tell(move.Event{Kind: move.Reset})
+			r.trace(Trace{Kind: TraceGroupReset, Seq: seq, Frames: frames, Err: err})
 			if f.shown == stream && !f.finished {
-				l.sub.show(f, nil, nil)
+				r.sub.show(f, nil, nil)
 			}
-			if codeOf(err) == lite.CodeStale && slices.Index(l.flights, f) == 0 {
-				l.floor = max(l.floor, seq+1)
+			if codeOf(err) == lite.CodeStale && slices.Index(r.flights, f) == 0 {
+				r.floor = max(r.floor, seq+1)
 			}
 			return
 		}
-		l.trace(Trace{Kind: TraceGroupFinished, ID: header.Subscription, Seq: seq, Place: stream.FinishRank(), Frames: frames, Source: f.source})
+		r.trace(Trace{Kind: TraceGroupFinished, Seq: seq, Place: stream.FinishRank(), Frames: frames, Source: f.source})
 		if !f.finished {
-			l.sub.show(f, stream, frames)
+			r.sub.show(f, stream, frames)
 			f.finished = true
 		}
 	})
@@ -180,69 +177,4 @@ func (s *Subscription) show(f *flight, attempt transport.RecvStream, frames []Fr
 		s.withdraw(f)
 	}
 	f.shown, f.frames = attempt, frames
-}
-
-// readFrames returns the frames of a group, with an error unless it was finished.
-func (c *conn) readFrames(stream io.Reader, r *lite.Reader, progress func([]Frame)) ([]Frame, error) {
-	var frames []Frame
-	var timestamp int64
-	total := 0
-	for {
-		delta, size, err := r.FrameHeader()
-		if err != nil {
-			if codeOf(err) == lite.CodeEnded && errors.Is(err, io.EOF) {
-				err = nil
-			}
-			return frames, err
-		}
-		if total += size; total > media.MaxGroup || len(frames) == media.MaxGroupFrames {
-			return frames, errGroupTooLarge
-		}
-		keep := size
-		if limit := c.w.cfg.KeepBytes; limit > 0 {
-			keep = min(size, limit)
-		}
-		payload := make([]byte, keep)
-		if err := c.fill(stream, payload); err != nil {
-			return frames, err
-		}
-		if err := c.discard(stream, size-keep); err != nil {
-			return frames, err
-		}
-		timestamp += delta
-		frames = append(frames, Frame{Timestamp: timestamp, Payload: payload, Size: size})
-		if progress != nil {
-			progress(frames)
-		}
-	}
-}
-
-// fill is io.ReadFull that counts each read as a sign of life, because one large
-// frame on a slow line can outlast silenceGrace.
-func (c *conn) fill(stream io.Reader, b []byte) error {
-	for len(b) > 0 {
-		n, err := stream.Read(b)
-		if b = b[n:]; err != nil && len(b) > 0 {
-			if errors.Is(err, io.EOF) {
-				return io.ErrUnexpectedEOF
-			}
-			return err
-		}
-		c.fed.mark()
-	}
-	return nil
-}
-
-var scratch = sync.Pool{New: func() any { return new([16 << 10]byte) }}
-
-func (c *conn) discard(stream io.Reader, n int) (err error) {
-	if n == 0 {
-		return nil
-	}
-	b := scratch.Get().(*[16 << 10]byte)
-	defer scratch.Put(b)
-	for ; n > 0 && err == nil; n -= len(b) {
-		err = c.fill(stream, b[:min(n, len(b))])
-	}
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/move"
 )
 
 const (
@@ -24,7 +25,8 @@ const (
 // the last. It is one goroutine, and owns its fields.
 type keeper struct {
 	p       *Publisher
-	roster  roster
+	roster  *move.Roster
+	epoch   epoch
 	events  chan uplinkEvent
 	workers sync.WaitGroup
 
@@ -112,17 +114,17 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 		return
 	}
 	refused := rejected(err) // only the relay can say so; a timeout is never final
-	if k.roster.news(u.relay, u.dialled, now) {
+	if k.roster.News(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now)) {
 		k.p.cfg.Logger.Warn("lost a relay, or cannot reach it; still trying", "relay", withoutQuery(u.relay), "error", err)
 	}
-	k.roster.failed(u.relay, u.dialled, now, refused || turnedAway(err))
+	k.roster.Failed(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now), refused || turnedAway(err))
 	k.nextDial = now
 	if !refused {
 		return
 	}
 	// A second rejection by one relay means that the others have had their turn.
 	again := slices.Contains(k.rejecters, u.relay)
-	if k.rejecters = append(k.rejecters, u.relay); again || len(k.rejecters) >= quorum(len(k.roster.queue)) {
+	if k.rejecters = append(k.rejecters, u.relay); again || len(k.rejecters) >= move.Quorum(k.roster.Len()) {
 		k.p.stop(fmt.Errorf("%w by %s: %w", ErrRefused, withoutQuery(u.relay), err))
 	}
 }
@@ -178,11 +180,11 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 		return k.nextDial
 	}
 	// Two connections to one relay would replace each other.
-	relay, again := k.roster.take(now, func(relay string) bool {
+	relay, retry := k.roster.Take(k.epoch.millis(now), func(relay string) bool {
 		return slices.ContainsFunc(k.uplinks, func(u *uplink) bool { return u.relay == relay })
 	})
 	if relay == "" {
-		return again
+		return k.epoch.time(retry)
 	}
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
 	u.ctx, u.close = context.WithCancel(k.p.running)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/move"
 )
 
 // PublisherConfig configures a Publisher. Relays and Channel are required.
@@ -42,7 +43,7 @@ type Publisher struct {
 
 // NewPublisher starts connecting and returns at once. It fails only on a bad config.
 func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
-	roster, err := cfg.prepare()
+	relays, err := cfg.prepare()
 	cfg.Channel = media.CleanPath(cfg.Channel)
 	cfg.Source = cmp.Or(cfg.Source, "source-"+strings.ToLower(rand.Text()[:8]))
 	err = cmp.Or(err, checkName("channel", cfg.Channel, media.MaxPath), checkName("source", cfg.Source, media.MaxName))
@@ -57,7 +58,7 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	}
 	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
-	go (&keeper{p: p, roster: roster, events: make(chan uplinkEvent)}).run()
+	go (&keeper{p: p, roster: move.NewRoster(relays, seed()), epoch: newEpoch(), events: make(chan uplinkEvent)}).run()
 	return p, nil
 }
 

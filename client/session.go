@@ -9,18 +9,19 @@ import (
 	"maps"
 	"net/url"
 	"sync"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/move"
 	"github.com/hitless/hitless/internal/transport"
 )
 
 const (
-	// A handshake that is merely slow is left to finish: starting it again would
-	// throw away the work of a relay that is already too busy.
-	dialTimeout = 10 * time.Second
+	dialTimeout  = time.Duration(move.DialTimeout) * time.Millisecond
+	silenceLimit = time.Duration(move.SilenceLimit) * time.Millisecond
 	// writeTimeout ends a write that the relay will not take. Silence is noticed
 	// long before; this only frees the goroutine.
 	writeTimeout = 10 * time.Second
@@ -187,9 +188,20 @@ func full(err error) bool {
 	return errors.Is(err, transport.ErrBusy) || codeOf(err) == lite.CodeOverloaded
 }
 
-// quorum is how many of n relays must reject a client before it gives up. One
-// alone may merely have the wrong key or certificate.
-func quorum(n int) int { return min(n, 3) }
+// causeOf sorts the failure of a connection or a request.
+func causeOf(err error) move.Cause {
+	switch {
+	case rejected(err):
+		return move.Rejected
+	case full(err):
+		return move.Full
+	case codeOf(err) == lite.CodeLimit:
+		return move.Limit
+	case errors.Is(err, syscall.ECONNREFUSED) || codeOf(err) == lite.CodeDraining:
+		return move.Gone
+	}
+	return move.Lost
+}
 
 func checkName(what, name string, limit int) error {
 	if name == "" || len(name) > limit || !utf8.ValidString(name) {

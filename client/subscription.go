@@ -2,12 +2,12 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/move"
 )
 
 // maxQueue bounds the events that wait for an application. The budget bounds
@@ -23,14 +23,15 @@ type Subscription struct {
 	ready          chan struct{} // holds a token when Next may have something new
 
 	// The rest belongs to the Watcher's lock.
-	search
+	id        int
+	requests  []*request
 	timescale uint64
-	next      uint64        // the lowest number that may be delivered
-	lastBorn  time.Time     // of the last group delivered; zero before the first
-	period    time.Duration // between the last two groups
-	usual     usualAge
+	next      uint64  // above the last number delivered
 	state     []Frame // the last group of a state track; nil on other tracks
-	signalled SignalKind
+	signalled bool    // since the last group
+	offered   *flight // the group that the policy is being asked about
+	// details are the latest words for each signal.
+	details map[move.Cause]error
 
 	previewing *flight // the group whose early frames are being queued
 	previewed  int     // how many are
@@ -68,7 +69,10 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 
 // Close ends the subscription; Next returns ErrClosed.
 func (s *Subscription) Close() {
-	s.w.update(func(time.Time) { s.discard() })
+	s.w.update(func(time.Time) {
+		s.w.tell(move.Event{Kind: move.Unwatch, Sub: s.id})
+		s.discard()
+	})
 }
 
 func (s *Subscription) discard() {
@@ -80,9 +84,6 @@ func (s *Subscription) discard() {
 func (s *Subscription) end(err error) {
 	if s.err != nil {
 		return
-	}
-	for len(s.legs) > 0 {
-		s.legs[0].close()
 	}
 	s.err = err
 	s.w.subs = without(s.w.subs, s)
@@ -164,75 +165,48 @@ func (s *Subscription) continues(event Event) bool {
 	return false
 }
 
-// start returns the group to ask a relay for, or 0 for its newest. After a
-// signal the channel may be back with lower numbers, which must not go unseen.
-func (s *Subscription) start() uint64 {
-	if s.state != nil || s.signalled != 0 && !s.lastBorn.IsZero() {
-		return 0
-	}
-	return s.next
-}
-
-// arrived takes a whole group from one leg.
-func (s *Subscription) arrived(l *leg, f *flight, born, now time.Time) {
-	group := &Group{Seq: f.seq, Frames: f.frames, Timescale: s.timescale, Source: f.source, Relay: l.conn.relay}
-	switch {
-	case f.state:
-		s.arrivedState(group)
-		born = now
-	case s.stale(born, now):
-		return
-	case f.seq >= s.next:
-		if s.previewing != f {
-			s.withdraw(s.previewing)
-		}
-		s.previewing = nil
-		if !s.lastBorn.IsZero() && f.seq == s.next && s.signalled == 0 {
-			s.period = max(born.Sub(s.lastBorn), 0)
-		}
-		s.usual.note(now.Sub(born), s.overdue)
-		s.next, s.lastBorn, s.signalled = f.seq+1, born, 0
-		s.push(group, born)
-	case s.signalled == 0:
-		// Another leg was quicker, but this one works too.
-	case !s.lastBorn.IsZero() && float64(s.next-f.seq)*cmp.Or(s.period, now.Sub(born)).Seconds() > media.MaxBudget.Seconds():
-		s.signal(Signal{Renumbered, "the channel is back with lower group numbers"})
-		return
-	default:
-		return // a source that merely lags will soon reach the next group
-	}
-	s.flowing(l, born, now)
-}
-
-// arrivedState delivers a state track's group if it is news. Each relay numbers
-// these on its own, so the number is raised to follow the last.
-func (s *Subscription) arrivedState(group *Group) {
+// arrived offers the policy a whole group.
+func (s *Subscription) arrived(r *request, f *flight) {
 	same := func(a, b Frame) bool { return a.Size == b.Size && bytes.Equal(a.Payload, b.Payload) }
-	if s.state != nil && s.signalled == 0 && slices.EqualFunc(s.state, group.Frames, same) {
-		return
+	s.offered = f
+	r.tell(move.Event{
+		Kind: move.Group, Seq: f.seq, At: s.w.millis(f.bornAt()),
+		State: f.state, Same: f.state && slices.EqualFunc(s.state, f.frames, same),
+	})
+	s.offered = nil
+}
+
+// deliver queues the group that is on offer, as number seq.
+func (s *Subscription) deliver(seq uint64) {
+	f := s.offered
+	born := f.bornAt()
+	if f.state {
+		born, s.state = time.Time{}, make([]Frame, len(f.frames))
+		for i, frame := range f.frames {
+			frame.Payload = bytes.Clone(frame.Payload) // the application may write to its own
+			s.state[i] = frame
+		}
 	}
-	s.state = make([]Frame, len(group.Frames))
-	for i, f := range group.Frames {
-		f.Payload = bytes.Clone(f.Payload) // the application may write to its own
-		s.state[i] = f
+	if s.previewing != f || f.state {
+		s.withdraw(s.previewing)
 	}
-	group.Seq = max(group.Seq, s.next)
-	s.withdraw(s.previewing)
-	s.next, s.signalled = group.Seq+1, 0
-	s.push(group, time.Time{})
+	s.previewing, s.next, s.signalled = nil, seq+1, false
+	clear(s.details)
+	s.push(&Group{Seq: seq, Frames: f.frames, Timescale: s.timescale, Source: f.source, Relay: f.request.conn.relay}, born)
 }
 
 // preview queues the frames that an unfinished group has so far, if the
-// application wants them. They come from one leg at a time.
-func (s *Subscription) preview(l *leg, f *flight, born, now time.Time) {
+// application wants them. They come from one relay at a time.
+func (s *Subscription) preview(f *flight, now time.Time) {
 	if !s.early || s.state != nil || f.seq < s.next || len(f.frames) == 0 {
 		return
 	}
-	if s.stale(born, now) || l.doubted() && s.previewing == f && len(s.legs) > 1 {
+	born := f.bornAt()
+	if s.stale(born, now) || s.w.policy.Sidelined(s.id, f.request.conn.id) {
 		s.withdraw(f)
 		return
 	}
-	if s.previewing == nil && (!l.doubted() || len(s.legs) == 1) {
+	if s.previewing == nil {
 		s.previewing, s.previewed = f, 0
 	}
 	for ; s.previewing == f && s.previewed < len(f.frames); s.previewed++ {
@@ -248,14 +222,44 @@ func (s *Subscription) withdraw(f *flight) {
 	}
 }
 
-func (s *Subscription) signal(signal Signal) {
-	if signal.Kind == s.signalled {
+// explain keeps the words for a signal that may follow.
+func (s *Subscription) explain(cause move.Cause, detail error) {
+	if s.details == nil {
+		s.details = map[move.Cause]error{}
+	}
+	s.details[cause] = detail
+}
+
+// failed notes why a relay could not serve the subscription.
+func (s *Subscription) failed(relay string, err error) {
+	err = fmt.Errorf("%s: %w", withoutQuery(relay), err)
+	if s.explain(move.Unavailable, err); rejected(err) {
+		s.explain(move.Rejected, err)
+	}
+}
+
+func (s *Subscription) signal(cause move.Cause) {
+	if cause == move.Rejected {
+		s.end(fmt.Errorf("%w by %w", ErrRefused, s.details[cause]))
 		return
 	}
+	signal := Signal{Kind: signalKinds[cause]}
+	switch detail := s.details[cause]; {
+	case detail != nil:
+		signal.Detail = detail.Error()
+	case cause == move.Renumbered:
+		signal.Detail = "the channel is back with lower group numbers"
+	default:
+		signal.Detail = fmt.Sprintf("no group has arrived within its budget of %v", s.budget)
+	}
 	s.withdraw(s.previewing)
-	s.signalled = signal.Kind
+	s.signalled = true
 	s.push(signal, time.Time{})
-	if signal.Kind == Renumbered {
+	if cause == move.Renumbered {
 		s.end(ErrRenumbered)
 	}
+}
+
+var signalKinds = map[move.Cause]SignalKind{
+	move.Unavailable: Unavailable, move.Ended: Ended, move.Renumbered: Renumbered, move.TooLong: TooLong,
 }

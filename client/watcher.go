@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/move"
 )
 
 // Delivery is how a relay sends groups. The application gets whole groups either way.
@@ -48,51 +48,44 @@ type SubscribeOptions struct {
 	Early bool
 }
 
-const (
-	// A timer that fires this late shows that the process was paused or starved.
-	overslept = 50 * time.Millisecond
-	// maxDrowsy is how long late timers can keep putting off a verdict on a relay.
-	maxDrowsy = 1500 * time.Millisecond
-)
-
 // Watcher is one viewer: any number of subscriptions on one connection. While
 // nothing is arriving it has one timer, and no goroutine besides the transport's.
+//
+// It tells a move.Policy what happens on its connections, and does what that says.
 type Watcher struct {
 	cfg WatcherConfig
+	epoch
 
-	mu       sync.Mutex
-	roster   roster
-	subs     []*Subscription
-	conns    []*conn
-	home     *conn // where new subscriptions start; it stays open without any
-	lastConn int
-	closed   bool
+	mu      sync.Mutex
+	now     time.Time // of the update under way
+	policy  *move.Policy
+	subs    []*Subscription
+	conns   []*conn
+	lastSub int
+	closed  bool
 
-	handshake time.Duration // the least that a relay has taken to answer a dial
-	crowding
-	spares
-
-	timer  *time.Timer
-	alarm  time.Time // when it is set for, or zero
-	awake  time.Time // no relay is blamed before then for a delay that may be ours
-	drowsy time.Time // when the present run of late timers began
+	timer *time.Timer
+	alarm time.Time // when it is set for, or zero
 }
 
 // NewWatcher starts connecting and returns at once. It fails only on a bad config.
 func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
-	roster, err := cfg.prepare()
+	relays, err := cfg.prepare()
 	if err != nil {
 		return nil, err
 	}
-	if cfg.Spare && cfg.NoSpare {
+	rules := move.Config{Relays: relays, InOrder: cfg.InOrder, Seed: seed()}
+	switch {
+	case cfg.Spare && cfg.NoSpare:
 		return nil, errors.New("a Watcher cannot have both Spare and NoSpare")
+	case cfg.Spare:
+		rules.Spare = move.SpareAlways
+	case cfg.NoSpare:
+		rules.Spare = move.SpareNever
 	}
-	w := &Watcher{cfg: cfg, roster: roster}
-	w.timer = time.AfterFunc(time.Hour, func() { w.update(func(time.Time) {}) })
-	w.update(func(now time.Time) {
-		relay, _ := w.roster.take(now, func(string) bool { return false })
-		w.home = w.dial(relay, transport.Join, now)
-	})
+	w := &Watcher{cfg: cfg, epoch: newEpoch(), policy: move.New(rules)}
+	w.timer = time.AfterFunc(time.Hour, func() { w.update(func(time.Time) { w.alarm = time.Time{} }) })
+	w.update(func(time.Time) { w.tell(move.Event{Kind: move.Connect}) })
 	return w, nil
 }
 
@@ -113,15 +106,16 @@ func (w *Watcher) Subscribe(channel, track string, opts SubscribeOptions) (*Subs
 		w: w, channel: channel, track: track, next: opts.Start, early: opts.Early,
 		budget: cmp.Or(opts.Budget, media.DefaultBudget), ready: make(chan struct{}, 1),
 	}
-	w.update(func(now time.Time) {
+	w.update(func(time.Time) {
 		switch {
 		case w.closed:
 			err = ErrClosed
 		case slices.ContainsFunc(w.subs, func(o *Subscription) bool { return o.channel == channel && o.track == track }):
 			err = fmt.Errorf("already subscribed to track %q of %q", track, channel)
 		default:
-			s.search = newSearch(now)
-			w.subs = append(w.subs, s)
+			w.lastSub++
+			s.id, w.subs = w.lastSub, append(w.subs, s)
+			w.tell(move.Event{Kind: move.Watch, Sub: s.id, Channel: channel, Budget: millis(s.budget), Seq: opts.Start, Early: s.early})
 		}
 	})
 	if err != nil {
@@ -133,7 +127,8 @@ func (w *Watcher) Subscribe(channel, track string, opts SubscribeOptions) (*Subs
 // Close ends every subscription and the connection.
 func (w *Watcher) Close() {
 	w.update(func(time.Time) {
-		w.closed, w.home, w.spare = true, nil, nil
+		w.closed = true
+		w.tell(move.Event{Kind: move.Quit})
 		for len(w.subs) > 0 {
 			w.subs[0].discard()
 		}
@@ -145,97 +140,70 @@ func (w *Watcher) Close() {
 func (w *Watcher) update(change func(now time.Time)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := time.Now()
-	w.allowForSleep(now)
-	change(now)
-	again := w.step(now)
-	for !again.IsZero() && !again.After(now) {
-		again = w.step(now)
+	w.now = time.Now()
+	w.reportBytes()
+	change(w.now)
+	var again time.Time
+	for _, s := range slices.Clone(w.subs) {
+		for _, r := range slices.Clone(s.requests) {
+			again = earlier(again, r.step(w.now))
+		}
 	}
-	switch {
+	w.reportBytes()
+	w.tell(move.Event{Kind: move.Tick})
+	switch again = earlier(again, w.time(w.policy.Wake())); {
 	case again.IsZero():
 		w.timer.Stop()
-		w.alarm = again
 	case !again.Equal(w.alarm):
-		w.timer.Reset(again.Sub(now))
-		w.alarm = again
+		w.timer.Reset(again.Sub(w.now))
 	}
+	w.alarm = again
 }
 
-// allowForSleep gives the sockets time to be read after this process was held up,
-// so that its own delay is not taken for a relay's or a channel's.
-func (w *Watcher) allowForSleep(now time.Time) {
-	late := now.Sub(w.alarm)
-	if w.alarm.IsZero() || late < overslept {
-		return
-	}
-	if !w.alarm.Equal(w.awake) {
-		w.drowsy = now
-	}
-	// Dialling would only deepen a starvation, but one that lasts must not hide a dead relay.
-	if now.Sub(w.drowsy) < maxDrowsy || late > maxDrowsy {
-		w.awake = now.Add(min(2*late, 2*silenceGrace))
-	}
+// reportBytes tells the policy of what has been read, which takes no lock as it comes.
+func (w *Watcher) reportBytes() {
 	for _, s := range w.subs {
-		if late > time.Second && !s.deadline.IsZero() {
-			s.deadline = later(s.deadline, now.Add(s.budget))
+		for _, r := range s.requests {
+			r.reportBytes()
 		}
 	}
 }
 
-func (w *Watcher) step(now time.Time) (again time.Time) {
-	for _, c := range slices.Clone(w.conns) {
-		c.check(now)
-	}
-	for _, s := range slices.Clone(w.subs) {
-		again = earlier(again, s.step(now))
-	}
-	again = earlier(again, w.keepSpare(now))
-	for _, c := range slices.Clone(w.conns) {
-		if len(w.subs) == 0 && !w.closed && c != w.spare && c.usable() && (w.home == nil || !w.home.usable()) {
-			w.home = c // a change of channel in the middle of a move keeps the move's dial
+// tell gives the policy an event, and does what follows. Nothing that it calls may call it.
+func (w *Watcher) tell(e move.Event) {
+	for _, a := range w.policy.Handle(w.millis(w.now), e) {
+		c := find(w.conns, func(c *conn) bool { return c.id == a.Conn })
+		s := find(w.subs, func(s *Subscription) bool { return s.id == a.Sub })
+		switch a.Kind {
+		case move.Dial:
+			w.dial(a)
+		case move.Close:
+			c.close(a)
+		case move.Ask:
+			c.ask()
+		case move.Subscribe:
+			s.subscribe(c, a.Seq)
+		case move.Unsubscribe:
+			find(s.requests, func(r *request) bool { return r.conn == c }).close()
+		case move.Deliver:
+			s.deliver(a.Seq)
+		case move.Signal:
+			s.signal(a.Cause)
+		case move.Doubt:
+			w.cfg.Logger.Info("doubting a relay; trying any others", "channel", s.channel, "track", s.track, "relay", withoutQuery(c.relay), "cause", a.Cause)
+		case move.Settle:
+			w.cfg.Logger.Info("playing", "channel", s.channel, "track", s.track, "relay", withoutQuery(c.relay))
 		}
-		if len(c.legs) == 0 && (c != w.home && c != w.spare || !c.usable()) {
-			if c.draining {
-				w.roster.failed(c.relay, c.dialled, now, true)
-			}
-			c.close(errUnused)
-			again = now // it may have been the spare
-			continue
-		}
-		again = earlier(again, c.check(now)) // the subscriptions may have asked it something
 	}
-	return again
 }
 
-func (w *Watcher) connected(relay string) bool {
-	return slices.ContainsFunc(w.conns, func(c *conn) bool { return c.relay == relay })
+func find[T any](items []*T, match func(*T) bool) *T {
+	if i := slices.IndexFunc(items, match); i >= 0 {
+		return items[i]
+	}
+	return nil
 }
 
-// pick returns a connection on which s has no leg yet, preferring one that is
-// open. If there is none it returns when to ask again, or the zero time.
-func (w *Watcher) pick(s *Subscription, now time.Time) (*conn, time.Time) {
-	var again time.Time
-	for _, c := range append([]*conn{w.home}, w.conns...) {
-		if c == nil || !c.usable() || slices.ContainsFunc(s.legs, func(l *leg) bool { return l.conn == c }) {
-			continue
-		}
-		until := w.roster.backoff[c.relay].until
-		if !until.After(now) {
-			return c, time.Time{}
-		}
-		again = earlier(again, until)
-	}
-	if now.Before(w.nextDial) {
-		again = earlier(again, w.nextDial)
-	}
-	relay, at := w.roster.take(now, func(relay string) bool { return w.connected(relay) || !w.mayDial(relay, now) })
-	if relay == "" {
-		return nil, earlier(again, at)
-	}
-	purpose := transport.Join
-	if w.playing(now) {
-		purpose = transport.Move
-	}
-	return w.dial(relay, purpose, now), time.Time{}
+func without[T comparable](s []T, v T) []T {
+	return slices.DeleteFunc(s, func(e T) bool { return e == v })
 }

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/move"
+)
+
+var errGroupTooLarge = errors.New("the group is over the limit of size")
+
+// intake is how a group's bytes have come. It needs no lock.
+type intake struct {
+	bytes atomic.Int64
+	last  moment
+	pause moment // the longest
+}
+
+// begin counts a stream's header, and forgets an earlier copy.
+func (in *intake) begin(now move.Time) {
+	in.bytes.Store(1)
+	in.last.swap(now)
+	in.pause.swap(0)
+}
+
+// meter notes each read, because one large frame on a slow line can outlast a relay's grace.
+type meter struct {
+	stream io.Reader
+	intake *intake
+	epoch  epoch
+}
+
+func (m *meter) Read(b []byte) (int, error) {
+	n, err := m.stream.Read(b)
+	if in := m.intake; n > 0 {
+		now := m.epoch.now()
+		if pause := now - in.last.swap(now); pause > in.pause.load() {
+			in.pause.swap(pause)
+		}
+		in.bytes.Add(int64(n))
+	}
+	return n, err
+}
+
+// readFrames returns the frames of a group, with an error unless it was finished.
+func readFrames(stream io.Reader, reader *lite.Reader, keepBytes int, progress func([]Frame)) ([]Frame, error) {
+	var frames []Frame
+	var timestamp int64
+	total := 0
+	for {
+		delta, size, err := reader.FrameHeader()
+		if err != nil {
+			if codeOf(err) == lite.CodeEnded && errors.Is(err, io.EOF) {
+				err = nil
+			}
+			return frames, err
+		}
+		if total += size; total > media.MaxGroup || len(frames) == media.MaxGroupFrames {
+			return frames, errGroupTooLarge
+		}
+		keep := size
+		if keepBytes > 0 {
+			keep = min(size, keepBytes)
+		}
+		payload := make([]byte, keep)
+		if err := fill(stream, payload); err != nil {
+			return frames, err
+		}
+		if err := discard(stream, size-keep); err != nil {
+			return frames, err
+		}
+		timestamp += delta
+		frames = append(frames, Frame{Timestamp: timestamp, Payload: payload, Size: size})
+		if progress != nil {
+			progress(frames)
+		}
+	}
+}
+
+// fill reads all of b, which lies inside a frame.
+func fill(stream io.Reader, b []byte) error {
+	_, err := io.ReadFull(stream, b)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+var scratch = sync.Pool{New: func() any { return new([16 << 10]byte) }}
+
+func discard(stream io.Reader, n int) (err error) {
+	if n == 0 {
+		return nil
+	}
+	b := scratch.Get().(*[16 << 10]byte)
+	defer scratch.Put(b)
+	for ; n > 0 && err == nil; n -= len(b) {
+		err = fill(stream, b[:min(n, len(b))])
+	}
+	return err
+}

@@ -1,0 +1,245 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// afterword is how long a stream's end may overtake what the relay sent before it.
+const afterword = 200 * time.Millisecond
+
+// request is one moq-lite subscription: a Subscription's track at one relay. It
+// belongs to the Watcher's lock.
+type request struct {
+	sub    *Subscription
+	conn   *conn
+	id     uint64
+	closed bool
+
+	stream  transport.Stream // nil until it is open
+	info    transport.Stream // the question for the timescale, once it is open
+	asking  bool             // that question is under way
+	flights []*flight        // in rising order
+	floor   uint64           // the relay is done with the groups below
+	over    time.Time        // when the relay finished the stream; groups may trail that
+	detail  string           // the relay's words for why it ends the request
+
+	bytes int // this and fed as the policy last heard them
+	fed   move.Time
+}
+
+// subscribe sends a request, on a connection that is up. A start of 0 asks for the newest group.
+func (s *Subscription) subscribe(c *conn, start uint64) {
+	c.lastID++
+	r := &request{sub: s, conn: c, id: c.lastID}
+	s.requests, c.requests = append(s.requests, r), append(c.requests, r)
+	message := lite.Subscribe{ID: r.id, Path: s.channel, Track: s.track}
+	message.Ordered, message.MaxLatency = true, s.budget
+	if start != 0 {
+		message.Start = lite.At(media.Seq(start))
+	}
+	r.trace(Trace{Kind: TraceSubscribed, Seq: start})
+	if s.timescale == 0 || s.signalled {
+		r.askTimescale()
+	}
+	go r.send(message)
+}
+
+func (r *request) tell(e move.Event) {
+	if !r.closed {
+		e.Sub = r.sub.id
+		r.conn.tell(e)
+	}
+}
+
+// unlessClosed runs f under the lock, unless the request has been given up.
+func (r *request) unlessClosed(f func(now time.Time)) (ok bool) {
+	r.conn.w.update(func(now time.Time) {
+		if ok = !r.closed; ok {
+			f(now)
+		}
+	})
+	return ok
+}
+
+func (r *request) send(message lite.Subscribe) {
+	sess := r.conn.sess
+	end := func(err error) {
+		if sess.Context().Err() != nil || isSessionError(err) {
+			r.conn.broke(err)
+			return
+		}
+		r.unlessClosed(func(now time.Time) { r.ended(err, now) })
+	}
+	stream, err := sess.request(sess.Context(), message.Append(nil))
+	if err != nil {
+		end(err)
+		return
+	}
+	if !r.unlessClosed(func(time.Time) { r.stream = stream }) {
+		abandon(stream, lite.CodeCancel)
+		return
+	}
+	// Only the way the stream ends matters; notices say the rest.
+	reader := lite.NewReader(stream, lite.V05)
+	var next func()
+	next = func() {
+		if _, err := reader.Reply(); err != nil {
+			end(err)
+			return
+		}
+		stream.WhenReadable(next)
+	}
+	stream.WhenReadable(next)
+}
+
+func (r *request) askTimescale() {
+	r.asking = true
+	sess := r.conn.sess
+	go func() {
+		var info lite.TrackInfo
+		stream, err := sess.request(sess.Context(), lite.TrackRequest{Path: r.sub.channel, Track: r.sub.track}.Append(nil))
+		if err == nil {
+			defer abandon(stream, lite.CodeCancel)
+			if !r.unlessClosed(func(time.Time) { r.info = stream }) {
+				return
+			}
+			info, err = lite.NewReader(stream, lite.V05).TrackInfo()
+		}
+		if err != nil {
+			// The subscription normally fails too. If not, its first group asks again.
+			time.Sleep(afterword)
+		}
+		r.unlessClosed(func(time.Time) {
+			r.asking, r.info = false, nil
+			if err == nil {
+				r.sub.timescale = info.Timescale
+			}
+		})
+	}()
+}
+
+func (r *request) close() {
+	r.closed = true
+	for len(r.flights) > 0 {
+		r.drop(r.flights[0])
+	}
+	for _, stream := range []transport.Stream{r.stream, r.info} {
+		if stream != nil {
+			abandon(stream, lite.CodeCancel)
+		}
+	}
+	r.trace(Trace{Kind: TraceUnsubscribed})
+	r.conn.requests, r.sub.requests = without(r.conn.requests, r), without(r.sub.requests, r)
+}
+
+var noticeEvents = map[lite.NoticeKind]move.EventKind{
+	lite.NoticeAlive: move.Alive, lite.NoticeOpen: move.Opened, lite.NoticeGroup: move.Vouched,
+	lite.NoticeMove: move.CutOff, lite.NoticeStay: move.Stay, lite.NoticeSignal: move.Closing,
+}
+
+func (r *request) notice(n lite.Notice, now time.Time) {
+	kind, known := noticeEvents[n.Kind]
+	if !known {
+		return
+	}
+	w, written := r.conn.w, r.conn.clock.latest.Add(n.Now)
+	e := move.Event{
+		Kind: kind, Seq: uint64(n.Seq), At: w.millis(written), Age: millis(n.Age),
+		Held: kind == move.Opened && n.Frames > 0, Spare: n.Code == lite.CodeSpare,
+	}
+	if n.Next > 0 && r.over.IsZero() {
+		e.Promise = w.millis(written.Add(n.Next))
+	}
+	r.tell(e)
+	if kind == move.Closing {
+		r.detail = n.Text
+	}
+	if kind != move.Opened && kind != move.Vouched {
+		return
+	}
+	if f := r.flight(uint64(n.Seq), now); f != nil {
+		f.born, f.dated = n.Now-n.Age, true
+		if kind == move.Vouched {
+			f.vouched, f.count, f.source = true, n.Frames, n.Text
+			f.state = n.Age == 0 && n.Next == 0
+		}
+	}
+}
+
+// reportBytes tells the policy how much has come of the groups under way, if that is news.
+func (r *request) reportBytes() {
+	e := move.Event{Kind: move.Bytes, At: r.fed}
+	for _, f := range r.flights {
+		if in := &f.intake; len(f.attempts) > 0 || f.finished {
+			e.Bytes, e.At, e.Age = e.Bytes+int(in.bytes.Load()), max(e.At, in.last.load()), max(e.Age, in.pause.load())
+		}
+	}
+	if e.Bytes != r.bytes || e.At != r.fed {
+		r.bytes, r.fed = e.Bytes, e.At
+		r.tell(e)
+	}
+}
+
+var verdicts = map[lite.Code]move.Cause{
+	lite.CodeUnavailable: move.Unavailable, lite.CodeEnded: move.Ended,
+	lite.CodeRenumbered: move.Renumbered, lite.CodeTooLong: move.TooLong,
+}
+
+// ended acts on the end of the subscribe stream.
+func (r *request) ended(err error, now time.Time) {
+	code := codeOf(err)
+	switch verdict, ok := verdicts[code]; {
+	case verdict == move.Ended:
+		r.over = now
+		r.tell(move.Event{Kind: move.Closing})
+	case ok:
+		r.conclude(verdict)
+	default:
+		if full(err) {
+			r.conn.trace(Trace{Kind: TraceRefused})
+		}
+		r.sub.failed(r.conn.relay, fmt.Errorf("subscription ended as %q: %w", code, err))
+		r.tell(move.Event{Kind: move.Over, Cause: causeOf(err)})
+	}
+}
+
+// conclude passes on the relay's reason for having no groups.
+func (r *request) conclude(verdict move.Cause) {
+	r.trace(Trace{Kind: TraceSignal, Signal: Signal{signalKinds[verdict], r.detail}})
+	if verdict == move.Unavailable {
+		r.sub.failed(r.conn.relay, errors.New(cmp.Or(r.detail, "no usable source")))
+	} else {
+		r.sub.explain(verdict, errors.New(r.detail))
+	}
+	r.tell(move.Event{Kind: move.Over, Cause: verdict})
+}
+
+// step hands on what has arrived, and returns when to step again.
+func (r *request) step(now time.Time) time.Time {
+	again := r.settle(now)
+	if r.over.IsZero() || r.closed {
+		return again
+	}
+	// Groups travel on other streams than the end, and may still be landing.
+	if landed := r.over.Add(afterword); now.Before(landed) {
+		return earlier(again, landed)
+	}
+	if limit := r.over.Add(r.sub.budget); len(r.flights) > 0 && now.Before(limit) {
+		return earlier(again, limit)
+	}
+	r.conclude(move.Ended)
+	return time.Time{}
+}
+
+func (r *request) trace(t Trace) {
+	t.Channel, t.Track, t.ID = r.sub.channel, r.sub.track, r.id
+	r.conn.trace(t)
+}

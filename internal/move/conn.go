@@ -1,0 +1,244 @@
+package move
+
+import "slices"
+
+const (
+	// DialTimeout is long, so that a handshake that is merely slow is left to finish:
+	// starting it again would throw away the work of a relay that is already too busy.
+	DialTimeout Time = 10_000
+	// SilenceLimit is how long a silent connection is kept: a new one finds a
+	// healed path sooner than the old one's retransmissions would.
+	SilenceLimit Time = 3000
+
+	// silenceGrace is how long a relay may stay quiet past its own promise.
+	silenceGrace Time = 200
+	// maxSlack bounds what a relay that is often late adds to that. With the move
+	// itself, a viewer must still stay within a second of its usual time.
+	maxSlack Time = 450
+	// A word that is this late was held up by an outage of the relay, the line or this process.
+	outage Time = 1000
+	// Playback must resume within resumeWithin of a death. A move is allowed
+	// crowdedMove of that, besides twice the quickest handshake.
+	resumeWithin, crowdedMove Time = 3000, 250
+	// answerGrace is how long a relay may take over a question, besides the round trip, and
+	// suspectGrace how long one may that its neighbour has stopped hearing.
+	answerGrace, suspectGrace Time = 500, 50
+	// maxRoundTrip is the most of an answer's delay that is put down to the path.
+	maxRoundTrip Time = 300
+
+	// A relay is asked for its clock this often, for drift. Its answer also names its neighbours.
+	clockRefresh Time = 30_000
+	// idleRefresh replaces that while it has requests but promises nothing, as on a state
+	// track, because a browser has no other way to see a WebSocket die.
+	idleRefresh Time = 1000
+	// While the clock is loose it is asked again up to looseTries times: at once, and then after doubling waits.
+	looseTries      = 4
+	looseWait  Time = 100
+)
+
+// conn is a connection to one relay.
+type conn struct {
+	p       *Policy
+	id      int
+	relay   string
+	dialled Time
+	legs    []*leg
+
+	up, closed bool
+	heard      Time // when a notice last came
+	fed        Time // and bytes of a group
+	asked      Time // when the open question was sent; Never if there is none
+	answers    int
+	answered   Time // when the last one came
+	refresh    Time
+	roundTrip  Time
+
+	silent    bool
+	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it speaks
+	slack     Time // see spoke
+	restored  Time // when the last outage ended
+	draining  bool
+
+	crowded    bool // its last group came with the advice to keep a spare
+	expendable bool // the relay knows it for a spare
+	name       string
+	near       []Neighbour
+	standsFor  string // the relay's usual address, if this is a spare on another transport
+}
+
+func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
+	p.lastConn++
+	c := &conn{
+		p: p, id: p.lastConn, relay: relay, dialled: p.now, heard: p.now, fed: p.now,
+		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, restored: longAgo,
+	}
+	p.conns = append(p.conns, c)
+	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Name: standby})
+	return c
+}
+
+func (c *conn) usable() bool { return !c.silent && !c.draining }
+
+func (c *conn) handle(e Event) {
+	p := c.p
+	switch e.Kind { //nolint:exhaustive // the rest are about requests
+	case Up:
+		c.up, c.asked = true, p.now
+	case Down:
+		c.fail(e.Cause)
+	case Heard:
+		c.heard, c.suspected = p.now, Never
+	case Clock:
+		c.clock(e)
+	case Draining:
+		c.draining = true
+	case Referral:
+		p.referred(c, e)
+	case Alarm:
+		if home := p.home; home != nil && c == p.spares.conn && home == p.spares.guards {
+			home.suspected = min(home.suspected, p.now)
+			home.ask()
+		}
+	}
+}
+
+func (c *conn) clock(e Event) {
+	p := c.p
+	if c.asked == Never {
+		return
+	}
+	if c.answers == 0 {
+		c.expendable = e.Spare
+		if p.handshake == 0 {
+			p.handshake = calmPatience
+		}
+		p.handshake = min(p.handshake, max(p.now-c.dialled, 1))
+	}
+	c.roundTrip, c.asked, c.answered = min(c.roundTrip, p.now-c.asked), Never, p.now
+	c.refresh = p.now + clockRefresh
+	if e.Loose && c.answers < looseTries {
+		c.refresh = p.now + doubled(looseWait, c.answers, Never) - looseWait
+	}
+	c.answers++
+}
+
+// ask asks for the relay's clock, unless a question is open. The answer also proves life.
+func (c *conn) ask() {
+	if c.up && c.asked == Never {
+		c.asked = c.p.now
+		c.p.act(Action{Kind: Ask, Conn: c.id})
+	}
+}
+
+func (c *conn) fail(cause Cause) {
+	p, closing := c.p, Action{Cause: cause}
+	// No room for a spare or a planned move says nothing of room for a forced one.
+	if closing.Optional = len(c.legs) == 0 && (c == p.spares.conn || c == p.plans.to); !closing.Optional {
+		closing.News = p.roster.News(c.relay, c.dialled, p.now)
+		c.blame(cause, c.dialled)
+	}
+	for _, l := range slices.Clone(c.legs) {
+		l.sub.lost(l, cause)
+	}
+	c.close(closing)
+}
+
+// blame backs off from the relay, whose connection or request, begun at since, has failed.
+func (c *conn) blame(cause Cause, since Time) {
+	p := c.p
+	p.roster.Failed(c.relay, since, p.now, cause == Rejected || cause == Limit) // crowding spaces a full relay's
+	p.crowding.failed(c.relay, cause, p.now, p.random)
+}
+
+// close ends a connection that has no legs left.
+func (c *conn) close(a Action) {
+	p := c.p
+	c.closed, p.conns = true, without(p.conns, c)
+	if p.home == c {
+		p.home = nil
+	}
+	a.Kind, a.Conn = Close, c.id
+	p.act(a)
+}
+
+// spoke learns how far past its promises the relay's word arrives. On a crowded
+// relay it queues behind the burst, and viewers who took that for a death would
+// all dial other relays, and so make those late too. An outage teaches nothing,
+// and nor does the backlog behind it: no patience would have covered it.
+func (c *conn) spoke(promise Time) {
+	switch now := c.p.now; {
+	case promise == Never:
+	case now-promise > outage:
+		c.restored = now
+	case now-c.restored > outage:
+		c.slack = min(max(2*(now-promise), c.slack*63/64), maxSlack)
+	}
+}
+
+// check judges whether the relay is silent, and returns when to check again.
+func (c *conn) check() Time {
+	p := c.p
+	limit := c.dialled + DialTimeout // the search's patience covers a first answer
+	if c.answers > 0 {
+		refresh := c.keepAsking()
+		due := c.silentAt()
+		if c.silent = p.now >= due; !c.silent {
+			return min(due, refresh)
+		}
+		c.ask() // a relay that has restarted can say so only in answer to a packet
+		limit = due + SilenceLimit
+	}
+	if p.now < limit {
+		return limit
+	}
+	c.fail(Silent)
+	return Never
+}
+
+// keepAsking asks for the clock if that is due, and returns when it next is.
+func (c *conn) keepAsking() Time {
+	at := c.refresh
+	if len(c.legs) > 0 && c.promise() == Never {
+		at = min(at, max(c.answered, c.heard)+idleRefresh)
+	}
+	for _, l := range c.legs {
+		at = min(at, l.checkUp())
+	}
+	if c.p.now >= at {
+		c.ask()
+	}
+	if c.asked != Never {
+		return Never
+	}
+	return at
+}
+
+// promise returns by when the relay has said that it will speak.
+func (c *conn) promise() Time {
+	due := Never
+	for _, l := range c.legs {
+		due = min(due, l.promise)
+	}
+	return due
+}
+
+// lastHeard counts any bytes: on a slow line a notice waits behind a group.
+func (c *conn) lastHeard() Time { return max(c.heard, c.fed) }
+
+// silentAt returns when the relay will have been quiet for too long.
+func (c *conn) silentAt() Time {
+	p, heard, promise := c.p, c.lastHeard(), c.promise()
+	due := max(min(promise, c.asked+answerGrace+c.roundTrip), heard)
+	if due == Never {
+		return Never
+	}
+	// It may have died just after it was last heard, and a move has to end in time.
+	due = min(due+silenceGrace+c.slack, max(heard+p.timeToLeave(), due+silenceGrace/2))
+	if c.fed < c.suspected { // two witnesses need no grace
+		due = min(due, max(c.suspected, min(promise, c.suspected+c.roundTrip+suspectGrace)))
+	}
+	return max(due, p.awake)
+}
+
+// timeToLeave is how long after a relay's death a move may begin, to end in time.
+func (p *Policy) timeToLeave() Time { return resumeWithin - crowdedMove - 2*p.handshake }

@@ -1,0 +1,73 @@
+package move
+
+import "slices"
+
+// Every relay that is asked sends its copy of a group down the viewer's one line. On a
+// narrow line they would all be too late, so a search races handshakes but not copies.
+
+const (
+	// contest is how long copies may share the line. A wide line has room for the better
+	// relay to overtake in that time, and a narrow one loses only a part of it.
+	contest Time = 100
+	// lookEvery is how often copies are compared, since their bytes raise no Tick.
+	lookEvery Time = 50
+)
+
+// lineFreeAt returns when a request would no longer compete with a copy that is doing well.
+// A planned move asks just after a group, when the least has been sent of the next.
+func (s *subscription) lineFreeAt() Time {
+	at := longAgo
+	for _, l := range s.legs {
+		if l.bytes > 0 && !l.failing() && (!s.between || !l.leaving()) {
+			at = max(at, l.fed+lineGap)
+		}
+	}
+	return at
+}
+
+// shareLine drops all but the best of the legs that are sending at once, and returns when to look again.
+func (s *subscription) shareLine() Time {
+	now, began, fed, asking := s.p.now, longAgo, longAgo, 0
+	for _, l := range s.legs {
+		if l.asking {
+			asking++
+		}
+		if l.bytes > 0 {
+			began, fed = max(began, l.began), max(fed, l.fed)
+		}
+	}
+	if asking < 2 || now-fed >= lineGap {
+		s.contested = Never
+		return Never
+	}
+	rivals := slices.DeleteFunc(slices.Clone(s.legs), func(l *leg) bool { return l.bytes == 0 || l.fed < min(began, s.contested) })
+	if len(rivals) < 2 {
+		s.contested = Never
+		return now + lookEvery
+	}
+	if s.contested = min(s.contested, now); now < s.contested+contest {
+		return s.contested + contest
+	}
+	best := rivals[0]
+	for _, l := range rivals {
+		if l.standing() > best.standing() || l.standing() == best.standing() && l.bytes > best.bytes {
+			best = l
+		}
+	}
+	for _, l := range without(rivals, best) {
+		l.close()
+	}
+	s.contested = Never
+	return now + lookEvery
+}
+
+// standing ranks legs by how likely each is to last.
+func (l *leg) standing() int {
+	switch {
+	case l.failing():
+		return 0
+	case l.leaving():
+		return 1
+	}
+	return 2
+}

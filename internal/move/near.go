@@ -1,0 +1,67 @@
+package move
+
+import "slices"
+
+// referred takes in what a relay says of its neighbours. An application's own order
+// gives way only to relays that the operator has opened to every viewer.
+func (p *Policy) referred(c *conn, e Event) {
+	near := slices.DeleteFunc(slices.Clone(e.Near), func(n Neighbour) bool {
+		return !n.Public && (p.cfg.InOrder || !p.roster.lists(n.Relay))
+	})
+	if len(near) == 0 {
+		return // a relay that has lost its links is just when the last word matters
+	}
+	c.name, c.near = e.Name, near
+	if c != p.home && p.home != nil {
+		return
+	}
+	p.near = slices.Clone(near)
+	if c != p.home {
+		return
+	}
+	if e.Shed && near[0].Relay == e.Near[0].Relay {
+		p.plan(near[0].Relay)
+	}
+	p.offeredSpares()
+}
+
+func (p *Policy) isNear(relay string) bool {
+	return slices.ContainsFunc(p.near, func(n Neighbour) bool { return n.Relay == relay })
+}
+
+// known returns how many relays the viewer could try.
+func (p *Policy) known() int {
+	count := p.roster.Len()
+	for _, n := range p.near {
+		if !p.roster.lists(n.Relay) {
+			count++
+		}
+	}
+	return count
+}
+
+// candidates returns the relays to try, in three ranks: near ones with room,
+// then those elsewhere, or the other way round, and last the near ones that were full.
+func (p *Policy) candidates(farFirst bool) [3][]string {
+	var roomy, full []string
+	for _, n := range p.near {
+		if n.Room {
+			roomy = append(roomy, n.Relay)
+		} else {
+			full = append(full, n.Relay)
+		}
+	}
+	far := slices.DeleteFunc(slices.Clone(p.roster.queue), p.isNear)
+	if farFirst {
+		return [3][]string{far, roomy, full}
+	}
+	return [3][]string{roomy, far, full}
+}
+
+// tried puts a neighbour last, as the roster does a listed relay.
+func (p *Policy) tried(relay string) {
+	if i := slices.IndexFunc(p.near, func(n Neighbour) bool { return n.Relay == relay }); i >= 0 {
+		n := p.near[i]
+		p.near = append(slices.Delete(p.near, i, i+1), n)
+	}
+}

@@ -1,0 +1,252 @@
+package move
+
+import "slices"
+
+const (
+	// A new leg gets this long to answer, and again to bring a group that is due,
+	// before more relays are tried. Silence or a cut may well have hit a whole site;
+	// after a crash, a slow answer more likely means that everybody is moving.
+	urgentPatience, calmPatience, maxPatience Time = 200, 700, 5000
+	// A first group may take a whole group's time, if nobody was watching.
+	joinPatience Time = 3000
+	// A sweep begins this long before a viewer would say unavailable, or when a relay does.
+	// Its three waves, sweepPatience apart, then leave the last one time to bring a group.
+	lastCall, sweepPatience Time = 2000, 400
+
+	// The first tries of an urgent search go in waves of 1, 2 and 4. Later ones, and
+	// all those of a calm search, are paced: from firstPace, doubling to maxPace.
+	urgentTries             = 7
+	firstPace, maxPace Time = 250, 30_000
+	maxLegs                 = urgentTries + 1
+	// A sweep that found nothing makes an outage likely, so its pace starts this many doublings on.
+	sweptDoublings = 4
+)
+
+// search is the part of a subscription that finds a relay that works. It starts
+// when every leg is lost or doubted, and ends when one brings a group.
+type search struct {
+	searching    bool
+	urgent       bool // a relay went silent or was cut off
+	sweep        bool // the channel seems to be off the air, which only other sites can disprove
+	waitedInVain bool // a relay sat on a group
+	tries        int
+	lastTry      Time
+	contested    Time     // since when copies have shared the line
+	renumbered   Time     // when a relay first said that
+	rejecters    []string // relays that reject the token
+}
+
+func noSearch() search { return search{lastTry: longAgo, contested: Never, renumbered: Never} }
+
+// keep ends the search with l as the only leg.
+func (s *subscription) keep(l *leg) {
+	for _, left := range slices.Clone(s.legs) {
+		if left != l {
+			left.close()
+			s.bringState(left.conn, l.conn)
+		}
+	}
+	if s.searching {
+		s.p.act(Action{Kind: Settle, Sub: s.id, Conn: l.conn.id})
+	}
+	s.search = noSearch()
+	s.p.settle(l.conn)
+}
+
+// bringState moves the channel's state tracks after its media. No group of theirs is
+// ever overdue, so they would keep a connection to a starved relay.
+func (s *subscription) bringState(from, to *conn) {
+	for _, l := range slices.Clone(from.legs) {
+		if state := l.sub; !s.state && state.state && state.channel == s.channel && l.proven {
+			l.close()
+			if state.legAt(to) == nil {
+				state.try(to)
+			}
+		}
+	}
+}
+
+// seek tries more relays if no leg gives hope, and returns when to look again.
+func (s *subscription) seek() Time {
+	p, pending := s.p, 0
+	for _, l := range s.legs {
+		if l.doubted() {
+			s.doubt(l)
+		} else {
+			pending++
+		}
+	}
+	hope, again := longAgo, s.deadline-lastCall
+	if p.now >= again {
+		s.sweep, again = s.sweep || !s.healthy(), Never
+	}
+	for _, l := range s.legs {
+		if l.doubted() {
+			continue
+		}
+		if s.restful() && l.proven && !l.leaving() && (s.searching || s.deadline != Never || len(s.legs) > 1) {
+			s.deadline = Never // no group need come to say that all is well
+			s.keep(l)
+			return p.now
+		}
+		hope = max(hope, s.patience(l, pending))
+	}
+	if hope >= Never {
+		return again
+	}
+	connected := s.anyLeg(func(l *leg) bool { return l.answered != Never && !l.conn.silent })
+	if s.restful() && s.signalled == "" && s.deadline == Never && !connected {
+		s.deadline = p.now + unavailableAfter
+	}
+	if at := max(hope, s.lastTry+s.pace(connected)); p.now < at {
+		return min(at, again)
+	}
+	return min(s.sendWave(), again)
+}
+
+// doubt starts a search because of l, or makes the one under way more pressing.
+func (s *subscription) doubt(l *leg) {
+	cause := l.doubt()
+	if !s.searching {
+		s.p.act(Action{Kind: Doubt, Sub: s.id, Conn: l.conn.id, Cause: cause})
+		s.searching, s.tries, s.lastTry = true, 0, s.p.now
+		if cause == Overdue {
+			s.lastTry = longAgo // no time is left to spread viewers over
+		}
+	}
+	s.urgent = s.urgent || cause == Silent || cause == NoPath
+	s.sweep = s.sweep || l.verdict == Unavailable && !s.healthy()
+}
+
+// patience returns until when a leg that is not in doubt makes other relays needless.
+// It doubles with each such leg: when several are slow they are more likely busy than
+// dead, and more dials would make them busier.
+func (s *subscription) patience(l *leg, pending int) Time {
+	p := s.p
+	wait := doubled(calmPatience, pending-1, maxPatience)
+	switch {
+	case s.sweep && s.tries < urgentTries:
+		wait = max(sweepPatience, p.handshake*5/4)
+	case s.urgent:
+		wait = doubled(max(urgentPatience, p.handshake*5/4), pending-1, maxPatience)
+	}
+	from := max(l.answered, s.due)
+	switch {
+	case l.proven || l.verdict != "" || l.bytes > 0 || l.conn.answers > 0 && !l.asking:
+		return Never
+	case l.answered == Never:
+		from = max(l.opened, l.sent)
+	case s.sweep:
+	case s.due == longAgo && !s.urgent && len(s.legs) == 1:
+		wait = joinPatience
+	case !s.anyLeg(func(l *leg) bool { return l.cutOff != Never }):
+		// It lives, and nothing suggests that it is cut off. It may have to fetch the channel.
+		wait = max(wait, calmPatience)
+	case !l.spoken:
+		from = l.answered // a browser hears nothing of a track that its relay cannot reach
+	}
+	return max(from+wait, p.awake)
+}
+
+// pace returns the least time from one try to the next. While a relay is in touch,
+// a channel that nobody can serve must not send every viewer round the whole list.
+func (s *subscription) pace(connected bool) Time {
+	paced := s.tries
+	if s.urgent || s.sweep || !connected {
+		paced -= urgentTries
+	}
+	switch {
+	case paced < 0:
+		return 0
+	case !connected:
+		return s.jittered(firstPace / 2)
+	case s.sweep:
+		paced += sweptDoublings
+	}
+	return s.jittered(doubled(firstPace, paced, maxPace))
+}
+
+// sendWave opens the next legs, and returns when to look again.
+func (s *subscription) sendWave() Time {
+	wave := 1
+	if (s.urgent || s.sweep) && s.tries < urgentTries && !s.p.crowding.crowded(s.p.now) {
+		wave = min(s.tries+1, urgentTries-s.tries)
+	}
+	for i := range wave {
+		c, again := s.pick()
+		if c == nil {
+			if i == 0 {
+				return again
+			}
+			break
+		}
+		s.try(c)
+		if s.sweep && s.p.isNear(c.relay) && !s.untried() {
+			s.tries = max(s.tries, urgentTries) // the rest of the site would say the same
+			break
+		}
+	}
+	return s.p.now // to start the new legs
+}
+
+// sweeping reports whether a relay that might have the channel has yet to have its turn.
+func (s *subscription) sweeping() bool {
+	return s.sweep && (s.tries < urgentTries && s.untried() ||
+		s.anyLeg(func(l *leg) bool { return !l.doubted() && !l.proven && l.answered != Never }))
+}
+
+// untried reports whether a listed relay outside the viewer's site has been neither asked nor found wanting.
+func (s *subscription) untried() bool {
+	p := s.p
+	return slices.ContainsFunc(p.roster.queue, func(relay string) bool {
+		return !p.isNear(relay) && p.roster.restsUntil(relay) == longAgo && !s.anyLeg(func(l *leg) bool { return l.conn.relay == relay })
+	})
+}
+
+// pick returns a connection on which s has no leg yet, preferring one that is
+// open. If there is none it returns when to ask again.
+func (s *subscription) pick() (*conn, Time) {
+	p, again := s.p, Never
+	for _, c := range append([]*conn{p.home}, p.conns...) {
+		if c == nil || !c.usable() || s.legAt(c) != nil {
+			continue
+		}
+		until := p.roster.restsUntil(c.relay)
+		if until <= p.now {
+			return c, Never
+		}
+		again = min(again, until)
+	}
+	if p.now < p.crowding.nextDial {
+		again = min(again, p.crowding.nextDial)
+	}
+	// After silence or a cut, every other try goes to another site, since this one may have failed whole.
+	for _, relays := range p.candidates(s.sweep || s.urgent && s.tries%2 == 1) {
+		relay, at := p.roster.takeFrom(relays, p.now, func(relay string) bool {
+			return p.connected(relay) || !p.crowding.mayDial(relay, p.now)
+		})
+		if again = min(again, at); relay == "" {
+			continue
+		}
+		p.tried(relay)
+		if p.crowding.playing(p.now) {
+			return p.dial(relay, ToMove, ""), Never
+		}
+		return p.dial(relay, ToJoin, ""), Never
+	}
+	return nil, again
+}
+
+func (s *subscription) try(c *conn) {
+	// The first leg stays: that relay is the likeliest to come back. In a long outage few others do.
+	for len(s.legs) > 2 {
+		i := slices.IndexFunc(s.legs[1:], (*leg).doubted)
+		if len(s.legs) < maxLegs && (i < 0 || s.signalled == "") {
+			break
+		}
+		s.legs[1+max(i, 0)].close()
+	}
+	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, retry: longAgo, request: noRequest()}
+	s.legs, c.legs = append(s.legs, l), append(c.legs, l)
+	s.tries, s.lastTry = s.tries+1, s.p.now
+}

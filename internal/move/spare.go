@@ -1,0 +1,93 @@
+package move
+
+import "slices"
+
+const (
+	// spareSpread spreads the handshakes for new spares after a mass move. It doubles
+	// with each spare that is refused or lost, up to maxSpareFailures times.
+	spareSpread      Time = 10_000
+	maxSpareFailures      = 5
+)
+
+// spares keeps an idle connection to a second relay. When a crowded relay dies, its
+// viewers' handshakes would take longer than a player's margin, so they make them
+// beforehand. That relay also says at once when it stops hearing the first.
+type spares struct {
+	conn     *conn
+	guards   *conn // the connection that it raises the alarm for
+	at       Time  // when to seek one
+	waiting  bool  // for home to name a neighbour with room for it
+	failures int
+}
+
+func (p *Policy) wantsSpare() bool {
+	return p.home != nil && p.known() > 1 && (p.cfg.Spare == SpareAlways || p.home.crowded && p.cfg.Spare != SpareNever)
+}
+
+// settled reports whether no subscription is moving, and so needs the relays' handshakes for that.
+func (p *Policy) settled() bool {
+	return p.plans.to == nil && !slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.searching })
+}
+
+// keepSpare seeks a spare if one is wanted, and returns when to look again.
+func (p *Policy) keepSpare() Time {
+	sp := &p.spares
+	switch c := sp.conn; {
+	case c == nil:
+	case c == p.home, sp.guards != nil && p.home != nil && p.home != sp.guards && p.settled():
+		*sp = spares{at: Never}
+	case c.closed:
+		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures)}
+		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
+			sp.failures = 0
+		}
+	case c.answers > 0 && !c.expendable && p.cfg.Spare != SpareAlways && len(c.legs) == 0:
+		c.close(Action{Cause: Unused}) // an older relay would not close it to make room for a viewer
+		return p.now
+	}
+	if sp.conn != nil || !p.wantsSpare() {
+		sp.at, sp.waiting = Never, false
+		return Never
+	}
+	if p.now >= sp.at {
+		sp.at = Never
+		p.seekSpare()
+	}
+	if sp.at == Never && sp.conn == nil && (!sp.waiting || len(p.home.near) == 0) {
+		spread := doubled(spareSpread, sp.failures, Never)
+		sp.at = p.now + spread/5 + p.random.below(spread)
+	}
+	return sp.at
+}
+
+// seekSpare asks home where there is room now, so that no dial is made in vain. If
+// home names no neighbours, it tries the next listed relay.
+func (p *Policy) seekSpare() {
+	switch {
+	case !p.settled():
+	case len(p.home.near) > 0:
+		p.spares.waiting = true
+		p.home.ask()
+	default:
+		if relay, _ := p.roster.Take(p.now, p.connected); relay != "" {
+			p.spares.conn = p.dial(relay, ToSpare, "")
+		}
+	}
+}
+
+// offeredSpares takes up an offer in home's latest referral, if the viewer is waiting for one.
+func (p *Policy) offeredSpares() {
+	if !p.spares.waiting || !p.settled() {
+		return
+	}
+	for _, n := range p.home.near {
+		if n.Spare != "" && !p.connected(n.Spare) && !p.connected(n.Relay) {
+			c := p.dial(n.Spare, ToSpare, p.home.name)
+			if n.Spare != n.Relay {
+				c.standsFor = n.Relay
+			}
+			p.spares.conn, p.spares.guards, p.spares.waiting = c, p.home, false
+			return
+		}
+	}
+}

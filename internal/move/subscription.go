@@ -1,0 +1,262 @@
+package move
+
+import "slices"
+
+const (
+	// unavailableAfter is how long a subscription goes without a group before it says so,
+	// whatever the relays say. A sweep that is under way gets up to overtime more, which
+	// leaves late timers most of a second of the 10 s that are promised.
+	unavailableAfter, overtime Time = 8000, 1200
+	// secondOpinion is how long other relays get to do better than one that gave up.
+	secondOpinion Time = 2000
+	// Numbers that are further behind than the longest budget have restarted. A source that lags by less is waited for.
+	renumberedBeyond Time = 30_000
+)
+
+// subscription is one track, as one unbroken sequence across relays.
+type subscription struct {
+	p             *Policy
+	id            int
+	channel       string
+	budget        Time
+	early, sparse bool
+	spread        Time // this viewer's share of each delay, in thousandths, so that viewers don't move in step
+
+	next       uint64 // the lowest number that may be delivered
+	lastBorn   Time   // of the last group delivered
+	period     Time
+	periodTold bool
+	ages       []Time // at which the last few groups arrived
+	state      bool   // it has had a state track's group
+	between    bool   // a group has been delivered since the last step
+	signalled  Cause
+	deadline   Time // of the Unavailable signal
+	due        Time // of the next group, by the last relay's promise
+	over       bool
+
+	legs []*leg
+	search
+}
+
+func newSubscription(p *Policy, e Event) *subscription {
+	return &subscription{
+		p: p, id: e.Sub, channel: e.Channel, budget: e.Budget, early: e.Early, sparse: e.Sparse, next: e.Seq,
+		spread: 500 + p.random.below(1000), lastBorn: longAgo, deadline: p.now + unavailableAfter, due: longAgo, search: noSearch(),
+	}
+}
+
+func (s *subscription) jittered(d Time) Time { return d * s.spread / 1000 }
+
+// restful reports whether it is normal for no group to come.
+func (s *subscription) restful() bool { return s.state || s.sparse }
+
+// start returns the group to ask a relay for, or 0 for its newest. After a
+// signal the channel may be back with lower numbers, which must not go unseen.
+func (s *subscription) start() uint64 {
+	if s.state || s.signalled != "" && s.lastBorn != longAgo {
+		return 0
+	}
+	return s.next
+}
+
+// usualArrival is when the next group would come, if it were as punctual as the last few.
+func (s *subscription) usualArrival() Time {
+	if len(s.ages) == 0 {
+		return longAgo
+	}
+	return s.lastBorn + s.period + slices.Min(s.ages)
+}
+
+// arrived takes a whole group from one leg.
+func (s *subscription) arrived(l *leg, e Event) {
+	born, age := e.At, s.p.now-e.At
+	switch {
+	case e.State:
+		// Each relay numbers a state track on its own, so the number is raised to follow the last.
+		if !s.state || !e.Same || s.signalled != "" {
+			s.deliver(max(e.Seq, s.next))
+		}
+		s.state, born = true, s.p.now
+	case age > s.budget:
+		l.conn.ask() // the estimate of its clock may be at fault
+		return
+	case e.Seq >= s.next:
+		if !s.periodTold && s.lastBorn != longAgo && e.Seq == s.next && s.signalled == "" {
+			s.period = max(born-s.lastBorn, 0)
+		}
+		// After a group that was waited for in vain the older ages are forgotten, so that
+		// a mesh that is late everywhere costs a viewer one try, not one for each group.
+		if s.waitedInVain {
+			s.ages = nil
+		}
+		s.ages, s.lastBorn = append(s.ages[max(len(s.ages)-2, 0):], age), born
+		s.deliver(e.Seq)
+	case s.signalled == "":
+		// Another leg was quicker, but this one works too.
+	case s.lastBorn != longAgo && s.next-e.Seq > uint64(renumberedBeyond/max(s.periodOr(age), 1)):
+		s.signal(Renumbered)
+		return
+	default:
+		return // a source that merely lags will soon reach the next group
+	}
+	s.flowing(l, born)
+}
+
+func (s *subscription) periodOr(guess Time) Time {
+	if s.period != 0 {
+		return s.period
+	}
+	return guess
+}
+
+func (s *subscription) deliver(seq uint64) {
+	s.next, s.signalled, s.between = seq+1, "", true
+	s.p.act(Action{Kind: Deliver, Sub: s.id, Seq: seq})
+}
+
+// flowing records that l brought a fresh group, and ends the search if it is sound.
+func (s *subscription) flowing(l *leg, born Time) {
+	p := s.p
+	p.crowding = newCrowding(p.now)
+	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
+	s.deadline, s.due, s.renumbered = p.now+unavailableAfter, longAgo, Never
+	if l.promise != Never {
+		s.due = l.promise
+	}
+	if s.restful() {
+		s.deadline = Never
+	}
+	l.proven, l.overdue, l.verdict = true, false, ""
+	// A group from before the cut shows only that the relay had it in store. A later
+	// one clears the channel's state tracks too, which may never bring another.
+	for _, other := range l.conn.legs {
+		if !s.state && born > other.cutOff && (other == l || other.sub.state && other.sub.channel == s.channel) {
+			other.cutOff = Never
+		}
+	}
+	if l.standing() == 2 {
+		s.keep(l)
+	}
+}
+
+// lost drops a leg whose connection or request failed.
+func (s *subscription) lost(l *leg, cause Cause) {
+	p, relay := s.p, l.conn.relay
+	l.close()
+	s.searching = true
+	if cause == Rejected && p.roster.lists(relay) && !slices.Contains(s.rejecters, relay) {
+		if s.rejecters = append(s.rejecters, relay); len(s.rejecters) >= Quorum(p.roster.Len()) {
+			s.signal(Rejected)
+		}
+	}
+}
+
+// healthy reports whether some relay that has brought groups still seems able to.
+func (s *subscription) healthy() bool {
+	return s.anyLeg(func(l *leg) bool { return l.proven && !l.conn.silent && l.cutOff == Never })
+}
+
+// told acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others.
+func (s *subscription) told(l *leg, cause Cause) {
+	now := s.p.now
+	switch {
+	case cause == Renumbered && (s.state || s.next == 0):
+		// No number that was handed over can fall, so simply ask again.
+	case cause == Renumbered && s.signalled == "" && s.p.known() > 1:
+		// This relay may merely have lost its path to the sources that count as before.
+		l.verdict, s.renumbered = Unavailable, min(s.renumbered, now)
+	case cause != Unavailable && s.healthy():
+		l.verdict = Unavailable
+	case cause != Unavailable:
+		s.deadline = Never
+		s.signal(cause)
+	case s.signalled == Ended:
+		l.verdict = Ended // relays forget a channel that has ended
+	default:
+		if s.deadline == Never && !s.healthy() {
+			s.deadline = now + secondOpinion
+		}
+		if len(s.legs) >= s.p.known() && !s.anyLeg(func(l *leg) bool { return l.verdict != Unavailable }) {
+			s.deadline = now
+		}
+	}
+}
+
+func (s *subscription) signal(cause Cause) {
+	if cause == s.signalled || s.over {
+		return
+	}
+	s.signalled = cause
+	if cause == Renumbered || cause == Rejected {
+		s.end()
+	}
+	s.p.act(Action{Kind: Signal, Sub: s.id, Cause: cause})
+}
+
+func (s *subscription) end() {
+	for len(s.legs) > 0 {
+		s.legs[0].close()
+	}
+	s.over, s.p.subs = true, without(s.p.subs, s)
+}
+
+// step does what is due, and returns when to step again.
+func (s *subscription) step() Time {
+	again := s.shareLine()
+	for _, l := range s.legs {
+		again = min(again, l.step())
+	}
+	s.between = false
+	s.releaseDraining()
+	again = min(again, s.seek())
+	if limit := s.limit(); s.p.now < limit {
+		return min(again, limit)
+	}
+	s.giveUp()
+	return s.p.now
+}
+
+// releaseDraining waits for a channel that is off the air at a relay that will stay. No
+// group comes to end that move, so the old relay would wait for the whole of its drain.
+func (s *subscription) releaseDraining() {
+	if s.signalled == "" || !s.anyLeg(func(l *leg) bool { return l.conn.usable() && l.answered != Never && l.cutOff == Never }) {
+		return
+	}
+	for _, l := range slices.Clone(s.legs) {
+		if l.conn.draining && l.bytes == 0 {
+			l.close()
+		}
+	}
+}
+
+// limit returns when to tell the application that there are no groups.
+func (s *subscription) limit() Time {
+	limit := s.deadline
+	// A mover's group may be up to a period away, so a relay that is sending is let finish.
+	if s.renumbered != Never && !s.healthy() && !s.anyLeg(func(l *leg) bool { return l.bytes > 0 && !l.doubted() }) {
+		limit = min(limit, max(s.renumbered, s.due)+secondOpinion)
+	}
+	if s.p.now >= limit && s.signalled == "" && s.sweeping() {
+		limit += overtime
+	}
+	return limit
+}
+
+// giveUp tells the application that there are no groups. The search goes on.
+func (s *subscription) giveUp() {
+	s.deadline = Never
+	switch {
+	case len(s.rejecters) > 0 && !s.anyLeg(func(l *leg) bool { return l.answered != Never }):
+		s.signal(Rejected) // by every relay that can be reached
+	case s.renumbered != Never:
+		s.signal(Renumbered)
+	case s.signalled != Unavailable:
+		s.signal(Unavailable)
+		for _, l := range s.legs {
+			l.verdict, l.proven = Unavailable, false
+			if l.bounded && s.start() == 0 {
+				l.unsubscribe()
+			}
+		}
+	}
+}
