@@ -26,6 +26,7 @@ const (
 	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
+	// With Frames, it says that a group which was sent ahead is whole, and that its end is held.
 	NoticeOpen
 	// NoticeAlive says that the relay lives although no group has come: Next, and of its
 	// newest whole group Seq, and as Age how long it has had it.
@@ -51,6 +52,7 @@ type Notice struct {
 	Frames uint64
 	Code   Code
 	Text   string
+	Period time.Duration // of the track's groups; 0 if it is unknown, or the relay is too old to say
 }
 
 // AppendFrame appends the notice as a frame of the notice track.
@@ -64,7 +66,7 @@ func (m *Notice) AppendFrame(b []byte, v Version) []byte {
 	b = appendDuration(b, m.Next, time.Microsecond)
 	b = appendDuration(quicvarint.Append(b, uint64(m.Seq)), m.Age, time.Microsecond)
 	b = quicvarint.Append(quicvarint.Append(b, m.Frames), uint64(m.Code))
-	return sized(appendString(b, m.Text), start)
+	return sized(appendDuration(appendString(b, m.Text), m.Period, time.Microsecond), start)
 }
 
 // ParseNotice decodes the payload of a frame of the notice track. Bytes after
@@ -76,6 +78,9 @@ func ParseNotice(payload []byte) (Notice, error) {
 		Path: f.string(), Track: f.string(), Next: f.duration(time.Microsecond),
 		Seq: media.Seq(f.uint()), Age: f.duration(time.Microsecond),
 		Frames: f.uint(), Code: f.code(), Text: f.string(),
+	}
+	if len(f.b) > 0 {
+		m.Period = f.duration(time.Microsecond)
 	}
 	return m, f.err
 }

@@ -73,6 +73,7 @@ func Start(cfg Config) (*Relay, error) {
 	})
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
+	cfg.Viewers.Forwarded = r.forwarded
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
 
@@ -96,6 +97,14 @@ func Start(cfg Config) (*Relay, error) {
 	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch) })
 	r.SetPeers(cfg.Peers)
 	return r, nil
+}
+
+// forwarded returns the bytes that the links which are up have sent.
+func (r *Relay) forwarded() (sent uint64) {
+	for _, l := range r.links.Links() {
+		sent += l.Sent
+	}
+	return sent
 }
 
 // Addr returns the address that the relay listens on.

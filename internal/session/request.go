@@ -20,6 +20,7 @@ type request struct {
 	source   string
 	cost     uint32
 	stream   bool
+	ahead    bool
 	purpose  string
 	declared source.Declarations
 }
@@ -50,6 +51,7 @@ func parseRequest(target string) (request, error) {
 	if r.declared, err = source.ParseDeclarations(query); err != nil {
 		return request{}, err
 	}
+	r.ahead = query.Get("ahead") == "1"
 	switch query.Get("delivery") {
 	case "", "whole":
 	case "stream":

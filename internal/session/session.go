@@ -119,7 +119,7 @@ func (s *session) authorize(target string) bool {
 		srv.hub.EvictSpares()
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
-		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Fail: s.fail,
+		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
 		Mover: spare || req.purpose == transport.Move.String(), Spare: spare,
 	})
 	if grant.Publishes() {

@@ -1,124 +1,158 @@
 package viewer
 
 import (
-	"sync"
+	"time"
 
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/room"
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// CapacityPerCore is the default of Options.Capacity for one core, in bit/s. A
-// busy core sends two to three times this, but aligned channels finish their
-// groups together, and the burst must fit in what the promises leave.
-const CapacityPerCore = 4_000_000_000
-
 const (
-	// newcomerShare of the capacity is open to anybody. The rest is kept for
-	// viewers who come from a relay that has died.
-	newcomerShare = 0.8
-	// burstShare is how much of a group's period the burst may take.
-	burstShare = 0.4
-	// groupCost is the fixed cost of sending a group, as so many bits of payload.
-	groupCost = 8 * 30_000
+	// While whole groups have been waiting for longer than these, nobody more is let in.
+	newcomerLag, moverLag = 800 * time.Millisecond, 1600 * time.Millisecond
+	// crowd is so many subscriptions that their lag is no hiccup, nor their cut a local matter.
+	crowd = 200
 )
 
-// weight is what a bit costs on a transport, relative to TLS.
-func weight(kind transport.Kind) float64 {
-	switch kind {
-	case transport.TLS:
-		return 1
-	case transport.WebSocket:
-		return 1.5
-	case transport.QUIC, transport.WebTransport:
+// tariff tells apart the viewers of one track who cost differently.
+type tariff struct {
+	kind  transport.Kind
+	whole bool // they are sent nothing of a group until it is whole
+}
+
+func (t tariff) price(v *view) room.Price {
+	size := v.rate * v.period.Seconds()
+	p := room.Price{Period: v.period, Size: size, AtEnd: size, Weight: weight(t.kind)}
+	if !t.whole {
+		p.AtEnd = min(size, 8*batchSize)
 	}
-	return 5
-}
-
-// load is work for the cores and traffic for the network, both in bit/s.
-type load struct{ work, traffic float64 }
-
-// share is one track's part in the load.
-type share struct {
-	price   load // of one viewer of weight 1
-	weights float64
-	viewers float64
-}
-
-// admission refuses viewers before those who are watching would suffer.
-type admission struct {
-	limit load // traffic is 0 if it is unlimited
-
-	mu    sync.Mutex
-	total load
-}
-
-func newAdmission(opts Options) *admission {
-	return &admission{limit: load{work: float64(opts.Capacity), traffic: burstShare * float64(opts.Egress)}}
-}
-
-func (a *admission) used() float64 {
-	used := a.total.work / a.limit.work
-	if a.limit.traffic > 0 {
-		used = max(used, a.total.traffic/a.limit.traffic)
-	}
-	return used
-}
-
-func (a *admission) headroom() float64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return min(max(0, 1-a.used()), 1)
-}
-
-func (a *admission) traffic() float64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.total.traffic
-}
-
-// edit changes a share, and the total with it.
-func (a *admission) edit(s *share, price load, weights, viewers float64) {
-	a.total.work -= s.price.work * s.weights
-	a.total.traffic -= s.price.traffic * s.viewers
-	s.price, s.weights, s.viewers = price, s.weights+weights, s.viewers+viewers
-	a.total.work += s.price.work * s.weights
-	a.total.traffic += s.price.traffic * s.viewers
-}
-
-func priceOf(v *view) load {
-	if v.period == 0 {
-		return load{}
-	}
-	return load{work: v.rate + groupCost/v.period.Seconds(), traffic: v.rate}
+	return p
 }
 
 // reprice follows a track's bitrate.
-func (a *admission) reprice(s *share, v *view) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.edit(s, priceOf(v), 0, 0)
+func (t *track) reprice(v *view) {
+	t.hub.meter.locked(func(r *room.Room, _ time.Time) {
+		for tariff, class := range t.classes {
+			r.Reprice(class, tariff.price(v))
+		}
+	})
 }
 
-func allowedShare(mover bool) float64 {
-	if mover {
-		return 1
-	}
-	return newcomerShare
-}
-
-// admit adds a viewer of the track v if there is room.
-func (a *admission) admit(s *share, v *view, weight float64, mover bool) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.edit(s, priceOf(v), weight, 1)
-	if a.used() > allowedShare(mover) {
-		a.edit(s, s.price, -weight, -1)
+// admit reports false if there is no room. It waits to decide until the track's bitrate is known.
+func (s *subscription) admit(v *view) (ok bool) {
+	hub := s.viewer.hub
+	switch {
+	case s.admitted:
+		hub.meter.locked(func(r *room.Room, now time.Time) { ok = !r.Overbooked(&s.seat, now) })
+		return ok
+	case v.period == 0:
+		return true
+	case hub.lagging(s.isMover()):
 		return false
 	}
-	return true
+	t := tariff{s.viewer.Session.Kind(), s.delivery == whole}
+	price := t.price(v)
+	hub.meter.locked(func(r *room.Room, now time.Time) {
+		if s.track.classes[t] == nil {
+			s.track.classes[t] = new(room.Class)
+		}
+		s.seat, s.admitted = r.Admit(s.track.classes[t], price, s.isMover(), now)
+	})
+	if s.admitted {
+		s.viewer.admitted.Store(true)
+		s.admittedAt = time.Now()
+		s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
+		s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds)
+	}
+	return s.admitted
 }
 
-func (a *admission) leave(s *share, weight float64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.edit(s, s.price, -weight, -1)
+// leave frees the subscription's seat. A session that comes and goes draws a group from the cache
+// each time. So, from the second time in a period, its seat stays taken until that period is over.
+func (s *subscription) leave() {
+	if !s.admitted {
+		return
+	}
+	free := func() { s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { r.Leave(&s.seat) }) }
+	if paidUntil := s.admittedAt.Add(s.track.look().period); !s.joining && time.Now().Before(paidUntil) {
+		if last := s.viewer.paidUntil.Swap(&paidUntil); last != nil && time.Now().Before(*last) {
+			time.AfterFunc(time.Until(paidUntil), free)
+			return
+		}
+	}
+	free()
+}
+
+// refuse ends a subscription for which there is no room. A viewer who changes channel
+// brings its own, but the end of the old subscription may be read after the new one.
+func (s *subscription) refuse() {
+	const overtaking = 200 * time.Millisecond
+	if s.roomBy.IsZero() && s.joining && s.viewer.admitted.Load() {
+		s.roomBy = time.Now().Add(overtaking)
+	}
+	if wait := time.Until(s.roomBy); wait > 0 {
+		s.cursor.recheck(min(wait, overtaking/10), s)
+		return
+	}
+	s.viewer.hub.refused.Add(1)
+	s.viewer.hub.meter.arrived(s.viewer.Session.Kind(), refusalCost, quicRefusalCost)
+	s.fail(lite.CodeOverloaded, "this relay is full")
+}
+
+// isMover reports whether the viewer was watching already, here or on another relay.
+func (s *subscription) isMover() bool {
+	return s.terms.Start != 0 || s.viewer.Mover || s.viewer.admitted.Load()
+}
+
+// lagging reports whether the sends are too late just now to take another viewer.
+func (h *Hub) lagging(mover bool) bool {
+	lag := h.scheduler.lag(time.Now())
+	return h.subscriptions.Load() >= crowd && (lag > moverLag || !mover && lag > newcomerLag)
+}
+
+// Room returns the share of the relay's room that is still open to newcomers.
+func (h *Hub) Room() float64 { return min(max(h.meter.left(false), 0), 1) }
+
+// Busy reports whether a viewer would be refused, whatever it asked for. A mover
+// comes from another relay, and may use the room that is kept from newcomers.
+func (h *Hub) Busy(mover bool) bool {
+	// A relay that is sending most of a crowd away is no use to its neighbours' crowds.
+	if cutOff := h.cutOff.Load(); mover && cutOff >= crowd && 2*cutOff > h.subscriptions.Load() {
+		return true
+	}
+	return h.meter.left(mover) <= 0 || h.lagging(mover)
+}
+
+// AdmitPlayer reports whether there is room for a new HLS player. Those hold no
+// subscription, so a crowd of them alone shows only in the use of the cores.
+func (h *Hub) AdmitPlayer() bool {
+	full := h.Busy(false)
+	if full {
+		h.CountRefusal()
+	}
+	return !full
+}
+
+// CountRefusal counts a client that was refused before it could subscribe.
+func (h *Hub) CountRefusal() {
+	h.refused.Add(1)
+	h.meter.arrived(transport.TLS, refusalCost, 0)
+}
+
+// HandshakePause is how long each core should rest between handshakes, so that
+// they give way to sends that are overdue, and leave no queue for the cores in which
+// links and signs of life would wait. They never stop, since sources and a dead
+// neighbour's viewers need them too. A newcomer, who has no picture to lose, gives way
+// to sends almost at once.
+func (h *Hub) HandshakePause(newcomer bool) time.Duration {
+	// A rest of 1 ms lets a core take about half of the handshakes that it could.
+	const lagForOne, waitingForOne, longest = 150 * time.Millisecond, 2, 20
+	behind := h.scheduler.lag(time.Now()).Seconds() / lagForOne.Seconds()
+	if newcomer {
+		const sooner, atMost = 15, 3
+		behind = max(behind, min(sooner*behind, atMost))
+	}
+	rest := max(behind*behind, float64(h.scheduler.packing.runnable()/(waitingForOne*h.cores)))
+	return time.Duration(min(rest, longest)) * time.Millisecond
 }

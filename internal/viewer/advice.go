@@ -84,7 +84,7 @@ func (s *subscription) adviceTime(v *view, now time.Time) time.Time {
 		return now
 	case s.track.isState:
 		return now.Add(stateAdviceDelay)
-	case s.streams || v.due.IsZero():
+	case s.delivery == early || v.due.IsZero():
 		return now // its line may need all the time there is for a second copy
 	}
 	return v.due.Add(-adviceLead - time.Duration(s.viewer.rank)*time.Millisecond%adviceSpread)

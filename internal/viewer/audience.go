@@ -9,44 +9,42 @@ import (
 // audience is a track's subscriptions. Waking them takes time that grows with
 // their number, so the core only raises a flag, and the track's goroutine does it.
 type audience struct {
-	allDue, streamersDue, demandChanged atomic.Bool
-	streamers                           atomic.Int64
+	// What has changed since the track's goroutine last looked: something for every
+	// subscription, a batch to send ahead, early frames, and who holds the track.
+	allDue, batchDue, framesDue, demandChanged atomic.Bool
+
+	takers [early + 1]atomic.Int64 // by delivery
 
 	mu      sync.Mutex
 	members []*subscription
-
-	share share // guarded by admission.mu
 }
 
 func (a *audience) add(s *subscription) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s.seat = len(a.members)
+	s.index = len(a.members)
 	a.members = append(a.members, s)
-	if s.streams {
-		a.streamers.Add(1)
-	}
+	a.takers[s.delivery].Add(1)
 }
 
 func (a *audience) remove(s *subscription) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	last := len(a.members) - 1
-	a.members[s.seat] = a.members[last]
-	a.members[s.seat].seat = s.seat
+	a.members[s.index] = a.members[last]
+	a.members[s.index].index = s.index
 	a.members[last] = nil
 	a.members = a.members[:last]
-	if s.streams {
-		a.streamers.Add(-1)
-	}
+	a.takers[s.delivery].Add(-1)
 }
 
-// rouse appends to woken the subscriptions that were idle, and now need a slot.
-func (a *audience) rouse(woken []*subscription, all bool) []*subscription {
+// rouse appends to woken the subscriptions that were idle, and now need a turn. It leaves
+// out those whose delivery is less eager than least.
+func (a *audience) rouse(woken []*subscription, least delivery) []*subscription {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range a.members {
-		if (all || s.streams) && s.rouse() {
+		if s.delivery >= least && s.rouse() {
 			woken = append(woken, s)
 		}
 	}
@@ -70,25 +68,28 @@ func (t *track) run() {
 		case <-t.poked:
 		case <-batch.C:
 		}
-		all, streamers := a.allDue.Swap(false), a.streamersDue.Load()
-		if wait := t.hub.batchInterval() - time.Since(lastBatch); streamers && !all && wait > 0 {
-			batch.Reset(wait)
-			streamers = false
+		all, least := a.allDue.Swap(false), early
+		if a.batchDue.Swap(false) {
+			least = ahead
 		}
-		if all || streamers {
-			a.streamersDue.Store(false)
+		if all {
+			least = whole
+		}
+		wait := t.hub.batchInterval() - time.Since(lastBatch)
+		v := t.look()
+		switch {
+		case least == early && !a.framesDue.Load():
+		case least == early && wait > 0:
+			batch.Reset(wait)
+		default:
+			a.framesDue.Store(false)
 			lastBatch = time.Now()
-			woken = a.rouse(woken[:0], all)
-			u := turnEarly
-			if all {
-				u = turnDue
-			}
-			t.hub.slots.enqueue(u, woken...)
+			woken = a.rouse(woken[:0], least)
+			t.hub.scheduler.enqueue(&v, woken...)
 			clear(woken)
 		}
 		if all {
-			v := t.look()
-			t.hub.admission.reprice(&a.share, &v)
+			t.reprice(&v)
 			if !proven && v.proven() {
 				proven = true
 				t.hub.mu.Lock()

@@ -153,7 +153,7 @@ func TestBoundedSubscriptionFinishes(t *testing.T) {
 
 func TestEachViewerKeepsItsSlot(t *testing.T) {
 	// The network carries one group in 100 ms.
-	inRig(t, viewer.Options{Egress: 20 * bitrate}, func(r *rig) {
+	inRig(t, viewer.Options{Egress: egressFor(20 * bitrate)}, func(r *rig) {
 		sink := r.sink("video")
 		first, second, third := r.connect(0, false), r.connect(0, false), r.connect(0, false)
 		for _, c := range []*client{third, first, second} {

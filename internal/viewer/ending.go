@@ -96,11 +96,13 @@ func (s *subscription) signal(code lite.Code, detail string) {
 }
 
 func (s *subscription) fail(code lite.Code, detail string) {
+	s.releaseEnd()
 	s.signal(code, detail)
 	s.stop(code)
 }
 
 func (s *subscription) finish(v *view) {
+	s.releaseEnd()
 	s.abandon(lite.CodeCut)
 	s.dropBefore(s.cursor.next)
 	s.reply(lite.Reply{Kind: lite.ReplyEnd, Group: s.cursor.next})

@@ -62,6 +62,9 @@ func inRig(t *testing.T, opts viewer.Options, f func(*rig)) {
 	})
 }
 
+// egressFor returns the Egress that carries so much payload.
+func egressFor(rate float64) uint64 { return uint64(rate / 0.95) }
+
 func sleep(d time.Duration) {
 	time.Sleep(d)
 	synctest.Wait()
@@ -161,15 +164,18 @@ type client struct {
 
 // connect adds a client whose line carries so many times the bitrate.
 func (r *rig) connect(line float64, streaming bool) *client {
+	return r.connectAs(line, viewer.Config{Stream: streaming})
+}
+
+func (r *rig) connectAs(line float64, cfg viewer.Config) *client {
 	c := &client{rig: r, rate: line * bitrate, kind: transport.TLS, lanes: map[uint64]*stream{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	grant, err := devAuth().Authorize("/", "")
 	if err != nil {
 		r.Fatal(err)
 	}
-	c.Viewer = r.hub.NewViewer(viewer.Config{
-		Session: c, Version: lite.V05, Grant: grant, Stream: streaming, Fail: func(err error) { r.Error(err) },
-	})
+	cfg.Session, cfg.Version, cfg.Grant, cfg.Fail = c, lite.V05, grant, func(err error) { r.Error(err) }
+	c.Viewer = r.hub.NewViewer(cfg)
 	r.clients = append(r.clients, c)
 	return c
 }

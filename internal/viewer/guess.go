@@ -118,7 +118,8 @@ func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
 	}
 	h.drop(victim)
 	victim.Signal(port.Unavailable, errTooManyGuesses.Error())
-	h.slots.enqueue(turnDue, victim.audience.rouse(nil, true)...)
+	v := victim.look()
+	h.scheduler.enqueue(&v, victim.audience.rouse(nil, whole)...)
 	return nil
 }
 

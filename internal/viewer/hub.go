@@ -2,16 +2,16 @@
 //
 // The core feeds one track for all its viewers. A subscription is a cursor into
 // that track, and has no goroutine or queue of its own: when the track changes,
-// its subscriptions wait for a slot, and each then sends whatever it still can
+// its subscriptions wait for a turn, and each then sends whatever it still can
 // within its budget. So a viewer that does not read holds up nobody, and falls
 // behind by skipping groups.
 //
 // A viewer meets admission twice. Hub.Busy turns it away before its handshake if
 // nothing would fit, and subscription.admit decides once its track's bitrate is known.
-// Both go by the bitrates (admission) and by how the relay is coping (Hub.strained).
+// Both ask package room.
 //
 // Locks nest in this order: Hub.mu, the core's lock, track.mu. The others are
-// never held in a call to the core.
+// never held in a call to the core, and scheduler.mu comes before meter.mu.
 package viewer
 
 import (
@@ -26,6 +26,7 @@ import (
 
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/room"
 )
 
 // MaxSubscriptions limits the subscriptions, track requests and announce streams of one session.
@@ -41,15 +42,17 @@ var errHubClosed = errors.New("this relay is shutting down")
 type Options struct {
 	// Capacity is the most that viewers may be sent, in bit/s over TLS, room for a
 	// dead neighbour's viewers included. Costlier transports count for more.
-	// 0 means CapacityPerCore for each of GOMAXPROCS.
+	// 0 leaves it to what the cores are measured to do.
 	Capacity uint64
-	// Egress is the rate of the network towards viewers, in bit/s. Bursts are
-	// paced to it, and admission keeps them short enough. A lower rate is learnt.
+	// Egress is the rate of the network towards viewers, in bit/s. Sends are
+	// paced to it, and admission keeps within it. A lower rate is found by itself.
 	Egress uint64
 	// Lull, if set, is called when a period's main burst ends. It must not block.
 	Lull func()
 	// CPU, if set, returns the CPU time that the process has used.
 	CPU func() time.Duration
+	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
+	Forwarded func() uint64
 	// Horizon, if set, returns the age past which the relay has no memory for groups.
 	Horizon func() time.Duration
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
@@ -62,8 +65,8 @@ type Stats struct {
 	Spares        int // idle sessions that other relays' viewers keep
 	Subscriptions int
 	Tracks        int
-	Headroom      float64       // share of the capacity that is free
-	Window        time.Duration // the longest wait for a slot lately
+	Headroom      float64       // share of the room that is free, that for movers included
+	Window        time.Duration // the longest that a whole group has lately waited for its turn
 	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
@@ -82,9 +85,8 @@ type trackKey struct{ channel, name string }
 type Hub struct {
 	edge      port.Edge
 	directory *Directory
-	slots     *slots
-	admission *admission
-	usage     *usage
+	scheduler *scheduler
+	meter     *meter
 	pauses    pauses
 	spares    spares
 	horizon   func() time.Duration
@@ -109,18 +111,14 @@ type Hub struct {
 // NewHub returns a Hub that takes tracks from edge, and announces what directory lists.
 func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	cores := runtime.GOMAXPROCS(0)
-	if opts.Capacity == 0 {
-		opts.Capacity = CapacityPerCore * uint64(cores)
-	}
-	admission := newAdmission(opts)
+	meter := &meter{room: room.New(room.Config{Cores: cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)}, time.Now())}
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Hub{
 		stop:      stop,
 		edge:      edge,
 		directory: directory,
-		slots:     newSlots(cores, &network{limit: float64(opts.Egress), demand: admission.traffic}, opts.Lull),
-		admission: admission,
-		usage:     &usage{read: opts.CPU, cores: cores, began: time.Now()},
+		scheduler: newScheduler(cores, meter, opts.Lull),
+		meter:     meter,
 		cores:     cores,
 		horizon:   opts.Horizon,
 		crowded:   int64(cmp.Or(opts.Crowded, defaultCrowded)),
@@ -131,6 +129,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	}
 	if opts.CPU != nil {
 		h.pauses.cpu, h.pauses.used, h.pauses.at = opts.CPU, opts.CPU(), time.Now()
+		go meter.read(ctx, h.pauses.used, opts.CPU, opts.Forwarded)
 		go h.watchPauses(ctx)
 	}
 	return h
@@ -144,11 +143,11 @@ func (h *Hub) Stats() Stats {
 	h.mu.Lock()
 	tracks := len(h.tracks)
 	h.mu.Unlock()
-	window, _ := h.slots.window(time.Now())
-	pace, jam, _ := h.slots.network.state(time.Now())
+	var f room.Figures
+	h.meter.locked(func(r *room.Room, now time.Time) { f = r.Figures(now) })
 	return Stats{
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks, Spares: h.spares.count(),
-		Headroom: h.admission.headroom(), Window: window, CoreUse: h.coreUse(), Pace: pace, Jam: jam,
+		Headroom: min(max(h.meter.left(true), 0), 1), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
 	}

@@ -29,7 +29,7 @@ func framesFor(frames []media.Frame, size int) int {
 // trial sends the first part of a group, and returns how long the rest will take.
 func (s *subscription) trial(seq media.Seq, part []media.Frame, size int, deadline time.Time) (time.Duration, error) {
 	c := &s.cursor
-	if err := s.write(seq, part, deadline, leaveOpenConfirmed); err != nil {
+	if err := s.write(seq, part, nil, deadline, leaveOpenConfirmed); err != nil {
 		return 0, err
 	}
 	return c.predict(time.Since(c.wroteAt)-s.rtt, size), nil
@@ -84,14 +84,14 @@ func (s *subscription) tryLine(g *media.Group) error {
 	if c.stream != nil || s.track.isState {
 		return nil
 	}
-	if s.streams && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)) {
+	if s.delivery == early && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)) {
 		return s.tryResend(g.Seq, g.Frames[:len(g.Frames)/resendTrial], g.Size, g.Born)
 	}
 	if c.took > 0 || g.Size <= smallGroup || s.overQUIC() { // there a reset takes the bytes back
 		return nil
 	}
 	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*5/8
-	behind := c.cleared != nil && !s.streams && !c.cleared()
+	behind := c.cleared != nil && s.delivery != early && !c.cleared()
 	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
 	if part == 0 || !lateJoiner && !behind && !s.owedSignal() {
 		return nil

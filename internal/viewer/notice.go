@@ -110,6 +110,7 @@ func (s *subscription) notify(n *lite.Notice, born, due time.Time) bool {
 	if s.track.isState {
 		return s.viewer.notify(n, time.Time{}, time.Time{})
 	}
+	n.Period = time.Duration(s.track.period.Load())
 	return s.viewer.notify(n, born, s.promise(due))
 }
 
@@ -117,7 +118,7 @@ func (s *subscription) notify(n *lite.Notice, born, due time.Time) bool {
 // a group, and sees to it that it does.
 func (s *subscription) promise(due time.Time) time.Time {
 	hub := s.viewer.hub
-	wait := time.Until(due) + dueGrace + min(time.Duration(hub.slots.longest.Load()), maxSlotGrace)
+	wait := time.Until(due) + dueGrace + min(time.Duration(hub.scheduler.longest.Load()), maxSlotGrace)
 	rationed := min(time.Duration(hub.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
 	switch {
 	case wait < -time.Second && !due.IsZero():

@@ -30,7 +30,7 @@ type packing struct {
 func newPacking(n int) packing { return packing{cores: n, runnable: cores.Waiting} }
 
 // admit books a send of size bytes, or returns how long to wait before asking again.
-func (p *packing) admit(size int64, now time.Time) (wait time.Duration) {
+func (p *packing) admit(size int, now time.Time) (wait time.Duration) {
 	ahead := max(p.done.Sub(now), -packingCredit)
 	if ahead > 0 {
 		if p.runnable() > p.cores/2 {

@@ -97,12 +97,11 @@ func (s *subscription) send(v *view) (more bool) {
 	c := &s.cursor
 	if c.stream != nil {
 		if c.attempt == v.open.attempt {
-			s.sendOpen(&v.open, v.due)
-			return false
+			return s.sendOpen(v)
 		}
 		// The attempt is over. Unless it is known to have become the whole group, it is reset.
 		if rest := v.from(c.seq); c.attempt > v.open.lastCut && len(rest) > 0 && rest[0].Seq == c.seq && c.sent <= len(rest[0].Frames) {
-			s.sendWhole(rest[0], v.due)
+			s.sendWhole(rest[0], v)
 			return s.behind(v)
 		}
 		s.viewer.hub.cut.Add(1)
@@ -110,18 +109,23 @@ func (s *subscription) send(v *view) (more bool) {
 		c.again, c.stalled = true, c.wroteAt
 	}
 	if g := s.pick(v); g != nil {
-		s.sendWhole(g, v.due)
+		s.sendWhole(g, v)
 		return s.behind(v)
 	}
 	c.doubt = 0
-	if o := &v.open; s.streams && len(o.frames) > 0 && o.seq >= c.next && s.wants(o.seq) && time.Now().Before(s.deadline(o.born)) {
-		s.sendOpen(o, v.due)
+	if o := &v.open; s.takesOpen(v) && o.seq >= c.next && s.wants(o.seq) && time.Now().Before(s.deadline(o.born)) {
+		return s.sendOpen(v)
 	}
 	return false
 }
 
 func (s *subscription) behind(v *view) bool {
-	return len(v.from(s.cursor.next)) > 0 || s.streams && len(v.open.frames) > 0
+	return len(v.from(s.cursor.next)) > 0 || s.takesOpen(v)
+}
+
+// takesOpen reports whether the open group has anything that the viewer is sent yet.
+func (s *subscription) takesOpen(v *view) bool {
+	return s.delivery == early && len(v.open.frames) > 0 || len(v.open.batches) > 0 && s.sendsAhead()
 }
 
 // pick returns the next whole group that can arrive in time, and skips those that cannot.
@@ -144,7 +148,7 @@ func (s *subscription) pick(v *view) *media.Group {
 		// The newest group is worth a try, since the line may have got faster, unless
 		// the try would take the line from frames that are streaming behind it.
 		need := 0.0
-		if i < len(groups)-1 || s.streams && !s.track.isState {
+		if i < len(groups)-1 || s.delivery == early && !s.track.isState {
 			need = c.pace * float64(g.Size)
 		}
 		if !c.placed && v.wholeAt.Before(s.since) {
@@ -167,8 +171,17 @@ func (s *subscription) pick(v *view) *media.Group {
 	return nil
 }
 
-// sendOpen sends the frames of the open group that have not been sent.
-func (s *subscription) sendOpen(o *opening, due time.Time) {
+// sendOpen sends more of the open group, and reports whether there is more still.
+func (s *subscription) sendOpen(v *view) (more bool) {
+	if s.delivery == ahead {
+		return s.sendBatch(&v.open)
+	}
+	s.sendEarly(&v.open, v.due)
+	return false
+}
+
+// sendEarly sends the frames of the open group that have not been sent.
+func (s *subscription) sendEarly(o *opening, due time.Time) {
 	c := &s.cursor
 	part := 0
 	if c.stream == nil {
@@ -186,60 +199,77 @@ func (s *subscription) sendOpen(o *opening, due time.Time) {
 	}
 	err := s.tryResend(o.seq, o.frames[:part], int(s.track.size.Load()), o.born)
 	if err == nil {
-		err = s.write(o.seq, o.frames, s.deadline(o.born), leaveOpen)
+		err = s.write(o.seq, o.frames, nil, s.deadline(o.born), leaveOpen)
 	}
 	if err != nil {
 		s.giveUp(o.seq, err)
 	}
 }
 
-// sendWhole sends a whole group, or the rest of one that was open, and finishes
-// it if it will arrive in time.
-func (s *subscription) sendWhole(g *media.Group, due time.Time) {
+// sendWhole sends a whole group, or the rest of one that was open, and ends it, now or in
+// the viewer's slot, if it will arrive in time.
+func (s *subscription) sendWhole(g *media.Group, v *view) {
 	c := &s.cursor
+	s.releaseEnd()
 	fresh, began := c.stream == nil, time.Now()
 	s.viewer.Session.Hold() // the notice rides in the group's first write
 	defer s.viewer.Session.Flush()
 	defer s.watchWrite()()
 	s.markFirst(g.Seq)
-	how := finishConfirmed
-	if s.track.isState || s.trustsLine(g) || s.spendCredit(g) {
-		how = finishAtOnce
+	nextDue := v.due
+	if !nextDue.IsZero() {
+		nextDue = nextDue.Add(s.waited + s.waited/8) // a turn far into the burst varies more
 	}
-	if !due.IsZero() {
-		due = due.Add(s.waited + s.waited/8) // a slot far into the burst varies more
+	confirm := !s.track.isState && !s.trustsLine(g) && !s.spendCredit(g)
+	var end time.Time
+	if !s.joining {
+		end = s.endTime(g, v)
 	}
+	hold := time.Until(end) > leastHold
+
 	err := context.DeadlineExceeded
-	if s.vouch(g, due) {
+	if hold && s.announceHold(g, end) || !hold && s.vouch(g, nextDue) {
 		err = s.tryLine(g)
 	}
 	c.again = false
 	if err == nil {
-		err = s.write(g.Seq, s.framesOf(g), s.deadline(g.Born), how)
+		var joined func() []media.Frame
+		if c.stream == nil && g == v.latest() {
+			joined = v.joined
+		}
+		err = s.write(g.Seq, g.Frames, joined, s.deadline(g.Born), endingFor(hold, confirm))
 	}
-	if pace := time.Since(began).Seconds() / float64(max(g.Size, 1)); fresh && (err == nil || pace > c.pace) {
+	took := max(time.Since(began), 1)
+	if pace := took.Seconds() / float64(max(g.Size, 1)); fresh && (err == nil || pace > c.pace) {
 		c.pace = pace
 	}
 	if err != nil {
 		s.giveUp(g.Seq, err)
 		return
 	}
-	s.viewer.hub.groups.Add(1)
-	if awaited, ok := c.awaited.Seq(); ok && awaited < g.Seq {
-		s.track.countGaps(awaited, g.Seq)
+	if hold {
+		s.holdEnd(g, end, nextDue)
+	} else {
+		s.viewer.hub.groups.Add(1)
 	}
-	c.awaited = lite.At(g.Seq + 1)
-	s.setStream(nil)
-	if c.took = max(time.Since(began), 1); how == finishConfirmed {
+	if c.took = took; confirm {
 		s.earnCredit()
 	}
-	c.next, c.failures, c.unfit, s.served = g.Seq+1, 0, time.Time{}, time.Now()
+	s.pass(g.Seq)
 }
 
-func (s *subscription) overQUIC() bool {
-	kind := s.viewer.Session.Kind()
-	return kind == transport.QUIC || kind == transport.WebTransport
+// pass moves the cursor beyond a group that has been sent.
+func (s *subscription) pass(seq media.Seq) {
+	c := &s.cursor
+	if awaited, ok := c.awaited.Seq(); ok && awaited < seq {
+		s.track.countGaps(awaited, seq)
+	}
+	c.awaited = lite.At(seq + 1)
+	s.setStream(nil)
+	c.next, c.failures, c.unfit, s.served = seq+1, 0, time.Time{}, time.Now()
 }
+
+func (s *subscription) overQUIC() bool { return isQUIC(s.viewer.Session.Kind()) }
 
 func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.viewer.hub.stale.Add(1)

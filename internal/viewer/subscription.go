@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/room"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -17,19 +18,19 @@ const rttLifetime = 5 * time.Second
 // The states of a subscription's turn.
 const (
 	idle    int32 = iota
-	busy          // waiting for a slot, or sending
+	busy          // waiting for its turn, or sending
 	changed       // busy, and there is news since it last looked
 )
 
 // subscription is one viewer's cursor into a track.
 type subscription struct {
-	viewer  *Viewer
-	track   *track
-	control transport.Stream
-	id      uint64
-	path    string
-	streams bool
-	seat    int // guarded by audience.mu
+	viewer   *Viewer
+	track    *track
+	control  transport.Stream
+	id       uint64
+	path     string
+	delivery delivery
+	index    int // in the audience, whose lock guards it
 
 	turn  atomic.Int32
 	first atomic.Uint64 // the lite.Bound of the first group sent
@@ -38,11 +39,10 @@ type subscription struct {
 	overdue, sentAway atomic.Bool
 
 	// These belong to whoever moved turn from idle.
-	place    uint64
 	queuedAt time.Time
-	waited   time.Duration // for the latest slot
-	backlog  time.Duration // how long turns had then been waiting without a break
-	prepaid  int           // bytes booked on the network for this turn
+	owedFrom time.Time     // that, or when its group will be whole, if that is later
+	waited   time.Duration // from then for the latest turn
+	prepaid  int           // bytes booked on the port for this turn
 	joining  bool          // it has not been sent a group yet
 	hold     hold
 	terms    lite.Terms
@@ -51,24 +51,39 @@ type subscription struct {
 	served   time.Time // it subscribed, or last had a group finished
 	rtt      time.Duration
 	rttAt    time.Time
-	admitted bool
-	roomBy   time.Time // see refuse
 	advice   advice
 	cursor   cursor
 
-	mu      sync.Mutex
-	updated *lite.Terms
-	group   transport.SendStream // the group being sent, for stop to reset
-	pulse   *time.Timer
-	over    bool
-	code    lite.Code // why it is over
+	admitted   bool
+	admittedAt time.Time
+	roomBy     time.Time // see refuse
+	seat       room.Seat
+	offset     time.Duration // of its turns; see room.Turn
+	holdsEnds  bool          // its groups are large enough to go ahead
+	timings    uint8         // how often its line has been timed
+	line       time.Duration // and the least that a whole group took
+
+	held heldEnd
+
+	mu        sync.Mutex
+	updated   *lite.Terms
+	group     transport.SendStream // the group being sent, for stop to reset
+	heldGroup transport.SendStream // and the last whose end was held
+	pulse     *time.Timer
+	over      bool
+	code      lite.Code // why it is over
 }
 
 func newSubscription(v *Viewer, held hold, control transport.Stream, m lite.Subscribe) *subscription {
 	s := &subscription{
 		viewer: v, track: held.track, control: control, id: m.ID, path: m.Path,
-		streams: v.Stream || held.isState,
 		joining: true, hold: held, epoch: held.look().epoch, since: time.Now(), served: time.Now(),
+	}
+	switch {
+	case v.Stream || held.isState:
+		s.delivery = early
+	case v.Ahead:
+		s.delivery = ahead
 	}
 	s.turn.Store(busy)
 	s.setTerms(m.Terms)
@@ -79,17 +94,23 @@ func (s *subscription) start() {
 	s.count(1)
 	s.track.audience.add(s)
 	s.signOfLife()
-	s.viewer.hub.slots.enqueue(turnDue, s)
+	s.enqueue()
+}
+
+// enqueue gets the subscription a turn. It is for whoever moved turn from idle.
+func (s *subscription) enqueue() {
+	v := s.track.look()
+	s.viewer.hub.scheduler.enqueue(&v, s)
 }
 
 func (s *subscription) count(n int64) {
 	s.viewer.hub.subscriptions.Add(n)
-	if s.streams && !s.track.isState {
+	if s.delivery == early && !s.track.isState {
 		s.viewer.hub.streaming.Add(n)
 	}
 }
 
-// rouse notes that there is news, and reports whether the caller must get s a slot.
+// rouse notes that there is news, and reports whether the caller must get s a turn.
 func (s *subscription) rouse() bool {
 	for {
 		switch turn := s.turn.Load(); {
@@ -103,7 +124,7 @@ func (s *subscription) rouse() bool {
 
 func (s *subscription) wake() {
 	if s.rouse() {
-		s.viewer.hub.slots.enqueue(turnDue, s)
+		s.enqueue()
 	}
 }
 
@@ -122,13 +143,15 @@ func (s *subscription) stop(code lite.Code) {
 		return
 	}
 	s.over, s.code = true, code
-	group := s.group
+	group, held := s.group, s.heldGroup
 	if s.pulse != nil {
 		s.pulse.Stop()
 	}
 	s.mu.Unlock()
-	if group != nil {
-		group.Reset(transport.Code(code))
+	for _, stream := range [...]transport.SendStream{held, group} {
+		if stream != nil {
+			stream.Reset(transport.Code(code))
+		}
 	}
 	Refuse(s.control, code)
 	s.wake()
@@ -143,7 +166,7 @@ func (s *subscription) run() {
 	s.updated = nil
 	s.mu.Unlock()
 	if over {
-		s.viewer.hub.slots.settle(s, 0)
+		s.refund()
 		s.cleanUp() // and turn stays busy for good
 		return
 	}
@@ -151,26 +174,36 @@ func (s *subscription) run() {
 		s.setTerms(*updated)
 	}
 	more := s.step()
-	s.viewer.hub.slots.settle(s, 0)
+	s.refund()
 	if !more && s.turn.CompareAndSwap(busy, idle) {
 		return
 	}
-	u := turnDue
-	if v := s.track.look(); s.streams && len(v.from(s.cursor.next)) == 0 {
-		u = turnEarly
+	s.enqueue()
+}
+
+// refund gives back what was booked for a turn that wrote nothing.
+func (s *subscription) refund() {
+	if s.prepaid > 0 {
+		s.viewer.hub.meter.refund(s.prepaid)
+		s.prepaid = 0
 	}
-	s.viewer.hub.slots.enqueue(u, s)
+}
+
+// stopped reports whether the subscription is over, and why.
+func (s *subscription) stopped() (lite.Code, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.code, s.over
 }
 
 func (s *subscription) cleanUp() {
+	s.releaseEnd()
 	s.abandon(s.code)
 	if s.cursor.timer != nil {
 		s.cursor.timer.Stop()
 	}
 	s.track.audience.remove(s)
-	if s.admitted {
-		s.viewer.hub.admission.leave(&s.track.audience.share, s.weight())
-	}
+	s.leave()
 	s.forgetAdvice()
 	s.count(-1)
 	s.hold.release()
@@ -213,42 +246,4 @@ func (s *subscription) step() (more bool) {
 		}
 	}
 	return more
-}
-
-// refuse ends a subscription for which there is no room. A viewer who changes channel
-// brings its own, but the end of the old subscription may be read after the new one.
-func (s *subscription) refuse() {
-	const overtaking = 200 * time.Millisecond
-	if s.roomBy.IsZero() && s.joining && s.viewer.admitted.Load() {
-		s.roomBy = time.Now().Add(overtaking)
-	}
-	if wait := time.Until(s.roomBy); wait > 0 {
-		s.cursor.recheck(min(wait, overtaking/10), s)
-		return
-	}
-	s.viewer.hub.refused.Add(1)
-	s.viewer.hub.usage.arrived(s.viewer.Session.Kind(), quicRefusalCost)
-	s.fail(lite.CodeOverloaded, "this relay is full")
-}
-
-// isMover reports whether the viewer was watching already, here or on another relay.
-func (s *subscription) isMover() bool {
-	return s.terms.Start != 0 || s.viewer.Mover || s.viewer.admitted.Load()
-}
-
-func (s *subscription) weight() float64 { return weight(s.viewer.Session.Kind()) }
-
-// admit reports false if there is no room. It waits to decide until the track's bitrate is known.
-func (s *subscription) admit(v *view) bool {
-	if s.admitted || v.period == 0 {
-		return true
-	}
-	hub := s.viewer.hub
-	if hub.strained(s.isMover()) {
-		return false
-	}
-	if s.admitted = hub.admission.admit(&s.track.audience.share, v, s.weight(), s.isMover()); s.admitted {
-		s.viewer.admitted.Store(true)
-	}
-	return s.admitted
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/room"
 )
 
 // track is the port.Sink of one spliced track, shared by all its viewers.
@@ -29,7 +30,9 @@ type track struct {
 	asker     *guesser  // and by whom
 
 	audience audience
-	size     atomic.Int64 // of the latest group
+	classes  map[tariff]*room.Class // guarded by meter.mu
+	size     atomic.Int64           // of the latest group
+	period   atomic.Int64           // as in view
 	taps     atomic.Int32
 
 	// The core waits for mu, so nothing slow is done under it.
@@ -55,24 +58,29 @@ type view struct {
 	tooLongAt time.Duration // the budget that the core found too short
 	epoch     uint64        // rises when the numbering changes
 
-	period    time.Duration // of the groups; 0 until it is known
-	unstamped bool          // the latest one's frames bear their arrival times
-	wholeAt   time.Time     // when the latest group came
-	due       time.Time     // when the next group should be whole
-	rate      float64       // bit/s
+	period       time.Duration // of the groups; 0 until it is known
+	unstamped    bool          // the latest one's frames bear their arrival times
+	wholeAt      time.Time     // when the latest group came
+	usuallyWhole time.Time     // and when it would have come without a fault, if that is earlier
+	failedAt     time.Time     // about when its first source failed, if one did
+	due          time.Time     // when the next group should be whole
+	rate         float64       // bit/s
 	// changed is closed when anything but the open group changes.
 	changed chan struct{}
 }
 
 // opening is one attempt at a group. Attempts are numbered from 1; 0 means none is open.
 type opening struct {
-	attempt uint64
-	seq     media.Seq
-	born    time.Time
-	frames  []media.Frame
+	attempt   uint64
+	seq       media.Seq
+	born      time.Time
+	frames    []media.Frame
+	batches   []batch
+	unbatched int // bytes after the last of those
 
-	attempts uint64 // so far, open or not
-	lastCut  uint64 // the latest attempt that was cut
+	attempts uint64    // so far, open or not
+	lastCut  uint64    // the latest attempt that was cut
+	cutAt    time.Time // when the first was since the last whole group
 }
 
 func (v *view) latest() *media.Group {
@@ -92,7 +100,7 @@ func newTrack(h *Hub, key trackKey, budget time.Duration) *track {
 	return &track{
 		hub: h, key: key, number: uint16(rand.Uint32()), isState: h.edge.IsState(key.name),
 		poked: make(chan struct{}, 1), dropped: make(chan struct{}),
-		holds: make(map[time.Duration]int), budget: budget, gaps: gaps{},
+		holds: make(map[time.Duration]int), budget: budget, gaps: gaps{}, classes: map[tariff]*room.Class{},
 		rhythm: rhythm{started: time.Now()},
 		view:   view{changed: make(chan struct{})},
 	}
@@ -122,21 +130,23 @@ func (t *track) change(edit func(*view)) {
 	t.poke()
 }
 
-// progress applies an edit of the open group, which only streaming viewers see.
+// progress applies an edit of the open group, which only viewers of early frames see at once.
 func (t *track) progress(edit func(*opening)) {
 	t.mu.Lock()
 	edit(&t.view.open)
 	t.mu.Unlock()
-	if t.audience.streamers.Load() > 0 && !t.audience.streamersDue.Swap(true) {
+	if t.audience.takers[early].Load() > 0 && !t.audience.framesDue.Swap(true) {
 		t.poke()
 	}
 }
 
-func (o *opening) close() { o.attempt, o.frames = 0, nil }
+func (o *opening) close() { o.attempt, o.frames, o.batches, o.unbatched = 0, nil, nil, 0 }
 
 func (o *opening) cut() {
 	if o.attempt != 0 {
-		o.lastCut = o.attempt
+		if o.lastCut = o.attempt; o.cutAt.IsZero() {
+			o.cutAt = time.Now()
+		}
 	}
 	o.close()
 }
@@ -162,7 +172,11 @@ func (t *track) Open(seq media.Seq, born time.Time) {
 
 // Append implements port.Sink.
 func (t *track) Append(f media.Frame) {
-	t.progress(func(o *opening) { o.frames = append(o.frames, t.scale.frame(f)) })
+	var closed bool
+	t.progress(func(o *opening) { closed = o.add(t.scale.frame(f)) })
+	if closed && t.audience.takers[ahead].Load() > 0 && !t.audience.batchDue.Swap(true) {
+		t.poke()
+	}
 }
 
 // Cut implements port.Sink.
@@ -176,18 +190,39 @@ func (t *track) Deliver(g *media.Group) {
 		v.open.close()
 		scale := newRescaler(v.info, t.source)
 		g = scale.group(g)
-		v.joined = sync.OnceValue(func() []media.Frame { return []media.Frame{slices.Concat(g.Frames...)} })
+		v.joined = joinOnce(g.Frames)
 		if t.isState {
 			v.groups = []*media.Group{g}
 			return
 		}
 		previous := v.latest()
+		v.noteFailover(g, previous, now)
 		t.rhythm.observe(g, previous, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
+		t.period.Store(int64(v.period))
 		v.unstamped = t.source.Unstamped
 		v.groups = append(t.dropOld(now, v.groups), g)
 		t.noteGap(v.groups, previous)
 	})
+}
+
+// noteFailover records how a fault has changed the timing of g, which has just become whole.
+func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
+	// noticing is about the longest that a source is silent before its group is cut.
+	const noticing = 400 * time.Millisecond
+	v.usuallyWhole, v.failedAt = now, time.Time{}
+	if previous == nil {
+		return
+	}
+	if g.Seq == previous.Seq+1 {
+		v.usuallyWhole = earlier(now, v.due)
+	}
+	if cut := v.open.cutAt; !cut.IsZero() {
+		v.failedAt = cut.Add(-noticing)
+	} else if g.Source != previous.Source {
+		v.failedAt = v.wholeAt
+	}
+	v.open.cutAt = time.Time{}
 }
 
 // dropOld returns the groups that are within the budget, and that the relay has memory for.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
@@ -24,6 +26,9 @@ const (
 	readTimeout = 10 * time.Second
 	// infoTimeout answers a track request before stock clients give up, at 10 s.
 	infoTimeout = 7 * time.Second
+	// A session may ask about all its tracks and subscribe to them twice over at once. Then its
+	// requests wait, at a rate that no hand on a remote control reaches, so that a loop costs little.
+	requestBurst, requestsPerSecond = 4 * MaxSubscriptions, 20
 )
 
 // Config describes a viewer's session.
@@ -31,7 +36,8 @@ type Config struct {
 	Session transport.Session
 	Version lite.Version
 	Grant   auth.Grant
-	Stream  bool // stream delivery, rather than whole
+	Stream  bool // it wants frames as they come
+	Ahead   bool // it keeps a group to itself until that ends, so the bytes may go ahead
 	Mover   bool // it says that it was watching at another relay
 	Spare   bool // and that it keeps this session in case that one fails
 	// Fail closes the session for something that the peer sent.
@@ -50,6 +56,9 @@ type Viewer struct {
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
+	pace      *rate.Limiter             // of its requests
+	paidUntil atomic.Pointer[time.Time] // see subscription.leave
+
 	guesser   guesser       // guarded by Hub.mu
 	listeners []*listener   // guarded by Directory.mu
 	idleAt    *list.Element // this and the next by spares.mu
@@ -61,8 +70,8 @@ type Viewer struct {
 
 // NewViewer returns the Viewer for a session.
 func (h *Hub) NewViewer(cfg Config) *Viewer {
-	h.usage.arrived(cfg.Session.Kind(), quicJoinCost)
-	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1)}
+	h.meter.arrived(cfg.Session.Kind(), joinCost, quicJoinCost)
+	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1), pace: rate.NewLimiter(requestsPerSecond, requestBurst)}
 	if v.Spare {
 		h.spares.note(v, true)
 		context.AfterFunc(v.Session.Context(), func() { h.spares.note(v, false) })
@@ -80,6 +89,7 @@ func Refuse(s transport.Stream, code lite.Code) {
 
 // begin counts a request, which must be followed by end, or refuses it.
 func (v *Viewer) begin(s transport.Stream) bool {
+	_ = v.pace.Wait(v.Session.Context()) // if the session has ended, so does the request
 	if v.requests.Add(1) > MaxSubscriptions {
 		v.end(s, lite.CodeLimit)
 		return false

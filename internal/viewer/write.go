@@ -22,8 +22,21 @@ const (
 	finishConfirmed
 )
 
+func endingFor(hold, confirm bool) ending {
+	switch {
+	case hold && confirm:
+		return leaveOpenConfirmed
+	case hold:
+		return leaveOpen
+	case confirm:
+		return finishConfirmed
+	}
+	return finishAtOnce
+}
+
 // write sends those of frames that have not been sent, opening the group if need be.
-func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.Time, how ending) error {
+// joined, unless it is nil, returns just those in one buffer.
+func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() []media.Frame, deadline time.Time, how ending) error {
 	c := &s.cursor
 	if now := time.Now(); !now.Before(deadline) {
 		c.noteUnfit(now)
@@ -44,7 +57,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.
 		s.setStream(stream)
 		head = lite.GroupHeader{Subscription: s.id, Seq: seq}.Append(c.head[:0])
 	}
-	frames, c.sent = s.encode(frames[c.sent:]), len(frames)
+	frames, c.sent = s.encode(frames[c.sent:], joined), len(frames)
 	size := 0
 	for _, f := range frames {
 		size += len(f)
@@ -57,7 +70,8 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, deadline time.
 		head = nil
 	}
 	c.wroteAt, c.wrote = time.Now(), size
-	s.viewer.hub.slots.settle(s, size)
+	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid)
+	s.prepaid = 0
 	var err error
 	switch how {
 	case finishConfirmed:
@@ -133,20 +147,12 @@ func (s *subscription) finishConfirmed(head []byte, frames []media.Frame, deadli
 	return c.stream.Close()
 }
 
-// framesOf returns a whole group in the shape that is cheapest to send. QUIC copies
-// small frames for each viewer, but sends one large buffer from where it is.
-func (s *subscription) framesOf(g *media.Group) []media.Frame {
-	if s.overQUIC() && s.cursor.stream == nil && s.viewer.Version >= lite.V05 {
-		if v := s.track.look(); v.latest() == g {
-			return v.joined()
-		}
-	}
-	return g.Frames
-}
-
-// encode returns frames as the viewer's version wants them.
-func (s *subscription) encode(frames []media.Frame) []media.Frame {
+// encode returns frames as the viewer's version wants them, in the shape that is cheapest to send.
+func (s *subscription) encode(frames []media.Frame, joined func() []media.Frame) []media.Frame {
 	if s.viewer.Version >= lite.V05 {
+		if joined != nil && s.overQUIC() {
+			return joined()
+		}
 		return frames
 	}
 	legacy := make([]media.Frame, len(frames))

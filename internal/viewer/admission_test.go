@@ -2,6 +2,7 @@ package viewer_test
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	// The network carries one group in a second.
-	inRig(t, viewer.Options{Egress: 8 * frameSize}, func(r *rig) {
+	inRig(t, viewer.Options{Egress: egressFor(8 * frameSize)}, func(r *rig) {
 		if pause := r.hub.HandshakePause(false); pause != 0 {
 			r.Errorf("an idle relay rests %v between handshakes", pause)
 		}
@@ -55,23 +56,51 @@ func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.
 		r.sink("video")
 		for _, step := range []struct {
 			joins int
-			busy  time.Duration // of 2 s
+			busy  time.Duration // of each 2 s
 			full  bool
-		}{{1000, 1400 * time.Millisecond, false}, {0, 600 * time.Millisecond, false}, {0, 1400 * time.Millisecond, true}, {0, 0, false}} {
-			for range step.joins {
-				r.connect(0, false).subscribe("video", lite.Terms{})
+		}{{1000, 1700 * ms, false}, {0, 1500 * ms, false}, {0, 1700 * ms, true}, {0, 0, false}} {
+			for range 6 {
+				for range step.joins {
+					r.connect(0, false).Close(0, "")
+				}
+				spent.Add(int64(step.busy))
+				sleep(2 * time.Second)
 			}
-			spent.Add(int64(step.busy))
-			sleep(2 * time.Second)
 			if r.hub.Busy(false) != step.full || r.hub.Busy(true) {
 				r.Errorf("after %+v: %+v", step, r.hub.Stats())
 			}
 		}
-		for range 4000 {
-			r.connect(0, false).subscribe("video", lite.Terms{})
+	})
+}
+
+func TestASessionThatComesAndGoesIsSlowedAndCounted(t *testing.T) {
+	inRig(t, viewer.Options{Capacity: 200 * bitrate}, func(r *rig) {
+		sink, looper := r.sink("video"), r.connect(0, false)
+		played := make(chan struct{})
+		go func() {
+			defer close(played)
+			for seq := range media.Seq(8) {
+				born := time.Now()
+				time.Sleep(period)
+				sink.Deliver(&media.Group{Seq: seq, Born: born, Frames: slices.Repeat([]media.Frame{frame}, frames), Size: frames * len(frame)})
+			}
+		}()
+		loopUntil := func(end time.Duration) (groups uint64) {
+			before := r.hub.Stats().Groups
+			for time.Since(r.start) < end {
+				if control := looper.subscribe("video", lite.Terms{}); control.leave != nil {
+					control.leave()
+				}
+				sleep(ms)
+			}
+			return r.hub.Stats().Groups - before
 		}
-		if !r.hub.Busy(false) {
-			r.Errorf("a crowd got in between two readings: %+v", r.hub.Stats())
+		sleep(2 * period)
+		loopUntil(10 * time.Second)
+		drawn := float64(loopUntil(10*time.Second+period)) / 200
+		if taken := 1 - r.hub.Stats().Headroom; drawn < 0.1 || drawn > 0.25 || taken < drawn || r.hub.Busy(false) {
+			r.Errorf("it draws %.2f of the capacity, and is counted for %.2f", drawn, taken)
 		}
+		<-played
 	})
 }

@@ -1,0 +1,58 @@
+package room
+
+import "time"
+
+// ReadEvery is how often a Room should be given a Reading. It spans a burst of the usual groups.
+const ReadEvery = 2 * time.Second
+
+// slowCore is the work that a core is taken to do in a second until it has shown more. Cores
+// of today do two or three times this, so a crowd that comes between two readings is safe.
+const slowCore = 4e9
+
+// Reading is what a relay has done since the last one.
+type Reading struct {
+	// CPU is the process's time, less that of handshakes. Those pass, and a crowd that is
+	// turned away for its own handshakes only comes back.
+	CPU time.Duration
+	// Forwarded is the bits that went to other relays.
+	Forwarded float64
+}
+
+// cores learns what work costs. It compares the CPU time with the work that was really
+// done, so that second copies and joins, which pass, do not count as load.
+type cores struct {
+	count  float64
+	readAt time.Time
+	done   float64 // work, since then
+
+	// These are smoothed over a few readings.
+	busy    float64 // share of the cores
+	covered float64 // the work a second that they did for that
+
+	// forwarded is the lower of the last two rates, since a failover's burst is no load either.
+	forwarded, lastForwarded float64
+}
+
+// Read takes a reading.
+func (r *Room) Read(m Reading, now time.Time) {
+	c := &r.cores
+	span := now.Sub(c.readAt).Seconds()
+	if span <= 0 {
+		return
+	}
+	weight := min(span/(2*ReadEvery).Seconds(), 1)
+	c.busy += weight * (max(m.CPU.Seconds(), 0)/span/c.count - c.busy)
+	c.covered += weight * (c.done/span - c.covered)
+	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
+	c.readAt, c.done = now, 0
+}
+
+// rate is the work that the cores do in a second. Whatever else keeps them busy makes this
+// too low, which is safe.
+func (c *cores) rate() float64 {
+	const leastBusy = 0.02 // below this the clock's grain would decide
+	return max(c.covered/max(c.busy, leastBusy), slowCore*c.count)
+}
+
+// use is the share of the cores that would be busy with so much work a second.
+func (c *cores) use(work float64) float64 { return max(c.busy+(work-c.covered)/c.rate(), 0) }

@@ -1,0 +1,209 @@
+package room
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// QueueAllowance is how much later than on an empty path a probe may be answered. Ports queue
+// for longer than this before they drop, or else show as loss.
+const QueueAllowance = 10 * time.Millisecond
+
+const (
+	// About one send in each probeInterval is a probe, and up to probeBurst after a rest.
+	probeInterval, probeBurst = 2 * time.Millisecond, 32
+	// The rate is worked out from at most maxProbes of the last probeLife, every fitInterval.
+	maxProbes, probeLife, fitInterval = 1024, 6 * time.Second, 100 * time.Millisecond
+	// proof is the log of the odds that a limit must have over chance: about a million to one.
+	proof = 14
+	// witnesses is how many probes must have passed at a rate to show that the port takes it.
+	witnesses = 8
+	// headroom is the share of the port's rate that is used, so that a queue drains.
+	headroom = 0.98
+)
+
+// Probe is a send whose fate is watched.
+type Probe struct {
+	at time.Time
+	// needs is the slowest port at which this send waits no more than QueueAllowance behind
+	// the earlier ones.
+	needs float64
+
+	// Late says that its first packets were not acknowledged in time, and Timely that they
+	// were. Neither is set if that cannot be told. Lost says that it lost packets.
+	Late, Timely, Lost bool
+}
+
+// port finds the rate of the narrowest place that all viewers share.
+//
+// What a relay has sent says, for each send, how fast the port must be for that send to find no
+// queue. Viewers' own lines delay and lose packets too, but whatever that figure is. So the
+// port's rate is the figure above which probes fare clearly worse than below.
+type port struct {
+	pacer
+	rate float64 // 0 until the port has been filled
+
+	began  time.Time
+	sent   float64 // bits, ever
+	starts []start
+
+	sampler sampler
+	probes  []Probe
+	fitAt   time.Time
+
+	lateRun   int
+	lateSince time.Time
+	jams      recent
+}
+
+// start is a moment at which a queue may have begun: so many seconds in, after so many bits.
+type start struct{ at, sent float64 }
+
+// Send takes a write that is about to begin. If it returns true, the caller should watch
+// that write, and give the Probe to Observe. Writes that cannot be watched are not offered.
+func (r *Room) Send(bits, weight float64, offered bool, now time.Time) (Probe, bool) {
+	p := &r.port
+	r.cores.done += Work(bits, weight)
+	p.noteStart(start{now.Sub(p.began).Seconds(), p.sent})
+	defer func() { p.sent += bits }()
+	if !offered || !p.sampler.pick(now) {
+		return Probe{}, false
+	}
+	probe, last := Probe{at: now}, p.starts[len(p.starts)-1]
+	for _, s := range p.starts {
+		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+QueueAllowance.Seconds()))
+	}
+	return probe, true
+}
+
+// sampler picks the sends that are probes.
+type sampler struct {
+	next        time.Time
+	sends, skip int     // since the last probe, and to pass over before the next
+	dither      float64 // in [0, 1)
+}
+
+// pick counts a send, and reports whether it is a probe. Time alone would always pick the first
+// send after a timer, which finds the queue at its shortest.
+func (s *sampler) pick(now time.Time) bool {
+	if s.sends++; now.Before(s.next) {
+		return false
+	}
+	if s.skip--; s.skip >= 0 {
+		return false
+	}
+	if rested := now.Add(-probeBurst * probeInterval); s.next.Before(rested) {
+		s.next = rested
+	}
+	_, s.dither = math.Modf(s.dither + math.Phi)
+	s.next, s.sends, s.skip = s.next.Add(probeInterval), 0, int(s.dither*float64(s.sends))
+	return true
+}
+
+// noteStart keeps the lower convex hull of the starts. No other can be the one from which
+// the bits since have come fastest.
+func (p *port) noteStart(s start) {
+	const most = 64
+	for n := len(p.starts); n >= 2; n-- {
+		a, b := p.starts[n-2], p.starts[n-1]
+		if (b.sent-a.sent)*(s.at-a.at) < (s.sent-a.sent)*(b.at-a.at) {
+			break
+		}
+		p.starts = p.starts[:n-1]
+	}
+	if len(p.starts) == most {
+		p.starts = slices.Delete(p.starts, 0, 1)
+	}
+	p.starts = append(p.starts, s)
+}
+
+// Observe takes a probe whose fate is known.
+func (r *Room) Observe(probe Probe, now time.Time) {
+	p := &r.port
+	p.noteJam(probe, now)
+	p.probes = append(p.probes, probe)
+	if now.Sub(p.fitAt) < fitInterval && p.rate > 0 || now.Sub(p.fitAt) < fitInterval/4 {
+		return
+	}
+	p.fitAt = now
+	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > probeLife })
+	p.fit()
+}
+
+func (p *port) noteJam(probe Probe, now time.Time) {
+	if probe.Timely || probe.Late && p.lateRun == 0 {
+		p.lateRun, p.lateSince = 0, probe.at
+	}
+	if !probe.Late {
+		return
+	}
+	if p.lateRun++; p.lateRun >= witnesses {
+		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
+	}
+}
+
+// trial is one probe as a test of one symptom.
+type trial struct {
+	needs  float64
+	failed bool
+}
+
+func (p *port) fit() {
+	var delays, losses []trial
+	var passed []float64
+	for _, probe := range slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) }) {
+		if probe.Late || probe.Timely {
+			delays = append(delays, trial{probe.needs, probe.Late})
+		}
+		losses = append(losses, trial{probe.needs, probe.Lost})
+		if !probe.Late && !probe.Lost {
+			passed = append(passed, probe.needs)
+		}
+	}
+	limit := lowest(
+		// A queue delays nearly every send, but one that overflows drops only the excess.
+		threshold(delays, func(below, above float64) bool { return above >= 0.6+0.4*below }),
+		threshold(losses, func(below, above float64) bool { return above >= 0.05+2*below }),
+	)
+	switch {
+	case limit > 0:
+		p.rate = headroom * limit
+	case p.rate > 0 && len(passed) >= witnesses:
+		p.rate = max(p.rate, headroom*passed[len(passed)-witnesses])
+	}
+}
+
+// threshold returns the rate that best parts trials, which are sorted by it, into those that
+// fail at one rate and those that fail at a clearly higher one. It returns 0 if none does.
+func threshold(trials []trial, clearly func(below, above float64) bool) (rate float64) {
+	var failures, failedBelow float64
+	for _, t := range trials {
+		if t.failed {
+			failures++
+		}
+	}
+	all := float64(len(trials))
+	best := logLikelihood(failures, all) + proof
+	for i, t := range trials {
+		below, above := float64(i), all-float64(i)
+		if t.failed && i > 0 && clearly(failedBelow/below, (failures-failedBelow)/above) {
+			if fit := logLikelihood(failedBelow, below) + logLikelihood(failures-failedBelow, above); fit > best {
+				best, rate = fit, t.needs
+			}
+		}
+		if t.failed {
+			failedBelow++
+		}
+	}
+	return rate
+}
+
+// logLikelihood is that of k failures in n trials, at the chance which explains them best.
+func logLikelihood(k, n float64) float64 {
+	if k == 0 || k == n {
+		return 0
+	}
+	return k*math.Log(k/n) + (n-k)*math.Log(1-k/n)
+}

@@ -1,0 +1,236 @@
+// Package room decides how many viewers a relay can serve, and when each is served.
+//
+// It asks one question: if the worst fault came now, would everybody who is watching still
+// get their next group in time? The worst fault kills every active source at the end of a
+// group, so that every viewer needs a whole second copy at once. A Room keeps the schedule
+// of those copies. A viewer is admitted if its copy fits, and its place is its slot.
+//
+// Two things can be too slow for that: the cores, whose speed follows from the CPU time that
+// sends take, and the port, whose rate follows from which sends find a queue.
+//
+// A Room is a pure state machine. It reads no clock and takes no lock, so a relay and a
+// simulation run the same code. Rates are in bit/s. Work is what the cores do, counted as the
+// bits of payload that they could have sent over TLS instead.
+package room
+
+import "time"
+
+const (
+	// groupWork is the fixed work of sending a group: a system call, a notice and a wake-up.
+	groupWork = 8 * 30_000
+	// forwardWork is the work of taking in a bit and passing it on to another relay.
+	forwardWork = 4
+	// payloadShare of a port's rate is left by the headers of 1,500-byte packets and of TLS.
+	payloadShare = 0.95
+)
+
+// limits are shares of the time of the port or the cores.
+type limits struct {
+	// mean bounds the whole load, and so the time that second copies for everybody take.
+	mean float64
+	// burst bounds what cannot be sent before its group is whole. After a fault early in a
+	// group of 2 s, playback must resume within 1 s of the group's end.
+	burst float64
+	// capacity bounds the share of Config.Capacity.
+	capacity float64
+}
+
+var (
+	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
+	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies.
+	newcomerLimits = limits{mean: 0.8, burst: 0.4, capacity: 0.8}
+	// A dead neighbour's viewers may add an eighth. That is a fault already, so their room
+	// need not allow for the worst one as well.
+	moverLimits = limits{mean: 0.9, burst: 0.45, capacity: 1}
+)
+
+// Config is what is known about a relay before it has sent anything.
+type Config struct {
+	Cores int
+	// Capacity, unless 0, is the most work that viewers may cause.
+	Capacity float64
+	// Egress, unless 0, is the port's rate, headers included. A lower one is still found.
+	Egress float64
+}
+
+// Price is what one viewer of a track costs.
+type Price struct {
+	Period time.Duration // of the groups; 0 makes them free
+	Size   float64       // bits in a group
+	AtEnd  float64       // those of them that cannot be sent before it is whole
+	Weight float64       // the work of a bit on the viewer's transport
+}
+
+// Work returns the work of sending so many bits in one go.
+func Work(bits, weight float64) float64 { return (bits + groupWork) * weight }
+
+// demand is a rate or an amount, for the port and for the cores.
+type demand struct{ bits, work float64 }
+
+func (d *demand) add(other demand, times float64) {
+	d.bits += other.bits * times
+	d.work += other.work * times
+}
+
+func (p Price) of(bits float64) demand { return demand{bits, Work(bits, p.Weight)} }
+
+// Class is the viewers who have one price. The zero value is an empty one.
+type Class struct {
+	price   Price
+	viewers float64
+}
+
+// Room is one relay's measure of room.
+type Room struct {
+	cfg      Config
+	cores    cores
+	port     port
+	schedule schedule
+	waits    recent
+
+	viewers     int
+	mean, burst demand // a second
+}
+
+// New returns the Room of a relay that starts at now.
+func New(cfg Config, now time.Time) *Room {
+	return &Room{cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, port: port{began: now}}
+}
+
+// count adds n viewers of one price to the load.
+func (r *Room) count(p Price, n float64) {
+	if p.Period > 0 {
+		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
+		r.burst.add(p.of(p.AtEnd), n/p.Period.Seconds())
+	}
+}
+
+// Reprice follows a track's bitrate.
+func (r *Room) Reprice(c *Class, p Price) {
+	r.count(c.price, -c.viewers)
+	r.count(p, c.viewers)
+	c.price = p
+}
+
+// portRate is the rate that viewers can be sent, or 0 if no limit is known.
+func (r *Room) portRate() float64 {
+	return lowest(r.port.rate, r.setRate())
+}
+
+// setRate is what Config.Egress leaves to viewers, or 0.
+func (r *Room) setRate() float64 {
+	rate := payloadShare * r.cfg.Egress
+	return max(rate-r.cores.forwarded, rate/10) // never nothing, since 0 means no limit
+}
+
+// lowest returns the lower of two rates, of which 0 means no limit.
+func lowest(a, b float64) float64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// leastPort is the slowest port that carries the viewers within l.
+func (r *Room) leastPort(l limits, spare float64) float64 {
+	return max((r.mean.bits+spare)/l.mean, r.burst.bits/l.burst)
+}
+
+// used is the share of the room within l that is taken. A gateway keeps room to forward
+// as much again, since it takes over its sibling's feeds when that dies.
+func (r *Room) used(l limits) float64 {
+	sibling := r.cores.forwarded
+	used := max(r.cores.use(r.mean.work+forwardWork*sibling)/l.mean, r.burst.work/r.cores.rate()/l.burst)
+	if rate := r.portRate(); rate > 0 {
+		used = max(used, r.leastPort(l, sibling)/rate)
+	}
+	if r.cfg.Capacity > 0 {
+		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
+	}
+	return used
+}
+
+// Left is the share of the room that is free: for a mover, who has come from another relay,
+// or else for a newcomer. It is negative on a relay that has too many viewers already.
+func (r *Room) Left(mover bool, now time.Time) float64 {
+	l := newcomerLimits
+	if mover {
+		l = moverLimits
+	}
+	used := r.used(l)
+	// The sums cannot see a machine that withholds its cores, but the sends' waits do. Under a
+	// light load those are hiccups, which refusing would not cure.
+	const lightLoad, usualPeriod = 0.25, 2.0
+	if _, lasting := r.waits.read(now); used > lightLoad {
+		used = max(used, lasting.Seconds()/(usualPeriod*l.mean))
+	}
+	return 1 - used
+}
+
+// Seat is one viewer's part of the room.
+type Seat struct {
+	// Slot is how long after a group is whole this viewer's second copy would start, if every
+	// viewer needed one. It never changes, so that the viewer's groups arrive steadily.
+	Slot time.Duration
+
+	class  *Class
+	booked demand
+	taken  time.Time
+	below  float64 // the port that the viewers needed with this one, or 0 for a mover
+}
+
+// Admit seats a viewer of class c, whose price is now p, if there is room.
+func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) {
+	r.Reprice(c, p)
+	if r.count(p, 1); r.Left(mover, now) < 0 {
+		r.count(p, -1)
+		return Seat{}, false
+	}
+	c.viewers++
+	r.viewers++
+	seat := Seat{class: c, booked: p.of(p.Size), taken: now}
+	latest := lastSlot
+	if mover {
+		latest = lastMoverSlot
+	} else {
+		seat.below = r.leastPort(moverLimits, 0)
+	}
+	seat.Slot = r.schedule.book(seat.booked, demand{r.portRate(), r.cores.rate()}, latest)
+	return seat, true
+}
+
+// Overbooked reports whether a newcomer should be refused after all. A crowd that joins within
+// a second or two is in before the port's rate is known, and the last of it must then go.
+func (r *Room) Overbooked(s *Seat, now time.Time) bool {
+	const probation = 6 * time.Second
+	rate := r.portRate()
+	return now.Sub(s.taken) < probation && rate > 0 && s.below > rate && r.leastPort(moverLimits, 0) > rate
+}
+
+// Leave frees a seat.
+func (r *Room) Leave(s *Seat) {
+	r.schedule.free(s.Slot, s.booked)
+	r.count(s.class.price, -1)
+	s.class.viewers--
+	if r.viewers--; r.viewers == 0 { // drop the rounding errors
+		r.mean, r.burst, r.schedule = demand{}, demand{}, schedule{}
+	}
+}
+
+// Waited takes how long a whole group waited to be sent, in a burst that began at since.
+func (r *Room) Waited(wait time.Duration, since, now time.Time) { r.waits.note(wait, since, now) }
+
+// Figures describes a Room for operators.
+type Figures struct {
+	CoreUse float64       // share of the cores that the present viewers keep busy
+	Port    float64       // the port's rate, or 0 if it has not been filled
+	Window  time.Duration // the longest recent wait of a whole group
+	Jam     time.Duration // the longest that every send has lately found a queue
+}
+
+// Figures returns the present figures.
+func (r *Room) Figures(now time.Time) Figures {
+	window, _ := r.waits.read(now)
+	jam, _ := r.port.jams.read(now)
+	return Figures{CoreUse: r.cores.use(r.mean.work), Port: r.portRate(), Window: window, Jam: jam}
+}

@@ -1,0 +1,168 @@
+package viewer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/viewer"
+)
+
+// watchAhead adds a viewer like our libraries, whose line carries so many times the bitrate.
+func (r *rig) watchAhead(line float64, terms lite.Terms) *client {
+	c := r.connectAs(line, viewer.Config{Ahead: true})
+	c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+	c.subscribe("video", terms)
+	return c
+}
+
+// failOver plays a group whose source dies after so many frames. The standby takes over after delay.
+func failOver(sink port.Sink, seq media.Seq, had int, delay time.Duration) {
+	born := open(sink, seq, had).Born
+	sleep(delay)
+	sink.Cut()
+	for range 3 {
+		g := &media.Group{Seq: seq, Born: born, Source: "standby"}
+		sink.Open(seq, born)
+		for i := range frames {
+			extend(sink, g, 1, time.Until(born.Add(time.Duration(i+1)*period/frames)))
+		}
+		sink.Deliver(g)
+		seq, born = seq+1, born.Add(period)
+	}
+	sleep(period)
+}
+
+// lateness returns how long after its end each group from first on was finished.
+func (c *client) lateness(first media.Seq) (late []time.Duration) {
+	for _, g := range c.records(1) {
+		if g.end == "fin" && g.seq >= first {
+			if len(g.frames) != frames {
+				c.rig.Errorf("group %d was finished with %d frames", g.seq, len(g.frames))
+			}
+			late = append(late, g.at-time.Duration(g.seq+1)*period)
+		}
+	}
+	return late
+}
+
+func TestBytesGoAheadAndAnIdleRelayHoldsNoEnd(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c, stock := r.sink("video"), r.watchAhead(0, lite.Terms{}), r.connect(0, false)
+		stock.subscribe("video", lite.Terms{})
+		play(sink, 0, 0)
+		g := open(sink, 1, 7)
+		sleep(0)
+		if got := c.records(1); len(got) != 2 || len(got[1].frames) != 6 || len(stock.records(1)) != 1 {
+			r.Errorf("with 7 frames made, the library has %+v and the stock viewer %+v", got, stock.records(1))
+		}
+		extend(sink, g, 3, period/frames)
+		sink.Deliver(g)
+		sleep(0)
+		c.expect("0:fin@2s 1:fin@4s")
+		if n := c.notices(); n[len(n)-1].Kind != lite.NoticeGroup || n[len(n)-1].Period != period {
+			r.Errorf("the last notice is %+v", n[len(n)-1])
+		}
+	})
+}
+
+func TestAThinGroupIsOneWriteAtItsEnd(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.watchAhead(0, lite.Terms{})
+		small := media.Frame(media.AppendFrame(nil, 200, make([]byte, 500)))
+		for seq := range media.Seq(4) {
+			g := &media.Group{Seq: seq, Born: time.Now()}
+			sink.Open(seq, g.Born)
+			for range frames {
+				sleep(period / frames)
+				g.Frames, g.Size = append(g.Frames, small), g.Size+len(small)
+				sink.Append(small)
+			}
+			if sleep(0); len(c.records(1)) != int(seq) {
+				r.Errorf("group %d was opened before it was whole", seq)
+			}
+			sink.Deliver(g)
+		}
+		sleep(0)
+		c.expect("0:fin@2s 1:fin@4s 2:fin@6s 3:fin@8s")
+	})
+}
+
+// Wherever in a group the source dies, nobody skips or freezes, and all play again within 3 s.
+func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
+	const noticing = 250 * ms
+	for _, c := range []struct {
+		name    string
+		viewers int
+		line    float64
+	}{{"a port that is 70% full", 70, 0}, {"a line of 1.3", 1, 1.3}, {"a line of 2", 1, 2}, {"a line of 10", 1, 10}} {
+		for had := range frames + 1 {
+			inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
+				r.uplink.rate = 101 * bitrate
+				sink := r.sink("video")
+				var viewers []*client
+				for range c.viewers {
+					viewers = append(viewers, r.watchAhead(c.line, lite.Terms{}))
+				}
+				play(sink, 0, 3)
+				failOver(sink, 4, had, noticing)
+				for i, v := range viewers {
+					late := v.lateness(2)
+					if len(late) != 5 {
+						r.Fatalf("%s, %d frames: viewer %d got only %v", c.name, had, i, late)
+					}
+					resumed := period - time.Duration(had)*period/frames + late[2]
+					if slices.Max(late)-slices.Min(late) > time.Second || resumed > 3*time.Second {
+						r.Fatalf("%s, %d frames: viewer %d resumed after %v, and its groups were late by %v", c.name, had, i, resumed, late)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAHeldEndIsAnnouncedAndTheNextGroupGoesMeanwhile(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.watchAhead(2, lite.Terms{})
+		play(sink, 0, 2)
+		open(sink, 3, 3)
+		got, notices := c.records(1), c.notices()
+		last := notices[len(notices)-1]
+		if len(got) != 4 || got[2].end != "" || len(got[2].frames) != frames || len(got[3].frames) == 0 {
+			r.Errorf("0.6 s into the hold the viewer has %+v", got)
+		}
+		if end := last.Now + last.Next; last.Kind != lite.NoticeOpen || last.Seq != 2 || last.Frames != frames || end < 6750*ms || end > 6850*ms {
+			r.Errorf("the hold was announced as %+v", last)
+		}
+		c.Stop(lite.CodeDraining)
+		sleep(time.Second)
+		c.expect("0:fin@3s 1:fin@4.8s 2:draining@6.6s 3:draining@6.6s")
+	})
+}
+
+func TestTheLastGroupIsNotLostInItsHold(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.watchAhead(2, lite.Terms{})
+		play(sink, 0, 2)
+		sink.Signal(port.Ended, "")
+		sleep(period)
+		if late := c.lateness(0); len(late) != 3 {
+			r.Errorf("got %+v", c.records(1))
+		}
+	})
+}
+
+func TestAMoverIsSentTheOpenGroupAtOnce(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink := r.sink("video")
+		play(sink, 0, 1)
+		open(sink, 2, 4)
+		c := r.watchAhead(0, lite.Terms{Start: lite.At(2)})
+		if got := c.records(1); len(got) != 1 || len(got[0].frames) != 4 {
+			r.Errorf("got %+v", got)
+		}
+	})
+}
