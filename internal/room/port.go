@@ -20,8 +20,9 @@ const (
 	proof = 14
 	// witnesses is how many probes must have passed at a rate to show that the port takes it.
 	witnesses = 8
-	// headroom is the share of the port's rate that is used, so that a queue drains.
-	headroom = 0.98
+	// headroom is the share of the port's rate that is used, so that a queue drains. Loss
+	// shows only once the queue has overflowed, and calls for more.
+	headroom, lossHeadroom = 0.98, 0.93
 )
 
 // Probe is a send whose fate is watched.
@@ -162,34 +163,47 @@ func (p *port) fit() {
 			passed = append(passed, probe.needs)
 		}
 	}
-	limit := lowest(
-		// A queue delays nearly every send, but one that overflows drops only the excess.
-		threshold(delays, func(below, above float64) bool { return above >= 0.6+0.4*below }),
-		threshold(losses, func(below, above float64) bool { return above >= 0.05+2*below }),
-	)
+	// A queue delays nearly every send, but one that overflows drops only the excess.
+	queues := threshold(delays, func(below, above float64) bool { return above >= 0.6+0.4*below })
+	drops := threshold(losses, func(below, above float64) bool { return above >= 0.05+2*below })
 	switch {
-	case limit > 0:
-		p.rate = headroom * limit
+	case drops > 0:
+		p.rate = lowest(lowest(p.rate, headroom*queues), lossHeadroom*drops)
+	case queues > 0:
+		p.rate = headroom * queues
 	case p.rate > 0 && len(passed) >= witnesses:
-		p.rate = max(p.rate, headroom*passed[len(passed)-witnesses])
+		// Some sends get through even a port that drops others.
+		if rate := headroom * passed[len(passed)-witnesses]; rate > p.rate && !worseAbove(losses, p.rate) {
+			p.rate = rate
+		}
 	}
+}
+
+// worseAbove reports whether trials above a rate fail more often than the rest.
+func worseAbove(trials []trial, rate float64) bool {
+	i, _ := slices.BinarySearchFunc(trials, rate, func(t trial, rate float64) int { return cmp.Compare(t.needs, rate) })
+	below, above := trials[:i], trials[i:]
+	return failures(above)*float64(len(below)) > 2*failures(below)*float64(len(above))
+}
+
+func failures(trials []trial) (n float64) {
+	for _, t := range trials {
+		if t.failed {
+			n++
+		}
+	}
+	return n
 }
 
 // threshold returns the rate that best parts trials, which are sorted by it, into those that
 // fail at one rate and those that fail at a clearly higher one. It returns 0 if none does.
 func threshold(trials []trial, clearly func(below, above float64) bool) (rate float64) {
-	var failures, failedBelow float64
-	for _, t := range trials {
-		if t.failed {
-			failures++
-		}
-	}
-	all := float64(len(trials))
-	best := logLikelihood(failures, all) + proof
+	all, failed, failedBelow := float64(len(trials)), failures(trials), 0.0
+	best := logLikelihood(failed, all) + proof
 	for i, t := range trials {
 		below, above := float64(i), all-float64(i)
-		if t.failed && i > 0 && clearly(failedBelow/below, (failures-failedBelow)/above) {
-			if fit := logLikelihood(failedBelow, below) + logLikelihood(failures-failedBelow, above); fit > best {
+		if t.failed && i > 0 && clearly(failedBelow/below, (failed-failedBelow)/above) {
+			if fit := logLikelihood(failedBelow, below) + logLikelihood(failed-failedBelow, above); fit > best {
 				best, rate = fit, t.needs
 			}
 		}
