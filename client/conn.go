@@ -37,8 +37,12 @@ func (w *Watcher) dial(a move.Action) {
 	c := &conn{w: w, id: a.Conn, relay: a.Relay, cancel: cancel}
 	w.conns = append(w.conns, c)
 	params := url.Values{}
-	if w.cfg.Delivery == DeliveryStream {
+	switch w.cfg.Delivery {
+	case DeliveryAhead:
+		params.Set("ahead", "1")
+	case DeliveryStream:
 		params.Set("delivery", "stream")
+	case DeliveryWhole:
 	}
 	// The hello gets it through the door. The URL speaks for its subscriptions, which
 	// name no start group after a change of channel.

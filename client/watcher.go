@@ -17,10 +17,13 @@ type Delivery uint8
 
 // The ways of delivery.
 const (
-	// DeliveryWhole sends a group once the relay has all of it.
-	DeliveryWhole Delivery = iota
-	// DeliveryStream sends frames as they come.
+	// DeliveryAhead sends a group's bytes while it is being made, and its end at a steady
+	// time that leaves room for a failover. An older relay sends whole groups instead.
+	DeliveryAhead Delivery = iota
+	// DeliveryStream sends frames as they come, for SubscribeOptions.Early.
 	DeliveryStream
+	// DeliveryWhole sends a group once the relay has all of it, as to a stock client.
+	DeliveryWhole
 )
 
 // WatcherConfig configures a Watcher. Only Relays is required.
