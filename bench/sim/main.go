@@ -33,6 +33,7 @@ var (
 	show    = flag.Int("show", 1, "failing scripts to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
 	near    = flag.String("near", "", "make a seed's script by moving the times in one of the script files that match this pattern")
+	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the script has them), or mixed")
 	trace   = flag.String("trace", "", "trace this script file, or this seed, shrunk if it fails")
 )
 
@@ -58,6 +59,22 @@ func main() {
 var generate = sim.Random
 
 func chooseGenerator() error {
+	if err := chooseScripts(); err != nil {
+		return err
+	}
+	switch script := generate; *sources {
+	case "declared":
+		generate = func(seed uint64) string { return sim.Declaring(script(seed)) }
+	case "mixed":
+		generate = func(seed uint64) string { return sim.Mixed(script(seed), seed) }
+	case "guessed":
+	default:
+		return fmt.Errorf("-sources must be declared, guessed or mixed, not %q", *sources)
+	}
+	return nil
+}
+
+func chooseScripts() error {
 	if *crowded {
 		generate = sim.Crowded
 	}

@@ -195,7 +195,11 @@ func (s *Source) Declare(track string, d media.Declaration) {
 // Info describes a track.
 func (s *Source) Info(track string, info media.Info) {
 	if k := s.track(track); k != nil && info.Timescale > 0 {
-		k.describe(info, s.declared[track])
+		// Edges hear of a period before any group, so that they know a track that starts silent for one that never rests.
+		if k.describe(info, s.declared[track]); k.declared.believed() {
+			k.unsent = true
+			k.later()
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/feed"
 	"github.com/hitless/hitless/internal/guess"
 	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/timetable"
 	"github.com/hitless/hitless/internal/wire"
 )
 
@@ -37,6 +38,7 @@ type track struct {
 	order    order
 	gaps     gaps
 	declared declared
+	whole    wire.Report // as the last group ended, in this subscription or an earlier one
 	// guess runs beside a declaration too, so that it is ready if the frames contradict that.
 	guess guess.Track
 
@@ -64,11 +66,12 @@ func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
 func (k *track) pull(now time.Time, s *Source) {
 	k.source, k.pulling, k.order, k.declared = s, true, order{}, declared{}
 	k.guess.Subscribed()
-	k.report = wire.Report{Info: media.Info{Timescale: 1000}}
-	k.guess.Info = k.report.Info
-	if k.repullAt.IsZero() {
-		k.send(now) // a track that was refused stays Away until it shows a group
+	k.report = wire.Report{}
+	k.describe(media.Info{Timescale: 1000}, s.declared[k.name])
+	if !k.repullAt.IsZero() {
+		k.report.State = wire.Away // a track that was refused stays so until it shows a group
 	}
+	k.send(now)
 	k.table.pulls++
 	s.puller.Pull(k.name)
 }
@@ -95,11 +98,7 @@ func (k *track) describe(info media.Info, d media.Declaration) {
 	if d.Period > 0 && !k.feed.HoldsState() {
 		k.declared = newDeclared(d)
 	}
-	// Edges are told now, so that they know a track that starts silent for one that never rests.
-	if k.reportTiming(); k.declared.believed() && k.repullAt.IsZero() {
-		k.unsent = true
-		k.later()
-	}
+	k.reportTiming()
 }
 
 func (k *track) begin(now time.Time, seq media.Seq) {
@@ -242,10 +241,23 @@ func (k *track) finish(now time.Time, g *group) {
 	k.reportGap(now)
 	if r := &k.report; g.seq == r.Head {
 		r.Whole, r.Born = true, k.birth(g, estimate.Born)
+		k.noteSlip()
 	}
 	// The report goes first, so that whoever gets the group knows its period.
 	k.sendSoon(now)
 	k.feed.Apply(now, wire.End{Slot: g.slot(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short)})
+}
+
+// noteSlip compares the date of a group that has just ended with the last one's.
+func (k *track) noteSlip() {
+	r, last := &k.report, &k.whole
+	// After a long absence a source is taken as it comes, like a new one.
+	if since := r.Born.Sub(last.Born); r.Steady && last.Steady && r.Head > last.Head && since < 3*timetable.LateForGood {
+		r.Slip = timetable.Slip(last.Slip, since-time.Duration(min(r.Head-last.Head, 1<<20))*r.Period).Round(time.Millisecond)
+	} else {
+		r.Slip = 0
+	}
+	*last = *r
 }
 
 // reportTiming brings the report's period up to date, and says whether it has changed.

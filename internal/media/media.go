@@ -75,7 +75,7 @@ func Margin(doubt, budget, period time.Duration) time.Duration {
 // Group is a whole group from one source. It is never changed once built.
 type Group struct {
 	Seq    Seq
-	Born   time.Time     // first frame at the earlier source, on this process's monotonic clock
+	Born   time.Time     // start of the time that it covers at the earlier source, on this process's monotonic clock
 	Doubt  time.Duration // how much earlier than Born it may have begun, at a source that was not seen
 	Source string        // name of the source that supplied it
 	Frames []Frame

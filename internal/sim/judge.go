@@ -120,8 +120,8 @@ func (v *viewer) survey(counts func(*source) bool) {
 	if served && (v.track != catalog || v.last == nil) {
 		v.checkResumed()
 	}
-	// Sources may have nothing to say on one track while they go on with another.
-	resting := v.track == catalog && v.last != nil || v.siblingFlows() && slices.ContainsFunc(v.sources, func(s *source) bool {
+	// Sources that declare no period may have nothing to say on one track while they go on with another.
+	resting := v.track == catalog && v.last != nil || !v.allDeclare() && v.siblingFlows() && slices.ContainsFunc(v.sources, func(s *source) bool {
 		return now-s.tracks[v.track].mutedAt <= v.period // it resumes at a group's start
 	})
 	if v.condition > port.CutOff || !v.relay.Working() && !v.relay.serves() || resting {
@@ -216,6 +216,9 @@ func (v *viewer) judgeCount(d *delivery) {
 
 // judgeChange allows one return to an earlier source for each fault and each undoing.
 func (v *viewer) judgeChange(from, to *source) {
+	if len(v.struck) == 0 && v.joined > shadow && v.allDeclare() {
+		v.failf("needless switch", "from %s to %s, with no fault", from.name, to.name)
+	}
 	if len(v.struck) > 0 && !v.faulted {
 		v.faulted, v.left = true, nil // it may have joined on a standby, which a fault brings back
 	}
@@ -251,7 +254,8 @@ func (v *viewer) judgeWhole(d *delivery) {
 // judgeAge holds a relay to the budget whenever anything could tell it the live
 // edge: a source that counts, or a group on time within lateForGood, here or at the ingress.
 func (v *viewer) judgeAge(d *delivery) {
-	age, calm := d.at-v.frameTime(d.group*v.frames)-v.leadingSkew(d), len(v.struck) == 0
+	// A frame is sent at the end of the time that it covers.
+	age, calm := d.at-v.frameTime(d.group*v.frames-1)-v.leadingSkew(d), len(v.struck) == 0
 	known := calm || v.anotherCountedSince(d.source, d.at-time.Second) && !v.anyRenumbered() ||
 		d.at-v.onTimeAt < lateForGood-2*v.period || v.datable[d.final]
 	if known && age > v.budget {
@@ -263,12 +267,13 @@ func (v *viewer) judgeAge(d *delivery) {
 }
 
 // leadingSkew is the skew of the source that sets the live edge for a group. One that
-// has stopped goes on setting it until the others have been without it for lateForGood.
+// has stopped goes on setting it for as long as the viewer's relay has run since it last counted there,
+// or for lateForGood if it only counted at the group's ingress.
 func (v *viewer) leadingSkew(d *delivery) time.Duration {
 	skew, dist := max(v.latest, d.source.shownSkew()), v.Shortest(v.relay.Host, (*simnet.Link).Working)
 	for _, s := range v.sources {
 		counted := s.tracks[v.track].countedAt
-		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood
+		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood || counted[v.relay.Index] > v.relay.bootedAt
 		calm := len(v.struck) == 0 && dist[s.host.Index].Hops >= 0
 		if s == d.source && s.healthy(v.track) || (lately || calm) && s.numberOf(d.group) == int(d.seq) {
 			skew = min(skew, s.shownSkew())

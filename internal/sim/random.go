@@ -36,11 +36,17 @@ func stage(seed uint64) *generator {
 	g.line("jitter %v", pick(g, 0, 2*time.Millisecond, 10*time.Millisecond))
 	g.audio = g.IntN(4) == 0
 	shape := pick(g, shape{2 * time.Second, 20}, shape{2 * time.Second, 20}, shape{2 * time.Second, 50}, shape{time.Second, 10}, shape{time.Second / 2, 10})
+	if kinds.IntN(16) == 0 {
+		shape.frames = max(int(shape.period/time.Second), 1) * pick(kinds, 1, 2) // so that the first covers much of the group
+	}
 	g.line("groups %v %d%s", shape.period, shape.frames, only(g.audio, " audio"))
 	g.sources = []string{"main", "spare", "third"}[:pick(g, 1, 2, 2, 2, 2, 2, 2, 3)]
 	for _, name := range g.sources {
 		host, cost, skew := g.relay(), g.IntN(3), pick(g, 0, g.between(0, maxSkew))
 		batch, jitter := pick(g, 1, 1, 1, 1, 1, 2, 5, 10), pick(g, 0, 0, 10*time.Millisecond, 35*time.Millisecond)
+		if kinds.IntN(16) == 0 || shape.frames%batch != 0 {
+			batch = shape.frames // a group at a time
+		}
 		// Without timestamps, the wait for a batch is part of the skew.
 		unstamped := kinds.IntN(4) == 0 && skew+jitter+shape.period*time.Duration(batch-1)/time.Duration(shape.frames) <= maxSkew
 		g.line("source %s %s cost %d skew %v%s%s%s", name, host, cost, skew,

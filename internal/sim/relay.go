@@ -18,7 +18,8 @@ type relay struct {
 	node  *core.Node
 
 	down, paused, starved int
-	waiting               int           // of its pauses, those that are waits for the CPU
+	waiting               int // of its pauses, those that are waits for the CPU
+	bootedAt              time.Duration
 	failedAt              time.Duration // when it was last anything but healthy
 
 	budget    time.Duration // of its viewers; 0 while it has none
@@ -47,7 +48,7 @@ func (w *world) addRelay(name string) *relay {
 
 func (r *relay) boot() simnet.Node {
 	w := r.world
-	r.viewers, r.announced = nil, false
+	r.viewers, r.announced, r.bootedAt = nil, false, w.Elapsed()
 	for _, s := range w.sources {
 		s.knownLife[r.Index] = 0
 	}

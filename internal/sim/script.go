@@ -56,6 +56,11 @@ func (w *world) statement(a *args) {
 			s.wobble = a.duration()
 		}
 		s.unstamped = a.flag("unstamped")
+		if a.flag("url") {
+			s.declares = inURL
+		} else if a.flag("declares") {
+			s.declares = asLibrary
+		}
 		w.sources = append(w.sources, s)
 	case a.flag("expect"):
 		w.expected = append(w.expected, expectation{a.relay(), strings.Join(a.words, " ")})

@@ -36,19 +36,21 @@ func TestScripts(t *testing.T) {
 				t.Fatal(err)
 			}
 			pass(t, string(script))
+			pass(t, Declaring(string(script)))
 		})
 	}
 }
 
 func TestSeeds(t *testing.T) {
-	seeds := uint64(400)
+	seeds := uint64(250)
 	if testing.Short() {
 		seeds = 10
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			pass(t, Random(seed))
+			pass(t, Mixed(Random(seed), seed))
+			pass(t, Declaring(Crowded(seed)))
 		})
 	}
 }

@@ -55,6 +55,7 @@ type source struct {
 	wobble    time.Duration // the most that a frame is late by
 	batch     int           // frames that it sends at a time
 	unstamped bool          // its frames are stamped as they arrive, as lite-04's are
+	declares  declaring
 
 	// Faults.
 	dead, offline, stalled, halved int
@@ -78,6 +79,7 @@ type source struct {
 
 // sourceTrack is the state of one subscription.
 type sourceTrack struct {
+	publisher      publisher // outlives the subscription
 	muted, omitted int
 	pulled, open   bool
 	seq            media.Seq      // of the open group
@@ -101,6 +103,7 @@ func (s *source) start() {
 		s.tracks[t].sentUntil = map[int]time.Duration{}
 		s.tracks[t].mutedAt, s.tracks[t].countedAt = never, slices.Repeat([]time.Duration{never}, len(s.relays))
 	}
+	s.startPublisher()
 	s.After(s.skew, s.tick)
 }
 
@@ -127,8 +130,10 @@ func (s *source) tick() {
 		s.connect()
 	}
 	if (s.due+1)%s.batch == 0 {
-		s.pump(video)
-		s.pump(audio)
+		for _, t := range []int{video, audio} {
+			s.handOver(t)
+			s.pump(t)
+		}
 	}
 }
 
@@ -139,7 +144,10 @@ func (s *source) connect() {
 		var err error
 		if s.conn, err = s.host.node.Sources.Attach(s.Now(), channel, s.name, s.cost, puller{s, s.life}); err != nil {
 			s.breach("refused", "%s: %v", s.name, err)
+			return
 		}
+		s.declare(video)
+		s.declare(audio)
 	})
 }
 
@@ -177,6 +185,7 @@ func (s *source) revive() {
 	s.dead--
 	s.jump()
 	s.stampZero = s.next
+	s.startPublisher()
 }
 
 func (s *source) groupAfter(frame int) int { return (frame + s.frames - 1) / s.frames * s.frames }
@@ -192,7 +201,7 @@ func (s *source) jump() {
 // cutShort ends the open groups where they are.
 func (s *source) cutShort(finish bool) {
 	for _, t := range []int{video, audio} {
-		if k := &s.tracks[t]; finish && k.open {
+		if k := &s.tracks[t]; finish && k.open && s.declares != asLibrary {
 			s.shortened[stamp{s.index, s.life, t, k.next - 1}] = s.Elapsed() - k.pulledAt
 			s.closeGroup(t, (*ingress.Source).End)
 		}
@@ -203,7 +212,8 @@ func (s *source) cutShort(finish bool) {
 
 func (s *source) skipGroup(t int) {
 	s.closeGroup(t, (*ingress.Source).Abort)
-	s.tracks[t].next = s.groupAfter(s.next)
+	k := &s.tracks[t]
+	k.next, k.publisher.handed = s.groupAfter(s.next), s.groupAfter(s.next)
 }
 
 func (s *source) closeGroup(t int, how func(*ingress.Source, time.Time, string, media.Seq)) {
@@ -222,7 +232,7 @@ func (s *source) refuse(t int) {
 // pump sends what a subscription lacks.
 func (s *source) pump(t int) {
 	k := &s.tracks[t]
-	for ; k.pulled && k.muted == 0 && k.next < s.next; k.next++ {
+	for ; k.pulled && k.muted == 0 && k.next < s.sendable(t); k.next++ {
 		if k.next%s.frames == 0 {
 			s.openGroup(t, media.Seq(s.numberOf(k.next/s.frames)))
 		}
@@ -237,7 +247,8 @@ func (s *source) pump(t int) {
 		if (k.next+1)%s.frames == 0 {
 			// Without timestamps, an ingress needs two periods on time to learn the length of groups.
 			measured := !s.unstamped || k.onTimeAt-k.pulledAt > 2*s.period && !k.unpaced
-			s.datable[stamp{s.index, s.life, t, k.next}] = measured && s.Elapsed()-k.onTimeAt < lateForGood
+			s.datable[stamp{s.index, s.life, t, k.next}] = measured && s.Elapsed()-k.onTimeAt < lateForGood ||
+				k.publisher.datable[k.next/s.frames]
 			s.closeGroup(t, (*ingress.Source).End)
 		}
 	}
@@ -262,6 +273,7 @@ func (s *source) numberOf(group int) int {
 func (s *source) openGroup(t int, seq media.Seq) {
 	s.tracks[t].open, s.tracks[t].seq = true, seq
 	s.send(func(conn *ingress.Source, now time.Time) { conn.Begin(now, trackNames[t], seq) })
+	s.stateBirth(t, seq)
 }
 
 // readTime is how long an ingress takes over each frame of a burst.
@@ -291,6 +303,7 @@ func (s *source) subscribed(t int) {
 		return
 	}
 	k.pulled, k.open, k.unpaced, k.pulledAt, k.onTimeAt, k.stamp = true, false, false, s.Elapsed(), never, new(time.Duration)
+	s.declare(t)
 	s.send(func(conn *ingress.Source, _ time.Time) {
 		conn.Info(trackNames[t], media.Info{Timescale: 1e6, Unstamped: s.unstamped})
 	})
@@ -300,7 +313,10 @@ func (s *source) subscribed(t int) {
 		s.closeGroup(t, (*ingress.Source).End)
 		return
 	}
-	k.next = max(s.oldest, (s.next-1)/s.frames*s.frames)
+	k.next = max(s.oldest, (s.sendable(t)-1)/s.frames*s.frames)
+	if p := &k.publisher; s.declares == asLibrary && p.handed%s.frames == 0 {
+		k.next = max(k.next, p.handed) // the library sends no group that is already whole
+	}
 	if s.stalled == 0 {
 		s.pump(t)
 	}

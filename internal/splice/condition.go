@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/wire"
 )
@@ -31,6 +32,8 @@ type condition struct {
 	since    time.Time // the last sign that the track works
 	rested   time.Time // the last time that this was only a sibling's group
 	pathLost bool      // a route vanished because its path did
+	// gone names the sources whose ingress has said that they left. Any other that is lost may only be out of reach.
+	gone     []string
 	endedAt  time.Time
 	hasEnded bool // since the last delivery
 	exists   bool // some source has supplied the track
@@ -46,8 +49,10 @@ func (k *condition) note(c *candidate, was wire.State) {
 	case state == was:
 	case state == wire.Live || state == wire.Ended:
 		k.exists, k.finished = true, state == wire.Ended
+		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.source.name })
 	case state == wire.Away && was == wire.Live:
 		k.finished = false
+		k.gone = append(k.gone[max(len(k.gone)-maxClocks, 0):], c.source.name)
 	}
 }
 
@@ -105,6 +110,8 @@ func (s *Splicer) judge(now time.Time) {
 	case k.now == port.Unavailable && !s.isState:
 	case s.fallsBehind(now):
 		s.setCondition(now, port.CutOff, "this relay is too short of CPU to keep up")
+	case s.stranded(now):
+		s.setCondition(now, port.CutOff, "the sources in this relay's reach have failed, and another is out of its reach")
 	case s.isCutOff(now):
 		s.setCondition(now, port.CutOff, "this relay has no working path to a source")
 	default:
@@ -171,6 +178,9 @@ func (s *Splicer) ended(now time.Time) bool {
 // that back if it turns out that its news was only slow to come.
 func (s *Splicer) allowRest(now time.Time) {
 	k := &s.condition
+	if s.edge.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.report.Basis == media.Declared }) {
+		return // a period says that the track never rests
+	}
 	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() {
 		k.since, k.rested = s.channel.flowing, s.channel.flowing
 	}
@@ -209,6 +219,16 @@ func (s *Splicer) lostInFlow() bool {
 		return c.source.name == o.count.source.name && c.live() && !c.report.Doubt
 	})
 	return !o.rests && o.count.source.name != s.channel.lead.name
+}
+
+// stranded reports whether no route can be counted on, while the channel has a source that
+// other relays may reach. The path to that one may have been lost long before.
+func (s *Splicer) stranded(now time.Time) bool {
+	since := s.failover.helpless
+	if slices.ContainsFunc(s.candidates, (*candidate).usable) && (since.IsZero() || !s.passed(now, since.Add(cutOffAfter))) {
+		return false
+	}
+	return !s.isState && slices.ContainsFunc(s.host.Absent(s.path, now.Add(forever)), func(name string) bool { return !slices.Contains(s.condition.gone, name) })
 }
 
 func (s *Splicer) isCutOff(now time.Time) bool {

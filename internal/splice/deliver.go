@@ -29,6 +29,7 @@ type output struct {
 	started bool
 	next    media.Seq // lower numbers are settled for good
 	last    mark
+	slip    time.Duration // see slipAt
 	count   *clock        // of the source that supplied it
 	rests   bool          // that source has since been seen to have nothing to say
 	at      time.Time     // when last was delivered
@@ -73,13 +74,7 @@ func (o *output) forgetOpen() { o.open, o.from, o.sent = nil, nil, 0 }
 // how much earlier it may have begun at another.
 func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
 	born = s.edge.born(g.Seq, g.Born.Add(-c.report.Lag))
-	if s.edge.inDoubt {
-		late := g.Born.Sub(born)
-		if doubt = max(maxSkew-late, 0); late > maxSkew+lagStep && !s.playing() {
-			doubt = maxSkew // more than skew, so its own date bounds nothing
-		}
-	}
-	return born, doubt
+	return born, s.doubt(g.Seq, born, g.Born.Sub(born))
 }
 
 // bornOf returns the time from which a copy's age counts against the budget.
@@ -98,7 +93,25 @@ func (s *Splicer) lineMargin() time.Duration {
 	return joinMargin
 }
 
-func (s *Splicer) fresh(now, born time.Time) bool { return now.Sub(born) <= s.budget-s.lineMargin() }
+func (s *Splicer) fresh(now, born time.Time) bool {
+	return now.Sub(born) <= s.budget-s.edge.cover-s.lineMargin()
+}
+
+// learnCover finds the time that a group's first frame covers. A frame is sent once that
+// is over, so the group's age began that much before its birth.
+func (s *Splicer) learnCover() {
+	e, period, cover := &s.edge, s.edge.likelyPeriod(), forever
+	for _, c := range s.candidates {
+		for _, g := range c.hold.Since(s.output.next) {
+			if n := len(g.Frames); g.Whole && g.Life == c.report.Life && !s.short(c, g) && (n > 1 || n == 1 && e.steady) {
+				cover = min(cover, period/time.Duration(n), max(period-playTime(c, g), 0))
+			}
+		}
+	}
+	if cover < forever {
+		e.cover = cover
+	}
+}
 
 // offered returns c's lowest copy that could still be delivered, or nil. A copy
 // that outruns the source's reports waits for them, as they may disown it.
@@ -175,9 +188,9 @@ func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
 	return g.Short || g.Whole && s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames
 }
 
-// ordinary is the budget that waits go by. One viewer's long budget doesn't make the rest wait.
+// ordinary is the budget that waits go by, from a group's birth. One viewer's long budget doesn't make the rest wait.
 func (s *Splicer) ordinary() time.Duration {
-	return min(s.budget, max(media.DefaultBudget, 2*s.edge.period))
+	return min(s.budget, max(media.DefaultBudget, 2*s.edge.period)) - s.edge.cover
 }
 
 // pressed reports whether a group has so little of the ordinary budget left that it can wait no longer.
@@ -220,7 +233,7 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 // their own dates, which no later report can change. Nor may another source have them.
 func (s *Splicer) cannotFill(now time.Time, from *candidate, g *feed.Copy) bool {
 	for seq := s.output.next; seq < g.Seq; seq++ {
-		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(own.Born) <= s.budget-sendMargin {
+		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(own.Born) <= s.budget-s.edge.cover-sendMargin {
 			return false
 		}
 	}
@@ -262,8 +275,8 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	born, doubt := s.date(c, g)
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
-	o.show(s.sink, c, g, born)
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born, Doubt: doubt, Source: c.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
+	o.show(s.sink, c, g, born.Add(-s.edge.cover))
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: doubt, Source: c.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
@@ -272,6 +285,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	}
 	s.learnSkews(now, g)
 	o.forgetOpen()
+	o.slip = s.slipAt(g.Seq, born)
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
 	o.count, o.rests, s.edge.supplier = c.clock, false, g.Life
 	s.condition.since, s.condition.pathLost, s.condition.hasEnded = now, false, false
@@ -313,7 +327,7 @@ func (s *Splicer) stream(now time.Time) {
 	g := s.offered(now, c, false)
 	if g != nil && !g.Whole && c.live() && s.condition.now <= port.CutOff && (!o.started || !s.skipsFresh(now, c, g)) {
 		born, _ := s.date(c, g)
-		o.show(s.sink, c, g, born)
+		o.show(s.sink, c, g, born.Add(-s.edge.cover))
 		return
 	}
 	// Another path to the same source can go on from the next frame, so wait for it.

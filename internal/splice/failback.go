@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/feed"
 	"github.com/hitless/hitless/internal/media"
 )
 
@@ -92,6 +93,9 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		if c.role != planned {
 			break
 		}
+		if s.trails(c) > unknownSkew || c != s.active && s.trails(c) > inStep {
+			continue // viewers are better off on a dearer source that is in step
+		}
 		fit := c == s.active || s.failback.rested(now, c)
 		if !fit && c.source != s.active.source && now.Sub(s.output.at) < s.edge.period+workingSlack {
 			s.channel.complain(now, c)
@@ -156,8 +160,8 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 		f.awaited = g.Seq + 1
 		f.passed++
 		took := g.Grew.Sub(g.Born)
-		if s.edge.steady && f.passed > 1 && took > s.edge.period+c.transit+overdueAfter {
-			f.blame(now, c) // it would be dropped again as overdue
+		if s.edge.steady && f.passed > 1 && (took > s.edge.period+c.transit+overdueAfter || s.behindEdge(g) > unknownSkew) {
+			f.blame(now, c) // it would be dropped again, as overdue or as later than the earliest source
 			f.successor = nil
 			return
 		}
@@ -173,6 +177,11 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 		f.blame(now, c)
 		f.successor = nil
 	}
+}
+
+// behindEdge returns how long after the earliest source's last frame a copy was whole.
+func (s *Splicer) behindEdge(g *feed.Copy) time.Duration {
+	return g.Grew.Sub(s.edge.born(g.Seq, g.Born)) - s.edge.period + s.edge.cover
 }
 
 // moveAtBoundary ends a successful trial. It is called just after a delivery,

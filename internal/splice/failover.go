@@ -94,8 +94,8 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	if s.edge.period == 0 { // a first group, which is older than its Born yet shows
 		return known && !s.output.started && s.passed(now, born.Add(s.edge.likelyPeriod()+lateAllowance))
 	}
-	if !s.output.started && c != s.active && (c.report.Whole || c.waiting()) && s.passed(now, c.trying.Add(workingSlack)) && s.passed(now, c.doneAt.Add(overdueAfter)) {
-		return true // a standby has only to send what it has
+	if !s.output.started && (c != s.active && c.report.Whole || c.waiting()) && s.passed(now, c.trying.Add(workingSlack)) && s.passed(now, c.doneAt.Add(overdueAfter)) {
+		return true // it has only to send what it has
 	}
 	due := s.dueBy(c, born)
 	if !s.edge.steady && s.output.started {

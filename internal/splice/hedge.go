@@ -21,6 +21,7 @@ const (
 type failover struct {
 	since     time.Time // when the present trouble began
 	troubleAt time.Time // when the active route was last in trouble
+	helpless  time.Time // since when no standby has been hopeful either
 	rounds    int       // that have found a detour since every route failed
 	detourAt  time.Time // of the next search; zero unless every route has failed
 
@@ -42,7 +43,7 @@ func (s *Splicer) hedge(now time.Time) {
 		cause = causeLate
 	}
 	if cause == "" {
-		f.rounds, f.since, f.detourAt = 0, time.Time{}, time.Time{}
+		f.rounds, f.since, f.helpless, f.detourAt = 0, time.Time{}, time.Time{}, time.Time{}
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {
 			for _, c := range s.candidates {
 				c.rest, c.restUntil = 0, time.Time{}
@@ -60,6 +61,9 @@ func (s *Splicer) hedge(now time.Time) {
 	standby := s.askStandbys(now, cause)
 	if (standby == nil || s.tardy(now, standby) || s.hurried(now)) && s.tryDetours(now) {
 		standby = s.askStandbys(now, cause)
+	}
+	if f.helpless = cmp.Or(f.helpless, now); standby != nil {
+		f.helpless = time.Time{}
 	}
 	// A route that is gone, or long silent while the standby flows, won't win the
 	// race. Giving it up now lets streaming viewers start again sooner.

@@ -32,8 +32,9 @@ type mark struct {
 
 // cadence is the usual length of groups, and whether they keep to it.
 type cadence struct {
-	period time.Duration // 0 until a group has been finished
-	steady bool
+	period   time.Duration // 0 until a group has been finished
+	steady   bool
+	declared bool
 }
 
 // clock is where one life of a source has got to.
@@ -59,9 +60,10 @@ type clock struct {
 type liveEdge struct {
 	clocks []*clock
 	cadence
-	unstamped bool      // period is by arrival times, so its source may only be running slow
-	supplier  wire.Life // of the last group delivered
-	playing   bool      // viewers have not just joined, or come back
+	cover     time.Duration // see learnCover
+	unstamped bool          // period is by arrival times, so its source may only be running slow
+	supplier  wire.Life     // of the last group delivered
+	playing   bool          // viewers have not just joined, or come back
 	// agreed is the leeway of each restarted count that has been in step with another source's.
 	agreed map[sourceID]time.Duration
 
@@ -97,7 +99,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
-		k.own = cadence{r.Period, r.Steady}
+		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
 		k.cadence = k.own
 	}
 	return k
@@ -109,14 +111,16 @@ func (e *liveEdge) keptBy(k *clock) bool {
 	return k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped)
 }
 
-// learnPeriod takes the track's cadence from a source that keeps to one, the
-// active source first, or else from any that has finished a group.
+// learnPeriod takes the track's cadence from a source that declares one, or else from one that
+// is seen to keep to one, or else from any that has finished a group. The active source goes first.
 func (e *liveEdge) learnPeriod(active *clock) {
 	e.discountSlowness()
 	merit := func(k *clock) int {
 		switch {
 		case k == nil || k.period == 0 || k.misaligned:
 			return 0
+		case k.declared:
+			return 3
 		case k.steady:
 			return 2
 		default:
@@ -130,7 +134,7 @@ func (e *liveEdge) learnPeriod(active *clock) {
 		}
 	}
 	if merit(best) > 0 {
-		e.cadence, e.unstamped = best.cadence, best.unstamped
+		e.cadence, e.unstamped = best.cadence, best.unstamped && !best.declared
 	}
 }
 
@@ -140,7 +144,7 @@ func (e *liveEdge) learnPeriod(active *clock) {
 func (e *liveEdge) discountSlowness() {
 	for _, k := range e.clocks {
 		k.cadence = k.own
-		if !k.unstamped || e.latest.Sub(k.progress) > 2*e.likelyPeriod()+workingSlack {
+		if !k.unstamped || k.declared || e.latest.Sub(k.progress) > 2*e.likelyPeriod()+workingSlack {
 			continue
 		}
 		for _, other := range e.clocks {

@@ -72,6 +72,8 @@ func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool)
 	switch {
 	case !s.output.started && (g == nil || c.trying.Before(g.Born)):
 		return c.trying, true // any group since it was asked would have done
+	case !s.output.started && g.Whole:
+		return g.Born.Add(s.edge.period), true // it is too old, and the next may come all at once
 	case g != nil:
 		return g.Born, true
 	case c.clock != nil:

@@ -61,11 +61,11 @@ func (s *Splicer) readUntil(now time.Time, c *candidate) time.Time {
 // waiting in a socket. After one more pause, there would be no time left to fetch it.
 func (s *Splicer) cannotWaitToRead(now time.Time) bool {
 	c, next := s.active, s.output.next
-	if !s.output.started || !s.edge.steady || !c.live() || !s.readUntil(now, c).Before(now) {
+	if !s.output.started || !s.edge.steady || !c.live() || !s.pauses.read(now).Before(now) {
 		return false
 	}
-	g := c.hold.Copy(next)
-	return g != nil && !g.Whole && s.pressed(now, s.bornOf(c, g)) && s.late(now, c)
+	g, after := c.hold.Copy(next), now.Add(s.pauses.length)
+	return g != nil && !g.Whole && s.pressed(after, s.bornOf(c, g)) && s.late(after, c)
 }
 
 // fallsBehind reports whether the next group is long overdue at a relay that keeps being

@@ -12,7 +12,7 @@
 //	candidate.go  a route and its feed
 //	liveedge.go   how old a group is
 //	count.go      whose numbers count, and when they start again
-//	unsighted.go  whether a source that was never seen may be earlier
+//	skew.go       how much earlier a source that is not seen may be
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
@@ -222,6 +222,8 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.edge.playing = s.playing() && now.Sub(s.output.at) < unavailableAfter
 	s.align(now)
 	s.edge.inDoubt = s.leadUnknown(now)
+	s.learnCover()
+	s.startInStep()
 	for s.deliverNext(now) {
 	}
 	s.hedge(now)

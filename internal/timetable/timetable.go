@@ -102,3 +102,15 @@ func (t *Timetable) Born(seq media.Seq) time.Time { return t.born.Add(t.since(se
 func (t *Timetable) since(seq media.Seq) time.Duration {
 	return time.Duration(min(max(int64(seq-t.seq), -farthest), farthest)) * t.Period
 }
+
+// leastSlip is more than the dates of two groups in a row differ by through drift and jitter.
+const leastSlip = 15 * time.Millisecond
+
+// Slip returns how far a run of dates has moved later in all, after one that came step later than
+// a period after the last. Dates step like that when a source that has fallen behind is called live again.
+func Slip(slip, step time.Duration) time.Duration {
+	if step > 0 && step < leastSlip {
+		return slip
+	}
+	return max(slip+step, 0)
+}

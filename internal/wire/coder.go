@@ -130,5 +130,5 @@ func (c *coder) rest(b *[]byte) {
 	}
 }
 
-// optional reports whether a message has a last field that is written only if set.
+// optional reports whether a message has last fields that are written only if set.
 func (c *coder) optional(set bool) bool { return set || c.reading && len(c.buf) > 0 }

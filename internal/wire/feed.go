@@ -83,6 +83,8 @@ type Report struct {
 	// Leeway is the most that Born can be late by, if the source was seen to count afresh, or else 0.
 	// The new count began no earlier than the old one stopped. Whole ms.
 	Leeway time.Duration
+	// Slip is how much later this source's dates have become, since it fell behind and was called live again. Whole ms.
+	Slip time.Duration
 }
 
 // The messages below travel downstream, on a media connection, and keep their

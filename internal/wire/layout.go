@@ -257,8 +257,9 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
-	if c.optional(m.Basis != media.Guessed) {
+	if c.optional(m.Basis != media.Guessed || m.Slip != 0) {
 		number(c, &m.Basis, media.Contradicted)
+		c.duration(&m.Slip, time.Millisecond)
 	}
 	if c.reading && m.Life != 0 && m.Info.Timescale == 0 {
 		c.fail("a track's timescale is 0")

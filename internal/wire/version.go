@@ -15,7 +15,7 @@ func ForVersion(m Message, version uint64) Message {
 		return nil
 	}
 	if p, ok := m.(Progress); ok && version < 3 {
-		p.Basis = media.Guessed
+		p.Basis, p.Slip = media.Guessed, 0
 		m = p
 	}
 	if version >= 2 {

@@ -118,8 +118,8 @@ func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
 		t.Error("version 2 lost something")
 	}
 	declared := full
-	if declared.Basis = media.Declared; ForVersion(declared, 2) != full || ForVersion(declared, 3) != declared {
-		t.Error("the basis of a period is for version 3 only")
+	if declared.Basis, declared.Slip = media.Declared, time.Second; ForVersion(declared, 2) != full || ForVersion(declared, 3) != declared {
+		t.Error("the basis of a period and the slip are for version 3 only")
 	}
 	if stray := (Want{Stray: true}); ForVersion(Update{Want: stray}, 1) != (Update{}) || ForVersion(Subscribe{Want: stray}, 1).(Subscribe).Want.Stray {
 		t.Error("version 1 is told of a stray count")
