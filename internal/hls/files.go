@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/catalog"
@@ -27,133 +28,173 @@ const (
 )
 
 func (h *Handler) open(ctx context.Context, n name, l links) (file, error) {
-	c, err := h.catalog(ctx, n.channel)
+	e, err := h.table.channel(ctx, n.channel)
 	if err != nil {
 		return file{}, err
 	}
-	if n.kind == indexFile {
-		return h.index(ctx, n.channel, c, l)
-	}
-	r, ok := c.Video.Renditions[n.track]
-	if !ok {
-		if r, ok = c.Audio.Renditions[n.track]; !ok {
-			return file{}, refusal{http.StatusNotFound, "the channel's catalog has no such track"}
-		}
-	}
-	t, release, err := h.acquire(n.channel, n.track, r)
-	if err != nil {
-		return file{}, err
-	}
-	defer release()
-	switch n.kind {
-	case initSuffix:
-		// It changes when an unlike encoder takes over, so caches must ask again soon.
-		return file{mp4Type, [][]byte{r.Container.Init}, etag(r.Container.Init), time.Second}, nil
-	case listSuffix:
-		return list(ctx, t, n.track, l)
-	default:
-		return segmentFile(ctx, t, n.seq)
-	}
-}
-
-func (h *Handler) catalog(ctx context.Context, channel string) (c *catalog.Catalog, err error) {
-	t, release, err := h.tracks.acquire(key{channel, catalog.Track}, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	t.read(ctx, func(s *state) bool { return s.catalog != nil }, func(s *state) {
-		if c = s.catalog; c == nil {
-			err = s.why()
+	var c *catalog.Catalog
+	e.read(ctx, func() bool { return e.catalog != nil || e.stopped() }, func() {
+		if c = e.catalog; c == nil {
+			err = e.why()
 		}
 	})
-	return c, err
+	switch {
+	case err != nil:
+		return file{}, err
+	case len(c.Video.Renditions)+len(c.Audio.Renditions) > media.MaxTracks:
+		return file{}, refusal{http.StatusNotImplemented, fmt.Sprintf("the catalog has over %d tracks", media.MaxTracks)}
+	case n.kind == indexFile:
+		return h.index(ctx, e, c, l)
+	}
+	t, err := h.table.track(e, n.track)
+	if err != nil {
+		return file{}, err
+	}
+	switch n.kind {
+	case initSuffix:
+		return t.initFile(ctx, n.header)
+	case listSuffix:
+		h.watchStandIns(e, c, t)
+		return t.listFile(ctx, l)
+	default:
+		return t.segmentFile(ctx, n)
+	}
 }
 
-func (h *Handler) acquire(channel, name string, r catalog.Rendition) (*track, func(), error) {
-	if name == catalog.Track || name == "" || len(name) > media.MaxName {
-		return nil, nil, refusal{http.StatusNotImplemented, "the catalog has a track whose name is reserved or too long"}
+// watchStandIns watches the channel's pictures while a track is missing, since they may have to stand in for it.
+func (h *Handler) watchStandIns(e *entry, c *catalog.Catalog, t *track) {
+	e.mu.Lock()
+	wanting := t.wanting(time.Now())
+	e.mu.Unlock()
+	if wanting {
+		for name := range c.Video.Renditions {
+			_, _ = h.table.track(e, name) // without it, the track lists gaps
+		}
 	}
-	return h.tracks.acquire(key{channel, name}, &r)
+}
+
+// read is the channel's, for a track that keeps pace meanwhile. It does not wait for one that has stopped.
+func (t *track) read(ctx context.Context, ready func() bool, use func()) {
+	t.channel.read(ctx, func() bool {
+		t.keepPace(time.Now())
+		return ready() || t.stopped()
+	}, use)
 }
 
 // index lists the renditions that have segments. One that doesn't harms no other.
-func (h *Handler) index(ctx context.Context, channel string, c *catalog.Catalog, l links) (file, error) {
-	if len(c.Video.Renditions)+len(c.Audio.Renditions) > media.MaxTracks {
-		return file{}, refusal{http.StatusNotImplemented, fmt.Sprintf("the catalog has over %d tracks", media.MaxTracks)}
-	}
+func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l links) (f file, err error) {
 	var failure error = refusal{http.StatusNotImplemented, "the channel's catalog has no video or audio"}
-	sections := []catalog.Section{c.Video, c.Audio}
-
 	// All tracks start before the wait for any.
-	tracks := map[string]*track{}
-	for _, section := range sections {
-		for name, r := range section.Renditions {
-			t, release, err := h.acquire(channel, name, r)
-			if err != nil {
-				failure = err
-				continue
-			}
-			defer release()
-			tracks[name] = t
+	var tracks []*track
+	for _, name := range slices.Concat(c.Video.Names(), c.Audio.Names()) {
+		if t, err := h.table.track(e, name); err != nil {
+			failure = err
+		} else {
+			tracks = append(tracks, t)
 		}
 	}
-	var offered [2][]rendition
-	for i, section := range sections {
-		for _, name := range section.Names() {
-			t := tracks[name]
-			if t == nil {
-				continue
-			}
-			ctx, cancel := context.WithDeadline(ctx, t.since.Add(runUpWait))
-			defer cancel()
-			t.read(ctx, func(s *state) bool { return len(s.segments) >= runUp }, func(s *state) {
-				if s.empty() {
-					failure = s.why()
-					return
-				}
-				r := section.Renditions[name]
-				offered[i] = append(offered[i], rendition{r, name, max(r.Bitrate, s.peakRate())})
-			})
+	for _, t := range tracks {
+		ctx, cancel := context.WithDeadline(ctx, t.since.Add(runUpWait))
+		defer cancel()
+		t.read(ctx, func() bool { return len(t.segments) >= runUp }, func() {})
+	}
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	// Sound that the present source lacks stays on offer, so that a new player has it when it returns.
+	for _, t := range e.tracks {
+		if !t.video && !slices.Contains(tracks, t) {
+			tracks = append(tracks, t)
 		}
 	}
-	if len(offered[0])+len(offered[1]) == 0 {
+	anyPicture := slices.ContainsFunc(tracks, func(t *track) bool { return t.video && t.playable() > 0 })
+	var video, audio []rendition
+	for _, t := range tracks {
+		switch {
+		case t.empty():
+			failure = t.why()
+		case anyPicture && t.playable() == 0: // it would stop a player that chose it
+		case t.video:
+			video = append(video, t.rendition())
+		default:
+			audio = append(audio, t.rendition())
+		}
+	}
+	if len(video)+len(audio) == 0 {
 		return file{}, failure
 	}
-	return file{contentType: playlistType, parts: [][]byte{indexPlaylist(offered[0], offered[1], l)}, lifetime: time.Second}, nil
+	return file{contentType: playlistType, parts: [][]byte{indexPlaylist(video, audio, l)}, lifetime: time.Second}, nil
 }
 
-func list(ctx context.Context, t *track, name string, l links) (f file, err error) {
+func (t *track) rendition() rendition {
+	h := t.header // only the catalog has the declared bitrate
+	if t.last != nil && t.last.header.id != h.id {
+		h = t.last.header
+	}
+	r := rendition{Rendition: h.Rendition, track: t.name}
+	r.Framerate = cmp.Or(r.Framerate, t.meter.framerate)
+	r.peak, r.average = t.meter.rates(h)
+	return r
+}
+
+func (t *track) listFile(ctx context.Context, l links) (f file, err error) {
 	// A relay that was cold gets the recent past in a burst. Listing half of it
 	// would show a player from another relay a playlist that has gone backwards.
 	cold := false
-	t.read(ctx, func(s *state) bool { return !s.empty() }, func(s *state) { cold = time.Since(s.filled) < catchUpWait })
+	t.read(ctx, func() bool { return !t.empty() }, func() { cold = time.Since(t.filled) < catchUpWait })
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
-	t.read(ctx, func(s *state) bool { return !cold || s.live(time.Now()) }, func(s *state) {
-		if s.empty() {
-			err = s.why()
+	t.read(ctx, func() bool { return !cold || t.live(time.Now()) }, func() {
+		if t.empty() {
+			err = t.why()
 			return
 		}
-		playlist := mediaPlaylist(&s.window, name, s.condition == port.Ended, l)
-		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: s.target / 2}
+		playlist := mediaPlaylist(&t.window, t.name, t.channel.ended(), l)
+		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: t.target / 2}
 	})
 	return f, err
 }
 
-func segmentFile(ctx context.Context, t *track, seq media.Seq) (f file, err error) {
+// initFile returns the initialization segment with an id or, without one, the latest.
+func (t *track) initFile(ctx context.Context, id string) (f file, err error) {
+	t.read(ctx, func() bool { return id == "" || !t.empty() }, func() {
+		h, lifetime := t.header, time.Second
+		if id != "" {
+			s := t.find(func(s *segment) bool { return s.header.id == id })
+			if s == nil {
+				err = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
+				return
+			}
+			h, lifetime = s.header, t.lifetime()
+		}
+		f = file{mp4Type, [][]byte{h.Container.Init}, etag(h.Container.Init), lifetime}
+	})
+	return f, err
+}
+
+// lifetime is how long caches may keep media. It ends before the relay forgets an idle
+// channel, after which a source that has started again may use the number again.
+func (t *track) lifetime() time.Duration {
+	return min(time.Duration(t.kept())*t.period, idleAfter-patience)
+}
+
+func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	// Another relay may have listed a segment that is still on its way to this one.
-	decided := func(s *state) bool {
-		return !s.empty() && (seq <= s.edge || seq > s.edge+s.listed() && s.live(time.Now()))
+	decided := func() bool {
+		if t.empty() {
+			return false
+		}
+		edge := t.newest().number
+		return n.number <= edge || n.number > edge+t.length() && t.live(time.Now())
 	}
 	var found *segment
-	t.read(ctx, decided, func(s *state) {
-		switch found = s.find(seq); {
+	t.read(ctx, decided, func() {
+		found = t.find(func(s *segment) bool { return s.number == n.number && s.shift == n.shift && !s.gap() })
+		switch {
 		case found != nil:
-			// Not for ever: a channel that starts again may use the number again.
-			f = file{contentType: mp4Type, parts: found.parts, lifetime: time.Duration(s.kept()) * s.period}
-		case s.empty():
-			err = s.why()
+			f = file{contentType: mp4Type, parts: found.parts, lifetime: t.lifetime()}
+		case t.empty():
+			err = t.why()
 		default:
 			err = refusal{http.StatusNotFound, "this relay has no such segment"}
 		}
@@ -165,7 +206,7 @@ func segmentFile(ctx context.Context, t *track, seq media.Seq) (f file, err erro
 }
 
 // why explains that a track has nothing to serve.
-func (s *state) why() error {
+func (s *status) why() error {
 	switch {
 	case s.invalid != nil:
 		return refusal{http.StatusNotImplemented, "the channel cannot be served as HLS: " + s.invalid.Error()}

@@ -38,10 +38,10 @@ func testCatalog() *catalog.Catalog {
 	container := catalog.Container{Kind: catalog.CMAF, Init: must(fmp4.Init(testTrack))}
 	return &catalog.Catalog{
 		Video: catalog.Section{Renditions: map[string]catalog.Rendition{
-			"video": {Codec: "avc1.64001f", Width: 1280, Height: 720, Bitrate: 3e6, Container: container},
+			"video": {Codec: "avc1.64001f", Width: 1280, Height: 720, Framerate: 25, Bitrate: 3e6, Container: container},
 		}},
 		Audio: catalog.Section{Renditions: map[string]catalog.Rendition{
-			"audio": {Codec: "mp4a.40.2", Channels: 2, Bitrate: 128e3, Container: container},
+			"audio": {Codec: "mp4a.40.2", Channels: 2, Language: "deu", Bitrate: 128e3, Container: container},
 		}},
 	}
 }
@@ -56,6 +56,8 @@ func testGroup(seq media.Seq, source string) (*media.Group, []byte) {
 	}
 	return g, whole
 }
+
+type key struct{ channel, track string }
 
 type listener struct {
 	deliver func(*media.Group)
@@ -75,16 +77,17 @@ type relay struct {
 
 func newRelay() *relay {
 	r := &relay{catalog: testCatalog(), taps: map[key]listener{}}
-	r.Handler = New(r.tap, auth.Dev("test").Authorize, func() bool { return !r.full })
+	r.Handler = New(r, auth.Dev("test").Authorize, func() bool { return !r.full })
 	return r
 }
 
-func (r *relay) tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
+func (r *relay) Live(channel string) bool { return channel == "news/one" }
+
+func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
-	case channel != "news/one":
-	case track == catalog.Track:
+	switch track {
+	case catalog.Track:
 		deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(r.catalog.Frame()))}})
 	default:
 		for _, g := range r.history {
@@ -153,10 +156,16 @@ func (r *relay) do(method, target string, headers ...string) *httptest.ResponseR
 	return w
 }
 
-// outline is the video playlist in short, such as "7 gap 9 end".
+// outline is the video playlist in short.
 func (r *relay) outline(t *testing.T) string {
 	t.Helper()
-	w := r.get("video.list.m3u8")
+	return r.outlineOf(t, "video")
+}
+
+// outlineOf is a playlist in short, such as "7 gap | 9 end", where | is a discontinuity.
+func (r *relay) outlineOf(t *testing.T, track string) string {
+	t.Helper()
+	w := r.get(track + listSuffix)
 	expect(t, w, http.StatusOK)
 	var words []string
 	gap := false
@@ -164,6 +173,8 @@ func (r *relay) outline(t *testing.T) string {
 		switch line = strings.TrimSpace(line); {
 		case line == "#EXT-X-GAP":
 			gap = true
+		case line == "#EXT-X-DISCONTINUITY":
+			words = append(words, "|")
 		case line == "#EXT-X-ENDLIST":
 			words = append(words, "end")
 		case line[0] == '#':

@@ -1,23 +1,23 @@
 // Package hls serves spliced tracks as HTTP Live Streaming (RFC 8216).
 //
 // A segment is one whole group, and its media sequence number is the group's
-// number. A URL therefore means the same on every relay, and a relay needs no
-// history of a player to answer it. Two relays may hold the same group from
-// different sources. Either copy plays, but a mix of them would not, so segments
-// are served only whole, and their entity tags come from their bytes.
+// number, unless that would make it fall. A URL therefore means the same on every
+// relay, and a relay needs no history of a player to answer it. Two relays may hold
+// the same group from different sources. Either copy plays, but a mix of them would
+// not, so segments are served only whole, and their entity tags come from their bytes.
 package hls
 
 import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/cores"
 )
 
 // Prefix starts every path that the handler serves.
@@ -28,6 +28,8 @@ const (
 	// source, and ends before the 10 s within which a viewer is owed an answer.
 	patience     = 9 * time.Second
 	writeTimeout = 30 * time.Second
+	// accessLifetime is how long a cache may let a viewer in on one check of its token.
+	accessLifetime = 10 * time.Second
 )
 
 // Authorize says what a token allows under a URL path; see auth.Store.AuthorizeRequest.
@@ -38,12 +40,14 @@ type Authorize func(path, token string) (auth.Grant, error)
 type Handler struct {
 	authorize Authorize
 	admit     func() bool
-	tracks    table
+	table     table
 }
 
-// New returns a handler that gets its groups from tap, and asks admit about each new player.
-func New(tap Tap, authorize Authorize, admit func() bool) *Handler {
-	return &Handler{authorize: authorize, admit: admit, tracks: table{tap: tap, memory: memory{limit: maxBytes}, entries: map[key]*entry{}}}
+// New returns a handler that gets its groups from edge, and asks admit about each new player.
+func New(edge Edge, authorize Authorize, admit func() bool) *Handler {
+	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
+	limit := int64(cores.Memory() / 4)
+	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
 
 // file is the answer to a request.
@@ -86,19 +90,14 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return refusal{http.StatusNotFound, "no such file; a channel is at " + Prefix + "CHANNEL/" + indexFile}
 	}
-	// A token in the URL is part of a cache's key. One in a header is not, so
-	// its answers are for that client alone.
-	l := links{token: r.URL.Query().Get("jwt")}
-	token, audience := l.token, "public"
-	if bearer, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok && token == "" {
-		token, audience = bearer, "private"
-	}
-	grant, err := h.authorize(n.channel, token)
+	p, err := h.permit(r, n.channel)
 	if err != nil {
-		return refusal{http.StatusUnauthorized, err.Error()}
+		return err
 	}
-	if !grant.CanWatch(n.channel) {
-		return refusal{http.StatusForbidden, "the token does not allow watching this channel"}
+	if n.kind == accessFile {
+		w.Header().Set("Cache-Control", p.cacheControl(file{lifetime: accessLifetime}))
+		w.WriteHeader(http.StatusNoContent)
+		return nil
 	}
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
 	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached && !h.admit() {
@@ -107,14 +106,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	f, err := h.open(ctx, n, l)
+	f, err := h.open(ctx, n, p.links)
 	if err != nil {
 		return err
 	}
-	if !grant.Expires.IsZero() {
-		f.lifetime = max(0, min(f.lifetime, time.Until(grant.Expires)))
-	}
-	w.Header().Set("Cache-Control", fmt.Sprintf("%s, max-age=%d", audience, f.lifetime/time.Second))
+	w.Header().Set("Cache-Control", p.cacheControl(f))
 	send(w, r, f)
 	return nil
 }

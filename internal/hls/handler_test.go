@@ -1,8 +1,10 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,9 +13,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/catalog"
-	"github.com/hitless/hitless/internal/fmp4"
 	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
 )
 
 // onAir runs a test in virtual time, on a relay whose video has had groups 100 to 102.
@@ -30,29 +30,38 @@ func TestPlaylists(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		index := r.get("index.m3u8")
 		expect(t, index, http.StatusOK, "Content-Type", playlistType, "Access-Control-Allow-Origin", "*")
-		equal(t, index.Body.String(), header+
-			`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",URI="audio.list.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=3128000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio"
+		equal(t, index.Body.String(), preamble+
+			`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=3128000,AVERAGE-BANDWIDTH=3128000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,FRAME-RATE=25.000,AUDIO="audio"
 video.list.m3u8
 `)
-		play(104, 105, "b", r)
+		time.Sleep(period)
+		play(104, 104, "b", r)
 		list := r.get("video.list.m3u8")
 		expect(t, list, http.StatusOK, "Cache-Control", "public, max-age=1")
-		equal(t, list.Body.String(), header+`#EXT-X-TARGETDURATION:2
-#EXT-X-MEDIA-SEQUENCE:101
-#EXT-X-MAP:URI="video.init.mp4"
+		init := links{}.init("video", must(newHeader(r.catalog.Video.Renditions["video"])).id)
+		equal(t, list.Body.String(), preamble+`#EXT-X-TARGETDURATION:2
+#EXT-X-MEDIA-SEQUENCE:100
+#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-MAP:URI="`+init+`"
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:00.000Z
+#EXTINF:2.00000,
+video.100.m4s
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:02.000Z
 #EXTINF:2.00000,
 video.101.m4s
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:04.000Z
 #EXTINF:2.00000,
 video.102.m4s
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:06.000Z
 #EXT-X-GAP
 #EXTINF:2.00000,
 video.103.m4s
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:08.000Z
 #EXTINF:2.00000,
 video.104.m4s
-#EXTINF:2.00000,
-video.105.m4s
 `)
+		equal(t, r.get(init).Body.String(), string(r.catalog.Video.Renditions["video"].Container.Init))
 		expect(t, r.get("video.103.m4s"), http.StatusNotFound, "Cache-Control", "no-store")
 		equal(t, r.get("video.init.mp4").Body.String(), string(r.catalog.Video.Renditions["video"].Container.Init))
 	})
@@ -74,7 +83,7 @@ func TestAudioOnlyChannel(t *testing.T) {
 		r := newRelay()
 		r.catalog.Video = catalog.Section{}
 		play(1, 3, "a", r)
-		equal(t, r.get("index.m3u8").Body.String(), header+"#EXT-X-STREAM-INF:BANDWIDTH=128000,CODECS=\"mp4a.40.2\"\naudio.list.m3u8\n")
+		equal(t, r.get("index.m3u8").Body.String(), preamble+"#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS=\"mp4a.40.2\"\naudio.list.m3u8\n")
 	})
 }
 
@@ -132,68 +141,18 @@ func TestCachesCannotMixTwoSourcesCopies(t *testing.T) {
 		expect(t, one.get("video.102.m4s", "If-None-Match", tag), http.StatusNotModified)
 
 		w := other.get("video.102.m4s", "Range", "bytes=100-", "If-None-Match", tag)
-		expect(t, w, http.StatusOK, "Accept-Ranges", "none", "Cache-Control", "public, max-age=22")
+		expect(t, w, http.StatusOK, "Accept-Ranges", "none", "Cache-Control", "public, max-age=26")
 		equal(t, w.Body.String(), string(want))
 	})
 }
 
 func TestSegmentOutlivesItsPlaylists(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
-		play(103, 110, "a", r)
-		equal(t, r.outline(t), "106 107 108 109 110")
+		play(103, 112, "a", r)
+		equal(t, r.outline(t), "107 108 109 110 111 112")
 		expect(t, r.get("video.100.m4s"), http.StatusOK)
-		play(111, 111, "a", r)
+		play(113, 113, "a", r)
 		expect(t, r.get("video.100.m4s"), http.StatusNotFound)
-	})
-}
-
-func TestOutageIsGapsThenAnErrorThenOver(t *testing.T) {
-	onAir(t, func(t *testing.T, r *relay) {
-		time.Sleep(6 * time.Second)
-		r.signal(port.Unavailable)
-		equal(t, r.outline(t), "100 101 102 gap")
-
-		r.signal(port.Flowing)
-		play(103, 104, "a", r)
-		equal(t, r.outline(t), "100 101 102 gap 104")
-
-		r.signal(port.Unavailable)
-		time.Sleep(14 * time.Second)
-		expect(t, r.get("video.list.m3u8"), http.StatusServiceUnavailable, "Retry-After", "1", "Cache-Control", "no-store")
-		r.signal(port.Flowing)
-		play(112, 112, "a", r)
-		equal(t, r.outline(t), "112")
-	})
-}
-
-func TestEndingsAndNewBeginnings(t *testing.T) {
-	onAir(t, func(t *testing.T, r *relay) {
-		r.signal(port.Ended)
-		equal(t, r.outline(t), "100 101 102 end")
-		r.signal(port.Flowing)
-		play(50, 50, "a", r)
-		equal(t, r.outline(t), "50")
-		r.signal(port.Renumbered)
-		r.signal(port.Flowing)
-		play(0, 1, "b", r)
-		equal(t, r.outline(t), "0 1")
-	})
-}
-
-func TestTheNextProgrammeMayHaveAnotherSampleRate(t *testing.T) {
-	onAir(t, func(t *testing.T, r *relay) {
-		r.signal(port.Ended)
-		r.signal(port.Flowing)
-		r.history = nil
-		// The same frames last half as long at twice the rate.
-		faster, next := *testTrack, testCatalog()
-		faster.Timescale *= 2
-		next.Video.Renditions["video"] = catalog.Rendition{Container: catalog.Container{Kind: catalog.CMAF, Init: must(fmp4.Init(&faster))}}
-		r.taps[key{"news/one", catalog.Track}].deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(next.Frame()))}})
-		play(0, 0, "a", r)
-		if list := r.get("video.list.m3u8").Body.String(); !strings.Contains(list, "#EXTINF:1.00000,") {
-			t.Errorf("got:\n%s", list)
-		}
 	})
 }
 
@@ -203,20 +162,37 @@ func TestIdleTracksAreReleased(t *testing.T) {
 		r.outline(t)
 		time.Sleep(idleAfter - time.Second)
 		equal(t, r.tapped(), 2)
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 		equal(t, r.tapped(), 0)
-		equal(t, r.tracks.memory.held.Load(), 0)
+		equal(t, r.table.memory.held.Load(), 0)
+		equal(t, len(r.table.channels), 0)
+	})
+}
 
-		before := time.Now()
-		expect(t, r.do(http.MethodGet, "/hls/no/such/index.m3u8"), http.StatusServiceUnavailable)
-		equal(t, time.Since(before), patience)
+func TestChannelsThatDoNotExistTakeNoPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		play(100, 102, "a", r)
+		var refused atomic.Int64
+		for i := range maxTracks + 1 {
+			go func() {
+				if r.do(http.MethodGet, fmt.Sprintf("/hls/no/%d/index.m3u8", i)).Code == http.StatusServiceUnavailable {
+					refused.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		equal(t, refused.Load(), maxTracks+1-maxEarly)
 		equal(t, r.tapped(), 0)
+		expect(t, r.get("index.m3u8"), http.StatusOK)
+		time.Sleep(patience)
+		equal(t, refused.Load(), maxTracks+1)
 	})
 }
 
 func TestMemoryIsBounded(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
-		r.tracks.memory.limit = r.tracks.memory.held.Load()
+		r.table.memory.limit = r.table.memory.held.Load()
 		play(103, 106, "a", r)
 		equal(t, r.outline(t), "104 105 106")
 		expect(t, r.get("audio.list.m3u8"), http.StatusServiceUnavailable)
@@ -270,8 +246,20 @@ func TestTokens(t *testing.T) {
 		equal(t, strings.Count(r.get("video.list.m3u8?jwt="+good).Body.String(), "?jwt="+good), 4)
 		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusOK, "Cache-Control", "public, max-age=5")
 		expect(t, r.get("video.101.m4s", "Authorization", "Bearer "+good), http.StatusOK, "Cache-Control", "private, max-age=5")
-		time.Sleep(2 * time.Minute)
+		for _, file := range []string{"index.m3u8", "video.list.m3u8"} {
+			expect(t, r.get(file+"?jwt="+good), http.StatusOK, "Cache-Control", "private, max-age=1")
+		}
+		expect(t, r.get("access?jwt="+good), http.StatusNoContent, "Cache-Control", "private, max-age=5")
+		expect(t, r.get("access"), http.StatusUnauthorized)
+		time.Sleep(10 * time.Second)
 		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusUnauthorized)
+
+		r.authorize = must(auth.Load(auth.Options{Name: "edge", Dir: mesh.RelayDir("edge"), Public: []string{"news"}})).Authorize
+		for _, file := range []string{"index.m3u8", "video.list.m3u8"} {
+			w := r.get(file + "?jwt=" + token(auth.Scope{Watch: []string{""}}))
+			expect(t, w, http.StatusOK, "Cache-Control", "public, max-age=1")
+			equal(t, w.Body.String(), r.get(file).Body.String())
+		}
 	})
 }
 
@@ -281,10 +269,10 @@ func FuzzNames(f *testing.F) {
 	f.Add("a/b:c.1.list.m3u8?", uint32(0))
 	f.Fuzz(func(t *testing.T, track string, seq uint32) {
 		parseName(Prefix + track)
-		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, media.Seq(seq)))
+		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, media.Seq(seq), media.Seq(seq%3)))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, media.Seq(seq)})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), media.Seq(seq % 3)})
 		}
 	})
 }

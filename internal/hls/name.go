@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"cmp"
+	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -9,21 +11,25 @@ import (
 	"github.com/hitless/hitless/internal/media"
 )
 
-// The files of a channel. All but the index start with a track's escaped name and
-// a dot. They differ by path and never by query, which a CDN may ignore.
+// The files of a channel. Those with a suffix start with a track's escaped name. They
+// differ by path and never by query, which a CDN may ignore.
 const (
 	indexFile     = "index.m3u8"
+	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
 	listSuffix    = ".list.m3u8"
-	initSuffix    = ".init.mp4"
-	segmentSuffix = ".m4s" // after TRACK.NUMBER
+	initSuffix    = ".mp4" // after TRACK.init-ID, or TRACK.init for the latest
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, or TRACK.NUMBER-SHIFT
 )
 
 // name is what a URL asks for.
 type name struct {
 	channel string
-	kind    string // indexFile, or a suffix
+	kind    string // a file, or a suffix
 	track   string
-	seq     media.Seq
+	header  string
+	// A relay that did not see a source restart gives its groups other numbers. With
+	// the shift in the URL, the two never use one for different media.
+	number, shift media.Seq
 }
 
 // parseName reads a URL's escaped path.
@@ -39,8 +45,8 @@ func parseName(path string) (name, bool) {
 	if err1 != nil || err2 != nil || n.channel == "" || len(n.channel) > media.MaxPath || !utf8.ValidString(n.channel) {
 		return name{}, false
 	}
-	if file == indexFile {
-		n.kind = indexFile
+	if file == indexFile || file == accessFile {
+		n.kind = file
 		return n, true
 	}
 	for _, n.kind = range []string{listSuffix, initSuffix, segmentSuffix} {
@@ -48,10 +54,16 @@ func parseName(path string) (name, bool) {
 			break
 		}
 	}
-	if ok && n.kind == segmentSuffix {
+	if ok && n.kind != listSuffix {
 		dot := strings.LastIndexByte(n.track, '.')
-		seq, err := strconv.ParseUint(n.track[dot+1:], 10, 62)
-		n.track, n.seq, ok = n.track[:max(dot, 0)], media.Seq(seq), err == nil
+		first, second, _ := strings.Cut(n.track[dot+1:], "-")
+		if n.track = n.track[:max(dot, 0)]; n.kind == initSuffix {
+			n.header, ok = second, first == "init"
+		} else {
+			number, err1 := strconv.ParseUint(first, 10, 63)
+			shift, err2 := strconv.ParseUint(cmp.Or(second, "0"), 10, 63)
+			n.number, n.shift, ok = media.Seq(number), media.Seq(shift), err1 == nil && err2 == nil
+		}
 	}
 	return n, ok && n.track != "" && len(n.track) <= media.MaxName
 }
@@ -69,6 +81,11 @@ func (l links) to(track, suffix string) string {
 	return link
 }
 
-func (l links) segment(track string, seq media.Seq) string {
-	return l.to(track, "."+strconv.FormatUint(uint64(seq), 10)+segmentSuffix)
+func (l links) init(track, id string) string { return l.to(track, ".init-"+id+initSuffix) }
+
+func (l links) segment(track string, number, shift media.Seq) string {
+	if shift == 0 {
+		return l.to(track, fmt.Sprintf(".%d%s", number, segmentSuffix))
+	}
+	return l.to(track, fmt.Sprintf(".%d-%d%s", number, shift, segmentSuffix))
 }

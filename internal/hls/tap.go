@@ -8,36 +8,43 @@ import (
 	"github.com/hitless/hitless/internal/viewer"
 )
 
-// Tap starts calls to deliver with a track's whole groups, from the oldest within
-// the budget, and to signal with its changes of condition. None comes after stop
-// has returned.
-type Tap func(channel, track string, budget time.Duration,
-	deliver func(*media.Group), signal func(port.Condition, string)) (stop func(), err error)
+// Edge supplies channels.
+type Edge interface {
+	// Live reports whether the mesh has a source for a channel.
+	Live(channel string) bool
+	// Tap starts calls to deliver with a track's whole groups, from the oldest within
+	// the budget, and to signal with its changes of condition. None comes after stop
+	// has returned.
+	Tap(channel, track string, budget time.Duration,
+		deliver func(*media.Group), signal func(port.Condition, string)) (stop func(), err error)
+}
 
 // TapHub takes tracks from a hub, which shares them with its other viewers.
-func TapHub(hub *viewer.Hub) Tap {
-	return func(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
-		tap, err := hub.Tap(channel, track, budget)
-		if err != nil {
-			return nil, err
-		}
-		quit, done := make(chan struct{}), make(chan struct{})
-		go func() {
-			defer close(done)
-			defer tap.Close()
-			for before := (viewer.Snapshot{}); ; {
-				now := tap.Snapshot()
-				replay(before, now, deliver, signal)
-				select {
-				case <-now.Changed:
-					before = now
-				case <-quit:
-					return
-				}
-			}
-		}()
-		return func() { close(quit); <-done }, nil
+func TapHub(hub *viewer.Hub) Edge { return hubEdge{hub} }
+
+type hubEdge struct{ *viewer.Hub }
+
+func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
+	tap, err := e.Hub.Tap(channel, track, budget)
+	if err != nil {
+		return nil, err
 	}
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		defer tap.Close()
+		for before := (viewer.Snapshot{}); ; {
+			now := tap.Snapshot()
+			replay(before, now, deliver, signal)
+			select {
+			case <-now.Changed:
+				before = now
+			case <-quit:
+				return
+			}
+		}
+	}()
+	return func() { close(quit); <-done }, nil
 }
 
 // replay makes the calls that lead from one snapshot to a later one.

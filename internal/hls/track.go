@@ -1,125 +1,172 @@
 package hls
 
 import (
-	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/catalog"
-	"github.com/hitless/hitless/internal/fmp4"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 )
 
-// track is what HLS holds of one spliced track: a catalog, or a window of segments.
-type track struct {
-	mp4    *fmp4.Track // nil for a catalog
-	memory *memory
-	since  time.Time // when it was first asked for
+// maxSlip is how far timestamps may move against the groups' ages and still be the
+// same timeline. A failover moves them by the skew between two sources, which is less.
+const maxSlip = media.DefaultBudget
 
-	mu      sync.Mutex
-	state   state
-	changed chan struct{} // closed and replaced at each change of state
+// track turns one spliced track's groups into a playlist that keeps pace and never
+// goes back. Its channel's lock guards it.
+type track struct {
+	channel *channel
+	name    string
+	video   bool
+	header  *header // as the catalog last described the track
+	window
+	status
+	meter meter
+
+	since  time.Time // when it was first asked for
+	filled time.Time // when it got its first segment
+
+	last    *segment      // the latest group, whole, even if it came too late to be listed
+	lag     time.Duration // how long after its end that group came
+	anchor  *segment      // the first group since the timeline or the period changed
+	rest    *segment      // the end of a long group, which may share a number with the next
+	restart bool          // the next group begins another presentation
+	unsure  bool          // the target rests on one group, or the last group broke it
 }
 
-type state struct {
-	window
-	catalog   *catalog.Catalog
+// status is what the edge last said of a track.
+type status struct {
 	condition port.Condition
 	detail    string
-	invalid   error     // why the latest group could not be used
-	filled    time.Time // when the window last got a first segment
+	invalid   error // why the latest group could not be used
 }
 
 // stopped reports whether there is no point in waiting for a group.
-func (s *state) stopped() bool {
+func (s *status) stopped() bool {
 	return s.invalid != nil || s.condition == port.Unavailable || s.condition == port.Ended || s.condition == port.TooLong
 }
 
-// memory counts the bytes in all windows.
-type memory struct {
-	held  atomic.Int64
-	limit int64
-}
-
-func (t *track) deliver(g *media.Group) {
-	if t.mp4 == nil {
-		t.deliverCatalog(g)
-		return
-	}
-	segment, err := newSegment(g, t.mp4)
-	t.update(func(s *state) {
-		if s.invalid = err; err != nil {
-			return
-		}
-		others := t.memory.held.Load() - int64(s.size)
-		if s.empty() {
-			s.filled = time.Now()
-		}
-		s.add(segment)
-		for others+int64(s.size) > t.memory.limit {
-			if !s.evict() {
-				break
-			}
-		}
-	})
-}
-
-func (t *track) deliverCatalog(g *media.Group) {
-	var payload []byte
-	if len(g.Frames) > 0 {
-		_, payload, _ = g.Frames[0].Split()
-	}
-	c, err := catalog.Parse(payload)
-	t.update(func(s *state) {
-		if s.invalid = err; err == nil {
-			s.catalog = c
-		}
-	})
-}
-
 func (t *track) signal(c port.Condition, detail string) {
-	t.update(func(s *state) {
-		// What follows an ending, or counts differently, is a new presentation.
-		if c == port.Renumbered || s.condition == port.Ended && c == port.Flowing {
-			s.window = window{}
-		}
-		s.condition, s.detail = c, detail
-	})
-}
-
-// update changes the state, and wakes the requests that wait for it.
-func (t *track) update(change func(*state)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.account(change)
-	close(t.changed)
-	t.changed = make(chan struct{})
-}
-
-func (t *track) account(change func(*state)) {
-	before := t.state.size
-	change(&t.state)
-	t.memory.held.Add(int64(t.state.size - before))
-}
-
-// read calls use with the state, which it must not keep, once ready holds, the
-// track has stopped, or ctx is done.
-func (t *track) read(ctx context.Context, ready func(*state) bool, use func(*state)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for !ready(&t.state) && !t.state.stopped() && ctx.Err() == nil {
-		changed := t.changed
-		t.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		t.mu.Lock()
+	if c == port.Renumbered || c == port.Ended {
+		t.restart = true
+		t.listRest()
 	}
-	if t.state.condition == port.Unavailable {
-		t.account(func(s *state) { s.extend(time.Now()) })
+	t.condition, t.detail = c, detail
+}
+
+// add lists group seq.
+func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
+	if t.empty() {
+		t.filled = now
 	}
-	use(&t.state)
+	continues := t.place(seq, s)
+	t.pace(s, continues)
+	t.meter.add(s, t.period)
+	t.last, t.lag, t.restart = s, max(0, now.Sub(s.finished())), false
+
+	s = new(*s)
+	if rest := t.rest; rest != nil && rest.number == s.number && rest.era == s.era && s.end()-rest.start <= t.longest() {
+		t.rest = nil
+		s.prepend(rest)
+	}
+	t.listRest()
+	if !t.empty() && s.number <= t.newest().number {
+		newest := t.newest()
+		if s.era == newest.era && s.middle().Before(newest.finished()) {
+			return nil // its place went to a gap or a stand-in, which cannot be taken back
+		}
+		// The source counts its groups, and not the time that a long one or a pause took.
+		s.shift, s.number = s.shift+newest.number+1-s.number, newest.number+1
+		t.last.shift, t.last.number, t.anchor = s.shift, s.number, t.last
+	}
+	if s.duration <= t.longest() {
+		t.list(s)
+		return nil
+	}
+	pieces, err := s.split(t.period)
+	for i, piece := range pieces {
+		if i > 0 && i == len(pieces)-1 && piece.duration < t.period*9/10 {
+			t.rest = piece
+		} else {
+			t.list(piece)
+		}
+	}
+	return err
+}
+
+// place gives a group its era and number, and reports whether it follows on from the last.
+func (t *track) place(seq media.Seq, s *segment) (continues bool) {
+	c, last := t.channel, t.last
+	if held := t.find(func(other *segment) bool { return other.header.id == s.header.id }); held != nil {
+		s.header = held.header // whose bytes the URL already names
+	}
+	switch {
+	case last == nil:
+		s.era = c.eraOf(s, nil)
+		s.shift = s.era.shift
+	case t.restart || (s.start-last.start-s.born.Sub(last.born)).Abs() > maxSlip:
+		s.era = c.eraAfter(last.era, era{from: s.born, origin: originOf(s), shift: t.shiftFor(seq, s)})
+		s.shift = s.era.shift
+	case s.header.id != last.header.id:
+		s.era, s.shift = c.eraAfter(last.era, era{from: s.born, origin: last.era.origin, shift: last.shift}), last.shift
+	default:
+		s.era, s.shift, continues = c.eraOf(s, last.era), last.shift, true
+	}
+	if !t.empty() && t.newest().era.number > s.era.number {
+		s.era = t.newest().era
+	}
+	s.number = seq + s.shift
+	return continues
+}
+
+// shiftFor returns the shift for a count that starts at seq. It is none if that will do,
+// as then every relay agrees. Otherwise it goes by the groups' ages, on which those
+// that saw the restart agree.
+func (t *track) shiftFor(seq media.Seq, s *segment) media.Seq {
+	if t.empty() || seq > t.newest().number {
+		return 0
+	}
+	periods := max(0, (s.born.Sub(t.last.born)+t.period/2)/t.period)
+	return max(t.last.number+media.Seq(periods), t.newest().number+1) - seq
+}
+
+// pace learns the period and the target duration. The target must not change, so it
+// grows only for a second group, or for the second of two long ones in a row.
+func (t *track) pace(s *segment, continues bool) {
+	long := s.duration > t.longest()
+	switch {
+	case t.last == nil || long && t.unsure:
+		// Groups of sound run a frame over or under, which must not change the target.
+		t.target = max(t.target, time.Second, (s.duration + 900*time.Millisecond).Truncate(time.Second))
+		t.period, t.anchor, long = s.duration, s, t.last == nil
+	case !continues:
+		t.anchor = s
+	case s.number > t.anchor.number+1:
+		// The mean, leaving out the anchor and this group, either of which may be cut short.
+		t.period = (s.start - t.anchor.end()) / time.Duration(s.number-t.anchor.number-1)
+	case !long:
+		t.period = max(t.period, s.duration)
+	}
+	t.period, t.unsure = min(max(t.period, minPeriod), t.longest()), long
+}
+
+// minPeriod is shorter than any frame, and bounds the work that odd timestamps can cause.
+const minPeriod = 5 * time.Millisecond
+
+// list appends a segment, after one for each number that is missing before it.
+func (t *track) list(s *segment) {
+	for !t.empty() && s.number > t.newest().number+1 && s.number-t.newest().number <= t.length() {
+		// Gaps share out the time, since a restart may skip numbers and take none.
+		newest := t.newest()
+		share := s.date().Sub(newest.date().Add(newest.duration)) / time.Duration(s.number-newest.number-1)
+		t.append(t.missing(newest, min(max(share, time.Millisecond), t.longest())))
+	}
+	t.pad(s)
+	t.append(s)
+}
+
+func (t *track) listRest() {
+	if rest := t.rest; rest != nil {
+		t.rest = nil
+		t.list(rest)
+	}
 }

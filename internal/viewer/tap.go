@@ -49,3 +49,6 @@ func (t *Tap) Close() {
 		t.hold.release()
 	})
 }
+
+// Live reports whether a channel can be watched, without taking a place for it.
+func (h *Hub) Live(channel string) bool { return h.directory.has(channel) }

@@ -15,7 +15,7 @@ const text = async (relay: Relay, file: string): Promise<string> => (await get(r
 /** A relay that has never carried the channel serves what the other has listed. */
 async function assertColdRelayAnswers(warm: Relay, cold: Relay): Promise<void> {
   const segments = (await text(warm, "video.list.m3u8")).split("\n").filter((line) => line.endsWith(".m4s"));
-  assert.equal(segments.length, 5);
+  assert.equal(segments.length, 6);
   for (const segment of segments) {
     const response = await get(cold, segment);
     assert.equal(response.status, 200, segment);

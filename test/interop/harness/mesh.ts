@@ -42,7 +42,7 @@ export async function startMesh(t: TestContext): Promise<Mesh> {
   return Object.fromEntries(relays) as Mesh;
 }
 
-async function startRelay(t: TestContext, name: string, peers: string[]): Promise<Relay> {
+export async function startRelay(t: TestContext, name: string, peers: string[]): Promise<Relay> {
   const [listen, admin] = [await freeAddress(), await freeAddress()];
   const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin];
   const launch = (log: string): Process => start(t, log, hitless, [...args, ...peers.flatMap((p) => ["--peer", p])]);

@@ -1,0 +1,50 @@
+package hls
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// permit is how a request came to be allowed. It is zero for a public channel.
+type permit struct {
+	links        // has the token, if that was in the URL
+	bearer  bool // the token was in a header
+	expires time.Time
+}
+
+func (h *Handler) permit(r *http.Request, channel string) (permit, error) {
+	// A public channel's answers are for everybody, so they must not depend on a token.
+	if grant, err := h.authorize(channel, ""); err == nil && grant.CanWatch(channel) {
+		return permit{}, nil
+	}
+	p := permit{links: links{token: r.URL.Query().Get("jwt")}}
+	bearer, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if p.bearer = ok && p.token == ""; !ok {
+		bearer = ""
+	}
+	grant, err := h.authorize(channel, cmp.Or(p.token, bearer))
+	if err != nil {
+		return p, refusal{http.StatusUnauthorized, err.Error()}
+	}
+	if !grant.CanWatch(channel) {
+		return p, refusal{http.StatusForbidden, "the token does not allow watching this channel"}
+	}
+	p.expires = grant.Expires
+	return p, nil
+}
+
+// cacheControl lets shared caches keep only what is public, and media whose URL has the
+// token. A playlist holds the token itself, which a cache that ignores queries would hand out.
+func (p permit) cacheControl(f file) string {
+	audience, lifetime := "public", f.lifetime
+	if p.bearer || p.token != "" && f.contentType != mp4Type {
+		audience = "private"
+	}
+	if !p.expires.IsZero() {
+		lifetime = max(0, min(lifetime, time.Until(p.expires)))
+	}
+	return fmt.Sprintf("%s, max-age=%d", audience, lifetime/time.Second)
+}
