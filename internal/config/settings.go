@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,6 +33,8 @@ type Settings struct {
 	Credentials           string
 	PublicCert, PublicKey string
 	Public                []string
+	TokenAudience         string
+	RevokedTokens         []string
 	StateTracks           []string
 	Capacity, Egress      uint64 // bit/s; 0 leaves the choice to the relay
 	DrainTimeout          time.Duration
@@ -84,6 +87,14 @@ var settings = []setting{
 		set: func(s *Settings, v string) error { s.PublicKey = v; return nil }},
 	{key: "public", usage: "let anyone watch the channels under `PREFIX`, or all of them for /; repeatable",
 		setList: setPublic},
+	{key: "token-audience", usage: "the `NAME` that a token's aud claim must hold, if it has one (default: such tokens are refused)",
+		set: func(s *Settings, v string) error { s.TokenAudience = v; return nil }},
+	// This list adds to the one that it overrides, so that a relay's own cannot bring a token back.
+	{key: "revoked-tokens", usage: "refuse the token with this `ID`, and close its sessions; repeatable",
+		setList: func(s *Settings, v []string) error {
+			s.RevokedTokens = append(slices.Clip(s.RevokedTokens), v...)
+			return nil
+		}},
 	{key: "state-tracks", usage: "`TRACK` whose latest group is always served; repeatable (default catalog.json)",
 		setList: func(s *Settings, v []string) error { s.StateTracks = v; return nil }},
 	{key: "capacity", usage: "most that viewers may be sent, as a `RATE` such as 20Gbit/s (default: by the number of cores)",

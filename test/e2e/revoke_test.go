@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/meshtest"
+)
+
+func TestARevokedSourceLeavesTheAir(t *testing.T) {
+	o := operate(t, "revoked-tokens: []", "a,b")
+	stolen, good := o.run("token", "--publish", "news", "--subject", "van"), o.run("token", "--publish", "news", "--watch", "news")
+	intruder := o.publish("news", "intruder", 0, o.reach(stolen, "a"))
+	o.publish("news", "main", 10, o.reach(good, "a"))
+	o.WaitRoutes("b", "news", 2)
+	viewer := o.follow("news", o.reach(good, "b"))
+	viewer.playsOn(1)
+
+	// The operator has only the log to go by.
+	o.awaitLog("a", "subject=van")
+	before, _, _ := strings.Cut(o.Relay("a").Log(), " subject=van")
+	id := before[strings.LastIndex(before, "token=")+len("token="):]
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	o.check(os.WriteFile(o.file, []byte(strings.Replace(string(file), "revoked-tokens: []", "revoked-tokens: ["+id+"]", 1)), 0o600))
+
+	select {
+	case <-intruder.Done():
+	case <-meshtest.Context(t).Done():
+	}
+	if !errors.Is(intruder.Err(), client.ErrRefused) {
+		t.Fatalf("the revoked source got %v", intruder.Err())
+	}
+	o.WaitRoutes("b", "news", 1)
+	if g := viewer.playsOn(3); g.Source != "main" {
+		t.Errorf("playing from %s", g.Source)
+	}
+}
