@@ -13,7 +13,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
     start(t, `source${cost}`, hitless, ["publish", "--synthetic", "--relay", `ws://${relay.listen}`, "--source", source, "--cost", String(cost), channel]);
   const main = publish(mesh.ingressA, "news/one", "main", 0);
   publish(mesh.ingressB, "news/one", "backup", 10);
-  publish(mesh.ingressB, hostile, hostile, 1);
+  const lone = publish(mesh.ingressB, hostile, hostile, 1);
   await untilRoutes(mesh.edge, "news/one", 2);
   const viewer = start(t, "viewer", hitless, ["watch", "--lines", "--relay", `ws://${mesh.edge.listen}`, "news/one"]);
   // There is no switch to show unless main has supplied a group.
@@ -47,7 +47,17 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   mesh.transitA.process.kill("SIGKILL");
   await sees("#map .relay.unreachable", "transitA");
   await sees("#peers tr:has(.down)", "transitA");
+  await sees("#tiles .warn", "5 of 6");
   await page.screenshot({ path: artifact(t, "page.png") });
+
+  // A channel whose only source has died is still at risk.
+  lone.kill("SIGKILL");
+  await sees(".channel:has(.off_air)", hostile);
+  await page.getByLabel("Filter channels").fill("NEWS");
+  await page.locator(".channel", { hasText: hostile }).waitFor({ state: "detached" });
+  await sees(".channel", "news/one");
+  await page.goto(`http://${mesh.edge.admin}/#absent%`);
+  await sees("#shown", "no channel is named absent%");
 
   await page.getByLabel("Filter channels").fill("nothing");
   await sees("#channels", "No channel to show");
@@ -55,4 +65,34 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await sees("body.stale #problems", "does not answer");
   assert.deepEqual(errors, []);
   assert.deepEqual([...origins], [mesh.edge.admin]);
+});
+
+test("the live page lists every channel at risk, finds one that a link names, and fits a phone", async (t) => {
+  const mesh = await startMesh(t);
+  const long = "long".repeat(30);
+  const route = { source: long, cost: 1, hops: ["edge", "transitA", "ingressA"], state: "idle", health: "stalled" };
+  const channels = Array.from({ length: 300 }, (_, i) => ({ name: `${long}/${i}`, viewers: 0, risks: i < 120 ? ["no_standby", "mismatched"] : null, routes: [route] }));
+  const change = { at: new Date().toISOString(), channel: long, track: long, from: route, to: route, cause: "path_broken", failed: "relay transitB", hit_ns: 1, viewers: 1 };
+
+  const browser = await launch(t);
+  const page = await within("a new page", browser.newPage({ viewport: { width: 360, height: 740 } }));
+  // The relay's own report, with more channels than a test could publish.
+  await page.route(/status\?/, async (request) => {
+    const asked = new URL(request.request().url()).searchParams;
+    const report = (await (await request.fetch()).json()) as { totals: object };
+    const chosen = channels.find((channel) => channel.name === asked.get("channel"));
+    const listed = channels.slice(0, Number(asked.get("limit")));
+    await request.fulfill({ json: { ...report, channels: listed, chosen, matching: 300, totals: { ...report.totals, at_risk: 120 }, switches: [change] } });
+  });
+  await page.goto(`http://${mesh.edge.admin}/#${long}/299`);
+  await page.locator(".channel:has(.no_standby)").nth(119).waitFor({ state: "attached" });
+  await page.locator(".channel[aria-current]", { hasText: `${long}/299` }).waitFor();
+  await page.locator("#switches tr", { hasText: "relay transitB failed" }).waitFor();
+  await page.getByText("Show more").click();
+  await page.locator(".channel").nth(219).waitFor({ state: "attached" });
+
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 360);
+  assert.ok(Number((await page.locator("#map .relay text").first().boundingBox())?.height) >= 13, "the map's text is full size");
+  assert.ok(Number((await page.locator(".channel").first().boundingBox())?.height) < 130, "a long name doesn't swell its row");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -3,6 +3,11 @@ import { html, show } from "./dom.js";
 import { drawMap } from "./map.js";
 
 const filter = /** @type {HTMLInputElement} */ (document.getElementById("match"));
+const more = /** @type {HTMLButtonElement} */ (document.getElementById("more"));
+
+// The list has every channel at risk, and this many of the others.
+const batch = 50;
+let [atRisk, others] = [0, batch];
 
 /** @type {(word: string) => string} */
 const spaced = (word) => word.replaceAll("_", " ");
@@ -12,6 +17,9 @@ const badge = (word) => html("span", { class: `badge ${word}` }, spaced(word));
 
 /** @type {(text: string) => Element} */
 const dim = (text) => html("span", { class: "dim" }, text);
+
+/** @type {(text: string, tag?: string) => Element} a name, which is cut short rather than break its row */
+const name = (text, tag = "span") => html(tag, { class: "name", title: text }, text);
 
 /** @type {(...cells: (Node | string)[]) => Element} */
 const row = (...cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
@@ -24,13 +32,25 @@ function since(then, now) {
   return s < 172800 ? `${Math.round(s / 3600)} h` : `${Math.round(s / 86400)} days`;
 }
 
-/** @type {(channel: Channel) => string} */
-const anchor = (channel) => `#${encodeURIComponent(channel.name)}`;
+/** @type {() => string} the channel that the address names, or "" */
+function named() {
+  const hash = location.hash.slice(1);
+  try {
+    return decodeURIComponent(hash);
+  } catch {
+    return hash; // somebody typed a bare %
+  }
+}
+
+/** @type {(route: Route) => string} in the direction of the data */
+const path = (route) => (route.hops ?? []).toReversed().join(" → ");
 
 /** @type {(report: Report) => void} */
 function render(report) {
-  const channels = report.channels ?? [];
-  const chosen = channels.find((channel) => anchor(channel) === location.hash) ?? channels[0];
+  const listed = report.channels ?? [];
+  const chosen = named() ? report.chosen : listed[0];
+  const unlisted = chosen && !filter.value && !listed.some((c) => c.name === chosen.name);
+  const channels = unlisted ? [chosen, ...listed] : listed;
   const switches = (report.switches ?? []).map((s) => switchRow(s, report.now));
   document.title = `${report.name} · hitless`;
   show("name", report.name);
@@ -38,12 +58,25 @@ function render(report) {
   show("about", `up ${since(report.started, report.now)} · ${report.version}`);
   show("problems", ...(report.problems ?? []).map((text) => html("li", {}, text)));
   show("tiles", ...tiles(report));
-  show("shown", chosen ? `routes of ${chosen.name}` : "");
-  show("matching", report.matching > channels.length ? `${channels.length} most urgent of ${report.matching}` : "");
-  show("channels", ...(chosen ? channels.map((c) => channelItem(c, c === chosen)) : [dim("No channel to show.")]));
+  show("shown", ...(chosen ? ["routes of ", name(chosen.name)] : named() ? ["no channel is named ", name(named())] : []));
+  show("matching", report.matching > listed.length ? `${listed.length} most urgent of ${report.matching}` : "");
+  more.hidden = report.matching <= listed.length;
+  show("channels", ...(channels.length ? channels.map((c) => channelItem(c, c.name === chosen?.name)) : [dim("No channel to show.")]));
   show("switches", ...(switches.length ? switches : [row(dim("None"))]));
   show("peers", ...(report.peers ?? []).map(peerRow));
   drawMap(report, chosen?.routes ?? []);
+  reveal();
+}
+
+let revealed = "";
+
+/** @type {() => void} scrolls the list to a channel that the address has newly named */
+function reveal() {
+  const item = /** @type {HTMLElement | null} */ (document.querySelector(".channel[aria-current]"));
+  const list = item?.parentElement;
+  if (!item || !list || revealed === named()) return;
+  revealed = named();
+  if (item.offsetTop < list.scrollTop || item.offsetTop > list.scrollTop + list.clientHeight) list.scrollTop = item.offsetTop;
 }
 
 /** @type {(report: Report) => Element[]} */
@@ -55,10 +88,12 @@ function tiles(report) {
     const up = items.filter((item) => item.state === "up").length;
     return tile(label, `${up} of ${items.length}`, up < items.length);
   };
+  const { working = 0, stalled = 0, unknown = 0 } = report.totals.sources;
   return [
     tile("Viewers", report.viewers.toLocaleString()),
     tile("Channels", report.totals.channels.toLocaleString()),
     tile("Channels at risk", report.totals.at_risk.toLocaleString(), report.totals.at_risk > 0),
+    tile("Sources working", `${working} of ${working + stalled + unknown}`, stalled > 0),
     tile("Groups skipped", report.counters.skipped.toLocaleString(), report.counters.skipped > 0),
     share("Relays up", report.relays ?? []),
     share("Links up", report.peers ?? []),
@@ -70,32 +105,48 @@ function channelItem(channel, chosen) {
   const viewers = html("span", { class: "viewers dim" }, `${channel.viewers.toLocaleString()} watching`);
   return html(
     "a",
-    { class: "channel", href: anchor(channel), ...(chosen && { "aria-current": "true" }) },
-    html("div", {}, html("b", {}, channel.name), ...(channel.risks ?? []).map(badge), viewers),
+    { class: "channel", href: `#${encodeURIComponent(channel.name)}`, ...(chosen && { "aria-current": "true" }) },
+    html("div", {}, name(channel.name, "b"), ...(channel.risks ?? []).map(badge), viewers),
+    ...(channel.reasons ?? []).map((reason) => html("p", {}, reason)),
     ...(channel.routes ?? []).map(routeLine),
   );
 }
 
 /** @type {(route: Route) => Element} */
-const routeLine = (route) =>
-  html("div", { class: "route" }, badge(route.state), html("span", {}, route.source), dim((route.hops ?? []).toReversed().join(" → ")));
+function routeLine(route) {
+  // Where nobody watches, the source's health is all that there is to say.
+  const state = route.state === "idle" ? (route.health ?? "unknown") : route.state;
+  const timing = route.timing && route.timing !== "declared" ? [badge(route.timing)] : [];
+  return html("div", { class: "route" }, badge(state), html("span", {}, name(route.source), " ", ...timing, " ", dim(path(route))));
+}
+
+/** @type {(s: Switch) => Element} */
+function change(s) {
+  const what = s.from.source === s.to.source ? [name(s.to.source), `, now by ${path(s.to)}`] : [name(s.from.source), " → ", name(s.to.source)];
+  return html("span", {}, ...what, ...(s.failed ? [html("div", { class: "failed" }, `${s.failed} failed`)] : []));
+}
 
 /** @type {(s: Switch, now: string) => Element} */
 const switchRow = (s, now) =>
-  row(since(s.at, now), s.channel, s.track, spaced(s.cause), `${s.from.source} → ${s.to.source}`, `${Math.round(s.hit_ns / 1e6)} ms`, s.viewers.toLocaleString());
+  row(since(s.at, now), name(s.channel), name(s.track), spaced(s.cause), change(s), `${Math.round(s.hit_ns / 1e6)} ms`, s.viewers.toLocaleString());
 
 /** @type {(peer: Peer) => Element} */
 const peerRow = (peer) =>
-  row(peer.name, String(peer.cost), peer.state === "down" ? "" : `${(peer.rtt_ns / 1e6).toFixed(1)} ms`, html("span", {}, badge(peer.state), " ", dim(peer.error)));
+  row(name(peer.name), String(peer.cost), peer.state === "down" ? "" : `${(peer.rtt_ns / 1e6).toFixed(1)} ms`, html("span", {}, badge(peer.state), " ", dim(peer.error)));
+
+/** @type {() => string} */
+const query = () => String(new URLSearchParams({ match: filter.value, channel: named(), limit: String(atRisk + others) }));
 
 /** @type {() => Promise<void>} */
 async function refresh() {
-  const match = filter.value;
+  const asked = query();
   try {
-    const response = await fetch(`status?match=${encodeURIComponent(match)}`, { signal: AbortSignal.timeout(3000) });
+    const response = await fetch(`status?${asked}`, { signal: AbortSignal.timeout(3000) });
     /** @type {unknown} */
-    const report = await response.json();
-    if (match === filter.value) render(/** @type {Report} */ (report));
+    const body = await response.json();
+    const report = /** @type {Report} */ (body);
+    if (asked === query()) render(report);
+    atRisk = report.totals.at_risk;
     document.body.classList.remove("stale");
   } catch (error) {
     // An old picture must never pass for a live one.
@@ -106,6 +157,10 @@ async function refresh() {
 }
 
 filter.addEventListener("input", () => void refresh());
+more.addEventListener("click", () => {
+  others += batch;
+  void refresh();
+});
 addEventListener("hashchange", () => void refresh());
 for (;;) {
   if (!document.hidden) await refresh();

@@ -2,7 +2,24 @@
 import { show, svg } from "./dom.js";
 import { layout } from "./layout.js";
 
-const margin = { x: 75, y: 58 };
+const margin = { x: 70, y: 58 };
+// The room that a relay and its labels need, in square pixels. The map is never
+// scaled, so that its text stays readable: a large mesh scrolls instead.
+const relayArea = 110 * 75;
+const leastHeight = 420;
+const longestLabel = 18;
+
+/** @type {(name: string) => string} */
+const label = (name) => ([...name].length > longestLabel ? `${[...name].slice(0, longestLabel - 1).join("")}…` : name);
+
+/** @type {(frameWidth: number) => {width: number, height: number, upright: boolean}} */
+function size(frameWidth) {
+  // The layout is long from left to right, so on a phone it is turned on its side. Labels are wide, so it then needs more room.
+  const upright = frameWidth < 560;
+  const area = relays.size * relayArea;
+  const width = Math.floor(Math.max(frameWidth, Math.sqrt(area * (upright ? 0.4 : 1.2))));
+  return { width, height: Math.ceil(Math.max(leastHeight, (upright ? 1.6 * area : area) / (width - 2 * margin.x) + 2 * margin.y)), upright };
+}
 
 // Whatever has been seen stays on the map, so a fault shows as a fault and
 // moves nothing. Reloading the page forgets it.
@@ -26,17 +43,18 @@ function remember(report) {
 /** @type {(report: Report, routes: Route[]) => void} */
 export function drawMap(report, routes) {
   remember(report);
-  const zoom = Math.max(1, Math.sqrt(relays.size / 30));
-  const [width, height] = [800 * zoom, 430 * zoom];
+  const { width, height, upright } = size(document.getElementById("frame")?.clientWidth ?? 0);
   /** @type {(name: string) => Point} */
   const at = (name) => {
-    const { x, y } = places.get(name) ?? { x: 0.5, y: 0.5 };
+    const place = places.get(name) ?? { x: 0.5, y: 0.5 };
+    const [x, y] = upright ? [place.y, place.x] : [place.x, place.y];
     return { x: margin.x + x * (width - 2 * margin.x), y: margin.y + y * (height - 2 * margin.y) };
   };
   const sites = Map.groupBy(relays.values(), (relay) => relay.site);
   sites.delete("");
   const ingresses = Map.groupBy(routes, (route) => route.hops?.at(-1));
-  document.getElementById("map")?.setAttribute("viewBox", `0 0 ${width} ${height}`);
+  document.getElementById("map")?.setAttribute("width", String(width));
+  document.getElementById("map")?.setAttribute("height", String(height));
   show(
     "map",
     ...[...sites].map(([site, members]) => drawSite(site, members.map((relay) => at(relay.name)), width / 2)),
@@ -53,7 +71,7 @@ function drawSite(site, points, middle) {
   const box = { x, y, width: Math.max(...xs) + 65 - x, height: Math.max(...ys) + 42 - y, rx: 12 };
   // The name goes on the outer side, away from the links to other sites.
   const side = x + box.width / 2 > middle ? { x: x + box.width - 9, class: "right" } : { x: x + 9, class: "left" };
-  return svg("g", { class: "site" }, svg("rect", box), svg("text", { ...side, y: y + 17 }, site));
+  return svg("g", { class: "site" }, svg("rect", box), svg("text", { ...side, y: y + 17 }, label(site)));
 }
 
 /** @type {(link: Link & {up: boolean}, a: Point, b: Point) => Element} */
@@ -78,7 +96,7 @@ function drawRelay(relay, { x, y }, self, sources) {
     { class: `relay ${relay.state}${self ? " self" : ""}`, transform: `translate(${x} ${y})` },
     svg("title", {}, `${relay.name}: ${relay.state}`),
     svg("circle", { r: 11 }),
-    svg("text", { y: 28 }, relay.name),
-    ...sources.map((route, i) => svg("text", { class: `source ${route.state}`, y: -18 - 14 * i }, `▼ ${route.source}`)),
+    svg("text", { y: 28 }, label(relay.name)),
+    ...sources.map((route, i) => svg("text", { class: `source ${route.state} ${route.health ?? ""}`, y: -18 - 14 * i }, `▼ ${label(route.source)}`)),
   );
 }

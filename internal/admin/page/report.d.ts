@@ -14,7 +14,8 @@ export interface Report {
   peers: Peer[] | null;
   channels: Channel[] | null;
   matching: number;
-  totals: { channels: number; at_risk: number };
+  chosen?: Channel;
+  totals: { channels: number; at_risk: number; sources: Record<string, number>; guessed: number };
   switches: Switch[] | null;
 }
 
@@ -42,6 +43,7 @@ export interface Channel {
   name: string;
   viewers: number;
   risks: string[] | null;
+  reasons?: string[];
   routes: Route[] | null;
 }
 
@@ -50,6 +52,8 @@ export interface Route {
   cost: number;
   hops: string[] | null;
   state: string;
+  health?: string;
+  timing?: string;
 }
 
 export interface Switch {
@@ -59,6 +63,7 @@ export interface Switch {
   from: Route;
   to: Route;
   cause: string;
+  failed?: string;
   hit_ns: number;
   viewers: number;
 }
