@@ -50,7 +50,7 @@ func (s studio) source(name string, cost int, args string) (encoder, publisher *
 	return s.Exec(name+"-ffmpeg", ffmpeg), s.Exec(name+"-publish", publish)
 }
 
-var threeOrMorePulls = regexp.MustCompile(`(?m)^hitless_source_subscriptions_total ([3-9]|\d\d+)$`)
+var soundIsWatched = regexp.MustCompile(`(?m)^hitless_subscriptions [4-9]$`) // the test's video, and three tracks
 
 // playThrough runs hitless watch across a fault of the main source, and decodes
 // what it wrote.
@@ -91,9 +91,9 @@ func (s studio) playThrough(fault func()) {
 	watch := s.Exec("watch", cmd)
 	// It asks for the sound only once it has the catalog, and must then have two groups of it.
 	meshtest.Eventually(t, func() error {
-		metrics, err := s.Relay("main").Admin().Get(ctx, "/metrics")
-		if err == nil && !threeOrMorePulls.Match(metrics) {
-			err = errors.New("the source has not been asked for all three tracks")
+		metrics, err := s.Relay("edge").Admin().Get(ctx, "/metrics")
+		if err == nil && !soundIsWatched.Match(metrics) {
+			err = errors.New("the relay has not been asked for all three tracks")
 		}
 		return err
 	})

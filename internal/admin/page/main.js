@@ -65,7 +65,7 @@ function render(report) {
   show("switches", ...(switches.length ? switches : [row(dim("None"))]));
   show("peers", ...(report.peers ?? []).map(peerRow));
   drawMap(report, chosen?.routes ?? []);
-  reveal();
+  if (listed.length >= Math.min(report.matching, report.totals.at_risk)) reveal(); // or else the list is about to grow
 }
 
 let revealed = "";

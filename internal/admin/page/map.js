@@ -10,7 +10,10 @@ const leastHeight = 420;
 const longestLabel = 18;
 
 /** @type {(name: string) => string} */
-const label = (name) => ([...name].length > longestLabel ? `${[...name].slice(0, longestLabel - 1).join("")}…` : name);
+function label(name) {
+  const letters = Array.from(new Intl.Segmenter().segment(name), (letter) => letter.segment);
+  return letters.length > longestLabel ? `${letters.slice(0, longestLabel - 1).join("")}…` : name;
+}
 
 /** @type {(frameWidth: number) => {width: number, height: number, upright: boolean}} */
 function size(frameWidth) {
@@ -97,6 +100,8 @@ function drawRelay(relay, { x, y }, self, sources) {
     svg("title", {}, `${relay.name}: ${relay.state}`),
     svg("circle", { r: 11 }),
     svg("text", { y: 28 }, label(relay.name)),
-    ...sources.map((route, i) => svg("text", { class: `source ${route.state} ${route.health ?? ""}`, y: -18 - 14 * i }, `▼ ${label(route.source)}`)),
+    ...sources.map((route, i) =>
+      svg("text", { class: `source ${route.state} ${route.health ?? ""}`, y: -18 - 14 * i }, svg("title", {}, route.source), `▼ ${label(route.source)}`),
+    ),
   );
 }
