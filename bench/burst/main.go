@@ -44,13 +44,14 @@ var (
 	overTLS   = flag.Int("tls", 0, "viewers on TLS")
 	overQUIC  = flag.Int("quic", 0, "viewers on QUIC")
 	duration  = flag.Duration("for", time.Minute, "how long to run")
-	quicTuned = &quic.Config{MaxIdleTimeout: time.Minute}
+	quicTuned = &quic.Config{MaxIdleTimeout: time.Minute, HandshakeIdleTimeout: joinTime * 2}
 )
 
 func main() {
 	flag.Parse()
 	if *listen != "" {
-		send()
+		go send()
+		time.Sleep(*duration)
 	} else {
 		receive()
 	}
@@ -88,7 +89,7 @@ func send() {
 		}
 	}()
 	group := make([]byte, *size)
-	for end := time.Now().Add(*duration); time.Now().Before(end); {
+	for {
 		began := time.Now().Truncate(period).Add(period)
 		time.Sleep(time.Until(began))
 		mu.Lock()
@@ -130,7 +131,11 @@ func receive() {
 		go func() {
 			var from io.Reader
 			if i**overQUIC%total < *overQUIC { // the two kinds are interleaved
-				from = must(must(sockets[i%udpSockets].Dial(context.Background(), relay, conf, quicTuned)).AcceptUniStream(context.Background()))
+				conn, err := sockets[i%udpSockets].Dial(context.Background(), relay, conf, quicTuned)
+				if err != nil { // quic-go refuses while 32 connections wait to be accepted
+					conn = must(sockets[i%udpSockets].Dial(context.Background(), relay, conf, quicTuned))
+				}
+				from = must(conn.AcceptUniStream(context.Background()))
 			} else {
 				from = must((&tls.Dialer{Config: conf}).DialContext(context.Background(), "tcp", *dial))
 			}

@@ -1,11 +1,13 @@
 about: >
   One region at full density: 12 relays of 25,000 viewers, with the sources in two other sites 80 ms away.
-  Most viewers watch aligned channels. The staggered ones let each fault meet every position in a group.
+  The 40 most popular channels, with three fifths of the viewers, are aligned.
+  The staggered ones let each fault meet every position in a group.
 duration: 190s
 sample: 15s
 clock_error: 50ms
 mesh:
   regions: {count: 1, relays: 12, inside: {rtt: 2ms}}
+  egress: 750Mbit # what bench/burst gets through one of the test machines
   relays: [a-0, a-1, b-0, b-1]
   links:
     - {between: [a-1, a-0], rtt: 2ms}
@@ -16,9 +18,9 @@ mesh:
     - {between: [b-1, r0-1], rtt: 80ms, cost: 10}
 channels:
   - name: aligned
-    count: 400
+    count: 40
     sources: &sources [{at: [a-0, a-1]}, {at: [b-0, b-1], cost: 100, skew: -200ms..200ms}]
-  - {name: staggered, count: 400, stagger: true, sources: *sources}
+  - {name: staggered, count: 760, stagger: true, sources: *sources}
 viewers:
   - count: 300000
     at: [r0]
