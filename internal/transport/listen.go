@@ -93,14 +93,14 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	if l.udp, err = serveUDP(l, udp); err != nil {
 		l.cancel()
-		return nil, errors.Join(fmt.Errorf("serving QUIC on %s: %w", addr, err), tcp.Close(), udp.Close())
+		return nil, errors.Join(fmt.Errorf("serving QUIC on %s: %w", addr, err), tcp.Close(), l.udp.close())
 	}
 	l.tcp = serveTCP(l, tcp)
 	return l, nil
 }
 
 // bind opens the same port on TCP and UDP.
-func bind(addr string) (net.Listener, *net.UDPConn, error) {
+func bind(addr string) (net.Listener, []*net.UDPConn, error) {
 	_, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, nil, err
@@ -115,7 +115,7 @@ func bind(addr string) (net.Listener, *net.UDPConn, error) {
 		// The connections that it accepts inherit these.
 		withFile(tcp, delayAcks)
 		withFile(tcp, socket.PreferBBR)
-		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcp.Addr().(*net.TCPAddr).AddrPort()))
+		udp, err := socket.ListenSteered(tcp.Addr().String(), udpSockets(), markSize)
 		if err == nil {
 			return tcp, udp, nil
 		}

@@ -12,15 +12,18 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const (
-	// A connection ID is the mark of one life of a listener, and then random bytes.
+	// A connection ID is the mark of one life of a listener, and then random bytes,
+	// the first of which picks the socket.
 	markSize, idSize = 2, 8
 	// The sizes of a stateless reset (RFC 9000, section 10.3).
 	tokenSize, leastReset, mostReset = 16, 21, 43
 	// resetRate is how many are sent a second. It tells a full relay's viewers in one round
-	// of their keep-alives, and keeps a flood of junk from slowing the socket's one reader.
+	// of their keep-alives, and keeps a flood of junk from slowing the sockets' readers.
 	resetRate = 25_000
 )
 
@@ -45,28 +48,37 @@ type resetter struct {
 	limit   *rate.Limiter
 }
 
-// newResetter keys resets by the socket's address too: a process that is started beside
+// newResetters keys resets by the sockets' address too: a process that is started beside
 // another with the same secret must not hand out the tokens of the other's connections.
-func newResetter(conn udpSocket, secret []byte) *resetter {
-	r := &resetter{udpSocket: conn, batches: ipv4.NewPacketConn(conn), limit: rate.NewLimiter(resetRate, resetRate)}
-	_, _ = rand.Read(r.mark[:])
+func newResetters(conns []*net.UDPConn, secret []byte) (all []*resetter) {
+	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate)}
+	_, _ = rand.Read(shared.mark[:])
 	if secret == nil {
 		secret = []byte(rand.Text())
 	}
 	derive := hmac.New(sha256.New, secret)
-	derive.Write([]byte(conn.LocalAddr().String()))
-	r.key = quic.StatelessResetKey(derive.Sum(nil))
-	r.tokens = hmac.New(sha256.New, r.key[:])
-	return r
+	derive.Write([]byte(conns[0].LocalAddr().String()))
+	shared.key = quic.StatelessResetKey(derive.Sum(nil))
+	for _, conn := range conns {
+		r := shared
+		r.udpSocket, r.batches, r.tokens = socket.Parallel(conn).(udpSocket), ipv4.NewPacketConn(conn), hmac.New(sha256.New, r.key[:])
+		all = append(all, &r)
+	}
+	return all
 }
 
-// ConnectionIDLen implements quic.ConnectionIDGenerator.
-func (r *resetter) ConnectionIDLen() int { return idSize }
+// connectionIDs makes the connection IDs that lead to one socket of several.
+type connectionIDs struct {
+	mark           [markSize]byte
+	index, sockets byte
+}
 
-// GenerateConnectionID implements quic.ConnectionIDGenerator.
-func (r *resetter) GenerateConnectionID() (quic.ConnectionID, error) {
+func (connectionIDs) ConnectionIDLen() int { return idSize }
+
+func (c connectionIDs) GenerateConnectionID() (quic.ConnectionID, error) {
 	var id [idSize]byte
-	_, _ = rand.Read(id[copy(id[:], r.mark[:]):])
+	_, _ = rand.Read(id[copy(id[:], c.mark[:]):])
+	id[markSize] += c.index - id[markSize]%c.sockets
 	return quic.ConnectionIDFromBytes(id[:]), nil
 }
 

@@ -33,7 +33,9 @@ func TestAKeepAliveLearnsOfARestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	time.Sleep(200 * time.Millisecond) // until it has only keep-alives to send
-	_ = first.udp.transport.Close()    // as in a crash, this tells nobody
+	for _, transport := range first.udp.transports {
+		_ = transport.Close() // as in a crash, this tells nobody
+	}
 	_ = first.Close()
 	listenWithSecret(t, addr, "secret")
 
@@ -61,7 +63,7 @@ func TestResets(t *testing.T) {
 		defer conn.Close()
 		p := make([]byte, 1200)
 		p[0] = 0x40
-		if l.udp.transport.Conn.(*resetter).mark == [markSize]byte{} {
+		if l.udp.transports[0].Conn.(*resetter).mark == [markSize]byte{} {
 			p[1] = 1
 		}
 		for _, size := range sizes {

@@ -2,10 +2,13 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"math/bits"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +21,6 @@ import (
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/quicmux"
-	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const (
@@ -58,8 +60,7 @@ func quicConfig(limits qmux.Limits) *quic.Config {
 // udpServer sorts QUIC connections into raw sessions and WebTransport.
 type udpServer struct {
 	*Listener
-	socket     *net.UDPConn
-	transport  *quic.Transport
+	transports []*quic.Transport // one for each socket
 	web        *webtransport.Server
 	handshakes atomic.Int64
 }
@@ -75,15 +76,25 @@ type arrivalKey struct{}
 
 func arrivalOf(ctx context.Context) *arrival { return ctx.Value(arrivalKey{}).(*arrival) }
 
-func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
-	u := &udpServer{Listener: l, socket: conn}
-	resets := newResetter(socket.Parallel(conn).(udpSocket), l.cfg.RestartSecret)
-	u.transport = &quic.Transport{
-		Conn: resets, ConnectionIDGenerator: resets, StatelessResetKey: &resets.key,
-		ConnContext: u.arrive,
-		// Under load a client proves its address first, so that forged packets
-		// cannot use up the handshakes.
-		VerifySourceAddress: func(net.Addr) bool { return u.handshakes.Load() > maxHandshakes/2 },
+// udpSockets is how many sockets share the port. Each has one goroutine that reads its packets
+// and one that starts its connections, and these keep up with what four cores can send.
+// It is a power of two, so that the values of a byte divide evenly among them.
+func udpSockets() int { return min(1<<bits.Len(uint(runtime.GOMAXPROCS(0)-1)/4), 16) }
+
+// serveUDP returns a server to close even if it fails.
+func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
+	u := &udpServer{Listener: l}
+	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
+	_, _ = rand.Read(tokenKey[:])
+	for i, resets := range newResetters(conns, l.cfg.RestartSecret) {
+		u.transports = append(u.transports, &quic.Transport{
+			Conn: resets, StatelessResetKey: &resets.key, TokenGeneratorKey: &tokenKey,
+			ConnectionIDGenerator: connectionIDs{resets.mark, byte(i), byte(len(conns))},
+			ConnContext:           u.arrive,
+			// Under load a client proves its address first, so that forged packets
+			// cannot use up the handshakes.
+			VerifySourceAddress: func(net.Addr) bool { return u.handshakes.Load() > maxHandshakes/2 },
+		})
 	}
 	u.web = &webtransport.Server{
 		H3:                   &http3.Server{Handler: http.HandlerFunc(u.upgrade), MaxHeaderBytes: 32 << 10},
@@ -95,24 +106,28 @@ func serveUDP(l *Listener, conn *net.UDPConn) (*udpServer, error) {
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, l.screen(hello, u.handshakes.Load() > udpPlaces*terms[purposeOf(hello.SupportedProtos)].places)
 	}
-	// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
-	// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.
-	listener, err := u.transport.ListenEarly(conf, quicConfig(relayLimits))
-	if err != nil {
-		return nil, err
-	}
-	for range acceptors {
-		go func() {
-			for {
-				conn, err := listener.Accept(context.Background())
-				if err != nil {
-					return
-				}
-				go u.serve(conn)
-			}
-		}()
+	for _, t := range u.transports {
+		// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
+		// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.
+		listener, err := t.ListenEarly(conf, quicConfig(relayLimits))
+		if err != nil {
+			return u, err
+		}
+		for range acceptors / len(conns) {
+			go u.accept(listener)
+		}
 	}
 	return u, nil
+}
+
+func (u *udpServer) accept(listener *quic.EarlyListener) {
+	for {
+		conn, err := listener.Accept(context.Background())
+		if err != nil {
+			return
+		}
+		go u.serve(conn)
+	}
 }
 
 func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
@@ -172,5 +187,9 @@ func (u *udpServer) upgrade(w http.ResponseWriter, r *http.Request) {
 }
 
 func (u *udpServer) close() error {
-	return errors.Join(u.web.Close(), u.transport.Close(), u.socket.Close())
+	err := u.web.Close()
+	for _, t := range u.transports {
+		err = errors.Join(err, t.Close(), t.Conn.Close())
+	}
+	return err
 }

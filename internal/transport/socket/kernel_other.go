@@ -36,3 +36,12 @@ func PreferBBR(uintptr) {}
 
 // CheckBBR has nothing to advise.
 func CheckBBR() error { return nil }
+
+// ListenSteered binds one socket, since only Linux can steer packets among several.
+func ListenSteered(addr string, _, _ int) ([]*net.UDPConn, error) {
+	conn, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return []*net.UDPConn{conn.(*net.UDPConn)}, nil
+}
