@@ -116,18 +116,18 @@ func (w *world) arrival(c *plan.Channel, track string, group, relay int, supplie
 	return latest
 }
 
-// born returns when the earlier source began a group. While none does, the
-// live edge keeps moving, at the pace of the later.
+// born returns the start of the time that a group covers at the earlier source, which is a frame before
+// it sends the first. A source that worked at the start goes on setting that time after it has failed.
 func born(c *plan.Channel, track string, group int) time.Duration {
 	first, last := plan.Never, -plan.Never
 	for _, s := range c.Sources {
 		t := s.Nominal(group, 0)
-		if healthy(s, track, t, t) {
+		if start := s.Nominal(1, 0); healthy(s, track, t, t) || healthy(s, track, start, start) {
 			first = min(first, t)
 		}
 		last = max(last, t)
 	}
-	return min(first, last)
+	return min(first, last) - c.Group/time.Duration(c.Frames)
 }
 
 // cost returns what a source costs at a relay, or unreachable if it doesn't work.

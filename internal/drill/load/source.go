@@ -128,7 +128,11 @@ func (m *Mesh) live(ctx context.Context, s *plan.Source, n int, life plan.Life) 
 		if f := s.FaultAt(life.From, scenario.Omit); f != nil && f.Covers(name) {
 			continue
 		}
-		track, err := publisher.AddTrack(client.TrackConfig{Name: name, Timescale: timescale})
+		cfg := client.TrackConfig{Name: name, Timescale: timescale, Period: s.Channel.Group}
+		if s.Guessed {
+			cfg.Period = 0
+		}
+		track, err := publisher.AddTrack(cfg)
 		if err != nil {
 			return err
 		}

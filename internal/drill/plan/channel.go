@@ -53,6 +53,7 @@ type Source struct {
 	Cost    int
 	Skew    time.Duration
 	Process bool
+	Guessed bool // it declares no period
 	Faults  []*Fault // in order of time
 }
 
@@ -99,7 +100,7 @@ func (p *Plan) addSources(key string, spec scenario.Source, channels []*Channel)
 		ingress := p.place(c, relays)
 		s := &Source{
 			Index: len(p.Sources), Rank: rank, Name: string(rune('a' + rank)), Channel: c,
-			Relays: []int{ingress}, Cost: spec.Cost, Process: spec.Process,
+			Relays: []int{ingress}, Cost: spec.Cost, Process: spec.Process, Guessed: spec.Guessed,
 			Skew: spec.Skew.Draw(p.random(streamSkew, len(p.Sources))),
 		}
 		for i := range fallback {

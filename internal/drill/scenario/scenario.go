@@ -100,6 +100,8 @@ type Source struct {
 	Skew Span `yaml:"skew"`
 	// Process runs the source as a process of its own, which faults signal.
 	Process bool `yaml:"process"`
+	// Guessed has the source declare nothing, so that its ingress must estimate its timing.
+	Guessed bool `yaml:"guessed"`
 }
 
 // Viewers is a set of like viewers.
