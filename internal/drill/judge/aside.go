@@ -120,9 +120,9 @@ func (r *Report) asideRows() []string {
 			breaches, a.Needless, a.Groups, a.Skipped, a.Froze),
 	}
 	for _, l := range r.Late[:min(len(r.Late), maxListed)] {
-		rows = append(rows, fmt.Sprintf("  %s ran late %d times from %.1fs to %.1fs, by up to %.0f ms; at %.1fs it used %.0f%% of its cores and the kernel %.0f%%, with %d page faults and %d collections",
+		rows = append(rows, fmt.Sprintf("  %s ran late %d times from %.1fs to %.1fs, by up to %.0f ms; at %.1fs it used %.0f%% of its cores and the kernel %.0f%%, with %d page faults, %d reads from disk and %d collections",
 			l.Part, len(l.When), l.When[0].From.Seconds(), l.When[len(l.When)-1].To.Seconds(), l.Max,
-			l.Worst.From.Seconds(), 100*l.Worst.User, 100*l.Worst.Kernel, l.Worst.PageFaults, l.Worst.Collections))
+			l.Worst.From.Seconds(), 100*l.Worst.User, 100*l.Worst.Kernel, l.Worst.PageFaults, l.Worst.PageReads, l.Worst.Collections))
 	}
 	return append(rows, more(len(r.Late))...)
 }

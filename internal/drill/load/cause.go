@@ -11,10 +11,10 @@ import (
 
 // effort is what the process has used so far. Two readings tell why it ran late in between.
 type effort struct {
-	at           time.Duration
-	user, kernel time.Duration
-	faults       int64
-	collections  uint64
+	at            time.Duration
+	user, kernel  time.Duration
+	faults, reads int64
+	collections   uint64
 }
 
 func readEffort(now time.Duration) effort {
@@ -22,7 +22,7 @@ func readEffort(now time.Duration) effort {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // only bad arguments fail
 	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(cycles)
-	return effort{now, time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano()), usage.Minflt, cycles[0].Value.Uint64()}
+	return effort{now, time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano()), usage.Minflt, usage.Majflt, cycles[0].Value.Uint64()}
 }
 
 func (e effort) since(before effort) record.Stall {
@@ -30,6 +30,6 @@ func (e effort) since(before effort) record.Stall {
 	return record.Stall{
 		Period: record.Period{From: before.at, To: e.at},
 		User:   float64(e.user-before.user) / cores, Kernel: float64(e.kernel-before.kernel) / cores,
-		PageFaults: e.faults - before.faults, Collections: int(e.collections - before.collections),
+		PageFaults: e.faults - before.faults, PageReads: e.reads - before.reads, Collections: int(e.collections - before.collections),
 	}
 }

@@ -68,6 +68,7 @@ type Stall struct {
 	User        float64 `json:"user"`
 	Kernel      float64 `json:"kernel"`
 	PageFaults  int64   `json:"page_faults"`
+	PageReads   int64   `json:"page_reads"` // faults that waited for a disk
 	Collections int     `json:"garbage_collections"`
 }
 
