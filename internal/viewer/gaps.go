@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"maps"
+	"time"
 
 	"github.com/hitless/hitless/internal/media"
 )
@@ -15,7 +16,15 @@ type gaps map[media.Seq]media.Seq
 // reads it later, and is taken to miss every gap.
 func (t *track) noteGap(groups []*media.Group, previous *media.Group) {
 	maps.DeleteFunc(t.gaps, func(after, _ media.Seq) bool { return after < groups[0].Seq })
-	switch seq := groups[len(groups)-1].Seq; {
+	latest := groups[len(groups)-1]
+	if previous == nil || t.interrupted {
+		t.interrupted = false
+		if missed, ended := t.hub.outages.end(t.key, latest, time.Now()); ended {
+			t.hub.skipped.Add(missed)
+			return
+		}
+	}
+	switch seq := latest.Seq; {
 	case previous == nil || seq <= previous.Seq+1:
 	case t.taps.Load() > 0:
 		t.hub.skipped.Add(uint64(seq - previous.Seq - 1))

@@ -36,14 +36,15 @@ type track struct {
 	taps     atomic.Int32
 
 	// The core waits for mu, so nothing slow is done under it.
-	mu     sync.RWMutex
-	budget time.Duration // the largest among the holders
-	source media.Info    // of the source that supplies the track now
-	scale  rescaler      // of the open group
-	rhythm rhythm
-	view   view
-	gaps   gaps
-	pinned int // dropped groups that the array under view.groups still refers to
+	mu          sync.RWMutex
+	budget      time.Duration // the largest among the holders
+	source      media.Info    // of the source that supplies the track now
+	scale       rescaler      // of the open group
+	rhythm      rhythm
+	view        view
+	gaps        gaps
+	interrupted bool // it has been unavailable since its latest group
+	pinned      int  // dropped groups that the array under view.groups still refers to
 }
 
 // view is a track at one moment. A copy stays valid: the slices in it are only
@@ -247,6 +248,10 @@ func (t *track) dropOld(now time.Time, groups []*media.Group) []*media.Group {
 func (t *track) Signal(c port.Condition, detail string) {
 	t.change(func(v *view) {
 		v.condition, v.detail, v.tooLongAt = c, detail, t.budget
+		if c == port.Unavailable && !t.isState {
+			t.interrupted = true
+			t.hub.outages.note(t.key, v, time.Now())
+		}
 		if c == port.Renumbered {
 			v.epoch++
 			v.groups, v.joined, v.info = nil, nil, t.source
