@@ -14,6 +14,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/hitless/hitless/internal/health"
+	"github.com/hitless/hitless/internal/route"
 	"github.com/hitless/hitless/internal/sim/routing"
 	"github.com/hitless/hitless/internal/sim/simnet"
 	"github.com/hitless/hitless/internal/wire"
@@ -59,10 +61,13 @@ func main() {
 	}
 	fmt.Fprintln(b.out, "case\tms\tsent, MB\tCPU a relay, ms: median\tworst\tlongest step, ms")
 	b.converge("cold start, from the last link")
+	b.healthChanges(len(b.Sources), false)
 	b.state()
 
 	b.relayDies("an ingress", hosts[0])
 	b.relayDies("a gateway", b.Hosts[0])
+	b.healthChanges(1, true)
+	b.healthChanges(400, true)
 	b.sourcesDie(1)
 	b.sourcesDie(400)
 	b.storm(1)
@@ -175,6 +180,24 @@ func (b *bench) sourcesDie(n int) {
 	}
 	b.Run(time.Minute)
 	b.begin()
+}
+
+// healthChanges gives n sources the record of a picture and its sound.
+func (b *bench) healthChanges(n int, stalled bool) {
+	count := health.Count{At: 899_551_930.25, Period: 2 * time.Second, Slack: time.Second}
+	record := health.Record{Tracks: []health.Track{
+		{Name: "audio", Format: "AAC 48000 Hz 2 ch", Stalled: stalled, Count: count},
+		{Name: "video", Video: true, Format: "H.264", Stalled: stalled, Count: count},
+	}}.Encode()
+	changed := b.Sources[len(b.Sources)-n:]
+	for _, s := range changed {
+		s.Host.Do(func() { routing.Table(s.Host).SetHealth(b.Now(), s.Channel, s.Name, record) })
+	}
+	b.end(fmt.Sprint("the health of ", n, " sources changes"), b.until(func(h *simnet.Host) bool {
+		return !slices.ContainsFunc(changed, func(s routing.Source) bool {
+			return routing.Table(h).Health(route.Route{Channel: s.Channel, Source: s.Name, Hops: []string{s.Host.Name}}).Record != record
+		})
+	}))
 }
 
 func (b *bench) mains(n int) []routing.Source {
