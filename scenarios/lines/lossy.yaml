@@ -11,6 +11,7 @@ viewers:
   - {name: tls, count: 9, at: [edge], fallback: [other], stock: 30%, line: &line {rate: 12Mbit, rtt: 80ms, loss: 1%}}
   - {name: websocket, count: 9, at: [edge], fallback: [other], stock: 30%, websocket: 100%, line: *line}
   - {name: quic, count: 9, at: [edge], fallback: [other], stock: 30%, quic: 100%, line: *line}
+  - {name: webtransport, count: 9, at: [edge], fallback: [other], stock: 30%, webtransport: 100%, line: *line}
 faults:
   - {name: source killed, do: kill, sources: {}, at: 16s, for: 6s}
   - {name: source stalls, do: stall, sources: {}, at: 44s, for: 6s}

@@ -40,7 +40,7 @@ func (t *trial) checkOrder() {
 func (t *trial) orderUnknown(i int, before record.Event) bool {
 	e := t.Events[i]
 	repeated := slices.ContainsFunc(t.Events[:i], func(o record.Event) bool { return o.Kind == e.Kind && o.Wire == e.Wire && o.Seq == e.Seq })
-	return t.Viewer.Transport == plan.QUIC && (e.Kind == record.Finished || t.Viewer.Stock) && !repeated &&
+	return t.Viewer.Transport.OverQUIC() && (e.Kind == record.Finished || t.Viewer.Stock) && !repeated &&
 		slices.ContainsFunc(t.viewersLate, func(p record.Period) bool { return p.From <= before.At && e.At <= p.To })
 }
 

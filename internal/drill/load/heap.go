@@ -29,7 +29,7 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 		size = baseMemory
 		for _, v := range viewers {
 			each := int64(tcpMemory)
-			if v.Transport == plan.QUIC {
+			if v.Transport.OverQUIC() {
 				each = quicMemory
 			}
 			if spare := v.Audience.Spare; !v.Stock && len(v.Relays) > 1 && (spare == nil || *spare) {

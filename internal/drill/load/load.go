@@ -24,7 +24,7 @@ type Mesh struct {
 	pulse
 }
 
-var schemes = [...]string{plan.TLS: "tls", plan.QUIC: "moql", plan.WebSocket: "wss"}
+var schemes = [...]string{plan.TLS: "tls", plan.QUIC: "moql", plan.WebSocket: "wss", plan.WebTransport: "https"}
 
 func (m *Mesh) url(relay int, over plan.Transport) string {
 	return schemes[over] + "://" + m.Hosts[relay] + "/"

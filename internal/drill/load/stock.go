@@ -101,7 +101,7 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 	p.session = session
 	session.Accept(p.receive, func(s transport.Stream) { s.Stop(0); s.Reset(0) })
 	setup := lite.Setup{Role: lite.RoleSubscriber}
-	if p.Transport != plan.WebSocket {
+	if p.Transport == plan.TLS || p.Transport == plan.QUIC {
 		setup.Path = "/?" + query.Encode()
 	}
 	stream, err := session.OpenUni(ctx)

@@ -218,7 +218,7 @@ func restoreOrder(events []record.Event, over plan.Transport) {
 			continue
 		}
 		overtook := int16(e.Place-last.Place) > 0
-		if over == plan.QUIC {
+		if over.OverQUIC() {
 			overtook = e.At > burst && e.Seq > last.Seq
 		}
 		if !overtook {

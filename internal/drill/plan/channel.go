@@ -53,7 +53,7 @@ type Source struct {
 	Cost    int
 	Skew    time.Duration
 	Process bool
-	Guessed bool // it declares no period
+	Guessed bool     // it declares no period
 	Faults  []*Fault // in order of time
 }
 

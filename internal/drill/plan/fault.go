@@ -154,7 +154,7 @@ func (p *Plan) targets(key string, spec *scenario.Fault) (targets []target, err 
 		return p.sourceTargets(key+".sources", spec.Sources)
 	case spec.Viewers != "":
 		i := slices.IndexFunc(p.Audiences, func(a *Audience) bool { return a.Name == spec.Viewers })
-		if i < 0 || p.Audiences[i].QUIC > 0 {
+		if i < 0 || p.Audiences[i].QUIC+p.Audiences[i].WebTransport > 0 {
 			return nil, p.Errorf(key+".viewers", "no set of viewers without quic is called %q", spec.Viewers)
 		}
 		return []target{func(f *Fault) { f.Audience = p.Audiences[i] }}, nil

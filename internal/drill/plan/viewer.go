@@ -32,9 +32,13 @@ const (
 	TLS Transport = iota
 	QUIC
 	WebSocket
+	WebTransport
 )
 
-func (t Transport) String() string { return [...]string{"TLS", "QUIC", "WebSocket"}[t] }
+func (t Transport) String() string { return [...]string{"TLS", "QUIC", "WebSocket", "WebTransport"}[t] }
+
+// OverQUIC reports whether t is raw QUIC or WebTransport.
+func (t Transport) OverQUIC() bool { return t == QUIC || t == WebTransport }
 
 // Viewer is one viewer, on a connection of its own.
 type Viewer struct {
@@ -137,6 +141,8 @@ func (p *Plan) Viewer(a *Audience, i int) *Viewer {
 		v.Transport = QUIC
 	case draw < a.QUIC+a.WebSocket:
 		v.Transport = WebSocket
+	case draw < a.QUIC+a.WebSocket+a.WebTransport:
+		v.Transport = WebTransport
 	}
 	v.Relays = a.relays(i, rng)
 	for at := a.Join.Draw(rng); at < p.Duration; at = v.Stays[len(v.Stays)-1].To {

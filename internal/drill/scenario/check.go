@@ -101,8 +101,8 @@ func (c *checker) viewers(v *Viewers) {
 	between(c, "budget", v.Budget, time.Millisecond, 30*time.Second)
 	between(c, "behind", v.Behind, 0, 1000)
 	c.require(v.Zipf >= 0 && v.Zipf <= 10, "zipf", "must be from 0 to 10")
-	c.require(v.QUIC+v.WebSocket <= 1, "quic", "quic and websocket add up to more than 100%%")
-	c.require(v.QUIC == 0 || v.Rate == 0, "rate", "slows only TCP; use line instead")
+	c.require(v.QUIC+v.WebSocket+v.WebTransport <= 1, "quic", "quic, websocket and webtransport add up to more than 100%%")
+	c.require(v.QUIC+v.WebTransport == 0 || v.Rate == 0, "rate", "slows only TCP; use line instead")
 	if l := v.Line; l != nil {
 		between(c, "line.rtt", l.RTT, 0, 10*time.Second)
 		between(c, "line.jitter", l.Jitter, 0, 10*time.Second)

@@ -123,9 +123,10 @@ type Viewers struct {
 	Outside Share `yaml:"outside"`
 	// Stock is the share that speaks plain moq-lite, without the viewer library.
 	Stock Share `yaml:"stock"`
-	// QUIC and WebSocket are the shares on those transports; the rest use TLS.
-	QUIC      Share `yaml:"quic"`
-	WebSocket Share `yaml:"websocket"`
+	// QUIC, WebSocket and WebTransport are the shares on those transports; the rest use TLS.
+	QUIC         Share `yaml:"quic"`
+	WebSocket    Share `yaml:"websocket"`
+	WebTransport Share `yaml:"webtransport"`
 	// Spare has the library keep an idle connection to a second relay always, or never.
 	// Unset, it does when its relay is crowded.
 	Spare *bool `yaml:"spare"`
