@@ -43,9 +43,9 @@ func (c linkCarrier) send(m wire.Message) {
 
 func (c linkCarrier) flush() {
 	c.mu.Lock()
-	c.outbox.Post()
+	posted := c.outbox.Post(nil)
 	c.mu.Unlock()
-	c.Flush()
+	posted.Flush()
 }
 
 // sources is the listening end's link.Handler.

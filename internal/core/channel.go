@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/route"
 	"github.com/hitless/hitless/internal/splice"
 )
 
@@ -38,36 +39,38 @@ type channel struct {
 	shared    splice.Channel
 	watches   []*Watch
 	announced bool
-	routed    bool
-	unrouted  time.Time // when it lost its last route
-	unsure    bool      // listed in Node.unsure
+	listing   route.Listing // the router's latest word
+	planned   bool          // it has had a plan since it gained a watch
+	losses    int           // of local sources, that the listing doesn't reflect yet
+	unrouted  time.Time     // when it lost its last route
+	unsure    bool          // listed in Shard.unsure
 }
 
 // Watch is a track being spliced.
 type Watch struct {
-	node    *Node
+	shard   *Shard
 	channel *channel
 	track   string
 	splicer *splice.Splicer
 	closed  time.Time // when its sink left; zero while it has one
 }
 
-func (n *Node) channel(path string) *channel {
-	ch := n.channels[path]
+func (s *Shard) channel(path string) *channel {
+	ch := s.channels[path]
 	if ch == nil {
 		ch = &channel{path: path}
-		n.channels[path] = ch
+		s.channels[path] = ch
 	}
 	return ch
 }
 
 // Watch starts splicing a track into sink.
-func (n *Node) Watch(now time.Time, path, track string, budget time.Duration, sink port.Sink) (*Watch, error) {
+func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, sink port.Sink) (*Watch, error) {
 	if len(path) > media.MaxPath || len(track) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path may have %d bytes, and a track's name %d", media.MaxPath, media.MaxName)
 	}
-	ch := n.channel(path)
-	n.doubt(ch)
+	ch := s.channel(path)
+	s.doubt(ch)
 	var w *Watch
 	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && !w.closed.IsZero() }); {
 	case i >= 0:
@@ -75,13 +78,18 @@ func (n *Node) Watch(now time.Time, path, track string, budget time.Duration, si
 		w.closed = time.Time{}
 	case len(ch.watches) >= maxChannelWatches && !endVigil(ch.watches):
 		return nil, fmt.Errorf("%w: a channel may have %d", ErrTooMany, media.MaxTracks)
-	case len(n.watches) >= MaxWatches && !endVigil(n.watches):
+	case s.spliced.Load() >= MaxWatches && !endVigil(s.watches):
 		return nil, fmt.Errorf("%w: a relay serves %d", ErrTooMany, MaxWatches)
 	default:
-		w = &Watch{node: n, channel: ch, track: track, splicer: splice.New(now, &n.host, &ch.shared, path, track, n.IsState(track))}
-		w.splicer.SetPlan(now, n.Routes.Plan(path))
-		w.splicer.Index = len(n.watches)
-		ch.watches, n.watches, n.due = append(ch.watches, w), append(n.watches, w), append(n.due, now)
+		w = &Watch{shard: s, channel: ch, track: track, splicer: splice.New(now, &s.host, &ch.shared, path, track, s.IsState(track))}
+		if len(ch.watches) == 0 {
+			s.ask(func(r *Router, _ time.Time) { r.watch(path, true) })
+		} else if ch.planned {
+			w.splicer.SetPlan(now, ch.listing.Plan)
+		}
+		s.spliced.Add(1)
+		w.splicer.Index = len(s.watches)
+		ch.watches, s.watches, s.due = append(ch.watches, w), append(s.watches, w), append(s.due, now)
 	}
 	w.splicer.SetSink(sink)
 	w.splicer.SetDemand(1, budget)
@@ -107,72 +115,59 @@ func (w *Watch) Close(now time.Time) {
 	if !w.keepsVigil(now) {
 		w.drop()
 	}
-	w.node.doubt(w.channel)
+	w.shard.doubt(w.channel)
 }
 
 func (w *Watch) keepsVigil(now time.Time) bool {
 	c := w.splicer.Condition()
-	return (c == port.Unavailable || c == port.Ended) && w.splicer.Exists() && w.channel.routed && now.Sub(w.closed) < vigilFor
+	return (c == port.Unavailable || c == port.Ended) && w.splicer.Exists() && w.channel.listing.Routed && now.Sub(w.closed) < vigilFor
 }
 
 func (w *Watch) drop() {
-	n, i, last := w.node, w.splicer.Index, len(w.node.watches)-1
+	s, i, last := w.shard, w.splicer.Index, len(w.shard.watches)-1
 	w.splicer.Close()
 	w.channel.watches = slices.DeleteFunc(w.channel.watches, func(other *Watch) bool { return other == w })
-	n.watches[i], n.due[i], n.watches[last].splicer.Index = n.watches[last], n.due[last], i
-	n.watches[last], n.watches, n.due = nil, n.watches[:last], n.due[:last]
-	n.woken = slices.DeleteFunc(n.woken, func(s *splice.Splicer) bool { return s == w.splicer })
+	if ch := w.channel; len(ch.watches) == 0 {
+		ch.planned = false
+		s.ask(func(r *Router, _ time.Time) { r.watch(ch.path, false) })
+	}
+	s.spliced.Add(-1)
+	s.watches[i], s.due[i], s.watches[last].splicer.Index = s.watches[last], s.due[last], i
+	s.watches[last], s.watches, s.due = nil, s.watches[:last], s.due[:last]
+	s.woken = slices.DeleteFunc(s.woken, func(sp *splice.Splicer) bool { return sp == w.splicer })
 }
 
-// replan follows a change in a channel's routes.
-func (n *Node) replan(now time.Time, path string) {
-	ch := n.channel(path)
-	if len(ch.watches) > 0 {
-		plan := n.Routes.Plan(path)
-		for _, w := range ch.watches {
-			w.splicer.SetPlan(now, plan)
-		}
-	}
-	routed := n.Routes.Has(path)
-	if ch.routed && !routed {
-		ch.unrouted = now
-	}
-	if ch.routed = routed; !n.announce(now, ch) {
-		n.doubt(ch)
-	}
-}
-
-func (n *Node) doubt(ch *channel) {
+func (s *Shard) doubt(ch *channel) {
 	if !ch.unsure {
 		ch.unsure = true
-		n.unsure = append(n.unsure, ch)
+		s.unsure = append(s.unsure, ch)
 	}
 }
 
 // review looks again at the channels whose announcements were left open.
-func (n *Node) review(now time.Time) {
-	if now.Sub(n.reviewed) < reviewEvery {
+func (s *Shard) review(now time.Time) {
+	if now.Sub(s.reviewed) < reviewEvery {
 		return
 	}
-	n.reviewed = now
-	n.unsure = slices.DeleteFunc(n.unsure, func(ch *channel) bool {
+	s.reviewed = now
+	s.unsure = slices.DeleteFunc(s.unsure, func(ch *channel) bool {
 		for _, w := range slices.Clone(ch.watches) {
 			if !w.closed.IsZero() && !w.keepsVigil(now) {
 				w.drop()
 			}
 		}
-		if !ch.routed && !ch.announced && len(ch.watches) == 0 {
-			delete(n.channels, ch.path)
+		if !ch.listing.Routed && !ch.announced && len(ch.watches) == 0 && ch.losses == 0 {
+			delete(s.channels, ch.path)
 			return true
 		}
-		ch.unsure = !n.announce(now, ch)
+		ch.unsure = !s.announce(now, ch)
 		return !ch.unsure
 	})
 }
 
 // announce tells the directory whether the channel can be watched, and reports
 // whether that will stand until something else happens.
-func (n *Node) announce(now time.Time, ch *channel) (final bool) {
+func (s *Shard) announce(now time.Time, ch *channel) (final bool) {
 	playing, stopped := false, false
 	for _, w := range ch.watches {
 		if c := w.splicer.Condition(); w.onAir() {
@@ -180,13 +175,13 @@ func (n *Node) announce(now time.Time, ch *channel) (final bool) {
 			playing, stopped = playing || !over, stopped || over
 		}
 	}
-	active := playing || !stopped && (ch.routed || ch.announced && now.Sub(ch.unrouted) < routelessFor)
+	active := playing || !stopped && (ch.listing.Routed || ch.announced && now.Sub(ch.unrouted) < routelessFor)
 	if now.Sub(ch.shared.Renumbered()) < renumberedFor {
 		active = false
 	}
 	if active != ch.announced {
 		ch.announced = active
-		n.cfg.Directory.Announce(ch.path, active)
+		s.cfg.Directory.Announce(ch.path, active)
 	}
-	return active && ch.routed && !stopped
+	return active && ch.listing.Routed && !stopped
 }

@@ -1,63 +1,70 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hitless/hitless/internal/status"
 )
 
-// Counters returns the node's totals.
-func (n *Node) Counters() status.Counters {
-	c := n.host.Counters
-	c.Shed, c.Pulls = n.Feeds.Shed(), n.Sources.Pulls()
+// Counters returns the shard's totals.
+func (s *Shard) Counters() status.Counters {
+	c := s.host.Counters
+	c.Shed, c.Pulls = s.Feeds.Shed(), s.Sources.Pulls()
 	return c
 }
 
 // onAir leaves out state tracks, and names that no source has ever supplied.
-func (w *Watch) onAir() bool { return w.splicer.Exists() && !w.node.IsState(w.track) }
+func (w *Watch) onAir() bool { return w.splicer.Exists() && !w.shard.IsState(w.track) }
 
-// Tracks describes the media tracks being spliced, by channel and name.
-func (n *Node) Tracks() []status.Track {
-	tracks := make([]status.Track, 0, len(n.watches))
-	for _, w := range n.watches {
-		if w.onAir() {
+// Watches returns the tracks being spliced. Their owner may describe a few at a time, between other events.
+func (s *Shard) Watches() []*Watch { return slices.Clone(s.watches) }
+
+// Describe returns the status of those of watches that are media tracks, and are still being spliced.
+func (s *Shard) Describe(watches []*Watch) []status.Track {
+	tracks := make([]status.Track, 0, len(watches))
+	for _, w := range watches {
+		if i := w.splicer.Index; i < len(s.watches) && s.watches[i] == w && w.onAir() {
 			tracks = append(tracks, w.splicer.Status())
 		}
 	}
-	slices.SortFunc(tracks, func(a, b status.Track) int {
-		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Track, b.Track))
-	})
 	return tracks
 }
 
-// stateOrder says which of a source's states, over its tracks and paths, is shown.
-var stateOrder = []string{"idle", "unstable", "failed", "standby", "misaligned", "active"}
+// Tracks describes all the media tracks being spliced.
+func (s *Shard) Tracks() []status.Track { return s.Describe(s.watches) }
 
-// RoutesOf returns a channel's routes in rank order, with what its tracks make of each source.
-func (n *Node) RoutesOf(path string) []status.Route {
-	var feeds []status.Route
-	if ch := n.channels[path]; ch != nil {
-		for _, w := range ch.watches {
-			if w.onAir() {
-				feeds = append(feeds, w.splicer.Status().Feeds...)
-			}
-		}
-	}
+// stateOrder says which of a source's states, over its tracks and paths, is shown.
+var stateOrder = []string{"idle", "failed", "standby", "misaligned", "unstable", "active"}
+
+// RoutesOf returns a channel's routes in rank order, each idle or unstable. See Shard.StateOf.
+func (r *Router) RoutesOf(path string) []status.Route {
 	routes := []status.Route{}
-	for _, r := range n.Routes.Routes(path) {
-		health := n.Routes.Health(r)
-		out := status.Route{Channel: path, Source: r.Source, Cost: r.Cost, Hops: r.Hops, State: "idle", Record: health.Record, Recorded: health.Made}
-		for _, f := range feeds {
-			same := f.Source == r.Source && f.Hops[len(f.Hops)-1] == r.Hops[len(r.Hops)-1]
-			if same && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, out.State) {
-				out.State = f.State
-			}
+	for _, found := range r.Routes.Routes(path) {
+		health := r.Routes.Health(found)
+		out := status.Route{
+			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made,
 		}
-		if r.Unstable && out.State != "active" {
+		if found.Unstable {
 			out.State = "unstable"
 		}
 		routes = append(routes, out)
 	}
 	return routes
+}
+
+// StateOf returns what a channel's tracks make of a route's source. An unstable one stays so unless it is active.
+func (s *Shard) StateOf(r status.Route) string {
+	ch := s.channels[r.Channel]
+	if ch == nil {
+		return r.State
+	}
+	for _, t := range s.Describe(ch.watches) {
+		for _, f := range t.Feeds {
+			same := f.Source == r.Source && f.Hops[len(f.Hops)-1] == r.Hops[len(r.Hops)-1]
+			if same && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, r.State) {
+				r.State = f.State
+			}
+		}
+	}
+	return r.State
 }

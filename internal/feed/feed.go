@@ -119,8 +119,9 @@ func (f *Feed) request(now time.Time) {
 		f.table.cfg.Send(l.peer, wire.Update{ID: f.id, Want: want})
 		return
 	}
-	l.lastID++
-	f.link, f.id, l.up[l.lastID] = l, l.lastID, f
+	f.link, f.id = l, wire.FeedID(1+f.table.cfg.Shard+l.asked*f.table.cfg.Shards)
+	l.up[f.id] = f
+	l.asked++
 	f.table.cfg.Send(l.peer, wire.Subscribe{
 		ID: f.id, Channel: f.origin.Channel, Source: f.origin.Source, Track: f.origin.Name, Hops: f.hops[1:], Want: want,
 	})

@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// MaxPerLink is the most feeds that one peer may hold open here.
-	MaxPerLink = 250_000
 	// sourceLinger keeps a source's subscription through a change of routes.
 	sourceLinger = 5 * time.Second
 	sweepEvery   = 250 * time.Millisecond
@@ -44,9 +42,14 @@ type Config struct {
 	// In between, the ingress supplies it through Apply.
 	Open  func(now time.Time, f *Feed)
 	Close func(f *Feed)
+	// The table is number Shard, from 0, of a relay's Shards. It picks feed IDs that ShardOf maps to it.
+	Shard, Shards int
 	// Memory, if set, bounds the caches.
 	Memory *Memory
 }
+
+// ShardOf returns which of a relay's tables asked for the feed with this ID.
+func ShardOf(id wire.FeedID, shards int) int { return int((id - 1) % wire.FeedID(shards)) }
 
 // Outlet queues a frame for one peer, or refuses it.
 type Outlet = func(wire.Frame) bool
@@ -62,12 +65,12 @@ type link struct {
 	peer   string
 	outlet Outlet
 	quiet  bool
-	lastID wire.FeedID
+	asked  int                        // feeds so far
 	up     map[wire.FeedID]*Feed      // what we asked of the peer
 	down   map[wire.FeedID]*requester // what the peer asked of us
 }
 
-// Table holds all of a relay's feeds.
+// Table holds the feeds of one shard of a relay.
 type Table struct {
 	cfg      Config
 	links    map[string]*link
@@ -80,6 +83,7 @@ type Table struct {
 
 // NewTable returns a table with no links and no feeds.
 func NewTable(cfg Config) *Table {
+	cfg.Shards = max(cfg.Shards, 1)
 	if cfg.Outlet == nil {
 		cfg.Outlet = func(peer string) Outlet { return func(f wire.Frame) bool { return cfg.Send(peer, f) } }
 	}
@@ -98,9 +102,6 @@ func (t *Table) Forwarding() bool {
 		return slices.ContainsFunc(f.requesters, func(r *requester) bool { return r.link != nil && r.want.Carry })
 	})
 }
-
-// Linked reports whether any link is up.
-func (t *Table) Linked() bool { return len(t.links) > 0 }
 
 // LinkUp reopens the feeds that were waiting for peer.
 func (t *Table) LinkUp(peer string) {
@@ -187,9 +188,6 @@ func (t *Table) subscribe(now time.Time, l *link, m wire.Subscribe) error {
 	}
 	if l.down[m.ID] != nil {
 		return fmt.Errorf("feed %d is already open", m.ID)
-	}
-	if len(l.down) >= MaxPerLink {
-		return fmt.Errorf("more than %d feeds on one link", MaxPerLink)
 	}
 	f := t.find(Track{m.Channel, m.Source, m.Track}, m.Hops)
 	r := &requester{feed: f, link: l, id: m.ID}

@@ -42,6 +42,8 @@ type Config struct {
 	// Lost reports whether a source of the channel is lost. No track is then reported
 	// as ended, for the sake of edges that started too late to know of that source.
 	Lost func(channel string) bool
+	// Elsewhere, if set, counts the sources in the relay's other tables.
+	Elsewhere func() int
 }
 
 // slot is a source's name. It outlasts the connections that use it.
@@ -61,6 +63,9 @@ type Table struct {
 
 // NewTable returns a table with no sources.
 func NewTable(cfg Config) *Table {
+	if cfg.Elsewhere == nil {
+		cfg.Elsewhere = func() int { return 0 }
+	}
 	return &Table{cfg: cfg, sources: map[slot]*Source{}, channels: map[string]int{}, tracks: map[slot]map[string]*track{}}
 }
 
@@ -85,7 +90,7 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	}
 	s := &Source{table: t, slot: slot{channel, name}, puller: p, declared: map[string]media.Declaration{}}
 	old := t.sources[s.slot]
-	if old == nil && len(t.sources) >= MaxSources {
+	if old == nil && len(t.sources)+t.cfg.Elsewhere() >= MaxSources {
 		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
 	}
 	if old == nil && t.channels[channel] >= MaxSourcesPerChannel {

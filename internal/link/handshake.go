@@ -118,7 +118,7 @@ func (m *Manager) install(l *link, decides bool) error {
 		l.ours = ours
 		l.tell(ours)
 		l.tell(l.heartbeat())
-		l.flush()
+		l.control.flush()
 	}
 	l.offer(ours)
 	for _, n := range l.lanes {

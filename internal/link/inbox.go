@@ -20,16 +20,15 @@ const (
 )
 
 // An inbox takes a lane's messages unless it is far behind. Every frame that a
-// relay forwards is queued under one lock, once for each peer; this way that costs an
+// relay forwards is queued under its shard's lock, once for each peer; this way that costs an
 // append, and each sender orders its own messages, on a core of its own.
 type inbox struct {
 	clock  *clock
-	behind *atomic.Int32 // counts it while it is closed
-	dirty  atomic.Bool   // something has come since pending was called
+	closed atomic.Bool // the queue must judge each message
+	dirty  atomic.Bool // something has come since pending was called
 
-	mu     sync.Mutex
-	closed bool          // the queue must judge each message
-	now    time.Duration // when it became dirty
+	mu  sync.Mutex
+	now time.Duration // when it became dirty
 	mail
 }
 
@@ -64,7 +63,7 @@ func (l *letter) message() wire.Message {
 func (in *inbox) put(l *letter) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.admit(); in.closed {
+	if in.admit(); in.closed.Load() {
 		return false
 	}
 	in.add(l)
@@ -88,7 +87,7 @@ func (in *inbox) admit() {
 		in.now = in.clock.now()
 	}
 	if n := len(in.letters); n >= inboxEntries || in.bytes >= inboxBytes || n > 0 && in.now-in.letters[0].at > inboxWait {
-		in.close(true)
+		in.closed.Store(true)
 	}
 }
 
@@ -125,20 +124,4 @@ func (in *inbox) pending(flushing bool) (bytes int, pressing haste) {
 		in.dirty.Store(false)
 	}
 	return in.bytes, in.haste
-}
-
-func (in *inbox) setClosed(closed bool) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.close(closed)
-}
-
-func (in *inbox) close(closed bool) {
-	switch {
-	case closed && !in.closed:
-		in.behind.Add(1)
-	case !closed && in.closed:
-		in.behind.Add(-1)
-	}
-	in.closed = closed
 }

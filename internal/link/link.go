@@ -23,16 +23,12 @@ type link struct {
 	clock   *clock
 	lanes   []*lane
 	control *controlSender
-	media   *spreader
+	media   *mediaLanes
 
 	ctx     context.Context
 	close   context.CancelCauseFunc
 	changed signal        // the cost or quietness may have changed
 	done    chan struct{} // closed once the Handler has heard the last of it
-
-	handling sync.Mutex // held around calls to the Handler
-
-	tray []letter // owned by the Outbox
 
 	// Owned by Manager.keepTime.
 	watchdog watchdog
@@ -60,7 +56,7 @@ func (m *Manager) newLink(peer string, process uint64, lanes []*lane) *link {
 		n.clock = l.clock
 		l.thinMoved = append(l.thinMoved, newSignal())
 	}
-	l.media = newSpreader(lanes[thinLane:])
+	l.media = newMediaLanes(lanes[thinLane:])
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	return l
 }
@@ -107,7 +103,6 @@ func (l *link) serve() {
 		readers.Go(func() { l.close(l.receive(i)) })
 	}
 	for l.changed.wait(l.ctx) {
-		l.handling.Lock()
 		if now := l.cost(); now != cost && l.ctx.Err() == nil {
 			cost = now
 			log.Info("link cost changed", "cost", cost)
@@ -118,7 +113,6 @@ func (l *link) serve() {
 			log.Debug("link quiet", "quiet", quiet)
 			handler.LinkQuiet(l.peer, quiet)
 		}
-		l.handling.Unlock()
 	}
 
 	for _, n := range l.lanes {
@@ -135,22 +129,6 @@ func (l *link) serve() {
 func (l *link) tell(m wire.Message) {
 	if err := l.control.send(m); err != nil {
 		l.close(err)
-	}
-}
-
-// post queues a message for a media lane, and reports false if it is refused.
-func (l *link) post(m *letter) bool {
-	taken, err := l.media.send(m)
-	if err != nil {
-		l.close(err)
-	}
-	return taken
-}
-
-func (l *link) flush() {
-	l.control.flush()
-	for _, s := range l.media.senders {
-		s.flush()
 	}
 }
 
@@ -183,7 +161,7 @@ func (l *link) tick(elapsed time.Duration, beat bool) {
 }
 
 func (l *link) heartbeat() wire.Message {
-	return wire.Heartbeat{Clock: l.clock.now(), Transit: l.clock.transit(), Deaf: l.deaf.Load(), Wide: l.media.wide.Load()}
+	return wire.Heartbeat{Clock: l.clock.now(), Transit: l.clock.transit(), Deaf: l.deaf.Load(), Wide: l.media.wide()}
 }
 
 func (l *link) quiet() bool { return l.deaf.Load() || l.peerDeaf.Load() }
@@ -195,7 +173,7 @@ func (l *link) offer(t wire.Terms) {
 	if t != l.ours {
 		l.ours = t
 		l.tell(t)
-		l.flush()
+		l.control.flush()
 		l.settle()
 	}
 }

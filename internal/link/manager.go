@@ -29,8 +29,9 @@ type Peer struct {
 	Name string // if set, the name that the relay at Addr must have
 }
 
-// Handler is told what happens on links. Calls about one peer never overlap,
-// and none comes outside LinkUp to LinkDown. Any of them may use the Outbox and Flush.
+// Handler is told what happens on links. No call about a peer comes outside LinkUp to LinkDown.
+// Between those, each lane's calls of Receive come in order, beside the other lanes' and
+// the rest. Requests and adverts come by one lane, and so does each feed. Any call may use an Outbox.
 type Handler interface {
 	// LinkUp is called again, with no LinkDown between, when the cost changes.
 	LinkUp(peer string, cost uint32)
@@ -39,6 +40,7 @@ type Handler interface {
 	LinkQuiet(peer string, quiet bool)
 	// Receive is given everything that one read yielded. The slice is reused
 	// afterwards, but the messages may be kept. An error closes the link.
+	// After an Unsubscribe, the Handler calls Outbox.Drop.
 	Receive(peer string, batch []wire.Message) error
 }
 
@@ -165,10 +167,10 @@ func (m *Manager) terms(peer string) (t wire.Terms) {
 	return t
 }
 
-// Flush starts sending what the Outbox has posted. It never blocks.
-func (m *Manager) Flush() {
-	for _, l := range *m.up.Load() {
-		l.flush()
+// Fail closes a peer's link, if it is up, for a fault that the Handler has found since Receive returned.
+func (m *Manager) Fail(peer string, err error) {
+	if l := (*m.up.Load())[peer]; l != nil {
+		l.close(err)
 	}
 }
 

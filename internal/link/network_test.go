@@ -135,6 +135,9 @@ type relay struct {
 	t     *testing.T
 	store *auth.Store
 
+	sending sync.Mutex
+	outbox  *Outbox
+
 	mu       sync.Mutex
 	up       map[string]bool
 	events   []string
@@ -165,6 +168,7 @@ func (n *network) start(name, addr string, peers ...Peer) *relay {
 		Name: name, ClientTLS: r.store.PeerClientTLS, Handler: r, Log: slog.New(slog.NewTextHandler(r, nil)),
 		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) { return n.dial(ctx, r, addr) },
 	})
+	r.outbox = NewOutbox(r.Manager)
 	n.locked(func() { n.relays[addr] = r })
 	n.t.Cleanup(r.Close)
 	r.SetPeers(peers)
@@ -220,6 +224,13 @@ func (r *relay) LinkQuiet(peer string, quiet bool) {
 }
 
 func (r *relay) Receive(peer string, batch []wire.Message) (err error) {
+	for _, m := range batch {
+		if closed, ok := m.(wire.Unsubscribe); ok {
+			r.sending.Lock()
+			r.outbox.Drop(peer, closed.ID)
+			r.sending.Unlock()
+		}
+	}
 	r.whileUp(peer, func() {
 		r.got, r.batches, err = append(r.got, batch...), r.batches+1, r.rejected
 		r.gotAt = append(r.gotAt, slices.Repeat([]time.Time{time.Now()}, len(batch))...)
@@ -260,12 +271,12 @@ func (r *relay) received() (got []wire.Message, at []time.Time) {
 
 func (r *relay) post(peer string, messages ...wire.Message) {
 	r.t.Helper()
-	outbox := NewOutbox(r.Manager)
+	r.sending.Lock()
+	defer r.sending.Unlock()
 	for _, m := range messages {
-		if !outbox.Send(peer, m) {
+		if !r.outbox.Send(peer, m) {
 			r.t.Fatalf("%T was refused", m)
 		}
 	}
-	outbox.Post()
-	r.Flush()
+	r.outbox.Post(nil).Flush()
 }

@@ -32,8 +32,7 @@ func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
 				outbox.Send("b", end)
 				want[id] = append(want[id], end)
 			}
-			outbox.Post()
-			a.Flush()
+			outbox.Post(nil).Flush()
 			time.Sleep(5 * time.Millisecond)
 		}
 		time.Sleep(5 * time.Second)
@@ -78,8 +77,7 @@ func TestOutboxRefusesFramesThatALineHasLongNotTaken(t *testing.T) {
 			if time.Since(began) > 2*maxWait {
 				t.Fatalf("still taking frames with %d bytes queued", a.Links()[0].Queued)
 			}
-			outbox.Post()
-			a.Flush()
+			outbox.Post(nil).Flush()
 		}
 		if took := time.Since(began); took < maxWait {
 			t.Errorf("refused a frame after only %v", took)
@@ -96,7 +94,7 @@ func TestForwardingSmallFramesAllocatesNothing(t *testing.T) {
 			for range 10 {
 				outlet(f)
 			}
-			outbox.Post()
+			outbox.Post(make(Posted, 0, 4))
 		}); allocations > 0 {
 			t.Errorf("%v allocations for each batch", allocations)
 		}

@@ -104,18 +104,5 @@ func (l *link) deliver(batch []wire.Message) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	var closed []wire.FeedID
-	for _, m := range batch {
-		if u, ok := m.(wire.Unsubscribe); ok {
-			closed = append(closed, u.ID)
-		}
-	}
-	l.handling.Lock()
-	err := l.m.cfg.Handler.Receive(l.peer, batch)
-	l.handling.Unlock()
-	// Only now has the Handler stopped sending on these feeds.
-	for _, id := range closed {
-		l.media.drop(id)
-	}
-	return err
+	return l.m.cfg.Handler.Receive(l.peer, batch)
 }

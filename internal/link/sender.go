@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/wire"
@@ -45,9 +44,9 @@ type mediaSender struct {
 }
 
 // newMediaSender returns a sender that warms its lane up after a delay.
-func newMediaSender(n *lane, g *governor, behind *atomic.Int32, delay time.Duration) *mediaSender {
+func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
 	s := &mediaSender{lane: n, governor: g, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
-	s.inbox.clock, s.inbox.behind = n.clock, behind
+	s.inbox.clock = n.clock
 	s.timer = time.AfterFunc(linger, s.wake.raise)
 	return s
 }
@@ -218,7 +217,7 @@ func (s *mediaSender) take(out *load) (more bool) {
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
 	q := &s.queue
-	s.inbox.setClosed(q.entries > 0 && (now-s.backlogAt > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
+	s.inbox.closed.Store(q.entries > 0 && (now-s.backlogAt > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
 	warming := s.window.warming(now) && !held
 	switch {
 	case count > 0:

@@ -7,44 +7,145 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/ingress"
 	"github.com/hitless/hitless/internal/link"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/wire"
 )
 
-// engine puts a core.Node behind one lock, for links (link.Handler), sources
-// (port.Origin) and viewers (port.Edge). Nothing under the lock blocks or copies
-// media: the node only hands references to the links' and viewers' own queues.
+// engine runs the core's parts, for links (link.Handler), sources (port.Origin) and
+// viewers (port.Edge). Each shard has a lock of its own, and nobody holds two. The
+// router has a goroutine of its own, and is never waited for under a shard's lock.
 type engine struct {
-	flush func()
-
-	mu     sync.Mutex
-	node   *core.Node
-	outbox *link.Outbox
-	busy   time.Duration // spent on events
+	shards      []*shard
+	router      *router
+	dispatchers sync.Map // each linked peer's *core.Dispatcher
+	sortings    sync.Pool
 }
 
-// do applies one batch of events, and sends what follows from them.
-func (e *engine) do(events func(n *core.Node, now time.Time)) {
-	defer dieOfPanic()
-	e.mu.Lock()
-	now := time.Now()
-	events(e.node, now)
-	e.node.Settle(now)
-	e.outbox.Post()
-	e.busy += time.Since(now)
-	e.mu.Unlock()
-	e.flush()
+// init makes the core's parts, which send by links. cfg.Send is set here.
+func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
+	e.router = newRouter(links)
+	cfg.Send = e.router.outbox.Send
+	outputs := make([]core.Output, shards)
+	for i := range outputs {
+		s := newShard(links, e.router)
+		e.shards, outputs[i] = append(e.shards, s), core.Output{Send: s.outbox.Send, Outlet: s.outbox.Outlet}
+	}
+	router, parts := core.Split(cfg, outputs)
+	e.router.core, e.router.shards = router, e.shards
+	for i, s := range e.shards {
+		s.core = parts[i]
+	}
+	e.sortings.New = func() any { return &sorting{byShard: make([][]wire.Message, shards)} }
 }
 
-func read[T any](e *engine, get func(*core.Node) T) T {
-	defer dieOfPanic()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return get(e.node)
+// run returns when ctx is done.
+func (e *engine) run(ctx context.Context) {
+	var parts sync.WaitGroup
+	for _, s := range e.shards {
+		parts.Go(func() { s.run(ctx) })
+	}
+	e.router.run(ctx)
+	parts.Wait()
+}
+
+func (e *engine) shardOf(channel string) *shard {
+	return e.shards[core.ShardOf(channel, len(e.shards))]
+}
+
+// everyShard applies an event to all the shards at once.
+func (e *engine) everyShard(event func(*core.Shard, time.Time)) {
+	var all sync.WaitGroup
+	for _, s := range e.shards {
+		all.Go(func() { s.do(event) })
+	}
+	all.Wait()
+}
+
+func (e *engine) LinkUp(peer string, cost uint32) {
+	e.dispatchers.LoadOrStore(peer, core.NewDispatcher(len(e.shards)))
+	e.router.post(func(r *core.Router, now time.Time) { r.Routes.LinkUp(now, peer, cost) })
+	e.everyShard(func(s *core.Shard, _ time.Time) { s.Feeds.LinkUp(peer) })
+}
+
+func (e *engine) LinkDown(peer string) {
+	e.dispatchers.Delete(peer)
+	e.router.post(func(r *core.Router, now time.Time) { r.Routes.LinkDown(now, peer) })
+	e.everyShard(func(s *core.Shard, _ time.Time) { s.Feeds.LinkDown(peer) })
+	// The peer's next link may follow at once, and must get no advert that was meant for this one.
+	e.router.do(func(*core.Router, time.Time) {})
+}
+
+func (e *engine) LinkQuiet(peer string, quiet bool) {
+	e.everyShard(func(s *core.Shard, _ time.Time) { s.Feeds.LinkQuiet(peer, quiet) })
+}
+
+// sorting is one batch from a link, sorted by shard.
+type sorting struct {
+	byShard [][]wire.Message
+	adverts []wire.Advert
+}
+
+// parallelBatch is the size of batch from which its shards work at once. Waking another
+// core takes about as long as a hundred frames do.
+const parallelBatch = 128
+
+func (e *engine) Receive(peer string, batch []wire.Message) error {
+	found, _ := e.dispatchers.Load(peer)
+	dispatcher, sorted := found.(*core.Dispatcher), e.sortings.Get().(*sorting)
+	defer e.recycle(sorted)
+	for _, m := range batch {
+		if a, ok := m.(wire.Advert); ok {
+			sorted.adverts = append(sorted.adverts, a)
+			continue
+		}
+		i, err := dispatcher.Shard(m)
+		if err != nil {
+			return err
+		}
+		sorted.byShard[i] = append(sorted.byShard[i], m)
+	}
+	receive := e.receiveInTurn
+	if len(batch) >= parallelBatch {
+		receive = e.receiveAtOnce
+	}
+	err := receive(peer, sorted.byShard)
+	for _, a := range sorted.adverts {
+		e.router.receive(peer, a)
+	}
+	return err
+}
+
+func (e *engine) receiveInTurn(peer string, byShard [][]wire.Message) error {
+	for i, part := range byShard {
+		if len(part) > 0 {
+			if err := e.shards[i].receive(peer, part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *engine) receiveAtOnce(peer string, byShard [][]wire.Message) error {
+	var all errgroup.Group
+	for i, part := range byShard {
+		if len(part) > 0 {
+			all.Go(func() error { return e.shards[i].receive(peer, part) })
+		}
+	}
+	return all.Wait()
+}
+
+func (e *engine) recycle(sorted *sorting) {
+	for i, part := range sorted.byShard {
+		clear(part)
+		sorted.byShard[i] = part[:0]
+	}
+	sorted.adverts = nil
+	e.sortings.Put(sorted)
 }
 
 // dieOfPanic, when deferred, ends the process on a panic. The core's state can't be trusted
@@ -55,130 +156,4 @@ func dieOfPanic() {
 		go panic(report) // nothing can recover on a goroutine of its own
 		select {}
 	}
-}
-
-func (e *engine) run(ctx context.Context) {
-	timer := time.NewTimer(core.TickEvery)
-	defer timer.Stop()
-	for {
-		select {
-		case <-timer.C:
-			var began time.Time
-			e.do(func(n *core.Node, now time.Time) {
-				began = now
-				n.Tick(now)
-			})
-			timer.Reset(restAfter(time.Since(began)))
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// restAfter returns how long to leave the lock to links and sources after a tick
-// that took so long. When every track is in trouble, each tick looks at them all,
-// and back to back they would keep out the very frames that end the trouble.
-func restAfter(tick time.Duration) time.Duration {
-	// The node takes a longer gap between ticks for a pause.
-	const share, longestGap = 4, 80 * time.Millisecond
-	gap := min(max(share*tick, core.TickEvery), longestGap)
-	return max(gap-tick, tick)
-}
-
-func (e *engine) LinkUp(peer string, cost uint32) {
-	e.do(func(n *core.Node, now time.Time) { n.LinkUp(now, peer, cost) })
-}
-
-func (e *engine) LinkDown(peer string) {
-	e.do(func(n *core.Node, now time.Time) { n.LinkDown(now, peer) })
-}
-
-func (e *engine) LinkQuiet(peer string, quiet bool) {
-	e.do(func(n *core.Node, _ time.Time) { n.Feeds.LinkQuiet(peer, quiet) })
-}
-
-func (e *engine) Receive(peer string, batch []wire.Message) (err error) {
-	e.do(func(n *core.Node, now time.Time) {
-		for i := 0; i < len(batch) && err == nil; i++ {
-			err = n.Receive(now, peer, batch[i])
-		}
-	})
-	return err
-}
-
-func (e *engine) IsState(track string) bool { return e.node.IsState(track) }
-
-func (e *engine) Watch(channel, track string, budget time.Duration, sink port.Sink) (port.Demand, error) {
-	d := &demand{engine: e}
-	var err error
-	e.do(func(n *core.Node, now time.Time) { d.watch, err = n.Watch(now, channel, track, budget, sink) })
-	if err != nil {
-		return nil, err
-	}
-	return d, nil
-}
-
-type demand struct {
-	*engine
-	watch *core.Watch // nil once closed; guarded by the engine's lock
-}
-
-func (d *demand) Set(viewers int, budget time.Duration) {
-	d.do(func(*core.Node, time.Time) {
-		if d.watch != nil {
-			d.watch.Set(viewers, budget)
-		}
-	})
-}
-
-func (d *demand) Close() {
-	d.do(func(_ *core.Node, now time.Time) {
-		if d.watch != nil {
-			d.watch.Close(now)
-			d.watch = nil
-		}
-	})
-}
-
-func (e *engine) Attach(channel, name string, cost uint32, p port.Puller) (port.Ingest, error) {
-	in := &ingest{engine: e}
-	var err error
-	e.do(func(n *core.Node, now time.Time) { in.source, err = n.Sources.Attach(now, channel, name, cost, p) })
-	if err != nil {
-		return nil, err
-	}
-	return in, nil
-}
-
-type ingest struct {
-	*engine
-	source *ingress.Source
-}
-
-func (in *ingest) Info(track string, info media.Info) {
-	in.do(func(*core.Node, time.Time) { in.source.Info(track, info) })
-}
-
-func (in *ingest) Begin(track string, seq media.Seq) {
-	in.do(func(_ *core.Node, now time.Time) { in.source.Begin(now, track, seq) })
-}
-
-func (in *ingest) Frame(track string, seq media.Seq, f media.Frame) {
-	in.do(func(_ *core.Node, now time.Time) { in.source.Frame(now, track, seq, f) })
-}
-
-func (in *ingest) End(track string, seq media.Seq) {
-	in.do(func(_ *core.Node, now time.Time) { in.source.End(now, track, seq) })
-}
-
-func (in *ingest) Abort(track string, seq media.Seq) {
-	in.do(func(_ *core.Node, now time.Time) { in.source.Abort(now, track, seq) })
-}
-
-func (in *ingest) TrackOver(track string, clean bool) {
-	in.do(func(_ *core.Node, now time.Time) { in.source.TrackOver(now, track, clean) })
-}
-
-func (in *ingest) Leave(clean bool) {
-	in.do(func(_ *core.Node, now time.Time) { in.source.Leave(now, clean) })
 }

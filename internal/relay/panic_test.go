@@ -16,7 +16,7 @@ func TestPanicUnderTheEngineEndsTheProcess(t *testing.T) {
 	const inChild = "HITLESS_TEST_PANIC"
 	if os.Getenv(inChild) != "" {
 		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-			new(engine).do(func(*core.Node, time.Time) { panic("the core is broken") })
+			new(shard).do(func(*core.Shard, time.Time) { panic("the core is broken") })
 		}))
 		if response, err := server.Client().Get(server.URL); err == nil {
 			_ = response.Body.Close()

@@ -1,12 +1,15 @@
-// Package relay runs one relay: it gives a core.Node its clock, its links to
+// Package relay runs one relay: it gives the core its goroutines, its clock, its links to
 // peers, and its sessions with sources and viewers.
 package relay
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +39,8 @@ type Config struct {
 	Log         *slog.Logger
 	// OnSwitch, if set, is told of each switch, on one goroutine.
 	OnSwitch func(status.Switch)
+
+	shards int // for tests; 0 means one for each core
 }
 
 // Relay is a running relay.
@@ -58,19 +63,20 @@ type Relay struct {
 // needs as much again to work cheaply, and the rest is for viewers and HLS.
 const cacheShare = 3
 
+// maxShards bounds what an idle relay spends on ticks. The shards together take about a
+// tenth of a busy gateway's time, so this many are enough for far more cores.
+const maxShards = 16
+
 // Start binds the relay's port and begins dialling its peers.
 func Start(cfg Config) (*Relay, error) {
 	r := &Relay{engine: &engine{}, switches: newSwitchLog()}
 	directory := viewer.NewDirectory()
 	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Log: cfg.Log})
-	r.engine.outbox, r.engine.flush = link.NewOutbox(r.links), r.links.Flush
 	memory := feed.NewMemory(cores.Memory() / cacheShare)
 	cfg.Viewers.Horizon = memory.Horizon
-	r.engine.node = core.New(core.Config{
-		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks,
-		Send: r.engine.outbox.Send, Outlet: r.engine.outbox.Outlet, Directory: directory, OnSwitch: r.switches.add,
-		Memory: memory,
-	})
+	r.engine.init(core.Config{
+		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Memory: memory, Directory: directory, OnSwitch: r.switches.add,
+	}, cmp.Or(cfg.shards, min(runtime.GOMAXPROCS(0), maxShards)), r.links)
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
 	cfg.Viewers.Forwarded = r.forwarded
@@ -127,7 +133,7 @@ const aloneAfter = 3 * time.Second
 func (r *Relay) Ready() bool {
 	if !r.caughtUp.Load() {
 		alone := r.peers.Load() == 0 || r.links.Unanswered() > aloneAfter
-		if read(r.engine, func(n *core.Node) bool { return (alone || n.Feeds.Linked()) && n.Routes.Ready(time.Now()) }) {
+		if readRouter(r.engine.router, func(c *core.Router) bool { return (alone || c.Routes.Linked()) && c.Routes.Ready(time.Now()) }) {
 			r.caughtUp.Store(true)
 		}
 	}
@@ -144,12 +150,13 @@ const (
 // when they have gone, or can't go, or ctx is done.
 func (r *Relay) Drain(ctx context.Context) {
 	r.draining.Store(true)
-	r.engine.do(func(n *core.Node, now time.Time) { n.Routes.SetDraining(now) })
+	r.engine.router.do(func(c *core.Router, now time.Time) { c.Routes.SetDraining(now) })
 	r.sessions.Drain(ctx)
 
 	ctx, cancel := context.WithTimeout(ctx, rerouteLimit)
 	defer cancel()
-	for ctx.Err() == nil && read(r.engine, func(n *core.Node) bool { return n.Feeds.Forwarding() }) {
+	forwarding := func(s *shard) bool { return readShard(s, func(c *core.Shard) bool { return c.Feeds.Forwarding() }) }
+	for ctx.Err() == nil && slices.ContainsFunc(r.engine.shards, forwarding) {
 		time.Sleep(drainPoll)
 	}
 }

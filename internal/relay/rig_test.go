@@ -29,6 +29,7 @@ func must[T any](v T, err error) T {
 func start(t *testing.T, name string, peers ...*Relay) *Relay {
 	t.Helper()
 	cfg := Config{Name: name, Listen: "127.0.0.1:0", Dev: true, Auth: auth.Dev(name), StateTracks: tracks, Log: slog.New(slog.DiscardHandler)}
+	cfg.shards = 2 + len(name) // so that no two ends of a link agree
 	for _, p := range peers {
 		cfg.Peers = append(cfg.Peers, link.Peer{Addr: p.Addr().String(), Cost: 1})
 	}

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"runtime"
 	"slices"
 	"time"
 
@@ -12,36 +14,57 @@ import (
 	"github.com/hitless/hitless/internal/viewer"
 )
 
-// channelsAtOnce keeps a long listing from holding up frames.
-const channelsAtOnce = 32
+// listedAtOnce keeps a long listing from holding up frames or adverts: each part takes about 0.2 ms.
+const listedAtOnce = 64
 
 // Routes returns a channel's routes in rank order, or every channel's for "".
 func (r *Relay) Routes(channel string) []status.Route {
-	channels := []string{channel}
+	e, channels := r.engine, []string{channel}
 	if channel == "" {
-		channels = read(r.engine, func(n *core.Node) []string { return n.Routes.Channels() })
+		channels = readRouter(e.router, func(c *core.Router) []string { return c.Routes.Channels() })
 	}
 	routes := []status.Route{}
-	for some := range slices.Chunk(channels, channelsAtOnce) {
-		routes = read(r.engine, func(n *core.Node) []status.Route {
+	for some := range slices.Chunk(channels, listedAtOnce) {
+		e.router.do(func(c *core.Router, _ time.Time) {
 			for _, path := range some {
-				routes = append(routes, n.RoutesOf(path)...)
+				routes = append(routes, c.RoutesOf(path)...)
 			}
-			return routes
 		})
+	}
+	for i, route := range routes {
+		routes[i].State = readShard(e.shardOf(route.Channel), func(s *core.Shard) string { return s.StateOf(route) })
 	}
 	return routes
 }
 
-// Tracks describes the tracks that the relay splices.
-func (r *Relay) Tracks() []status.Track { return read(r.engine, (*core.Node).Tracks) }
+// Tracks describes the media tracks that the relay splices, by channel and name.
+func (r *Relay) Tracks() []status.Track {
+	tracks := []status.Track{}
+	for _, s := range r.engine.shards {
+		for some := range slices.Chunk(readShard(s, (*core.Shard).Watches), listedAtOnce) {
+			tracks = append(tracks, readShard(s, func(c *core.Shard) []status.Track { return c.Describe(some) })...)
+			runtime.Gosched() // or this goroutine takes the lock again before a waiter that it woke can
+		}
+	}
+	slices.SortFunc(tracks, func(a, b status.Track) int {
+		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Track, b.Track))
+	})
+	return tracks
+}
 
 // Counters returns the relay's totals.
 func (r *Relay) Counters() status.Counters {
-	c := read(r.engine, (*core.Node).Counters)
-	c.Skipped = r.hub.Stats().Skipped
-	c.Engine = read(r.engine, func(*core.Node) time.Duration { return r.engine.busy })
-	return c
+	all := status.Counters{Skipped: r.hub.Stats().Skipped}
+	for _, s := range r.engine.shards {
+		c := readShard(s, (*core.Shard).Counters)
+		all.Delivered += c.Delivered
+		all.Stale += c.Stale
+		all.Hedges += c.Hedges
+		all.Shed += c.Shed
+		all.Pulls += c.Pulls
+		all.Engine = max(all.Engine, readShard(s, func(*core.Shard) time.Duration { return s.busy }))
+	}
+	return all
 }
 
 // Switches returns the latest switches, oldest first.
@@ -52,27 +75,30 @@ func (r *Relay) Links() []link.Status { return r.links.Links() }
 
 // Topology describes the mesh as this relay sees it.
 func (r *Relay) Topology() route.Topology {
-	return read(r.engine, func(n *core.Node) route.Topology { return n.Routes.Topology() })
+	return readRouter(r.engine.router, func(c *core.Router) route.Topology { return c.Routes.Topology() })
 }
 
 // LostChannels returns the channels that lately lost their last source.
 func (r *Relay) LostChannels() []string {
-	return read(r.engine, func(n *core.Node) []string { return n.Routes.LostChannels() })
+	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.LostChannels() })
 }
 
 // RouteStats returns the route table's counters and sizes.
 func (r *Relay) RouteStats() route.Stats {
-	return read(r.engine, func(n *core.Node) route.Stats { return n.Routes.Stats() })
+	return readRouter(r.engine.router, func(c *core.Router) route.Stats { return c.Routes.Stats() })
 }
 
 // Conflicts returns the names that two live relays share.
 func (r *Relay) Conflicts() []string {
-	return read(r.engine, func(n *core.Node) []string { return n.Routes.Conflicts() })
+	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Conflicts() })
 }
 
 // Sources returns the number of sources that publish here.
-func (r *Relay) Sources() int {
-	return read(r.engine, func(n *core.Node) int { return n.Sources.Len() })
+func (r *Relay) Sources() (count int) {
+	for _, s := range r.engine.shards {
+		count += readShard(s, func(c *core.Shard) int { return c.Sources.Len() })
+	}
+	return count
 }
 
 // Viewers returns the viewers' counters and sizes.

@@ -11,7 +11,7 @@ import (
 
 const recentSwitches = 2000
 
-// switchLog takes switches from under the engine's lock, keeps the latest, and
+// switchLog takes switches from under a shard's lock, keeps the latest, and
 // reports them on a goroutine of its own.
 type switchLog struct {
 	arrived chan struct{}

@@ -14,12 +14,22 @@ type edge struct {
 	cost uint32
 }
 
+// mesh is the relays and their settled links: all that a search for paths needs.
+type mesh struct {
+	nodes  []*node // nodes[n.index] == n
+	byID   map[lifeID]*node
+	byName map[string][]*node
+	graph  graph
+}
+
 // graph holds the shortest-path trees of the settled mesh, and scratch space.
 // All trees are rooted at this relay, so one serves every destination.
 type graph struct {
 	nodes []*node
 	plain *tree
 	trees map[string]*tree // by their terms; computed when first needed
+
+	snapshot *Snapshot // likewise
 
 	heap  []visit
 	next  []*node
@@ -56,7 +66,7 @@ func (t *Table) settle() {
 	for _, n := range t.nodes {
 		n.draining = n.links.draining
 	}
-	t.graph.reset(t)
+	t.graph.reset(t.nodes)
 	for _, n := range t.nodes[1:] { // all but ourselves
 		t.setReachable(n, t.graph.plain.dist[n.index] != unreached)
 	}
@@ -104,9 +114,9 @@ func (n *node) cut(m *node) bool {
 	return len(n.edges) < before
 }
 
-func (g *graph) reset(t *Table) {
-	g.nodes, g.trees = t.nodes, nil
-	g.next = make([]*node, len(t.nodes))
+func (g *graph) reset(nodes []*node) {
+	g.nodes, g.trees, g.snapshot = nodes, nil, nil
+	g.next = make([]*node, len(nodes))
 	g.plain = g.search(terms{})
 }
 

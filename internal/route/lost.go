@@ -30,7 +30,11 @@ func (t *Table) Lost(channel string) bool {
 
 // Absent names a channel's lost sources, and those that finished if any source has left after since.
 func (t *Table) Absent(channel string, since time.Time) []string {
-	switch d := t.departed[channel]; {
+	return t.departed[channel].absent(since)
+}
+
+func (d *departures) absent(since time.Time) []string {
+	switch {
 	case d == nil:
 		return nil
 	case d.at.Before(since):
@@ -100,6 +104,9 @@ func (t *Table) forgetDepartures() {
 		expired := t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)
 		if expired && len(d.lost) > 0 {
 			t.lostChannels.add(channel, d.at)
+		}
+		if expired {
+			t.changed = append(t.changed, channel)
 		}
 		return expired
 	})

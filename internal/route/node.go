@@ -111,5 +111,5 @@ func (t *Table) forgetUnreachable() {
 	for i, n := range t.nodes {
 		n.index = i
 	}
-	t.graph.reset(t)
+	t.graph.reset(t.nodes)
 }

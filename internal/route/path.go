@@ -34,10 +34,10 @@ const (
 
 // find returns the best path to r under the terms. It repeats no name and is no
 // longer than a feed may be.
-func (t *Table) find(r *record, tm terms) (path, bool) {
+func (m *mesh) find(r *record, tm terms) (path, bool) {
 	for {
-		nodes := t.graph.walk(t.graph.tree(tm), r.ingress, r.hash)
-		twin := t.repeated(nodes)
+		nodes := m.graph.walk(m.graph.tree(tm), r.ingress, r.hash)
+		twin := m.repeated(nodes)
 		switch {
 		case nodes == nil, len(nodes) > wire.MaxHops && tm.byHops && len(tm.avoid) == 0:
 			return path{}, false
@@ -55,8 +55,8 @@ func (t *Table) find(r *record, tm terms) (path, bool) {
 
 // repeated returns a relay to leave out, if two on the path have one name. It is
 // the nearer, unless that is this relay.
-func (t *Table) repeated(nodes []*node) *node {
-	if len(t.byName) == len(t.nodes) {
+func (m *mesh) repeated(nodes []*node) *node {
+	if len(m.byName) == len(m.nodes) {
 		return nil
 	}
 	for i, a := range nodes {
@@ -159,8 +159,12 @@ const detourTries, triesPerShunned = 24, 4
 // with shun as it can. It reports false if the source is gone, or if every path
 // that it finds is r or one of shun.
 func (t *Table) Detour(r Route, shun []Route) (Route, bool) {
+	return t.detour(t.channels[r.Channel], r, shun)
+}
+
+func (m *mesh) detour(c *channel, r Route, shun []Route) (Route, bool) {
 	var source *record
-	for _, p := range t.rank(t.channels[r.Channel]) {
+	for _, p := range m.rank(c) {
 		if p.record.source == r.Source && p.record.ingress.name == r.Ingress() {
 			source = p.record
 		}
@@ -170,13 +174,13 @@ func (t *Table) Detour(r Route, shun []Route) (Route, bool) {
 	}
 	var avoid []link
 	for _, s := range shun {
-		avoid = t.appendLinks(avoid, s.Hops)
+		avoid = m.appendLinks(avoid, s.Hops)
 	}
 	// The least shared path may still be one that was tried. Any other lacks at
 	// least one of its links, so each of those is banned in turn.
 	bans := [][]link{nil}
 	for i := 0; i < len(bans) && i < detourTries+triesPerShunned*len(shun); i++ {
-		p, ok := t.find(source, terms{avoid: avoid, ban: bans[i]})
+		p, ok := m.find(source, terms{avoid: avoid, ban: bans[i]})
 		if !ok {
 			continue
 		}
@@ -193,10 +197,10 @@ func (t *Table) Detour(r Route, shun []Route) (Route, bool) {
 }
 
 // appendLinks adds the links of a hop list to links, each once.
-func (t *Table) appendLinks(links []link, hops []string) []link {
+func (m *mesh) appendLinks(links []link, hops []string) []link {
 	for i := 1; i < len(hops); i++ {
-		for _, a := range t.byName[hops[i-1]] {
-			for _, b := range t.byName[hops[i]] {
+		for _, a := range m.byName[hops[i-1]] {
+			for _, b := range m.byName[hops[i]] {
 				if l := linkOf(a, b); a.reachable && b.reachable && !slices.Contains(links, l) {
 					links = append(links, l)
 				}

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Planning shares a lock with frames, and failover does not wait for it, so it is
+// Failover does not wait for planning, and adverts should not either, so it is
 // handed out in batches of a millisecond or so.
 const (
 	changedBatch = 256 // channels from one call of Changed
@@ -117,7 +117,7 @@ func (pl *planner) prune(visit func(*channel)) {
 	})
 }
 
-// Changed returns the channels whose sources have changed, and those whose last
+// Changed returns the channels whose sources, present or departed, have changed, and those whose last
 // Plan may no longer be the best. If there are hundreds, the next calls return the
 // rest. A plan that a fault has broken is reported at once; one that may be
 // bettered, within some Ticks.
@@ -150,13 +150,13 @@ func (t *Table) Channels() []string { return slices.Sorted(maps.Keys(t.channels)
 // draining relay come after the rest, and unstable ones last.
 func (t *Table) Routes(channel string) []Route { return routes(t.rank(t.channels[channel])) }
 
-func (t *Table) rank(c *channel) []path {
+func (m *mesh) rank(c *channel) []path {
 	if c == nil {
 		return nil
 	}
 	paths := make([]path, 0, max(2, len(c.records)))
 	for _, r := range c.records {
-		if p, ok := t.find(r, terms{}); ok {
+		if p, ok := m.find(r, terms{}); ok {
 			paths = append(paths, p)
 		}
 	}
@@ -165,7 +165,7 @@ func (t *Table) rank(c *channel) []path {
 	distinct := paths[:0]
 	for _, p := range paths {
 		name := p.record.ingress.name
-		if len(t.byName[name]) == 1 || !slices.ContainsFunc(distinct, func(o path) bool {
+		if len(m.byName[name]) == 1 || !slices.ContainsFunc(distinct, func(o path) bool {
 			return o.record.source == p.record.source && o.record.ingress.name == name
 		}) {
 			distinct = append(distinct, p)

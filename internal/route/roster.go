@@ -61,8 +61,12 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	for _, source := range unknown[min(newcomers, len(unknown)):] {
 		learnt = t.remember(theirs.channel, source, false, at) || learnt
 	}
-	for _, source := range slices.DeleteFunc(theirs.finished, ours.names) {
+	finished := slices.DeleteFunc(theirs.finished, ours.names)
+	for _, source := range finished {
 		t.remember(theirs.channel, source, true, at)
+	}
+	if len(unknown) > newcomers || len(finished) > 0 {
+		t.changed = append(t.changed, theirs.channel)
 	}
 	for _, p := range t.peers {
 		if learnt && p != from && p.offered {

@@ -63,9 +63,7 @@ type Table struct {
 	peers  []*peer // in the order that they came up
 	linked map[string]*peer
 
-	nodes  []*node // nodes[n.index] == n
-	byID   map[lifeID]*node
-	byName map[string][]*node
+	mesh
 
 	channels map[string]*channel
 	changed  []string
@@ -83,7 +81,6 @@ type Table struct {
 	queue    []*node     // nodes with something to tell a peer
 	wanted   []*node     // nodes whose links a peer has a newer version of
 
-	graph   graph
 	planner planner
 
 	flushDebt time.Time // when the flush allowance is whole again
@@ -112,8 +109,7 @@ func New(cfg Config) *Table {
 	t := &Table{
 		cfg:      cfg,
 		linked:   map[string]*peer{},
-		byID:     map[lifeID]*node{},
-		byName:   map[string][]*node{},
+		mesh:     mesh{byID: map[lifeID]*node{}, byName: map[string][]*node{}},
 		channels: map[string]*channel{},
 		departed: map[string]*departures{},
 		local:    map[sourceKey]*history{},
@@ -126,7 +122,7 @@ func New(cfg Config) *Table {
 	t.self.reachable = true
 	t.self.links.seq, t.self.records.seq, t.self.health.seq = 1, 1, 1
 	t.self.records.held = true
-	t.graph.reset(t)
+	t.graph.reset(t.nodes)
 	return t
 }
 
@@ -282,6 +278,9 @@ func (t *Table) Tick(now time.Time) {
 	t.maybeFlush()
 	t.sweepPlans()
 }
+
+// Linked reports whether any link is up.
+func (t *Table) Linked() bool { return len(t.peers) > 0 }
 
 // Ready reports whether the table has caught up with its neighbours: it has the
 // links and the sources of every relay that they know. Once it has caught up with

@@ -93,7 +93,7 @@ func (s *Splicer) endHedges(now time.Time) {
 func (s *Splicer) repay(c *candidate) {
 	if c.hedged() {
 		c.askedAt = time.Time{}
-		s.host.hedges.giveBack()
+		s.host.giveBackHedge()
 	}
 }
 

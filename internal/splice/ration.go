@@ -1,6 +1,9 @@
 package splice
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // Second copies are rationed over all of a relay's tracks. What delays one track
 // usually delays hundreds, and if links or CPUs are what is short, a second copy of
@@ -35,20 +38,41 @@ func (r *ration) take(now time.Time, limit, perSecond float64) bool {
 	return true
 }
 
-func (r *ration) giveBack() { r.owed-- }
+// Rations are a relay's. They are safe for concurrent use, and the zero value is ready.
+type Rations struct {
+	mu                      sync.Mutex
+	tracks                  int
+	hedges, detours, trials ration
+}
 
-func (h *Host) share(of float64) float64 { return of * float64(max(h.tracks, leastTracks)) }
+func (r *Rations) addTracks(count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tracks += count
+}
 
-func (h *Host) takeHedge(now time.Time, limit float64) bool {
-	return h.hedges.take(now, h.share(limit), h.share(hedgesASecond))
+// take books one of a ration, whose limit and rate are shares of the tracks.
+func (r *Rations) take(of *ration, now time.Time, limit, perSecond float64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	tracks := float64(max(r.tracks, leastTracks))
+	return of.take(now, limit*tracks, perSecond*tracks)
+}
+
+func (r *Rations) takeHedge(now time.Time, limit float64) bool {
+	return r.take(&r.hedges, now, limit, hedgesASecond)
+}
+
+func (r *Rations) giveBackHedge() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hedges.owed--
 }
 
 // takeDetour has a ration of its own. A detour is only watched at first, and is needed
 // most when hedges have been doing no good.
-func (h *Host) takeDetour(now time.Time) bool {
-	return h.detours.take(now, h.share(1), h.share(hedgesASecond))
-}
+func (r *Rations) takeDetour(now time.Time) bool { return r.take(&r.detours, now, 1, hedgesASecond) }
 
-func (h *Host) takeTrial(now time.Time) bool {
-	return h.trials.take(now, h.share(trialsAtOnce), h.share(trialsASecond))
+func (r *Rations) takeTrial(now time.Time) bool {
+	return r.take(&r.trials, now, trialsAtOnce, trialsASecond)
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestHedgesThatDoNoGoodSoonStop(t *testing.T) {
-	h, start := &Host{tracks: 800}, time.Unix(0, 0)
+	h, start := &Rations{tracks: 800}, time.Unix(0, 0)
 	granted := func(from, to time.Duration) (count int) {
 		for at := from; at < to; at += 20 * time.Millisecond {
 			for range h.tracks {
@@ -26,17 +26,17 @@ func TestHedgesThatDoNoGoodSoonStop(t *testing.T) {
 }
 
 func TestAHedgeThatTakesOverMakesRoomForAnother(t *testing.T) {
-	h, now := &Host{}, time.Unix(0, 0)
+	h, now := &Rations{}, time.Unix(0, 0)
 	for range 10 * leastTracks {
 		if !h.takeHedge(now, blindHedges) {
 			t.Fatal("refused")
 		}
-		h.hedges.giveBack()
+		h.giveBackHedge()
 	}
 }
 
 func TestSpentHedgesLeaveRoomForDetours(t *testing.T) {
-	h, now := &Host{}, time.Unix(0, 0)
+	h, now := &Rations{}, time.Unix(0, 0)
 	for range leastTracks {
 		h.takeHedge(now, informedHedges)
 	}

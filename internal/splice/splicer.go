@@ -38,7 +38,7 @@ import (
 	"github.com/hitless/hitless/internal/status"
 )
 
-// Host is what the splicers of one relay share.
+// Host is what the splicers of one shard of a relay share.
 type Host struct {
 	Feeds *feed.Table
 	// Detour finds another path to a route's source; see route.Table.
@@ -53,9 +53,8 @@ type Host struct {
 	Wake     func(*Splicer)
 	OnSwitch func(status.Switch)
 	Counters status.Counters
-
-	tracks                  int
-	hedges, detours, trials ration
+	// Rations are shared with the relay's other hosts.
+	*Rations
 }
 
 // Channel is what the splicers of one channel share. The zero value is ready.
@@ -100,7 +99,7 @@ type Splicer struct {
 
 // New returns a splicer with no routes.
 func New(now time.Time, host *Host, channel *Channel, path, track string, isState bool) *Splicer {
-	host.tracks++
+	host.addTracks(1)
 	return &Splicer{
 		host: host, channel: channel, path: path, track: track, isState: isState,
 		sink: discard{}, budget: media.DefaultBudget, created: now, condition: condition{since: now},
@@ -166,7 +165,7 @@ func (s *Splicer) Close() {
 	for _, c := range s.candidates {
 		c.hold.Release()
 	}
-	s.host.tracks--
+	s.host.addTracks(-1)
 	s.channel.suppliers.forget(s.track)
 	s.candidates, s.active, s.sink = nil, nil, discard{}
 }

@@ -1,0 +1,64 @@
+package core
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/route"
+)
+
+// This file is a shard's side of its dealings with the router.
+
+func (s *Shard) ask(r Request) { s.requests = append(s.requests, r) }
+
+// Apply takes the router's news of this shard's channels. Settle must follow.
+func (s *Shard) Apply(now time.Time, updates []Update) {
+	for _, u := range updates {
+		ch := s.channel(u.Channel)
+		if ch.listing.Routed && !u.listing.Routed {
+			ch.unrouted = now
+		}
+		ch.listing, ch.planned = u.listing, u.planned && len(ch.watches) > 0
+		if ch.losses -= u.losses; ch.planned {
+			for _, w := range ch.watches {
+				w.splicer.SetPlan(now, ch.listing.Plan)
+			}
+		}
+		if !s.announce(now, ch) {
+			s.doubt(ch)
+		}
+	}
+}
+
+// publish advertises a local source, and has it monitored.
+func (s *Shard) publish(now time.Time, channel, source string, cost uint32) error {
+	s.ask(func(r *Router, now time.Time) { r.publish(now, localSource{channel, source, cost}) })
+	s.monitor.Add(now, channel, source)
+	return nil
+}
+
+// withdraw undoes publish.
+func (s *Shard) withdraw(now time.Time, channel, source string, finished bool) {
+	if s.monitor.Remove(now, channel, source); !finished {
+		s.channel(channel).losses++
+	}
+	s.ask(func(r *Router, now time.Time) { r.withdraw(now, localSource{channel: channel, name: source}, finished) })
+}
+
+func (s *Shard) tell(_ time.Time, channel, source, record string) {
+	s.ask(func(r *Router, now time.Time) { r.Routes.SetHealth(now, channel, source, record) })
+}
+
+// lost reports whether a source of the channel has vanished unfinished. One that was here counts
+// at once, or its partner's clean exit just afterwards would end the channel.
+func (s *Shard) lost(channel string) bool {
+	ch := s.channels[channel]
+	return ch != nil && (ch.listing.Lost || ch.losses > 0)
+}
+
+func (s *Shard) absent(channel string, since time.Time) []string {
+	return s.channels[channel].listing.Absent(since)
+}
+
+func (s *Shard) detour(r route.Route, shun []route.Route) (route.Route, bool) {
+	return s.finder.Detour(s.snapshot.Load(), &s.channels[r.Channel].listing, r, shun)
+}

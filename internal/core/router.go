@@ -1,0 +1,111 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/route"
+	"github.com/hitless/hitless/internal/wire"
+)
+
+// A Request is something that a shard asks of the router. One shard's must be made in order.
+type Request func(r *Router, now time.Time)
+
+// An Update tells a shard what routing knows of one of its channels. Each replaces the last.
+type Update struct {
+	Channel string
+
+	listing route.Listing
+	planned bool // the listing has a plan, if the channel has a source
+	losses  int  // how many of the shard's reports of a lost source it is the first to reflect
+}
+
+// Router is a relay's route table, and what its shards have asked of it. Its owner gives
+// Routes the links and adverts, calls Tick every TickEvery, and hands out Updates.
+type Router struct {
+	*common
+	Routes *route.Table
+
+	watched map[string]bool // the channels whose shards want plans
+	owed    []string        // the channels that are owed an update, whether or not they have changed
+	losses  map[string]int  // by channel, since its last update
+	refused []localSource   // that the table had no room for
+}
+
+type localSource struct {
+	channel, name string
+	cost          uint32
+}
+
+func newRouter(c *common) *Router {
+	r := &Router{common: c, watched: map[string]bool{}, losses: map[string]int{}}
+	r.Routes = route.New(route.Config{
+		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
+		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) },
+	})
+	c.snapshot.Store(r.Routes.Snapshot())
+	return r
+}
+
+// Tick runs the timers.
+func (r *Router) Tick(now time.Time) {
+	r.Routes.Tick(now)
+	for len(r.refused) > 0 {
+		if s := r.refused[0]; r.Routes.Publish(now, s.channel, s.name, s.cost) != nil {
+			break
+		}
+		r.refused = r.refused[1:]
+	}
+}
+
+// owedAtOnce keeps one call of Updates to a millisecond or so.
+const owedAtOnce = 256
+
+// Updates publishes the mesh as it is now, and returns news of channels. If there is
+// news of hundreds, the next calls return the rest.
+func (r *Router) Updates() []Update {
+	if now := r.Routes.Snapshot(); now != r.snapshot.Load() {
+		r.snapshot.Store(now)
+	}
+	count := min(len(r.owed), owedAtOnce)
+	channels := append(r.Routes.Changed(), r.owed[:count]...)
+	r.owed = r.owed[count:]
+	slices.Sort(channels)
+	channels = slices.Compact(channels)
+	updates := make([]Update, len(channels))
+	for i, path := range channels {
+		updates[i] = Update{path, r.Routes.Listing(path, r.watched[path]), r.watched[path], r.losses[path]}
+		delete(r.losses, path)
+	}
+	return updates
+}
+
+// watch starts or stops making plans for a channel.
+func (r *Router) watch(channel string, on bool) {
+	if delete(r.watched, channel); on {
+		r.watched[channel], r.owed = true, append(r.owed, channel)
+	}
+}
+
+// publish advertises a source. The table has room for more than a relay admits, but sources
+// that flapped stay in it for some seconds after they leave, so one may have to wait.
+func (r *Router) publish(now time.Time, s localSource) {
+	r.forgetRefused(s)
+	if r.Routes.Publish(now, s.channel, s.name, s.cost) != nil {
+		r.refused = append(r.refused, s)
+	}
+}
+
+func (r *Router) withdraw(now time.Time, s localSource, finished bool) {
+	if r.forgetRefused(s); finished {
+		r.Routes.Finish(now, s.channel, s.name)
+		return
+	}
+	r.Routes.Withdraw(now, s.channel, s.name)
+	r.losses[s.channel]++
+	r.owed = append(r.owed, s.channel)
+}
+
+func (r *Router) forgetRefused(s localSource) {
+	r.refused = slices.DeleteFunc(r.refused, func(o localSource) bool { return o.channel == s.channel && o.name == s.name })
+}

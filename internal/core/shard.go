@@ -1,0 +1,129 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/feed"
+	"github.com/hitless/hitless/internal/ingress"
+	"github.com/hitless/hitless/internal/monitor"
+	"github.com/hitless/hitless/internal/route"
+	"github.com/hitless/hitless/internal/splice"
+)
+
+// pauseAfter is a gap between ticks that means this shard was not running.
+const pauseAfter = 100 * time.Millisecond
+
+// Shard is the state of some of a relay's channels. Its owner gives Feeds the links and their
+// messages, calls Tick every TickEvery, and calls Settle after each batch of events.
+type Shard struct {
+	*common
+	Feeds   *feed.Table
+	Sources *ingress.Table
+
+	monitor  *monitor.Table
+	host     splice.Host
+	finder   route.Finder
+	channels map[string]*channel
+	watches  []*Watch          // every track being spliced
+	due      []time.Time       // of each one's splicer; kept here, so that a tick fetches only those that are due
+	woken    []*splice.Splicer // waiting for a step
+	unsure   []*channel        // whose announcement may change with time
+	requests []Request         // since the last Settle
+	counted  int               // of Sources, in common.sources
+	awake    time.Time
+	reviewed time.Time
+}
+
+func newShard(c *common, out Output, index, count int) *Shard {
+	s, cfg := &Shard{common: c, channels: map[string]*channel{}}, &c.cfg
+	s.Sources = ingress.NewTable(ingress.Config{
+		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Publish: s.publish,
+		Withdraw:  func(now time.Time, channel, source string) { s.withdraw(now, channel, source, false) },
+		Finish:    func(now time.Time, channel, source string) { s.withdraw(now, channel, source, true) },
+		Elsewhere: func() int { return int(c.sources.Load()) - s.counted },
+	})
+	s.Feeds = feed.NewTable(feed.Config{
+		Name: cfg.Name, Send: out.Send, Outlet: out.Outlet, Open: s.Sources.Open, Close: s.Sources.Close,
+		Shard: index, Shards: count, Memory: cfg.Memory,
+	})
+	s.monitor = monitor.NewTable(monitor.Config{
+		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Tell: s.tell,
+	})
+	s.host = splice.Host{
+		Feeds: s.Feeds, Detour: s.detour, Lost: s.lost, Absent: s.absent, Wake: s.wake, OnSwitch: cfg.OnSwitch, Rations: &c.rations,
+	}
+	return s
+}
+
+// Tick runs the timers. Settle must follow.
+func (s *Shard) Tick(now time.Time) {
+	s.noticePause(now)
+	if s.awake = now; s.host.Started.IsZero() {
+		s.host.Started = now
+	}
+	s.monitor.Tick(now)
+	s.Sources.Tick(now)
+	s.Feeds.Tick(now)
+	for i, due := range s.due {
+		if !now.Before(due) {
+			s.wake(s.watches[i].splicer)
+		}
+	}
+	s.review(now)
+}
+
+func (s *Shard) noticePause(now time.Time) {
+	if asleep := now.Sub(s.awake); !s.awake.IsZero() && asleep > pauseAfter {
+		s.awake = now
+		s.Sources.Woke(now, asleep)
+		for _, w := range s.watches {
+			w.splicer.Woke(now, asleep)
+		}
+	}
+}
+
+func (s *Shard) wake(sp *splice.Splicer) {
+	if !sp.Queued {
+		sp.Queued = true
+		s.woken = append(s.woken, sp)
+	}
+}
+
+// maxRounds bounds Settle. A splicer's request can bring it frames from another
+// feed, which calls for a second step; whatever is left waits for the next call.
+const maxRounds = 5
+
+// Settle draws the consequences of the events since it was last called, and returns what the router must be asked.
+func (s *Shard) Settle(now time.Time) []Request {
+	s.noticePause(now)
+	for round := 0; round == 0 || round < maxRounds && len(s.woken) > 0; round++ {
+		s.step(now)
+	}
+	if sources := s.Sources.Len(); sources != s.counted {
+		s.sources.Add(int64(sources - s.counted))
+		s.counted = sources
+	}
+	requests := s.requests
+	s.requests = nil
+	return requests
+}
+
+func (s *Shard) step(now time.Time) {
+	count := len(s.woken)
+	for i := range count {
+		sp := s.woken[i]
+		sp.Queued = false
+		ch := s.watches[sp.Index].channel
+		if !ch.planned {
+			continue // its first plan will wake it
+		}
+		before := sp.Condition()
+		sp.Step(now)
+		if s.due[sp.Index] = sp.Due(); sp.Condition() != before {
+			s.doubt(ch)
+		}
+	}
+	s.woken = slices.Delete(s.woken, 0, count)
+	s.Feeds.Flush(now)
+}

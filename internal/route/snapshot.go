@@ -1,0 +1,90 @@
+package route
+
+import (
+	"slices"
+	"time"
+)
+
+// A Snapshot is the mesh's relays and links at one moment. It never changes, so any goroutine may use it.
+type Snapshot struct{ mesh mesh }
+
+// Snapshot returns the mesh as it is now. It is the same value until a link or a relay changes.
+func (t *Table) Snapshot() *Snapshot {
+	if t.graph.snapshot != nil {
+		return t.graph.snapshot
+	}
+	m := mesh{byID: make(map[lifeID]*node, len(t.nodes)), byName: make(map[string][]*node, len(t.nodes))}
+	for _, n := range t.nodes[:len(t.graph.next)] { // later ones are not in the settled graph
+		frozen := &node{index: n.index, draining: n.draining, reachable: n.reachable, id: n.id, name: n.name, hash: n.hash}
+		m.nodes, m.byID[n.id] = append(m.nodes, frozen), frozen
+		if n.name != "" {
+			m.byName[n.name] = append(m.byName[n.name], frozen)
+		}
+	}
+	for i, frozen := range m.nodes {
+		frozen.edges = slices.Clone(t.nodes[i].edges)
+		for j, e := range frozen.edges {
+			frozen.edges[j].to = m.nodes[e.to.index]
+		}
+	}
+	t.graph.snapshot = &Snapshot{m}
+	return t.graph.snapshot
+}
+
+// A Listing is what routing knew of one channel at one moment. It never changes.
+// The zero value is a channel that has never had a source.
+type Listing struct {
+	Routed bool    // see Table.Has
+	Lost   bool    // see Table.Lost
+	Plan   []Route // see Table.Plan; only if it was asked for
+
+	departed *departures
+	sources  []listedSource // only with Plan
+}
+
+type listedSource struct {
+	record // without its ingress, which is the Table's
+	life   lifeID
+}
+
+// Listing returns what is known of a channel now, with a plan if that is wanted.
+func (t *Table) Listing(channel string, withPlan bool) Listing {
+	l := Listing{Routed: t.Has(channel), Lost: t.Lost(channel)}
+	if d := t.departed[channel]; d != nil {
+		l.departed = &departures{lost: slices.Clone(d.lost), finished: slices.Clone(d.finished), at: d.at}
+	}
+	if withPlan && l.Routed {
+		l.Plan = t.Plan(channel)
+		for _, r := range t.channels[channel].records {
+			s := listedSource{*r, r.ingress.id}
+			s.ingress = nil
+			l.sources = append(l.sources, s)
+		}
+	}
+	return l
+}
+
+// Absent is Table.Absent for the listed channel.
+func (l *Listing) Absent(since time.Time) []string { return l.departed.absent(since) }
+
+// A Finder searches snapshots for detours, and keeps the trees that it has worked out.
+// It is for one goroutine. The zero value is ready.
+type Finder struct {
+	of   *Snapshot
+	mesh mesh
+}
+
+// Detour is Table.Detour for a channel that was listed with its plan.
+func (f *Finder) Detour(in *Snapshot, l *Listing, r Route, shun []Route) (Route, bool) {
+	if f.of != in {
+		f.of, f.mesh = in, in.mesh
+		f.mesh.graph.reset(f.mesh.nodes)
+	}
+	var c channel
+	for _, s := range l.sources {
+		if s.ingress = f.mesh.byID[s.life]; s.ingress != nil {
+			c.records = append(c.records, &s.record)
+		}
+	}
+	return f.mesh.detour(&c, r, shun)
+}
