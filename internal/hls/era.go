@@ -18,10 +18,11 @@ const (
 // era is the part of a channel between two discontinuities. Players match renditions
 // by its number, so a discontinuity in one track is one in all of them.
 type era struct {
-	number int       // the discontinuity sequence number
-	from   time.Time // groups that are mostly born after this belong to it
-	origin time.Time // the date of timestamp 0
-	shift  media.Seq // what is added to its groups' numbers, to keep the media sequence rising
+	number int           // the discontinuity sequence number
+	from   time.Time     // groups that are mostly born after this belong to it
+	origin time.Time     // the date of timestamp 0, as it is served
+	offset time.Duration // what is added to its groups' timestamps
+	shift  media.Seq     // what is added to its groups' numbers, to keep the media sequence rising
 }
 
 // eraOf returns the era of a segment that follows on from one in previous, which may be nil.

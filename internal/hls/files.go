@@ -189,7 +189,7 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	}
 	var found *segment
 	t.read(ctx, decided, func() {
-		found = t.find(func(s *segment) bool { return s.number == n.number && s.shift == n.shift && !s.gap() })
+		found = t.find(func(s *segment) bool { return s.number == n.number && s.label() == n.label && !s.gap() })
 		switch {
 		case found != nil:
 			f = file{contentType: mp4Type, parts: found.parts, lifetime: t.lifetime()}

@@ -269,10 +269,11 @@ func FuzzNames(f *testing.F) {
 	f.Add("a/b:c.1.list.m3u8?", uint32(0))
 	f.Fuzz(func(t *testing.T, track string, seq uint32) {
 		parseName(Prefix + track)
-		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, media.Seq(seq), media.Seq(seq%3)))
+		label := (&segment{number: media.Seq(seq), shift: media.Seq(seq % 3)}).label()
+		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, label))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), media.Seq(seq % 3)})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", label, media.Seq(seq)})
 		}
 	})
 }

@@ -71,7 +71,7 @@ func (t *track) startWithout(now time.Time) bool {
 // a gap, at which players stop until there is more.
 func (t *track) missing(before *segment, duration time.Duration) *segment {
 	s := &segment{
-		number: before.number + 1, shift: before.shift, era: before.era, header: before.header,
+		number: before.number + 1, shift: before.shift, retimed: before.retimed, era: before.era, header: before.header,
 		born: before.finished(), start: before.end(), duration: duration,
 	}
 	peer := t.peer(s)
@@ -85,6 +85,7 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 	if inStep {
 		s.born, s.duration = peer.born, min(peer.duration, t.longest())
 	}
+	s.retimed = s.retimed || peer.retimed
 	s.era, s.start = peer.era, peer.start+s.born.Sub(peer.born)
 	if t.video {
 		if inStep && peer.header.format == s.header.format && peer.header.mp4.ID == s.header.mp4.ID {

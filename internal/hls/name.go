@@ -1,8 +1,6 @@
 package hls
 
 import (
-	"cmp"
-	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -18,7 +16,7 @@ const (
 	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
 	listSuffix    = ".list.m3u8"
 	initSuffix    = ".mp4" // after TRACK.init-ID, or TRACK.init for the latest
-	segmentSuffix = ".m4s" // after TRACK.NUMBER, or TRACK.NUMBER-SHIFT
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, or TRACK.NUMBER-GROUP
 )
 
 // name is what a URL asks for.
@@ -27,9 +25,8 @@ type name struct {
 	kind    string // a file, or a suffix
 	track   string
 	header  string
-	// A relay that did not see a source restart gives its groups other numbers. With
-	// the shift in the URL, the two never use one for different media.
-	number, shift media.Seq
+	label   string // of a segment
+	number  media.Seq
 }
 
 // parseName reads a URL's escaped path.
@@ -56,13 +53,13 @@ func parseName(path string) (name, bool) {
 	}
 	if ok && n.kind != listSuffix {
 		dot := strings.LastIndexByte(n.track, '.')
-		first, second, _ := strings.Cut(n.track[dot+1:], "-")
+		last := n.track[dot+1:]
+		first, second, _ := strings.Cut(last, "-")
 		if n.track = n.track[:max(dot, 0)]; n.kind == initSuffix {
 			n.header, ok = second, first == "init"
 		} else {
-			number, err1 := strconv.ParseUint(first, 10, 63)
-			shift, err2 := strconv.ParseUint(cmp.Or(second, "0"), 10, 63)
-			n.number, n.shift, ok = media.Seq(number), media.Seq(shift), err1 == nil && err2 == nil
+			number, err := strconv.ParseUint(first, 10, 63)
+			n.number, n.label, ok = media.Seq(number), last, err == nil
 		}
 	}
 	return n, ok && n.track != "" && len(n.track) <= media.MaxName
@@ -83,9 +80,4 @@ func (l links) to(track, suffix string) string {
 
 func (l links) init(track, id string) string { return l.to(track, ".init-"+id+initSuffix) }
 
-func (l links) segment(track string, number, shift media.Seq) string {
-	if shift == 0 {
-		return l.to(track, fmt.Sprintf(".%d%s", number, segmentSuffix))
-	}
-	return l.to(track, fmt.Sprintf(".%d-%d%s", number, shift, segmentSuffix))
-}
+func (l links) segment(track, label string) string { return l.to(track, "."+label+segmentSuffix) }

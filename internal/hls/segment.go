@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -35,12 +36,21 @@ func newHeader(r catalog.Rendition) (*header, error) {
 	return h, nil
 }
 
+func describe(init []byte) (*header, error) {
+	r, err := catalog.Describe(init)
+	if err != nil {
+		return nil, err
+	}
+	return newHeader(r)
+}
+
 // segment is one entry of a playlist. Most are a group: its frames' payloads, end to end.
 type segment struct {
-	number media.Seq // its media sequence number
-	shift  media.Seq // how far that is ahead of the group's
-	era    *era
-	header *header
+	number  media.Seq // its media sequence number
+	shift   media.Seq // how far that is ahead of the group's, modulo 2^64
+	retimed bool      // its timestamps are not the source's
+	era     *era
+	header  *header
 
 	born            time.Time
 	start, duration time.Duration // by the media's timestamps
@@ -57,6 +67,15 @@ func (s *segment) end() time.Duration  { return s.start + s.duration }
 func (s *segment) middle() time.Time   { return s.born.Add(s.duration / 2) }
 func (s *segment) finished() time.Time { return s.born.Add(s.duration) }
 func (s *segment) date() time.Time     { return s.era.origin.Add(s.start) }
+
+// label names the segment in its URL. A relay that did not see a source restart gives its groups
+// other numbers and timestamps, so a segment that this one has changed also names its group.
+func (s *segment) label() string {
+	if s.shift == 0 && !s.retimed {
+		return strconv.FormatUint(uint64(s.number), 10)
+	}
+	return fmt.Sprintf("%d-%d", s.number, s.number-s.shift)
+}
 
 func (s *segment) setParts(parts ...[]byte) {
 	s.parts, s.size = parts, 0
@@ -92,11 +111,8 @@ func newSegment(g *media.Group, listed *header) (*segment, error) {
 	s := &segment{header: listed, born: g.Born}
 	s.setParts(parts...)
 	if init := fmp4.InitOf(parts[0]); init != nil && !bytes.Equal(init, listed.Container.Init) {
-		own, err := catalog.Describe(bytes.Clone(init))
-		if err == nil {
-			s.header, err = newHeader(own)
-		}
-		if err != nil {
+		var err error
+		if s.header, err = describe(bytes.Clone(init)); err != nil {
 			return nil, err
 		}
 	}
@@ -133,6 +149,36 @@ func (s *segment) with(samples []fmp4.Sample) (*segment, error) {
 	out.born, out.duration = s.born.Add(out.start-s.start), track.Time(last.DTS+int64(last.Duration))-out.start
 	out.setParts(fragment)
 	return &out, err
+}
+
+// retime returns s with its era's timestamps, and the ID and timescale of track. ffmpeg
+// ignores discontinuities and new headers, and starves a track whose times leave the others'.
+func (s *segment) retime(track *fmp4.Track) (*segment, error) {
+	own := s.header.mp4
+	alike := own.ID == track.ID && own.Timescale == track.Timescale
+	if alike && s.era.offset == 0 {
+		return new(*s), nil
+	}
+	samples, err := s.samples()
+	if err != nil {
+		return nil, err
+	}
+	out := *s
+	out.start, out.retimed = s.start+s.era.offset, true
+	if !alike {
+		init, err := fmp4.Init(own.As(track.ID, track.Timescale))
+		if err != nil {
+			return nil, err
+		}
+		if out.header, err = describe(init); err != nil {
+			return nil, err
+		}
+	}
+	for i, sample := range samples {
+		samples[i] = sample.On(track)
+		samples[i].DTS += ticks(track, s.era.offset)
+	}
+	return out.with(samples)
 }
 
 // split cuts a long group into one segment for each period in which it has samples,

@@ -11,6 +11,10 @@ import (
 // same timeline. A failover moves them by the skew between two sources, which is less.
 const maxSlip = media.DefaultBudget
 
+// maxJump is the furthest that timestamps may leap ahead. ffmpeg compares them as MPEG-TS's,
+// which wrap, so it takes a leap of over 13 hours for a step back.
+const maxJump = 12 * time.Hour
+
 // track turns one spliced track's groups into a playlist that keeps pace and never
 // goes back. Its channel's lock guards it.
 type track struct {
@@ -63,7 +67,10 @@ func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
 	t.meter.add(s, t.period)
 	t.last, t.lag, t.restart = s, max(0, now.Sub(s.finished())), false
 
-	s = new(*s)
+	s, err := t.conform(s)
+	if err != nil {
+		return err
+	}
 	if rest := t.rest; rest != nil && rest.number == s.number && rest.era == s.era && s.end()-rest.start <= t.longest() {
 		t.rest = nil
 		s.prepend(rest)
@@ -96,18 +103,15 @@ func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
 // place gives a group its era and number, and reports whether it follows on from the last.
 func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	c, last := t.channel, t.last
-	if held := t.find(func(other *segment) bool { return other.header.id == s.header.id }); held != nil {
-		s.header = held.header // whose bytes the URL already names
-	}
 	switch {
-	case last == nil:
+	case last == nil || t.empty():
 		s.era = c.eraOf(s, nil)
 		s.shift = s.era.shift
 	case t.restart || (s.start-last.start-s.born.Sub(last.born)).Abs() > maxSlip:
-		s.era = c.eraAfter(last.era, era{from: s.born, origin: originOf(s), shift: t.shiftFor(seq, s)})
+		s.era = c.eraAfter(last.era, t.eraFrom(seq, s))
 		s.shift = s.era.shift
 	case s.header.id != last.header.id:
-		s.era, s.shift = c.eraAfter(last.era, era{from: s.born, origin: last.era.origin, shift: last.shift}), last.shift
+		s.era, s.shift = c.eraAfter(last.era, era{from: s.born, origin: last.era.origin, offset: last.era.offset, shift: last.shift}), last.shift
 	default:
 		s.era, s.shift, continues = c.eraOf(s, last.era), last.shift, true
 	}
@@ -118,15 +122,37 @@ func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	return continues
 }
 
-// shiftFor returns the shift for a count that starts at seq. It is none if that will do,
-// as then every relay agrees. Otherwise it goes by the groups' ages, on which those
-// that saw the restart agree.
-func (t *track) shiftFor(seq media.Seq, s *segment) media.Seq {
-	if t.empty() || seq > t.newest().number {
-		return 0
+// eraFrom returns the era for a source that starts again with group seq. If its numbers and
+// timestamps lie ahead, they stay as they are, and every relay agrees. Otherwise they
+// go on from the last group by their ages, on which relays that saw the restart agree.
+func (t *track) eraFrom(seq media.Seq, s *segment) era {
+	last, newest := t.last, t.newest()
+	if ahead := s.start - newest.start; seq > newest.number && ahead > 0 && ahead < maxJump {
+		return era{from: s.born, origin: originOf(s)}
 	}
-	periods := max(0, (s.born.Sub(t.last.born)+t.period/2)/t.period)
-	return max(t.last.number+media.Seq(periods), t.newest().number+1) - seq
+	since := max(0, s.born.Sub(last.born))
+	return era{
+		from:   s.born,
+		origin: newest.era.origin,
+		offset: max(last.start+last.era.offset+since, newest.end()) - s.start,
+		shift:  max(last.number+media.Seq((since+t.period/2)/t.period), newest.number+1) - seq,
+	}
+}
+
+// conform returns a copy of a group that fits the segments before it.
+func (t *track) conform(s *segment) (*segment, error) {
+	like := s
+	if !t.empty() {
+		like = t.newest()
+	}
+	s, err := s.retime(like.header.mp4)
+	if err != nil {
+		return nil, err
+	}
+	if held := t.find(func(other *segment) bool { return other.header.id == s.header.id }); held != nil {
+		s.header = held.header // whose bytes the URL already names
+	}
+	return s, nil
 }
 
 // pace learns the period and the target duration. The target must not change, so it

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
 	"github.com/hitless/hitless/internal/catalog"
 	"github.com/hitless/hitless/internal/fmp4"
 	"github.com/hitless/hitless/internal/media"
@@ -54,8 +57,8 @@ func (r *relay) recatalog(change func(*catalog.Catalog)) {
 
 func soundAt(rate uint32) func(*catalog.Catalog) {
 	return func(c *catalog.Catalog) {
-		r := c.Audio.Renditions["audio"]
-		r.Container.Init = must(fmp4.Init(testTrack.As(1, rate)))
+		config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: int(rate), ChannelConfig: 2}
+		r := must(catalog.Describe(must(fmp4.Init(&fmp4.Track{ID: 1, Timescale: rate, Codec: &codecs.MPEG4Audio{Config: config}}))))
 		c.Audio.Renditions = map[string]catalog.Rendition{"audio": r}
 	}
 }
@@ -125,12 +128,13 @@ func TestARestartCountsOnAfterADiscontinuity(t *testing.T) {
 		r.signal(port.Flowing)
 		r.run(0, 1, "video", "audio")
 		for _, track := range []string{"video", "audio"} {
-			equal(t, r.outlineOf(t, track), "100 101 102 | 103-103 104-103")
+			equal(t, r.outlineOf(t, track), "100 101 102 | 103-0 104-1")
 		}
 		expect(t, r.get("video.103.m4s"), http.StatusNotFound)
+		equal(t, must(fmp4.ParseFragments(r.get("audio.103-0.m4s").Body.Bytes(), testTrack))[0].PTS(), 103*period)
 
 		r.signal(port.Ended)
-		equal(t, r.outline(t), "100 101 102 | 103-103 104-103 end")
+		equal(t, r.outline(t), "100 101 102 | 103-0 104-1 end")
 		r.signal(port.Flowing)
 		r.run(5000, 5000, "video", "audio")
 		equal(t, r.outline(t), "5000")
@@ -143,12 +147,14 @@ func TestANewHeaderHasANewURLAndADiscontinuityInEveryTrack(t *testing.T) {
 		r.recatalog(soundAt(44100))
 		r.run(103, 104, "audio", "video")
 		equal(t, r.outline(t), "100 101 102 | 103 104")
-		equal(t, r.outlineOf(t, "audio"), "100 101 102 | 103 104")
+		equal(t, r.outlineOf(t, "audio"), "100 101 102 | 103-103 104-104")
 		maps := strings.Split(r.get("audio.list.m3u8").Body.String(), `#EXT-X-MAP:URI="`)[1:]
 		equal(t, len(maps), 2)
-		for i, want := range []uint32{48000, 44100} {
+		for i, want := range []int{48000, 44100} {
 			url, _, _ := strings.Cut(maps[i], `"`)
-			equal(t, must(fmp4.ParseInit(r.get(url).Body.Bytes()))[0].Timescale, want)
+			served := must(catalog.Describe(r.get(url).Body.Bytes()))
+			equal(t, served.SampleRate, want)
+			equal(t, must(served.MP4()).Timescale, 48000)
 		}
 	})
 }
@@ -159,9 +165,9 @@ func TestALongGroupIsSplit(t *testing.T) {
 		tenths time.Duration
 	}
 	for want, groups := range map[string][]group{
-		"101 102 103 104 105 106":     {{103, 60}, {106, 20}},            // two keyframes were missed
-		"100 101 102 103 104 105":     {{103, 32}, {104, 8}, {105, 20}},  // one came late
-		"101 102 103 104 105-1 106-1": {{103, 40}, {104, 20}, {105, 20}}, // the source counts its groups
+		"101 102 103 104 105 106":         {{103, 60}, {106, 20}},            // two keyframes were missed
+		"100 101 102 103 104 105":         {{103, 32}, {104, 8}, {105, 20}},  // one came late
+		"101 102 103 104 105-104 106-105": {{103, 40}, {104, 20}, {105, 20}}, // the source counts its groups
 	} {
 		onAir(t, func(t *testing.T, r *relay) {
 			at := 103 * period
@@ -338,7 +344,7 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 						r.signal(port.Flowing)
 						seq = media.Seq(random.IntN(300))
 					case 4:
-						r.recatalog(soundAt(uint32(1000 * (40 + n))))
+						r.recatalog(soundAt([]uint32{32000, 44100, 48000}[n%3]))
 					case 5:
 						pass(1)
 						time.Sleep(period)
@@ -349,9 +355,10 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 				}
 				pass(6, "video", "audio")
 				equal(t, strings.ContainsAny(r.outline(t), "g|"), false)
-				equal(t, r.outlineOf(t, "audio"), r.outline(t))
+				equal(t, strings.ContainsAny(r.outlineOf(t, "audio"), "g|"), false)
 				era := func(track string) int { return r.table.channels["news/one"].track(track).newest().era.number }
 				equal(t, era("audio"), era("video"))
+				equal(t, auditors["audio"].next, auditors["video"].next)
 			})
 		})
 	}

@@ -64,7 +64,7 @@ export async function startRelay(t: TestContext, name: string, peers: string[]):
  * Ports come from below the ephemeral range, where no outgoing connection takes one, and above those that browsers block.
  * Holding a second port claims one against the other tests, which would find it free until its relay has started.
  */
-async function freeAddress(): Promise<string> {
+export async function freeAddress(): Promise<string> {
   const port = randomInt(7000, 10_000);
   const claim = createSocket("udp4").bind(port + 55_000, "127.0.0.1").unref();
   if (!(await once(claim, "listening").catch(() => false))) return freeAddress();

@@ -1,0 +1,66 @@
+// The recipe in packaging/nginx-hls.conf, in front of a relay that wants tokens.
+import assert from "node:assert/strict";
+import { execFileSync, spawnSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { startBrowser } from "./harness/browser.ts";
+import { decode } from "./harness/decode.ts";
+import { freeAddress } from "./harness/mesh.ts";
+import { followVideo } from "./harness/playback.ts";
+import { hitless, start, until } from "./harness/process.ts";
+import { channel, startEncoder } from "./harness/studio.ts";
+
+const skip = spawnSync("nginx", ["-v"]).error ? "nginx is not on PATH" : false;
+
+test("nginx checks each viewer's token, and fetches each segment once", { skip }, async (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "hitless-cdn-"));
+  const [relay, admin, dead, cdn] = [await freeAddress(), await freeAddress(), await freeAddress(), await freeAddress()];
+  const run = (...args: string[]): string => execFileSync(hitless, args, { cwd: dir, encoding: "utf8", stdio: "pipe" }).trim();
+  const token = (prefix = "news"): string => run("token", "--watch", prefix);
+  run("init", `a=${relay}`);
+  start(t, "relay", hitless, ["relay", "--config", join(dir, "mesh.yaml"), "--name", "a", "--listen", relay, "--admin", admin]);
+  const publish = ["publish", "--relay", `tls://${relay}`, "--ca", join(dir, "ca.crt"), "--token", run("token", "--publish", channel), channel];
+  startEncoder(t, "a", "red", 1000).stdout.pipe(start(t, "publish", hitless, publish).stdin);
+
+  // The first relay is dead, so the backup serves.
+  const recipe = readFileSync(join(import.meta.dirname, "../../packaging/nginx-hls.conf"), "utf8")
+    .replace("lon1.example.com:4443", dead).replace("lon2.example.com:4443", relay)
+    .replace(/listen 443 ssl;\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
+    .replaceAll(/\/(var\/cache|var\/log|etc)\/nginx/g, dir);
+  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
+  writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events {} http { access_log off; ${temporary}\n${recipe} }`);
+  start(t, "nginx", "nginx", ["-e", "stderr", "-c", join(dir, "nginx.conf")]);
+  t.after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
+
+  const url = (jwt: string, file = "index.m3u8"): string => `http://${cdn}/${jwt}/hls/${channel}/${file}`;
+  const status = (jwt: string, file?: string): Promise<number> => fetch(url(jwt, file)).then(async (r) => (await r.arrayBuffer(), r.status), () => 0);
+  const revoked = token();
+  await until("the channel to play", async () => (await status(revoked)) === 200);
+  const mesh = readFileSync(join(dir, "mesh.yaml"), "utf8");
+  writeFileSync(join(dir, "mesh.yaml"), mesh.replace(/^defaults:.*$/m, `defaults:\n  revoked-tokens: [${revoked}]`));
+
+  const ffmpeg = decode(t, url(token()));
+  const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
+  const playOn = await followVideo(t, "hls.js", await open("hls.js", `test/interop/pages/hls.html?url=${url(token())}`));
+  const playlist = await (await fetch(url(token(), "video.list.m3u8"))).text();
+  assert.doesNotMatch(playlist, /jwt|eyJ/);
+  const segment = playlist.trim().split("\n").at(-1) ?? "";
+  const crowd = Array.from({ length: 20 }, () => token());
+  assert.deepEqual(await Promise.all(crowd.map((jwt) => status(jwt, segment))), crowd.map(() => 200));
+  for (const file of [segment, "video.list.m3u8", "index.m3u8"]) {
+    for (const jwt of ["none", token("sport")]) assert.equal(await status(jwt, file), 401, file);
+  }
+
+  await playOn(8);
+  await until("the revoked token to be refused", async () => (await status(revoked)) === 401);
+  ffmpeg.process.stdin.write("q");
+  await ffmpeg.assertWhole(8);
+  const log = readFileSync(join(dir, "hls.log"), "utf8");
+  assert.doesNotMatch(log, /eyJ/);
+  const segments = log.split("\n").filter((line) => line.endsWith(".m4s") && line.includes(" 200 "));
+  const fetched = segments.filter((line) => !line.includes(" HIT ")).map((line) => line.split(" ").at(-1));
+  t.diagnostic(`${segments.length} segments were served, and ${fetched.length} fetched`);
+  assert.deepEqual(fetched, [...new Set(fetched)]);
+});

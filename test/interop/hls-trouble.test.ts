@@ -1,0 +1,120 @@
+// hls.js and ffmpeg, both with their defaults, play on through what happens to real feeds. Neither is reloaded.
+import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
+import { createInterface } from "node:readline";
+import { describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { inPage, isPlaying, recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
+import { type Relay, startRelay, untilRoutes } from "./harness/mesh.ts";
+import { hitless, type Process, start, until } from "./harness/process.ts";
+import { channel, frameRate } from "./harness/studio.ts";
+
+interface Feed {
+  /** The first timestamp, in seconds. */
+  offset: number;
+  /** The sample rate, or 0 for no sound. */
+  rate?: number;
+  sizes?: string[];
+  /** More options for ffmpeg. */
+  options?: string[];
+}
+
+/** Publishes source a, which is red, or b, which is blue and costs more. Groups last 1 s. */
+function publish(t: TestContext, relay: Relay, name: "a" | "b", { offset, rate = 48_000, sizes = ["160x90"], options = [] }: Feed): Process {
+  const encoder = start(t, `ffmpeg-${name}`, "ffmpeg", [
+    ["-v", "error", "-re", "-f", "lavfi", "-i", `color=${name === "a" ? "red" : "blue"}:s=160x90:r=${frameRate}${rate ? `[out0];sine=r=${rate}[out1]` : ""}`],
+    sizes.flatMap((size, i) => ["-map", "0:v", `-s:v:${i}`, size]),
+    ["-map", "0:a?", "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-tune", "zerolatency", "-c:a", "aac", "-ac", "2"],
+    ["-g", String(frameRate), "-sc_threshold", "0", ...options],
+    ["-output_ts_offset", String(offset), "-avoid_negative_ts", "disabled", "-use_editlist", "0", "-max_interleave_delta", "500000"],
+    ["-f", "mp4", "-movflags", "empty_moov+delay_moov+default_base_moof+frag_discont", "-frag_duration", "1", "-"],
+  ].flat());
+  const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", "--group", "1s", channel];
+  const publisher = start(t, `publish-${name}`, hitless, args);
+  encoder.stdout.pipe(publisher.stdin);
+  return publisher;
+}
+
+interface Players {
+  page: Page;
+  /** What ffmpeg has decoded: pictures of each source, and frames of sound. */
+  decoded: { a: number; b: number; sound: number };
+}
+
+async function startPlayers(t: TestContext, relay: Relay): Promise<Players> {
+  const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
+  const index = `http://${relay.listen}/hls/${channel}/index.m3u8`;
+  const page = await open("hls.js", `test/interop/pages/hls.html?url=${index}`);
+  const decoded = { a: 0, b: 0, sound: 0 };
+  // Blue is the darker colour, and becomes black, whose checksum is 0.
+  const output = ["-vf", "format=gray,scale=2:2,lut=y='gt(val,55)'", "-f", "framecrc", "-flush_packets", "1", "-max_interleave_delta", "1", "-"];
+  createInterface(start(t, "ffmpeg", "ffmpeg", ["-v", "warning", "-i", index, ...output]).stdout).on("line", (line) => {
+    if (line.startsWith("1,")) decoded.sound++;
+    if (line.startsWith("0,")) decoded[Number(line.split(",")[5]) === 0 ? "b" : "a"]++;
+  });
+  await until("both players to start", async () => decoded.a > 0 && (await isPlaying(page)) && (await sourceOnScreen(page)) === "a");
+  return { page, decoded };
+}
+
+/** Waits until both players have had so many more seconds of picture and sound from a source. */
+async function playOn({ page, decoded }: Players, source: "a" | "b", seconds: number): Promise<void> {
+  await until(`hls.js to show ${source}`, async () => (await sourceOnScreen(page)) === source);
+  const [read, before] = [await recordVideo(page), { ...decoded }];
+  await until("hls.js to play on", async () => (await read()).frames > seconds * frameRate);
+  await until(`ffmpeg to play ${source}`, () => decoded[source] > before[source] + seconds * frameRate && decoded.sound > before.sound + seconds * 40);
+  assert.equal(await inPage(page, () => document.querySelector("video")?.error), null);
+}
+
+async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<Feed, "offset">) {
+  const relay = await startRelay(t, "relay", []);
+  const began = performance.now();
+  const main = publish(t, relay, "a", { ...feed, offset: 1000 });
+  if (standby) publish(t, relay, "b", { ...standby, offset: 1000 });
+  await untilRoutes(relay, channel, standby ? 2 : 1);
+  return { relay, main, players: await startPlayers(t, relay), clock: () => 1000 + Math.round((performance.now() - began) / 1000) };
+}
+
+// These wait far more than they work.
+void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, () => {
+  void test("after an outage that outlasts the playlist", async (t) => {
+    const { relay, main, players, clock } = await onAir(t, {});
+    main.kill("SIGKILL");
+    await sleep(14_000);
+    publish(t, relay, "b", { offset: clock() });
+    await playOn(players, "b", 4);
+  });
+
+  for (const [name, offset] of [["from 0", 0], ["an hour ahead", 4600], ["a day ahead", 90_000]] as const) {
+    void test(`after a restart that counts ${name}, with a larger picture`, async (t) => {
+      const { relay, main, players } = await onAir(t, {});
+      main.kill("SIGKILL");
+      publish(t, relay, "b", { offset, sizes: ["320x180"] });
+      await playOn(players, "b", 4);
+    });
+  }
+
+  void test("through 14 s without sound", async (t) => {
+    const { players } = await onAir(t, { options: ["-af", "aselect='not(between(t,10.5,24.5))'"] });
+    await playOn(players, "a", 24);
+    assert.equal((await (await recordVideo(players.page))()).ranges, 1, "its buffer has no hole");
+  });
+
+  void test("past groups that lack a keyframe", async (t) => {
+    const { players } = await onAir(t, { options: ["-g", "999", "-force_key_frames", "expr:not(mod(n,30))*not(between(n,241,329))"] });
+    await playOn(players, "a", 10);
+  });
+
+  const standbys = {
+    "without sound": [{}, { rate: 0 }],
+    "with another sample rate": [{}, { rate: 44_100 }],
+    "without the rendition that they chose": [{ sizes: ["160x90", "320x180"] }, {}],
+  } satisfies Record<string, [Omit<Feed, "offset">, Omit<Feed, "offset">]>;
+  for (const [name, [feed, standby]] of Object.entries(standbys)) {
+    void test(`with a standby ${name}`, async (t) => {
+      const { main, players } = await onAir(t, feed, standby);
+      main.kill("SIGKILL");
+      await playOn(players, "b", 10);
+    });
+  }
+});
