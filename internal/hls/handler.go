@@ -46,7 +46,7 @@ type Handler struct {
 // New returns a handler that gets its groups from edge, and asks admit about each new player.
 func New(edge Edge, authorize Authorize, admit func() bool) *Handler {
 	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
-	limit := int64(cores.Memory() / 4)
+	limit := cores.Memory() / 4
 	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
 

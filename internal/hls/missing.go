@@ -28,9 +28,9 @@ func (t *track) keepPace(now time.Time) {
 	for t.rest == nil && t.overdue(now, standInWait) {
 		before := *t.newest()
 		// Nobody has asked for a while, so most of what is overdue need never be listed.
-		if unseen := now.Sub(before.finished())/t.period - 2*maxListed; unseen > 0 {
-			before.number += media.Seq(unseen)
-			before.born, before.start = before.born.Add(unseen*t.period), before.start+unseen*t.period
+		if unseen := (now.Sub(before.finished()) - 2*maxListed*t.period).Truncate(t.period); unseen > 0 {
+			before.number += media.Seq(unseen / t.period)
+			before.born, before.start = before.born.Add(unseen), before.start+unseen
 		}
 		s := t.missing(&before, t.period)
 		if s.gap() && !t.overdue(now, gapWait) {

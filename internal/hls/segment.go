@@ -190,8 +190,8 @@ func (s *segment) split(period time.Duration) ([]*segment, error) {
 	}
 	track := s.header.mp4
 	// A sample that starts a hair early, as periods of sound do, belongs to the next.
-	index := func(sample fmp4.Sample) time.Duration {
-		return (track.Time(sample.DTS) - s.start + period/200) / period
+	index := func(sample fmp4.Sample) int64 {
+		return int64((track.Time(sample.DTS) - s.start + period/200) / period)
 	}
 	var pieces []*segment
 	for len(samples) > 0 {
@@ -200,7 +200,7 @@ func (s *segment) split(period time.Duration) ([]*segment, error) {
 			n++
 		}
 		if last := &samples[n-1]; last.Length() > period/4 {
-			last.Duration = uint32(max(1, min(int64(last.Duration), ticks(track, s.start+(i+1)*period)-last.DTS)))
+			last.Duration = uint32(max(1, min(int64(last.Duration), ticks(track, s.start+time.Duration(i+1)*period)-last.DTS)))
 		}
 		piece, err := s.with(samples[:n])
 		if err != nil {

@@ -162,7 +162,7 @@ func TestANewHeaderHasANewURLAndADiscontinuityInEveryTrack(t *testing.T) {
 func TestALongGroupIsSplit(t *testing.T) {
 	type group struct {
 		seq    media.Seq
-		tenths time.Duration
+		tenths int
 	}
 	for want, groups := range map[string][]group{
 		"101 102 103 104 105 106":         {{103, 60}, {106, 20}},            // two keyframes were missed
@@ -172,7 +172,7 @@ func TestALongGroupIsSplit(t *testing.T) {
 		onAir(t, func(t *testing.T, r *relay) {
 			at := 103 * period
 			for _, g := range groups {
-				duration := g.tenths * time.Second / 10
+				duration := time.Duration(g.tenths) * time.Second / 10
 				time.Sleep(duration)
 				r.send(g.seq, at, duration, "video")
 				at += duration

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/quicmux"
@@ -78,6 +80,11 @@ type target struct {
 	purpose   Purpose
 }
 
+// offer returns the ALPN tokens for the protocols, the purpose and the authorities that are trusted.
+func (t *target) offer(protocols ...string) []string {
+	return slices.Concat(t.purpose.offer(protocols...), auth.AuthorityALPN(t.tls.RootCAs))
+}
+
 // Dial opens a session. The context bounds only the handshake. Errors never
 // contain the URL's query, which may hold a token.
 func (d *Dialer) Dial(ctx context.Context, rawURL string) (Session, error) {
@@ -100,7 +107,7 @@ func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (S
 	}
 	t.tls = cmp.Or(d.TLS.Clone(), new(tls.Config))
 	t.tls.ServerName = cmp.Or(t.tls.ServerName, u.Hostname())
-	t.tls.NextProtos = purpose.offer(t.protocols...)
+	t.tls.NextProtos = t.offer(t.protocols...)
 	t.tls.DynamicRecordSizingDisabled = true
 	if purpose.watches() && len(t.tls.CurvePreferences) == 0 {
 		t.tls.CurvePreferences = viewerCurves
@@ -170,7 +177,7 @@ func (t *target) handshake(ctx context.Context, sock *socket.Conn) (qmux.Config,
 	case "ws":
 		return t.upgrade(sock)
 	case "wss":
-		t.tls.NextProtos = t.purpose.offer("http/1.1")
+		t.tls.NextProtos = t.offer("http/1.1")
 		return t.upgrade(tls.Client(sock, t.tls))
 	}
 	conn := tls.Client(sock, t.tls)
@@ -189,7 +196,7 @@ var errNotLite = errors.New("the server does not speak moq-lite")
 func (d *Dialer) dialUDP(ctx context.Context, t *target) (Session, error) {
 	web := t.url.Scheme == "https"
 	if web {
-		t.tls.NextProtos = t.purpose.offer(http3.NextProtoH3)
+		t.tls.NextProtos = t.offer(http3.NextProtoH3)
 	}
 	conn, err := d.dialQUIC(ctx, t)
 	if err != nil {

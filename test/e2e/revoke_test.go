@@ -3,10 +3,12 @@ package e2e
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/meshtest"
 )
 
@@ -37,5 +39,26 @@ func TestARevokedSourceLeavesTheAir(t *testing.T) {
 	o.WaitRoutes("b", "news", 1)
 	if g := viewer.playsOn(3); g.Source != "main" {
 		t.Errorf("playing from %s", g.Source)
+	}
+}
+
+func TestAPublicCertificateKeepsThoseWhoTrustTheMesh(t *testing.T) {
+	web := auth.Mesh(t.TempDir())
+	if err := errors.Join(web.Init(), web.IssueRelay("www", nil)); err != nil {
+		t.Fatal(err)
+	}
+	dir := web.RelayDir("www")
+	o := operate(t, "public-cert: "+filepath.Join(dir, auth.CertFile)+", public-key: "+filepath.Join(dir, auth.KeyFile), "a,b")
+	token := o.run("token", "--publish", "news", "--watch", "news")
+	o.publish("news", "main", 0, o.reach(token, "a"))
+	for _, scheme := range []string{"tls", "wss", "moql", "https"} {
+		for _, authority := range []auth.Mesh{o.dir, web} {
+			mesh := o.reach(token, "a")
+			mesh.Relays = []string{scheme + "://" + o.Relay("a").Addr}
+			roots, err := auth.LoadRoots(authority.Path(auth.CAFile))
+			o.check(err)
+			mesh.TLS.RootCAs = roots
+			o.follow("news", mesh).playsOn(1)
+		}
 	}
 }

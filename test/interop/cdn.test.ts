@@ -9,7 +9,7 @@ import { startBrowser } from "./harness/browser.ts";
 import { decode } from "./harness/decode.ts";
 import { freeAddress } from "./harness/mesh.ts";
 import { followVideo } from "./harness/playback.ts";
-import { hitless, start, until } from "./harness/process.ts";
+import { artifact, hitless, start, until } from "./harness/process.ts";
 import { channel, startEncoder } from "./harness/studio.ts";
 
 const skip = spawnSync("nginx", ["-v"]).error ? "nginx is not on PATH" : false;
@@ -58,9 +58,10 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   ffmpeg.process.stdin.write("q");
   await ffmpeg.assertWhole(8);
   const log = readFileSync(join(dir, "hls.log"), "utf8");
+  writeFileSync(artifact(t, "access.log"), log);
   assert.doesNotMatch(log, /eyJ/);
   const segments = log.split("\n").filter((line) => line.endsWith(".m4s") && line.includes(" 200 "));
   const fetched = segments.filter((line) => !line.includes(" HIT ")).map((line) => line.split(" ").at(-1));
   t.diagnostic(`${segments.length} segments were served, and ${fetched.length} fetched`);
-  assert.deepEqual(fetched, [...new Set(fetched)]);
+  assert.deepEqual(fetched.sort(), [...new Set(segments.map((line) => line.split(" ").at(-1)))].sort());
 });

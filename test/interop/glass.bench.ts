@@ -61,7 +61,10 @@ async function medianAge(page: Page): Promise<number> {
   await until("a picture", async () => (await age(page)) !== undefined);
   await sleep(settleMs);
   const ages: number[] = [];
-  for (const end = performance.now() + measureMs; performance.now() < end; await sleep(100)) ages.push((await age(page)) ?? Infinity);
+  for (const end = performance.now() + measureMs; performance.now() < end; ) {
+    ages.push((await age(page)) ?? Infinity);
+    await sleep(100);
+  }
   return ages.sort((a, b) => a - b)[ages.length >> 1] ?? NaN;
 }
 
