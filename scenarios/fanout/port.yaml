@@ -1,6 +1,8 @@
 about: >
-  Aligned channels fill 70% of a 1 Gbit/s port. The hottest source dies at the end of a group, and later three more die early in one.
-duration: 50s
+  Aligned channels fill 70% of a 1 Gbit/s port, whose rate the relay is not told. The hottest source dies
+  or stalls early, midway and late in a group. Then every active source dies at once, at a group's end.
+duration: 100s
+metrics: [hitless_send_window_seconds, hitless_viewers]
 mesh:
   relays: [in-a, in-b, edge]
   links: [{between: [edge, in-a]}, {between: [edge, in-b]}]
@@ -10,5 +12,8 @@ channels:
 viewers:
   - {count: 233, at: [edge], zipf: 0.8, hot: 40%, join: 3s..15s}
 faults:
-  - {name: hottest source killed, do: kill, sources: {channels: [tv/0]}, at: 24s, position: 97%}
-  - {name: next three killed, do: kill, sources: {channels: [tv/1, tv/2, tv/3]}, at: 38s, position: 5%}
+  - {name: hottest killed late, do: kill, sources: {channels: [tv/0]}, at: 18s, position: 97%, for: 2s}
+  - {name: hottest stalls late, do: stall, sources: {channels: [tv/0]}, at: 32s, position: 97%, for: 2s, then: jump}
+  - {name: hottest killed early, do: kill, sources: {channels: [tv/0]}, at: 50s, position: 2%, for: 2s}
+  - {name: next three stall midway, do: stall, sources: {channels: [tv/1, tv/2, tv/3]}, at: 62s, position: 60%, for: 2s, then: jump}
+  - {name: all killed late, do: kill, sources: {}, at: 90s, position: 97%}
