@@ -8,11 +8,11 @@ const (
 	timerGrain = 2 * time.Millisecond
 
 	// To find out whether the port has become faster, the pace is raised now and then, for
-	// trialLength and by at least leastGain. That queues 18 ms at a port that has not.
+	// trialLength and by at least leastGain. That ends early if it builds a queue.
 	trialLength         = 120 * time.Millisecond
-	leastGain, mostGain = 0.15, 1.0
-	// A trial that raised the rate is soon followed by a bolder one.
-	afterSuccess, afterFailure = time.Second, 6 * time.Second
+	leastGain, mostGain = 0.25, 1.0
+	// A trial that raised the rate and met no queue is soon followed by a bolder one.
+	afterSuccess, afterFailure = time.Second, 8 * time.Second
 )
 
 // pacer holds sends to the port's rate, so that they wait in the relay, in the order of their
@@ -25,6 +25,7 @@ type pacer struct {
 	trialAt   time.Time
 	trialFrom float64 // the rate then
 	gain      float64
+	backedOff time.Time
 }
 
 // Wait returns how long the next send has to wait for the port.
@@ -42,7 +43,8 @@ func (r *Room) Book(bits float64, now time.Time) {
 	pace := r.setRate()
 	if p.rate > 0 {
 		// The rate that was found may be wrong. The viewers who are in get what a full relay gives.
-		pace = lowest(pace, max(p.rate*(1+p.trial(p.rate, now)), r.leastPort(moverLimits, 0)))
+		rate := max(p.rate, r.leastPort(moverLimits, 0))
+		pace = lowest(pace, rate*(1+p.trial(p.rate, now)))
 	}
 	if pace == 0 {
 		return
@@ -53,11 +55,19 @@ func (r *Room) Book(bits float64, now time.Time) {
 	p.free = p.free.Add(time.Duration(bits / pace * float64(time.Second)))
 }
 
+// backOff lets a queue at the port drain, and ends a trial. It costs at most a ninth of the rate.
+func (p *pacer) backOff(now time.Time) {
+	const rest, spacing = QueueAllowance / 2, 9 * QueueAllowance / 2
+	if now.Sub(p.backedOff) >= spacing && p.free.After(now) {
+		p.free, p.backedOff = p.free.Add(rest), now
+	}
+}
+
 // trial returns the share by which the pace is above the rate just now.
 func (p *pacer) trial(rate float64, now time.Time) float64 {
-	since, raised := now.Sub(p.trialAt), p.trialFrom > 0 && rate > p.trialFrom*(1+p.gain/5)
+	since, raised := now.Sub(p.trialAt), p.trialFrom > 0 && rate > p.trialFrom && p.backedOff.Before(p.trialAt)
 	switch {
-	case since < trialLength:
+	case since < trialLength && p.backedOff.Before(p.trialAt):
 		return p.gain
 	case !p.free.After(now): // a trial says something only while the pace holds sends back
 		return 0

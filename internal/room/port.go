@@ -11,6 +11,10 @@ import (
 // for longer than this before they drop, or else show as loss.
 const QueueAllowance = 10 * time.Millisecond
 
+// unseenQueue is how much can have been sent beyond the port's rate before a probe is late.
+// Connections spread their own sends out, and a port may let a short burst through.
+const unseenQueue = 2 * QueueAllowance
+
 const (
 	// About one send in each probeInterval is a probe, and up to probeBurst after a rest.
 	probeInterval, probeBurst = 2 * time.Millisecond, 32
@@ -28,8 +32,8 @@ const (
 // Probe is a send whose fate is watched.
 type Probe struct {
 	at time.Time
-	// needs is the slowest port at which this send waits no more than QueueAllowance behind
-	// the earlier ones.
+	// needs is the slowest port at which this send finds no more than unseenQueue of the
+	// earlier ones before it.
 	needs float64
 
 	// Late says that its first packets were not acknowledged in time, and Timely that they
@@ -54,6 +58,8 @@ type port struct {
 	probes  []Probe
 	fitAt   time.Time
 
+	backlog backlog
+
 	lateRun   int
 	lateSince time.Time
 	jams      recent
@@ -74,7 +80,7 @@ func (r *Room) Send(bits, weight float64, offered bool, now time.Time) (Probe, b
 	}
 	probe, last := Probe{at: now}, p.starts[len(p.starts)-1]
 	for _, s := range p.starts {
-		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+QueueAllowance.Seconds()))
+		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+unseenQueue.Seconds()))
 	}
 	return probe, true
 }
@@ -123,7 +129,6 @@ func (p *port) noteStart(s start) {
 // Observe takes a probe whose fate is known.
 func (r *Room) Observe(probe Probe, now time.Time) {
 	p := &r.port
-	p.noteJam(probe, now)
 	p.probes = append(p.probes, probe)
 	if now.Sub(p.fitAt) < fitInterval && p.rate > 0 || now.Sub(p.fitAt) < fitInterval/4 {
 		return
@@ -131,16 +136,20 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 	p.fitAt = now
 	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > probeLife })
 	p.fit()
+	r.checkBacklog(now)
 }
 
-func (p *port) noteJam(probe Probe, now time.Time) {
-	if probe.Timely || probe.Late && p.lateRun == 0 {
+// Answered takes a probe as soon as it is known to be Late or Timely. Observe follows.
+func (r *Room) Answered(probe Probe, now time.Time) {
+	p := &r.port
+	if probe.Timely || p.lateRun == 0 {
 		p.lateRun, p.lateSince = 0, probe.at
 	}
 	if !probe.Late {
 		return
 	}
-	if p.lateRun++; p.lateRun >= witnesses {
+	if p.lateRun++; p.lateRun >= witnesses && p.rate > 0 {
+		p.backOff(now)
 		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
 	}
 }
@@ -166,24 +175,26 @@ func (p *port) fit() {
 	// A queue delays nearly every send, but one that overflows drops only the excess.
 	queues := threshold(delays, func(below, above float64) bool { return above >= 0.6+0.4*below })
 	drops := threshold(losses, func(below, above float64) bool { return above >= 0.05+2*below })
-	switch {
-	case drops > 0:
-		p.rate = lowest(lowest(p.rate, headroom*queues), lossHeadroom*drops)
-	case queues > 0:
-		p.rate = headroom * queues
-	case p.rate > 0 && len(passed) >= witnesses:
-		// Some sends get through even a port that drops others.
-		if rate := headroom * passed[len(passed)-witnesses]; rate > p.rate && !worseAbove(losses, p.rate) {
-			p.rate = rate
-		}
+	shown := headroom * queues
+	if queues == 0 && len(passed) >= witnesses {
+		shown = headroom * passed[len(passed)-witnesses]
 	}
+	// Some sends get through even a port that holds up most, so a rise needs them all to fare well.
+	if p.rate > 0 && shown > p.rate && !worse(delays, p.rate, shown) && !worse(losses, p.rate, math.Inf(1)) {
+		p.rate = shown
+	}
+	p.rate = lowest(p.rate, lowest(headroom*queues, lossHeadroom*drops))
 }
 
-// worseAbove reports whether trials above a rate fail more often than the rest.
-func worseAbove(trials []trial, rate float64) bool {
-	i, _ := slices.BinarySearchFunc(trials, rate, func(t trial, rate float64) int { return cmp.Compare(t.needs, rate) })
-	below, above := trials[:i], trials[i:]
-	return failures(above)*float64(len(below)) > 2*failures(below)*float64(len(above))
+// worse reports whether the trials between two rates fail more often than those below.
+func worse(trials []trial, from, to float64) bool {
+	index := func(rate float64) int {
+		i, _ := slices.BinarySearchFunc(trials, rate, func(t trial, rate float64) int { return cmp.Compare(t.needs, rate) })
+		return i
+	}
+	share := func(some []trial) float64 { return failures(some) / float64(max(len(some), 1)) }
+	below := share(trials[:index(from)])
+	return share(trials[index(from):index(to)]) > min(2*below, below+0.1)
 }
 
 func failures(trials []trial) (n float64) {

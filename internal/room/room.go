@@ -24,13 +24,13 @@ const (
 	payloadShare = 0.95
 )
 
-// limits are shares of the time of the port or the cores.
+// limits apply to the port and to the cores.
 type limits struct {
-	// mean bounds the whole load, and so the time that second copies for everybody take.
+	// mean bounds the share of their time that is in use, and so the time that second copies for everybody take.
 	mean float64
-	// burst bounds what cannot be sent before its group is whole. After a fault early in a
+	// burst bounds the time for what cannot be sent before its group is whole. After a fault early in a
 	// group of 2 s, playback must resume within 1 s of the group's end.
-	burst float64
+	burst time.Duration
 	// capacity bounds the share of Config.Capacity.
 	capacity float64
 }
@@ -38,10 +38,10 @@ type limits struct {
 var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies.
-	newcomerLimits = limits{mean: 0.8, burst: 0.4, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.8, burst: 900 * time.Millisecond, capacity: 0.8}
 	// A dead neighbour's viewers may add an eighth. That is a fault already, so their room
 	// need not allow for the worst one as well.
-	moverLimits = limits{mean: 0.9, burst: 0.45, capacity: 1}
+	moverLimits = limits{mean: 0.9, burst: time.Second, capacity: 1}
 )
 
 // Config is what is known about a relay before it has sent anything.
@@ -56,6 +56,7 @@ type Config struct {
 // Price is what one viewer of a track costs.
 type Price struct {
 	Period time.Duration // of the groups; 0 makes them free
+	Whole  time.Duration // when one of them was whole, since any time that all tracks share
 	Size   float64       // bits in a group
 	AtEnd  float64       // those of them that cannot be sent before it is whole
 	Weight float64       // the work of a bit on the viewer's transport
@@ -88,8 +89,9 @@ type Room struct {
 	schedule schedule
 	waits    recent
 
-	viewers     int
-	mean, burst demand // a second
+	viewers int
+	mean    demand // a second
+	bursts  bursts
 }
 
 // New returns the Room of a relay that starts at now.
@@ -101,14 +103,16 @@ func New(cfg Config, now time.Time) *Room {
 func (r *Room) count(p Price, n float64) {
 	if p.Period > 0 {
 		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
-		r.burst.add(p.of(p.AtEnd), n/p.Period.Seconds())
+		r.bursts.add(p, n)
 	}
 }
 
 // Reprice follows a track's bitrate.
 func (r *Room) Reprice(c *Class, p Price) {
-	r.count(c.price, -c.viewers)
-	r.count(p, c.viewers)
+	if c.viewers > 0 {
+		r.count(c.price, -c.viewers)
+		r.count(p, c.viewers)
+	}
 	c.price = p
 }
 
@@ -133,14 +137,14 @@ func lowest(a, b float64) float64 {
 
 // leastPort is the slowest port that carries the viewers within l.
 func (r *Room) leastPort(l limits, spare float64) float64 {
-	return max((r.mean.bits+spare)/l.mean, r.burst.bits/l.burst)
+	return max((r.mean.bits+spare)/l.mean, r.bursts.needs(l.burst).bits)
 }
 
 // used is the share of the room within l that is taken. A gateway keeps room to forward
 // as much again, since it takes over its sibling's feeds when that dies.
 func (r *Room) used(l limits) float64 {
 	sibling := r.cores.forwarded
-	used := max(r.cores.use(r.mean.work+forwardWork*sibling)/l.mean, r.burst.work/r.cores.rate()/l.burst)
+	used := max(r.cores.use(r.mean.work+forwardWork*sibling)/l.mean, r.bursts.needs(l.burst).work/r.cores.rate())
 	if rate := r.portRate(); rate > 0 {
 		used = max(used, r.leastPort(l, sibling)/rate)
 	}
@@ -160,9 +164,9 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	used := r.used(l)
 	// The sums cannot see a machine that withholds its cores, but the sends' waits do. Under a
 	// light load those are hiccups, which refusing would not cure.
-	const lightLoad, usualPeriod = 0.25, 2.0
+	const lightLoad = 0.25
 	if _, lasting := r.waits.read(now); used > lightLoad {
-		used = max(used, lasting.Seconds()/(usualPeriod*l.mean))
+		used = max(used, lasting.Seconds()/(cycle.Seconds()*l.mean))
 	}
 	return 1 - used
 }
@@ -202,7 +206,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 // Overbooked reports whether a newcomer should be refused after all. A crowd that joins within
 // a second or two is in before the port's rate is known, and the last of it must then go.
 func (r *Room) Overbooked(s *Seat, now time.Time) bool {
-	const probation = 6 * time.Second
+	const probation = 8 * time.Second
 	rate := r.portRate()
 	return now.Sub(s.taken) < probation && rate > 0 && s.below > rate && r.leastPort(moverLimits, 0) > rate
 }
@@ -213,7 +217,7 @@ func (r *Room) Leave(s *Seat) {
 	r.count(s.class.price, -1)
 	s.class.viewers--
 	if r.viewers--; r.viewers == 0 { // drop the rounding errors
-		r.mean, r.burst, r.schedule = demand{}, demand{}, schedule{}
+		r.mean, r.bursts, r.schedule = demand{}, bursts{}, schedule{}
 	}
 }
 

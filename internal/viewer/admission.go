@@ -21,9 +21,9 @@ type tariff struct {
 	whole bool // they are sent nothing of a group until it is whole
 }
 
-func (t tariff) price(v *view) room.Price {
+func (t tariff) price(v *view, epoch time.Time) room.Price {
 	size := v.rate * v.period.Seconds()
-	p := room.Price{Period: v.period, Size: size, AtEnd: size, Weight: weight(t.kind)}
+	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(epoch), Size: size, AtEnd: size, Weight: weight(t.kind)}
 	if !t.whole {
 		p.AtEnd = min(size, 8*batchSize)
 	}
@@ -34,7 +34,7 @@ func (t tariff) price(v *view) room.Price {
 func (t *track) reprice(v *view) {
 	t.hub.meter.locked(func(r *room.Room, _ time.Time) {
 		for tariff, class := range t.classes {
-			r.Reprice(class, tariff.price(v))
+			r.Reprice(class, tariff.price(v, t.hub.started))
 		}
 	})
 }
@@ -52,7 +52,7 @@ func (s *subscription) admit(v *view) (ok bool) {
 		return false
 	}
 	t := tariff{s.viewer.Session.Kind(), s.delivery == whole}
-	price := t.price(v)
+	price := t.price(v, hub.started)
 	hub.meter.locked(func(r *room.Room, now time.Time) {
 		if s.track.classes[t] == nil {
 			s.track.classes[t] = new(room.Class)

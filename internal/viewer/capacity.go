@@ -105,6 +105,11 @@ func (m *meter) send(session transport.Session, size, prepaid int) {
 	}
 }
 
+// done takes a write that has returned.
+func (m *meter) done(size int) {
+	m.locked(func(r *room.Room, now time.Time) { r.Done(8*float64(size), now) })
+}
+
 // refund gives back the port's time for bytes that were booked and not sent.
 func (m *meter) refund(size int) {
 	m.locked(func(r *room.Room, now time.Time) { r.Book(-8*float64(size), now) })
@@ -121,9 +126,12 @@ func (m *meter) watch(session transport.Session, probe room.Probe) {
 			return
 		case isQUIC(session.Kind()): // its answers wait for the cores at both ends
 		case after.Answered == before.Answered:
-			probe.Late = after.Sent > before.Sent+1
+			probe.Late = true
 		default:
 			probe.Timely = time.Since(began) < allowed+room.QueueAllowance/2 // unless this timer was late
+		}
+		if probe.Late || probe.Timely {
+			m.locked(func(r *room.Room, now time.Time) { r.Answered(probe, now) })
 		}
 		time.AfterFunc(cores.Coarse(2*before.MinRTT+lossWait, lossGrain), func() {
 			after := session.Progress()

@@ -71,6 +71,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	}
 	c.wroteAt, c.wrote = time.Now(), size
 	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid)
+	defer s.viewer.hub.meter.done(size)
 	s.prepaid = 0
 	var err error
 	switch how {

@@ -1,0 +1,47 @@
+package room
+
+import "time"
+
+// backlog finds the rate of a port that is never idle. A crowd can overfill one before any probe has
+// found it empty, and all then fare alike. But writes block, and finish at just the port's rate.
+type backlog struct {
+	done  float64   // bits whose writes have returned, ever
+	since time.Time // from when many have been blocked
+	then  float64   // done at that time
+}
+
+// Done takes a write, given to Send before, that has returned.
+func (r *Room) Done(bits float64, now time.Time) {
+	// A burst is "many" if it would take the viewers' mean rate this long.
+	const many = 50 * time.Millisecond
+	b := &r.port.backlog
+	if b.done += bits; r.port.sent-b.done < r.mean.bits*many.Seconds() {
+		b.since, b.then = now, b.done
+	}
+}
+
+// checkBacklog lowers the rate if writes have long been blocked by a queue that most viewers
+// share, and what gets through is too little for them.
+func (r *Room) checkBacklog(now time.Time) {
+	const long = 400 * time.Millisecond
+	p, b := &r.port, &r.port.backlog
+	span := now.Sub(b.since)
+	if span < long {
+		return
+	}
+	var late, timely int
+	for _, probe := range p.probes {
+		switch {
+		case probe.at.Before(b.since.Add(-long)): // probes are observed about this much later
+		case probe.Late:
+			late++
+		case probe.Timely:
+			timely++
+		}
+	}
+	carried := (b.done - b.then) / span.Seconds()
+	if late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
+		p.rate = lowest(p.rate, carried)
+	}
+	b.since, b.then = now, b.done
+}

@@ -1,0 +1,51 @@
+package room
+
+import "time"
+
+const (
+	// cycle is the usual period of groups. Bursts are laid out over it, in phases.
+	cycle  = 2 * time.Second
+	phases = 40
+)
+
+// bursts holds what cannot be sent before its group is whole, by when in the cycle that is.
+// Aligned channels fall in one phase, and add up to one long burst.
+type bursts struct {
+	at [phases]demand
+
+	// widest[n] is the most that any n+1 phases in a row hold, unless stale.
+	widest [phases]demand
+	stale  bool
+}
+
+// add counts n viewers of one price. Groups that are short beside a burst cause none.
+func (b *bursts) add(p Price, n float64) {
+	const step = cycle / phases
+	if p.Period < cycle/8 {
+		return
+	}
+	for i := range max((cycle+p.Period/2)/p.Period, 1) {
+		phase := (p.Whole + i*p.Period).Abs() % cycle
+		b.at[phase/step].add(p.of(p.AtEnd), n)
+	}
+	b.stale = true
+}
+
+// needs returns the lowest rates at which nothing waits for longer than wait.
+func (b *bursts) needs(wait time.Duration) (rate demand) {
+	if b.stale {
+		b.widest, b.stale = [phases]demand{}, false
+		for first := range b.at {
+			var sum demand
+			for n := range b.widest {
+				sum.add(b.at[(first+n)%phases], 1)
+				b.widest[n] = demand{max(b.widest[n].bits, sum.bits), max(b.widest[n].work, sum.work)}
+			}
+		}
+	}
+	for n, sum := range b.widest {
+		span := (wait + time.Duration(n)*cycle/phases).Seconds()
+		rate = demand{max(rate.bits, sum.bits/span), max(rate.work, sum.work/span)}
+	}
+	return rate
+}
