@@ -2,8 +2,8 @@ package room
 
 import "time"
 
-// backlog finds the rate of a port that is never idle. A crowd can overfill one before any probe has
-// found it empty, and all then fare alike. But writes block, and finish at just the port's rate.
+// backlog finds the rate of a port that is never idle. Movers can overfill one before any probe has
+// found it empty, or other traffic can, and all probes then fare alike. But writes block, and finish at just the port's rate.
 type backlog struct {
 	done  float64   // bits whose writes have returned, ever
 	since time.Time // from when many have been blocked
@@ -12,7 +12,7 @@ type backlog struct {
 
 // Done takes a write, given to Send before, that has returned.
 func (r *Room) Done(bits float64, now time.Time) {
-	// A burst is "many" if it would take the viewers' mean rate this long.
+	// Many are blocked once they hold this much of the viewers' mean rate.
 	const many = 50 * time.Millisecond
 	b := &r.port.backlog
 	if b.done += bits; r.port.sent-b.done < r.mean.bits*many.Seconds() {
@@ -24,6 +24,7 @@ func (r *Room) Done(bits float64, now time.Time) {
 // share, and what gets through is too little for them.
 func (r *Room) checkBacklog(now time.Time) {
 	const long = 400 * time.Millisecond
+	const deepestCut = 0.75 // since a write that is half through counts for nothing
 	p, b := &r.port, &r.port.backlog
 	span := now.Sub(b.since)
 	if span < long {
@@ -41,7 +42,7 @@ func (r *Room) checkBacklog(now time.Time) {
 	}
 	carried := (b.done - b.then) / span.Seconds()
 	if late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
-		p.rate = lowest(p.rate, carried)
+		p.rate = lowest(p.rate, max(carried, deepestCut*p.rate))
 	}
 	b.since, b.then = now, b.done
 }

@@ -13,6 +13,8 @@ const (
 	leastGain, mostGain = 0.25, 1.0
 	// A trial that raised the rate and met no queue is soon followed by a bolder one.
 	afterSuccess, afterFailure = time.Second, 8 * time.Second
+	// Loss does harm before it is seen, so a port that drops is tried less often.
+	afterLoss = 30 * time.Second
 )
 
 // pacer holds sends to the port's rate, so that they wait in the relay, in the order of their
@@ -26,6 +28,7 @@ type pacer struct {
 	trialFrom float64 // the rate then
 	gain      float64
 	backedOff time.Time
+	droppedAt time.Time // when the port was last seen to drop
 }
 
 // Wait returns how long the next send has to wait for the port.
@@ -69,7 +72,7 @@ func (p *pacer) trial(rate float64, now time.Time) float64 {
 	switch {
 	case since < trialLength && p.backedOff.Before(p.trialAt):
 		return p.gain
-	case !p.free.After(now): // a trial says something only while the pace holds sends back
+	case now.Sub(p.droppedAt) < afterLoss, !p.free.After(now): // a trial says something only while the pace holds sends back
 		return 0
 	case raised && since > afterSuccess:
 		p.gain = min(2*p.gain, mostGain)

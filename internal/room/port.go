@@ -135,7 +135,7 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 	}
 	p.fitAt = now
 	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > probeLife })
-	p.fit()
+	p.fit(now)
 	r.checkBacklog(now)
 }
 
@@ -160,7 +160,7 @@ type trial struct {
 	failed bool
 }
 
-func (p *port) fit() {
+func (p *port) fit(now time.Time) {
 	var delays, losses []trial
 	var passed []float64
 	for _, probe := range slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) }) {
@@ -175,6 +175,9 @@ func (p *port) fit() {
 	// A queue delays nearly every send, but one that overflows drops only the excess.
 	queues := threshold(delays, func(below, above float64) bool { return above >= 0.6+0.4*below })
 	drops := threshold(losses, func(below, above float64) bool { return above >= 0.05+2*below })
+	if drops > 0 {
+		p.droppedAt = now
+	}
 	shown := headroom * queues
 	if queues == 0 && len(passed) >= witnesses {
 		shown = headroom * passed[len(passed)-witnesses]

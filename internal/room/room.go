@@ -13,7 +13,10 @@
 // bits of payload that they could have sent over TLS instead.
 package room
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// groupWork is the fixed work of sending a group: a system call, a notice and a wake-up.
@@ -92,6 +95,8 @@ type Room struct {
 	viewers int
 	mean    demand // a second
 	bursts  bursts
+	tried   float64 // the load that the port may be tried with
+	triedAt time.Time
 }
 
 // New returns the Room of a relay that starts at now.
@@ -179,8 +184,6 @@ type Seat struct {
 
 	class  *Class
 	booked demand
-	taken  time.Time
-	below  float64 // the port that the viewers needed with this one, or 0 for a mover
 }
 
 // Admit seats a viewer of class c, whose price is now p, if there is room.
@@ -192,23 +195,28 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	}
 	c.viewers++
 	r.viewers++
-	seat := Seat{class: c, booked: p.of(p.Size), taken: now}
+	seat := Seat{class: c, booked: p.of(p.Size)}
 	latest := lastSlot
 	if mover {
 		latest = lastMoverSlot
-	} else {
-		seat.below = r.leastPort(moverLimits, 0)
 	}
 	seat.Slot = r.schedule.book(seat.booked, demand{r.portRate(), r.cores.rate()}, latest)
 	return seat, true
 }
 
-// Overbooked reports whether a newcomer should be refused after all. A crowd that joins within
-// a second or two is in before the port's rate is known, and the last of it must then go.
-func (r *Room) Overbooked(s *Seat, now time.Time) bool {
-	const probation = 8 * time.Second
-	rate := r.portRate()
-	return now.Sub(s.taken) < probation && rate > 0 && s.below > rate && r.leastPort(moverLimits, 0) > rate
+// TooSudden reports whether a newcomer should wait a moment before it asks for a seat. A load that
+// the port has never carried may only grow as in a slow start. A crowd would otherwise be in
+// before the probes had shown that it is too many.
+func (r *Room) TooSudden(now time.Time) bool {
+	// A step is about what the probes take to tell.
+	const firstLoad, step = 100e6, 500 * time.Millisecond
+	growth := 2.0
+	if found := r.port.rate; found > 0 && r.tried > found/2 {
+		growth = 1.1 // the first figures for a port are often too high
+	}
+	grown := r.tried * math.Pow(growth, min(now.Sub(r.triedAt), 4*step).Seconds()/step.Seconds())
+	r.tried, r.triedAt = max(r.tried, min(grown, growth*r.mean.bits), firstLoad), now
+	return r.cfg.Egress == 0 && r.mean.bits >= r.tried && r.Left(false, now) > 0
 }
 
 // Leave frees a seat.

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/hitless/hitless/internal/lite"
@@ -39,18 +40,27 @@ func (t *track) reprice(v *view) {
 	})
 }
 
-// admit reports false if there is no room. It waits to decide until the track's bitrate is known.
-func (s *subscription) admit(v *view) (ok bool) {
-	hub := s.viewer.hub
-	switch {
-	case s.admitted:
-		hub.meter.locked(func(r *room.Room, now time.Time) { ok = !r.Overbooked(&s.seat, now) })
-		return ok
-	case v.period == 0:
+// admit reports whether the subscription may be served. If not, it has been refused, or will ask
+// again. It waits to decide until the track's bitrate is known.
+func (s *subscription) admit(v *view) bool {
+	// The wait is short beside the time in which the load may double.
+	const suddenWait = 100 * time.Millisecond
+	if s.admitted || v.period == 0 || v.latest() == nil {
 		return true
-	case hub.lagging(s.isMover()):
-		return false
 	}
+	var sudden bool
+	s.viewer.hub.meter.locked(func(r *room.Room, now time.Time) { sudden = r.TooSudden(now) })
+	switch {
+	case sudden && !s.isMover():
+		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
+	case s.viewer.hub.lagging(s.isMover()) || !s.takeSeat(v):
+		s.refuse()
+	}
+	return s.admitted
+}
+
+func (s *subscription) takeSeat(v *view) bool {
+	hub := s.viewer.hub
 	t := tariff{s.viewer.Session.Kind(), s.delivery == whole}
 	price := t.price(v, hub.started)
 	hub.meter.locked(func(r *room.Room, now time.Time) {

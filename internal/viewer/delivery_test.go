@@ -165,9 +165,9 @@ func TestEachViewerKeepsItsSlot(t *testing.T) {
 		play(sink, 2, 2)
 		sleep(time.Second)
 		first.expect("0:fin@2s 1:fin@4s 2:fin@6s")
-		second.expect("0:fin@2.1s 1:fin@4.2s 2:fin@6.1s")
-		third.expect("0:fin@2.2s 1:fin@4.3s 2:fin@6.2s")
-		joiner.expect("1:fin@4.1s 2:fin@6.3s")
+		second.expect("0:fin@2.1s 1:fin@4.1s 2:fin@6.1s")
+		third.expect("0:fin@2.2s 1:fin@4.2s 2:fin@6.2s")
+		joiner.expect("1:fin@4.3s 2:fin@6.3s")
 	})
 }
 

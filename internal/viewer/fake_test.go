@@ -96,7 +96,10 @@ func (d demand) Close() {
 }
 
 // sink returns a track's sink, and keeps the track watched.
-func (r *rig) sink(track string) port.Sink {
+func (r *rig) sink(track string) port.Sink { return r.sinkWith(track, 0) }
+
+// sinkWith is sink for a track whose ingress knows the period.
+func (r *rig) sinkWith(track string, period time.Duration) port.Sink {
 	tap, err := r.hub.Tap("news", track, 0)
 	if err != nil {
 		r.Fatal(err)
@@ -105,7 +108,7 @@ func (r *rig) sink(track string) port.Sink {
 	context.AfterFunc(keeper.ctx, tap.Close)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sinks[track].Info(media.Info{Timescale: 1000})
+	r.sinks[track].Info(media.Info{Timescale: 1000, Timing: media.Timing{Period: period, Steady: period > 0}})
 	return r.sinks[track]
 }
 

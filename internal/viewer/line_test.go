@@ -82,7 +82,7 @@ func TestQUICGroupsFinishInOrderUnderLoss(t *testing.T) {
 	for _, length := range []time.Duration{100 * ms, 250 * ms, 500 * ms, time.Second, period} {
 		inRig(t, viewer.Options{}, func(r *rig) {
 			random := rand.New(rand.NewPCG(uint64(length), 0))
-			sink, c := r.sink("video"), r.connect(0, false)
+			sink, c := r.sinkWith("video", length), r.connect(0, false)
 			c.kind, c.rtt = transport.QUIC, rtt
 			c.repair = func() time.Duration { return []time.Duration{rtt * 3 / 2, 0, 0}[random.IntN(3)] }
 			terms := lite.Terms{MaxLatency: 10 * time.Second, Start: lite.At(0)}
@@ -112,7 +112,7 @@ func TestQUICGroupsFinishInOrderUnderLoss(t *testing.T) {
 func TestStockViewerKeepsUpWithGroupsShorterThanItsRoundTrip(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		const length, count = 20 * ms, 500
-		sink, c := r.sink("audio"), r.connect(0, false)
+		sink, c := r.sinkWith("audio", length), r.connect(0, false)
 		c.rtt = 80 * ms
 		c.subscribe("audio", lite.Terms{})
 		for seq := range media.Seq(count) {

@@ -86,7 +86,7 @@ func inCrowd(t *testing.T, groupsPerSecond float64, f func(r *rig, join func(n i
 	inRig(t, viewer.Options{Egress: 8 * smallSize * 10_000, Lull: func() { lulls.Add(1) }}, func(r *rig) {
 		r.lulls = &lulls
 		r.uplink.rate = 8 * smallSize * groupsPerSecond
-		sink, seq := r.sink("video"), media.Seq(0)
+		sink, seq := r.sinkWith("video", period), media.Seq(0)
 		small := media.Frame(media.AppendFrame(nil, 0, make([]byte, smallSize)))
 		f(r, func(n int) (joined []*client) {
 			for range n {

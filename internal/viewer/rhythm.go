@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 // so say nothing about when groups are usually whole.
 const catchUp = 300 * time.Millisecond
 
-// rhythm learns how long a track's groups are, how large, and when the next is due.
+// rhythm learns how large a track's groups are, and when the next is due.
 // An early guess costs a sign of life for each viewer, and a late one delays their
 // noticing that the relay has died. So it errs early.
 type rhythm struct {
@@ -23,19 +24,9 @@ type rhythm struct {
 	rate   float64 // bit/s, smoothed
 }
 
-func (r *rhythm) observe(g, previous *media.Group, info media.Info, now time.Time) {
-	const shortest = 5 * time.Millisecond
-	var period time.Duration
-	if previous != nil && g.Seq > previous.Seq {
-		period = g.Born.Sub(previous.Born) / time.Duration(g.Seq-previous.Seq)
-	}
-	// Births are estimates, and step when more is learnt about the sources.
-	if own := span(g, info); period < shortest || own >= shortest && own < period && period < own*3/2 {
-		period = own
-	}
-	if period >= shortest {
-		r.period = period
-	}
+// observe takes a whole group, and the period that its ingress gives. That may be unknown at first.
+func (r *rhythm) observe(g *media.Group, period time.Duration, info media.Info, now time.Time) {
+	r.period = cmp.Or(period, span(g, info), r.period)
 
 	if now.Sub(r.started) > catchUp {
 		r.lags = append(r.lags[max(0, len(r.lags)-3):], now.Sub(g.Born))

@@ -18,6 +18,8 @@ const (
 	pausedAfter = 500 * time.Millisecond
 	// moverLead puts a mover's first group, which is late already, before any other.
 	moverLead = 2 * time.Second
+	// joinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
+	joinPatience = time.Second
 	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
 	earlyPatience = 800 * time.Millisecond
 )
@@ -84,7 +86,9 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 	switch {
 	case s.joining && s.isMover():
 		return now, -moverLead
-	case s.joining, latest == nil, s.track.isState:
+	case s.joining && !s.track.isState:
+		return now, joinPatience
+	case latest == nil, s.track.isState:
 		return now, 0
 	case latest.Seq >= s.cursor.next:
 		return v.usuallyWhole, s.offset

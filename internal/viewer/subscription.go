@@ -237,9 +237,7 @@ func (s *subscription) step() (more bool) {
 	switch {
 	case v.epoch != s.epoch:
 		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))
-	case !s.admit(&v):
-		s.refuse()
-	default:
+	case s.admit(&v):
 		s.advise(&v)
 		if more = s.send(&v); !more {
 			s.judge(&v)

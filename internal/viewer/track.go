@@ -198,7 +198,7 @@ func (t *track) Deliver(g *media.Group) {
 		}
 		previous := v.latest()
 		v.noteFailover(g, previous, now)
-		t.rhythm.observe(g, previous, v.info, now)
+		t.rhythm.observe(g, t.source.Period, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
 		t.period.Store(int64(v.period))
 		v.unstamped = t.source.Unstamped
