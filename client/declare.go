@@ -31,8 +31,9 @@ func (t *Track) keepTime(g *outgoing) {
 }
 
 // takesTiming reports whether the relay takes declarations. It says so in its first notice, which another server never sends.
-func (u *uplink) takesTiming() bool {
-	for timeout := time.After(time.Until(u.sess.asked.Add(infoWait))); ; {
+// With a nil timeout it waits for as long as the uplink lasts.
+func (u *uplink) takesTiming(timeout <-chan time.Time) bool {
+	for {
 		u.mu.Lock()
 		answered, takes, changed := u.answered > 0, u.timing, u.changed.wait()
 		u.mu.Unlock()
@@ -42,6 +43,8 @@ func (u *uplink) takesTiming() bool {
 		select {
 		case <-changed:
 		case <-timeout:
+			return false
+		case <-u.ctx.Done():
 			return false
 		}
 	}
@@ -66,7 +69,7 @@ func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 // It goes on until the uplink or the Publisher closes.
 func (u *uplink) listTracks(stream transport.Stream, suffix string) {
 	listed := map[*Track]bool{}
-	for p := u.p; u.takesTiming(); {
+	for p := u.p; u.takesTiming(nil); {
 		var message []byte
 		p.mu.Lock()
 		for _, t := range p.tracks {

@@ -107,7 +107,7 @@ func (u *uplink) describe(stream transport.Stream, r *lite.Reader) error {
 	}
 	defer stream.Stop(cancelled)
 	info := lite.TrackInfo{Info: media.Info{Priority: t.cfg.Priority, Ordered: true, Timescale: t.cfg.Timescale}, MaxLatency: keepFor}
-	if d := t.declaration(); d.Period > 0 && u.takesTiming() {
+	if d := t.declaration(); d.Period > 0 && u.takesTiming(time.After(time.Until(u.sess.asked.Add(infoWait)))) {
 		info.Declared = d
 	}
 	err = send(stream, info.Append(nil), true)

@@ -351,7 +351,7 @@ func (l *life) note(format string, args ...any) {
 	l.r.with(func() { l.log = append(l.log, fmt.Sprintf(format, args...)) })
 }
 
-func (l *life) Declare(string, media.Declaration)            {}
+func (l *life) Declare(track string, _ media.Declaration)    { l.note("%s:declared", track) }
 func (l *life) Born(string, media.Seq, time.Time)            {}
 func (l *life) Info(string, media.Info)                      {}
 func (l *life) Begin(string, media.Seq)                      {}

@@ -173,6 +173,10 @@ func (k *track) birth(g *group, guessed time.Time) time.Time {
 
 func (k *track) announce(now time.Time, g *group) {
 	g.announced = true
+	// A busy publisher may declare a track only after it has described it.
+	if d := k.source.declared[k.name]; d.Period > 0 && k.declared.Period == 0 && !k.feed.HoldsState() {
+		k.declared = newDeclared(d)
+	}
 	k.declared.begin(now, g)
 	born := k.birth(g, k.guess.Begin(now, g.guess))
 	r := &k.report

@@ -163,6 +163,9 @@ more.addEventListener("click", () => {
 });
 addEventListener("hashchange", () => void refresh());
 for (;;) {
+  const began = performance.now();
   if (!document.hidden) await refresh();
-  await new Promise((wake) => setTimeout(wake, 1000));
+  // A report on 10,000 channels takes the relay a few tenths of a second, so it is asked for less often.
+  const rest = Math.min(Math.max(1000, 10 * (performance.now() - began)), 5000);
+  await new Promise((wake) => setTimeout(wake, rest));
 }
