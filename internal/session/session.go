@@ -285,6 +285,9 @@ func (s *session) subscribe(stream transport.Stream, m lite.Subscribe) {
 		case <-time.After(overtaking):
 		}
 	}
+	if m.Path == lite.NoticePath && s.source != nil {
+		s.source.MarkLibrary()
+	}
 	s.viewer.Subscribe(stream, m)
 }
 

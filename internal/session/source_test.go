@@ -43,7 +43,7 @@ func (p *publisher) answer() {
 	for range map[lite.Version]int{lite.V04: 1, lite.V05: 2}[p.version] {
 		if s, r, typ := p.accept(); typ == lite.StreamSubscribe {
 			p.control, p.id = s, must(r.Subscribe()).ID
-			must(s.Write(lite.Reply{Kind: lite.ReplyOK}.Append(nil, p.version)))
+			must(s.Write(lite.Reply{Kind: lite.ReplyStart, Group: 7}.Append(lite.Reply{Kind: lite.ReplyOK}.Append(nil, p.version), p.version)))
 		} else {
 			_ = s.WriteFrames(lite.TrackInfo{Info: media.Info{Timescale: lite.LegacyTimescale}}.Append(nil), nil, true)
 		}
@@ -72,6 +72,22 @@ func TestSourceOnEveryTransport(t *testing.T) {
 			r.expect("end 7")
 		})
 	}
+}
+
+// A stock publisher ignores a request for a track that it has yet to create, and remembers for good that its info was not there.
+func TestAnUnansweredTrackIsAskedForAgain(t *testing.T) {
+	r := newRig(t, nil)
+	p := &publisher{peer: r.dial("ws", "/news?source=main&cost=3", lite.V05, lite.RolePublisher)}
+	p.announce("one")
+	r.expect("attach news/one main 3")
+	for range 2 {
+		if _, _, typ := p.accept(); typ != lite.StreamSubscribe {
+			t.Fatalf("a stream of type %d, before the track was known to exist", typ)
+		}
+	}
+	p.answer()
+	_ = p.begin().Close()
+	r.expect("end 7")
 }
 
 func TestHowASourceEnds(t *testing.T) {
@@ -160,7 +176,7 @@ func TestJunkNamesDoNotUseUpAPublishersStreams(t *testing.T) {
 	p := r.publish("ws", lite.V05)
 	p.begin()
 	puller := receive(t, r.pullers)
-	for i := range media.MaxTracks {
+	for i := range 2 * media.MaxTracks { // as many as the core allows, since each holds one stream
 		puller.Pull(fmt.Sprint("junk", i))
 	}
 	asked, full := make(chan struct{}), make(chan struct{})

@@ -90,14 +90,19 @@ func (l *life) tell(f func(port.Ingest)) {
 
 // Pull implements port.Puller.
 func (l *life) Pull(track string) {
+	l.session.mu.Lock()
+	defer l.session.mu.Unlock()
+	l.startPull(track, time.Now())
+}
+
+// startPull needs Session.mu.
+func (l *life) startPull(track string, wanted time.Time) {
 	s := l.session
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	previous := l.latest[track]
 	if previous != nil {
 		previous.cancel(errReleased)
 	}
-	p := newPull(l, track, s.nextID)
+	p := newPull(l, track, s.nextID, wanted)
 	s.nextID++
 	if s.pulls == nil {
 		s.pulls = make(map[uint64]*pull)

@@ -17,12 +17,11 @@ import (
 const (
 	// maxOpenGroups is how many unfinished groups a track may have at once.
 	maxOpenGroups = 128
-	// answerWait is how long a request for a track may go unanswered. A stock publisher never answers one that came
-	// before the track existed. With the ingress's wait before it asks again, this stays under the 3 s in which a source must count.
-	answerWait = 1500 * time.Millisecond
+	// A stock publisher never answers a request that came before the track existed, so one that has brought nothing
+	// is made again. The first wait is under the 3 s in which a source must count. Later ones grow to a quarter of
+	// the time so far, since such a publisher may keep every request in memory.
+	firstReask, longestReask = 2 * time.Second, time.Minute
 )
-
-var errUnanswered = errors.New("the publisher did not answer")
 
 // pull is one subscription to a source's track.
 type pull struct {
@@ -31,6 +30,10 @@ type pull struct {
 	id     uint64
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+
+	wanted time.Time       // since when the core has wanted the track
+	shown  context.Context // done when the publisher has sent something for it, or the pull ends
+	show   context.CancelFunc
 
 	informed chan struct{} // closed when the core has the track's info
 	settled  chan struct{} // poked when a group ends
@@ -47,12 +50,13 @@ type pull struct {
 	over bool
 }
 
-func newPull(l *life, track string, id uint64) *pull {
+func newPull(l *life, track string, id uint64, wanted time.Time) *pull {
 	p := &pull{
-		life: l, track: track, id: id, open: make(map[media.Seq]transport.RecvStream),
+		life: l, track: track, id: id, wanted: wanted, open: make(map[media.Seq]transport.RecvStream),
 		informed: make(chan struct{}), settled: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	p.ctx, p.cancel = context.WithCancelCause(l.ctx)
+	p.shown, p.show = context.WithCancel(p.ctx)
 	return p
 }
 
@@ -73,7 +77,7 @@ func (p *pull) run() {
 		}
 	}
 	clear(p.open)
-	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut) && !errors.Is(context.Cause(p.ctx), errUnanswered); {
+	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut); {
 	case released || l.ingest == nil:
 		p.interrupted = p.next > 0
 		return
@@ -122,14 +126,14 @@ func (p *pull) subscribe() error {
 	}
 	// A publisher may drop a group for a newer one beyond its max latency, and at once if that is 0.
 	terms := lite.Terms{Ordered: true, MaxLatency: media.DefaultBudget}
-	_, replies, err := p.request(lite.Subscribe{ID: p.id, Path: p.life.path, Track: p.track, Terms: terms}.Append(nil))
+	stream, replies, err := p.request(lite.Subscribe{ID: p.id, Path: p.life.path, Track: p.track, Terms: terms}.Append(nil))
 	if err != nil {
 		return err
 	}
 	p.setInVain(time.Now())
-	unanswered := time.AfterFunc(answerWait+p.life.session.Session.RTT(), func() { p.cancel(errUnanswered) })
-	info, err := p.info(replies)
-	unanswered.Stop()
+	reask := time.AfterFunc(min(max(time.Since(p.wanted)/4, firstReask), longestReask), p.reask)
+	info, err := p.info(stream, replies)
+	reask.Stop()
 	if err != nil {
 		return fmt.Errorf("track info: %w", err)
 	}
@@ -157,11 +161,35 @@ func (p *pull) subscribe() error {
 	}
 }
 
-func (p *pull) info(replies *lite.Reader) (lite.TrackInfo, error) {
+// reask puts a new pull in place of one that has brought nothing, without the core knowing.
+func (p *pull) reask() {
+	s := p.life.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.ctx.Err() == nil && !p.inVain.IsZero() {
+		p.life.startPull(p.track, p.wanted)
+	}
+}
+
+// awaitTrack waits for a sign that a stock publisher has the track. One that is asked for the info of a track
+// that it lacks may never answer for that name again. Our library is asked at once: it sends no group until then.
+func (p *pull) awaitTrack(subscription transport.Stream) error {
+	if p.life.session.library.Load() {
+		return nil
+	}
+	subscription.WhenReadable(p.show)
+	<-p.shown.Done()
+	return p.ctx.Err()
+}
+
+func (p *pull) info(subscription transport.Stream, replies *lite.Reader) (lite.TrackInfo, error) {
 	if p.life.session.Version < lite.V05 {
 		ok, err := replies.Reply()
 		info := media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale, Unstamped: true}
 		return lite.TrackInfo{Info: info}, err
+	}
+	if err := p.awaitTrack(subscription); err != nil {
+		return lite.TrackInfo{}, err
 	}
 	stream, r, err := p.request(lite.TrackRequest{Path: p.life.path, Track: p.track}.Append(nil))
 	if err != nil {
@@ -212,6 +240,7 @@ func (p *pull) awaitTrailing(end lite.Bound) {
 func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lite.Code {
 	seq := header.Seq
 	p.setInVain(time.Time{})
+	p.show()
 	select {
 	case <-p.informed:
 	default:

@@ -54,6 +54,7 @@ type Session struct {
 
 	opening chan struct{} // full while a pull opens a stream
 	starved atomic.Bool   // and that has to wait
+	library atomic.Bool
 
 	// The core takes mu with its own lock held, so it is never held in a call to the core.
 	mu       sync.Mutex
@@ -66,6 +67,9 @@ type Session struct {
 func New(cfg Config) *Session {
 	return &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
 }
+
+// MarkLibrary says that the publisher is our library, which subscribes to notices.
+func (s *Session) MarkLibrary() { s.library.Store(true) }
 
 // Channels returns how many channels the session publishes.
 func (s *Session) Channels() int {

@@ -18,6 +18,10 @@ const (
 	informedHedges = 0.75
 	hedgesASecond  = 0.02
 
+	// A detour is only watched at first. A pair needs two a round, and when links are slow or flap, several rounds.
+	detoursAtOnce  = 8
+	detoursASecond = 0.5
+
 	trialsAtOnce  = 1.0 / 16
 	trialsASecond = trialsAtOnce / float64(trialTime/time.Second)
 )
@@ -69,9 +73,10 @@ func (r *Rations) giveBackHedge() {
 	r.hedges.owed--
 }
 
-// takeDetour has a ration of its own. A detour is only watched at first, and is needed
-// most when hedges have been doing no good.
-func (r *Rations) takeDetour(now time.Time) bool { return r.take(&r.detours, now, 1, hedgesASecond) }
+// takeDetour has a ration of its own, since a detour is needed most when hedges have been doing no good.
+func (r *Rations) takeDetour(now time.Time) bool {
+	return r.take(&r.detours, now, detoursAtOnce, detoursASecond)
+}
 
 func (r *Rations) takeTrial(now time.Time) bool {
 	return r.take(&r.trials, now, trialsAtOnce, trialsASecond)
