@@ -134,7 +134,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			}
 			offset := e.At - time.Duration(group)*t.Channel.Group
 			o.late, o.gap, o.froze = e.At-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
-			o.raw = o.late + t.lineTime(relay) - t.Viewer.Audience.RTT()/2
+			o.raw = o.late + t.sendTime(relay)
 			waited := min(o.due, e.At) - inFlight
 			o.aside = t.ranLate(waited, e.At) && (!o.froze || t.explains(offset-earliest-playerMargin, waited, e.At))
 			earliest = min(earliest, offset)

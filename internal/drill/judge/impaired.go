@@ -54,7 +54,7 @@ func (t *trial) reaches(s *plan.Source, from, to time.Duration) bool {
 	for _, other := range t.Channel.Sources {
 		age = min(age, other.Nominal(0, 0))
 	}
-	age = end(s, 0) - age + t.lineTime(t.relays[0])
+	age = end(s, 0) - age + t.lineTime()
 	ingress := w.ingress(s, to)
 	return slices.ContainsFunc(t.relays, func(r int) bool {
 		return t.outlastsDrains(ingress, r, from, to) && w.carrying.always(from, to, func(e *epoch) bool {

@@ -25,6 +25,8 @@ const (
 
 // What the judge adds where the promises give no figure.
 const (
+	// fullPort is the most of a port that a relay aims to use. Viewers beyond it add nothing to due times.
+	fullPort = 0.75
 	// inFlight is how long a source and its path must outlive a group to count for it.
 	inFlight = 500 * time.Millisecond
 	// joinTime is how long after joining a group must begin to be owed.

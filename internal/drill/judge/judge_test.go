@@ -318,6 +318,14 @@ func TestTrackMayFollowAnotherOnlyWhileThatOnesFaultLasts(t *testing.T) {
 	}
 }
 
+func TestAFullPortExcusesNoBreach(t *testing.T) {
+	r := perfectIn(t, strings.Replace(base, "mesh:", "mesh:\n  egress: 10kbit", 1))
+	r.drop(7, 7)
+	if report := r.verdict(); breached(report) != "P2" || report.Missed != 1 || report.PortUse < 1.9 {
+		t.Errorf("want the skip to count at twice the port's rate:\n%v", report)
+	}
+}
+
 func TestSkipScoresTwoSeconds(t *testing.T) {
 	r := perfect(t, killA)
 	r.drop(11, 11)

@@ -70,7 +70,7 @@ func (t *trial) ended(e record.Event) time.Duration {
 // couldResume reports whether a perfect mesh would meet P2's clock after a fault.
 func (t *trial) couldResume(fault time.Duration) bool {
 	group, _ := t.Channel.GroupAt(fault)
-	for group--; t.due(group, t.relays[0], nil) < fault+resumeTime; group++ {
+	for group--; t.possible(group) < fault+resumeTime; group++ {
 		endedBefore := slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			at, whole := s.Emit(t.track, group, t.Channel.Frames-1)
 			return whole && at <= fault

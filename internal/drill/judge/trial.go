@@ -159,13 +159,23 @@ func (t *trial) windowAt(due time.Duration) (found *window) {
 
 // due returns the earliest that a group can be with the viewer, through a relay.
 func (t *trial) due(group, relay int, supplier *plan.Source) time.Duration {
-	return t.world.arrival(t.Channel, t.track, group, relay, supplier) + t.lineTime(relay)
+	return t.world.arrival(t.Channel, t.track, group, relay, supplier) + t.sendTime(relay) + t.Viewer.Audience.RTT()/2
 }
 
-// lineTime returns how long a group takes from a relay to the viewer.
-func (t *trial) lineTime(relay int) time.Duration {
-	return max(t.transfer(), t.world.Mesh.Egress.Time(t.world.census.burst[relay])) + t.Viewer.Audience.RTT()/2
+// sendTime returns how long a group may take to pass a relay's port and the viewer's line.
+func (t *trial) sendTime(relay int) time.Duration {
+	burst := min(t.world.Mesh.Egress.Time(t.world.census.burst[relay]), time.Duration(fullPort*float64(t.Channel.Group)))
+	return max(t.transfer(), burst)
 }
+
+// possible returns the due time that the promises go by. A busy port excuses no
+// breach, since a relay must refuse the viewers that it has no room for.
+func (t *trial) possible(group int) time.Duration {
+	return t.world.arrival(t.Channel, t.track, group, t.relays[0], nil) + t.lineTime()
+}
+
+// lineTime returns how long a group takes over the viewer's line.
+func (t *trial) lineTime() time.Duration { return t.transfer() + t.Viewer.Audience.RTT()/2 }
 
 // transfer returns how long a group of each track occupies the viewer's line.
 func (t *trial) transfer() time.Duration {
@@ -174,7 +184,7 @@ func (t *trial) transfer() time.Duration {
 
 // owed reports whether a group could reach the viewer within its budget.
 func (t *trial) owed(group int) bool {
-	birth, due := born(t.Channel, t.track, group), t.due(group, t.relays[0], nil)
+	birth, due := born(t.Channel, t.track, group), t.possible(group)
 	return due < birth+t.Viewer.Audience.Budget && !t.hindered(birth-settleTime, due+playerMargin) &&
 		slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			return t.reaches(s, s.Nominal(group, 0), end(s, group)+inFlight)
