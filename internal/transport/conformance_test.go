@@ -206,12 +206,12 @@ func TestStreamLimitIsReplenished(t *testing.T) {
 	})
 }
 
-func TestLaneCarriesConfirmedAndCrowdedStreams(t *testing.T) {
+func TestASeriesCarriesConfirmedAndCrowdedStreams(t *testing.T) {
 	overAll(t, func(t *testing.T, a, b end) {
 		frames, joined := randomFrames(1, 10, 10_000)
 		for i := range 12 {
 			out := must(a.OpenUni(t.Context()))
-			out.JoinLane(1, 2)
+			out.JoinSeries(1, 2)
 			if i%4 == 0 {
 				must(0, out.FinishConfirmed(nil, frames))
 			} else {

@@ -116,17 +116,17 @@ type SendStream interface {
 	// WriteConfirmed is WriteFrames without fin that also waits until the peer has
 	// those bytes. That costs a round trip, and keeps a later Close from waiting
 	// behind them. QMux draft 00 has no way to ask. On QUIC it takes a stream in a
-	// lane, and does not wait for so few bytes that any line meets the deadline.
+	// series, and does not wait for so few bytes that any line meets the deadline.
 	WriteConfirmed(head []byte, frames []media.Frame) error
 	// FinishConfirmed is WriteConfirmed and then Close, unless the FIN could miss the
 	// deadline behind what other streams have written meanwhile. On QMux that takes
 	// a second round trip, for which their large writes wait.
 	FinishConfirmed(head []byte, frames []media.Frame) error
-	// JoinLane, before the first write to a unidirectional stream, makes the peer see
-	// it finished only after those that joined the lane before it, which QMux does
+	// JoinSeries, before the first write to a unidirectional stream, makes the peer see
+	// it finished only after those that joined the series before it, which QMux does
 	// anyway. On QUIC it is also reset with the code late, finished or not, if the
 	// peer lacks any of it at its last write deadline.
-	JoinLane(lane uint64, late Code)
+	JoinSeries(series uint64, late Code)
 	// SetWriteDeadline makes current and later writes fail at t with an error that
 	// matches os.ErrDeadlineExceeded. The session stays usable. The zero time
 	// removes the deadline.

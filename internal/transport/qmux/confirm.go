@@ -29,8 +29,8 @@ func (s *Session) Mark() (passed func() bool) {
 	}
 }
 
-// JoinLane does nothing: one connection keeps every FIN in order.
-func (st *stream) JoinLane(uint64, mux.Code) {}
+// JoinSeries does nothing: one connection keeps every FIN in order.
+func (st *stream) JoinSeries(uint64, mux.Code) {}
 
 func (st *stream) WriteConfirmed(head []byte, frames []media.Frame) error {
 	return st.confirm(head, frames, false)
@@ -46,28 +46,28 @@ func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 		return st.WriteFrames(head, frames, fin)
 	}
 	data := mux.NewGather(head, frames)
-	if st.torn = st.write(&data, ping); st.torn != nil {
-		return st.torn
+	if st.writeErr = st.write(&data, ping); st.writeErr != nil {
+		return st.writeErr
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if st.torn = st.awaitPong(); st.torn != nil || !fin {
-		return st.torn
+	if st.writeErr = st.awaitPong(); st.writeErr != nil || !fin {
+		return st.writeErr
 	}
 	if s.bulkAfter >= st.pings {
 		// The FIN would queue behind another stream's bytes. So ask again, and let no more in.
-		s.hushed++
+		s.finsWaiting++
 		s.queuePing()
 		st.pings = s.pings
 		s.flush()
-		st.torn = st.awaitPong()
-		s.hushed--
+		st.writeErr = st.awaitPong()
+		s.finsWaiting--
 		s.writable.Broadcast()
 	}
-	if st.torn == nil {
+	if st.writeErr == nil {
 		st.emit(new(mux.Gather), 0, finish)
 	}
-	return st.torn
+	return st.writeErr
 }
 
 func (st *stream) awaitPong() error {

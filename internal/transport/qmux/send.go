@@ -95,21 +95,21 @@ func (s *Session) drain(unsent int) {
 	s.writable.Broadcast()
 }
 
-// hasTurn puts st in the line of writers, and reports whether it is first.
+// hasTurn puts st in the queue of writers, and reports whether it is first.
 // Taking turns keeps a large group from starving the session's other streams.
 func (s *Session) hasTurn(st *stream) bool {
-	if !st.inLine {
-		st.inLine = true
-		s.line = append(s.line, st)
+	if !st.queued {
+		st.queued = true
+		s.writers = append(s.writers, st)
 	}
-	return s.line[0] == st
+	return s.writers[0] == st
 }
 
-func (s *Session) leaveLine(st *stream) {
-	if st.inLine {
-		st.inLine = false
-		i := slices.Index(s.line, st)
-		s.line = slices.Delete(s.line, i, i+1)
+func (s *Session) leaveQueue(st *stream) {
+	if st.queued {
+		st.queued = false
+		i := slices.Index(s.writers, st)
+		s.writers = slices.Delete(s.writers, i, i+1)
 		s.writable.Broadcast()
 	}
 }
@@ -135,15 +135,15 @@ func (st *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error
 	if fin {
 		then = finish
 	}
-	st.torn = st.write(&data, then)
-	return st.torn
+	st.writeErr = st.write(&data, then)
+	return st.writeErr
 }
 
 func (st *stream) write(data *mux.Gather, then sequel) error {
 	s := st.session
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.leaveLine(st)
+	defer s.leaveQueue(st)
 	bulk := data.Len() > smallWrite
 	slow := false // the line made this write wait, and it has a deadline to keep
 	for {
@@ -155,8 +155,8 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			return nil
 		}
 		credit := min(st.send.room(), s.send.room(), uint64(left))
-		if left > 0 && (credit == 0 || bulk && s.hushed > 0) {
-			s.leaveLine(st)
+		if left > 0 && (credit == 0 || bulk && s.finsWaiting > 0) {
+			s.leaveQueue(st)
 			s.release()
 			st.writeBy.wait(&s.writable)
 			continue
@@ -190,7 +190,7 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			return nil
 		}
 		// Let the reader and other writers in between batches.
-		s.leaveLine(st)
+		s.leaveQueue(st)
 		s.mu.Unlock()
 		s.mu.Lock()
 	}
@@ -233,7 +233,7 @@ func (st *stream) cannotWrite() error {
 	case st.session.err != nil:
 		return st.session.err
 	}
-	return st.torn
+	return st.writeErr
 }
 
 func (st *stream) cannotWriteNow() error {

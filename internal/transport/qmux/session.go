@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// linger bounds how long an ended session waits for its last words to leave.
+	// linger bounds how long an ended session waits for its last records to leave.
 	linger    = time.Second
 	maxReason = 1024
 )
@@ -102,7 +102,7 @@ type Session struct {
 
 	holding   bool      // see Hold
 	congested bool      // a drain goroutine is waiting for the socket
-	line      []*stream // writers with credit, in the order of their turns
+	writers   []*stream // those with credit, in the order of their turns
 
 	ticker       *time.Timer
 	tick         time.Duration
@@ -110,7 +110,7 @@ type Session struct {
 	silent, mute int    // whole ticks since the peer was heard, and since this end spoke
 	pings, pongs uint64 // how many were sent, and how many of those answered
 	bulkAfter    uint64 // how many had been sent before the latest bytes of a large write
-	hushed       int    // streams for whose FINs large writes wait
+	finsWaiting  int    // streams for whose FINs large writes wait
 }
 
 // Start begins a session, which owns the socket from now on.

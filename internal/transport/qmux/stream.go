@@ -28,12 +28,12 @@ type stream struct {
 	id      uint64
 	known   bool // opened here, or handed to the application
 
-	send    window
-	sendErr error // why the sending side ended
-	torn    error // why WriteFrames failed; owned by the writer
-	inLine  bool
-	pings   uint64 // how many must be answered to confirm the last write
-	writeBy deadline
+	send     window
+	sendErr  error // why the sending side ended
+	writeErr error // why WriteFrames failed; owned by the writer
+	queued   bool
+	pings    uint64 // how many must be answered to confirm the last write
+	writeBy  deadline
 
 	recv       intake
 	chunks     []chunk

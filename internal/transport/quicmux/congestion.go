@@ -29,17 +29,25 @@ type sendAlgorithm interface {
 }
 
 // controller is called only by the connection's own goroutine.
-type controller struct{ bbr *bbr.Sender }
+type controller struct {
+	bbr      *bbr.Sender
+	finisher *finisher
+}
 
 func (c *controller) TimeUntilSend() int64               { return int64(c.bbr.NextSend()) }
 func (c *controller) HasPacingBudget(now int64) bool     { return c.bbr.HasBudget(time.Duration(now)) }
-func (c *controller) CanSend(inFlight int64) bool        { return c.bbr.CanSend(inFlight) }
 func (c *controller) GetCongestionWindow() int64         { return c.bbr.Window() }
 func (c *controller) OnCongestionEvent(int64)            { c.bbr.OnLost() }
 func (c *controller) OnSpuriousLoss(int64)               { c.bbr.OnFound() }
 func (c *controller) OnECNCongestionEvent(_, _, _ int64) { c.bbr.OnMarked() }
 func (c *controller) MaybeExitSlowStart()                {}
 func (c *controller) SetMaxDatagramSize(int64)           {}
+
+// CanSend is asked before each packet is made, with none of the library's locks held.
+func (c *controller) CanSend(inFlight int64) bool {
+	c.finisher.betweenPackets()
+	return c.bbr.CanSend(inFlight)
+}
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
 	if ackEliciting {
@@ -51,18 +59,19 @@ func (c *controller) OnPacketAcked(number, size, _, now int64) {
 	c.bbr.OnAcked(time.Duration(now), number, size)
 }
 
-// useBBR gives the connection a controller, unless it has one on its present path: the
-// library goes back to its own when a client's address changes. It waits for str's turn to send.
+// hasController is false again once a client's address changes, when the library goes back to its own.
+func (s *session) hasController() bool { return s.bbrPath.Load() == s.conn.RemoteAddr() }
+
+// useBBR gives the connection a controller if it has none. For that it waits for str's turn to send.
 func (s *session) useBBR(str *quic.SendStream) {
-	path := s.conn.RemoteAddr()
-	if str == nil || s.bbrPath.Load() == path {
+	if str == nil || s.hasController() {
 		return
 	}
 	// A limiter runs on the connection's goroutine, and this one lets nothing through.
 	// Any other error is reported again by the write that follows.
 	_, _ = str.WriteWithLimit([]byte{0}, func(int) int {
-		if s.bbrPath.Swap(path) != path {
-			install(s.conn, &controller{bbr.New(s.conn.ConnectionStats().MinRTT)})
+		if path := s.conn.RemoteAddr(); s.bbrPath.Swap(path) != path {
+			install(s.conn, &controller{bbr.New(s.conn.ConnectionStats().MinRTT), &s.finisher})
 		}
 		return 0
 	})

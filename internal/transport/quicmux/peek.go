@@ -3,19 +3,17 @@ package quicmux
 import (
 	"reflect"
 	"sync"
-	"time"
 
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/webtransport-go"
 )
 
 // quic-go knows what a peer has acknowledged, and tells it only to a tracer, which costs
-// up to a fifth of a relay's capacity. So this file, and no other, reads its private fields,
-// under their own lock.
+// up to a fifth of a relay's capacity. So peek reads a stream's private fields, under their own lock.
 //
-// Only a stream that joins a lane comes here, and only a relay's do, whose versions go.mod
+// Only a stream that joins a series is peeked at, and only a relay's do, whose versions go.mod
 // fixes. A program that imports package client may build with others. peek_test.go holds
-// both: that each field is there, and that no client joins a lane. The tests of lanes
+// both: that each field is there, and that no client joins a series. The tests of series
 // check what the fields mean.
 
 // fullPacket is the most that one frame carries.
@@ -67,17 +65,4 @@ func peek(str *quic.SendStream) (owed int, over bool) {
 		owed += unsent.Elem().FieldByName("Data").Len()
 	}
 	return owed, false
-}
-
-// holdPackets keeps a connection from making packets until release is called. It lets
-// go by itself soon, so that no order of locks in the library can make that a deadlock.
-func holdPackets(conn *quic.Conn) (release func()) {
-	mu := mutexIn(field(conn, "framer").Elem().FieldByName("controlFrameMutex"))
-	mu.Lock()
-	unlock := sync.OnceFunc(mu.Unlock)
-	timer := time.AfterFunc(100*time.Millisecond, unlock)
-	return func() {
-		timer.Stop()
-		unlock()
-	}
 }

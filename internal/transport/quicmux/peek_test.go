@@ -38,13 +38,9 @@ func TestEveryPrivateFieldIsWhereItIsLookedFor(t *testing.T) {
 	if underlying(web) != str {
 		t.Error("a WebTransport stream hides its QUIC stream")
 	}
-
-	conn := new(quic.Conn)
-	allocate(conn, "framer")
-	holdPackets(conn)()
 }
 
-func TestNothingThatAClientImportsJoinsALane(t *testing.T) {
+func TestNothingThatAClientImportsJoinsASeries(t *testing.T) {
 	const ownFiles = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
 	files, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", ownFiles, "github.com/hitless/hitless/client").Output()
 	if err != nil || !bytes.Contains(files, []byte("peek.go")) {
@@ -56,8 +52,27 @@ func TestNothingThatAClientImportsJoinsALane(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if bytes.Contains(text, []byte(".JoinLane")) {
-			t.Errorf("%s joins a lane, which would read the private fields of whichever quic-go a client builds with", name)
+		if bytes.Contains(text, []byte(".JoinSeries")) {
+			t.Errorf("%s joins a series, which would read the private fields of whichever quic-go a client builds with", name)
 		}
 	}
 }
+
+func TestAControllerFitsOnlyAnInterfaceOfTheSameShape(t *testing.T) {
+	c := reflect.ValueOf(new(controller))
+	if !fits(c, reflect.TypeFor[sendAlgorithm]()) {
+		t.Error("it does not fit its own interface")
+	}
+	for _, other := range []reflect.Type{reflect.TypeFor[int](), reflect.TypeFor[interface{ MaybeExitSlowStart() }]()} {
+		if fits(c, other) {
+			t.Errorf("it fits %v", other)
+		}
+	}
+	if fits(reflect.ValueOf(otherUnits{}), reflect.TypeFor[sendAlgorithm]()) {
+		t.Error("a method that takes another kind fits")
+	}
+}
+
+type otherUnits struct{ *controller }
+
+func (otherUnits) SetMaxDatagramSize(float64) {}

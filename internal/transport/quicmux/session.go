@@ -24,16 +24,16 @@ const linger = time.Second
 // session is the part that raw QUIC and WebTransport share.
 type session struct {
 	mux.Info
-	conn   *quic.Conn
-	lanes  lanes
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	conn     *quic.Conn
+	finisher finisher
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
 
 	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
 }
 
 func (s *session) init(conn *quic.Conn, info mux.Info) {
-	s.Info, s.conn, s.lanes.conn = info, conn, conn
+	s.Info, s.conn, s.finisher.session = info, conn, s
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 }
 

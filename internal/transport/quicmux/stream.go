@@ -90,14 +90,14 @@ const (
 )
 
 type sender[C code] struct {
-	session *session
-	str     sendSide[C]
-	raw     *quic.SendStream // under str, if that is unidirectional
-	state   atomic.Int32
-	torn    error // why WriteFrames failed
+	session  *session
+	str      sendSide[C]
+	raw      *quic.SendStream // under str, if that is unidirectional
+	state    atomic.Int32
+	writeErr error // why WriteFrames failed
 
 	deadline atomic.Pointer[time.Time]
-	entry    *entry // if the stream is in a lane
+	entry    *entry // if the stream is in a series
 	late     mux.Code
 }
 
@@ -105,8 +105,8 @@ func newSender[C code](s *session, str sendSide[C]) *sender[C] {
 	return &sender[C]{session: s, str: str, raw: underlying(str)}
 }
 
-func (w *sender[C]) JoinLane(lane uint64, late mux.Code) {
-	w.entry, w.late = w.session.lanes.join(lane, w.str), late
+func (w *sender[C]) JoinSeries(series uint64, late mux.Code) {
+	w.entry, w.late = w.session.finisher.join(series, w.str), late
 }
 
 func (w *sender[C]) cannotWrite() error {
@@ -116,14 +116,14 @@ func (w *sender[C]) cannotWrite() error {
 	if err := context.Cause(w.session.ctx); err != nil {
 		return err
 	}
-	return w.torn
+	return w.writeErr
 }
 
 func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
-	if len(p) > fullPacket {
+	if len(p) > fullPacket || w.entry != nil {
 		w.session.useBBR(w.raw)
 	}
 	if w.queue(p) {
@@ -140,7 +140,7 @@ func (w *sender[C]) queue(p []byte) bool {
 	if !ok || w.entry == nil || len(p) > fewPackets {
 		return false
 	}
-	_, owed := w.session.lanes.behind(w.entry)
+	_, owed := w.session.finisher.behind(w.entry)
 	return owed+len(p) <= fewPackets && w.check() == nil && raw.TryWriteAll(p) == nil
 }
 
@@ -151,8 +151,8 @@ func (w *sender[C]) check() error {
 }
 
 func (w *sender[C]) WriteFrames(head []byte, frames []media.Frame, fin bool) error {
-	if w.torn = w.writeAll(head, frames); w.torn != nil {
-		return w.torn
+	if w.writeErr = w.writeAll(head, frames); w.writeErr != nil {
+		return w.writeErr
 	}
 	if !fin {
 		return nil
@@ -191,17 +191,17 @@ func (w *sender[C]) WriteConfirmed(head []byte, frames []media.Frame) error {
 	if err := w.WriteFrames(head, frames, false); err != nil || w.entry == nil {
 		return err
 	}
-	lanes, deadline := &w.session.lanes, w.writeBy()
-	for began := time.Now(); w.torn == nil; w.torn = w.check() {
+	finisher, deadline := &w.session.finisher, w.writeBy()
+	for began := time.Now(); w.writeErr == nil; w.writeErr = w.check() {
 		// The latest round trip includes the queue on a slow line, which may still be growing.
 		left := time.Until(deadline) - 4*w.session.conn.ConnectionStats().LatestRTT
-		if own, all := lanes.behind(w.entry); own == 0 || float64(all) < slowestLine*left.Seconds() {
-			w.torn = w.check()
+		if own, all := finisher.behind(w.entry); own == 0 || float64(all) < slowestLine*left.Seconds() {
+			w.writeErr = w.check()
 			break
 		}
-		time.Sleep(lanes.pause(time.Since(began)))
+		time.Sleep(finisher.pause(time.Since(began)))
 	}
-	return w.torn
+	return w.writeErr
 }
 
 func (w *sender[C]) FinishConfirmed(head []byte, frames []media.Frame) error {
@@ -210,8 +210,8 @@ func (w *sender[C]) FinishConfirmed(head []byte, frames []media.Frame) error {
 	}
 	// Other streams' bytes are a queue, which in slow start doubles with each round trip.
 	if deadline := w.writeBy(); w.entry != nil && !deadline.IsZero() && time.Until(deadline) < 2*w.queueing() {
-		if _, all := w.session.lanes.behind(w.entry); all > fewPackets {
-			w.torn = os.ErrDeadlineExceeded
+		if _, all := w.session.finisher.behind(w.entry); all > fewPackets {
+			w.writeErr = os.ErrDeadlineExceeded
 		}
 	}
 	return w.Close()
@@ -253,10 +253,10 @@ func (w *sender[C]) finish() error {
 	if w.entry == nil {
 		return w.str.Close()
 	}
-	w.session.lanes.close(w.entry)
+	w.session.finisher.close(w.entry)
 	if deadline := w.writeBy(); !deadline.IsZero() {
 		time.AfterFunc(time.Until(deadline), func() {
-			if w.session.lanes.expire(w.entry) {
+			if w.session.finisher.expire(w.entry) {
 				w.str.CancelWrite(C(w.late)) // after a FIN too, this stops what would be sent again
 			}
 		})

@@ -32,6 +32,8 @@ type line struct {
 	*testing.T
 	simnet.PerfectRouter
 	relay mux.Session
+	// rebind moves the viewer to another port, as a NAT may.
+	rebind func()
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -48,7 +50,7 @@ func (l *line) SendPacket(p simnet.Packet) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	way, leaves := 0, time.Now()
-	if p.To.String() == viewerAddr.String() {
+	if p.To.String() != relayAddr.String() {
 		way = 1
 		if l.rate > 0 {
 			leaves = leaves.Add(max(time.Until(l.free), 0) + time.Duration(float64(len(p.Data))/l.rate*1e9))
@@ -89,7 +91,18 @@ func onLine(t *testing.T, seed uint64, f func(*line)) {
 		defer far.Close()
 		listener := must(quic.Listen(near, conf, &quic.Config{DisablePathMTUDiscovery: true}))
 		defer listener.Close()
-		viewer := quicmux.Raw(must(quic.Dial(t.Context(), far, relayAddr, conf, nil)), mux.Info{Over: mux.QUIC})
+		dialer := &quic.Transport{Conn: far}
+		defer dialer.Close()
+		conn := must(dialer.Dial(t.Context(), relayAddr, conf, nil))
+		other := &quic.Transport{Conn: simnet.NewSimConn(&net.UDPAddr{IP: viewerAddr.IP, Port: 3}, l)}
+		defer other.Conn.Close()
+		defer other.Close()
+		l.rebind = func() {
+			path := must(conn.AddPath(other))
+			must(0, path.Probe(t.Context()))
+			must(0, path.Switch())
+		}
+		viewer := quicmux.Raw(conn, mux.Info{Over: mux.QUIC})
 		l.relay = quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC})
 		viewer.Accept(func(s mux.RecvStream) {
 			if b, err := io.ReadAll(s); err == nil {
@@ -109,7 +122,7 @@ func onLine(t *testing.T, seed uint64, f func(*line)) {
 // send sends a group as a relay does to a stock viewer.
 func (l *line) send(seq, size int, deadline time.Time) {
 	s := must(l.relay.OpenUni(l.Context()))
-	s.JoinLane(1, late)
+	s.JoinSeries(1, late)
 	_ = s.SetWriteDeadline(deadline)
 	if s.FinishConfirmed(append(binary.BigEndian.AppendUint16(nil, uint16(seq)), make([]byte, size)...), nil) != nil {
 		s.Reset(late)
@@ -122,7 +135,7 @@ func (l *line) arrival(seq int) time.Time {
 	return l.finished[seq]
 }
 
-func TestLaneFinishesInOrderUnderLossAndKeepsUp(t *testing.T) {
+func TestASeriesFinishesInOrderUnderLossAndKeepsUp(t *testing.T) {
 	for _, c := range []struct {
 		length time.Duration
 		size   int
@@ -148,7 +161,7 @@ func TestLaneFinishesInOrderUnderLossAndKeepsUp(t *testing.T) {
 	}
 }
 
-func TestLaneCostsSmallGroupsThatAreFarApartNoTime(t *testing.T) {
+func TestASeriesCostsSmallGroupsThatAreFarApartNoTime(t *testing.T) {
 	onLine(t, 0, func(l *line) {
 		for seq := range 5 {
 			sent := time.Now()
@@ -162,7 +175,7 @@ func TestLaneCostsSmallGroupsThatAreFarApartNoTime(t *testing.T) {
 }
 
 // The line changes before each group: it is quick, slow behind a deep queue, or dead.
-func TestLaneFinishesNothingLate(t *testing.T) {
+func TestASeriesFinishesNothingLate(t *testing.T) {
 	for seed := range uint64(6) {
 		onLine(t, seed, func(l *line) {
 			const count, slack = 30, 2 * time.Second
@@ -188,7 +201,7 @@ func TestLaneFinishesNothingLate(t *testing.T) {
 				}
 			}
 			if l.arrival(count - 1).IsZero() {
-				l.Errorf("seed %d: the lane did not recover", seed)
+				l.Errorf("seed %d: the series did not recover", seed)
 			}
 		})
 	}

@@ -1,0 +1,24 @@
+package quicmux_test
+
+import (
+	"testing"
+	"time"
+)
+
+// With the library's own sender, each of these groups takes about four seconds.
+func TestGroupsOf3MbitKeepTimeUnderLossAndAfterAChangeOfAddress(t *testing.T) {
+	onLine(t, 0, func(l *line) {
+		l.set(0.01, 12_000_000/8)
+		for seq := range 8 {
+			sent := time.Now()
+			l.send(seq, 750_000, sent.Add(2*time.Second))
+			if seq == 3 {
+				l.rebind()
+			}
+			time.Sleep(time.Until(sent.Add(2 * time.Second)))
+			if took := l.arrival(seq).Sub(sent); took < 0 || took > 1300*ms {
+				l.Errorf("group %d took %v", seq, took)
+			}
+		}
+	})
+}
