@@ -151,7 +151,7 @@ type client struct {
 	drained  time.Time // when the application will have read all that was written
 	opened   []*stream
 	nextID   uint64
-	lanes    map[uint64]*stream // the last in each
+	series   map[uint64]*stream // the last in each
 	acks     []time.Time        // when each packet is acknowledged
 	ackDelay time.Duration      // beyond that
 	lost     uint64             // packets
@@ -171,7 +171,7 @@ func (r *rig) connect(line float64, streaming bool) *client {
 }
 
 func (r *rig) connectAs(line float64, cfg viewer.Config) *client {
-	c := &client{rig: r, rate: line * bitrate, kind: transport.TLS, lanes: map[uint64]*stream{}}
+	c := &client{rig: r, rate: line * bitrate, kind: transport.TLS, series: map[uint64]*stream{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	grant, err := devAuth().Authorize("/", "")
 	if err != nil {
@@ -285,7 +285,7 @@ type stream struct {
 	deadline time.Time
 	leave    func()
 	repaired time.Duration
-	follows  *stream       // in its lane
+	follows  *stream       // in its series
 	end      string        // "fin", or the reset's code
 	endedAt  time.Duration // when the application sees that
 }
@@ -325,12 +325,12 @@ func (s *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 	return nil
 }
 
-func (s *stream) JoinLane(lane uint64, _ transport.Code) {
+func (s *stream) JoinSeries(series uint64, _ transport.Code) {
 	c := s.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.kind == transport.QUIC {
-		s.follows, c.lanes[lane] = c.lanes[lane], s
+		s.follows, c.series[series] = c.series[series], s
 	}
 }
 

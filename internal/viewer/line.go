@@ -131,7 +131,7 @@ func (s *subscription) trustsLine(g *media.Group) bool {
 // is spared: it puts groups in order itself.
 func (s *subscription) keepOrder(stream transport.SendStream) {
 	if s.viewer.notices.Load() == nil || !s.shortGroups() {
-		stream.JoinLane(s.id, transport.Code(lite.CodeStale))
+		stream.JoinSeries(s.id, transport.Code(lite.CodeStale))
 	}
 }
 
