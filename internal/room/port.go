@@ -156,6 +156,7 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 
 // trial is one probe as a test of one symptom.
 type trial struct {
+	at     time.Time
 	needs  float64
 	failed bool
 }
@@ -165,9 +166,9 @@ func (p *port) fit(now time.Time) {
 	var passed []float64
 	for _, probe := range slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) }) {
 		if probe.Late || probe.Timely {
-			delays = append(delays, trial{probe.needs, probe.Late})
+			delays = append(delays, trial{probe.at, probe.needs, probe.Late})
 		}
-		losses = append(losses, trial{probe.needs, probe.Lost})
+		losses = append(losses, trial{probe.at, probe.needs, probe.Lost})
 		if !probe.Late && !probe.Lost {
 			passed = append(passed, probe.needs)
 		}
@@ -211,21 +212,39 @@ func failures(trials []trial) (n float64) {
 
 // threshold returns the rate that best parts trials, which are sorted by it, into those that
 // fail at one rate and those that fail at a clearly higher one. It returns 0 if none does.
-func threshold(trials []trial, clearly func(below, above float64) bool) (rate float64) {
+func threshold(trials []trial, clearly func(below, above float64) bool) float64 {
 	all, failed, failedBelow := float64(len(trials)), failures(trials), 0.0
 	best := logLikelihood(failed, all) + proof
+	var worst []trial
 	for i, t := range trials {
 		below, above := float64(i), all-float64(i)
 		if t.failed && i > 0 && clearly(failedBelow/below, (failed-failedBelow)/above) {
 			if fit := logLikelihood(failedBelow, below) + logLikelihood(failed-failedBelow, above); fit > best {
-				best, rate = fit, t.needs
+				best, worst = fit, trials[i:]
 			}
 		}
 		if t.failed {
 			failedBelow++
 		}
 	}
-	return rate
+	if !lasting(worst) {
+		return 0
+	}
+	return worst[0].needs
+}
+
+// lasting reports whether the failures among trials are spread over time. One hiccup
+// fails many probes in a row, which are much alike in what they need.
+func lasting(trials []trial) bool {
+	const hiccup = 100 * time.Millisecond
+	var times []time.Time
+	for _, t := range trials {
+		if t.failed {
+			times = append(times, t.at)
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return len(times) > 0 && times[len(times)*4/5].Sub(times[len(times)/5]) > hiccup
 }
 
 // logLikelihood is that of k failures in n trials, at the chance which explains them best.

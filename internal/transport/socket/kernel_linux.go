@@ -132,7 +132,8 @@ func (c *Conn) RTT() time.Duration { return time.Duration(c.info().Rtt) * time.M
 func (c *Conn) Progress() mux.Progress {
 	info := c.info()
 	return mux.Progress{
-		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked, Lost: uint64(info.Total_retrans),
+		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked,
+		Lost:   uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)), // a slow reader draws needless resends
 		MinRTT: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 }
