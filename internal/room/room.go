@@ -176,6 +176,12 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	return 1 - used
 }
 
+// Full reports whether hardly any viewer would fit.
+func (r *Room) Full(mover bool, now time.Time) bool {
+	const sliver = 200 // among fewer viewers, the next may well be cheaper than their mean
+	return r.Left(mover, now) < 1/float64(max(r.viewers, sliver))
+}
+
 // Seat is one viewer's part of the room.
 type Seat struct {
 	// Slot is how long after a group is whole this viewer's second copy would start, if every

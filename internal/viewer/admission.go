@@ -131,7 +131,9 @@ func (h *Hub) Busy(mover bool) bool {
 	if cutOff := h.cutOff.Load(); mover && cutOff >= crowd && 2*cutOff > h.subscriptions.Load() {
 		return true
 	}
-	return h.meter.left(mover) <= 0 || h.lagging(mover)
+	var full bool
+	h.meter.locked(func(r *room.Room, now time.Time) { full = r.Full(mover, now) })
+	return full || h.lagging(mover)
 }
 
 // AdmitPlayer reports whether there is room for a new HLS player. Those hold no
