@@ -33,7 +33,6 @@ type track struct {
 	lag     time.Duration // how long after its end that group came
 	anchor  *segment      // the first group since the timeline or the period changed
 	rest    *segment      // the end of a long group, which may share a number with the next
-	restart bool          // the next group begins another presentation
 	unsure  bool          // the target rests on one group, or the last group broke it
 }
 
@@ -51,7 +50,6 @@ func (s *status) stopped() bool {
 
 func (t *track) signal(c port.Condition, detail string) {
 	if c == port.Renumbered || c == port.Ended {
-		t.restart = true
 		t.listRest()
 	}
 	t.condition, t.detail = c, detail
@@ -65,7 +63,7 @@ func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
 	continues := t.place(seq, s)
 	t.pace(s, continues)
 	t.meter.add(s, t.period)
-	t.last, t.lag, t.restart = s, max(0, now.Sub(s.finished())), false
+	t.last, t.lag = s, max(0, now.Sub(s.finished()))
 
 	s, err := t.conform(s)
 	if err != nil {
@@ -107,7 +105,7 @@ func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	case last == nil || t.empty():
 		s.era = c.eraOf(s, nil)
 		s.shift = s.era.shift
-	case t.restart || (s.start-last.start-s.born.Sub(last.born)).Abs() > maxSlip:
+	case s.start <= last.start || (s.start-last.start-s.born.Sub(last.born)).Abs() > maxSlip:
 		s.era = c.eraAfter(last.era, t.eraFrom(seq, s))
 		s.shift = s.era.shift
 	case s.header.id != last.header.id:

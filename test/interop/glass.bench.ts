@@ -34,7 +34,7 @@ function startCamera(t: TestContext, relay: Relay, group: number): void {
   encoder.stdout.pipe(start(t, "publish", hitless, ["publish", "--relay", `ws://${relay.listen}`, "--group", `${group}s`, channel]).stdin);
   void (async () => {
     for (let due = performance.now(); !t.signal.aborted; due += 1000 / frameRate) {
-      await sleep(due - performance.now());
+      await sleep(Math.max(0, due - performance.now()));
       const now = Date.now() % 2 ** bars;
       const row = Uint8Array.from({ length: width }, (_, x) => 255 * ((now >> Math.floor((x * bars) / width)) & 1));
       encoder.stdin.write(Buffer.alloc(width * height, row));
