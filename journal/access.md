@@ -56,3 +56,29 @@ for any file that it can't use. Now a reload also closes links to names that hav
 
 The other fix was to have a relay drain when it finds itself missing from the file. That doesn't revoke a relay that ignores the file,
 and one bad copy would stop every relay that it omits.
+
+## Revoking a token
+
+A token was checked once, so a source outlived its key by up to a year. Checking every signature again at each reload would cost a full relay 6 core-seconds.
+A session instead keeps its token's id and its key's material, and a reload looks both up.
+
+The list is in the mesh file, for the same reason as above. A relay's own list adds to the defaults, where other lists replace them: an override must not bring a token back.
+A token without `jti` is known by a digest of its header and claims. A digest of the whole token would not do, because anybody can turn an ECDSA signature into a second valid one.
+
+## Unknown claims are refused
+
+With `root` misspelt, `"get": ""` granted every channel. No rule can tell a misspelt claim from an issuer's own, so all unknown ones are refused, as `moq-auth` 0.2 does.
+That breaks tokens with extra claims, and the changelog says so. `aud` has a setting, since some issuers always write it.
+
+`moq-auth` also writes patterns, in which `news/one` means that channel alone. Reading them as prefixes would have been three lines, and would have granted `news/one/hd` too.
+
+## Two certificates
+
+Setting `public-cert` took away the certificate that sources with `--ca ca.crt` trust, and they exited at their next reconnect.
+
+| Option | Why not, or why |
+|---|---|
+| `--ca` adds to the system's roots | It loosens what the operator pinned, and fails for an internal name or a private authority. |
+| Choose by the server name | Sources and browsers usually use the same one. |
+| Show sources the mesh's certificate | Sources without `--ca` rely on the public one. |
+| **The client names its authority** | It is exact. TLS's `certificate_authorities` extension is for this, but Go doesn't expose it, so it goes in an ALPN token. |

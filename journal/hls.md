@@ -16,8 +16,11 @@ two relays may hold group 981 from different encoders, and a relay that a load b
 The number alone leaves one hazard, a cache or a resumed download that joins half of each copy. So `Range` is ignored and the entity tag is a
 hash of the bytes. Segments are cacheable only for as long as the relay keeps them, because a channel that restarts may reuse a number.
 
-The length of a playlist depends only on the segments' durations, so relays with the same groups write the same bytes. For the same reason there
-is no `EXT-X-PROGRAM-DATE-TIME`: it would come from a wall clock that nothing else trusts.
+The length of a playlist depends only on the segments' durations, so relays with the same groups write the same bytes. Apple's rules
+want `EXT-X-PROGRAM-DATE-TIME`, which is the one exception: unless timestamps are Unix time, each relay dates the first group by its own clock and the rest by their timestamps.
+
+An initialization segment is named by a hash of the codec, profile, size and sound format. A hash of its bytes would differ between two like encoders,
+and a player that changed relay would ask for one that the new relay never had.
 
 ## A cold relay
 
@@ -35,9 +38,67 @@ so I left it.
 
 ## An outage
 
-A playlist that stops changing tells a player nothing, and 503 at once makes players give up on an outage that may last seconds. So the playlist
-grows by `EXT-X-GAP` at the channel's pace, and turns to 503 only when no real segment is left in it. A gap is never taken back, even if its group
-turns up, since a playlist may only be appended to.
+A playlist that stops changing tells a player nothing, so it grows by `EXT-X-GAP` at the channel's pace. A gap is never taken back, even if its group
+turns up, since a playlist may only be appended to. At first the playlist turned to 503 once it held nothing but gaps. That seemed honest, and it ended
+hls.js for good after 13 s. With gaps for as long as the outage lasts, hls.js and ffmpeg both resume.
+
+Gaps are due by the clock, and no longer by the edge's `unavailable`, which never comes for one track while another flows. The clock allows for how late the last group was.
+Otherwise a source that had slipped by 5 s would find every one of its numbers already taken by a gap.
+
+## A missing track
+
+Gaps keep a sound playlist in step, but a browser plays only what is buffered for both sound and picture, so they would still stop the picture. The relay lists
+silence instead. A silent AAC frame is a few bytes with no bands, and needs no encoder. Its timestamps come from the picture's segment of that time, so nothing drifts. The groups in which the sound
+leaves and returns are padded, and hls.js played 14 s without sound with one buffered range. A missing video rendition borrows the segments of its nearest sibling.
+
+## A restart
+
+| Option | Result |
+|---|---|
+| The new count as it is | The media sequence falls, and players wait until it has caught up. |
+| A media sequence from the wall clock | Not built. Every relay would agree after a restart, but an encoder that is 50 ppm off would set an old and a new relay two segments apart each day, with no fault at all. |
+| Counting on, with a discontinuity | hls.js played on. ffmpeg showed the new picture, and never any sound again. |
+| **The same, and timestamps that go on too** | Both play on. |
+
+ffmpeg ignores discontinuities, and always reads the rendition whose next timestamp is lowest. Once the picture had gone back to 0, the last packet of old sound was never
+the lowest. I expected a leap forwards to be safe. One of 89,000 s starved the sound just the same, which fits a comparison modulo MPEG-TS's 2^33 ticks; one of an hour did not.
+A standby at 44.1 kHz starved the picture, since ffmpeg skips a second `moov` and read the new timestamps in the old timescale. So a track keeps its first timescale as well.
+Only such segments are copied and rewritten.
+
+The price is state that other relays lack. Restarting the relay under hls.js gave:
+
+| Before the relay's restart | hls.js |
+|---|---|
+| A failover to a like standby | played on |
+| One to a standby with a larger picture | played on, since it takes a discontinuity sequence of 0 as unstated |
+| One to a standby with another sample rate | stopped, on a playlist that it could not match with the last |
+
+So numbers and timestamps are left alone whenever they rise, and a changed segment has a URL that no other relay uses for other bytes. Making all relays agree
+would need the mesh to carry each channel's history of restarts.
+
+Players match renditions by their discontinuity sequence, so a change in one track begins a new era for the whole channel.
+
+## A long group
+
+The target duration may not change, and no segment may outlast it. So a long group is cut at each period, and takes the numbers that its source skipped.
+If its end shares a number with the next group, the two are joined, which keeps the numbers the same on every relay. The later pieces start without a keyframe, which costs only a player that joins there.
+
+## Rates
+
+A player reads `BANDWIDTH` once. Measured over the first seconds of a ladder that opened on black, 3,000 and 600 kbit/s were advertised as 135 and 133. They are now 3,111 and 711 with
+sound when the encoder declares its rates, and 2,415 and 687 from the picture's size when it doesn't. The estimate gives way to measurement after two segments above an eighth of it.
+
+## A token for each viewer
+
+With the token in the query, every viewer has a cache key of their own. Dropping the query from the key gives the channel to anybody. Checking signatures in the cache needs
+keys and a script there, and would miss revocations. So the cache asks the relay, at an empty URL, once in 10 s for each viewer. The token goes at the front of the path, where
+relative links keep it, so playlists are shared too. Behind nginx, 53 requests for segments from 22 tokens cost 17 fetches, one for each segment.
+The test first counted none: ffmpeg asks for ranges, and nginx answered them with 206 from its cache. The recipe now turns that off.
+
+## Channels that don't exist
+
+Each request held one of 8,192 places for several seconds while it waited for a catalog, so 14,000 of them got real channels a 503. The relay already lists the mesh's channels
+for moq-lite, and HLS now asks that list first. With the same 14,000, both real channels started.
 
 ## What only a real player showed
 
