@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,4 +23,34 @@ func TestTracksAreDeclaredHoweverLateTheRelayAnswers(t *testing.T) {
 			w.expectReceived(0, "timed:declared")
 		})
 	}
+}
+
+// The relay first asks for the track while the encoder is 5 s behind, which its frames alone could never show.
+func TestARelayIsToldWhenALateGroupWasDue(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		r, start := w.relays[0], time.Now()
+		r.with(func() { r.stalled = true })
+		p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Abort()
+		track, err := p.AddTrack(client.TrackConfig{Name: "video", Timescale: 1, Period: 2 * time.Second})
+		if err = errors.Join(err, track.Begin(0), track.Write(0, nil), track.Finish()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(7 * time.Second)
+		if err := errors.Join(track.Begin(1), track.Write(2, nil)); err != nil {
+			t.Fatal(err)
+		}
+		r.with(func() { r.lives[0].puller.Pull("video") })
+		time.Sleep(time.Second)
+		r.with(func() {
+			// It may err towards older by the way from the relay, and towards younger by what clocks drift.
+			due := start.Add(2 * time.Second)
+			if births := r.lives[0].births; len(births) != 1 || births[0].Before(due.Add(-2*oneWay)) || births[0].After(due.Add(10*time.Millisecond)) {
+				t.Errorf("it was due at %v, and the relay was told %v", due, births)
+			}
+		})
+	})
 }

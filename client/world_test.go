@@ -329,6 +329,7 @@ type life struct {
 	puller port.Puller
 	frames map[media.Seq]int
 	log    []string
+	births []time.Time
 }
 
 func (r *relay) Attach(_, name string, _ uint32, p port.Puller) (port.Ingest, error) {
@@ -351,8 +352,10 @@ func (l *life) note(format string, args ...any) {
 	l.r.with(func() { l.log = append(l.log, fmt.Sprintf(format, args...)) })
 }
 
-func (l *life) Declare(track string, _ media.Declaration)    { l.note("%s:declared", track) }
-func (l *life) Born(string, media.Seq, time.Time)            {}
+func (l *life) Declare(track string, _ media.Declaration) { l.note("%s:declared", track) }
+func (l *life) Born(_ string, _ media.Seq, born time.Time) {
+	l.r.with(func() { l.births = append(l.births, born) })
+}
 func (l *life) Info(string, media.Info)                      {}
 func (l *life) Begin(string, media.Seq)                      {}
 func (l *life) TrackOver(string, bool)                       {}

@@ -128,7 +128,7 @@ func (d *declared) short(g *group, guessed bool) bool {
 
 // Timing says whether a local source's track goes by guesses, and what its frames contradict, if anything.
 func (t *Table) Timing(channel, source, track string) (guessed bool, contradiction string) {
-	k := t.tracks[slot{channel, source}][track]
+	k := t.tracks[sourceKey{channel, source}][track]
 	if k == nil {
 		return true, ""
 	}
@@ -137,7 +137,7 @@ func (t *Table) Timing(channel, source, track string) (guessed bool, contradicti
 
 // Declared names the tracks that a local source is known to declare a period for.
 func (t *Table) Declared(channel, source string) []string {
-	if s := t.sources[slot{channel, source}]; s != nil {
+	if s := t.sources[sourceKey{channel, source}]; s != nil {
 		return slices.Sorted(maps.Keys(s.declared))
 	}
 	return nil

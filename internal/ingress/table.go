@@ -46,15 +46,15 @@ type Config struct {
 	Elsewhere func() int
 }
 
-// slot is a source's name. It outlasts the connections that use it.
-type slot struct{ channel, name string }
+// sourceKey is a source's name. It outlasts the connections that use it.
+type sourceKey struct{ channel, name string }
 
 // Table holds the sources that publish at this relay and the tracks wanted of them.
 type Table struct {
 	cfg      Config
-	sources  map[slot]*Source
+	sources  map[sourceKey]*Source
 	channels map[string]int // sources for each
-	tracks   map[slot]map[string]*track
+	tracks   map[sourceKey]map[string]*track
 	timed    []*track // those with something to do later
 	ticked   time.Time
 	serial   uint64
@@ -66,7 +66,7 @@ func NewTable(cfg Config) *Table {
 	if cfg.Elsewhere == nil {
 		cfg.Elsewhere = func() int { return 0 }
 	}
-	return &Table{cfg: cfg, sources: map[slot]*Source{}, channels: map[string]int{}, tracks: map[slot]map[string]*track{}}
+	return &Table{cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string]int{}, tracks: map[sourceKey]map[string]*track{}}
 }
 
 // Pulls counts the subscriptions made to sources.
@@ -88,8 +88,8 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path must have 1 to %d bytes, and a source's name at most %d", media.MaxPath, media.MaxName)
 	}
-	s := &Source{table: t, slot: slot{channel, name}, puller: p, declared: map[string]media.Declaration{}}
-	old := t.sources[s.slot]
+	s := &Source{table: t, key: sourceKey{channel, name}, puller: p, declared: map[string]media.Declaration{}}
+	old := t.sources[s.key]
 	if old == nil && len(t.sources)+t.cfg.Elsewhere() >= MaxSources {
 		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
 	}
@@ -103,22 +103,22 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 		old.detach(now, false)
 		old.puller.Replaced()
 	}
-	t.sources[s.slot] = s
+	t.sources[s.key] = s
 	t.channels[channel]++
-	for _, k := range t.tracksOf(s.slot) {
+	for _, k := range t.tracksOf(s.key) {
 		k.pull(now, s)
 	}
 	return s, nil
 }
 
-func (t *Table) tracksOf(s slot) []*track {
+func (t *Table) tracksOf(s sourceKey) []*track {
 	return slices.SortedFunc(maps.Values(t.tracks[s]), func(a, b *track) int { return cmp.Compare(a.name, b.name) })
 }
 
 // Open starts supplying a feed whose source publishes here, now or later.
 func (t *Table) Open(now time.Time, f *feed.Feed) {
 	id := f.Track()
-	at := slot{id.Channel, id.Source}
+	at := sourceKey{id.Channel, id.Source}
 	if t.tracks[at] == nil {
 		t.tracks[at] = map[string]*track{}
 	}
@@ -141,7 +141,7 @@ func (t *Table) Open(now time.Time, f *feed.Feed) {
 // Close stops supplying a feed.
 func (t *Table) Close(f *feed.Feed) {
 	id := f.Track()
-	at := slot{id.Channel, id.Source}
+	at := sourceKey{id.Channel, id.Source}
 	k := t.tracks[at][id.Name]
 	if k.pulling {
 		k.source.puller.Release(k.name)
@@ -176,7 +176,7 @@ func (t *Table) Woke(now time.Time, asleep time.Duration) {
 // frames can never finish a successor's group.
 type Source struct {
 	table    *Table
-	slot     slot
+	key      sourceKey
 	puller   port.Puller
 	gone     bool
 	declared map[string]media.Declaration // by track
@@ -184,7 +184,7 @@ type Source struct {
 
 // track returns the named track if this source is being asked for it.
 func (s *Source) track(name string) *track {
-	if k := s.table.tracks[s.slot][name]; k != nil && k.source == s && k.pulling {
+	if k := s.table.tracks[s.key][name]; k != nil && k.source == s && k.pulling {
 		return k
 	}
 	return nil
@@ -259,7 +259,7 @@ func (s *Source) group(name string, seq media.Seq) (*track, *group) {
 // TrackOver ends a subscription. One that was refused or reset is tried again.
 func (s *Source) TrackOver(now time.Time, track string, clean bool) {
 	if k := s.track(track); k != nil {
-		k.over(now, clean && !s.table.cfg.Lost(s.slot.channel))
+		k.over(now, clean && !s.table.cfg.Lost(s.key.channel))
 	}
 }
 
@@ -273,14 +273,14 @@ func (s *Source) Leave(now time.Time, clean bool) {
 	if clean || s.finishedItsTracks() {
 		withdraw = cfg.Finish
 	}
-	s.detach(now, clean && !cfg.Lost(s.slot.channel))
-	withdraw(now, s.slot.channel, s.slot.name)
+	s.detach(now, clean && !cfg.Lost(s.key.channel))
+	withdraw(now, s.key.channel, s.key.name)
 }
 
 // finishedItsTracks reports whether the source has ended a track and has no media
 // still running. Some clients do only that before they hang up.
 func (s *Source) finishedItsTracks() (finished bool) {
-	for _, k := range s.table.tracks[s.slot] {
+	for _, k := range s.table.tracks[s.key] {
 		if k.report.State == wire.Live && k.report.Steady {
 			return false
 		}
@@ -292,11 +292,11 @@ func (s *Source) finishedItsTracks() (finished bool) {
 func (s *Source) detach(now time.Time, clean bool) {
 	t := s.table
 	s.gone = true
-	delete(t.sources, s.slot)
-	if t.channels[s.slot.channel]--; t.channels[s.slot.channel] == 0 {
-		delete(t.channels, s.slot.channel)
+	delete(t.sources, s.key)
+	if t.channels[s.key.channel]--; t.channels[s.key.channel] == 0 {
+		delete(t.channels, s.key.channel)
 	}
-	for _, k := range t.tracksOf(s.slot) {
+	for _, k := range t.tracksOf(s.key) {
 		k.source = nil
 		k.over(now, clean || k.report.State == wire.Ended)
 	}

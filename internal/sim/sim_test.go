@@ -189,3 +189,20 @@ func TestAWrongScriptNamesItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteThatWasCutOffSaysSoWhenItsOwnSourceFails(t *testing.T) {
+	for _, fault := range []string{"kill main", "exit main", "stall main"} {
+		for _, watch := range []string{"", "19s watch left\n"} { // a relay that never had a route to the standby
+			script := diamond(0, 0) + "10s partition edge,left,a\n25.9s " + fault
+			if watch != "" {
+				script = strings.Replace(script, "1s watch edge", watch, 1)
+			}
+			if after := pass(t, script).CutOff - 25900*time.Millisecond; after <= 0 || after > 500*time.Millisecond {
+				t.Errorf("after %v:\n%s", after, script)
+			}
+		}
+	}
+	if r := pass(t, diamond(0, 0)+"10s kill spare\n25.9s kill main"); r.CutOff != 0 {
+		t.Errorf("at %v, though no relay has a source", r.CutOff)
+	}
+}
