@@ -1,0 +1,75 @@
+# Letting the source keep the time
+
+## The problem
+
+`ingress` and `splice` had doubled, and the known breaches had grown to ten classes. Each fix taught the ingress to guess one more thing that the
+publisher already knew. A prototype in the simulator compared three designs, with the judge's excuses for first groups and missing timestamps removed.
+
+| Failures | Guessing | Period only | Period, whole groups and births |
+|---|---|---|---|
+| 5,000 schedules with faults as watching begins | 169 | 131 | 0 |
+| 60,000 crowded seeds without renumbering | 67 | | 1 |
+
+So the library declares all three. The estimator moved to `guess` unchanged, and its rules are frozen. It still runs beside a declaration, so that it is
+ready when the frames contradict one, and it still supplies the leeway of a restarted count.
+
+## How a birth travels
+
+| Option | Why not |
+|---|---|
+| A notices track from the publisher | It races with the group's own stream, so each group's end would have to wait for its notice. |
+| Hand the timetable over once, with the track's info | A track with no frames yet has none, and its first frames may then wait in a socket. |
+| An age at the time of sending | It leaves out the time in the socket, which is what matters when the relay was paused. |
+| **In the group's header, on the relay's clock** | Chosen. The publisher already probes that clock five times a second. It errs towards older by one way of the path. |
+
+The added fields would break any other moq-lite server, so they are sent only after a relay's first notice says that it takes them.
+
+A URL can't carry births. The ingress then runs the same timetable on arrivals and takes the earlier of that and the estimate.
+
+## Checking a declaration
+
+A period that is too short makes every group later than the last, and one that is too long gives `too long`. Either darkens the channel, so a period starts with
+no credit and the first group that disagrees ends it. A false contradiction costs little: the estimator takes over until groups agree. The count of frames starts with
+full credit, because its use is to catch a first group that is cut short.
+
+Dating by numbers alone would drift at 29.97 frames a second by 0.1%, which is all that the timetable allows a clock. So timestamps refine the numbers when they nearly agree.
+
+## The time that a first frame covers
+
+It is added at the edge, on the budget's side. Moving the birth itself would have shifted every deadline for frames, and made old and new ingresses disagree.
+
+## Remembering skew
+
+| Option | Result |
+|---|---|
+| Always allow 500 ms | Simplest, but a third of all joins to 2 s groups would wait, where a tenth do. Not built. |
+| Keep the ingress's lag for ever | Lag is not capped by what the budget can spare, so one passing delay could darken a channel of long groups for good. Not built. |
+| Remember each source's largest skew | Jitter ratchets it up to the full allowance. Not built. |
+| **Allow 500 ms while a source is not seen in step, and as much as dates have been seen to slip** | Chosen. |
+
+The slip was first kept at the edge only. A crowded seed then had an edge join after the earlier source had slowed by 553 ms and been called live again, so the ingress reports it too.
+
+The allowance had been worked out for each copy. The same group was then stale from the earlier source and fresh from the later, which is one reason why joiners to
+sources that send in batches began on the dearer. The other was that a whole group that was too old counted as the overdue one.
+
+Failback now judges a trial against the earliest source. `barely-too-late-for-a-failback` changed with that: a source 647 ms behind is no longer taken back.
+
+## Slow links
+
+Twelve relays in network namespaces, with both links between two sites limited to 3 Mbit/s by the kernel's token bucket, a third link cut for 2 s in every 5, and 100 channels of 300 kbit/s.
+One run each, on a busy machine; `scenarios/faults/slow-links.yaml` is the same through proxies.
+
+| | Groups skipped | Viewers who froze at the slowing, of 400 |
+|---|---|---|
+| Before, two runs | 194, 168 | 76, 45 |
+| No rations at all | 0 | 0 |
+| Eight detours a track, where there was one | 0 | 0 |
+| The same, and a ration of their own for hedges on detours | 0 | 0 |
+
+The guess had been that real queues mattered, since a simpler case held through proxies. They didn't: the scenario fails through proxies too. What mattered was the number of tracks. A round of
+detours takes one for each source, so the ration ran out after one round for half the tracks, and came back at 2% a second. Detours are only watched, so the larger ration adds no media; hedges keep theirs.
+
+## A track that a stock publisher creates late
+
+Asking again did not help. `@moq/net` 0.3.4 keeps its first answer to a request for a track's info, and that answer never comes if the track did not exist. So the info is now asked for only after the
+subscription has brought something. A first attempt also told the core of each unanswered request, which would have made a resting track unavailable.
