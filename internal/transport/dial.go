@@ -242,12 +242,12 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 		conf.MaxIdleTimeout, conf.KeepAlivePeriod = stockIdle, stockIdle/2
 		conf.RequireStreamCreditRelease = t.url.Scheme == "https"
 	}
-	if d.SharedSockets <= 0 {
-		return quic.DialAddr(ctx, t.addr, t.tls, conf)
-	}
 	addr, err := net.ResolveUDPAddr("udp", t.addr)
 	if err != nil {
 		return nil, err
+	}
+	if d.SharedSockets <= 0 {
+		return dialAlone(ctx, addr, t.tls, conf)
 	}
 	shared, err := d.sharedSocket()
 	if err != nil {
@@ -256,11 +256,36 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	return shared.Dial(ctx, addr, t.tls, conf)
 }
 
+// dialAlone gives a connection a socket of its own, which ends with it.
+func dialAlone(ctx context.Context, addr net.Addr, secure *tls.Config, conf *quic.Config) (*quic.Conn, error) {
+	sock, err := clientSocket(nil)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := quic.Dial(ctx, sock, addr, secure, conf)
+	if err != nil {
+		_ = sock.Close()
+		return nil, err
+	}
+	context.AfterFunc(conn.Context(), func() { _ = sock.Close() })
+	return conn, nil
+}
+
+func clientSocket(local net.IP) (*socket.UDP, error) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: local})
+	if err != nil {
+		return nil, err
+	}
+	sock := socket.NewUDP(conn)
+	sock.EnableGRO()
+	return sock, nil
+}
+
 func (d *Dialer) sharedSocket() (*quic.Transport, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.shared) < d.SharedSockets {
-		conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: d.SharedAddr})
+		conn, err := clientSocket(d.SharedAddr)
 		if err != nil {
 			return nil, err
 		}

@@ -20,6 +20,8 @@ const (
 	// A connection ID is the mark of one life of a listener, and then random bytes,
 	// the first of which picks the socket.
 	markSize, idSize = 2, 8
+	// These bits of its first byte mark a packet of an established connection.
+	headerForm, shortHeader = 0xc0, 0x40
 	// The sizes of a stateless reset (RFC 9000, section 10.3).
 	tokenSize, leastReset, mostReset = 16, 21, 43
 	// resetRate is how many are sent a second. It tells a full relay's viewers in one round
@@ -27,25 +29,17 @@ const (
 	resetRate = 25_000
 )
 
-// udpSocket is what quic-go needs to use all of a socket's features.
-type udpSocket interface {
-	net.Conn
-	quic.OOBCapablePacketConn
-	SetWriteBuffer(size int) error
-}
-
 // resetter is a socket that tells the clients of a listener's earlier life that their
 // connections are gone. A crash sends nothing on UDP, so they would wait for a timeout.
 //
 // quic-go answers only packets of over 42 bytes, and a viewer that hears nothing sends only
 // keep-alives, which are smaller. So packets for another life are answered here.
 type resetter struct {
-	udpSocket
-	batches *ipv4.PacketConn
-	mark    [markSize]byte
-	key     quic.StatelessResetKey
-	tokens  hash.Hash // as quic-go derives those that it gives to clients
-	limit   *rate.Limiter
+	*socket.UDP
+	connectionIDs
+	key    quic.StatelessResetKey
+	tokens hash.Hash // as quic-go derives those that it gives to clients
+	limit  *rate.Limiter
 }
 
 // newResetters keys resets by the sockets' address too: a process that is started beside
@@ -59,9 +53,10 @@ func newResetters(conns []*net.UDPConn, secret []byte) (all []*resetter) {
 	derive := hmac.New(sha256.New, secret)
 	derive.Write([]byte(conns[0].LocalAddr().String()))
 	shared.key = quic.StatelessResetKey(derive.Sum(nil))
-	for _, conn := range conns {
+	for i, conn := range conns {
 		r := shared
-		r.udpSocket, r.batches, r.tokens = socket.Parallel(conn).(udpSocket), ipv4.NewPacketConn(conn), hmac.New(sha256.New, r.key[:])
+		r.index, r.sockets = byte(i), byte(len(conns))
+		r.UDP, r.tokens = socket.NewUDP(conn), hmac.New(sha256.New, r.key[:])
 		all = append(all, &r)
 	}
 	return all
@@ -82,26 +77,35 @@ func (c connectionIDs) GenerateConnectionID() (quic.ConnectionID, error) {
 	return quic.ConnectionIDFromBytes(id[:]), nil
 }
 
-// ReadBatch is how quic-go reads. It gets a packet for another life as an empty one.
+// ReadBatch is how quic-go reads. It gets a packet for another life or socket as an empty one.
 func (r *resetter) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
-	const form, shortHeader = 0xc0, 0x40
-	n, err := r.batches.ReadBatch(batch, flags)
+	n, err := r.UDP.ReadBatch(batch, flags)
 	for i := range max(n, 0) {
 		m := &batch[i]
-		if p := m.Buffers[0][:m.N]; len(p) > leastReset && p[0]&form == shortHeader && !bytes.HasPrefix(p[1:], r.mark[:]) {
-			if m.N = 0; r.limit.Allow() {
-				// It is shorter than what it answers, so it neither amplifies nor loops.
-				reset := make([]byte, min(len(p)-1, mostReset))
-				_, _ = rand.Read(reset)
-				reset[0] = reset[0]&^form | shortHeader
-				r.tokens.Reset()
-				r.tokens.Write(p[1:][:idSize])
-				copy(reset[len(reset)-tokenSize:], r.tokens.Sum(nil))
-				_, _, _ = r.WriteMsgUDP(reset, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
-			}
+		switch p := m.Buffers[0][:m.N]; {
+		case len(p) <= leastReset || p[0]&headerForm != shortHeader:
+		case !bytes.HasPrefix(p[1:], r.mark[:]):
+			m.N = 0
+			r.reset(p, m)
+		case p[1+markSize]%r.sockets != r.index:
+			m.N = 0 // a network card joined it to another's, and quic-go would reset a live connection
 		}
 	}
 	return n, err
+}
+
+// reset answers packet p of m with a shorter one, so it neither amplifies nor loops.
+func (r *resetter) reset(p []byte, m *ipv4.Message) {
+	if !r.limit.Allow() {
+		return
+	}
+	reset := make([]byte, min(len(p)-1, mostReset))
+	_, _ = rand.Read(reset)
+	reset[0] = reset[0]&^headerForm | shortHeader
+	r.tokens.Reset()
+	r.tokens.Write(p[1:][:idSize])
+	copy(reset[len(reset)-tokenSize:], r.tokens.Sum(nil))
+	_, _, _ = r.WriteMsgUDP(reset, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
 }
 
 // replySource makes a reply leave from the address that a packet came to, which on a

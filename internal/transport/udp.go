@@ -86,10 +86,10 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 	u := &udpServer{Listener: l}
 	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
 	_, _ = rand.Read(tokenKey[:])
-	for i, resets := range newResetters(conns, l.cfg.RestartSecret) {
+	for _, resets := range newResetters(conns, l.cfg.RestartSecret) {
 		u.transports = append(u.transports, &quic.Transport{
 			Conn: resets, StatelessResetKey: &resets.key, TokenGeneratorKey: &tokenKey,
-			ConnectionIDGenerator: connectionIDs{resets.mark, byte(i), byte(len(conns))},
+			ConnectionIDGenerator: resets.connectionIDs,
 			ConnContext:           u.arrive,
 			// Under load a client proves its address first, so that forged packets
 			// cannot use up the handshakes.

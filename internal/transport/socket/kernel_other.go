@@ -6,6 +6,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/net/ipv4"
+
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
@@ -25,8 +27,22 @@ func (*Conn) Unsent() int { return 0 }
 // RTT is the kernel's smoothed round-trip time, or 0.
 func (*Conn) RTT() time.Duration { return 0 }
 
-// Parallel returns c.
-func Parallel(c *net.UDPConn) net.PacketConn { return c }
+// UDP is a socket for quic-go.
+type UDP struct {
+	*net.UDPConn
+	batches *ipv4.PacketConn
+}
+
+// NewUDP wraps c.
+func NewUDP(c *net.UDPConn) *UDP { return &UDP{c, ipv4.NewPacketConn(c)} }
+
+// ReadBatch is how quic-go reads.
+func (u *UDP) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
+	return u.batches.ReadBatch(batch, flags)
+}
+
+// EnableGRO does nothing.
+func (*UDP) EnableGRO() {}
 
 // Progress reads the kernel's counters.
 func (*Conn) Progress() mux.Progress { return mux.Progress{} }

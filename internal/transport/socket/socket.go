@@ -1,6 +1,6 @@
 // Package socket adapts a TCP connection for fan-out. It sits under TLS, gathers
 // records into large writes that never block, and holds a buffer, in either
-// direction, only while there are bytes in it.
+// direction, only while there are bytes in it. UDP does as much for QUIC's sockets.
 package socket
 
 import (
