@@ -12,10 +12,9 @@ func (p *Policy) referred(c *conn, e Event) {
 		return // a relay that has lost its links is just when the last word matters
 	}
 	c.name, c.near = e.Name, near
-	if c != p.home && p.home != nil {
-		return
+	if c == p.home || p.home == nil {
+		p.near = slices.Clone(near)
 	}
-	p.near = slices.Clone(near)
 	if c != p.home {
 		return
 	}

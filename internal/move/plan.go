@@ -28,14 +28,14 @@ type plans struct {
 
 // plan begins a move to relay, unless the viewer is moving already.
 func (p *Policy) plan(relay string) {
-	if p.home != nil && p.home.usable() && p.settled() && !p.connected(relay) {
-		p.plans.from, p.plans.to = p.home, p.dial(relay, ToJoin, "")
-	} else if c := p.spares.conn; c != nil && c.relay == relay && p.home != nil && p.settled() {
-		p.plans.from, p.plans.to = p.home, c
-	} else {
+	if p.home == nil || !p.home.usable() || p.home.relay == relay || !p.settled() {
 		return
 	}
-	p.plans.until, p.plans.asked = p.now+planLimit, false
+	to := find(p.conns, func(c *conn) bool { return c.relay == relay })
+	if to == nil {
+		to = p.dial(relay, ToJoin, "")
+	}
+	p.plans.from, p.plans.to, p.plans.until, p.plans.asked = p.home, to, p.now+planLimit, false
 }
 
 // settle makes c home, and notes where to go back to if a fault brought the viewer there.
@@ -44,7 +44,7 @@ func (p *Policy) settle(c *conn) {
 	if p.home = c; c == left {
 		return
 	}
-	if plans.playedAt = c; len(c.near) > 0 {
+	if plans.playedAt, p.spares.waiting = c, false; len(c.near) > 0 {
 		p.near = slices.Clone(c.near)
 	}
 	switch {
@@ -93,10 +93,13 @@ func (p *Policy) followPlans() Time {
 			}
 		}
 	}
-	failed := to.closed || p.now >= plans.until || slices.ContainsFunc(to.legs, (*leg).doubted)
+	failed := to.closed || from.closed && !plans.asked || p.now >= plans.until || slices.ContainsFunc(to.legs, (*leg).doubted)
 	arrived := !slices.ContainsFunc(to.legs, func(l *leg) bool { return !l.proven })
 	if !failed && (!plans.asked || !arrived) {
 		return min(again, plans.until)
+	}
+	if !failed && len(p.subs) == 0 {
+		p.home = to
 	}
 	plans.from, plans.to = nil, nil
 	for _, l := range slices.Clone(to.legs) {

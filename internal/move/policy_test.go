@@ -277,6 +277,27 @@ func TestAFalseAlarmFromASpareCostsOneQuestion(t *testing.T) {
 	w.share("false-alarm")
 }
 
+func TestACrowdDialsInTheOrderInWhichItsGroupsAreDue(t *testing.T) {
+	waiting := 0
+	for seed := range uint32(100) {
+		w := newWorld(t, "ab", "ab", move.Config{Seed: 1 + seed*40_503, Spare: move.SpareNever})
+		w.relay("a").crowded = true
+		w.watch()
+		w.until(4100)
+		w.relay("a").refuses = move.Gone
+		if w.until(4600); len(w.dials) == 1 {
+			waiting++
+		}
+		w.until(6100)
+		if w.expectPlaying("b", 100); seed == 1 {
+			w.share("crowd")
+		}
+	}
+	if waiting < 30 || waiting > 70 {
+		t.Errorf("%d of 100 had not dialled half-way through their time to spare", waiting)
+	}
+}
+
 func TestAViewersOwnPauseIsNoOutage(t *testing.T) {
 	w := newWorld(t, "ab", "ab", inOrder)
 	w.watch()

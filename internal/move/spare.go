@@ -53,7 +53,7 @@ func (p *Policy) keepSpare() Time {
 		sp.at = Never
 		p.seekSpare()
 	}
-	if sp.at == Never && sp.conn == nil && (!sp.waiting || len(p.home.near) == 0) {
+	if sp.at == Never && sp.conn == nil && !sp.waiting {
 		spread := doubled(spareSpread, sp.failures, Never)
 		sp.at = p.now + spread/5 + p.random.below(spread)
 	}

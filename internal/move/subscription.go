@@ -9,6 +9,9 @@ const (
 	unavailableAfter, overtime Time = 8000, 1200
 	// secondOpinion is how long other relays get to do better than one that gave up.
 	secondOpinion Time = 2000
+	// moveLead is how long before its relay's promise a viewer in a crowd must dial. A promise runs
+	// up to 400 ms past the group's usual time, and the rest is for the handshake.
+	moveLead Time = 900
 	// Numbers that are further behind than the longest budget have restarted. A source that lags by less is waited for.
 	renumberedBeyond Time = 30_000
 )
@@ -142,6 +145,10 @@ func (s *subscription) flowing(l *leg, born Time) {
 // lost drops a leg whose connection or request failed.
 func (s *subscription) lost(l *leg, cause Cause) {
 	p, relay := s.p, l.conn.relay
+	// A crowd that loses its relay dials in the order in which its groups are due, not all at once.
+	if spare := l.promise - moveLead - p.now; l.conn.crowded && l.proven && l.bytes == 0 && p.spares.conn == nil && l.promise != Never && spare > 0 {
+		s.lastTry = p.now + p.random.below(spare)
+	}
 	l.close()
 	s.searching = true
 	if cause == Rejected && p.roster.lists(relay) && !slices.Contains(s.rejecters, relay) {

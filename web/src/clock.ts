@@ -18,22 +18,42 @@ export function wakefulClock(): Clock {
   };
 }
 
-/** Maps a relay's clock onto ours. Its error is always towards the past, so groups seem older, never fresher. */
+/** The most that two monotonic clocks are taken to drift apart: one part in this many. */
+const drift = 2000;
+/** The uncertainty above which a relay is soon asked again. */
+const doubt = 100;
+
+/** Maps a relay's clock onto ours, by bounds on our clock less the relay's. */
 export class RelayClock {
-  /** A lower bound on our clock less the relay's. */
-  #offset = -Infinity;
+  #lower = -Infinity;
+  #upper = Infinity;
+  #heardAt = 0;
+
+  /** Whether a busy relay or a full socket delayed the answers. A long path would too. */
+  get loose(): boolean {
+    return this.#upper - this.#lower > doubt;
+  }
 
   /** The relay wrote `relayTime` in answer to a question that we sent at `askedAt`. */
   answered(askedAt: number, relayTime: number): void {
-    this.#offset = Math.max(this.#offset, askedAt - relayTime);
+    this.#lower = Math.max(this.#lower, askedAt - relayTime);
+    // Our clock jumps when the device wakes, or seems to.
+    if (this.#upper < this.#lower) this.#upper = Infinity;
   }
 
-  /** We read `relayTime` at `readAt`. This corrects a bound that drift has made too high. */
+  /** We read `relayTime` at `readAt`. This also corrects a lower bound that drift has made too high. */
   heard(readAt: number, relayTime: number): void {
-    this.#offset = Math.min(this.#offset, readAt - relayTime);
+    this.#upper = Math.min(this.#upper + (readAt - this.#heardAt) / drift, readAt - relayTime);
+    [this.#lower, this.#heardAt] = [Math.min(this.#lower, readAt - relayTime), readAt];
   }
 
-  local(relayTime: number): number {
-    return relayTime + this.#offset;
+  /** For ages, which then err towards older. */
+  earliest(relayTime: number): number {
+    return relayTime + this.#lower;
+  }
+
+  /** For promises, which then err towards patience. */
+  latest(relayTime: number): number {
+    return relayTime + this.#upper;
   }
 }

@@ -1,6 +1,6 @@
 import type { Clock } from "./clock.ts";
 import type { Event, Signal } from "./event.ts";
-import type { Whole } from "./feed.ts";
+import type { Whole } from "./request.ts";
 
 type Entry = Signal | (Whole & { type: "group"; relay: string });
 
@@ -18,14 +18,10 @@ export class Inbox {
     this.#budget = budget;
   }
 
-  isFresh({ born }: Whole): boolean {
-    return this.#budget === undefined || this.#now() - born <= this.#budget;
-  }
-
   push(entry: Entry): void {
     // A signal that the application has not seen yet is overtaken by whatever follows it.
     const replaced = entry.type === "group" && this.#budget === undefined;
-    this.#entries = this.#entries.filter((old) => !replaced && old.type === "group" && this.isFresh(old));
+    this.#entries = this.#entries.filter((old) => !replaced && old.type === "group" && this.#isFresh(old));
     this.#entries.push(entry);
     this.#changed.resolve(undefined);
   }
@@ -45,10 +41,14 @@ export class Inbox {
         this.#changed = Promise.withResolvers();
       } else if (entry.type !== "group") {
         return entry;
-      } else if (this.isFresh(entry)) {
+      } else if (this.#isFresh(entry)) {
         const { born, ...group } = entry;
         return { ...group, age: this.#budget === undefined ? 0 : this.#now() - born };
       }
     }
+  }
+
+  #isFresh({ born }: Whole): boolean {
+    return this.#budget === undefined || this.#now() - born <= this.#budget;
   }
 }

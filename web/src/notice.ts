@@ -4,9 +4,20 @@ import * as Moq from "@moq/net";
 export const noticePath = ".hitless";
 export const noticeTrack = "notices";
 
-export const Kind = { clock: 0, group: 1, alive: 3, move: 4, signal: 5, stay: 6 } as const;
+export const Kind = { clock: 0, group: 1, open: 2, alive: 3, move: 4, signal: 5, stay: 6, near: 7, silent: 8 } as const;
 
-export const Code = { unauthorized: 6, renumbered: 65, tooLong: 66, overloaded: 67, cutOff: 72, ended: 73, spare: 74 } as const;
+export const Code = {
+  unauthorized: 6,
+  unavailable: 64,
+  renumbered: 65,
+  tooLong: 66,
+  overloaded: 67,
+  draining: 70,
+  limit: 71,
+  cutOff: 72,
+  ended: 73,
+  spare: 74,
+} as const;
 
 /** Times are in milliseconds, and `now` is on the relay's clock. */
 export interface Notice {
@@ -20,6 +31,8 @@ export interface Notice {
   frames: number;
   code: number;
   text: string;
+  /** Of the track's groups; 0 if the relay does not say. */
+  period: number;
 }
 
 /** Throws if the payload is cut short. Bytes after the known fields are for later versions. */
@@ -50,5 +63,6 @@ export function parseNotice(payload: Uint8Array): Notice {
     frames: integer(),
     code: integer(),
     text: string(),
+    period: rest.length > 0 ? time() : 0,
   };
 }

@@ -1,8 +1,8 @@
 import * as Moq from "@moq/net";
 import { WebSocketStream } from "@moq/web-socket-stream";
 import { wakefulClock } from "./clock.ts";
-import { Pool } from "./pool.ts";
-import { type Surroundings, type Watch, Watcher, type WatchOptions } from "./watch.ts";
+import { Driver, type Settings } from "./driver.ts";
+import type { Watch, WatchOptions } from "./watch.ts";
 
 export interface ViewerOptions {
   /**
@@ -12,22 +12,19 @@ export interface ViewerOptions {
   relays: (string | URL)[];
   /** Try the relays in the order given. By default they are shuffled, which spreads viewers over them. */
   inOrder?: boolean;
+  /** Use only the relays given. By default a viewer also goes to those near them that the mesh has made public. */
+  listedOnly?: boolean;
   /** Passed to `Connection.connect` of @moq/net, to pin a certificate, for example. */
   connect?: Pick<Moq.Connection.ConnectProps, "webtransport" | "websocket">;
 }
 
-const tickEvery = 50;
 /** WebTransport's head start. The 500 ms of @moq/net would use half a player's margin wherever UDP is blocked. */
 const webSocketDelay = 150;
 
 /** Watches tracks through whichever of a list of relays works. Tracks at one relay share a connection. */
 export class Viewer {
-  readonly #now = wakefulClock();
-  readonly #pool: Pool;
-  #watchers: Watcher[] = [];
-  #timer: ReturnType<typeof setInterval> | undefined;
-  #tickedAt = 0;
-  #waking = false;
+  readonly #settings: Settings;
+  readonly #drivers: Driver[] = [];
 
   constructor(options: ViewerOptions) {
     const relays = options.relays.map((relay) => new URL(relay));
@@ -42,45 +39,23 @@ export class Viewer {
       const delay = url.protocol.startsWith("ws") ? 0 : webSocketDelay;
       return Moq.Connection.connect(url, { webtransport, websocket: { delay, ...websocket }, signal });
     };
-    this.#pool = new Pool(options.inOrder ? relays : shuffled(relays), dial, this.#now);
+    const { inOrder = false, listedOnly = false } = options;
+    const order = [...new Set((inOrder ? relays : shuffled(relays)).map(({ href }) => href))];
+    this.#settings = { relays: order, inOrder, listedOnly, dial, now: wakefulClock() };
   }
 
   /** Starts watching a track, from its newest whole group. */
   watch(channel: string, track: string, options: WatchOptions = {}): Watch {
-    const pool = this.#pool;
-    const world: Surroundings = {
-      relays: pool.order,
-      now: this.#now,
-      open: (relay, request, listener) => pool.open(relay, request, listener),
-      askClock: (relay) => pool.askClock(relay),
-      spare: () => pool.spare,
-    };
-    const watcher = new Watcher(world, Moq.Path.from(channel), track, options);
-    this.#watchers.push(watcher);
-    this.#timer ??= setInterval(() => this.#tick(), tickEvery);
-    return watcher;
+    const path = Moq.Path.from(channel);
+    // Notices name a track and not a subscription, so a second watch of one track needs connections of its own.
+    let driver = this.#drivers.find((candidate) => !candidate.watches(path, track));
+    if (!driver) this.#drivers.push((driver = new Driver(this.#settings)));
+    return driver.watch(path, track, options);
   }
 
   /** Closes every watch and every connection. */
   close(): void {
-    for (const watcher of this.#watchers) watcher.close();
-    this.#pool.close();
-  }
-
-  #tick(): void {
-    // A page that was frozen gets one tick to read its sockets before it judges a relay silent.
-    const now = this.#now();
-    this.#waking = !this.#waking && now - this.#tickedAt > 4 * tickEvery;
-    this.#tickedAt = now;
-    if (this.#waking) return;
-
-    this.#watchers = this.#watchers.filter(({ closed }) => !closed);
-    this.#pool.tick();
-    for (const watcher of this.#watchers) watcher.tick();
-    if (this.#watchers.length === 0 && this.#pool.empty) {
-      clearInterval(this.#timer);
-      this.#timer = undefined;
-    }
+    for (const driver of this.#drivers) driver.close();
   }
 }
 

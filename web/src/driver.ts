@@ -1,0 +1,163 @@
+import type * as Moq from "@moq/net";
+import type { Clock } from "./clock.ts";
+import { type Action, type Event, never } from "./move/event.ts";
+import { Policy } from "./move/policy.ts";
+import { referral } from "./referral.ts";
+import { Request, type Whole } from "./request.ts";
+import { Session } from "./session.ts";
+import { Track, type Watch, type WatchOptions } from "./watch.ts";
+
+export interface Settings {
+  /** URLs, in this viewer's order of preference. */
+  relays: string[];
+  inOrder: boolean;
+  listedOnly: boolean;
+  dial: (url: URL, signal: AbortSignal) => Promise<Moq.Connection.Established>;
+  now: Clock;
+}
+
+/** A connection outlives the last watch by this long, so that a change of channel needs no new one. */
+const linger = 3000;
+
+/** Tells a Policy what happens on a viewer's connections, and does what it says. */
+export class Driver {
+  readonly #settings: Settings;
+  readonly #tracks = new Map<number, Track>();
+  readonly #sessions = new Map<number, Session>();
+  /** There is none while nothing is watched. */
+  #policy: Policy | undefined;
+  #lastTrack = 0;
+  #idleSince = Infinity;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  /** Events that came while actions were being done wait their turn. */
+  readonly #events: [Event, Whole | undefined][] = [];
+  #busy = false;
+
+  constructor(settings: Settings) {
+    this.#settings = settings;
+  }
+
+  watches(channel: string, name: string): boolean {
+    return [...this.#tracks.values()].some((track) => track.channel === channel && track.name === name);
+  }
+
+  watch(channel: string, name: string, options: WatchOptions): Watch {
+    const [sub, { relays, inOrder, now }] = [++this.#lastTrack, this.#settings];
+    const track = new Track(channel, name, options, now, () => this.#unwatch(sub));
+    this.#tracks.set(sub, track);
+    this.#idleSince = Infinity;
+    if (!this.#policy) {
+      this.#policy = new Policy({ relays, inOrder, seed: Math.floor(Math.random() * 2 ** 32) });
+      this.#events.push([{ kind: "connect" }, undefined]);
+    }
+    this.tell({ kind: "watch", sub, channel, budget: track.budget, sparse: track.kind === "sparse" });
+    return track;
+  }
+
+  close(): void {
+    for (const track of this.#tracks.values()) track.close();
+    this.#quit();
+  }
+
+  /** Gives the policy an event, with the group that it is about, and does all that follows. */
+  tell(event: Event, group?: Whole): void {
+    this.#events.push([event, group]);
+    if (this.#busy) return;
+    this.#busy = true;
+    try {
+      for (let next; (next = this.#events.shift()); ) {
+        this.#reportBytes();
+        this.#handle(...next);
+        this.#reportBytes();
+        if (next[0].kind !== "tick" && this.#events.length === 0) this.#handle({ kind: "tick" });
+      }
+    } finally {
+      this.#busy = false;
+    }
+    clearTimeout(this.#timer);
+    const wake = Math.min(this.#policy?.wake ?? never, this.#idleSince + linger);
+    if (wake < never) this.#timer = setTimeout(() => this.#wake(), wake - this.#settings.now());
+  }
+
+  #wake(): void {
+    if (this.#settings.now() >= this.#idleSince + linger) this.#quit();
+    else this.tell({ kind: "tick" });
+  }
+
+  #unwatch(sub: number): void {
+    const track = this.#tracks.get(sub);
+    if (!track) return;
+    this.#tracks.delete(sub);
+    for (const request of track.requests.values()) request.close();
+    if (this.#tracks.size === 0) this.#idleSince = this.#settings.now();
+    this.tell({ kind: "unwatch", sub });
+  }
+
+  #quit(): void {
+    this.#idleSince = Infinity;
+    this.tell({ kind: "quit" });
+    this.#policy = undefined;
+  }
+
+  /** Frames raise no event as they come. */
+  #reportBytes(): void {
+    for (const [sub, track] of this.#tracks) {
+      for (const [conn, request] of track.requests) {
+        const news = request.progress();
+        if (news) this.#handle({ ...news, sub, conn });
+      }
+    }
+  }
+
+  #handle(event: Event, group?: Whole): void {
+    for (const action of this.#policy?.handle(Math.floor(this.#settings.now()), event) ?? []) {
+      if (action.kind === "deliver" && group) {
+        this.#tracks.get(action.sub)?.deliver({ ...group, sequence: action.seq }, this.#sessions.get(event.conn ?? 0)?.host ?? "");
+      } else {
+        this.#obey(action);
+      }
+    }
+  }
+
+  #obey(action: Action): void {
+    const session = "conn" in action ? this.#sessions.get(action.conn) : undefined;
+    const track = "sub" in action ? this.#tracks.get(action.sub) : undefined;
+    if (action.kind === "dial") {
+      this.#dial(action);
+    } else if (action.kind === "close") {
+      session?.close();
+      this.#sessions.delete(action.conn);
+    } else if (action.kind === "ask") {
+      session?.ask();
+    } else if (action.kind === "subscribe" && session && track) {
+      const { sub, conn, seq } = action;
+      const request = new Request(track, seq, session, (event, group) => this.tell({ ...event, sub, conn }, group));
+      track.requests.set(conn, request);
+      session.open(request);
+    } else if (action.kind === "unsubscribe") {
+      track?.requests.get(action.conn)?.close();
+      track?.requests.delete(action.conn);
+    } else if (action.kind === "signal") {
+      track?.signal(action.cause);
+    }
+  }
+
+  #dial({ conn, relay, purpose, name }: Action & { kind: "dial" }): void {
+    const { dial, now, relays, listedOnly } = this.#settings;
+    const url = new URL(relay);
+    url.searchParams.set("ahead", "1");
+    url.searchParams.set("near", "1");
+    // After a change of channel there is no start group to show that this is no newcomer.
+    if (purpose !== "join") url.searchParams.set("purpose", purpose);
+    if (name) url.searchParams.set("standby", name);
+    const session = new Session(url.host, (signal) => dial(url, signal), now, {
+      tell: (event) => this.tell({ ...event, conn }),
+      refer: (text) => this.tell({ ...referral(text, relay, relays, listedOnly), conn }),
+      fail: (cause, detail) => {
+        for (const track of this.#tracks.values()) track.details.set("unavailable", `${url.host}: ${detail}`);
+        this.tell({ kind: "down", conn, cause });
+      },
+    });
+    this.#sessions.set(conn, session);
+  }
+}

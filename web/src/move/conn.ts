@@ -1,0 +1,175 @@
+import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
+import type { Leg } from "./leg.ts";
+import { referred } from "./near.ts";
+import type { Policy } from "./policy.ts";
+import { doubled, share } from "./roster.ts";
+import { calmPatience } from "./search.ts";
+
+const dialTimeout = 10_000;
+const silenceLimit = 3000;
+export const silenceGrace = 200;
+const maxSlack = 450;
+const outage = 1000;
+export const resumeWithin = 3000;
+const crowdedMove = 250;
+const [answerGrace, suspectGrace] = [500, 50];
+const maxRoundTrip = 300;
+const [clockRefresh, idleRefresh] = [30_000, 1000];
+const [looseTries, looseWait] = [4, 100];
+
+/** A connection to one relay. */
+export class Conn {
+  readonly id: number;
+  readonly relay: string;
+  readonly dialled: Time;
+  legs: Leg[] = [];
+
+  up = false;
+  closed = false;
+  /** When bytes of a group last came. */
+  fed: Time;
+  /** When the open question was sent. */
+  asked: Time = never;
+  answers = 0;
+  silent = false;
+  draining = false;
+
+  /** Its last group came with the advice to keep a spare. */
+  crowded = false;
+  /** The relay knows it for a spare. */
+  expendable = false;
+  name = "";
+  near: Neighbour[] = [];
+  /** The relay's usual address, if this is a spare on another transport. */
+  standsFor = "";
+
+  readonly #p: Policy;
+  #heard: Time;
+  #answered: Time = 0;
+  #refresh: Time = never;
+  #roundTrip: Time = maxRoundTrip;
+  /** When a neighbour said that it had stopped hearing the relay. */
+  #suspected: Time = never;
+  #slack: Time = 0;
+  #restored: Time = longAgo;
+
+  constructor(p: Policy, id: number, relay: string) {
+    [this.#p, this.id, this.relay] = [p, id, relay];
+    this.dialled = this.#heard = this.fed = p.now;
+  }
+
+  get usable(): boolean {
+    return !this.silent && !this.draining;
+  }
+
+  get lastHeard(): Time {
+    return Math.max(this.#heard, this.fed);
+  }
+
+  handle(event: Event): void {
+    const p = this.#p;
+    if (event.kind === "up") [this.up, this.asked] = [true, p.now];
+    if (event.kind === "down") this.#fail(event.cause ?? "lost");
+    if (event.kind === "heard") [this.#heard, this.#suspected] = [p.now, never];
+    if (event.kind === "clock") this.#clock(event);
+    if (event.kind === "draining") this.draining = true;
+    if (event.kind === "referral") referred(p, this, event);
+    if (event.kind === "alarm" && p.home && this === p.spares.conn && p.home === p.spares.guards) {
+      p.home.#suspected = Math.min(p.home.#suspected, p.now);
+      p.home.ask();
+    }
+  }
+
+  /** Asks for the relay's clock, unless a question is open. The answer also proves life. */
+  ask(): void {
+    if (!this.up || this.asked !== never) return;
+    this.asked = this.#p.now;
+    this.#p.act({ kind: "ask", conn: this.id });
+  }
+
+  blame(cause: Verdict | Failure, since: Time): void {
+    const p = this.#p;
+    p.roster.failed(this.relay, since, p.now, cause === "rejected" || cause === "limit");
+    p.crowding.failed(this.relay, cause, p.now, p.random);
+  }
+
+  close(cause: Verdict | Failure, news = false, optional = false): void {
+    this.closed = true;
+    this.#p.forget(this);
+    this.#p.act({ kind: "close", conn: this.id, cause, news, optional });
+  }
+
+  /** Learns how far past its promises the relay's word arrives. */
+  spoke(promise: Time): void {
+    const { now } = this.#p;
+    if (promise === never) return;
+    if (now - promise > outage) this.#restored = now;
+    else if (now - this.#restored > outage) this.#slack = Math.min(Math.max(2 * (now - promise), share(this.#slack, 63, 64)), maxSlack);
+  }
+
+  /** Judges whether the relay is silent, and returns when to check again. */
+  check(): Time {
+    const { now } = this.#p;
+    let limit = this.dialled + dialTimeout;
+    if (this.answers > 0) {
+      const refresh = this.#keepAsking();
+      const due = this.#silentAt();
+      this.silent = now >= due;
+      if (!this.silent) return Math.min(due, refresh);
+      this.ask();
+      limit = due + silenceLimit;
+    }
+    if (now < limit) return limit;
+    this.#fail("silent");
+    return never;
+  }
+
+  #clock({ spare = false, loose }: Event): void {
+    const p = this.#p;
+    if (this.asked === never) return;
+    if (this.answers === 0) {
+      this.expendable = spare;
+      p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
+    }
+    this.#roundTrip = Math.min(this.#roundTrip, p.now - this.asked);
+    [this.asked, this.#answered] = [never, p.now];
+    this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : clockRefresh);
+    this.answers++;
+  }
+
+  #fail(cause: Verdict | Failure): void {
+    const p = this.#p;
+    const optional = this.legs.length === 0 && (this === p.spares.conn || this === p.plans.to);
+    const news = !optional && p.roster.news(this.relay, this.dialled, p.now);
+    if (!optional) this.blame(cause, this.dialled);
+    for (const leg of this.legs) leg.sub.lost(leg, cause);
+    this.close(cause, news, optional);
+  }
+
+  #keepAsking(): Time {
+    let at = Math.min(this.#refresh, ...this.legs.map((leg) => leg.checkUp()));
+    if (this.legs.length > 0 && this.#promise() === never) at = Math.min(at, Math.max(this.#answered, this.#heard) + idleRefresh);
+    if (this.#p.now >= at) this.ask();
+    return this.asked === never ? at : never;
+  }
+
+  #promise(): Time {
+    return Math.min(never, ...this.legs.map(({ request }) => request.promise));
+  }
+
+  #silentAt(): Time {
+    const [p, heard, promise] = [this.#p, this.lastHeard, this.#promise()];
+    let due = Math.max(Math.min(promise, this.asked + answerGrace + this.#roundTrip), heard);
+    if (due === never) return never;
+    due = Math.min(due + silenceGrace + this.#slack, Math.max(heard + timeToLeave(p), due + silenceGrace / 2));
+    if (this.fed < this.#suspected) {
+      due = Math.min(due, Math.max(this.#suspected, Math.min(promise, this.#suspected + this.#roundTrip + suspectGrace)));
+    }
+    return Math.max(due, p.awake);
+  }
+}
+
+/** How long after a relay's death a move may begin, to end in time. */
+export function timeToLeave(p: Policy): Time {
+  return resumeWithin - crowdedMove - 2 * p.handshake;
+}

@@ -1,0 +1,209 @@
+import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
+import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
+import { lineFreeAt } from "./line.ts";
+import { share, without } from "./roster.ts";
+import type { Subscription } from "./subscription.ts";
+
+const retryInterval = 1000;
+export const lineGap = 500;
+const leastOverdue = 600;
+const sendWindow = 1600;
+const noticeablyLate = 50;
+const unpunctual = 150;
+const usualPause = 300;
+const tight = 1500;
+const checkUpMargin = 100;
+
+/** One moq-lite subscription. A leg asks again when the relay ends it. */
+class Request {
+  asking = false;
+  sent: Time = 0;
+  /** It names a start group. */
+  bounded = false;
+  /** The relay has said something of the track. */
+  spoken = false;
+  promise: Time = never;
+  /** The relay is done with the groups below. */
+  floor = 0;
+  /** It has vouched for a group that has not all come. */
+  owes = false;
+  /** When to ask whether it lives, unless bytes come first. */
+  expects: Time = never;
+
+  /** Of the groups under way; when there were first any; and when the last came. */
+  bytes = 0;
+  began: Time = 0;
+  fed: Time = longAgo;
+  /** The longest in those bytes, since the last group and before it. */
+  pause: Time = 0;
+  lastPause: Time = 0;
+}
+
+/** A subscription's claim on one relay. */
+export class Leg {
+  readonly sub: Subscription;
+  readonly conn: Conn;
+  readonly opened: Time;
+  request = new Request();
+
+  /** It has brought a group, and not failed since. */
+  proven = false;
+  /** When the relay first showed life. */
+  answered: Time = never;
+  /** When it said that it has no path. */
+  cutOff: Time = never;
+  overdue = false;
+  /** Why it ended the last request, until a group comes. */
+  verdict: Verdict | undefined;
+
+  /** Until then a delay is not its own. */
+  #excused: Time = longAgo;
+  #retry: Time = longAgo;
+
+  constructor(sub: Subscription, conn: Conn) {
+    [this.sub, this.conn, this.opened] = [sub, conn, sub.p.now];
+  }
+
+  /** Why another relay should be tried. */
+  get doubt(): Doubt | undefined {
+    if (this.conn.silent) return "silent";
+    if (this.cutOff !== never) return "cut-off";
+    if (this.overdue) return "overdue";
+    if (this.verdict === "unavailable") return "unavailable";
+    return this.conn.draining ? "draining" : undefined;
+  }
+
+  /** Whether it is doubted for more than its relay's plans. */
+  get failing(): boolean {
+    return this.doubt !== undefined && this.doubt !== "draining";
+  }
+
+  /** Whether the viewer means to go, however well the leg does. */
+  get leaving(): boolean {
+    return this.conn.draining || this.conn === this.sub.p.plans.from;
+  }
+
+  /** Ranks legs by how likely each is to last. */
+  get standing(): number {
+    if (this.failing) return 0;
+    return this.leaving ? 1 : 2;
+  }
+
+  handle(event: Event): void {
+    const [{ sub, request }, { now }] = [this, this.sub.p];
+    if (event.kind === "bytes") {
+      this.#progress(event);
+    } else if (event.kind === "reset") {
+      [request.owes, this.#excused] = [false, Math.max(this.#excused, now + sub.period)];
+    } else if (event.kind === "group") {
+      [request.owes, request.floor] = [false, Math.max(request.floor, (event.seq ?? 0) + 1)];
+      [request.pause, request.lastPause] = [0, request.pause];
+      sub.arrived(this, event);
+    } else if (event.kind === "closing") {
+      [request.promise, this.answered] = [never, Math.min(this.answered, now)];
+    } else if (event.kind === "over") {
+      this.#over(event.cause ?? "lost");
+    } else {
+      this.#notice(event);
+    }
+  }
+
+  unsubscribe(): void {
+    if (!this.request.asking) return;
+    this.request = new Request();
+    this.sub.p.act({ kind: "unsubscribe", sub: this.sub.id, conn: this.conn.id });
+  }
+
+  close(): void {
+    this.unsubscribe();
+    [this.conn.legs, this.sub.legs] = [without(this.conn.legs, this), without(this.sub.legs, this)];
+  }
+
+  /** Does what is due on this leg, and returns when to step again. */
+  step(): Time {
+    const [{ sub, conn, request }, { p }] = [this, this.sub];
+    if (!conn.up || (sub.early && conn.answers === 0)) return never;
+    if (!request.asking) {
+      const at = Math.max(this.#retry, lineFreeAt(sub));
+      if (p.now < at) return at;
+      [request.asking, request.sent, request.bounded] = [true, p.now, sub.start !== 0];
+      p.act({ kind: "subscribe", sub: sub.id, conn: conn.id, seq: sub.start });
+      conn.ask();
+    }
+    if (conn.asked === never) this.answered = Math.min(this.answered, p.now);
+    if (p.now >= request.expects) {
+      request.expects = never;
+      if (!request.owes) conn.ask();
+    }
+    return Math.min(this.#judgeDelay(), request.expects);
+  }
+
+  /** When to ask whether the relay lives, if the budget is tight. */
+  checkUp(): Time {
+    const [{ budget, period }, { promise }] = [this.sub, this.request];
+    const early = promise + period - resumeWithin;
+    return promise === never || budget - period >= tight || this.conn.lastHeard >= early || early >= promise ? never : early + checkUpMargin;
+  }
+
+  /** Takes bytes that go ahead for a sign of life. */
+  #progress({ bytes = 0, at = 0, age = 0 }: Event): void {
+    const { request, conn } = this;
+    if (request.bytes === 0) request.began = at;
+    request.pause = Math.max(request.pause, age);
+    if (bytes === 0) request.expects = never;
+    else if (at > request.fed) request.expects = at + share(Math.max(request.pause, request.lastPause, usualPause), 3, 2);
+    [request.bytes, request.fed, conn.fed] = [bytes, at, Math.max(conn.fed, at)];
+  }
+
+  #notice(event: Event): void {
+    const [{ sub, conn, request }, { now }, { seq = 0 }] = [this, this.sub.p, event];
+    const promised = request.promise;
+    conn.spoke(promised);
+    [this.answered, request.spoken, request.promise] = [Math.min(this.answered, now), true, event.promise ?? never];
+    if (event.period) [sub.period, sub.periodTold] = [event.period, true];
+    if (event.kind === "cut-off") this.cutOff = Math.min(this.cutOff, now);
+    if (event.kind === "stay") this.cutOff = never;
+    if (event.kind === "opened" && event.held && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + lineGap);
+    if (event.kind === "vouched") [request.owes, conn.crowded] = [request.owes || seq >= request.floor, event.spare ?? false];
+    if (event.kind !== "alive") return;
+    this.#excuse(event, promised);
+    this.proven ||= sub.sparse && !this.verdict;
+    if (!this.proven && request.fed === longAgo && seq >= Math.max(sub.next, 1)) request.expects = Math.min(request.expects, now + lineGap);
+  }
+
+  /** Takes in a sign of life, which may put a delay upstream. */
+  #excuse({ seq = 0, at = 0, age = 0 }: Event, promised: Time): void {
+    const [{ sub, request }, had] = [this, at - age];
+    if (at - promised > unpunctual || request.promise === never) return;
+    if (seq < Math.max(sub.next, request.floor)) this.#excused = Math.max(this.#excused, request.promise + sendWindow);
+    else if (had > sub.usualArrival + noticeablyLate) this.#excused = Math.max(this.#excused, had + sendWindow);
+  }
+
+  #over(cause: Verdict | Failure): void {
+    const { sub, request } = this;
+    if (cause !== "unavailable" && cause !== "ended" && cause !== "renumbered" && cause !== "too-long") {
+      this.conn.blame(cause, request.sent);
+      sub.lost(this, cause);
+      return;
+    }
+    [this.verdict, this.proven, this.answered] = [cause, false, Math.min(this.answered, sub.p.now)];
+    this.#retry = request.sent + sub.jittered(retryInterval);
+    this.unsubscribe();
+    sub.told(this, cause);
+  }
+
+  /** Decides whether the relay is sitting on a group, and returns when to look again. */
+  #judgeDelay(): Time {
+    const [{ sub, request }, { p }] = [this, this.sub];
+    let limit = never;
+    if (request.promise !== never && request.owes && request.bytes > 0) {
+      limit = longAgo;
+    } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
+      limit = Math.max(sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue), this.#excused);
+    }
+    limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
+    this.overdue = p.now >= limit;
+    sub.search.waitedInVain ||= this.overdue;
+    return this.overdue ? never : limit;
+  }
+}

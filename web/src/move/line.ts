@@ -1,0 +1,33 @@
+// Every relay that is asked sends its copy down the viewer's one line, so a search races handshakes but not copies.
+import { longAgo, never, type Time } from "./event.ts";
+import { lineGap } from "./leg.ts";
+import type { Subscription } from "./subscription.ts";
+
+const contest = 100;
+const lookEvery = 50;
+
+/** When a request would no longer compete with a copy that is doing well. */
+export function lineFreeAt(sub: Subscription): Time {
+  const sending = sub.legs.filter((leg) => leg.request.bytes > 0 && !leg.failing && (!sub.between || !leg.leaving));
+  return Math.max(longAgo, ...sending.map(({ request }) => request.fed + lineGap));
+}
+
+/** Drops all but the best of the legs that are sending at once, and returns when to look again. */
+export function shareLine({ p: { now }, legs, search }: Subscription): Time {
+  const sending = legs.filter(({ request }) => request.bytes > 0);
+  const began = Math.max(longAgo, ...sending.map(({ request }) => request.began));
+  const fed = Math.max(longAgo, ...sending.map(({ request }) => request.fed));
+  if (legs.filter(({ request }) => request.asking).length < 2 || now - fed >= lineGap) {
+    search.contested = never;
+    return never;
+  }
+  const rivals = sending.filter(({ request }) => request.fed >= Math.min(began, search.contested));
+  if (rivals.length > 1) {
+    search.contested = Math.min(search.contested, now);
+    if (now < search.contested + contest) return search.contested + contest;
+    const [best] = rivals.toSorted((a, b) => b.standing - a.standing || b.request.bytes - a.request.bytes);
+    for (const leg of rivals) if (leg !== best) leg.close();
+  }
+  search.contested = never;
+  return now + lookEvery;
+}

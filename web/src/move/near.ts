@@ -1,0 +1,41 @@
+import type { Conn } from "./conn.ts";
+import type { Event } from "./event.ts";
+import { plan } from "./plan.ts";
+import type { Policy } from "./policy.ts";
+import { without } from "./roster.ts";
+import { offeredSpares } from "./spare.ts";
+
+/** Takes in what a relay says of its neighbours. */
+export function referred(p: Policy, conn: Conn, { name = "", near: named = [], shed }: Event): void {
+  const near = named.filter((n) => n.public === true || (!p.config.inOrder && p.roster.queue.includes(n.relay)));
+  const [first] = near;
+  if (!first) return;
+  [conn.name, conn.near] = [name, near];
+  if (conn === p.home || !p.home) p.near = near;
+  if (conn !== p.home) return;
+  if (shed && first.relay === named[0]?.relay) plan(p, first.relay);
+  offeredSpares(p, conn);
+}
+
+export function isNear(p: Policy, relay: string): boolean {
+  return p.near.some((n) => n.relay === relay);
+}
+
+/** How many relays the viewer could try. */
+export function known({ roster: { queue }, near }: Policy): number {
+  return queue.length + near.filter(({ relay }) => !queue.includes(relay)).length;
+}
+
+/** The relays to try: near ones with room, then those elsewhere, or the other way round, and last the near ones that were full. */
+export function candidates(p: Policy, farFirst: boolean): string[][] {
+  const roomy = p.near.filter(({ room }) => room).map(({ relay }) => relay);
+  const full = p.near.filter(({ room }) => !room).map(({ relay }) => relay);
+  const far = p.roster.queue.filter((relay) => !isNear(p, relay));
+  return farFirst ? [far, roomy, full] : [roomy, far, full];
+}
+
+/** Puts a neighbour last, as the roster does a listed relay. */
+export function tried(p: Policy, relay: string): void {
+  const neighbour = p.near.find((n) => n.relay === relay);
+  if (neighbour) p.near = [...without(p.near, neighbour), neighbour];
+}

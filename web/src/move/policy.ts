@@ -1,0 +1,136 @@
+// Decides which relay a viewer watches from. It is a pure state machine, and the twin of the Go package
+// internal/move, file for file. That has the reason for each rule and constant, and the traces that both
+// must answer alike, so change the two together.
+import { Conn, silenceGrace } from "./conn.ts";
+import { Crowding } from "./crowding.ts";
+import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
+import { followPlans, Plans } from "./plan.ts";
+import { Random, Roster, without } from "./roster.ts";
+import { keepSpare, Spares } from "./spare.ts";
+import { Subscription } from "./subscription.ts";
+
+const overslept = 50;
+const maxDrowsy = 1500;
+const [frozen, recovery] = [1000, 4000];
+
+export class Policy {
+  readonly config: Config;
+  readonly random: Random;
+  readonly roster: Roster;
+  now: Time = 0;
+
+  subs: Subscription[] = [];
+  conns: Conn[] = [];
+  /** Where new subscriptions start; it stays open without any. */
+  home: Conn | undefined;
+  /** The neighbours of home, or of the last home that named any. */
+  near: Neighbour[] = [];
+  /** The least that a relay has taken to answer a dial; 0 until one has. */
+  handshake: Time = 0;
+  crowding = new Crowding(longAgo);
+  spares = new Spares();
+  plans = new Plans();
+
+  /** When the next tick is due. */
+  wake: Time = never;
+  /** No relay is blamed before then for a delay that may be ours. */
+  awake: Time = longAgo;
+
+  #drowsy: Time = 0;
+  #lastConn = 0;
+  #actions: Action[] = [];
+
+  constructor(config: Config) {
+    this.config = config;
+    this.random = new Random(config.seed);
+    this.roster = new Roster(config.relays, this.random);
+  }
+
+  /** Takes one event, and returns what to do, in order. */
+  handle(now: Time, event: Event): Action[] {
+    [this.now, this.#actions] = [now, []];
+    this.#allowForSleep();
+    const sub = this.subs.find(({ id }) => id === event.sub);
+    const conn = this.conns.find(({ id }) => id === event.conn);
+    if (event.kind === "tick") {
+      do this.wake = this.#step();
+      while (this.wake <= now);
+    } else if (event.kind === "connect") {
+      const [relay = ""] = this.roster.take(now, () => false);
+      this.home = this.dial(relay, "join");
+    } else if (event.kind === "watch") {
+      this.subs.push(new Subscription(this, event));
+    } else if (event.kind === "quit") {
+      this.#quit();
+    } else if (event.kind === "unwatch") {
+      sub?.end();
+    } else if (conn && !event.sub) {
+      conn.handle(event);
+    } else if (conn) {
+      const leg = sub?.legAt(conn);
+      if (leg?.request.asking) leg.handle(event);
+    }
+    return this.#actions;
+  }
+
+  act(action: Action): void {
+    this.#actions.push(action);
+  }
+
+  dial(relay: string, purpose: Purpose, name = ""): Conn {
+    const conn = new Conn(this, ++this.#lastConn, relay);
+    this.conns.push(conn);
+    this.act({ kind: "dial", conn: conn.id, relay, purpose, name });
+    return conn;
+  }
+
+  connected(relay: string): boolean {
+    return this.conns.some((conn) => conn.relay === relay);
+  }
+
+  /** Whether no subscription is moving. */
+  get settled(): boolean {
+    return !this.plans.to && !this.subs.some(({ search }) => search.searching);
+  }
+
+  forget(conn: Conn): void {
+    this.conns = without(this.conns, conn);
+    if (this.home === conn) this.home = undefined;
+  }
+
+  #quit(): void {
+    for (const sub of this.subs) sub.end();
+    for (const conn of this.conns) conn.close("unused");
+    [this.spares, this.plans] = [new Spares(), new Plans()];
+  }
+
+  /** Gives the sockets time to be read after the page was held up. */
+  #allowForSleep(): void {
+    const late = this.now - this.wake;
+    if (late < overslept) return;
+    if (this.wake !== this.awake) this.#drowsy = this.now;
+    this.wake = never;
+    if (this.now - this.#drowsy < maxDrowsy || late > maxDrowsy) this.awake = this.now + Math.min(2 * late, 2 * silenceGrace);
+    if (late > frozen) for (const sub of this.subs) sub.deadline = Math.max(sub.deadline, this.now + recovery);
+  }
+
+  #step(): Time {
+    for (const conn of this.conns) conn.check();
+    let again = followPlans(this);
+    for (const sub of this.subs) again = Math.min(again, sub.step());
+    again = Math.min(again, keepSpare(this));
+    for (const conn of this.conns) {
+      // A change of channel in the middle of a move keeps the move's dial.
+      if (this.subs.length === 0 && conn !== this.spares.conn && conn.usable && !this.home?.usable) this.home = conn;
+      const kept = conn === this.home || conn === this.spares.conn || conn === this.plans.to;
+      if (conn.legs.length > 0 || (kept && conn.usable)) {
+        again = Math.min(again, conn.check());
+        continue;
+      }
+      if (conn.draining) this.roster.failed(conn.relay, conn.dialled, this.now, true);
+      conn.close("unused");
+      again = this.now;
+    }
+    return again;
+  }
+}

@@ -1,0 +1,171 @@
+// Finds a relay that works. A search starts when every leg is lost or doubted, and ends when one brings a group.
+import type { Conn } from "./conn.ts";
+import { type Doubt, longAgo, never, type Time } from "./event.ts";
+import { Leg } from "./leg.ts";
+import { candidates, isNear, tried } from "./near.ts";
+import { settle } from "./plan.ts";
+import { doubled, share } from "./roster.ts";
+import { type Subscription, unavailableAfter } from "./subscription.ts";
+
+export const calmPatience = 700;
+const [urgentPatience, maxPatience, joinPatience] = [200, 5000, 3000];
+const [lastCall, sweepPatience] = [2000, 400];
+const urgentTries = 7;
+const [firstPace, maxPace] = [250, 30_000];
+const maxLegs = urgentTries + 1;
+const sweptDoublings = 4;
+
+export class Search {
+  searching = false;
+  /** A relay went silent or was cut off. */
+  urgent = false;
+  /** The channel seems to be off the air, which only other sites can disprove. */
+  sweep = false;
+  /** A relay sat on a group. */
+  waitedInVain = false;
+  tries = 0;
+  lastTry: Time = longAgo;
+  /** Since when copies have shared the line. */
+  contested: Time = never;
+  /** When a relay first said that. */
+  renumbered: Time = never;
+  readonly rejecters = new Set<string>();
+}
+
+/** Ends the search with one leg. */
+export function keep(sub: Subscription, leg: Leg): void {
+  for (const left of sub.legs) {
+    if (left === leg) continue;
+    left.close();
+    bringState(sub, left.conn, leg.conn);
+  }
+  if (sub.search.searching) sub.p.act({ kind: "settle", sub: sub.id, conn: leg.conn.id });
+  sub.search = new Search();
+  settle(sub.p, leg.conn);
+}
+
+/** Moves the channel's state tracks after its media. */
+function bringState(sub: Subscription, from: Conn, to: Conn): void {
+  for (const leg of from.legs) {
+    if (sub.state || !leg.sub.state || leg.sub.channel !== sub.channel || !leg.proven) continue;
+    leg.close();
+    if (!leg.sub.legAt(to)) attempt(leg.sub, to);
+  }
+}
+
+/** Tries more relays if no leg gives hope, and returns when to look again. */
+export function seek(sub: Subscription): Time {
+  const { p, search } = sub;
+  for (const leg of sub.legs) if (leg.doubt) doubt(sub, leg, leg.doubt);
+  let [hope, again] = [longAgo, sub.deadline - lastCall];
+  if (p.now >= again) [search.sweep, again] = [search.sweep || !sub.healthy, never];
+  const pending = sub.legs.filter((leg) => !leg.doubt);
+  for (const leg of pending) {
+    if (sub.restful && leg.proven && !leg.leaving && (search.searching || sub.deadline !== never || sub.legs.length > 1)) {
+      sub.deadline = never;
+      keep(sub, leg);
+      return p.now;
+    }
+    hope = Math.max(hope, patience(sub, leg, pending.length));
+  }
+  if (hope >= never) return again;
+  const connected = sub.legs.some((leg) => leg.answered !== never && !leg.conn.silent);
+  if (sub.restful && !sub.signalled && sub.deadline === never && !connected) sub.deadline = p.now + unavailableAfter;
+  const at = Math.max(hope, search.lastTry + pace(sub, connected));
+  return Math.min(p.now < at ? at : sendWave(sub), again);
+}
+
+function doubt(sub: Subscription, leg: Leg, cause: Doubt): void {
+  const { p, search } = sub;
+  if (!search.searching) {
+    p.act({ kind: "doubt", sub: sub.id, conn: leg.conn.id, cause });
+    [search.searching, search.tries, search.lastTry] = [true, 0, cause === "overdue" ? longAgo : p.now];
+  }
+  search.urgent ||= cause === "silent" || cause === "cut-off";
+  search.sweep ||= leg.verdict === "unavailable" && !sub.healthy;
+}
+
+/** Until when a leg that is not in doubt makes other relays needless. */
+function patience({ p, search, legs, due }: Subscription, leg: Leg, pending: number): Time {
+  const { request } = leg;
+  if (leg.proven || leg.verdict || request.bytes > 0 || (leg.conn.answers > 0 && !request.asking)) return never;
+  let wait = doubled(calmPatience, pending - 1, maxPatience);
+  if (search.sweep && search.tries < urgentTries) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
+  else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
+
+  let from = Math.max(leg.answered, due);
+  if (leg.answered === never) {
+    from = Math.max(leg.opened, request.sent);
+  } else if (!search.sweep) {
+    if (due === longAgo && !search.urgent && legs.length === 1) wait = joinPatience;
+    else if (legs.every(({ cutOff }) => cutOff === never)) wait = Math.max(wait, calmPatience);
+    else if (!request.spoken) from = leg.answered;
+  }
+  return Math.max(from + wait, p.awake);
+}
+
+/** The least time from one try to the next. */
+function pace(sub: Subscription, connected: boolean): Time {
+  const { tries, urgent, sweep } = sub.search;
+  const paced = urgent || sweep || !connected ? tries - urgentTries : tries;
+  if (paced < 0) return 0;
+  return sub.jittered(connected ? doubled(firstPace, sweep ? paced + sweptDoublings : paced, maxPace) : firstPace / 2);
+}
+
+function sendWave(sub: Subscription): Time {
+  const { p, search } = sub;
+  const pressing = (search.urgent || search.sweep) && search.tries < urgentTries && !p.crowding.crowded(p.now);
+  const wave = pressing ? Math.min(search.tries + 1, urgentTries - search.tries) : 1;
+  for (let i = 0; i < wave; i++) {
+    const conn = pick(sub);
+    if (typeof conn === "number") return i === 0 ? conn : p.now;
+    attempt(sub, conn);
+    if (search.sweep && isNear(p, conn.relay) && !untried(sub)) {
+      search.tries = Math.max(search.tries, urgentTries);
+      break;
+    }
+  }
+  return p.now;
+}
+
+/** Whether a relay that might have the channel has yet to have its turn. */
+export function sweeping(sub: Subscription): boolean {
+  const { sweep, tries } = sub.search;
+  return sweep && ((tries < urgentTries && untried(sub)) || sub.legs.some((leg) => !leg.doubt && !leg.proven && leg.answered !== never));
+}
+
+function untried({ p, legs }: Subscription): boolean {
+  return p.roster.queue.some((relay) => !isNear(p, relay) && p.roster.restsUntil(relay) === longAgo && !legs.some(({ conn }) => conn.relay === relay));
+}
+
+/** A connection on which the subscription has no leg yet, or else when to ask again. */
+function pick(sub: Subscription): Conn | Time {
+  const { p, search } = sub;
+  let again = p.now < p.crowding.nextDial ? p.crowding.nextDial : never;
+  for (const conn of [p.home, ...p.conns]) {
+    if (!conn?.usable || sub.legAt(conn)) continue;
+    const until = p.roster.restsUntil(conn.relay);
+    if (until <= p.now) return conn;
+    again = Math.min(again, until);
+  }
+  for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
+    const [relay, at] = p.roster.take(p.now, (relay) => p.connected(relay) || !p.crowding.mayDial(relay, p.now), relays);
+    again = Math.min(again, at);
+    if (relay === undefined) continue;
+    tried(p, relay);
+    return p.dial(relay, p.crowding.playing(p.now) ? "move" : "join");
+  }
+  return again;
+}
+
+/** Opens a leg. The first stays: that relay is the likeliest to come back. */
+export function attempt(sub: Subscription, conn: Conn): void {
+  while (sub.legs.length > 2) {
+    const doubted = sub.legs.slice(1).find((leg) => leg.doubt);
+    if (sub.legs.length < maxLegs && (!doubted || !sub.signalled)) break;
+    (doubted ?? sub.legs[1])?.close();
+  }
+  const leg = new Leg(sub, conn);
+  [sub.legs, conn.legs] = [[...sub.legs, leg], [...conn.legs, leg]];
+  [sub.search.tries, sub.search.lastTry] = [sub.search.tries + 1, sub.p.now];
+}

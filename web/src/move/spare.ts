@@ -1,0 +1,71 @@
+// Keeps an idle connection to a second relay, which also says at once when it stops hearing the first.
+import type { Conn } from "./conn.ts";
+import { never, type Time } from "./event.ts";
+import { known } from "./near.ts";
+import type { Policy } from "./policy.ts";
+import { doubled } from "./roster.ts";
+
+const spareSpread = 10_000;
+const maxSpareFailures = 5;
+
+export class Spares {
+  conn: Conn | undefined;
+  /** The connection that it raises the alarm for. */
+  guards: Conn | undefined;
+  /** When to seek one. */
+  at: Time = never;
+  /** For home to name a neighbour with room for it. */
+  waiting = false;
+  failures = 0;
+}
+
+/** Seeks a spare if one is wanted, and returns when to look again. */
+export function keepSpare(p: Policy): Time {
+  const [{ home, config }, { conn, guards, failures }] = [p, p.spares];
+  if (conn && (conn === home || (guards && home && home !== guards && p.settled))) {
+    p.spares = new Spares();
+  } else if (conn?.closed) {
+    p.spares = new Spares();
+    const more = Math.min(failures + 1, maxSpareFailures);
+    p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
+  } else if (conn && conn.answers > 0 && !conn.expendable && config.spare !== "always" && conn.legs.length === 0) {
+    conn.close("unused");
+    return p.now;
+  }
+  const { spares } = p;
+  if (spares.conn || !home || known(p) < 2 || !(config.spare === "always" || (home.crowded && config.spare !== "never"))) {
+    [spares.at, spares.waiting] = [never, false];
+    return never;
+  }
+  if (p.now >= spares.at) {
+    spares.at = never;
+    if (seekSpare(p, home)) return never;
+  }
+  if (spares.at === never && !spares.waiting) {
+    const spread = doubled(spareSpread, spares.failures, never);
+    spares.at = p.now + spread / 5 + p.random.below(spread);
+  }
+  return spares.at;
+}
+
+/** Asks home where there is room now, or else dials the next listed relay. Returns whether it dialled. */
+function seekSpare(p: Policy, home: Conn): boolean {
+  if (!p.settled) return false;
+  if (home.near.length > 0) {
+    p.spares.waiting = true;
+    home.ask();
+    return false;
+  }
+  const [relay] = p.roster.take(p.now, (relay) => p.connected(relay));
+  if (relay !== undefined) p.spares.conn = p.dial(relay, "spare");
+  return relay !== undefined;
+}
+
+/** Takes up an offer in home's latest referral, if the viewer is waiting for one. */
+export function offeredSpares(p: Policy, home: Conn): void {
+  const offer = home.near.find(({ relay, spare }) => spare && !p.connected(spare) && !p.connected(relay));
+  if (!p.spares.waiting || !p.settled || !offer?.spare) return;
+  const conn = p.dial(offer.spare, "spare", home.name);
+  if (offer.spare !== offer.relay) conn.standsFor = offer.relay;
+  [p.spares.conn, p.spares.guards, p.spares.waiting] = [conn, home, false];
+}

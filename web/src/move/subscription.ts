@@ -1,0 +1,207 @@
+import type { Conn } from "./conn.ts";
+import { Crowding } from "./crowding.ts";
+import { type Event, type Failure, longAgo, never, type Signal, type Time, type Verdict } from "./event.ts";
+import type { Leg } from "./leg.ts";
+import { shareLine } from "./line.ts";
+import { known } from "./near.ts";
+import type { Policy } from "./policy.ts";
+import { quorum, share, without } from "./roster.ts";
+import { keep, Search, seek, sweeping } from "./search.ts";
+
+export const unavailableAfter = 8000;
+const overtime = 1200;
+const secondOpinion = 2000;
+const moveLead = 900;
+const renumberedBeyond = 30_000;
+
+/** One track, as one unbroken sequence across relays. */
+export class Subscription {
+  readonly p: Policy;
+  readonly id: number;
+  readonly channel: string;
+  readonly budget: Time;
+  readonly early: boolean;
+  readonly sparse: boolean;
+
+  /** The lowest number that may be delivered. */
+  next: number;
+  period: Time = 0;
+  periodTold = false;
+  /** It has had a state track's group. */
+  state = false;
+  /** A group has been delivered since the last step. */
+  between = false;
+  signalled: Signal | undefined;
+  /** Of the unavailable signal. */
+  deadline: Time;
+  /** Of the next group, by the last relay's promise. */
+  due: Time = longAgo;
+  legs: Leg[] = [];
+  search = new Search();
+
+  /** This viewer's share of each delay, in thousandths. */
+  readonly #spread: number;
+  #lastBorn: Time = longAgo;
+  #ages: Time[] = [];
+  #over = false;
+
+  constructor(p: Policy, { sub = 0, channel = "", budget = 0, seq = 0, early = false, sparse = false }: Event) {
+    [this.p, this.id, this.channel, this.budget, this.next, this.early, this.sparse] = [p, sub, channel, budget, seq, early, sparse];
+    [this.#spread, this.deadline] = [500 + p.random.below(1000), p.now + unavailableAfter];
+  }
+
+  /** Whether it is normal for no group to come. */
+  get restful(): boolean {
+    return this.state || this.sparse;
+  }
+
+  /** The group to ask a relay for, or 0 for its newest. */
+  get start(): number {
+    return this.state || (this.signalled && this.#lastBorn !== longAgo) ? 0 : this.next;
+  }
+
+  /** When the next group would come, if it were as punctual as the last few. */
+  get usualArrival(): Time {
+    return this.#ages.length === 0 ? longAgo : this.#lastBorn + this.period + Math.min(...this.#ages);
+  }
+
+  /** Whether some relay that has brought groups still seems able to. */
+  get healthy(): boolean {
+    return this.legs.some((leg) => leg.proven && !leg.conn.silent && leg.cutOff === never);
+  }
+
+  jittered(time: Time): Time {
+    return share(time, this.#spread, 1000);
+  }
+
+  legAt(conn: Conn): Leg | undefined {
+    return this.legs.find((leg) => leg.conn === conn);
+  }
+
+  /** Takes a whole group from one leg. */
+  arrived(leg: Leg, { seq = 0, at: born = 0, state, same }: Event): void {
+    const age = this.p.now - born;
+    if (state) {
+      if (!this.state || !same || this.signalled) this.#deliver(Math.max(seq, this.next));
+      [this.state, born] = [true, this.p.now];
+    } else if (age > this.budget) {
+      leg.conn.ask();
+      return;
+    } else if (seq >= this.next) {
+      if (!this.periodTold && this.#lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.#lastBorn, 0);
+      [this.#ages, this.#lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
+      this.#deliver(seq);
+    } else if (this.signalled) {
+      if (this.#lastBorn !== longAgo && this.next - seq > share(renumberedBeyond, 1, Math.max(this.period || age, 1))) this.#signal("renumbered");
+      return;
+    }
+    this.#flowing(leg, born);
+  }
+
+  /** Drops a leg whose connection or request failed. */
+  lost(leg: Leg, cause: Verdict | Failure): void {
+    const [{ p, search }, { conn, request }] = [this, leg];
+    const spare = request.promise - moveLead - p.now;
+    if (conn.crowded && leg.proven && request.bytes === 0 && !p.spares.conn && request.promise !== never && spare > 0) {
+      search.lastTry = p.now + p.random.below(spare);
+    }
+    leg.close();
+    search.searching = true;
+    if (cause !== "rejected" || !p.roster.queue.includes(conn.relay) || search.rejecters.has(conn.relay)) return;
+    if (search.rejecters.add(conn.relay).size >= quorum(p.roster.queue.length)) this.#signal("rejected");
+  }
+
+  /** Acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others. */
+  told(leg: Leg, cause: Verdict): void {
+    const { p, search } = this;
+    if (cause === "renumbered" && (this.state || this.next === 0)) return;
+    if (cause === "renumbered" && !this.signalled && known(p) > 1) {
+      [leg.verdict, search.renumbered] = ["unavailable", Math.min(search.renumbered, p.now)];
+    } else if (cause !== "unavailable" && this.healthy) {
+      leg.verdict = "unavailable";
+    } else if (cause !== "unavailable") {
+      this.deadline = never;
+      this.#signal(cause);
+    } else if (this.signalled === "ended") {
+      leg.verdict = "ended";
+    } else {
+      if (this.deadline === never && !this.healthy) this.deadline = p.now + secondOpinion;
+      if (this.legs.length >= known(p) && this.legs.every(({ verdict }) => verdict === "unavailable")) this.deadline = p.now;
+    }
+  }
+
+  end(): void {
+    for (const leg of this.legs) leg.close();
+    [this.#over, this.p.subs] = [true, without(this.p.subs, this)];
+  }
+
+  /** Does what is due, and returns when to step again. */
+  step(): Time {
+    let again = shareLine(this);
+    for (const leg of this.legs) again = Math.min(again, leg.step());
+    this.between = false;
+    this.#releaseDraining();
+    again = Math.min(again, seek(this));
+    const limit = this.#limit();
+    if (this.p.now < limit) return Math.min(again, limit);
+    this.#giveUp();
+    return this.p.now;
+  }
+
+  #deliver(seq: number): void {
+    [this.next, this.signalled, this.between] = [seq + 1, undefined, true];
+    this.p.act({ kind: "deliver", sub: this.id, seq });
+  }
+
+  /** Records that a leg brought a fresh group, and ends the search if it is sound. */
+  #flowing(leg: Leg, born: Time): void {
+    const { p } = this;
+    p.crowding = new Crowding(p.now);
+    p.roster.backoff.clear();
+    this.deadline = this.restful ? never : p.now + unavailableAfter;
+    this.due = leg.request.promise === never ? longAgo : leg.request.promise;
+    [this.search.renumbered, leg.proven, leg.overdue, leg.verdict] = [never, true, false, undefined];
+    for (const other of leg.conn.legs) {
+      if (!this.state && born > other.cutOff && (other === leg || (other.sub.state && other.sub.channel === this.channel))) other.cutOff = never;
+    }
+    if (leg.standing === 2) keep(this, leg);
+  }
+
+  #signal(cause: Signal): void {
+    if (cause === this.signalled || this.#over) return;
+    this.signalled = cause;
+    if (cause === "renumbered" || cause === "rejected") this.end();
+    this.p.act({ kind: "signal", sub: this.id, cause });
+  }
+
+  /** Waits for a channel that is off the air at a relay that will stay. */
+  #releaseDraining(): void {
+    if (!this.signalled || !this.legs.some((leg) => leg.conn.usable && leg.answered !== never && leg.cutOff === never)) return;
+    for (const leg of this.legs) if (leg.conn.draining && leg.request.bytes === 0) leg.close();
+  }
+
+  /** When to tell the application that there are no groups. */
+  #limit(): Time {
+    const { renumbered } = this.search;
+    let limit = this.deadline;
+    if (renumbered !== never && !this.healthy && !this.legs.some((leg) => leg.request.bytes > 0 && !leg.doubt)) {
+      limit = Math.min(limit, Math.max(renumbered, this.due) + secondOpinion);
+    }
+    return this.p.now >= limit && !this.signalled && sweeping(this) ? limit + overtime : limit;
+  }
+
+  #giveUp(): void {
+    this.deadline = never;
+    if (this.search.rejecters.size > 0 && this.legs.every(({ answered }) => answered === never)) {
+      this.#signal("rejected");
+    } else if (this.search.renumbered !== never) {
+      this.#signal("renumbered");
+    } else if (this.signalled !== "unavailable") {
+      this.#signal("unavailable");
+      for (const leg of this.legs) {
+        [leg.verdict, leg.proven] = ["unavailable", false];
+        if (leg.request.bounded && this.start === 0) leg.unsubscribe();
+      }
+    }
+  }
+}

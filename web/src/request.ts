@@ -1,0 +1,189 @@
+import * as Moq from "@moq/net";
+import type { Frame } from "./event.ts";
+import type { Event, Failure, NoticeKind, Verdict } from "./move/event.ts";
+import { Code, Kind, type Notice } from "./notice.ts";
+import type { Session } from "./session.ts";
+import type { Track } from "./watch.ts";
+
+/** More groups than the largest budget holds, even if each is one frame of audio. */
+const maxPending = 2048;
+const explanationWait = 500;
+
+/** A group that the relay has vouched for, and all of whose frames are here. */
+export interface Whole {
+  sequence: number;
+  frames: Frame[];
+  source: string;
+  /** When its first frame was made, on our clock. */
+  born: number;
+}
+
+interface Arrival {
+  sequence: number;
+  frames: Frame[];
+  finished: boolean;
+  bytes: number;
+  /** When the last frame came, and the longest wait for one. */
+  at: number;
+  pause: number;
+}
+
+const causes = new Map<number | undefined, Verdict | Failure>([
+  [Code.unavailable, "unavailable"],
+  [Code.ended, "ended"],
+  [Code.renumbered, "renumbered"],
+  [Code.tooLong, "too-long"],
+  [Code.unauthorized, "rejected"],
+  [Code.overloaded, "full"],
+  [Code.limit, "limit"],
+  [Code.draining, "gone"],
+]);
+
+export function causeOf(code: number | undefined): Verdict | Failure {
+  return causes.get(code) ?? "lost";
+}
+
+const noticeEvents = new Map<number, NoticeKind | "closing">([
+  [Kind.alive, "alive"],
+  [Kind.open, "opened"],
+  [Kind.group, "vouched"],
+  [Kind.move, "cut-off"],
+  [Kind.stay, "stay"],
+  [Kind.signal, "closing"],
+]);
+
+/**
+ * One track at one relay. It pairs groups with their notices: @moq/net shows a dead connection as a clean end
+ * of both the group and the track, so only a notice proves that a group is whole or that a channel has ended.
+ */
+export class Request {
+  readonly track: Track;
+  closed = false;
+
+  readonly #start: number;
+  readonly #session: Session;
+  readonly #listener: (event: Event, group?: Whole) => void;
+  #subscriber: Moq.Track.Subscriber | undefined;
+  /** In the order sent. A group waits for those before it, which QUIC may finish later. */
+  #arrivals: Arrival[] = [];
+  readonly #vouched = new Map<number, { frames: number; source: string; born: number }>();
+  #fedAt = 0;
+  #reported = { bytes: 0, at: 0 };
+  #signal: Notice | undefined;
+  readonly #explained = Promise.withResolvers<undefined>();
+
+  /** A `start` of 0 asks for the newest whole group. */
+  constructor(track: Track, start: number, session: Session, listener: (event: Event, group?: Whole) => void) {
+    [this.track, this.#start, this.#session, this.#listener] = [track, start, session, listener];
+  }
+
+  async run(connection: Moq.Connection.Established): Promise<void> {
+    if (this.closed) return;
+    const { channel, name, budget } = this.track;
+    let [broadcast, failure]: [Moq.Broadcast.Consumer?, unknown?] = [];
+    try {
+      broadcast = connection.consume(Moq.Path.from(channel));
+      this.#subscriber = broadcast.subscribe(name, { latencyMax: budget, startGroup: this.#start || undefined, ordered: true });
+      for (let group; (group = await this.#subscriber.recvGroup()); ) void this.#read(group);
+      // The notice that says why is on another stream, and may be read later. A dead session doesn't wait.
+      const timeout = setTimeout(() => this.#explained.resolve(undefined), explanationWait);
+      await this.#explained.promise;
+      clearTimeout(timeout);
+    } catch (error) {
+      failure = error;
+    }
+    broadcast?.close();
+    this.#end(failure);
+  }
+
+  /** Takes a notice about this track. */
+  notice(notice: Notice): void {
+    const [kind, { clock }] = [noticeEvents.get(notice.kind), this.#session];
+    if (!kind) return;
+    const at = Math.floor(clock.latest(notice.now));
+    this.#tell({
+      kind,
+      at,
+      seq: notice.sequence,
+      age: Math.floor(notice.age),
+      period: Math.floor(notice.period),
+      held: kind === "opened" && notice.frames > 0,
+      spare: notice.code === Code.spare,
+      ...(notice.next > 0 && { promise: at + Math.ceil(notice.next) }),
+    });
+    if (kind === "closing") {
+      this.#signal = notice;
+      this.#explained.resolve(undefined);
+    }
+    if (kind !== "vouched") return;
+    this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: notice.now - notice.age });
+    this.#release();
+  }
+
+  /** How much has come of the groups under way, if that is news. */
+  progress(): Event | undefined {
+    const bytes = this.#arrivals.reduce((sum, arrival) => sum + arrival.bytes, 0);
+    const at = Math.floor(this.#fedAt);
+    if (bytes === this.#reported.bytes && at === this.#reported.at) return undefined;
+    this.#reported = { bytes, at };
+    return { kind: "bytes", bytes, at, age: Math.floor(Math.max(0, ...this.#arrivals.map(({ pause }) => pause))) };
+  }
+
+  close(): void {
+    this.closed = true;
+    this.#subscriber?.close();
+    this.#explained.resolve(undefined);
+  }
+
+  #tell(event: Event, group?: Whole): void {
+    if (!this.closed) this.#listener(event, group);
+  }
+
+  /** Says that nothing more will come, and why. */
+  #end(error: unknown): void {
+    if (this.closed) return;
+    const cause = causeOf(error instanceof Moq.RemoteError ? error.code : this.#signal?.code);
+    const words = this.#signal?.text ?? (error instanceof Error ? error.message : "the connection was lost");
+    if (cause === "ended") this.track.details.set(cause, this.#signal?.text ?? "");
+    else if (cause === "renumbered" || cause === "too-long" || cause === "rejected") this.track.details.set(cause, words);
+    else this.track.details.set("unavailable", `${this.#session.host}: ${words}`);
+    this.#tell({ kind: "over", cause });
+  }
+
+  async #read(group: Moq.Group.Consumer): Promise<void> {
+    const { now } = this.#session;
+    const arrival: Arrival = { sequence: group.sequence, frames: [], finished: false, bytes: 1, at: now(), pause: 0 };
+    this.#arrivals.push(arrival);
+    this.#fedAt = arrival.at;
+    this.#tell({ kind: "tick" }); // It may have to share the line with another relay's copy.
+    try {
+      for (let frame; (frame = await group.readFrame()); ) {
+        arrival.frames.push(frame);
+        arrival.bytes += frame.payload.length;
+        [arrival.pause, arrival.at] = [Math.max(arrival.pause, now() - arrival.at), now()];
+        this.#fedAt = arrival.at;
+      }
+      arrival.finished = true;
+    } catch {
+      // The relay reset it, so it is skipped whole, unless it comes again from another source.
+      this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
+      this.#tell({ kind: "reset" });
+    }
+    this.#release();
+  }
+
+  #release(): void {
+    for (let head; (head = this.#arrivals[0])?.finished; ) {
+      const { sequence, frames } = head;
+      const vouched = this.#vouched.get(sequence);
+      if (!vouched) break;
+      this.#arrivals.shift();
+      for (const older of this.#vouched.keys()) if (older <= sequence) this.#vouched.delete(older);
+      if (frames.length !== vouched.frames) continue;
+      const group = { sequence, frames, source: vouched.source, born: this.#session.clock.earliest(vouched.born) };
+      const state = this.track.kind === "state";
+      this.#tell({ kind: "group", seq: sequence, at: Math.floor(group.born), state, same: state && this.track.repeats(group) }, group);
+    }
+    if (Math.max(this.#arrivals.length, this.#vouched.size) > maxPending) this.#end(new Error("the relay's groups and notices do not match"));
+  }
+}

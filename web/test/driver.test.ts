@@ -1,0 +1,197 @@
+// The library against in-memory relays. The policy's own rules are held to the traces.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate as settle } from "node:timers/promises";
+import { Driver } from "../src/driver.ts";
+import type { Event } from "../src/event.ts";
+import { Code, Kind, parseNotice } from "../src/notice.ts";
+import { referral } from "../src/referral.ts";
+import type { WatchOptions } from "../src/watch.ts";
+import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
+
+/** A viewer of news/video that lists some relays, and has been greeted by the first. */
+async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, reads = true) {
+  const state = { now: 10_000, dialled: [] as string[], events: [] as Event[] };
+  const relays = new Map<string, FakeRelay>();
+  const driver = new Driver({
+    relays: names.split(" ").map((name) => `ws://${name}/?jwt=t`),
+    inOrder: true,
+    listedOnly: false,
+    now: () => state.now,
+    dial: (url) => {
+      const relay = fakeRelay(() => state.now);
+      state.dialled.push(url.host + url.search.replace("&ahead=1&near=1", ""));
+      relays.set(url.host, relay);
+      return Promise.resolve(relay.connection);
+    },
+  });
+  t.after(() => driver.close());
+  const watch = driver.watch("news", "video", options);
+  const read = async () => {
+    for await (const event of watch) state.events.push(event);
+  };
+  if (reads) void read();
+
+  const relay = (name: string) => relays.get(name) ?? assert.fail(`${name} was not dialled`);
+  const greet = async (name: string, code = 0) => {
+    await settle();
+    await relay(name).greet(code);
+    await relay(name).say({ kind: Kind.clock, path: "", sequence: 2 });
+  };
+  const send = async (name: string, sequence: number, more: { age?: number; code?: number; next?: number; frames?: number } = {}) => {
+    relay(name).begin(sequence, more.frames ?? 1).close();
+    await relay(name).say({ kind: Kind.group, sequence, frames: 1, age: 2000, next: 2000, ...more });
+  };
+  const wait = async (ms: number) => {
+    for (const end = state.now + ms; state.now < end; ) {
+      state.now += 10;
+      driver.tell({ kind: "tick" });
+    }
+    await settle();
+  };
+  const story = () => state.events.map((event) => (event.type === "group" ? `${event.sequence}@${event.relay}` : event.type)).join(" ");
+  await greet("x");
+  return { state, driver, watch, relay, send, wait, read, story, ...relay("x"), welcome: greet };
+}
+
+test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover", async (t) => {
+  const { state, story, send, welcome, video, notices, say, begin } = await scene(t);
+  await send("x", 7);
+  begin(8, 2);
+  await say({ kind: Kind.group, sequence: 8, frames: 3 });
+  video.close();
+  notices.close();
+  await welcome("y");
+  await send("y", 8);
+  assert.equal(story(), "7@x 8@y");
+  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move"]);
+});
+
+test("groups come in order, once vouched for, and a reset one is passed over", async (t) => {
+  const { story, say, begin } = await scene(t);
+  const [first, second] = [begin(1, 3), begin(2, 1)];
+  begin(3, 3).close();
+  await say({ kind: Kind.group, sequence: 3, frames: 3 });
+  first.close();
+  second.close(new Error("stale"));
+  await settle();
+  assert.equal(story(), "");
+  await say({ kind: Kind.group, sequence: 1, frames: 3 });
+  assert.equal(story(), "1@x 3@x");
+});
+
+test("age includes the time that a notice waited in a socket", async (t) => {
+  const { state, say, begin } = await scene(t);
+  state.now += 1500;
+  begin(1, 1).close();
+  await say({ kind: Kind.group, sequence: 1, frames: 1, now: ahead + 10_500, age: 2000 });
+  assert.deepEqual(state.events.map((event) => event.type === "group" && event.age), [3000]);
+});
+
+test("groups that are stale on arrival, or grow stale unread, are dropped", async (t) => {
+  const { watch, send, wait, read, story } = await scene(t, "x", {}, false);
+  await send("x", 1, { age: 4001 });
+  await send("x", 2);
+  await wait(2000);
+  await send("x", 3);
+  await wait(50);
+  watch.close();
+  await read();
+  assert.equal(story(), "3@x");
+});
+
+test("another relay is dialled 200 ms after a promise", async (t) => {
+  const { state, send, wait } = await scene(t);
+  await send("x", 7);
+  await wait(2190);
+  assert.equal(state.dialled.length, 1);
+  await wait(20);
+  assert.equal(state.dialled.length, 2);
+});
+
+test("a relay that stops in the middle of a whole group is left after 500 ms", async (t) => {
+  const { state, wait, say, begin } = await scene(t);
+  begin(7, 2);
+  await say({ kind: Kind.group, sequence: 7, frames: 60, next: 2000 });
+  await wait(510);
+  assert.equal(state.dialled.length, 2);
+});
+
+test("a second relay that says renumbered does not end a healthy watch", async (t) => {
+  const { story, send, wait, welcome, relay, say } = await scene(t);
+  await send("x", 7);
+  await wait(2250);
+  await welcome("y");
+  relay("y").video.close();
+  await relay("y").say({ kind: Kind.signal, code: Code.renumbered });
+  await say({ kind: Kind.clock, path: "", sequence: 3 });
+  for (const sequence of [8, 9, 10]) {
+    await send("x", sequence);
+    await wait(2000);
+  }
+  assert.equal(story(), "7@x 8@x 9@x 10@x");
+});
+
+const endings = { ended: Code.ended, renumbered: Code.renumbered, unauthorized: Code.unauthorized, "too-long": Code.tooLong };
+for (const [type, code] of Object.entries(endings)) {
+  test(`${type} ends the watch, even if its notice is read after the track's finish`, async (t) => {
+    const { story, send, read, video, say } = await scene(t, "x", {}, false);
+    await send("x", 7);
+    video.close();
+    await settle();
+    await say({ kind: Kind.signal, code });
+    await read();
+    assert.equal(story(), `7@x ${type}`);
+  });
+}
+
+test("a state track is never stale, and only a change is news", async (t) => {
+  const { story, send, welcome, notices } = await scene(t, "x y", { kind: "state" });
+  await send("x", 5, { age: 1e6, next: 0 });
+  notices.close();
+  await welcome("y");
+  await send("y", 0, { next: 0 });
+  await send("y", 1, { next: 0, frames: 2 });
+  assert.equal(story(), "5@x 6@y");
+});
+
+test("a crowded relay's viewer keeps a spare where it is told, and moves at that relay's alarm", async (t) => {
+  const { state, story, send, wait, welcome, relay, say } = await scene(t, "x");
+  const refer = () => say({ kind: Kind.near, path: "", text: "first \nv:80 pt\nz:4443 ptT" });
+  await refer();
+  for (let sequence = 1; sequence <= 120; sequence++) {
+    await send("x", sequence, { code: Code.spare });
+    await wait(100);
+  }
+  await say({ kind: Kind.clock, path: "", sequence: 3 });
+  await refer();
+  assert.deepEqual(state.dialled, ["x?jwt=t", "z:4443?jwt=t&purpose=spare&standby=first"]);
+  await welcome("z:4443", Code.spare);
+  await relay("z:4443").say({ kind: Kind.silent, path: "" });
+  await wait(60);
+  await send("z:4443", 121);
+  assert.match(story(), /120@x 121@z:4443$/);
+  assert.equal(state.dialled.length, 2);
+});
+
+test("a referral uses the listed URL for an address, and passes over what is no address", () => {
+  const { near } = referral("a s\nB.example:443 u\nc.example:1 puU\n: pu", "https://a.example:4443/p?jwt=t", ["https://b.example/?jwt=b"], false);
+  assert.deepEqual(near, [
+    { relay: "https://b.example/?jwt=b", public: false, room: true, spare: "" },
+    { relay: "https://c.example:1/p?jwt=t", public: true, room: true, spare: "https://c.example:1/p?jwt=t" },
+  ]);
+});
+
+test("a budget out of range is refused by name", async (t) => {
+  const { driver } = await scene(t);
+  assert.throws(() => driver.watch("news", "audio", { budget: 31_000 }), /budget/);
+});
+
+test("a notice survives extra bytes and an older relay's lack of a period, and no other truncation of it parses", () => {
+  const notice = { ...blank, kind: Kind.group, now: 5e9, path: "né/ws", sequence: 9e8, frames: 60, text: "a" };
+  const bytes = encode({ ...notice, period: 2000 });
+  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 1, 2])), { ...notice, period: 2000 });
+  const older = encode(notice).subarray(0, -1);
+  assert.deepEqual(parseNotice(older), notice);
+  for (let length = 0; length < older.length; length++) assert.throws(() => parseNotice(older.subarray(0, length)));
+});
