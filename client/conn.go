@@ -36,7 +36,10 @@ func (w *Watcher) dial(a move.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &conn{w: w, id: a.Conn, relay: a.Relay, cancel: cancel}
 	w.conns = append(w.conns, c)
-	params := url.Values{}
+	params := url.Values{"near": {"1"}}
+	if a.Name != "" {
+		params.Set("standby", a.Name)
+	}
 	switch w.cfg.Delivery {
 	case DeliveryAhead:
 		params.Set("ahead", "1")
@@ -160,6 +163,10 @@ func (c *conn) notice(n lite.Notice) {
 			r.notice(n, now)
 		case n.Kind == lite.NoticeClock && c.clock.answered(uint64(n.Seq), n.Now):
 			c.tell(move.Event{Kind: move.Clock, Loose: c.clock.loose(), Spare: n.Code == lite.CodeSpare})
+		case n.Kind == lite.NoticeNear:
+			c.tell(c.referral(n.Text))
+		case n.Kind == lite.NoticeSilent:
+			c.tell(move.Event{Kind: move.Alarm})
 		case n.Kind == lite.NoticeMove && n.Path == "":
 			c.tell(move.Event{Kind: move.Draining})
 		}

@@ -19,7 +19,7 @@ type Group struct {
 	Frames    []Frame
 	Timescale uint64        // timestamp units a second
 	Source    string        // name of the source that sent it
-	Relay     string        // URL of the relay that delivered it, as listed
+	Relay     string        // URL of the relay that delivered it, as listed or as the mesh named it
 	Age       time.Duration // from its first frame, at the earlier source, to hand-over
 }
 

@@ -152,7 +152,7 @@ func (r *request) notice(n lite.Notice, now time.Time) {
 	}
 	w, written := r.conn.w, r.conn.clock.latest.Add(n.Now)
 	e := move.Event{
-		Kind: kind, Seq: uint64(n.Seq), At: w.millis(written), Age: millis(n.Age),
+		Kind: kind, Seq: uint64(n.Seq), At: w.millis(written), Age: millis(n.Age), Period: millis(n.Period),
 		Held: kind == move.Opened && n.Frames > 0, Spare: n.Code == lite.CodeSpare,
 	}
 	if n.Next > 0 && r.over.IsZero() {

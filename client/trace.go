@@ -4,7 +4,7 @@ package client
 // It lets a checker tell a relay's behaviour from the library's.
 type Trace struct {
 	Kind  TraceKind
-	Relay string // URL, as listed
+	Relay string // URL, as listed or as the mesh named it
 	Conn  int    // counts this Watcher's connections from 1
 
 	// These name the wire subscription, from TraceSubscribed on. One Subscription

@@ -33,6 +33,9 @@ type WatcherConfig struct {
 	// A Watcher whose relay is crowded keeps an idle connection to a second, if that has
 	// room, so that a move needs no handshake. With Spare it always does, and with NoSpare never.
 	Spare, NoSpare bool
+	// ListedOnly keeps it to Relays. By default it also goes to relays near those, if
+	// their operator has given them a public address.
+	ListedOnly bool
 	// KeepBytes, if above 0, keeps only that much of each frame's payload and
 	// discards the rest as it is read. It is for monitors and load tests.
 	KeepBytes int
@@ -58,6 +61,8 @@ type SubscribeOptions struct {
 type Watcher struct {
 	cfg WatcherConfig
 	epoch
+	first  string            // of the relays
+	listed map[string]string // their URLs, by HOST:PORT
 
 	mu      sync.Mutex
 	now     time.Time // of the update under way
@@ -86,7 +91,7 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 	case cfg.NoSpare:
 		rules.Spare = move.SpareNever
 	}
-	w := &Watcher{cfg: cfg, epoch: newEpoch(), policy: move.New(rules)}
+	w := &Watcher{cfg: cfg, epoch: newEpoch(), first: relays[0], listed: byAddress(relays), policy: move.New(rules)}
 	w.timer = time.AfterFunc(time.Hour, func() { w.update(func(time.Time) { w.alarm = time.Time{} }) })
 	w.update(func(time.Time) { w.tell(move.Event{Kind: move.Connect}) })
 	return w, nil

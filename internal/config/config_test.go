@@ -23,7 +23,7 @@ func resolve(t *testing.T, args string, env map[string]string) (Settings, error)
 func TestOneFileDescribesEachRelay(t *testing.T) {
 	got, err := resolve(t, "--config testdata/mesh.yaml --name lon1", nil)
 	want := defaultSettings()
-	want.Name, want.Credentials = "lon1", "testdata/relays/lon1"
+	want.Name, want.Address, want.Credentials = "lon1", "lon1.example.com:4443", "testdata/relays/lon1"
 	want.PublicCert, want.PublicKey = "testdata/web/lon1.pem", "/etc/web.key"
 	want.Public, want.Egress = []string{"news", "sport"}, 2.5e9
 	want.Peers = []Peer{{"lon2", "lon2.example.com:5000", 1}, {"zrh", "zrh.example.com:4443", 10}}
@@ -193,4 +193,22 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestViewersAreToldOnlyAnAddressThatTheyCanUse(t *testing.T) {
+	for want, s := range map[string]Settings{
+		"lon1.example.com:443": {Name: "lon1", Address: "10.0.0.1:4443", PublicCert: "chain.pem", PublicAddress: "{name}.example.com:443"},
+		"10.0.0.1:4443":        {Address: "10.0.0.1:4443", Listen: ":4443"},
+		"127.0.0.1:4444":       {Listen: "127.0.0.1:4444"},
+		"":                     {Address: "10.0.0.1:4443", PublicCert: "chain.pem"},
+	} {
+		if got := s.ViewerAddress(); got != want {
+			t.Errorf("%+v: got %q, want %q", s, got, want)
+		}
+	}
+	for _, address := range []string{":4443", "0.0.0.0:4443", "a b:1", "host:0", "https://host:1"} {
+		if _, err := Parse("mesh.yaml", []byte("relays: {a: {public-address: '"+address+"'}}")); err == nil || !strings.Contains(err.Error(), "public-address") {
+			t.Errorf("%q: got %v", address, err)
+		}
+	}
 }

@@ -154,7 +154,7 @@ func (m *Mesh) Settings(name string) (Settings, error) {
 	if r == nil {
 		return s, fmt.Errorf("%s has no relay %q; --name must be one of: %s", m.Path, name, strings.Join(m.Names(), " "))
 	}
-	s.Name, s.Credentials = name, m.Dir().RelayDir(name)
+	s.Name, s.Address, s.Credentials = name, r.Address, m.Dir().RelayDir(name)
 	if _, port, err := net.SplitHostPort(r.Address); err == nil {
 		s.Listen = ":" + port
 	}

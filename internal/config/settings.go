@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,6 +31,8 @@ type Settings struct {
 	Dev  bool
 
 	Listen, Admin         string
+	Address               string // in the mesh file
+	PublicAddress         string
 	Credentials           string
 	PublicCert, PublicKey string
 	Public                []string
@@ -81,6 +84,8 @@ var settings = []setting{
 		setList: setPeers},
 	{key: "credentials", usage: "`DIR` with this relay's certificate and keys (default relays/NAME beside the mesh file)", isPath: true,
 		set: func(s *Settings, v string) error { s.Credentials = v; return nil }},
+	{key: "public-address", usage: "`HOST:PORT` at which any viewer can reach this relay; its neighbours then send viewers who don't list it",
+		set: setPublicAddress},
 	{key: "public-cert", usage: "certificate chain `FILE` shown to sources and viewers (default: the mesh certificate)", isPath: true,
 		set: func(s *Settings, v string) error { s.PublicCert = v; return nil }},
 	{key: "public-key", usage: "private key `FILE` of --public-cert", isPath: true,
@@ -129,6 +134,37 @@ func (d *setting) apply(s *Settings, values []string) error {
 		return d.setList(s, values)
 	}
 	return d.set(s, values[len(values)-1])
+}
+
+// setPublicAddress lets {name} stand for the relay's name, so that one default serves a whole mesh.
+func setPublicAddress(s *Settings, address string) error {
+	s.PublicAddress = address
+	if err := CheckHostPort(address); err != nil {
+		return err
+	}
+	if !reachable(address) {
+		return fmt.Errorf("%q is not an address that viewers can dial, such as lon1.example.com:4443", address)
+	}
+	return nil
+}
+
+// reachable reports whether address names one host and port.
+func reachable(address string) bool {
+	host, port, _ := net.SplitHostPort(address)
+	return host != "" && port != "0" && !net.ParseIP(host).IsUnspecified() && !strings.ContainsAny(host, " \t\n/?#@")
+}
+
+// ViewerAddress returns the HOST:PORT by which viewers know the relay, or "". A public
+// certificate suggests that they use other names than peers do, which are not for them to see.
+func (s Settings) ViewerAddress() string {
+	address := cmp.Or(s.Address, s.Listen)
+	switch {
+	case s.PublicAddress != "":
+		return strings.ReplaceAll(s.PublicAddress, "{name}", s.Name)
+	case s.PublicCert != "" || !reachable(address):
+		return ""
+	}
+	return address
 }
 
 // setPublic refuses "", which is what an unset shell variable leaves behind.

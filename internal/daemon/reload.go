@@ -59,12 +59,13 @@ func (d *daemon) reload(first bool) {
 	}
 	d.adopt(s)
 	for key, same := range map[string]bool{
-		"listen":       s.Listen == d.started.Listen,
-		"admin":        s.Admin == d.started.Admin,
-		"state-tracks": slices.Equal(s.StateTracks, d.started.StateTracks),
-		"capacity":     s.Capacity == d.started.Capacity,
-		"egress":       s.Egress == d.started.Egress,
-		"log-format":   s.LogFormat == d.started.LogFormat,
+		"listen":         s.Listen == d.started.Listen,
+		"public-address": s.PublicAddress == d.started.PublicAddress,
+		"admin":          s.Admin == d.started.Admin,
+		"state-tracks":   slices.Equal(s.StateTracks, d.started.StateTracks),
+		"capacity":       s.Capacity == d.started.Capacity,
+		"egress":         s.Egress == d.started.Egress,
+		"log-format":     s.LogFormat == d.started.LogFormat,
 	} {
 		if !same {
 			d.log.Warn("a changed setting waits for a restart", "key", key)

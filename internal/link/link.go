@@ -111,6 +111,7 @@ func (l *link) serve() {
 		if now := l.quiet(); now != quiet {
 			quiet = now
 			log.Debug("link quiet", "quiet", quiet)
+			l.m.cfg.Site.Quiet(l.peer, quiet)
 			handler.LinkQuiet(l.peer, quiet)
 		}
 	}
@@ -120,6 +121,7 @@ func (l *link) serve() {
 	}
 	readers.Wait()
 	l.m.withdraw(l)
+	l.m.cfg.Site.Down(time.Now(), l.peer)
 	handler.LinkDown(l.peer)
 	reason := context.Cause(l.ctx)
 	log.Log(context.Background(), severity(reason), "link down", "reason", reason)

@@ -49,6 +49,7 @@ type Config struct {
 	Name      string
 	ClientTLS func() *tls.Config // called for each dial, so that certificates can change
 	Handler   Handler
+	Site      Site // optional
 	Log       *slog.Logger
 
 	// Lanes is the number of media connections in a link that this end dials.
@@ -96,6 +97,7 @@ type Manager struct {
 func New(cfg Config) *Manager {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Lanes = cmp.Or(cfg.Lanes, defaultLanes)
+	cfg.Site = cmp.Or[Site](cfg.Site, noSite{})
 	if cfg.Dial == nil {
 		cfg.Dial = new(net.Dialer).DialContext
 	}

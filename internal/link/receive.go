@@ -67,6 +67,8 @@ func (l *link) sortControl(m wire.Message) (bool, error) {
 		if l.peerDeaf.Swap(m.Deaf) != m.Deaf {
 			l.changed.raise()
 		}
+	case wire.Site:
+		return false, l.m.cfg.Site.Receive(l.peer, m.Data)
 	case wire.Terms:
 		l.mu.Lock()
 		l.theirs = m

@@ -38,6 +38,10 @@ const (
 	NoticeSignal
 	// NoticeStay takes back a NoticeMove about one track: Next.
 	NoticeStay
+	// NoticeNear follows a NoticeClock to a viewer that asked for it: Text (a Referral).
+	NoticeNear
+	// NoticeSilent tells a spare that nobody hears the relay that it stands by for: Text (its name).
+	NoticeSilent
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

@@ -30,9 +30,13 @@ import (
 type Config struct {
 	Name   string
 	Listen string // TCP and UDP, for sources, viewers and peers
-	Dev    bool   // also accept plaintext
-	Peers  []link.Peer
-	Auth   *auth.Store
+	// Address is the HOST:PORT by which viewers list this relay, if that is known. With
+	// PublicAddress, its neighbours' viewers may come though they don't list it.
+	Address       string
+	PublicAddress bool
+	Dev           bool // also accept plaintext
+	Peers         []link.Peer
+	Auth          *auth.Store
 	// StateTracks are never stale; nil means core.DefaultStateTracks.
 	StateTracks []string
 	Viewers     viewer.Options
@@ -71,7 +75,8 @@ const maxShards = 16
 func Start(cfg Config) (*Relay, error) {
 	r := &Relay{engine: &engine{}, switches: newSwitchLog()}
 	directory := viewer.NewDirectory()
-	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Log: cfg.Log})
+	near := r.newSite(cfg.Name)
+	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Site: near, Log: cfg.Log})
 	memory := feed.NewMemory(cores.Memory() / cacheShare)
 	cfg.Viewers.Horizon = memory.Horizon
 	r.engine.init(core.Config{
@@ -79,7 +84,7 @@ func Start(cfg Config) (*Relay, error) {
 	}, cmp.Or(cfg.shards, min(runtime.GOMAXPROCS(0), maxShards)), r.links)
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
-	cfg.Viewers.Forwarded = r.forwarded
+	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
 
@@ -101,6 +106,7 @@ func Start(cfg Config) (*Relay, error) {
 	r.stop = stop
 	r.running.Go(func() { r.engine.run(ctx) })
 	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch) })
+	r.running.Go(func() { r.reportToSite(ctx, near, cfg) })
 	r.SetPeers(cfg.Peers)
 	return r, nil
 }

@@ -22,6 +22,8 @@ type request struct {
 	stream   bool
 	ahead    bool
 	purpose  string
+	standby  string
+	near     bool
 	declared source.Declarations
 }
 
@@ -51,7 +53,10 @@ func parseRequest(target string) (request, error) {
 	if r.declared, err = source.ParseDeclarations(query); err != nil {
 		return request{}, err
 	}
-	r.ahead = query.Get("ahead") == "1"
+	r.ahead, r.near = query.Get("ahead") == "1", query.Get("near") == "1"
+	if r.standby = strings.Clone(query.Get("standby")); len(r.standby) > media.MaxName {
+		return request{}, fmt.Errorf("standby= must be a relay's name, of at most %d bytes", media.MaxName)
+	}
 	switch query.Get("delivery") {
 	case "", "whole":
 	case "stream":

@@ -60,6 +60,7 @@ type Server struct {
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
+	onTCP    int           // of those
 	emptied  chan struct{} // made by Drain, and closed when no session is left
 }
 
@@ -67,7 +68,7 @@ type Server struct {
 func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *slog.Logger) *Server {
 	return &Server{
 		origin: origin, hub: hub, auth: authorizer, log: log,
-		complaints: rate.NewLimiter(5, 50), spareRoom: transport.SpareRoom(MaxSessions), sessions: make(map[*session]struct{}),
+		complaints: rate.NewLimiter(5, 50), spareRoom: MaxSessions * 3 / 4, sessions: make(map[*session]struct{}),
 	}
 }
 
@@ -87,7 +88,7 @@ func (srv *Server) Guard(conf *tls.Config) *tls.Config {
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// Sessions are not all that holds files: so do HLS and handshakes.
 		if transport.ShortOfSpareFiles(hello.Conn) {
-			srv.hub.EvictSpares()
+			srv.hub.EvictSpares(true)
 		}
 		return enter(hello)
 	}
@@ -96,10 +97,29 @@ func (srv *Server) Guard(conf *tls.Config) *tls.Config {
 
 func (srv *Server) busy(p transport.Purpose) bool {
 	if p == transport.Spare {
-		return srv.count() >= srv.spareRoom || !srv.hub.WantsSpares()
+		return !srv.WantsSpares()
 	}
 	// A draining relay says that instead, as it will soon be back.
 	return srv.hub.Busy(p == transport.Move) || srv.count() >= MaxSessions
+}
+
+// WantsSpares reports whether the relay would keep another spare, open files aside.
+func (srv *Server) WantsSpares() bool { return srv.count() < srv.spareRoom && srv.hub.WantsSpares() }
+
+// Files reports whether the relay has open files for more movers, and for more spares.
+func (srv *Server) Files() (movers, spares bool) {
+	srv.mu.Lock()
+	conns := srv.onTCP
+	srv.mu.Unlock()
+	return transport.HasFiles(conns, transport.Move), transport.HasFiles(conns, transport.Spare)
+}
+
+// files returns how many open files a session takes.
+func (s *session) files() int {
+	if kind := s.conn.Kind(); kind == transport.QUIC || kind == transport.WebTransport {
+		return 0
+	}
+	return 1
 }
 
 func (srv *Server) count() int {
@@ -120,6 +140,7 @@ func (srv *Server) Serve(conn transport.Session) {
 	draining, full := srv.emptied != nil, len(srv.sessions) >= MaxSessions
 	if !draining && !full {
 		srv.sessions[s] = struct{}{}
+		srv.onTCP += s.files()
 	}
 	srv.mu.Unlock()
 	switch {
@@ -135,6 +156,7 @@ func (srv *Server) Serve(conn transport.Session) {
 func (srv *Server) forget(s *session) {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
+	srv.onTCP -= s.files()
 	if delete(srv.sessions, s); srv.emptied != nil && len(srv.sessions) == 0 {
 		close(srv.emptied)
 	}

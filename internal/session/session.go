@@ -116,11 +116,11 @@ func (s *session) authorize(target string) bool {
 		s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
 		return false
 	case excess:
-		srv.hub.EvictSpares()
+		srv.hub.EvictSpares(false)
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
-		Mover: spare || req.purpose == transport.Move.String(), Spare: spare,
+		Mover: spare || req.purpose == transport.Move.String(), Spare: spare, Standby: req.standby, Near: req.near,
 	})
 	if grant.Publishes() {
 		s.source = source.New(source.Config{

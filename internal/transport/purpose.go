@@ -35,11 +35,17 @@ var terms = [...]struct {
 	Publish:  {"publish", 4 * time.Second, 3584, 0.98},
 }
 
-// spareShare is how much of a relay's open files, and of its sessions, may be in use for it to keep spares.
-const spareShare = 0.75
+const (
+	// spareShare is how much of a relay's open files may be in use for it to keep spares on TCP.
+	spareShare = 0.9
+	// invitingMargin is how far short of its share a relay stops inviting clients, since its neighbours hear of that late.
+	invitingMargin = 0.03
+)
 
-// SpareRoom returns how many sessions a relay that takes at most limit may have, spares included.
-func SpareRoom(limit int) int { return int(spareShare * min(float64(limit), fileLimit())) }
+// HasFiles reports whether a relay with so many connections on TCP should invite more for a purpose.
+func HasFiles(conns int, p Purpose) bool {
+	return float64(conns) < (terms[p].files-invitingMargin)*fileLimit()
+}
 
 // ShortOfSpareFiles reports whether conn came when the open files that spares may use were all taken.
 func ShortOfSpareFiles(conn net.Conn) bool { return shortOfFiles(conn, spareShare) }

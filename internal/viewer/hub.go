@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/room"
@@ -57,6 +58,8 @@ type Options struct {
 	Horizon func() time.Duration
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
 	Crowded int
+	// Refer, if set, names the relays near this one. See site.Site.Refer.
+	Refer func(newcomer bool, watched time.Duration) (lite.Referral, bool)
 }
 
 // Stats describes a Hub. Counts of groups are summed over viewers.
@@ -91,6 +94,7 @@ type Hub struct {
 	spares    spares
 	horizon   func() time.Duration
 	crowded   int64
+	refer     func(newcomer bool, watched time.Duration) (lite.Referral, bool)
 	stop      context.CancelFunc
 	cores     int
 	hop       uint64
@@ -122,6 +126,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		meter:     meter,
 		cores:     cores,
 		horizon:   opts.Horizon,
+		refer:     opts.Refer,
 		crowded:   int64(cmp.Or(opts.Crowded, defaultCrowded)),
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),

@@ -59,7 +59,10 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		gone()
 		return
 	}
+	v.Session.Hold()
 	out.flush()
+	v.refer()
+	v.Session.Flush()
 	for _, sub := range v.subscriptions() {
 		sub.vouchForPast()
 	}
@@ -68,7 +71,10 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	v.follow(s, func(terms lite.Terms) {
 		seq, _ := terms.Start.Seq()
+		v.Session.Hold() // one packet
+		defer v.Session.Flush()
 		v.notify(&lite.Notice{Kind: lite.NoticeClock, Seq: seq}, time.Time{}, time.Time{})
+		v.refer()
 	}, gone)
 }
 

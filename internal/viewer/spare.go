@@ -27,9 +27,9 @@ const (
 // spares are the sessions that other relays' viewers keep for a move, while they watch
 // nothing here. They have only room that nobody else wants.
 type spares struct {
-	mu     sync.Mutex
-	idle   list.List // of *Viewer, longest idle first
-	weight float64   // of those
+	mu           sync.Mutex
+	onTCP, onUDP list.List // of *Viewer, longest idle first
+	weight       float64   // of those
 }
 
 // note records that v, if it came as a spare, has begun or ceased to be idle.
@@ -41,14 +41,14 @@ func (s *spares) note(v *Viewer, idle bool) {
 	defer s.mu.Unlock()
 	s.remove(v)
 	if idle && v.Session.Context().Err() == nil {
-		v.idleAt, v.idleSince = s.idle.PushBack(v), time.Now()
+		v.idleAt, v.idleSince = s.listOf(v).PushBack(v), time.Now()
 		s.weight += weight(v.Session.Kind())
 	}
 }
 
 func (s *spares) remove(v *Viewer) {
 	if v.idleAt != nil {
-		s.idle.Remove(v.idleAt)
+		s.listOf(v).Remove(v.idleAt)
 		v.idleAt = nil
 		s.weight -= weight(v.Session.Kind())
 	}
@@ -65,26 +65,52 @@ func (h *Hub) WantsSpares() bool {
 func (s *spares) count() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.idle.Len()
+	return s.onTCP.Len() + s.onUDP.Len()
+}
+
+func (s *spares) listOf(v *Viewer) *list.List {
+	if isQUIC(v.Session.Kind()) {
+		return &s.onUDP
+	}
+	return &s.onTCP
+}
+
+// standingBy returns the spares of a relay's viewers.
+func (s *spares) standingBy(relay string) (found []*Viewer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, idle := range []*list.List{&s.onTCP, &s.onUDP} {
+		for e := idle.Front(); e != nil; e = e.Next() {
+			if v, _ := e.Value.(*Viewer); v.Standby == relay {
+				found = append(found, v)
+			}
+		}
+	}
+	return found
 }
 
 // EvictSpares makes room for a client, by closing the two sessions that have been spares for
-// longest. The second makes up for clients that found none to put out, or one that held no file.
-func (h *Hub) EvictSpares() {
+// longest. The second makes up for clients that found none to put out. Only those on TCP
+// free an open file, so they go first, and with forFiles alone.
+func (h *Hub) EvictSpares(forFiles bool) {
 	for range 2 {
-		if v := h.spares.take(); v != nil {
+		if v := h.spares.take(forFiles); v != nil {
 			v.Session.Close(transport.Code(lite.CodeOverloaded), NoSpareRoom)
 		}
 	}
 }
 
-func (s *spares) take() *Viewer {
+func (s *spares) take(forFiles bool) *Viewer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.idle.Len() == 0 {
+	oldest := s.onTCP.Front()
+	if oldest == nil && !forFiles {
+		oldest = s.onUDP.Front()
+	}
+	if oldest == nil {
 		return nil
 	}
-	v, _ := s.idle.Front().Value.(*Viewer)
+	v, _ := oldest.Value.(*Viewer)
 	if time.Since(v.idleSince) < betweenChannels {
 		return nil
 	}

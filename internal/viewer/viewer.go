@@ -36,10 +36,12 @@ type Config struct {
 	Session transport.Session
 	Version lite.Version
 	Grant   auth.Grant
-	Stream  bool // it wants frames as they come
-	Ahead   bool // it keeps a group to itself until that ends, so the bytes may go ahead
-	Mover   bool // it says that it was watching at another relay
-	Spare   bool // and that it keeps this session in case that one fails
+	Stream  bool   // it wants frames as they come
+	Ahead   bool   // it keeps a group to itself until that ends, so the bytes may go ahead
+	Mover   bool   // it says that it was watching at another relay
+	Spare   bool   // and that it keeps this session in case that one fails
+	Standby string // the name of that relay, if it wants to be told when it falls silent
+	Near    bool   // it wants to be told of the relays near this one
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
@@ -63,6 +65,7 @@ type Viewer struct {
 	listeners []*listener   // guarded by Directory.mu
 	idleAt    *list.Element // this and the next by spares.mu
 	idleSince time.Time
+	referred  time.Time // only the notice subscription uses it
 
 	mu   sync.Mutex
 	subs map[uint64]*subscription

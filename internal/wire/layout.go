@@ -33,6 +33,7 @@ const (
 	kindFence
 	kindRosters
 	kindHealth
+	kindSite
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -49,7 +50,7 @@ var zeros [MaxPiece]byte
 // limit returns the most bytes in the body of a message of this kind.
 func (k kind) limit() uint64 {
 	switch k {
-	case kindAdvert, kindRosters, kindHealth:
+	case kindAdvert, kindRosters, kindHealth, kindSite:
 		return MaxAdvert
 	case kindPiece, kindIdle:
 		return MaxPiece
@@ -91,6 +92,8 @@ func (c *coder) write(m Message) kind {
 		return m.code(c)
 	case Fence:
 		return m.code(c)
+	case Site:
+		return m.code(c)
 	case Advert:
 		return m.code(c)
 	case Subscribe:
@@ -127,6 +130,7 @@ var readers = [...]func(*coder) Message{
 	kindAdvert:      read((*Advert).code),
 	kindRosters:     readAdvert(Advert{Rosters: true}),
 	kindHealth:      readAdvert(Advert{Health: true}),
+	kindSite:        read((*Site).code),
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),
 	kindUnsubscribe: read((*Unsubscribe).code),
@@ -187,6 +191,13 @@ func (m *Idle) code(c *coder) kind {
 func (m *Fence) code(c *coder) kind {
 	number64(c, &m.Count)
 	return kindFence
+}
+
+func (m *Site) code(c *coder) kind {
+	if c.rest(&m.Data); c.reading {
+		m.Data = bytes.Clone(m.Data)
+	}
+	return kindSite
 }
 
 func (m *Advert) code(c *coder) kind {

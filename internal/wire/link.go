@@ -44,6 +44,9 @@ type Idle struct {
 // wide one. What follows it waits for the first Count feed messages of the thin lane.
 type Fence struct{ Count uint64 }
 
+// Site is a relay's report on itself and the relays near it, which package site encodes.
+type Site struct{ Data []byte }
+
 // Reason says why a link is refused or closed.
 type Reason uint8
 
@@ -85,6 +88,7 @@ func (Terms) message()     {}
 func (Heartbeat) message() {}
 func (Idle) message()      {}
 func (Fence) message()     {}
+func (Site) message()      {}
 func (Goodbye) message()   {}
 func (Large) message()     {}
 func (Piece) message()     {}

@@ -11,6 +11,9 @@ const (
 // ForVersion returns as much of m as a peer of that version understands, or nil if that is
 // nothing. Each version only adds to the last, so one reader serves all.
 func ForVersion(m Message, version uint64) Message {
+	if _, ok := m.(Site); ok && version < 3 {
+		return nil
+	}
 	if a, ok := m.(Advert); ok && a.Health && version < 3 {
 		return nil
 	}

@@ -83,7 +83,7 @@ func fill(v reflect.Value, n *int) {
 
 func samples() (all []Message) {
 	for _, zero := range []Message{
-		Hello{}, Goodbye{}, Terms{}, Heartbeat{}, Idle{}, Fence{}, Advert{}, Subscribe{},
+		Hello{}, Goodbye{}, Terms{}, Heartbeat{}, Idle{}, Fence{}, Site{}, Advert{}, Subscribe{},
 		Update{}, Unsubscribe{}, Progress{}, Begin{}, Frame{}, End{}, Abort{},
 	} {
 		v := reflect.New(reflect.TypeOf(zero)).Elem()

@@ -78,6 +78,9 @@ func (r *relay) launch(listen, admin string, peers []string, log string) (*local
 	} else {
 		args = append(args, "--credentials", f.Credentials(r.summary.Name))
 	}
+	if f.Plan.Mesh.Public {
+		args = append(args, "--public-address", f.Hosts[r.index])
+	}
 	for _, peer := range peers {
 		args = append(args, "--peer", peer)
 	}

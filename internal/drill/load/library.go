@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/drill/probe"
@@ -13,7 +14,6 @@ import (
 // libraryPlayer watches with the viewer library, and records the wire under it too.
 type libraryPlayer struct {
 	*viewer
-	urls    []string
 	watcher *client.Watcher
 	own     *client.Sockets // nil if it uses the process's
 	open    []int           // the connections that are up; under the viewer's lock
@@ -35,7 +35,7 @@ func newLibraryPlayer(v *viewer) (player, error) {
 	case "stream":
 		config.Delivery = client.DeliveryStream
 	}
-	p := &libraryPlayer{viewer: v, urls: config.Relays, own: own}
+	p := &libraryPlayer{viewer: v, own: own}
 	config.Trace = p.trace
 	var err error
 	p.watcher, err = client.NewWatcher(config)
@@ -50,7 +50,8 @@ func (p *libraryPlayer) close() {
 }
 
 func (p *libraryPlayer) relay(url string) int16 {
-	return int16(p.Relays[max(slices.Index(p.urls, url), 0)])
+	_, rest, _ := strings.Cut(url, "://")
+	return int16(max(slices.Index(p.Hosts, strings.TrimSuffix(rest, "/")), 0))
 }
 
 func (p *libraryPlayer) play(ctx context.Context, s *record.Subscription) error {

@@ -43,6 +43,8 @@ type Mesh struct {
 	Egress Rate `yaml:"egress"`
 	// Port puts each relay's viewers behind a real port of this rate, on one machine.
 	Port Rate `yaml:"port"`
+	// Public gives every relay a public address, so that viewers follow its neighbours' referrals.
+	Public bool `yaml:"public"`
 	// Direct links relays without proxies, so with no delay, faults or byte counts.
 	Direct bool `yaml:"direct"`
 }

@@ -1,0 +1,43 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/hitless/hitless/internal/site"
+)
+
+// newSite returns the relay's view of its neighbours. It acts through r.links and r.hub, which need not exist yet.
+func (r *Relay) newSite(name string) *site.Site {
+	return site.New(site.Config{
+		Name:      name,
+		Send:      func(peer string, report []byte) { r.links.Report(peer, report) },
+		OnSilence: func(neighbour string, tracks []site.Track) { go r.hub.Expect(neighbour, tracks) },
+	})
+}
+
+// reportToSite keeps the near relays told of this one, until ctx ends.
+func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
+	ticker := time.NewTicker(site.TickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		stats, open := r.hub.Stats(), r.Ready()
+		self := site.Member{
+			Address: cfg.Address, Public: cfg.PublicAddress, Viewers: stats.Viewers, Load: int(1000 * (1 - stats.Headroom)),
+			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
+		}
+		self.MoverFiles, self.SpareFiles = r.sessions.Files()
+		links := map[string]time.Duration{}
+		for _, l := range r.links.Links() {
+			if l.Up {
+				links[l.Peer] = l.RTT
+			}
+		}
+		s.Tick(time.Now(), self, links, r.hub.Popular)
+	}
+}
