@@ -5,8 +5,10 @@ about: >
 duration: 190s
 sample: 15s
 clock_error: 50ms
+metrics: [hitless_spare, hitless_viewers]
 mesh:
   regions: {count: 1, relays: 12, inside: {rtt: 2ms}}
+  public: true
   egress: 750Mbit # what bench/burst gets through one of the test machines
   relays: [a-0, a-1, b-0, b-1]
   links:
