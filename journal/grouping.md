@@ -34,7 +34,7 @@ budget, so a group is finished when its durations add up.
 
 ## Libraries
 
-mediacommon writes headers and fragments, and parses headers and parameter sets. Its fragment parser ignores `first_sample_flags`, `trex`
+mediacommon writes fragments and parses parameter sets; for headers see [encoder-headers.md](encoder-headers.md). Its fragment parser ignores `first_sample_flags`, `trex`
 defaults and absolute data offsets, all of which ffmpeg can use, so fragments are read with go-mp4's box parser.
 
 ## What ordinary encoders showed
@@ -46,15 +46,14 @@ cut a file in memory had passed all along, since they have no budget.
 |---|---|---|
 | A fragment a group, with B-frames and sound | 94 of 657 audio frames arrived. The fragment ends where the next keyframe is decoded, some 70 ms before the boundary, so each audio group waited 2 s for its last three frames and went stale. | The audio group ends with the fragment. |
 | A time code or subtitle track | The header was refused, with advice that didn't help. | Such tracks become padding before the library parses the header. |
-| Opus in 5.1 | It was published, and could not be decoded: the header that we write has no channel map. | Refused. So is AAC in 5.1(side), which is what AC-3 becomes. |
+| Opus in 5.1 | It was published, and could not be decoded: the header that we write has no channel map. | The encoder's own header is passed on. AAC in 5.1(side), which is what AC-3 becomes, is refused. |
 | A file without `-re` | It was over in 0.2 s, with exit code 0. | Refused. |
 | A hole in an MPEG-TS feed | A group of one frame that lasted as long as the hole, which would also set an HLS playlist's target duration for good. | The group is aborted. |
 | Sound that stops | No picture for 22 s: ffmpeg waited 10 s to interleave, and the source was late for good. | The recipes have `-max_interleave_delta`. |
 
 For the first, cutting all audio 250 ms early would keep unlike encoders in step, but would part every new publisher from its older twin. Refusing
 the input would break those who only serve HLS, whose budget is 16 s. Pacing a file that comes too fast lost to refusing it: a live encoder whose clock
-runs fast would be held further and further back. Passing the encoder's own sample entries through would carry any channel map, but they hold bitrates,
-so like encoders' catalogs could differ and players would start anew at a failover.
+runs fast would be held further and further back.
 
 AV1 needed only its codec string: its keyframes carry their own sequence header. libaom has no header before its first packet, so it needs `delay_moov`.
 

@@ -24,7 +24,7 @@ func (r Rendition) Format() string {
 	if r.SampleRate > 0 {
 		format, usual = fmt.Sprintf("%s %d Hz %d ch", format, r.SampleRate, r.Channels), r.SampleRate
 	}
-	if r.Container.Kind != CMAF {
+	if r.Container.Kind != CMAF && r.Container.Kind != "" {
 		return format + " in " + r.Container.Kind
 	}
 	if t, err := r.MP4(); err == nil && int(t.Timescale) != usual {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 	"github.com/hitless/hitless/internal/grouping"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/synthetic"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 func newPublish() *cobra.Command {
@@ -70,6 +73,9 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 		if err != nil {
 			return usageError{err}
 		}
+		if err := socket.CheckBBR(); err != nil && slices.ContainsFunc(cfg.Relays, isTLS) {
+			log.Warn(err.Error())
+		}
 		go warnOfExpiry(cmd.Context(), cfg.Token, log)
 		err = publish(cmd.Context(), p, group, func(ctx context.Context) error {
 			if isSynthetic {
@@ -81,6 +87,9 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 	}
 	return cmd
 }
+
+// isTLS reports whether a relay is reached by TLS over TCP, as one of a real mesh is unless by QUIC.
+func isTLS(url string) bool { return strings.HasPrefix(url, "tls:") || strings.HasPrefix(url, "wss:") }
 
 // publish runs feed, and finishes cleanly only if feed does or ctx ends it.
 func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed func(context.Context) error) error {

@@ -76,7 +76,7 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 }
 
 // awaitHealth returns the synthetic channel's active route once every relay is ready,
-// and both sources work on every channel.
+// both sources work, and the same one is active on every channel.
 func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -85,14 +85,17 @@ func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 			return status.Route{}, err
 		}
 	}
-	var active status.Route
-	for _, name := range slices.Backward(d.channels()) {
-		var err error
-		if active, err = d.awaitStandby(ctx, name); err != nil {
+	for {
+		active, err := d.awaitStandby(ctx, channel)
+		video := active
+		if err == nil && d.FFmpeg != "" {
+			video, err = d.awaitStandby(ctx, videoChannel)
+		}
+		if err != nil || video.Source == active.Source {
 			return active, err
 		}
+		time.Sleep(100 * time.Millisecond) // for a failback, or the fault would miss the video
 	}
-	return active, nil
 }
 
 // awaitStandby returns a channel's active route once it has a working standby.

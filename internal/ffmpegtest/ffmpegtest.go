@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +21,27 @@ func Command(t testing.TB, args string) *exec.Cmd {
 		t.Skip("ffmpeg is not installed")
 	}
 	return exec.Command("ffmpeg", strings.Fields("-hide_banner -nostdin -loglevel error "+args)...)
+}
+
+// Recipe returns the value of a shell variable that docs/publishing.md sets, such as "COPY".
+func Recipe(t testing.TB, name string) string {
+	t.Helper()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(root)), "docs", "publishing.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := map[string]string{}
+	for _, m := range regexp.MustCompile(`(?m)^(\w+)="([^"]*)"`).FindAllStringSubmatch(string(page), -1) {
+		values[m[1]] = os.Expand(m[2], func(name string) string { return values[name] })
+	}
+	if values[name] == "" {
+		t.Fatalf("docs/publishing.md doesn't set %s", name)
+	}
+	return " " + values[name] + " "
 }
 
 // Output runs ffmpeg and returns what it wrote.
@@ -37,6 +60,12 @@ func run(t testing.TB, cmd *exec.Cmd, in []byte) (stdout []byte, stderr string) 
 		t.Fatalf("%v: %v\n%s", cmd, err, &log)
 	}
 	return out, log.String()
+}
+
+// Filter runs ffmpeg with a movie on its standard input, and returns what it wrote and logged.
+func Filter(t testing.TB, movie []byte, args string) (stdout []byte, log string) {
+	t.Helper()
+	return run(t, Command(t, args), movie)
 }
 
 // Decode fails the test unless every stream of a movie decodes with no complaint

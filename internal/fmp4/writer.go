@@ -22,8 +22,7 @@ const (
 //
 // ffmpeg and the players built on it read only a stream's first header. So the Writer keeps
 // to that header wherever the samples can carry what has changed: video has its parameter sets,
-// and AAC is given ADTS headers. Only another codec takes a new header, in which the track has
-// another ID. A reader that ignores it then skips that track until the first codec returns.
+// and AAC is given ADTS headers. Only another codec takes a new header.
 //
 // Times are kept, until they go back or leap ahead. The movie then goes on from its end.
 type Writer struct {
@@ -35,17 +34,16 @@ type Writer struct {
 }
 
 type written struct {
-	first, track *Track // as the first header and the latest describe it
-	next         int64  // the lowest decode time that may follow
-	adts         bool   // the AAC has changed since the header; a decoder then needs telling of its return too
+	track *Track // as the latest header describes it
+	next  int64  // the lowest decode time that may follow
+	adts  bool   // the AAC has changed since the header; a decoder then needs telling of its return too
 }
 
 // NewWriter writes the header for tracks, whose IDs may collide.
 func NewWriter(out io.Writer, tracks ...*Track) (*Writer, error) {
 	w := &Writer{out: out}
 	for i, t := range tracks {
-		own := t.As(uint32(i+1), t.Timescale)
-		w.tracks = append(w.tracks, &written{first: own, track: own})
+		w.tracks = append(w.tracks, &written{track: t.As(uint32(i+1), t.Timescale)})
 	}
 	return w, w.writeHeader()
 }
@@ -81,9 +79,7 @@ func (w *Writer) WriteGroup(n int, from *Track, frames [][]byte) error {
 	to := w.tracks[n]
 	if !carries(to.track, from) {
 		// The timescale stays, since decode times must go on rising.
-		if to.track = to.first; !carries(to.first, from) {
-			to.track = from.As(to.first.ID+uint32(len(w.tracks)), to.first.Timescale)
-		}
+		to.track, to.adts = from.As(to.track.ID, to.track.Timescale), false
 		if err := w.writeHeader(); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 		t.idle += min(dts-t.dts, c.length) // a hole in the input is no media
 	}
 	switch {
-	case dts < t.dts:
+	case dts < t.dts-maxReorder: // an encoder that takes over starts decoding a little before its first frame
 		return fmt.Errorf("the timestamps of %s go back, from %v to %v; %s", t.name, t.dts, dts, restartAdvice)
 	case t.frozen >= maxFrozen:
 		return fmt.Errorf("the timestamps of %s stand still at %v, as ffmpeg's do when its feed's go back; %s", t.name, dts, restartAdvice)

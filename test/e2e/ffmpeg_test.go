@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -17,7 +18,7 @@ import (
 	"github.com/hitless/hitless/internal/meshtest"
 )
 
-// These are the recipes of docs/publishing.md.
+// These encode as docs/publishing.md does, and write a trailer at the end.
 const (
 	testCard = "-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine=r=48000 "
 	encode   = "-c:v libx264 -preset veryfast -threads 1 -force_key_frames expr:gte(t,n_forced*2) -c:a aac "
@@ -38,13 +39,16 @@ func newStudio(t *testing.T) studio {
 
 // source pipes an ffmpeg into hitless publish, at the ingress of the same name.
 func (s studio) source(name string, cost int, args string) (encoder, publisher *localmesh.Process) {
+	return s.pipe(name, cost, ffmpegtest.Command(s.t, args))
+}
+
+func (s studio) pipe(name string, cost int, ffmpeg *exec.Cmd) (encoder, publisher *localmesh.Process) {
 	r, w, err := os.Pipe()
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	defer r.Close()
 	defer w.Close()
-	ffmpeg := ffmpegtest.Command(s.t, args)
 	publish := s.Command("publish", "--relay", s.Relay(name).URL(), "--source", name, "--cost", fmt.Sprint(cost), "tv")
 	ffmpeg.Stdout, publish.Stdin = w, r
 	return s.Exec(name+"-ffmpeg", ffmpeg), s.Exec(name+"-publish", publish)
@@ -153,12 +157,12 @@ func awaitListener(t *testing.T, addr string) {
 	})
 }
 
-func TestContributionFeedsPassThroughWithoutReencoding(t *testing.T) {
+func TestTheRecipesForContributionFeedsMakeAPair(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ name, format, listen, send string }{
-		{"UDP", "mpegts", "udp://%s", "udp://%s?pkt_size=1316"},
-		{"SRT", "mpegts", "srt://%s?mode=listener", "srt://%s"},
-		{"RTMP", "flv", "rtmp://%s/live/tv -listen", "rtmp://%s/live/tv"},
+	for _, c := range []struct{ name, format, listen, send, recipe string }{
+		{"UDP", "mpegts", "udp://%s", "udp://%s?pkt_size=1316", "COPY"},
+		{"SRT", "mpegts", "srt://%s?mode=listener", "srt://%s", "COPY"},
+		{"RTMP", "flv", "rtmp://%s/live/tv -listen", "rtmp://%s/live/tv", "RECODE"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -179,7 +183,7 @@ func TestContributionFeedsPassThroughWithoutReencoding(t *testing.T) {
 					input = "-listen 1 " + input
 				}
 				return func() *localmesh.Process {
-					ffmpeg, _ := s.source(name, cost, input+" -c copy -bsf:a aac_adtstoasc "+toMP4)
+					ffmpeg, _ := s.source(name, cost, input+ffmpegtest.Recipe(t, c.recipe)+"-threads 1 -")
 					if listen {
 						awaitListener(t, addr)
 					}

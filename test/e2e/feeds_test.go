@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/catalog"
+	"github.com/hitless/hitless/internal/ffmpegtest"
+	"github.com/hitless/hitless/internal/meshtest"
+)
+
+// groupsOf subscribes at the edge, and returns a function that gives the track's next group.
+func (s studio) groupsOf(track string) func() *client.Group {
+	w, err := client.NewWatcher(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{s.Relay("edge").URL()}}})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() { w.Close() })
+	sub, err := w.Subscribe("tv", track, client.SubscribeOptions{})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	ctx := meshtest.Context(s.t)
+	return func() *client.Group {
+		s.t.Helper()
+		for {
+			event, err := sub.Next(ctx)
+			if err != nil {
+				s.t.Fatalf("waiting for a group of %s: %v", track, err)
+			}
+			if g, ok := event.(*client.Group); ok {
+				return g
+			}
+		}
+	}
+}
+
+func TestTheCatalogDescribesEachTrackByItsSupplierAndSettles(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	args := encode + "-tune zerolatency " + onUnixTime()
+	noWait := strings.Replace(toMP4, "delta 500000", "delta 50000", 1) // for the missing sound, which would make the picture late
+	// The main source's sound stops, so the picture stays with it and the sound goes to the standby.
+	s.source("main", 0, strings.Replace(testCard, "sine=", "sine=d=7:", 1)+args+"-ac 6 "+noWait)
+	s.source("standby", 10, testCard+args+"-profile:v baseline -pix_fmt yuv420p -ac 2 -map 0 -map 1 -map 1 "+toMP4)
+	video, audio := s.groupsOf("video"), s.groupsOf("audio")
+	for apart := 0; apart < 2; {
+		if apart++; video().Source != "main" {
+			apart = 0
+		}
+		if audio().Source != "standby" {
+			apart = 0
+		}
+	}
+	first := s.groupsOf(catalog.Track)()
+	list, err := catalog.Parse(first.Frames[0].Payload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	formats := fmt.Sprint(list.Formats())
+	if want := "map[audio:AAC 48000 Hz 2 ch audio1:AAC 48000 Hz 2 ch video:H.264]"; formats != want || strings.HasPrefix(list.Video.Renditions["video"].Codec, "avc1.42") {
+		t.Errorf("the catalog has %s and %s, want %s and the main source's profile", formats, list.Video.Renditions["video"].Codec, want)
+	}
+	video()
+	audio()
+	if now := s.groupsOf(catalog.Track)(); now.Seq != first.Seq {
+		t.Errorf("the catalog has changed %d times", now.Seq-first.Seq)
+	}
+}
+
+func TestAReceiverThatStartsAfterAWrapIsAStandby(t *testing.T) {
+	t.Parallel()
+	const threeWraps = 3 * float64(1<<33) / 90000
+	s := newStudio(t)
+	args := testCard + encode + "-tune zerolatency -video_track_timescale 90000 "
+	// They see one feed, but the first has been counting for three days. The second's sender skips
+	// the 2 s that the first needs for a group.
+	main, _ := s.source("main", 0, args+fmt.Sprintf("-output_ts_offset %f ", 5000+threeWraps)+toMP4)
+	video := s.groupsOf("video")
+	video()
+	_, standby := s.source("standby", 10, args+"-output_ts_offset 5002 "+toMP4)
+	awaitOutput(t, standby, `wraps=3`)
+	last := video()
+	main.Kill()
+	next := video()
+	for ; next.Source != "standby"; next = video() {
+		last = next
+	}
+	// The two encoders need not have started in step, so groups may be skipped. The grid must be the same.
+	groups, ticks := int64(next.Seq-last.Seq), next.Frames[0].Timestamp-last.Frames[0].Timestamp
+	if off := ticks - groups*2*90000; groups > 10 || off < -90 || off > 90 {
+		t.Errorf("the standby's first group is %d groups and %d ticks after the main source's last", groups, ticks)
+	}
+}
+
+func TestWatchPlaysOnWhenTheEncoderSendsAnotherHeader(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	part := func(from int, sound string) string {
+		cmd := ffmpegtest.Command(t, testCard+encode+fmt.Sprintf("-tune zerolatency -t 4 %s -output_ts_offset %d ", sound, from)+ffmpegtest.Recipe(t, "MP4")+"-")
+		return "'" + strings.Join(cmd.Args, "' '") + "'"
+	}
+	path := filepath.Join(t.TempDir(), "watched.mp4")
+	file, err := os.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	cmd := s.Command("watch", "--relay", s.Relay("edge").URL(), "tv")
+	cmd.Stdout = file
+	watch := s.Exec("watch", cmd)
+	s.pipe("main", 0, exec.Command("sh", "-c", part(100000, "-ac 6")+";"+part(100004, "-ac 2 -ar 44100")+";"+part(100008, "-ac 2 -ar 44100")))
+	awaitOutput(t, watch, `format has changed.*44100`)
+	s.groupsOf("audio")() // by then it has written the group that it logged
+	if err := watch.Stop(meshtest.Context(t)); err != nil {
+		t.Fatal(err)
+	}
+	movie, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, log := ffmpegtest.Filter(t, movie, "-loglevel level+info -i - -af ashowinfo -f null -")
+	if strings.Contains(log, "[error]") || !strings.Contains(log, "channels:6 ") || !strings.Contains(log, "rate:44100 ") {
+		t.Errorf("ffmpeg did not decode both kinds of sound:\n%.4000s", log)
+	}
+}
