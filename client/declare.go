@@ -65,15 +65,15 @@ func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 	return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
 }
 
-// listTracks announces each track that has a period, so that the relay can follow its health while nobody watches.
-// It goes on until the uplink or the Publisher closes.
+// listTracks announces the catalog and each track that has a period, so that the relay can follow
+// their health while nobody watches. It goes on until the uplink or the Publisher closes.
 func (u *uplink) listTracks(stream transport.Stream, suffix string) {
 	listed := map[*Track]bool{}
 	for p := u.p; u.takesTiming(nil); {
 		var message []byte
 		p.mu.Lock()
 		for _, t := range p.tracks {
-			if d := t.declaration(); d.Period > 0 && !listed[t] {
+			if d := t.declaration(); (d.Period > 0 || t.cfg.Name == "catalog.json") && !listed[t] {
 				listed[t], message = true, lite.Announce{Active: true, Suffix: suffix, Track: t.cfg.Name, Declared: d}.Append(message)
 			}
 		}

@@ -25,12 +25,13 @@ type source struct {
 	name     string
 	route    *status.Route
 	recorded bool
+	waiting  bool
 	tracks   []health.Track
 }
 
 func newSource(r *status.Route) source {
 	record, recorded := health.Decode(r.Record)
-	return source{r.Source, r, recorded, record.Tracks}
+	return source{r.Source, r, recorded, record.Waiting, record.Tracks}
 }
 
 func (s source) track(name string) (health.Track, bool) {
@@ -44,7 +45,10 @@ func (s source) track(name string) (health.Track, bool) {
 // describe fills in the route's Health and Timing.
 func (s source) describe() {
 	r := s.route
-	if r.Health = "unknown"; len(s.tracks) == 0 {
+	if len(s.tracks) == 0 {
+		if r.Health = "unknown"; s.waiting {
+			r.Health = "stalled"
+		}
 		return
 	}
 	r.Health, r.Timing = "working", "declared"
@@ -104,7 +108,7 @@ func (d diagnosis) found(risk report.Risk, format string, args ...any) {
 // that has some, is waiting for its encoder.
 func (d diagnosis) unknown(s source) bool {
 	if s.recorded {
-		return len(d.flows) == 0
+		return len(d.flows) == 0 && !s.waiting
 	}
 	return s.route.State != "unstable"
 }
@@ -142,6 +146,8 @@ func (d diagnosis) checkStandby() {
 		case len(stalled) > 0:
 			faults = append(faults, fmt.Sprintf("%s has stalled on %s", s.name, strings.Join(stalled, ", ")))
 		case len(s.tracks) > 0 || d.unknown(s):
+		case s.waiting:
+			faults = append(faults, s.name+" is connected, but has had no input")
 		case s.recorded:
 			faults = append(faults, s.name+" is connected, but has no catalog and declares no track")
 		default:

@@ -40,6 +40,7 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		r.Recorded = r.Recorded.Add(-ago)
 		return r
 	}
+	waiting := status.Route{Record: health.Record{Waiting: true}.Encode()}
 	well, month := has(audio, video), 30*24*time.Hour
 	for name, c := range map[string]struct {
 		sources       []status.Route
@@ -54,7 +55,9 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		"a hung standby":           {[]status.Route{well, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
 		"hung, beside an unknown":  {[]status.Route{{}, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
 		"each lacks half":          {[]status.Route{has(stalled(audio), video), has(audio, stalled(video))}, "no_standby", "s0 has stalled on audio; s1"},
-		"a standby with no input":  {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
+		"neither has had input":    {[]status.Route{waiting, waiting}, "off_air", "No source is sending."},
+		"a standby with no input":  {[]status.Route{well, waiting}, "no_standby", "s1 is connected, but has had no input"},
+		"a standby with no tracks": {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
 		"a standby that flaps":     {[]status.Route{well, {State: "unstable"}}, "no_standby", "s1 keeps disconnecting"},
 		"both hung":                {[]status.Route{has(stalled(video)), has(stalled(video))}, "off_air", "No source is sending."},
 		"sound alone":              {[]status.Route{has(audio, stalled(video))}, "off_air silent_track no_standby", "a picture"},

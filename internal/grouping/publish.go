@@ -55,6 +55,8 @@ func (t *CatalogTrack) Set(c *catalog.Catalog) error {
 // Config says where an encoder's output goes.
 type Config struct {
 	Publisher *client.Publisher
+	// Catalog is the Publisher's, if it has one already.
+	Catalog *CatalogTrack
 	// Group is about how long a group lasts.
 	Group time.Duration
 	// ChannelTime, if set, lets an MPEG-TS feed count on from the wraps that the channel has seen.
@@ -68,7 +70,6 @@ type source struct {
 	tracks  []*fmp4.Track // as the input's latest header has them
 	outputs []*cmafOutput // for each of those
 	silence map[uint32]*time.Timer
-	catalog *CatalogTrack
 	cutter  *Cutter
 }
 
@@ -76,8 +77,10 @@ type source struct {
 // finished, or at the first group boundary after ctx is done.
 func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 	s := &source{Config: cfg}
-	if s.catalog, err = AddCatalog(s.Publisher); err != nil {
-		return err
+	if s.Catalog == nil {
+		if s.Catalog, err = AddCatalog(s.Publisher); err != nil {
+			return err
+		}
 	}
 	if err := s.describe(ctx, in.Tracks); err != nil {
 		return err
@@ -153,7 +156,7 @@ func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
 		}
 	}
 	s.tracks = tracks
-	return s.catalog.Set(&list)
+	return s.Catalog.Set(&list)
 }
 
 // restartCutter drops the groups in progress, and has the grid found anew.

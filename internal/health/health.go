@@ -11,6 +11,8 @@ import (
 // Record is the condition of one source. It has no tracks if the source has no catalog and declares none.
 type Record struct {
 	Tracks []Track `json:"tracks"` // sorted by name
+	// Waiting: it has declared a catalog and sent none, so its encoder has yet to start.
+	Waiting bool `json:"waiting,omitempty"`
 }
 
 // Track is one track that a source's catalog lists, or that it declares.

@@ -135,7 +135,7 @@ func (t *Table) Timing(channel, source, track string) (guessed bool, contradicti
 	return !k.declared.believed(), k.declared.contradiction()
 }
 
-// Declared names the tracks that a local source is known to declare a period for.
+// Declared names the tracks that a local source has declared: those with a period, and its catalog.
 func (t *Table) Declared(channel, source string) []string {
 	if s := t.sources[sourceKey{channel, source}]; s != nil {
 		return slices.Sorted(maps.Keys(s.declared))

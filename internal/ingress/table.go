@@ -190,7 +190,7 @@ func (s *Source) track(name string) *track {
 	return nil
 }
 
-// Declare takes what the source says of a track, whether or not anybody wants it. It holds from the track's next Info.
+// Declare takes what the source says of a track, whether or not anybody wants it. It holds from the track's next Info or group.
 func (s *Source) Declare(track string, d media.Declaration) {
 	if _, known := s.declared[track]; known || len(s.declared) < media.MaxTracks {
 		s.declared[track] = d

@@ -20,7 +20,7 @@ type Config struct {
 	Feeds *feed.Table
 	// IsState reports whether a track holds state, and so may rest for ever.
 	IsState func(track string) bool
-	// Declared names the tracks for which a source has declared a period.
+	// Declared names the tracks that a source has declared: those with a period, and its catalog.
 	Declared func(channel, source string) []string
 	// Timing says whether a track's timing is guessed, and how its frames contradict a declaration, if they do.
 	Timing func(channel, source, track string) (guessed bool, contradiction string)

@@ -176,3 +176,15 @@ func TestASourceWithNoCatalogIsAskedSeldomButFoundOnceItHasOne(t *testing.T) {
 	b.describe(twoKinds)
 	b.expect("audio video")
 }
+
+func TestASourceThatDeclaresACatalogAndSendsNoneIsWaiting(t *testing.T) {
+	b := newBench(t)
+	b.declared = []string{catalog.Track}
+	b.wait(startTime + reviewEvery)
+	if len(b.records) != 1 || !strings.Contains(b.records[0], `"waiting":true`) {
+		t.Fatalf("told %q", b.records)
+	}
+	if b.describe(twoKinds); strings.Contains(b.records[1], "waiting") {
+		t.Errorf("told %q", b.records)
+	}
+}

@@ -72,10 +72,12 @@ func (s *source) review(now time.Time) {
 	if s.closed {
 		return
 	}
-	s.askForCatalog(now)
+	declared := s.table.cfg.Declared(s.channel, s.name)
+	hasCatalog := slices.Contains(declared, catalog.Track)
+	s.askForCatalog(now, hasCatalog)
 	s.readCatalog()
-	s.holdTracks(now)
-	var record health.Record
+	s.holdTracks(now, declared)
+	record := health.Record{Waiting: hasCatalog && s.copy == nil && len(s.tracks) == 0}
 	for _, k := range s.tracks {
 		if k.hold.Report().State == wire.Ended {
 			continue
@@ -97,7 +99,7 @@ func (s *source) isNews(now time.Time, record health.Record) bool {
 	if s.told.IsZero() {
 		return len(record.Tracks) > 0 || now.Sub(s.connected) >= startTime
 	}
-	return !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
+	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
 		expected := was.Count.After(now.Sub(s.told))
 		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
 		sameCount := is.Count.Period == 0 || expected.Period > 0 && expected.Apart(is.Count) <= expected.Slack.Seconds()
@@ -108,13 +110,13 @@ func (s *source) isNews(now time.Time, record health.Record) bool {
 
 // askForCatalog holds the catalog's feed. The ingress repeats a refused request every
 // second, so a source that has no catalog gets rests as long as it has been connected.
-func (s *source) askForCatalog(now time.Time) {
+func (s *source) askForCatalog(now time.Time, declared bool) {
 	switch {
 	case s.catalog.Feed == nil:
-		if !now.Before(s.askAt) {
+		if declared || !now.Before(s.askAt) {
 			s.catalog = s.hold(now, catalog.Track, 0, s)
 		}
-	case s.copy == nil && s.catalog.Report().State == wire.Away:
+	case !declared && s.copy == nil && s.catalog.Report().State == wire.Away:
 		s.catalog.Release()
 		s.catalog, s.askAt = feed.Hold{}, now.Add(min(now.Sub(s.connected), longestRest))
 	}
@@ -131,9 +133,9 @@ func (s *source) readCatalog() {
 }
 
 // holdTracks holds a feed for each media track that the source is known to have, and no others.
-func (s *source) holdTracks(now time.Time) {
+func (s *source) holdTracks(now time.Time, declared []string) {
 	cfg := &s.table.cfg
-	names := slices.AppendSeq(slices.Clone(cfg.Declared(s.channel, s.name)), maps.Keys(s.formats))
+	names := slices.AppendSeq(slices.Clone(declared), maps.Keys(s.formats))
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == "" || len(name) > media.MaxName || name == catalog.Track || cfg.IsState(name)
 	})

@@ -150,7 +150,7 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 	s.mu.Unlock()
 	switch {
 	case m.Active && m.Track != "":
-		if l != nil && m.Declared.Period > 0 && len(m.Track) <= media.MaxName {
+		if l != nil && len(m.Track) <= media.MaxName {
 			l.tell(func(ingest port.Ingest) { ingest.Declare(m.Track, m.Declared) })
 		}
 	case !m.Active && l != nil:
