@@ -50,6 +50,7 @@ type request struct {
 	floor   uint64 // the relay is done with the groups below
 	owes    bool   // it has vouched for a group that has not all come
 	expects Time   // when to ask whether it lives, unless bytes come first
+	recheck Time   // if it lasts until then, an old state that it brought means that the channel is back
 
 	bytes int  // of the groups under way
 	began Time // when there were first any
@@ -58,7 +59,9 @@ type request struct {
 	pause, lastPause Time // the longest in those bytes, since the last group and before it
 }
 
-func noRequest() request { return request{promise: Never, expects: Never, fed: longAgo} }
+func noRequest() request {
+	return request{promise: Never, expects: Never, recheck: Never, fed: longAgo}
+}
 
 // doubt returns why another relay should be tried, or "".
 func (l *leg) doubt() Cause {
@@ -196,6 +199,10 @@ func (l *leg) step() Time {
 	if !c.up || s.early && c.answers == 0 {
 		return Never
 	}
+	if p.now >= l.recheck {
+		s.offAir = false
+		l.unsubscribe()
+	}
 	if !l.asking {
 		if at := max(l.retry, s.lineFreeAt()); p.now < at {
 			return at
@@ -213,7 +220,7 @@ func (l *leg) step() Time {
 			c.ask()
 		}
 	}
-	return min(l.judgeDelay(), l.expects)
+	return min(l.judgeDelay(), l.expects, l.recheck)
 }
 
 // judgeDelay decides whether the relay is sitting on a group, and returns when to look again.

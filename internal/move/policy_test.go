@@ -158,6 +158,20 @@ func TestAnOutageSendsNobodyRoundTheSite(t *testing.T) {
 	w.share("outage")
 }
 
+func TestAStateTrackRestsThroughAnOutageAndSaysWhenItIsOver(t *testing.T) {
+	w := newWorld(t, "abcd", "abcd", inOrder)
+	w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+	w.until(1000)
+	w.each("abcd", func(r *relay) { r.verdict = move.Unavailable })
+	w.until(12_000)
+	w.each("abcd", func(r *relay) { r.verdict = "" })
+	w.until(15_000)
+	if w.expect("signals", w.story, "unavailable"); w.states != 2 || len(w.dials) > 7 || len(w.conns) != 1 {
+		t.Errorf("got the state %d times, dialled %v and kept %d", w.states, w.dials, len(w.conns))
+	}
+	w.share("state-outage")
+}
+
 func TestOneAddressIsEnoughAndAMoveStaysNear(t *testing.T) {
 	w := newWorld(t, "abcz", "az", inOrder)
 	w.site("abc")

@@ -28,6 +28,7 @@ type search struct {
 	searching    bool
 	urgent       bool // a relay went silent or was cut off
 	sweep        bool // the channel seems to be off the air, which only other sites can disprove
+	offAir       bool // a relay has said so of a state track
 	waitedInVain bool // a relay sat on a group
 	tries        int
 	lastTry      Time
@@ -78,7 +79,7 @@ func (s *subscription) seek() Time {
 	}
 	hope, again := longAgo, s.deadline-lastCall
 	if p.now >= again {
-		s.sweep, again = s.sweep || !s.healthy(), Never
+		s.sweep, again = s.sweep || !s.state && !s.healthy(), Never
 	}
 	for _, l := range s.legs {
 		if l.doubted() {
@@ -115,7 +116,7 @@ func (s *subscription) doubt(l *leg) {
 		}
 	}
 	s.urgent = s.urgent || cause == Silent || cause == NoPath
-	s.sweep = s.sweep || l.verdict == Unavailable && !s.healthy()
+	s.sweep = s.sweep || l.verdict == Unavailable && !s.state && !s.healthy()
 }
 
 // patience returns until when a leg that is not in doubt makes other relays needless.

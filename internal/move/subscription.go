@@ -74,6 +74,10 @@ func (s *subscription) usualArrival() Time {
 func (s *subscription) arrived(l *leg, e Event) {
 	born, age := e.At, s.p.now-e.At
 	switch {
+	case e.State && e.Same && s.offAir:
+		// A relay serves the last state even as it says that the channel is off the air.
+		l.recheck = min(l.recheck, s.p.now+retryInterval)
+		return
 	case e.State:
 		// Each relay numbers a state track on its own, so the number is raised to follow the last.
 		if !s.state || !e.Same || s.signalled != "" {
@@ -166,6 +170,7 @@ func (s *subscription) healthy() bool {
 // told acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others.
 func (s *subscription) told(l *leg, cause Cause) {
 	now := s.p.now
+	s.offAir = s.state && cause != Renumbered
 	switch {
 	case cause == Renumbered && (s.state || s.next == 0):
 		// No number that was handed over can fall, so simply ask again.

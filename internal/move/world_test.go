@@ -31,11 +31,12 @@ type world struct {
 	line   int  // bytes a step, shared by all connections
 	ahead  bool // groups are sent while they are made
 
-	busy  bool     // there has been an event in this step
-	dials []string // "b" or "b:spare"
-	story []string // "3@a" or "unavailable"
-	last  uint64
-	worst move.Time // the greatest lateness
+	busy   bool     // there has been an event in this step
+	dials  []string // "b" or "b:spare"
+	story  []string // "3@a" or "unavailable"
+	last   uint64
+	states int       // deliveries of the state track
+	worst  move.Time // the greatest lateness
 }
 
 type relay struct {
@@ -196,14 +197,14 @@ func (w *world) speak(c *conn, q *request) bool {
 		w.notice(c, e)
 	}
 	switch {
-	case r.verdict != "" && (r.verdict != move.Unavailable || w.now >= q.since+3000):
+	case q.sub == catalog && !q.vouched:
+		q.vouched = true
+		w.tell(move.Event{Kind: move.Group, Sub: q.sub, Conn: c.id, State: true, Same: true})
+		return false
+	case r.verdict != "" && (r.verdict != move.Unavailable || q.sub == catalog || w.now >= q.since+3000):
 		w.tell(move.Event{Kind: move.Over, Sub: q.sub, Conn: c.id, Cause: r.verdict})
 		return false
 	case q.sub == catalog:
-		if !q.vouched {
-			q.vouched = true
-			w.tell(move.Event{Kind: move.Group, Sub: q.sub, Conn: c.id, State: true, Same: true})
-		}
 		return false
 	case r.cutOff != q.cutOff:
 		q.cutOff = r.cutOff
@@ -293,6 +294,7 @@ func (w *world) obey(a move.Action, cause move.Event) {
 
 func (w *world) delivered(a move.Action, c *conn) {
 	if a.Sub == catalog {
+		w.states++
 		return
 	}
 	age := w.now - move.Time(a.Seq)*period

@@ -4,7 +4,7 @@ import { lineFreeAt } from "./line.ts";
 import { share, without } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
 
-const retryInterval = 1000;
+export const retryInterval = 1000;
 export const lineGap = 500;
 const leastOverdue = 600;
 const sendWindow = 1600;
@@ -29,6 +29,8 @@ class Request {
   owes = false;
   /** When to ask whether it lives, unless bytes come first. */
   expects: Time = never;
+  /** If it lasts until then, an old state that it brought means that the channel is back. */
+  recheck: Time = never;
 
   /** Of the groups under way; when there were first any; and when the last came. */
   bytes = 0;
@@ -121,8 +123,13 @@ export class Leg {
 
   /** Does what is due on this leg, and returns when to step again. */
   step(): Time {
-    const [{ sub, conn, request }, { p }] = [this, this.sub];
+    const [{ sub, conn }, { p }] = [this, this.sub];
     if (!conn.up || (sub.early && conn.answers === 0)) return never;
+    if (p.now >= this.request.recheck) {
+      sub.search.offAir = false;
+      this.unsubscribe();
+    }
+    const { request } = this;
     if (!request.asking) {
       const at = Math.max(this.#retry, lineFreeAt(sub));
       if (p.now < at) return at;
@@ -135,7 +142,7 @@ export class Leg {
       request.expects = never;
       if (!request.owes) conn.ask();
     }
-    return Math.min(this.#judgeDelay(), request.expects);
+    return Math.min(this.#judgeDelay(), request.expects, request.recheck);
   }
 
   /** When to ask whether the relay lives, if the budget is tight. */

@@ -21,6 +21,8 @@ export class Search {
   urgent = false;
   /** The channel seems to be off the air, which only other sites can disprove. */
   sweep = false;
+  /** A relay has said so of a state track. */
+  offAir = false;
   /** A relay sat on a group. */
   waitedInVain = false;
   tries = 0;
@@ -58,7 +60,7 @@ export function seek(sub: Subscription): Time {
   const { p, search } = sub;
   for (const leg of sub.legs) if (leg.doubt) doubt(sub, leg, leg.doubt);
   let [hope, again] = [longAgo, sub.deadline - lastCall];
-  if (p.now >= again) [search.sweep, again] = [search.sweep || !sub.healthy, never];
+  if (p.now >= again) [search.sweep, again] = [search.sweep || (!sub.state && !sub.healthy), never];
   const pending = sub.legs.filter((leg) => !leg.doubt);
   for (const leg of pending) {
     if (sub.restful && leg.proven && !leg.leaving && (search.searching || sub.deadline !== never || sub.legs.length > 1)) {
@@ -82,7 +84,7 @@ function doubt(sub: Subscription, leg: Leg, cause: Doubt): void {
     [search.searching, search.tries, search.lastTry] = [true, 0, cause === "overdue" ? longAgo : p.now];
   }
   search.urgent ||= cause === "silent" || cause === "cut-off";
-  search.sweep ||= leg.verdict === "unavailable" && !sub.healthy;
+  search.sweep ||= leg.verdict === "unavailable" && !sub.state && !sub.healthy;
 }
 
 /** Until when a leg that is not in doubt makes other relays needless. */

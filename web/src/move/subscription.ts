@@ -1,7 +1,7 @@
 import type { Conn } from "./conn.ts";
 import { Crowding } from "./crowding.ts";
 import { type Event, type Failure, longAgo, never, type Signal, type Time, type Verdict } from "./event.ts";
-import type { Leg } from "./leg.ts";
+import { type Leg, retryInterval } from "./leg.ts";
 import { shareLine } from "./line.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
@@ -81,6 +81,10 @@ export class Subscription {
   /** Takes a whole group from one leg. */
   arrived(leg: Leg, { seq = 0, at: born = 0, state, same }: Event): void {
     const age = this.p.now - born;
+    if (state && same && this.search.offAir) {
+      leg.request.recheck = Math.min(leg.request.recheck, this.p.now + retryInterval);
+      return;
+    }
     if (state) {
       if (!this.state || !same || this.signalled) this.#deliver(Math.max(seq, this.next));
       [this.state, born] = [true, this.p.now];
@@ -114,6 +118,7 @@ export class Subscription {
   /** Acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others. */
   told(leg: Leg, cause: Verdict): void {
     const { p, search } = this;
+    search.offAir = this.state && cause !== "renumbered";
     if (cause === "renumbered" && (this.state || this.next === 0)) return;
     if (cause === "renumbered" && !this.signalled && known(p) > 1) {
       [leg.verdict, search.renumbered] = ["unavailable", Math.min(search.renumbered, p.now)];
