@@ -139,7 +139,7 @@ func TestALateRelayGetsTheGroupInProgressAndNothingStale(t *testing.T) {
 			}
 		})
 		w.until(62 * time.Second)
-		w.expectReceived(0, "120:1 30:4")
+		w.expectReceived(0, "catalog.json:declared 120:1 30:4")
 	})
 }
 

@@ -67,6 +67,8 @@ Meshes of old and new relays played in both orders. Joins were quick wherever th
 - The 800-channel test failed in four of its first six runs, with about 35 sources that had no tracks. A publisher gave up listing its tracks if its relay took
   half a second to answer. That had been harmless while the next viewer's subscription asked again; now a subscription lasts as long as the source. The publisher
   now waits, and an ingress takes up a declaration that comes late.
+- Two receivers that were connected but had had no input made a dark channel with no alarm: they looked like stock sources with no catalog. `hitless publish` now
+  declares its catalog before it reads anything. Connecting only once there is input was the other way, but a bad token would then show only when the feed came.
 - A relay whose next hop has no records *yet* must not be treated like one whose next hop is old. Dropping records in both cases would make every restart
   resend them to a whole subtree, so only an old hop blocks.
 - `groups_skipped_total` missed whole outages. It counted a gap when a viewer was sent the group after it, and `unavailable` ends that viewer's subscription.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
@@ -107,4 +108,27 @@ func TestThePublicPortTellsOfReadinessAndNothingElse(t *testing.T) {
 	o.WaitRoutes("b", "news", 1)
 	o.Relay("a").Signal(syscall.SIGTERM)
 	meshtest.Eventually(t, func() error { return expect("/readyz", "503 not ready") })
+}
+
+func TestAChannelWhoseSourcesHaveHadNoInputIsOffTheAir(t *testing.T) {
+	t.Parallel()
+	m := meshtest.Start(t, "in-edge")
+	idle, encoder, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer idle.Close()
+	defer encoder.Close()
+	for _, source := range []string{"main", "standby"} {
+		publish := m.Command("publish", "--relay", m.Relay("in").URL(), "--source", source, "tv")
+		publish.Stdin = idle
+		m.Exec(source, publish)
+	}
+	meshtest.Eventually(t, func() error {
+		r, err := m.Relay("edge").Admin().Status(t.Context(), "", 1)
+		if err == nil && (r.Totals.Sources["stalled"] != 2 || r.Totals.Risks[report.OffAir] != 1) {
+			err = fmt.Errorf("the totals are %+v", r.Totals)
+		}
+		return err
+	})
 }
