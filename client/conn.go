@@ -47,7 +47,7 @@ func (w *Watcher) dial(a move.Action) {
 		params.Set("delivery", "stream")
 	case DeliveryWhole:
 	}
-	// The hello gets it through the door. The URL speaks for its subscriptions, which
+	// The hello gets it through the handshake queue. The URL speaks for its subscriptions, which
 	// name no start group after a change of channel.
 	if a.Purpose != move.ToJoin {
 		params.Set("purpose", string(a.Purpose))

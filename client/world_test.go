@@ -119,7 +119,7 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	go r.carry(w.ctx, farWire, nearWire)
 	conf := w.tls
 	if r.full {
-		conf = (&transport.Door{Busy: func(transport.Purpose) bool { return true }, OnRefusal: func() {}}).Guard(conf)
+		conf = (&transport.HandshakeQueue{Busy: func(transport.Purpose) bool { return true }, OnRefusal: func() {}}).Guard(conf)
 	}
 	go func() {
 		sock := socket.New(far)

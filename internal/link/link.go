@@ -93,9 +93,6 @@ func (l *link) serve() {
 	cost, quiet := l.cost(), false
 	l.m.publish(l)
 	log.Info("link up", "cost", cost, "rtt", l.clock.roundTrip().Round(10*time.Microsecond))
-	if conn := l.control.lane.conn.NetConn(); kernelRoundTrip(conn) >= longPath && !usesBBR(conn) {
-		log.Warn("the kernel refuses BBR, so loss will slow this link badly; load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control")
-	}
 	handler.LinkUp(l.peer, cost)
 
 	var readers sync.WaitGroup

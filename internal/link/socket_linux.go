@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // maxUnsent is how much may wait in the kernel, where nothing can overtake it.
@@ -19,7 +21,7 @@ const busyPackets = 8
 func tune(conn net.Conn) {
 	control(conn, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		socket.PreferBBR(uintptr(fd))
 	})
 }
 
@@ -28,7 +30,7 @@ func renewCongestion(conn net.Conn) {
 	if usesBBR(conn) {
 		control(conn, func(fd int) {
 			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+			socket.PreferBBR(uintptr(fd))
 		})
 	}
 }
@@ -96,8 +98,8 @@ func kernelFlight(conns []net.Conn) (f flight) {
 
 // control calls f with conn's descriptor, if it has one and is open.
 func control(conn net.Conn, f func(fd int)) {
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
+	if sock, ok := conn.(syscall.Conn); ok {
+		if raw, err := sock.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 		}
 	}

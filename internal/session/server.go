@@ -82,8 +82,8 @@ func (srv *Server) Stats() Stats {
 // Guard returns conf with its handshakes giving way to the viewers who are watching,
 // and refused early for viewers who would be turned away afterwards.
 func (srv *Server) Guard(conf *tls.Config) *tls.Config {
-	door := &transport.Door{Busy: srv.busy, Pause: srv.hub.HandshakePause, OnRefusal: srv.hub.CountRefusal}
-	conf = door.Guard(conf)
+	handshakes := &transport.HandshakeQueue{Busy: srv.busy, Pause: srv.hub.HandshakePause, OnRefusal: srv.hub.CountRefusal}
+	conf = handshakes.Guard(conf)
 	enter := conf.GetConfigForClient
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// Sessions are not all that holds files: so do HLS and handshakes.

@@ -112,7 +112,7 @@ func (s *session) authorize(target string) bool {
 	}
 	spare := req.purpose == transport.Spare.String()
 	switch excess := srv.count() > srv.spareRoom; {
-	case spare && (excess || !srv.hub.WantsSpares()): // a browser, which cannot say so at the door
+	case spare && (excess || !srv.hub.WantsSpares()): // a browser, which cannot say so in its hello
 		s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
 		return false
 	case excess:

@@ -20,13 +20,13 @@ const (
 	Spare                   // a viewer that may have to leave another relay later
 )
 
-// terms are how a relay treats each purpose. Places and files are counted over
+// policies are how a relay treats each purpose. Waiting clients and files are counted over
 // all of them, so the last of each are left for those who matter most.
-var terms = [...]struct {
-	name     string
-	patience time.Duration // the longest wait at the Door
-	places   int64         // how many may be waiting there
-	files    float64       // the share of the open files that may be in use
+var policies = [...]struct {
+	name       string
+	patience   time.Duration // the longest wait in the HandshakeQueue
+	maxWaiting int64         // how many may be waiting there
+	files      float64       // the share of the open files that may be in use
 }{
 	Spare:    {"spare", time.Second, 512, spareShare},
 	Join:     {"join", 2 * time.Second, 2048, 0.95},
@@ -44,16 +44,16 @@ const (
 
 // HasFiles reports whether a relay with so many connections on TCP should invite more for a purpose.
 func HasFiles(conns int, p Purpose) bool {
-	return float64(conns) < (terms[p].files-invitingMargin)*fileLimit()
+	return float64(conns) < (policies[p].files-invitingMargin)*fileLimit()
 }
 
 // ShortOfSpareFiles reports whether conn came when the open files that spares may use were all taken.
 func ShortOfSpareFiles(conn net.Conn) bool { return shortOfFiles(conn, spareShare) }
 
 // String returns the purpose as a session's URL names it.
-func (p Purpose) String() string { return terms[p].name }
+func (p Purpose) String() string { return policies[p].name }
 
-func (p Purpose) token() string { return "hitless-" + terms[p].name }
+func (p Purpose) token() string { return "hitless-" + policies[p].name }
 
 func (p Purpose) watches() bool { return p == Join || p == Move || p == Spare }
 

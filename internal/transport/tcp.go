@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	maxHandshakes = 4096 // of each kind that is pending on TCP; udpPlaces scales it for UDP
+	maxHandshakes = 4096 // of each kind that is pending on TCP; udpFactor scales it for UDP
 	acceptPause   = 20 * time.Millisecond
 	tlsHandshake  = 0x16 // the first byte from a TLS client
 )
@@ -71,8 +71,8 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c.leave()
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
-		// From here the files and the Door bound it, and both can say why they refuse.
-		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, terms[purposeOf(hello.SupportedProtos)].files))
+		// From here the files and the HandshakeQueue bound it, and both can say why they refuse.
+		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, policies[purposeOf(hello.SupportedProtos)].files))
 	}
 	if !t.peers.makeRoom() {
 		return nil, errors.New("too many peers' handshakes are in progress")

@@ -33,9 +33,9 @@ const (
 	// a connection when 32 are waiting to be accepted, which a busy relay reaches
 	// before one goroutine gets its turn; each waiting goroutine is one more place.
 	acceptors = 256
-	// udpPlaces scales the limits on handshakes, which on UDP count those that the
+	// udpFactor scales the limits on handshakes, which on UDP count those that the
 	// client has given up as well, until they time out.
-	udpPlaces = 2
+	udpFactor = 2
 )
 
 func quicConfig(limits qmux.Limits) *quic.Config {
@@ -104,7 +104,7 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 	conf := l.cfg.TLS.Clone()
 	conf.NextProtos = append(slices.Clone(served), http3.NextProtoH3)
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, l.screen(hello, u.handshakes.Load() > udpPlaces*terms[purposeOf(hello.SupportedProtos)].places)
+		return nil, l.screen(hello, u.handshakes.Load() > udpFactor*policies[purposeOf(hello.SupportedProtos)].maxWaiting)
 	}
 	for _, t := range u.transports {
 		// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
@@ -131,7 +131,7 @@ func (u *udpServer) accept(listener *quic.EarlyListener) {
 }
 
 func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-	if u.handshakes.Load() >= udpPlaces*maxHandshakes {
+	if u.handshakes.Load() >= udpFactor*maxHandshakes {
 		return nil, errors.New("too many handshakes in progress")
 	}
 	u.handshakes.Add(1)

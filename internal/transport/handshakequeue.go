@@ -20,7 +20,7 @@ var ErrBusy = errors.New("the relay is too busy to take this connection")
 // busyAlert is internal_error, which crypto/tls sends for any refused hello.
 const busyAlert = tls.AlertError(80)
 
-// refusedAsBusy recognises a Door's refusal, and a QUIC listener's.
+// refusedAsBusy recognises a HandshakeQueue's refusal, and a QUIC listener's.
 func refusedAsBusy(err error) bool {
 	if e, ok := errors.AsType[*quic.TransportError](err); ok {
 		const cryptoError = 0x100
@@ -30,14 +30,14 @@ func refusedAsBusy(err error) bool {
 	return ok && e.Op == "remote error" && e.Err.Error() == busyAlert.Error()
 }
 
-// Door stands between a client's hello and the key exchange, where a refusal costs
+// HandshakeQueue stands between a client's hello and the key exchange, where a refusal costs
 // one small packet and no cryptography. Peers do not pass through it.
 //
 // A handshake and the join after it cost as much as dozens of sends, and Go's
 // scheduler knows no priorities: with a thousand handshakes runnable, a send that
 // yields, or a preempted holder of a lock, waits for them all. So handshakes wait
 // here instead, in a queue for each Purpose, where no crowd of another can hold them up.
-type Door struct {
+type HandshakeQueue struct {
 	// Busy reports whether the relay would turn a viewer away. It is asked only
 	// for Join, Move and Spare, so it can never lock out a source.
 	Busy func(Purpose) bool
@@ -47,31 +47,31 @@ type Door struct {
 	OnRefusal func()
 
 	waiting atomic.Int64
-	queues  [len(terms)]queue
+	queues  [len(policies)]turnQueue
 }
 
-// Guard returns conf with its handshakes passing through d. Call it once.
-func (d *Door) Guard(conf *tls.Config) *tls.Config {
-	for i := range d.queues {
-		d.queues[i].turns = make(chan struct{}, runtime.GOMAXPROCS(0))
+// Guard returns conf with its handshakes passing through h. Call it once.
+func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
+	for i := range h.queues {
+		h.queues[i].turns = make(chan struct{}, runtime.GOMAXPROCS(0))
 	}
 	conf = conf.Clone()
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		p := purposeOf(hello.SupportedProtos)
-		err := d.enter(hello.Context(), p, hello.Conn)
+		err := h.enter(hello.Context(), p, hello.Conn)
 		if errors.Is(err, ErrBusy) && p != Spare {
-			d.OnRefusal()
+			h.OnRefusal()
 		}
 		return nil, err
 	}
 	return conf
 }
 
-func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
-	full := func() bool { return p.watches() && d.Busy(p) }
-	q, t := &d.queues[p], &terms[p]
-	defer d.waiting.Add(-1)
-	if d.waiting.Add(1) > t.places || full() || !q.await(ctx, t.patience) {
+func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) error {
+	full := func() bool { return p.watches() && h.Busy(p) }
+	q, t := &h.queues[p], &policies[p]
+	defer h.waiting.Add(-1)
+	if h.waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience) {
 		return ErrBusy
 	}
 	defer q.leave()
@@ -83,13 +83,13 @@ func (d *Door) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(d.Pause(p == Join || p == Spare))
+	time.Sleep(h.Pause(p == Join || p == Spare))
 	runtime.Gosched()
 	return nil
 }
 
-// queue is first come, first served, and knows how fast it moves.
-type queue struct {
+// turnQueue is first come, first served, and knows how fast it moves.
+type turnQueue struct {
 	turns chan struct{} // a place for each core
 
 	mu      sync.Mutex
@@ -100,7 +100,7 @@ type queue struct {
 
 // await waits for a turn. It reports false at once if that would take longer than
 // patience, so that the client still has time to go elsewhere.
-func (q *queue) await(ctx context.Context, patience time.Duration) bool {
+func (q *turnQueue) await(ctx context.Context, patience time.Duration) bool {
 	select {
 	case q.turns <- struct{}{}:
 		return true
@@ -138,4 +138,4 @@ func (q *queue) await(ctx context.Context, patience time.Duration) bool {
 	return served
 }
 
-func (q *queue) leave() { <-q.turns }
+func (q *turnQueue) leave() { <-q.turns }

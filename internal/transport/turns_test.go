@@ -14,7 +14,7 @@ import (
 func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		d := &Door{Busy: func(Purpose) bool { return false }, Pause: func(bool) time.Duration { return 5 * time.Millisecond }}
+		d := &HandshakeQueue{Busy: func(Purpose) bool { return false }, Pause: func(bool) time.Duration { return 5 * time.Millisecond }}
 		d.Guard(new(tls.Config))
 		var passed, atOnce, late atomic.Int64
 		var all sync.WaitGroup
@@ -55,7 +55,7 @@ func TestTheLastQUICHandshakesAreKeptForSources(t *testing.T) {
 		t.Fatal("an unknown certificate was trusted")
 	}
 	d := Dialer{TLS: &tls.Config{InsecureSkipVerify: true}}
-	l.udp.handshakes.Add(udpPlaces * terms[Move].places)
+	l.udp.handshakes.Add(udpFactor * policies[Move].maxWaiting)
 	if _, err := d.DialFor(t.Context(), url, Move); !errors.Is(err, ErrBusy) {
 		t.Errorf("a viewer got %v", err)
 	}
@@ -65,7 +65,7 @@ func TestTheLastQUICHandshakesAreKeptForSources(t *testing.T) {
 	if <-sessions; len(sessions) > 0 {
 		t.Error("a handshake that failed made a session")
 	}
-	l.udp.handshakes.Add(udpPlaces * maxHandshakes)
+	l.udp.handshakes.Add(udpFactor * maxHandshakes)
 	if _, err := d.DialFor(t.Context(), url, Publish); !errors.Is(err, ErrBusy) {
 		t.Errorf("past the limit: %v", err)
 	}

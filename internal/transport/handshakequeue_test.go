@@ -17,9 +17,9 @@ import (
 
 var secureSchemes = []string{"tls", "wss", "moqt", "https"}
 
-// guarded is a listener behind a Door that counts what gets past it.
+// guarded is a listener behind a HandshakeQueue that counts what gets past it.
 type guarded struct {
-	transport.Door
+	transport.HandshakeQueue
 	addr            string
 	signed, refused atomic.Int64
 }
