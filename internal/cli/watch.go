@@ -15,6 +15,7 @@ import (
 func newWatch() *cobra.Command {
 	var (
 		player   play.Player
+		cfg      client.WatcherConfig
 		inOrder  bool
 		delivery string
 	)
@@ -33,12 +34,12 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 	mesh := clientFlags(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&inOrder, "in-order", false, "try the relays in the order given, instead of at random")
+	flags.BoolVar(&cfg.ListedOnly, "listed-only", false, "use only the relays given, and none that they name")
 	flags.StringArrayVar(&player.Tracks, "track", nil, "watch the track with this `name`; may be repeated (default: from the catalog, or \"video\")")
 	flags.DurationVar(&player.Budget, "budget", media.DefaultBudget, "drop groups that are older than this")
-	flags.StringVar(&delivery, "delivery", "whole", "how the relay sends groups: whole or stream")
+	flags.StringVar(&delivery, "delivery", "ahead", "how the relay sends groups: ahead, whole or stream")
 	flags.BoolVar(&player.Lines, "lines", false, "print a line a group even on a pipe")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		var cfg client.WatcherConfig
 		log, flush := clientLog(cmd)
 		defer flush()
 		if cfg.Mesh, err = mesh(log); err != nil {
@@ -50,8 +51,10 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 			return usagef("--budget must be between 1ms and %v", media.MaxBudget)
 		case delivery == "stream":
 			cfg.Delivery = client.DeliveryStream
-		case delivery != "whole":
-			return usagef("--delivery must be whole or stream, not %q", delivery)
+		case delivery == "whole":
+			cfg.Delivery = client.DeliveryWhole
+		case delivery != "ahead":
+			return usagef("--delivery must be ahead, whole or stream, not %q", delivery)
 		}
 		w, err := client.NewWatcher(cfg)
 		if err != nil {

@@ -91,6 +91,18 @@ describe("the library", { concurrency: 4 }, () => {
     assertUnbroken(t, lines, mesh.edge, mesh.edge2);
   });
 
+  test("takes a second copy of a group that was going ahead when its source died", async (t) => {
+    const { mesh, source, lines, more } = await scene(t);
+    start(t, "standby", hitless, ["publish", "--relay", `ws://${mesh.ingressB.listen}`, "--source", "b", "--cost", "9", "--synthetic", channel]);
+    await more(3);
+    await sleep(groupMs - ((Date.now() - 0.7 * groupMs) % groupMs));
+    source.kill("SIGKILL");
+    await more(3);
+    assert.deepEqual(lines.map(({ sequence }) => sequence), lines.map((_, i) => (lines[0]?.sequence ?? 0) + i));
+    assert.equal(new Set(lines.slice(-4).map(({ relay }) => relay)).size, 1, "it stayed at its relay");
+    t.diagnostic(`ages ${lines.map(({ at, sequence }) => at - sequence * groupMs).join(" ")} ms`);
+  });
+
   for (const [fault, signal] of [["killed", "SIGKILL"], ["paused", "SIGSTOP"]] as const) {
     for (const position of [0.05, 0.95]) {
       test(`loses no group when its relay is ${fault} ${position * 100}% into a group`, async (t) => {

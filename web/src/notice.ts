@@ -12,6 +12,7 @@ export const Code = {
   renumbered: 65,
   tooLong: 66,
   overloaded: 67,
+  cut: 68,
   draining: 70,
   limit: 71,
   cutOff: 72,

@@ -67,6 +67,9 @@ export class Request {
   /** In the order sent. A group waits for those before it, which QUIC may finish later. */
   #arrivals: Arrival[] = [];
   readonly #vouched = new Map<number, { frames: number; source: string; born: number }>();
+  /** A group whose source failed, until the next stream comes. */
+  #cut: number | undefined;
+  #askedAgain: number | undefined;
   #fedAt = 0;
   #reported = { bytes: 0, at: 0 };
   #signal: Notice | undefined;
@@ -77,23 +80,23 @@ export class Request {
     [this.track, this.#start, this.#session, this.#listener] = [track, start, session, listener];
   }
 
-  async run(connection: Moq.Connection.Established): Promise<void> {
-    if (this.closed) return;
-    const { channel, name, budget } = this.track;
-    let [broadcast, failure]: [Moq.Broadcast.Consumer?, unknown?] = [];
+  /** `again` says that the track has just been given up on this connection. */
+  async run(connection: Moq.Connection.Established, again: boolean): Promise<void> {
     try {
-      broadcast = connection.consume(Moq.Path.from(channel));
-      this.#subscriber = broadcast.subscribe(name, { latencyMax: budget, startGroup: this.#start || undefined, ordered: true });
-      for (let group; (group = await this.#subscriber.recvGroup()); ) void this.#read(group);
+      for (let start: number | undefined = this.#start; start !== undefined; again = true) {
+        // @moq/net would share the old subscription until it has noticed that nobody uses it.
+        if (again) await new Promise((resolve) => setTimeout(resolve));
+        if (this.closed) return;
+        start = await this.#follow(connection, start);
+      }
       // The notice that says why is on another stream, and may be read later. A dead session doesn't wait.
       const timeout = setTimeout(() => this.#explained.resolve(undefined), explanationWait);
       await this.#explained.promise;
       clearTimeout(timeout);
+      this.#end(undefined);
     } catch (error) {
-      failure = error;
+      this.#end(error);
     }
-    broadcast?.close();
-    this.#end(failure);
   }
 
   /** Takes a notice about this track. */
@@ -150,6 +153,28 @@ export class Request {
     this.#tell({ kind: "over", cause });
   }
 
+  /**
+   * Reads one subscription to its end, or returns the group from which to make another. @moq/net throws
+   * a group's second copy away unseen if that overtakes the reset of the first, as it can on WebTransport.
+   */
+  async #follow(connection: Moq.Connection.Established, start: number): Promise<number | undefined> {
+    const { channel, name, budget } = this.track;
+    const broadcast = connection.consume(Moq.Path.from(channel));
+    try {
+      this.#subscriber = broadcast.subscribe(name, { latencyMax: budget, startGroup: start || undefined, ordered: true });
+      for (let group; (group = await this.#subscriber.recvGroup()); ) {
+        const cut = this.#cut;
+        this.#cut = undefined;
+        if (cut !== undefined && cut !== this.#askedAgain && group.sequence > cut && this.#arrivals.length === 0) return (this.#askedAgain = cut);
+        void this.#read(group);
+      }
+      return undefined;
+    } finally {
+      if (this.#arrivals.length === 0) this.#subscriber?.close();
+      broadcast.close();
+    }
+  }
+
   async #read(group: Moq.Group.Consumer): Promise<void> {
     const { now } = this.#session;
     const arrival: Arrival = { sequence: group.sequence, frames: [], finished: false, bytes: 1, at: now(), pause: 0 };
@@ -164,9 +189,10 @@ export class Request {
         this.#fedAt = arrival.at;
       }
       arrival.finished = true;
-    } catch {
+    } catch (error) {
       // The relay reset it, so it is skipped whole, unless it comes again from another source.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
+      if (error instanceof Moq.RemoteError && error.code === Code.cut) this.#cut = arrival.sequence;
       this.#tell({ kind: "reset" });
     }
     this.#release();

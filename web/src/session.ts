@@ -33,8 +33,9 @@ export class Session {
   }
 
   open(request: Request): void {
+    const again = this.#requests.some(({ track }) => track.channel === request.track.channel && track.name === request.track.name);
     this.#requests = [...this.#requests.filter(({ closed }) => !closed), request];
-    if (this.#connection) void request.run(this.#connection);
+    if (this.#connection) void request.run(this.#connection, again);
   }
 
   /** Asks for the relay's clock. */
@@ -62,7 +63,7 @@ export class Session {
       this.#listener.tell({ kind: "up" });
       const group = await this.#notices.recvGroup();
       for (let frame; (frame = await group?.readFrame()) && !this.#abort.signal.aborted; ) {
-        if (!this.#connection) for (const request of this.#requests) void request.run(connection);
+        if (!this.#connection) for (const request of this.#requests) void request.run(connection, false);
         this.#connection = connection;
         this.#take(parseNotice(frame.payload));
       }

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
+import * as Moq from "@moq/net";
 import { Driver } from "../src/driver.ts";
 import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
@@ -78,6 +79,18 @@ test("groups come in order, once vouched for, and a reset one is passed over", a
   assert.equal(story(), "");
   await say({ kind: Kind.group, sequence: 1, frames: 3 });
   assert.equal(story(), "1@x 3@x");
+});
+
+test("a group whose second copy never shows is asked for again", { timeout: 20_000 }, async (t) => {
+  const { state, begin, subscribes } = await scene(t);
+  const first = begin(7, 1);
+  await settle();
+  first.close(new Moq.RemoteError(Code.cut));
+  await settle();
+  begin(8, 1);
+  while (subscribes.length < 2) await settle();
+  assert.deepEqual(subscribes, [undefined, 7]);
+  assert.equal(state.dialled.length, 1);
 });
 
 test("age includes the time that a notice waited in a socket", async (t) => {

@@ -22,6 +22,8 @@ export interface FakeRelay {
   connection: Moq.Connection.Established;
   video: Moq.Track.Producer;
   notices: Moq.Group.Producer;
+  /** The start group of each subscription to the video. */
+  subscribes: (number | undefined)[];
   say: (notice: Partial<Notice>) => Promise<void>;
   /** Answers the two questions for the clock with which a session begins. */
   greet: (code: number) => Promise<void>;
@@ -31,8 +33,18 @@ export interface FakeRelay {
 export function fakeRelay(now: Clock): FakeRelay {
   const [control, channel] = [new Moq.Broadcast.Producer(), new Moq.Broadcast.Producer()];
   const [notices, video] = [control.createTrack(noticeTrack).appendGroup(), channel.createTrack("video")];
+  channel.consume(); // The broadcast would close with its last consumer.
+  const subscribes: (number | undefined)[] = [];
   const connection = {
-    consume: (path: string) => (path === noticePath ? control : channel).consume(),
+    consume: (path: string) => {
+      const consumer = (path === noticePath ? control : channel).consume();
+      const subscribe = consumer.subscribe.bind(consumer);
+      consumer.subscribe = (name, options) => {
+        if (name === "video") subscribes.push(options?.startGroup);
+        return subscribe(name, options);
+      };
+      return consumer;
+    },
     close: () => undefined,
     closed: new Promise(() => undefined),
   } as unknown as Moq.Connection.Established;
@@ -52,5 +64,5 @@ export function fakeRelay(now: Clock): FakeRelay {
     for (let i = 0; i < frames; i++) group.writeString("frame");
     return group;
   };
-  return { connection, video, notices, say, greet, begin };
+  return { connection, video, notices, subscribes, say, greet, begin };
 }
