@@ -23,4 +23,4 @@ An ffmpeg that encodes wrote nothing at all after the jump. With `-fps_mode pass
 | **The publisher watches its channel for one group** | Chosen. It works with relays that are not upgraded. Its token must allow watching. |
 
 The question is asked as the process starts, so the 2.5 s in which ffmpeg analyses a feed hide it. The input is held for 2 s at most, as a first source
-gets no answer. An answer that comes later still moves the times, for a receiver that started while its relay was out of reach.
+gets no answer. A receiver without a feed stops asking after 10 s, and asks again when the feed comes. An answer that comes later still moves the times, for a receiver that started while its relay was out of reach.

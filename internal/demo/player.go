@@ -19,7 +19,7 @@ var page embed.FS
 
 // servePlayer serves a page that plays the video. The browser library would need a
 // bundler, so the demo watches for the page and passes the groups on.
-func servePlayer(relay *localmesh.Relay) (url string, stop func() error, err error) {
+func servePlayer(relay *localmesh.Relay) (url string, stop func(), err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", nil, err
@@ -32,7 +32,7 @@ func servePlayer(relay *localmesh.Relay) (url string, stop func() error, err err
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // it returns when it is closed
-	return "http://" + listener.Addr().String() + "/", server.Close, nil
+	return "http://" + listener.Addr().String() + "/", func() { _ = server.Close() }, nil
 }
 
 // pageGroup is a group as page/main.js reads it. Times are in seconds.

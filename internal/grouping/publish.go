@@ -101,7 +101,7 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 		for _, sample := range samples {
 			s.silence[sample.Track.ID].Reset(s.silenceLimit())
 		}
-		fragments, moved := times.add(samples, time.Now())
+		fragments, moved := times.add(samples)
 		if moved {
 			s.restartCutter()
 		}

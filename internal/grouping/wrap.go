@@ -21,13 +21,18 @@ const (
 	// answerWait is how long after asking the mesh the input is held back. It is less than
 	// ffmpeg takes to analyse a feed, and no more than an encoder takes to make its first group.
 	answerWait = 2 * time.Second
+	// askAgain is how long a question stands while there is no input. A receiver may wait
+	// days for its feed, and should be no viewer meanwhile.
+	askAgain = 10 * time.Second
 )
 
 // ChannelTime is a question to the mesh: what time do the channel's groups carry?
 type ChannelTime struct {
+	look   func(context.Context) sighting
 	asked  time.Time
 	answer chan sighting
 	cancel context.CancelFunc
+	expiry *time.Timer // nil once there is input
 }
 
 // sighting is the timestamp that a group began with, and when that was.
@@ -39,11 +44,36 @@ type sighting struct {
 
 // AskChannelTime watches the channel until a group comes, or until Close.
 func AskChannelTime(mesh client.Mesh, channel string) *ChannelTime {
-	ctx, cancel := context.WithCancel(context.Background())
-	c := &ChannelTime{asked: time.Now(), answer: make(chan sighting, 1), cancel: cancel}
 	mesh.Logger = slog.New(slog.DiscardHandler) // the publisher reports on the same relays
-	go func() { c.answer <- sight(ctx, mesh, channel) }()
+	return newChannelTime(func(ctx context.Context) sighting { return sight(ctx, mesh, channel) })
+}
+
+func newChannelTime(look func(context.Context) sighting) *ChannelTime {
+	c := &ChannelTime{look: look}
+	c.ask()
+	c.expiry = time.AfterFunc(askAgain, c.cancel)
 	return c
+}
+
+func (c *ChannelTime) ask() {
+	ctx, cancel := context.WithCancel(context.Background())
+	answer := make(chan sighting, 1)
+	c.asked, c.answer, c.cancel = time.Now(), answer, cancel
+	go func() { answer <- c.look(ctx) }()
+}
+
+// poll returns the answer if it has come. The first call says that there is input.
+func (c *ChannelTime) poll() (sighting, bool) {
+	if c.expiry != nil && !c.expiry.Stop() {
+		c.ask()
+	}
+	c.expiry = nil
+	select {
+	case answer := <-c.answer:
+		return answer, true
+	default:
+		return sighting{}, false
+	}
 }
 
 // Close withdraws the question.
@@ -86,24 +116,23 @@ type unwrapper struct {
 
 // add takes a fragment, and returns those that are ready with their times corrected. moved
 // reports that they count otherwise than those before them, since the answer has only now come.
-func (u *unwrapper) add(samples []fmp4.Sample, now time.Time) (ready [][]fmp4.Sample, moved bool) {
+func (u *unwrapper) add(samples []fmp4.Sample) (ready [][]fmp4.Sample, moved bool) {
 	u.held = append(u.held, samples)
 	if u.question != nil && len(samples) > 0 {
-		moved = u.consult(samples[0].PTS(), now)
+		moved = u.consult(samples[0].PTS())
 	}
-	if u.question != nil && now.Sub(u.question.asked) < answerWait {
+	if u.question != nil && time.Since(u.question.asked) < answerWait {
 		return nil, false
 	}
 	return u.flush(), moved
 }
 
 // consult looks for the answer, and reports whether it has changed the count of wraps.
-func (u *unwrapper) consult(own time.Duration, now time.Time) bool {
+func (u *unwrapper) consult(own time.Duration) bool {
 	var answer sighting
 	if own < wrap { // otherwise the times are no MPEG-TS's own
-		select {
-		case answer = <-u.question.answer:
-		default:
+		var answered bool
+		if answer, answered = u.question.poll(); !answered {
 			return false
 		}
 	}
@@ -116,10 +145,8 @@ func (u *unwrapper) consult(own time.Duration, now time.Time) bool {
 	if answer.at.IsZero() {
 		return false
 	}
-	waited := now.Sub(answer.at)
-	ahead := answer.timestamp + waited - own
-	// The thousandth allows for the encoder's clock, if the feed came long after the answer.
-	if whole := ahead.Round(wrap); whole > 0 && (ahead-whole).Abs() < sameFeed+waited/1000 {
+	ahead := answer.timestamp + time.Since(answer.at) - own
+	if whole := ahead.Round(wrap); whole > 0 && (ahead-whole).Abs() < sameFeed {
 		u.wraps = int64(whole / wrap)
 		u.log.Info("counting on from the channel's MPEG-TS times", "wraps", u.wraps)
 	}

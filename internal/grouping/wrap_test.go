@@ -1,8 +1,10 @@
 package grouping
 
 import (
+	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/client"
@@ -13,44 +15,77 @@ func fragmentAt(t time.Duration) []fmp4.Sample {
 	return []fmp4.Sample{{Track: &fmp4.Track{Timescale: 48000}, DTS: t.Milliseconds() * 48}}
 }
 
+// unwrapperOf returns an unwrapper whose mesh answers after a delay. The channel is at a time now, and keeps pace.
+func unwrapperOf(channel, delay time.Duration, err error) (u *unwrapper, watching *int) {
+	start, watching := time.Now(), new(int)
+	return &unwrapper{log: slog.New(slog.DiscardHandler), question: newChannelTime(func(ctx context.Context) sighting {
+		*watching++
+		defer func() { *watching-- }()
+		select {
+		case <-time.After(time.Until(start.Add(delay))):
+		case <-ctx.Done():
+			return sighting{err: ctx.Err()}
+		}
+		if err != nil {
+			return sighting{err: err}
+		}
+		return sighting{timestamp: channel + time.Since(start), at: time.Now()}
+	})}, watching
+}
+
 func TestAReceiverAddsTheWrapsThatItsChannelHasSeen(t *testing.T) {
 	const own = 5000 * time.Second
-	now := time.Unix(1e9, 0)
 	for _, c := range []struct {
-		name      string
-		own, want time.Duration
-		answer    sighting
+		name               string
+		own, channel, want time.Duration
+		err                error
 	}{
-		{"no wrap", own, own, sighting{timestamp: own - time.Second, at: now}},
-		{"a month of wraps", own, own + 27*wrap, sighting{timestamp: own + 27*wrap - time.Second, at: now}},
-		{"the minute before a wrap", -40 * time.Second, wrap - 40*time.Second, sighting{timestamp: wrap - 42*time.Second, at: now}},
-		{"a feed that came hours later", own, own + wrap, sighting{timestamp: own + wrap - 5*time.Hour, at: now.Add(-5 * time.Hour)}},
-		{"another feed", own, own, sighting{timestamp: own + wrap + time.Minute, at: now}},
-		{"times that the operator has moved", own + wrap, own + wrap, sighting{timestamp: own + 2*wrap, at: now}},
-		{"a token that may not watch", own, own, sighting{err: client.ErrRefused}},
+		{"no wrap", own, own - time.Second, own, nil},
+		{"a month of wraps", own, own + 27*wrap - time.Second, own + 27*wrap, nil},
+		{"the minute before a wrap", -40 * time.Second, wrap - 42*time.Second, wrap - 40*time.Second, nil},
+		{"another feed", own, own + wrap + time.Minute, own, nil},
+		{"times that the operator has moved", own + wrap, own + 2*wrap, own + wrap, nil},
+		{"a token that may not watch", own, own + wrap, own, client.ErrRefused},
 	} {
-		question := &ChannelTime{asked: now, answer: make(chan sighting, 1), cancel: func() {}}
-		question.answer <- c.answer
-		u := unwrapper{question: question, log: slog.New(slog.DiscardHandler)}
-		if ready, _ := u.add(fragmentAt(c.own), now); len(ready) != 1 || (ready[0][0].PTS()-c.want).Abs() > time.Millisecond {
-			t.Errorf("%s: got %+v, want a time of %v", c.name, ready, c.want)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			u, _ := unwrapperOf(c.channel, 0, c.err)
+			synctest.Wait()
+			if ready, _ := u.add(fragmentAt(c.own)); len(ready) != 1 || (ready[0][0].PTS()-c.want).Abs() > time.Millisecond {
+				t.Errorf("%s: got %+v, want a time of %v", c.name, ready, c.want)
+			}
+		})
 	}
 }
 
 func TestInputWaitsOnlyBrieflyForTheChannelAndFollowsALateAnswer(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	question := &ChannelTime{asked: now, answer: make(chan sighting, 1), cancel: func() {}}
-	u := unwrapper{question: question, log: slog.New(slog.DiscardHandler)}
-	if ready, _ := u.add(fragmentAt(0), now); len(ready) > 0 {
-		t.Error("the input did not wait")
-	}
-	if ready, moved := u.add(fragmentAt(answerWait), now.Add(answerWait)); len(ready) != 2 || moved {
-		t.Errorf("after the wait, got %d fragments", len(ready))
-	}
-	now = now.Add(time.Minute)
-	question.answer <- sighting{timestamp: wrap + time.Minute, at: now}
-	if ready, moved := u.add(fragmentAt(time.Minute), now); !moved || ready[0][0].PTS() < wrap {
-		t.Errorf("after a late answer, got %+v", ready)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		u, _ := unwrapperOf(wrap, time.Minute, nil)
+		if ready, _ := u.add(fragmentAt(0)); len(ready) > 0 {
+			t.Error("the input did not wait")
+		}
+		time.Sleep(answerWait)
+		if ready, moved := u.add(fragmentAt(answerWait)); len(ready) != 2 || moved {
+			t.Errorf("after the wait, got %d fragments", len(ready))
+		}
+		time.Sleep(time.Minute)
+		if ready, moved := u.add(fragmentAt(time.Minute + answerWait)); !moved || ready[0][0].PTS() < wrap {
+			t.Errorf("after a late answer, got %+v", ready)
+		}
+	})
+}
+
+func TestAReceiverWithoutAFeedStopsWatchingAndAsksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, watching := unwrapperOf(wrap, time.Minute, nil)
+		time.Sleep(2 * askAgain)
+		if synctest.Wait(); *watching > 0 {
+			t.Error("it is still a viewer")
+		}
+		time.Sleep(time.Hour - 2*askAgain)
+		u.add(fragmentAt(time.Hour))
+		synctest.Wait()
+		if ready, _ := u.add(fragmentAt(time.Hour)); len(ready) != 2 || ready[0][0].PTS() < wrap {
+			t.Errorf("got %+v", ready)
+		}
+	})
 }

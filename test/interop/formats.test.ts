@@ -31,6 +31,7 @@ const progress = (page: Page) => inPage(page, () => {
 for (const [what, codecs, restarted] of [
   ["a standby in 44.1 kHz stereo", `${x264} -c:a aac -ar 44100 -ac 2`, false],
   ["a standby in AV1 and Opus", `${av1} -c:a libopus`, false],
+  ["a standby without sound", `${x264} -an`, false],
   ["an encoder that restarts with earlier times", `${x264} -c:a aac -ac 6`, true],
 ] as const) {
   test(`the example plays on from ${what}`, async (t) => {
@@ -49,6 +50,6 @@ for (const [what, codecs, restarted] of [
     await until("it to play on", async () => (await progress(page)).seconds > before.seconds + 2 * groupSeconds);
     const after = await progress(page);
     assert.equal(after.error, undefined);
-    assert.ok(after.sound > before.sound, "its sound is decoded");
+    assert.equal(after.sound > before.sound, !codecs.endsWith("-an"), "its sound is decoded, if it has any");
   });
 }

@@ -9,7 +9,6 @@ const ageSlack = 0.5;
 const history = 20;
 
 interface Rendition {
-  codec: string;
   container: { kind: string; init?: string };
 }
 type Catalog = Partial<Record<"video" | "audio", { renditions: Record<string, Rendition> }>>;
@@ -18,51 +17,86 @@ type Report = (track: string, event: Event) => void;
 /** A codec string for each box that configures a decoder. A SourceBuffer needs only the family; the header tells it the rest. */
 const families = { avcC: "avc1.640028", hvcC: "hvc1.1.6.L120.90", av1C: "av01.0.08M.08", esds: "mp4a.40.2", dOps: "opus" };
 
+interface Track {
+  kind: string;
+  name: string;
+  /** Its latest initialization segment, one character a byte. */
+  init: string;
+  /** The number of its latest group. */
+  sequence?: number;
+}
+
+/** What the video element plays: some tracks, on one timeline. */
+interface Presentation {
+  source: MediaSource;
+  buffers: Map<Track, SourceBuffer>;
+}
+
 /** Plays a channel's first video and first audio rendition until it ends, and then closes the viewer. */
 export async function play(viewer: Viewer, channel: string, video: HTMLVideoElement, report: Report): Promise<void> {
+  let shown: Presentation | undefined;
+  let queue = Promise.resolve();
+
+  async function show(tracks: Track[], track: Track, group: Group): Promise<void> {
+    // At the start, and after an outage or a renumbering, the other tracks are about to follow this one.
+    const anew = group.sequence < (track.sequence ?? Infinity) - 1;
+    if (anew || tracks.every(({ sequence = 0 }) => group.sequence > sequence + 1)) for (const t of tracks) t.sequence = group.sequence;
+    if (anew) shown = undefined;
+    track.sequence = group.sequence;
+    const newest = Math.max(...tracks.map(({ sequence = 0 }) => sequence));
+    // A browser stops for a track that has no data, so one that has fallen silent is left out until it returns.
+    const flowing = tracks.filter(({ sequence = 0 }) => sequence >= newest - 1);
+    if (!shown || tracks.some((t) => flowing.includes(t) !== shown?.buffers.has(t))) shown = await present(video, flowing);
+    const buffer = shown.buffers.get(track);
+    if (!buffer) return;
+    const init = initOf(group) ?? track.init;
+    if (init !== track.init) {
+      // The group is from an encoder with other settings, or even another codec.
+      track.init = init;
+      buffer.changeType(typeOf(track));
+      await append(buffer, [bytes(init)]);
+    }
+    await append(buffer, group.frames.map(({ payload }) => payload));
+    cue(video, group);
+    await forget(buffer, video.currentTime - history);
+  }
+
+  async function follow(tracks: Track[], track: Track): Promise<void> {
+    for await (const event of viewer.watch(channel, track.name)) {
+      report(track.name, event);
+      if (event.type === "group") await (queue = queue.then(() => show(tracks, track, event)));
+      if (event.type === "renumbered") return follow(tracks, track);
+    }
+  }
+
   try {
-    while (await playTimeline(viewer, channel, video, report)) video.removeAttribute("src");
+    const catalog = await readCatalog(viewer, channel, report);
+    const tracks = (["video", "audio"] as const).flatMap((kind) =>
+      Object.entries(catalog?.[kind]?.renditions ?? {}).slice(0, 1).map(([name, { container }]): Track => {
+        if (container.init === undefined) throw new Error(`${name} is in a ${container.kind} container, not MP4`);
+        return { kind, name, init: atob(container.init) };
+      }),
+    );
+    await Promise.all(tracks.map((track) => follow(tracks, track)));
+    shown?.source.endOfStream();
   } finally {
     viewer.close();
   }
 }
 
-/** Plays until the channel stops, and returns whether it has only started a new timeline, as after an encoder's restart. */
-async function playTimeline(viewer: Viewer, channel: string, video: HTMLVideoElement, report: Report): Promise<boolean> {
-  const catalog = await readCatalog(viewer, channel, report);
-  if (!catalog) return false;
+async function present(video: HTMLVideoElement, tracks: Track[]): Promise<Presentation> {
   const source = new MediaSource();
+  URL.revokeObjectURL(video.src);
   video.src = URL.createObjectURL(source);
   await next(source, "sourceopen");
-
   // Every buffer must exist before any gets data.
-  const tracks = (["video", "audio"] as const).flatMap((kind) =>
-    Object.entries(catalog[kind]?.renditions ?? {}).slice(0, 1).map(([name, { codec, container }]) => {
-      if (container.init === undefined) throw new Error(`${name} is in a ${container.kind} container, not MP4`);
-      return { kind, name, init: atob(container.init), buffer: source.addSourceBuffer(`${kind}/mp4; codecs="${codec}"`) };
-    }),
-  );
-  const renumbered = await Promise.all(tracks.map(async ({ kind, name, init, buffer }) => {
-    await append(buffer, [bytes(init)]);
-    for await (const event of viewer.watch(channel, name)) {
-      report(name, event);
-      if (event.type === "renumbered") return true;
-      if (event.type !== "group") continue;
-      const own = initOf(event) ?? init;
-      if (own !== init) {
-        // The group is from an encoder with other settings, or even another codec.
-        const codec = Object.entries(families).find(([box]) => own.includes(box))?.[1] ?? "";
-        buffer.changeType(`${kind}/mp4; codecs="${codec}"`);
-        await append(buffer, [bytes((init = own))]);
-      }
-      await append(buffer, event.frames.map(({ payload }) => payload));
-      cue(video, event);
-      await forget(buffer, video.currentTime - history);
-    }
-    return false;
-  }));
-  source.endOfStream();
-  return renumbered.includes(true);
+  const buffers = new Map(tracks.map((track) => [track, source.addSourceBuffer(typeOf(track))]));
+  for (const [track, buffer] of buffers) await append(buffer, [bytes(track.init)]);
+  return { source, buffers };
+}
+
+function typeOf({ kind, init }: Track): string {
+  return `${kind}/mp4; codecs="${Object.entries(families).find(([box]) => init.includes(box))?.[1] ?? ""}"`;
 }
 
 /** The initialization segment that a group needs, one character a byte. Its first frame has it in a `free` box. */
