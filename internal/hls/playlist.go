@@ -33,7 +33,7 @@ func mediaPlaylist(w *window, track string, ended bool, l links) []byte {
 		if s.gap() {
 			b = append(b, "#EXT-X-GAP\n"...)
 		}
-		b = fmt.Appendf(b, "#EXTINF:%.5f,\n%s\n", min(s.duration, w.longest()).Seconds(), l.segment(track, s.label()))
+		b = fmt.Appendf(b, "#EXTINF:%.5f,\n%s\n", s.duration.Seconds(), l.segment(track, s.label()))
 	}
 	if ended {
 		b = append(b, "#EXT-X-ENDLIST\n"...)

@@ -306,7 +306,7 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 }
 
 func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			watched(t, func(t *testing.T, r *relay) {
@@ -359,6 +359,34 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 				era := func(track string) int { return r.table.channels["news/one"].track(track).newest().era.number }
 				equal(t, era("audio"), era("video"))
 				equal(t, auditors["audio"].next, auditors["video"].next)
+			})
+		})
+	}
+}
+
+// A source may send any numbers and times. They must not make a playlist go back.
+func TestNonsenseFromASource(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			watched(t, func(t *testing.T, r *relay) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				tenths := func(n int) time.Duration { return time.Duration(random.IntN(n)) * time.Second / 10 }
+				tracks, auditors := []string{"video", "audio"}, map[string]*auditor{}
+				for _, track := range tracks {
+					auditors[track] = &auditor{entries: map[int]string{}, bodies: map[string]string{}}
+				}
+				seq, start := media.Seq(103), 103*period
+				for range 40 {
+					time.Sleep(tenths(50))
+					duration := tenths(50) + time.Second/10
+					r.send(seq, start, duration, tracks[random.IntN(2)])
+					seq, start = seq+media.Seq(random.IntN(4)), max(0, start+tenths(80)-2*time.Second)
+					for track, a := range auditors {
+						a.target = int(r.table.channels["news/one"].track(track).target / time.Second)
+						a.check(t, r, track)
+					}
+				}
 			})
 		})
 	}

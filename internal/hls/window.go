@@ -51,6 +51,7 @@ func (w *window) append(s *segment) {
 	if w.empty() || s.number != w.newest().number+1 {
 		w.first = s.number
 	}
+	s.duration = min(s.duration, w.longest()) // whole frames can run a little over
 	w.segments, w.size = append(w.segments, s), w.size+s.size
 	w.first = max(w.first, s.number-min(s.number, w.length()-1))
 	for len(w.segments) > w.kept() {
