@@ -165,6 +165,7 @@ func TestIdleTracksAreReleased(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		equal(t, r.tapped(), 0)
 		equal(t, r.table.memory.held.Load(), 0)
+		synctest.Wait()
 		equal(t, len(r.table.channels), 0)
 	})
 }

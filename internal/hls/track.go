@@ -29,11 +29,11 @@ type track struct {
 	since  time.Time // when it was first asked for
 	filled time.Time // when it got its first segment
 
-	last    *segment      // the latest group, whole, even if it came too late to be listed
-	lag     time.Duration // how long after its end that group came
-	anchor  *segment      // the first group since the timeline or the period changed
-	rest    *segment      // the end of a long group, which may share a number with the next
-	unsure  bool          // the target rests on one group, or the last group broke it
+	last   *segment      // the latest group, whole, even if it came too late to be listed
+	lag    time.Duration // how long after its end that group came
+	anchor *segment      // the first group since the timeline or the period changed
+	rest   *segment      // the end of a long group, which may share a number with the next
+	unsure bool          // the target rests on one group, or the last group broke it
 }
 
 // status is what the edge last said of a track.

@@ -51,6 +51,9 @@ func (w *window) append(s *segment) {
 	if w.empty() || s.number != w.newest().number+1 {
 		w.first = s.number
 	}
+	if !w.empty() && s.era.number < w.newest().era.number {
+		s.era = w.newest().era // a stand-in has passed a discontinuity that this track had not
+	}
 	s.duration = min(s.duration, w.longest()) // whole frames can run a little over
 	w.segments, w.size = append(w.segments, s), w.size+s.size
 	w.first = max(w.first, s.number-min(s.number, w.length()-1))
