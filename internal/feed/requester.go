@@ -24,10 +24,11 @@ type requester struct {
 // transfer is a group on its way to a peer. It repeats what each frame needs of its
 // requester: a gateway has ten thousand of those, and fetching one costs more than the send.
 type transfer struct {
-	to     *requester
-	outlet Outlet
-	id     wire.FeedID
-	next   int // index of the next frame to send
+	to      *requester
+	outlet  Outlet
+	id      wire.FeedID
+	expires time.Time // when the group becomes too old for the peer, if ever
+	next    int       // index of the next frame to send
 }
 
 func (r *requester) send(m wire.Message) bool { return r.feed.table.cfg.Send(r.link.peer, m) }
@@ -65,6 +66,9 @@ func (r *requester) offer(now time.Time, c *Copy) {
 		return
 	}
 	t := transfer{to: r, outlet: r.link.outlet, id: r.id}
+	if w.Keep > 0 {
+		t.expires = c.Born.Add(w.Keep)
+	}
 	if c.Seq == w.From && c.Life == w.Life {
 		t.next = w.Skip
 	}
@@ -111,7 +115,7 @@ func (c *Copy) forward() {
 func (t *transfer) advance(c *Copy) bool {
 	r := t.to
 	for ; t.next < len(c.Frames); t.next++ {
-		if !t.outlet(wire.Frame{ID: t.id, Slot: c.slot(), Data: c.Frames[t.next]}) {
+		if !t.outlet(wire.Frame{ID: t.id, Slot: c.slot(), Data: c.Frames[t.next]}, t.expires) {
 			r.refused()
 			r.send(wire.Abort{ID: r.id, Slot: c.slot()})
 			return false

@@ -51,8 +51,9 @@ type Config struct {
 // ShardOf returns which of a relay's tables asked for the feed with this ID.
 func ShardOf(id wire.FeedID, shards int) int { return int((id - 1) % wire.FeedID(shards)) }
 
-// Outlet queues a frame for one peer, or refuses it.
-type Outlet = func(wire.Frame) bool
+// Outlet queues a frame for one peer, or refuses it. It may drop the frame if it still waits
+// when it expires, which all of a group's do together. The zero time is never.
+type Outlet = func(f wire.Frame, expires time.Time) bool
 
 // origin is what feeds of the same source and track have in common.
 type origin struct {
@@ -85,7 +86,9 @@ type Table struct {
 func NewTable(cfg Config) *Table {
 	cfg.Shards = max(cfg.Shards, 1)
 	if cfg.Outlet == nil {
-		cfg.Outlet = func(peer string) Outlet { return func(f wire.Frame) bool { return cfg.Send(peer, f) } }
+		cfg.Outlet = func(peer string) Outlet {
+			return func(f wire.Frame, _ time.Time) bool { return cfg.Send(peer, f) }
+		}
 	}
 	return &Table{cfg: cfg, links: map[string]*link{}, byOrigin: map[origin][]*Feed{}}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,21 +43,29 @@ type mail struct {
 	burst   bool // some feed sent more frames in a row than a live one does
 }
 
-// plain reports whether the order in which the letters came is as good as any.
-func (m *mail) plain() bool { return !m.burst && m.bytes <= plainBytes }
+// plain reports whether the letters may all go, and the order in which they came is as good as any.
+func (m *mail) plain(now time.Duration) bool {
+	return !m.burst && m.bytes <= plainBytes && !slices.ContainsFunc(m.letters, func(l letter) bool { return l.expires.passed(now) })
+}
 
 // A letter is a feed's message. A frame is held as it is, which saves an allocation.
 type letter struct {
 	wire.Frame              // only its ID, if other is set
 	other      wire.Message // any other kind
 	at         time.Duration
+	expires    expiry
 }
 
-func (l *letter) message() wire.Message {
+// An expiry is the time on the link's clock after which a frame is of no use, or 0 for never.
+type expiry time.Duration
+
+func (e expiry) passed(now time.Duration) bool { return e != 0 && now > time.Duration(e) }
+
+func (l *letter) entry() entry {
 	if l.other != nil {
-		return l.other
+		return entry{msg: l.other, at: l.at}
 	}
-	return l.Frame
+	return entry{msg: l.Frame, size: len(l.Data), at: l.at, expires: l.expires}
 }
 
 // put reports false if the letter must go to the queue instead.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"maps"
+	"time"
 
 	"github.com/hitless/hitless/internal/wire"
 )
@@ -89,9 +90,18 @@ func (o *Outbox) Send(peer string, msg wire.Message) bool {
 }
 
 // Outlet returns Send for the frames of a peer's present link. Call it from LinkUp.
-func (o *Outbox) Outlet(peer string) func(wire.Frame) bool {
+//
+// A frame that still waits when it expires is dropped, unless that time is zero. A group's frames
+// must expire together, so that the peer gets only its first few, and gives it up at its End.
+func (o *Outbox) Outlet(peer string) func(f wire.Frame, expires time.Time) bool {
 	out := o.outlet(peer)
-	return func(f wire.Frame) bool { return o.add(out, &letter{Frame: f}) }
+	return func(f wire.Frame, expires time.Time) bool {
+		m := letter{Frame: f}
+		if !expires.IsZero() {
+			m.expires = expiry(max(expires.Sub(o.m.epoch), 1))
+		}
+		return o.add(out, &m)
+	}
 }
 
 // Drop forgets a feed that the peer has closed, and all that it has waiting.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
 					if id < 4 && random.IntN(200) == 0 {
 						f = frame(id, wideFrame)
 					}
-					if want[id] = append(want[id], f); !outlet(f) {
+					if want[id] = append(want[id], f); !outlet(f, time.Time{}) {
 						t.Fatalf("round %d: a frame was refused", round)
 					}
 				}
@@ -73,7 +74,7 @@ func TestOutboxRefusesFramesThatALineHasLongNotTaken(t *testing.T) {
 		n.locked(func() { n.perByte = 10 * time.Microsecond })
 		outbox, began := NewOutbox(a.Manager), time.Now()
 		outlet := outbox.Outlet("b")
-		for ; outlet(frame(1, 1000)); time.Sleep(time.Millisecond) {
+		for ; outlet(frame(1, 1000), time.Time{}); time.Sleep(time.Millisecond) {
 			if time.Since(began) > 2*maxWait {
 				t.Fatalf("still taking frames with %d bytes queued", a.Links()[0].Queued)
 			}
@@ -92,11 +93,44 @@ func TestForwardingSmallFramesAllocatesNothing(t *testing.T) {
 		outlet := outbox.Outlet("b")
 		if allocations := testing.AllocsPerRun(100, func() {
 			for range 10 {
-				outlet(f)
+				outlet(f, time.Time{})
 			}
 			outbox.Post(make(Posted, 0, 4))
 		}); allocations > 0 {
 			t.Errorf("%v allocations for each batch", allocations)
+		}
+	})
+}
+
+// Three groups come at once, as after a pause. The line needs a second for each.
+func TestBacklogThatIsTooOldIsNotSent(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		n.locked(func() { n.perByte = time.Microsecond })
+		outlet, began := a.outbox.Outlet("b"), time.Now()
+		const stale, fading, fresh, frames = 1, 2, 3, 50
+		for slot, left := range []time.Duration{stale: -time.Second, fading: 300 * time.Millisecond, fresh: 2 * time.Second} {
+			for i := 0; i < frames && left != 0; i++ {
+				outlet(wire.Frame{ID: 1, Slot: wire.Slot(slot), Data: media.AppendFrame(nil, int64(i), make([]byte, 20_000))}, began.Add(left))
+			}
+		}
+		a.outbox.Post(nil).Flush()
+		time.Sleep(2 * time.Second)
+		outlet(wire.Frame{ID: 1, Slot: fading, Data: frame(1, 10).Data}, began.Add(300*time.Millisecond)) // alone, it would skip the queue
+		a.outbox.Post(nil).Flush()
+		time.Sleep(time.Second)
+
+		got, _ := b.received()
+		count := map[wire.Slot]int{}
+		for _, m := range got {
+			f := m.(wire.Frame)
+			if index, _, _ := f.Data.Split(); int(index) != count[f.Slot] {
+				t.Fatalf("frame %d of group %d came after %d of its frames", index, f.Slot, count[f.Slot])
+			}
+			count[f.Slot]++
+		}
+		if count[stale] != 0 || count[fading] == 0 || count[fading] > frames/2 || count[fresh] != frames {
+			t.Errorf("frames received, by group: %v", count)
 		}
 	})
 }

@@ -55,14 +55,10 @@ type backlog struct {
 }
 
 type entry struct {
-	msg  wire.Message
-	size int // of a Frame's data; otherwise 0
-	at   time.Duration
-}
-
-func entryOf(m wire.Message, at time.Duration) entry {
-	f, _ := m.(wire.Frame)
-	return entry{msg: m, size: len(f.Data), at: at}
+	msg     wire.Message
+	size    int // of a Frame's data; otherwise 0
+	at      time.Duration
+	expires expiry
 }
 
 // refusable reports whether m may be turned away.
@@ -76,18 +72,18 @@ func refusable(m wire.Message) bool {
 }
 
 // push adds a message of a feed, or reports false if it refuses it.
-func (q *queue) push(id wire.FeedID, m wire.Message, now time.Duration) bool {
+func (q *queue) push(id wire.FeedID, e entry) bool {
 	b := q.feeds[id]
-	if abort, ok := m.(wire.Abort); ok && b != nil && b.refused {
+	if abort, ok := e.msg.(wire.Abort); ok && b != nil && b.refused {
 		q.dropGroup(b, abort.Slot)
 	}
-	if refusable(m) && q.over(b, now) {
+	if refusable(e.msg) && q.over(b, e.at) {
 		if b != nil {
 			b.refused = true
 		}
 		return false
 	}
-	q.add(id, entryOf(m, now))
+	q.add(id, e)
 	return true
 }
 
@@ -194,8 +190,9 @@ func (q *queue) discard(b *backlog, i int) {
 	*e = entry{}
 }
 
-// take appends the next messages to out, until their frames fill room or none is left.
-func (q *queue) take(out []wire.Message, room int, withBursts bool) []wire.Message {
+// take appends the next messages to out, until their frames fill room or none is left. It drops
+// frames that have expired, so that a backlog clears in the time that its fresh part needs.
+func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts bool) []wire.Message {
 	for room > 0 && q.live.len() > 0 {
 		b := q.live.pop()
 		if b.burst {
@@ -203,8 +200,9 @@ func (q *queue) take(out []wire.Message, room int, withBursts bool) []wire.Messa
 		}
 		sent := 0
 		for sent < liveTurn && b.entries.len() > 0 {
-			e := q.pop(b)
-			out, sent = append(out, e.msg), sent+weight(e)
+			if e := q.pop(b); !e.expires.passed(now) {
+				out, sent = append(out, e.msg), sent+weight(e)
+			}
 		}
 		room -= sent
 		if b.entries.len() > 0 {
@@ -217,7 +215,7 @@ func (q *queue) take(out []wire.Message, room int, withBursts bool) []wire.Messa
 		b := q.bursts.first()
 		if b.entries.len() > 0 {
 			var sent int
-			out, sent = q.takeBurst(out, b)
+			out, sent = q.takeBurst(out, b, now)
 			room, q.turn = room-sent, q.turn+sent
 		}
 		if b.entries.len() == 0 || q.turn >= burstTurn && q.cut == 0 {
@@ -232,8 +230,13 @@ func (q *queue) take(out []wire.Message, room int, withBursts bool) []wire.Messa
 }
 
 // takeBurst appends a burst's next message, or the next piece of it.
-func (q *queue) takeBurst(out []wire.Message, b *backlog) (_ []wire.Message, sent int) {
+func (q *queue) takeBurst(out []wire.Message, b *backlog, now time.Duration) (_ []wire.Message, sent int) {
 	e := b.entries.first()
+	if e.expires.passed(now) {
+		q.cut = 0 // the next Large cancels it at the peer
+		q.pop(b)
+		return out, 0
+	}
 	if e.size <= pieceSize {
 		return append(out, q.pop(b).msg), weight(e)
 	}

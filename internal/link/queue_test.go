@@ -14,7 +14,7 @@ import (
 
 func pushAll(q *queue, now time.Duration, messages ...wire.Message) (taken bool) {
 	for _, m := range messages {
-		if id, _ := wire.FeedOf(m); !q.push(id, m, now) {
+		if id, _ := wire.FeedOf(m); !push(q, id, m, now) {
 			return false
 		}
 	}
@@ -30,7 +30,7 @@ func TestHogIsRefusedAndOthersAreNot(t *testing.T) {
 		if !pushAll(&q, now, small) {
 			t.Fatalf("the small feed was refused at %v", now)
 		}
-		if q.take(nil, 100_000, true); q.feeds[small.ID] != nil {
+		if q.take(nil, 0, 100_000, true); q.feeds[small.ID] != nil {
 			t.Fatalf("the small feed was left waiting at %v", now)
 		}
 	}
@@ -43,7 +43,7 @@ func TestHogYieldsToOtherBursts(t *testing.T) {
 	var q queue
 	pushAll(&q, 0, group(1, 1<<20)...)
 	pushAll(&q, 0, group(2, 10_000)...)
-	if q.take(nil, 2*burstTurn, true); q.feeds[2] != nil {
+	if q.take(nil, 0, 2*burstTurn, true); q.feeds[2] != nil {
 		t.Error("the second burst still waits")
 	}
 }
@@ -68,7 +68,7 @@ func TestAbortAfterARefusalDropsThatGroupOnly(t *testing.T) {
 	if pushAll(&q, maxWait+1, f) || !pushAll(&q, maxWait+1, abort) {
 		t.Fatal("want the frame refused and the Abort taken")
 	}
-	if got := q.take(nil, 1<<20, true); !reflect.DeepEqual(got, append(whole, begin, abort)) {
+	if got := q.take(nil, 0, 1<<20, true); !reflect.DeepEqual(got, append(whole, begin, abort)) {
 		t.Errorf("got %v", got)
 	}
 }
@@ -81,7 +81,7 @@ func TestFeedsKeepTheirOrder(t *testing.T) {
 		var q queue
 		var stream []byte
 		take := func() {
-			for _, m := range q.take(nil, 1+random.IntN(writeSize), true) {
+			for _, m := range q.take(nil, 0, 1+random.IntN(writeSize), true) {
 				stream = wire.Append(stream, m, time.Time{})
 			}
 		}
@@ -127,4 +127,9 @@ func TestFeedsKeepTheirOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func push(q *queue, id wire.FeedID, m wire.Message, now time.Duration) bool {
+	f, _ := m.(wire.Frame)
+	return q.push(id, entry{msg: m, size: len(f.Data), at: now})
 }

@@ -62,7 +62,8 @@ func (s *mediaSender) send(l *letter) (taken bool, err error) {
 	}
 	s.haste = max(s.haste, hasteOf(l.other))
 	s.inbox.dirty.Store(true) // a flush may have come between
-	return s.queue.push(l.ID, l.message(), s.lane.clock.now()), nil
+	l.at = s.lane.clock.now()
+	return s.queue.push(l.ID, l.entry()), nil
 }
 
 // sort moves what is in the inbox to the queue. The caller holds s.mu.
@@ -74,7 +75,7 @@ func (s *mediaSender) enqueue(m mail) {
 	}
 	for i := range m.letters {
 		l := &m.letters[i]
-		s.queue.add(l.ID, entryOf(l.message(), l.at))
+		s.queue.add(l.ID, l.entry())
 	}
 	clear(m.letters)
 	s.spare, s.haste = m.letters, max(s.haste, m.haste)
@@ -200,12 +201,12 @@ func (s *mediaSender) take(out *load) (more bool) {
 		s.wakeAt = 0
 		s.timer.Stop()
 	}
-	if m := s.inbox.empty(s.spare); m.plain() && s.queue.entries == 0 {
+	now := s.lane.clock.now()
+	if m := s.inbox.empty(s.spare); m.plain(now) && s.queue.entries == 0 {
 		out.plain, s.spare = m.letters, out.plain
 	} else {
 		s.enqueue(m)
 	}
-	now := s.lane.clock.now()
 	held := false
 	if s.queue.bursts.len() > 0 {
 		s.window.burst(now)
@@ -213,7 +214,7 @@ func (s *mediaSender) take(out *load) (more bool) {
 			s.wakeBy(now, governorPoll)
 		}
 	}
-	out.picked = s.queue.take(out.picked, writeSize, !held)
+	out.picked = s.queue.take(out.picked, now, writeSize, !held)
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
 	q := &s.queue

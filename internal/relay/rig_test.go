@@ -2,8 +2,11 @@ package relay
 
 import (
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,10 +28,32 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+type logBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *logBuffer) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *logBuffer) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
+}
+
 // start runs a relay that dials peers.
 func start(t *testing.T, name string, peers ...*Relay) *Relay {
 	t.Helper()
-	cfg := Config{Name: name, Listen: "127.0.0.1:0", Dev: true, Auth: auth.Dev(name), StateTracks: tracks, Log: slog.New(slog.DiscardHandler)}
+	return startLogged(t, io.Discard, name, peers...)
+}
+
+func startLogged(t *testing.T, log io.Writer, name string, peers ...*Relay) *Relay {
+	t.Helper()
+	cfg := Config{Name: name, Listen: "127.0.0.1:0", Dev: true, Auth: auth.Dev(name), StateTracks: tracks, Log: slog.New(slog.NewTextHandler(log, nil))}
 	cfg.shards = 2 + len(name) // so that no two ends of a link agree
 	for _, p := range peers {
 		cfg.Peers = append(cfg.Peers, link.Peer{Addr: p.Addr().String(), Cost: 1})

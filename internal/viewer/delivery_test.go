@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
@@ -225,9 +226,13 @@ func TestStandbyWithAnotherTimescaleIsConverted(t *testing.T) {
 		}
 		defer tap.Close()
 		sink.Info(media.Info{Timescale: 90_000})
-		sink.Deliver(&media.Group{Born: time.Now(), Frames: []media.Frame{
-			media.AppendFrame(nil, 180_000, []byte("a")), media.AppendFrame(nil, 3003, nil), media.AppendFrame(nil, 3003, nil),
-		}})
+		frames := []media.Frame{media.AppendFrame(nil, 180_000, []byte("a")), media.AppendFrame(nil, 3003, nil), media.AppendFrame(nil, 3003, nil)}
+		sink.Open(0, time.Now())
+		for _, f := range frames {
+			sink.Append(f)
+		}
+		sink.Deliver(&media.Group{Born: time.Now(), Frames: frames})
+		synctest.Wait()
 		want := []media.Frame{media.AppendFrame(nil, 2000, []byte("a")), media.AppendFrame(nil, 33, nil), media.AppendFrame(nil, 34, nil)}
 		if got := tap.Snapshot(); got.Info.Timescale != 1000 || !reflect.DeepEqual(got.Groups[0].Frames, want) {
 			r.Errorf("got %x in timescale %d, want %x", got.Groups[0].Frames, got.Info.Timescale, want)

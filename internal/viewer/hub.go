@@ -192,7 +192,7 @@ func (h *Hub) acquire(asker *guesser, channel, name string, budget time.Duration
 			return hold{}, err
 		}
 		t = newTrack(h, key, budget)
-		demand, err := h.edge.Watch(channel, name, budget, t)
+		demand, err := h.edge.Watch(channel, name, budget, &converter{next: t})
 		if err != nil {
 			return hold{}, err
 		}

@@ -39,7 +39,6 @@ type track struct {
 	mu          sync.RWMutex
 	budget      time.Duration // the largest among the holders
 	source      media.Info    // of the source that supplies the track now
-	scale       rescaler      // of the open group
 	rhythm      rhythm
 	view        view
 	gaps        gaps
@@ -165,7 +164,6 @@ func (t *track) Info(info media.Info) {
 func (t *track) Open(seq media.Seq, born time.Time) {
 	t.progress(func(o *opening) {
 		o.cut()
-		t.scale = newRescaler(t.view.info, t.source)
 		o.attempts++
 		o.attempt, o.seq, o.born = o.attempts, seq, born
 	})
@@ -174,7 +172,7 @@ func (t *track) Open(seq media.Seq, born time.Time) {
 // Append implements port.Sink.
 func (t *track) Append(f media.Frame) {
 	var closed bool
-	t.progress(func(o *opening) { closed = o.add(t.scale.frame(f)) })
+	t.progress(func(o *opening) { closed = o.add(f) })
 	if closed && t.audience.takers[ahead].Load() > 0 && !t.audience.batchDue.Swap(true) {
 		t.poke()
 	}
@@ -189,8 +187,6 @@ func (t *track) Deliver(g *media.Group) {
 	t.size.Store(int64(g.Size))
 	t.change(func(v *view) {
 		v.open.close()
-		scale := newRescaler(v.info, t.source)
-		g = scale.group(g)
 		v.joined = joinOnce(g.Frames)
 		if t.isState {
 			v.groups = []*media.Group{g}
