@@ -24,7 +24,6 @@ func (r *Room) Done(bits float64, now time.Time) {
 // share, and what gets through is too little for them.
 func (r *Room) checkBacklog(now time.Time) {
 	const long = 400 * time.Millisecond
-	const deepestCut = 0.75 // since a write that is half through counts for nothing
 	p, b := &r.port, &r.port.backlog
 	span := now.Sub(b.since)
 	if span < long {
@@ -34,14 +33,15 @@ func (r *Room) checkBacklog(now time.Time) {
 	for _, probe := range p.probes {
 		switch {
 		case probe.at.Before(b.since.Add(-long)): // probes are observed about this much later
-		case probe.Late:
+		case probe.Late || probe.Lost:
 			late++
-		case probe.Timely:
+		default:
 			timely++
 		}
 	}
 	carried := (b.done - b.then) / span.Seconds()
 	if late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
+		// A write that is half through counts for nothing, so carried may be too low.
 		p.rate = lowest(p.rate, max(carried, deepestCut*p.rate))
 	}
 	b.since, b.then = now, b.done

@@ -4,17 +4,17 @@ import "time"
 
 const (
 	// timerGrain is how coarse timers are. Sends may run this far ahead of the pace, and make
-	// up for twice as much that a late timer lost.
+	// up for a timer that was late by twice as much.
 	timerGrain = 2 * time.Millisecond
 
 	// To find out whether the port has become faster, the pace is raised now and then, for
 	// trialLength and by at least leastGain. That ends early if it builds a queue.
-	trialLength         = 120 * time.Millisecond
+	trialLength         = 200 * time.Millisecond
 	leastGain, mostGain = 0.25, 1.0
-	// A trial that raised the rate and met no queue is soon followed by a bolder one.
-	afterSuccess, afterFailure = time.Second, 8 * time.Second
+	// The result of a trial is in after resultTime. The next follows then, unless the last found the limit.
+	resultTime, afterFailure = 700 * time.Millisecond, 8 * time.Second
 	// Loss does harm before it is seen, so a port that drops is tried less often.
-	afterLoss = 30 * time.Second
+	afterLoss = 20 * time.Second
 )
 
 // pacer holds sends to the port's rate, so that they wait in the relay, in the order of their
@@ -27,7 +27,11 @@ type pacer struct {
 	trialAt   time.Time
 	trialFrom float64 // the rate then
 	gain      float64
+	trialBusy float64 // seconds of the port that were booked in it
+	rising    bool    // no trial has found the limit yet
 	backedOff time.Time
+	failed    bool      // it met a queue
+	queuedAt  time.Time // when a run of probes last met a queue
 	droppedAt time.Time // when the port was last seen to drop
 }
 
@@ -52,13 +56,16 @@ func (r *Room) Book(bits float64, now time.Time) {
 	if pace == 0 {
 		return
 	}
-	if earliest := now.Add(-2 * timerGrain); p.free.Before(earliest) {
-		p.free = earliest
+	if now.Sub(p.free) > 2*timerGrain {
+		p.free = now
 	}
 	p.free = p.free.Add(time.Duration(bits / pace * float64(time.Second)))
+	if now.Sub(p.trialAt) < trialLength {
+		p.trialBusy += bits / pace
+	}
 }
 
-// backOff lets a queue at the port drain, and ends a trial. It costs at most a ninth of the rate.
+// backOff lets a queue at the port drain. It costs at most a ninth of the rate.
 func (p *pacer) backOff(now time.Time) {
 	const rest, spacing = QueueAllowance / 2, 9 * QueueAllowance / 2
 	if now.Sub(p.backedOff) >= spacing && p.free.After(now) {
@@ -66,21 +73,34 @@ func (p *pacer) backOff(now time.Time) {
 	}
 }
 
+// noteQueue takes the last of a run of probes that met a queue. If a trial built that, the
+// pace makes up for it, so that later probes are not blamed.
+func (p *pacer) noteQueue(probe Probe, now time.Time) {
+	if p.queuedAt = now; p.failed || !probe.inTrial || probe.at.Before(p.trialAt) {
+		return
+	}
+	if p.failed = true; p.free.After(now) {
+		p.free = p.free.Add(unseenQueue)
+	}
+}
+
 // trial returns the share by which the pace is above the rate just now.
 func (p *pacer) trial(rate float64, now time.Time) float64 {
-	since, raised := now.Sub(p.trialAt), p.trialFrom > 0 && rate > p.trialFrom && p.backedOff.Before(p.trialAt)
+	since, passed := now.Sub(p.trialAt), !p.failed
 	switch {
-	case since < trialLength && p.backedOff.Before(p.trialAt):
+	case since < trialLength && passed:
 		return p.gain
-	case now.Sub(p.droppedAt) < afterLoss, !p.free.After(now): // a trial says something only while the pace holds sends back
+	case since < resultTime, now.Sub(p.droppedAt) < afterLoss, !p.free.After(now):
 		return 0
-	case raised && since > afterSuccess:
-		p.gain = min(2*p.gain, mostGain)
-	case since > afterFailure:
+	case p.gain == 0, p.failed && p.gain > leastGain, since > afterFailure:
 		p.gain = leastGain
+	case passed && rate > p.trialFrom*(1+p.gain/10):
+		p.gain = min(2*p.gain, mostGain)
+	case passed && p.trialBusy < 0.8*trialLength.Seconds(): // too little was waiting to tell
 	default:
+		p.rising = false
 		return 0
 	}
-	p.trialAt, p.trialFrom = now, rate
+	p.trialAt, p.trialFrom, p.trialBusy, p.failed = now, rate, 0, false
 	return p.gain
 }

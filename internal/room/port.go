@@ -20,10 +20,11 @@ const (
 	probeInterval, probeBurst = 2 * time.Millisecond, 32
 	// The rate is worked out from at most maxProbes of the last probeLife, every fitInterval.
 	maxProbes, probeLife, fitInterval = 1024, 6 * time.Second, 100 * time.Millisecond
-	// proof is the log of the odds that a limit must have over chance: about a million to one.
-	proof = 14
 	// witnesses is how many probes must have passed at a rate to show that the port takes it.
 	witnesses = 8
+	// deepestCut is the least share of a known rate that a cut for loss leaves. A short queue
+	// overflows early in a burst, where the figure of a probe is still far below the pace.
+	deepestCut = 0.85
 	// headroom is the share of the port's rate that is used, so that a queue drains. Loss
 	// shows only once the queue has overflowed, and calls for more.
 	headroom, lossHeadroom = 0.98, 0.93
@@ -34,7 +35,8 @@ type Probe struct {
 	at time.Time
 	// needs is the slowest port at which this send finds no more than unseenQueue of the
 	// earlier ones before it.
-	needs float64
+	needs   float64
+	inTrial bool // the pace was above the rate, or had just been
 
 	// Late says that its first packets were not acknowledged in time, and Timely that they
 	// were. Neither is set if that cannot be told. Lost says that it lost packets.
@@ -57,12 +59,13 @@ type port struct {
 	sampler sampler
 	probes  []Probe
 	fitAt   time.Time
+	cutAt   time.Time // probes from before this tell of another pace
 
 	backlog backlog
 
-	lateRun   int
-	lateSince time.Time
-	jams      recent
+	lateRun, lostRun int
+	lateSince        time.Time
+	jams             recent
 }
 
 // start is a moment at which a queue may have begun: so many seconds in, after so many bits.
@@ -70,15 +73,16 @@ type start struct{ at, sent float64 }
 
 // Send takes a write that is about to begin. If it returns true, the caller should watch
 // that write, and give the Probe to Observe. Writes that cannot be watched are not offered.
-func (r *Room) Send(bits, weight float64, offered bool, now time.Time) (Probe, bool) {
+// Only a group's first write has the fixed part of Work.
+func (r *Room) Send(bits, work float64, offered bool, now time.Time) (Probe, bool) {
 	p := &r.port
-	r.cores.done += Work(bits, weight)
+	r.cores.done += work
 	p.noteStart(start{now.Sub(p.began).Seconds(), p.sent})
 	defer func() { p.sent += bits }()
 	if !offered || !p.sampler.pick(now) {
 		return Probe{}, false
 	}
-	probe, last := Probe{at: now}, p.starts[len(p.starts)-1]
+	probe, last := Probe{at: now, inTrial: now.Sub(p.trialAt) < trialLength*3/2}, p.starts[len(p.starts)-1]
 	for _, s := range p.starts {
 		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+unseenQueue.Seconds()))
 	}
@@ -129,8 +133,15 @@ func (p *port) noteStart(s start) {
 // Observe takes a probe whose fate is known.
 func (r *Room) Observe(probe Probe, now time.Time) {
 	p := &r.port
-	p.probes = append(p.probes, probe)
-	if now.Sub(p.fitAt) < fitInterval && p.rate > 0 || now.Sub(p.fitAt) < fitInterval/4 {
+	if p.lostRun++; !probe.Lost {
+		p.lostRun = 0
+	} else if p.lostRun >= witnesses/2 {
+		p.noteQueue(probe, now)
+	}
+	if probe.at.After(p.cutAt) {
+		p.probes = append(p.probes, probe)
+	}
+	if now.Sub(p.fitAt) < fitInterval {
 		return
 	}
 	p.fitAt = now
@@ -148,109 +159,40 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 	if !probe.Late {
 		return
 	}
-	if p.lateRun++; p.lateRun >= witnesses && p.rate > 0 {
+	if p.lateRun++; p.lateRun < witnesses {
+		return
+	}
+	if p.noteQueue(probe, now); p.rate > 0 {
 		p.backOff(now)
 		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
 	}
 }
 
-// trial is one probe as a test of one symptom.
-type trial struct {
-	at     time.Time
-	needs  float64
-	failed bool
-}
-
+// fit lowers the rate if sends at the usual pace meet a limit, and otherwise raises it as far
+// as sends have fared well.
 func (p *port) fit(now time.Time) {
-	var delays, losses []trial
-	var passed []float64
-	for _, probe := range slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) }) {
-		if probe.Late || probe.Timely {
-			delays = append(delays, trial{probe.at, probe.needs, probe.Late})
+	all := slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) })
+	delays, losses := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return probe.inTrial }))
+	proof := float64(laterProof)
+	if p.rate == 0 {
+		proof = firstProof
+	}
+	queues, drops := delays.threshold(proof, mostFail), losses.threshold(proof, moreFail)
+	switch limit := lowest(headroom*queues, lossHeadroom*drops); {
+	case limit > 0 && p.rate == 0:
+		// Unpaced bursts are short, which makes this figure rough. Trials soon follow.
+		p.cut(limit, now)
+		p.rising, p.trialAt = true, now.Add(-trialLength*3/2) // the first waits for the queue to drain
+	case limit > 0 && limit < p.rate:
+		p.cut(lowest(headroom*queues, max(limit, deepestCut*p.rate)), now)
+		if p.rising = false; queues == 0 {
+			p.droppedAt = now
 		}
-		losses = append(losses, trial{probe.at, probe.needs, probe.Lost})
-		if !probe.Late && !probe.Lost {
-			passed = append(passed, probe.needs)
-		}
+	case p.rate > 0:
+		p.rate = max(p.rate, headroom*passes(all, p.rate))
 	}
-	// A queue delays nearly every send, but one that overflows drops only the excess.
-	queues := threshold(delays, func(below, above float64) bool { return above >= 0.6+0.4*below })
-	drops := threshold(losses, func(below, above float64) bool { return above >= 0.05+2*below })
-	if drops > 0 {
-		p.droppedAt = now
-	}
-	shown := headroom * queues
-	if queues == 0 && len(passed) >= witnesses {
-		shown = headroom * passed[len(passed)-witnesses]
-	}
-	// Some sends get through even a port that holds up most, so a rise needs them all to fare well.
-	if p.rate > 0 && shown > p.rate && !worse(delays, p.rate, shown) && !worse(losses, p.rate, math.Inf(1)) {
-		p.rate = shown
-	}
-	p.rate = lowest(p.rate, lowest(headroom*queues, lossHeadroom*drops))
 }
 
-// worse reports whether the trials between two rates fail more often than those below.
-func worse(trials []trial, from, to float64) bool {
-	index := func(rate float64) int {
-		i, _ := slices.BinarySearchFunc(trials, rate, func(t trial, rate float64) int { return cmp.Compare(t.needs, rate) })
-		return i
-	}
-	share := func(some []trial) float64 { return failures(some) / float64(max(len(some), 1)) }
-	below := share(trials[:index(from)])
-	return share(trials[index(from):index(to)]) > min(2*below, below+0.1)
-}
-
-func failures(trials []trial) (n float64) {
-	for _, t := range trials {
-		if t.failed {
-			n++
-		}
-	}
-	return n
-}
-
-// threshold returns the rate that best parts trials, which are sorted by it, into those that
-// fail at one rate and those that fail at a clearly higher one. It returns 0 if none does.
-func threshold(trials []trial, clearly func(below, above float64) bool) float64 {
-	all, failed, failedBelow := float64(len(trials)), failures(trials), 0.0
-	best := logLikelihood(failed, all) + proof
-	var worst []trial
-	for i, t := range trials {
-		below, above := float64(i), all-float64(i)
-		if t.failed && i > 0 && clearly(failedBelow/below, (failed-failedBelow)/above) {
-			if fit := logLikelihood(failedBelow, below) + logLikelihood(failed-failedBelow, above); fit > best {
-				best, worst = fit, trials[i:]
-			}
-		}
-		if t.failed {
-			failedBelow++
-		}
-	}
-	if !lasting(worst) {
-		return 0
-	}
-	return worst[0].needs
-}
-
-// lasting reports whether the failures among trials are spread over time. One hiccup
-// fails many probes in a row, which are much alike in what they need.
-func lasting(trials []trial) bool {
-	const hiccup = 100 * time.Millisecond
-	var times []time.Time
-	for _, t := range trials {
-		if t.failed {
-			times = append(times, t.at)
-		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return len(times) > 0 && times[len(times)*4/5].Sub(times[len(times)/5]) > hiccup
-}
-
-// logLikelihood is that of k failures in n trials, at the chance which explains them best.
-func logLikelihood(k, n float64) float64 {
-	if k == 0 || k == n {
-		return 0
-	}
-	return k*math.Log(k/n) + (n-k)*math.Log(1-k/n)
+func (p *port) cut(rate float64, now time.Time) {
+	p.rate, p.cutAt, p.probes = rate, now, p.probes[:0]
 }

@@ -95,6 +95,7 @@ type Room struct {
 	viewers int
 	mean    demand // a second
 	bursts  bursts
+	carried float64 // the most load that has met no queue
 	tried   float64 // the load that the port may be tried with
 	triedAt time.Time
 }
@@ -216,13 +217,21 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 func (r *Room) TooSudden(now time.Time) bool {
 	// A step is about what the probes take to tell.
 	const firstLoad, step = 100e6, 500 * time.Millisecond
-	growth := 2.0
-	if found := r.port.rate; found > 0 && r.tried > found/2 {
-		growth = 1.1 // the first figures for a port are often too high
+	p, growth := &r.port, 2.0
+	queued := now.Sub(p.queuedAt) < step
+	if queued || p.rate > 0 && r.mean.bits > p.rate/2 {
+		growth = 1.15 // the limit may be near, and the first figures for it are rough
+		r.tried = min(r.tried, max(growth*r.mean.bits, r.carried))
+	}
+	if !queued {
+		r.carried = max(r.carried, r.mean.bits)
 	}
 	grown := r.tried * math.Pow(growth, min(now.Sub(r.triedAt), 4*step).Seconds()/step.Seconds())
 	r.tried, r.triedAt = max(r.tried, min(grown, growth*r.mean.bits), firstLoad), now
-	return r.cfg.Egress == 0 && r.mean.bits >= r.tried && r.Left(false, now) > 0
+	if r.Full(false, now) {
+		return p.rising
+	}
+	return r.cfg.Egress == 0 && r.mean.bits >= r.tried
 }
 
 // Leave frees a seat.

@@ -93,12 +93,18 @@ func (m *meter) read(ctx context.Context, spent time.Duration, cpu func() time.D
 }
 
 // send takes a write of size bytes that is about to begin, of which prepaid are booked already.
-func (m *meter) send(session transport.Session, size, prepaid int) {
+// It may be the one that opens a group.
+func (m *meter) send(session transport.Session, size, prepaid int, opens bool) {
+	bits := 8 * float64(size)
+	work := bits * weight(session.Kind())
+	if opens {
+		work = room.Work(bits, weight(session.Kind()))
+	}
 	var probe room.Probe
 	var wanted bool
 	m.locked(func(r *room.Room, now time.Time) {
 		r.Book(8*float64(size-prepaid), now)
-		probe, wanted = r.Send(8*float64(size), weight(session.Kind()), size >= leastProbe, now)
+		probe, wanted = r.Send(bits, work, size >= leastProbe, now)
 	})
 	if wanted {
 		m.watch(session, probe)

@@ -55,6 +55,7 @@ type subscription struct {
 	cursor   cursor
 
 	admitted   bool
+	firstAsked time.Time // for a seat
 	admittedAt time.Time
 	roomBy     time.Time // see refuse
 	seat       room.Seat

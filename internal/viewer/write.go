@@ -43,7 +43,8 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 		return context.DeadlineExceeded
 	}
 	var head []byte
-	if c.stream == nil {
+	opens := c.stream == nil
+	if opens {
 		s.markFirst(seq)
 		s.dropBefore(seq)
 		c.opened = lite.At(seq)
@@ -70,7 +71,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 		head = nil
 	}
 	c.wroteAt, c.wrote = time.Now(), size
-	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid)
+	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid, opens)
 	defer s.viewer.hub.meter.done(size)
 	s.prepaid = 0
 	var err error
