@@ -10,11 +10,11 @@ const (
 	// To find out whether the port has become faster, the pace is raised now and then, for
 	// trialLength and by at least leastGain. That ends early if it builds a queue.
 	trialLength         = 200 * time.Millisecond
-	leastGain, mostGain = 0.25, 1.0
+	leastGain, mostGain = 0.2, 1.0
 	// The result of a trial is in after resultTime. The next follows then, unless the last found the limit.
 	resultTime, afterFailure = 700 * time.Millisecond, 8 * time.Second
 	// Loss does harm before it is seen, so a port that drops is tried less often.
-	afterLoss = 20 * time.Second
+	afterLoss = 30 * time.Second
 )
 
 // pacer holds sends to the port's rate, so that they wait in the relay, in the order of their

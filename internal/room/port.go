@@ -173,6 +173,7 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 func (p *port) fit(now time.Time) {
 	all := slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) })
 	delays, losses := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return probe.inTrial }))
+	p.judgeTrial(all, losses, now)
 	proof := float64(laterProof)
 	if p.rate == 0 {
 		proof = firstProof
@@ -190,6 +191,17 @@ func (p *port) fit(now time.Time) {
 		}
 	case p.rate > 0:
 		p.rate = max(p.rate, headroom*passes(all, p.rate))
+	}
+}
+
+// judgeTrial fails the latest trial if it lost more than sends at the usual pace do.
+func (p *port) judgeTrial(all []Probe, usual outcomes, now time.Time) {
+	_, tried := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return !probe.inTrial || probe.at.Before(p.trialAt) }))
+	lost := tried.failures()
+	if lost >= witnesses/2 && moreFail(usual.failures()/float64(max(len(usual), 1)), lost/float64(len(tried))) {
+		if p.failed = true; p.gain == leastGain && !p.rising {
+			p.droppedAt = now
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 type limits struct {
 	// mean bounds the share of their time that is in use, and so the time that second copies for everybody take.
 	mean float64
+	// cores is that for the cores, where it differs.
+	cores float64
 	// burst bounds the time for what cannot be sent before its group is whole. After a fault early in a
 	// group of 2 s, playback must resume within 1 s of the group's end.
 	burst time.Duration
@@ -41,10 +43,11 @@ type limits struct {
 var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies.
-	newcomerLimits = limits{mean: 0.8, burst: 900 * time.Millisecond, capacity: 0.8}
-	// A dead neighbour's viewers may add an eighth. That is a fault already, so their room
+	newcomerLimits = limits{mean: 0.8, cores: 0.8, burst: 900 * time.Millisecond, capacity: 0.8}
+	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
+	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
 	// need not allow for the worst one as well.
-	moverLimits = limits{mean: 0.9, burst: time.Second, capacity: 1}
+	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, capacity: 1}
 )
 
 // Config is what is known about a relay before it has sent anything.
@@ -150,7 +153,7 @@ func (r *Room) leastPort(l limits, spare float64) float64 {
 // as much again, since it takes over its sibling's feeds when that dies.
 func (r *Room) used(l limits) float64 {
 	sibling := r.cores.forwarded
-	used := max(r.cores.use(r.mean.work+forwardWork*sibling)/l.mean, r.bursts.needs(l.burst).work/r.cores.rate())
+	used := max(r.cores.use(r.mean.work+forwardWork*sibling)/l.cores, r.bursts.needs(l.burst).work/r.cores.rate())
 	if rate := r.portRate(); rate > 0 {
 		used = max(used, r.leastPort(l, sibling)/rate)
 	}

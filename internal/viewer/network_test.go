@@ -132,7 +132,7 @@ func TestAFullNetworkRefusesNewcomersFirst(t *testing.T) {
 			play(2)
 		}
 		s := r.hub.Stats()
-		if s.Subscriptions < 500 || s.Subscriptions > 850 || s.Stale != 0 || !r.hub.Busy(false) {
+		if s.Subscriptions < 500 || s.Subscriptions > 850 || s.Stale != 0 || s.Refused == 0 || r.hub.Room() > 0.05 || r.hub.Busy(true) {
 			r.Errorf("of 2,000 viewers, on a network that takes 800 in time: %+v", s)
 		}
 	})
