@@ -12,7 +12,7 @@ const (
 	trialLength         = 200 * time.Millisecond
 	leastGain, mostGain = 0.2, 1.0
 	// The result of a trial is in after resultTime. The next follows then, unless the last found the limit.
-	resultTime, afterFailure = 700 * time.Millisecond, 8 * time.Second
+	resultTime, afterFailure = 700 * time.Millisecond, 5 * time.Second
 	// Loss does harm before it is seen, so a port that drops is tried less often.
 	afterLoss = 30 * time.Second
 )
@@ -24,15 +24,17 @@ const (
 type pacer struct {
 	free time.Time // when the port will have carried what was let through
 
-	trialAt   time.Time
-	trialFrom float64 // the rate then
-	gain      float64
-	trialBusy float64 // seconds of the port that were booked in it
-	rising    bool    // no trial has found the limit yet
-	backedOff time.Time
-	failed    bool      // it met a queue
-	queuedAt  time.Time // when a run of probes last met a queue
-	droppedAt time.Time // when the port was last seen to drop
+	trialAt     time.Time
+	trialFrom   float64 // the rate then
+	gain        float64
+	trialBusy   float64 // seconds of the port that were booked in it
+	rising      bool    // no trial has found the limit yet
+	backedOff   time.Time
+	failed      bool      // it met a queue
+	excess      float64   // its late probes, beyond what chance allows
+	usuallyLate float64   // the share of other probes, smoothed
+	queuedAt    time.Time // when a run of probes last met a queue
+	droppedAt   time.Time // when the port was last seen to drop
 }
 
 // Wait returns how long the next send has to wait for the port.
@@ -73,10 +75,22 @@ func (p *pacer) backOff(now time.Time) {
 	}
 }
 
-// noteQueue takes the last of a run of probes that met a queue. If a trial built that, the
-// pace makes up for it, so that later probes are not blamed.
-func (p *pacer) noteQueue(probe Probe, now time.Time) {
-	if p.queuedAt = now; p.failed || !probe.inTrial || probe.at.Before(p.trialAt) {
+// noteAnswer ends a trial as soon as clearly more of its probes are late than is usual, as are
+// those that queue and those that are dropped. The pace then makes up for the queue, so that
+// later probes are not blamed.
+func (p *pacer) noteAnswer(probe Probe, now time.Time) {
+	const memory = 256
+	late := 0.0
+	if probe.Late {
+		late = 1
+	}
+	if !probe.inTrial {
+		p.usuallyLate += (late - p.usuallyLate) / memory
+		return
+	}
+	// This is a CUSUM test. The more lines are poor, the more it must allow for chance.
+	p.excess = max(p.excess+late-1.5*p.usuallyLate-0.06, 0)
+	if p.failed || p.excess < 2.5+30*p.usuallyLate*(1-p.usuallyLate) {
 		return
 	}
 	if p.failed = true; p.free.After(now) {
@@ -101,6 +115,6 @@ func (p *pacer) trial(rate float64, now time.Time) float64 {
 		p.rising = false
 		return 0
 	}
-	p.trialAt, p.trialFrom, p.trialBusy, p.failed = now, rate, 0, false
+	p.trialAt, p.trialFrom, p.trialBusy, p.excess, p.failed = now, rate, 0, 0, false
 	return p.gain
 }

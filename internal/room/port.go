@@ -136,7 +136,7 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 	if p.lostRun++; !probe.Lost {
 		p.lostRun = 0
 	} else if p.lostRun >= witnesses/2 {
-		p.noteQueue(probe, now)
+		p.queuedAt = now
 	}
 	if probe.at.After(p.cutAt) {
 		p.probes = append(p.probes, probe)
@@ -153,6 +153,7 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 // Answered takes a probe as soon as it is known to be Late or Timely. Observe follows.
 func (r *Room) Answered(probe Probe, now time.Time) {
 	p := &r.port
+	p.noteAnswer(probe, now)
 	if probe.Timely || p.lateRun == 0 {
 		p.lateRun, p.lateSince = 0, probe.at
 	}
@@ -162,7 +163,7 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 	if p.lateRun++; p.lateRun < witnesses {
 		return
 	}
-	if p.noteQueue(probe, now); p.rate > 0 {
+	if p.queuedAt = now; p.rate > 0 {
 		p.backOff(now)
 		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
 	}
