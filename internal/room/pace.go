@@ -11,10 +11,10 @@ const (
 	// trialLength and by at least leastGain. That ends early if it builds a queue.
 	trialLength         = 200 * time.Millisecond
 	leastGain, mostGain = 0.2, 1.0
-	// The result of a trial is in after resultTime. The next follows then, unless the last found the limit.
-	resultTime, afterFailure = 700 * time.Millisecond, 5 * time.Second
-	// Loss does harm before it is seen, so a port that drops is tried less often.
-	afterLoss = 30 * time.Second
+	// The result of a trial is in after resultTime, and the next follows then. One that finds the
+	// limit costs some viewers a packet, so the rest after it doubles each time. After loss it is longest at once.
+	resultTime             = 700 * time.Millisecond
+	leastRest, longestRest = 4 * time.Second, 30 * time.Second
 )
 
 // pacer holds sends to the port's rate, so that they wait in the relay, in the order of their
@@ -27,14 +27,14 @@ type pacer struct {
 	trialAt     time.Time
 	trialFrom   float64 // the rate then
 	gain        float64
-	trialBusy   float64 // seconds of the port that were booked in it
-	rising      bool    // no trial has found the limit yet
+	rising      bool // no trial has found the limit yet
 	backedOff   time.Time
 	failed      bool      // it met a queue
 	excess      float64   // its late probes, beyond what chance allows
 	usuallyLate float64   // the share of other probes, smoothed
 	queuedAt    time.Time // when a run of probes last met a queue
-	droppedAt   time.Time // when the port was last seen to drop
+	drops       bool      // the port drops before it delays, so bolder trials would do harm
+	rest        time.Duration
 }
 
 // Wait returns how long the next send has to wait for the port.
@@ -62,9 +62,6 @@ func (r *Room) Book(bits float64, now time.Time) {
 		p.free = now
 	}
 	p.free = p.free.Add(time.Duration(bits / pace * float64(time.Second)))
-	if now.Sub(p.trialAt) < trialLength {
-		p.trialBusy += bits / pace
-	}
 }
 
 // backOff lets a queue at the port drain. It costs at most a ninth of the rate.
@@ -104,17 +101,20 @@ func (p *pacer) trial(rate float64, now time.Time) float64 {
 	switch {
 	case since < trialLength && passed:
 		return p.gain
-	case since < resultTime, now.Sub(p.droppedAt) < afterLoss, !p.free.After(now):
+	case since < resultTime, !p.free.After(now):
 		return 0
-	case p.gain == 0, p.failed && p.gain > leastGain, since > afterFailure:
+	case passed && rate > p.trialFrom*(1+p.gain/10) && !p.drops:
+		p.gain, p.rest = min(max(2*p.gain, leastGain), mostGain), 0
+	case passed:
+		p.gain = max(p.gain, leastGain)
+	case p.gain > leastGain:
 		p.gain = leastGain
-	case passed && rate > p.trialFrom*(1+p.gain/10):
-		p.gain = min(2*p.gain, mostGain)
-	case passed && p.trialBusy < 0.8*trialLength.Seconds(): // too little was waiting to tell
+	case since > max(p.rest, leastRest):
+		p.rest = min(2*max(p.rest, leastRest), longestRest)
 	default:
 		p.rising = false
 		return 0
 	}
-	p.trialAt, p.trialFrom, p.trialBusy, p.excess, p.failed = now, rate, 0, 0, false
+	p.trialAt, p.trialFrom, p.excess, p.failed = now, rate, 0, false
 	return p.gain
 }

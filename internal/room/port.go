@@ -174,7 +174,7 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 func (p *port) fit(now time.Time) {
 	all := slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) })
 	delays, losses := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return probe.inTrial }))
-	p.judgeTrial(all, losses, now)
+	p.judgeTrial(all, losses)
 	proof := float64(laterProof)
 	if p.rate == 0 {
 		proof = firstProof
@@ -184,11 +184,12 @@ func (p *port) fit(now time.Time) {
 	case limit > 0 && p.rate == 0:
 		// Unpaced bursts are short, which makes this figure rough. Trials soon follow.
 		p.cut(limit, now)
+		p.drops = queues == 0
 		p.rising, p.trialAt = true, now.Add(-trialLength*3/2) // the first waits for the queue to drain
 	case limit > 0 && limit < p.rate:
 		p.cut(lowest(headroom*queues, max(limit, deepestCut*p.rate)), now)
-		if p.rising = false; queues == 0 {
-			p.droppedAt = now
+		if p.rising, p.rest = false, 0; queues == 0 {
+			p.rest, p.failed, p.gain = longestRest, true, leastGain
 		}
 	case p.rate > 0:
 		p.rate = max(p.rate, headroom*passes(all, p.rate))
@@ -196,12 +197,12 @@ func (p *port) fit(now time.Time) {
 }
 
 // judgeTrial fails the latest trial if it lost more than sends at the usual pace do.
-func (p *port) judgeTrial(all []Probe, usual outcomes, now time.Time) {
+func (p *port) judgeTrial(all []Probe, usual outcomes) {
 	_, tried := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return !probe.inTrial || probe.at.Before(p.trialAt) }))
 	lost := tried.failures()
 	if lost >= witnesses/2 && moreFail(usual.failures()/float64(max(len(usual), 1)), lost/float64(len(tried))) {
-		if p.failed = true; p.gain == leastGain && !p.rising {
-			p.droppedAt = now
+		if p.failed = true; p.gain == leastGain {
+			p.rest = longestRest
 		}
 	}
 }

@@ -267,6 +267,7 @@ func TestDelayedAnswersToLonePacketsAreNoJam(t *testing.T) {
 }
 
 func TestBurstsArePacedToAQueueThatIsTooShortToDelayThem(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	inCrowd(t, 4000, func(r *rig, join func(int) []*client, play func(int)) {
 		r.uplink.depth = 10 * time.Millisecond
 		join(1000) // unpaced, half of each burst would be dropped
