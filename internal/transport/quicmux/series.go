@@ -48,8 +48,8 @@ const (
 )
 
 // join enters a stream that has not been written to.
-func (f *finisher) join(series uint64, str writer) *entry {
-	e := &entry{series: series, str: underlying(str), finish: str.Close}
+func (f *finisher) join(series uint64, str *quic.SendStream, finish func() error) *entry {
+	e := &entry{series: series, str: str, finish: finish}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.queues == nil {

@@ -73,10 +73,6 @@ func (s *session) translate(err error) error {
 // A caller avoids both by joining a group's frames once, for all its viewers.
 const batch = 64 << 10
 
-// besideHeader is a first write that joins WebTransport's stream header in one packet.
-// Before a larger one, the header leaves in a packet of its own.
-const besideHeader = 1200
-
 // fewPackets is how many bytes a connection may owe its peer with no write waiting.
 const fewPackets = 16 << 10
 
@@ -106,7 +102,7 @@ func newSender[C code](s *session, str sendSide[C]) *sender[C] {
 }
 
 func (w *sender[C]) JoinSeries(series uint64, late mux.Code) {
-	w.entry, w.late = w.session.finisher.join(series, w.str), late
+	w.entry, w.late = w.session.finisher.join(series, w.raw, w.str.Close), late
 }
 
 func (w *sender[C]) cannotWrite() error {
@@ -135,13 +131,15 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 
 // queue hands p over without waiting for it to be sent, if little is owed and the library can.
 // Otherwise the last packet leaves before the write returns, and a FIN needs another.
+//
+// It goes round WebTransport, which adds only a header, since a relay asks for none of its flow
+// control. The check sends that header.
 func (w *sender[C]) queue(p []byte) bool {
-	raw, ok := w.str.(interface{ TryWriteAll(p []byte) error })
-	if !ok || w.entry == nil || len(p) > fewPackets {
+	if w.entry == nil || len(p) > fewPackets {
 		return false
 	}
 	_, owed := w.session.finisher.behind(w.entry)
-	return owed+len(p) <= fewPackets && w.check() == nil && raw.TryWriteAll(p) == nil
+	return owed+len(p) <= fewPackets && w.check() == nil && w.raw.TryWriteAll(p) == nil
 }
 
 // check reports a passed deadline, a reset or a stop, which only a write tells.
@@ -176,12 +174,8 @@ func (w *sender[C]) writeAll(head []byte, frames []media.Frame) error {
 	}
 	buf := batches.Get().(*[batch]byte)
 	defer batches.Put(buf)
-	size := batch
-	if w.session.Over == mux.WebTransport && len(head) > 0 {
-		size = besideHeader
-	}
-	for data := mux.NewGather(head, frames); ; size = batch {
-		if _, err := w.Write(data.Append(buf[:0], min(data.Len(), size))); err != nil || data.Len() == 0 {
+	for data := mux.NewGather(head, frames); ; {
+		if _, err := w.Write(data.Append(buf[:0], min(data.Len(), batch))); err != nil || data.Len() == 0 {
 			return err
 		}
 	}
