@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
@@ -33,6 +35,18 @@ func TestDemoServesVideoAndCleansUpOnInterrupt(t *testing.T) {
 	if playlist, err := (adminclient.Client{Addr: video[1]}).Get(t.Context(), video[2]); err != nil || !strings.Contains(string(playlist), "avc1") {
 		t.Errorf("the video's playlist: %s, %v", playlist, err)
 	}
+	player := regexp.MustCompile(`Player: +(\S+)`).FindStringSubmatch(demo.Log())[1]
+	for path, want := range map[string]string{"": "<video", "main.js": "EventSource", "groups": `"codec":"avc1.`} {
+		request, _ := http.NewRequestWithContext(meshtest.Context(t), http.MethodGet, player+path, nil)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		start, _ := io.ReadAll(io.LimitReader(response.Body, 16<<10)) // the groups never end
+		if response.Body.Close(); !strings.Contains(string(start), want) {
+			t.Errorf("the player's /%s has no %s:\n%.300s", path, want, start)
+		}
+	}
 
 	demo.Signal(os.Interrupt)
 	if err := demo.Wait(meshtest.Context(t)); err != nil {
@@ -44,5 +58,8 @@ func TestDemoServesVideoAndCleansUpOnInterrupt(t *testing.T) {
 	if conn, err := net.Dial("tcp", video[1]); err == nil {
 		conn.Close()
 		t.Error("a relay outlived the demo")
+	}
+	if !strings.Contains(demo.Log(), "Video: skipped") {
+		t.Error("the summary leaves out the video")
 	}
 }
