@@ -12,10 +12,15 @@ type backlog struct {
 
 // Done takes a write, given to Send before, that has returned.
 func (r *Room) Done(bits float64, now time.Time) {
-	// Many are blocked once they hold this much of the viewers' mean rate.
-	const many = 50 * time.Millisecond
-	b := &r.port.backlog
-	if b.done += bits; r.port.sent-b.done < r.mean.bits*many.Seconds() {
+	r.port.backlog.done += bits
+	r.noteBacklog(now)
+}
+
+// noteBacklog starts the count again unless many writes are blocked.
+func (r *Room) noteBacklog(now time.Time) {
+	// Many hold this much of the viewers' mean rate, and more than a few viewers' batches.
+	const many, few = 50 * time.Millisecond, 8e6
+	if b := &r.port.backlog; r.port.sent-b.done < max(r.mean.bits*many.Seconds(), few) {
 		b.since, b.then = now, b.done
 	}
 }
@@ -25,6 +30,7 @@ func (r *Room) Done(bits float64, now time.Time) {
 func (r *Room) checkBacklog(now time.Time) {
 	const long = 400 * time.Millisecond
 	p, b := &r.port, &r.port.backlog
+	r.noteBacklog(now)
 	span := now.Sub(b.since)
 	if span < long {
 		return
@@ -42,7 +48,7 @@ func (r *Room) checkBacklog(now time.Time) {
 	carried := (b.done - b.then) / span.Seconds()
 	if late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
 		// A write that is half through counts for nothing, so carried may be too low.
-		p.rate = lowest(p.rate, max(carried, deepestCut*p.rate))
+		p.rate = lowest(p.rate, max(carried, deepestCut*p.rate, slowestPort))
 	}
 	b.since, b.then = now, b.done
 }

@@ -22,6 +22,8 @@ const (
 	maxProbes, probeLife, fitInterval = 1024, 6 * time.Second, 100 * time.Millisecond
 	// witnesses is how many probes must have passed at a rate to show that the port takes it.
 	witnesses = 8
+	// slowestPort is the least that is believed of a port. Below it a few poor lines are likelier.
+	slowestPort = 20e6
 	// deepestCut is the least share of a known rate that a cut for loss leaves. A short queue
 	// overflows early in a burst, where the figure of a probe is still far below the pace.
 	deepestCut = 0.85
@@ -77,6 +79,7 @@ type start struct{ at, sent float64 }
 func (r *Room) Send(bits, work float64, offered bool, now time.Time) (Probe, bool) {
 	p := &r.port
 	r.cores.done += work
+	r.noteBacklog(now)
 	p.noteStart(start{now.Sub(p.began).Seconds(), p.sent})
 	defer func() { p.sent += bits }()
 	if !offered || !p.sampler.pick(now) {
@@ -192,7 +195,11 @@ func (p *port) fit(now time.Time) {
 			p.rest, p.failed, p.gain = longestRest, true, leastGain
 		}
 	case p.rate > 0:
-		p.rate = max(p.rate, headroom*passes(all, p.rate))
+		share := headroom
+		if p.drops && p.failed {
+			share = lossHeadroom
+		}
+		p.rate = max(p.rate, share*passes(all, p.rate))
 	}
 }
 
@@ -208,5 +215,5 @@ func (p *port) judgeTrial(all []Probe, usual outcomes) {
 }
 
 func (p *port) cut(rate float64, now time.Time) {
-	p.rate, p.cutAt, p.probes = rate, now, p.probes[:0]
+	p.rate, p.cutAt, p.probes = max(rate, slowestPort), now, p.probes[:0]
 }

@@ -36,6 +36,8 @@ type limits struct {
 	// burst bounds the time for what cannot be sent before its group is whole. After a fault early in a
 	// group of 2 s, playback must resume within 1 s of the group's end.
 	burst time.Duration
+	// wait bounds what whole groups are seen to wait, burst after burst.
+	wait time.Duration
 	// capacity bounds the share of Config.Capacity.
 	capacity float64
 }
@@ -43,11 +45,11 @@ type limits struct {
 var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies.
-	newcomerLimits = limits{mean: 0.8, cores: 0.8, burst: 900 * time.Millisecond, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.8, cores: 0.8, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
 	// need not allow for the worst one as well.
-	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, capacity: 1}
+	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, wait: 1800 * time.Millisecond, capacity: 1}
 )
 
 // Config is what is known about a relay before it has sent anything.
@@ -175,7 +177,7 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	// light load those are hiccups, which refusing would not cure.
 	const lightLoad = 0.25
 	if _, lasting := r.waits.read(now); used > lightLoad {
-		used = max(used, lasting.Seconds()/(cycle.Seconds()*l.mean))
+		used = max(used, lasting.Seconds()/l.wait.Seconds())
 	}
 	return 1 - used
 }

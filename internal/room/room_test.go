@@ -163,3 +163,32 @@ func TestANewcomerTakesTheSlotOfOneWhoHasLeft(t *testing.T) {
 		t.Errorf("the slots run from %v to %v", next[0].Slot, next[len(next)-1].Slot)
 	}
 }
+
+// A receiver may delay its answer to a lone packet, so that every probe of a thin group is late.
+func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
+	now := time.Now()
+	r, class := room.New(room.Config{Cores: 2}, now), new(room.Class)
+	const size = 40e3
+	for range 1000 {
+		r.Admit(class, room.Price{Period: period, Size: size, AtEnd: size, Weight: 1}, true, now)
+	}
+	for range 10 {
+		var probes []room.Probe
+		for range 1000 {
+			now = now.Add(100 * time.Microsecond)
+			if probe, ok := r.Send(size, size, true, now); ok {
+				probe.Late = true
+				probes = append(probes, probe)
+			}
+			r.Done(size, now)
+		}
+		for _, probe := range probes {
+			now = now.Add(10 * ms)
+			r.Observe(probe, now)
+		}
+		now = now.Add(time.Second)
+	}
+	if f := r.Figures(now); f.Port != 0 || r.Full(false, now) {
+		t.Errorf("%+v", f)
+	}
+}

@@ -16,8 +16,8 @@ const (
 	// player has 1 s of margin, of which a standby's skew may take 500 ms, and noticing a stall 250.
 	slack = 250 * time.Millisecond
 	// ResumeWithin is how long after a fault the relay may end the next group: the 3 s that are
-	// promised, less the last mile.
-	ResumeWithin = 2850 * time.Millisecond
+	// promised, less the way from the source, the last mile, and what a busy relay's timers are late by.
+	ResumeWithin = 2750 * time.Millisecond
 )
 
 // schedule holds the second copies that start in each step.

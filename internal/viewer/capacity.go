@@ -13,7 +13,7 @@ import (
 
 const (
 	// What a client's arrival costs a fast core, with and without its handshake,
-	joinCost, refusalCost = time.Millisecond, 100 * time.Microsecond
+	joinCost, refusalCost = time.Millisecond, 50 * time.Microsecond
 	// and what QUIC adds to a handshake, and to a subscription that is refused.
 	quicJoinCost, quicRefusalCost = 1300 * time.Microsecond, 300 * time.Microsecond
 
