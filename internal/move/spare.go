@@ -4,9 +4,11 @@ import "slices"
 
 const (
 	// spareSpread spreads the handshakes for new spares after a mass move. It doubles
-	// with each spare that is refused or lost, up to maxSpareFailures times.
-	spareSpread      Time = 10_000
-	maxSpareFailures      = 5
+	// with each spare that is refused or lost.
+	spareSpread Time = 10_000
+
+	// maxSpareFailures makes the longest wait about six minutes.
+	maxSpareFailures = 5
 )
 
 // spares keeps an idle connection to a second relay. When a crowded relay dies, its
