@@ -267,19 +267,24 @@ func (v *viewer) judgeAge(d *delivery) {
 }
 
 // leadingSkew is the skew of the source that sets the live edge for a group. One that
-// has stopped goes on setting it for as long as the viewer's relay has run since it last counted there,
-// or for lateForGood if it only counted at the group's ingress.
+// has stopped goes on setting it for lateForGood, and for as long as it can be remembered.
 func (v *viewer) leadingSkew(d *delivery) time.Duration {
 	skew, dist := max(v.latest, d.source.shownSkew()), v.Shortest(v.relay.Host, (*simnet.Link).Working)
 	for _, s := range v.sources {
 		counted := s.tracks[v.track].countedAt
-		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood || counted[v.relay.Index] > v.relay.bootedAt
+		lately := d.at-max(counted[v.relay.Index], counted[d.source.host.Index]) < lateForGood || v.remembers(s, counted[v.relay.Index])
 		calm := len(v.struck) == 0 && dist[s.host.Index].Hops >= 0
 		if s == d.source && s.healthy(v.track) || (lately || calm) && s.numberOf(d.group) == int(d.seq) {
 			skew = min(skew, s.shownSkew())
 		}
 	}
 	return skew
+}
+
+// remembers reports whether the viewer's relay can know that a source, which last counted there at the given time, was earlier.
+// It can't if it has restarted, or if the source came back later than it was before anybody watched there.
+func (v *viewer) remembers(s *source, counted time.Duration) bool {
+	return counted > v.relay.bootedAt && (counted > v.joined || counted > s.connectedAt)
 }
 
 func (w *world) anyRenumbered() bool {

@@ -68,13 +68,14 @@ type source struct {
 	oldest    int // that a new subscription may get
 	stampZero int // the frame whose timestamp is 0
 
-	conn       *ingress.Source
-	life       int // counts connections
-	hostLife   int
-	tracks     [catalog + 1]sourceTrack
-	exitedLife int   // the last connection that it left cleanly
-	knownLife  []int // by relay, the last connection that counted there, or at a relay in its reach
-	lifeAtExit int   // the same for the ingress of the latest source to leave cleanly, as it left
+	conn        *ingress.Source
+	life        int // counts connections
+	hostLife    int
+	connectedAt time.Duration
+	tracks      [catalog + 1]sourceTrack
+	exitedLife  int   // the last connection that it left cleanly
+	knownLife   []int // by relay, the last connection that counted there, or at a relay in its reach
+	lifeAtExit  int   // the same for the ingress of the latest source to leave cleanly, as it left
 }
 
 // sourceTrack is the state of one subscription.
@@ -139,7 +140,7 @@ func (s *source) tick() {
 
 func (s *source) connect() {
 	s.life++
-	s.hostLife = s.host.Life
+	s.hostLife, s.connectedAt = s.host.Life, s.Elapsed()
 	s.host.Do(func() {
 		var err error
 		if s.conn, err = s.host.node.Sources.Attach(s.Now(), channel, s.name, s.cost, puller{s, s.life}); err != nil {

@@ -79,7 +79,8 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	}
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
 		// Both are late, from a backlog or a busy link. Being first once proves little.
-		return now.Before(theirs.Grew.Add(longGrace))
+		// It proves nothing against a source that trails but keeps its own time, while the rival has fallen behind again.
+		return now.Before(theirs.Grew.Add(longGrace)) || rival.source != c.source && s.trails(c) > inStep && s.delay(now, c) < lateAllowance
 	}
 	if rival.source == c.source {
 		return false // viewers get the same bytes either way

@@ -80,7 +80,9 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 		t.born = t.born.Add(late)
 	}
 	t.late = max(late, 0)
-	t.forgiven = min(t.forgiven, t.late)
+	if t.forgiven = min(t.forgiven, t.late); t.late-t.forgiven < max(lateAt, t.lateBy-paceSlack) {
+		t.lateSince = time.Time{} // it has caught up, if only for a moment
+	}
 }
 
 // End takes the end of a group, just after its last frame. Lateness is judged only
@@ -88,7 +90,6 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 func (t *Timetable) End() {
 	switch now, late := t.heard, t.late-t.forgiven; {
 	case late < lateAt:
-		t.lateSince = time.Time{}
 	case t.lateSince.IsZero() || (late-t.lateBy).Abs() > paceSlack:
 		t.lateSince, t.lateBy = now, late
 	case now.Sub(t.lateSince) >= LateForGood:
