@@ -35,6 +35,7 @@ const (
 
 // channel is a path that has routes or viewers.
 type channel struct {
+	shard     *Shard
 	path      string
 	shared    splice.Channel
 	watches   []*Watch
@@ -58,7 +59,8 @@ type Watch struct {
 func (s *Shard) channel(path string) *channel {
 	ch := s.channels[path]
 	if ch == nil {
-		ch = &channel{path: path}
+		ch = &channel{shard: s, path: path}
+		ch.shared.Routing = ch
 		s.channels[path] = ch
 	}
 	return ch

@@ -48,17 +48,17 @@ func (s *Shard) tell(_ time.Time, channel, source, record string) {
 	s.ask(func(r *Router, now time.Time) { r.Routes.SetHealth(now, channel, source, record) })
 }
 
-// lost reports whether a source of the channel has vanished unfinished. One that was here counts
-// at once, or its partner's clean exit just afterwards would end the channel.
 func (s *Shard) lost(channel string) bool {
 	ch := s.channels[channel]
-	return ch != nil && (ch.listing.Lost || ch.losses > 0)
+	return ch != nil && ch.Lost()
 }
 
-func (s *Shard) absent(channel string, since time.Time) []string {
-	return s.channels[channel].listing.Absent(since)
-}
+// Lost implements splice.Routing. A source that was lost here counts at once,
+// or its partner's clean exit just afterwards would end the channel.
+func (ch *channel) Lost() bool { return ch.listing.Lost || ch.losses > 0 }
 
-func (s *Shard) detour(r route.Route, shun []route.Route) (route.Route, bool) {
-	return s.finder.Detour(s.snapshot.Load(), &s.channels[r.Channel].listing, r, shun)
+func (ch *channel) Absent(since time.Time) []string { return ch.listing.Absent(since) }
+
+func (ch *channel) Detour(r route.Route, shun []route.Route) (route.Route, bool) {
+	return ch.shard.finder.Detour(ch.shard.snapshot.Load(), &ch.listing, r, shun)
 }

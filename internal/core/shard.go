@@ -51,7 +51,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Tell: s.tell,
 	})
 	s.host = splice.Host{
-		Feeds: s.Feeds, Detour: s.detour, Lost: s.lost, Absent: s.absent, Wake: s.wake, OnSwitch: cfg.OnSwitch, Rations: &c.rations,
+		Feeds: s.Feeds, Wake: s.wake, OnSwitch: cfg.OnSwitch, Rations: &c.rations,
 	}
 	return s
 }

@@ -156,7 +156,7 @@ func (t *tray) empty() {
 type Posted []interface{ flush() }
 
 // Post queues all that has been sent, and appends the lanes that it used to posted. It
-// must end each batch, before the Handler's call returns if there is one.
+// must end each batch.
 func (o *Outbox) Post(posted Posted) Posted {
 	for _, s := range o.told {
 		posted = append(posted, s)

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/wire"
@@ -38,7 +36,7 @@ func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
 	for i, s := range e.shards {
 		s.core = parts[i]
 	}
-	e.sortings.New = func() any { return &sorting{byShard: make([][]wire.Message, shards)} }
+	e.sortings.New = func() any { return &sorting{byShard: make([][]arrival, shards)} }
 }
 
 // run returns when ctx is done.
@@ -84,13 +82,13 @@ func (e *engine) LinkQuiet(peer string, quiet bool) {
 
 // sorting is one batch from a link, sorted by shard.
 type sorting struct {
-	byShard [][]wire.Message
+	byShard [][]arrival
 	adverts []wire.Advert
 }
 
-// parallelBatch is the size of batch from which its shards work at once. Waking another
-// core takes about as long as a hundred frames do.
-const parallelBatch = 128
+// handOverFrom is the size of batch that is left for the shards' own goroutines. They then work at once,
+// and the link's reader goes on to the next. Less, such as a frame of video, isn't worth waking a core for.
+const handOverFrom = 16
 
 func (e *engine) Receive(peer string, batch []wire.Message) error {
 	found, _ := e.dispatchers.Load(peer)
@@ -105,38 +103,17 @@ func (e *engine) Receive(peer string, batch []wire.Message) error {
 		if err != nil {
 			return err
 		}
-		sorted.byShard[i] = append(sorted.byShard[i], m)
+		sorted.byShard[i] = append(sorted.byShard[i], arrival{peer, m})
 	}
-	receive := e.receiveInTurn
-	if len(batch) >= parallelBatch {
-		receive = e.receiveAtOnce
+	for i, part := range sorted.byShard {
+		if len(part) > 0 {
+			e.shards[i].receive(part, len(batch) >= handOverFrom)
+		}
 	}
-	err := receive(peer, sorted.byShard)
 	for _, a := range sorted.adverts {
 		e.router.receive(peer, a)
 	}
-	return err
-}
-
-func (e *engine) receiveInTurn(peer string, byShard [][]wire.Message) error {
-	for i, part := range byShard {
-		if len(part) > 0 {
-			if err := e.shards[i].receive(peer, part); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
-}
-
-func (e *engine) receiveAtOnce(peer string, byShard [][]wire.Message) error {
-	var all errgroup.Group
-	for i, part := range byShard {
-		if len(part) > 0 {
-			all.Go(func() error { return e.shards[i].receive(peer, part) })
-		}
-	}
-	return all.Wait()
 }
 
 func (e *engine) recycle(sorted *sorting) {

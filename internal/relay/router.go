@@ -50,12 +50,13 @@ func (r *router) enqueue(weight int, requests ...core.Request) {
 	r.mu.Lock()
 	r.queue, r.backlog = append(r.queue, requests...), r.backlog+weight
 	r.mu.Unlock()
-	r.poke()
+	poke(r.wake)
 }
 
-func (r *router) poke() {
+// poke wakes the goroutine that waits on c, which has room for one. It never blocks.
+func poke(c chan<- struct{}) {
 	select {
-	case r.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -140,5 +141,5 @@ func (r *router) publish() {
 	for s, batch := range byShard {
 		s.updates <- batch
 	}
-	r.poke() // there may be more
+	poke(r.wake) // there may be more
 }

@@ -10,31 +10,57 @@ import (
 	"github.com/hitless/hitless/internal/wire"
 )
 
-// updatesWaiting is how many of the router's batches a shard may have waiting before the
-// router stops planning. Changes then merge in the route table, where they take no more room.
-const updatesWaiting = 32
+const (
+	// updatesWaiting is how many of the router's batches a shard may have waiting before the
+	// router stops planning. Changes then merge in the route table, where they take no more room.
+	updatesWaiting = 32
+	// maxArrivals is how many messages may wait for a shard before links' readers do. It is a few
+	// milliseconds of work, and a link's sender is better placed to choose what goes first.
+	maxArrivals = 2048
+)
 
 // shard puts a core.Shard behind a lock. Nothing under the lock blocks or copies
 // media: the core only hands references to the links' and viewers' own queues.
 type shard struct {
+	links   *link.Manager
 	router  *router
 	updates chan []core.Update
+	arrived chan struct{} // wakes run
+
+	inbox    sync.Mutex // is taken under mu
+	arrivals []arrival
 
 	mu     sync.Mutex
 	core   *core.Shard
 	outbox *link.Outbox
+	spare  []arrival
 	busy   time.Duration // spent on events
 }
 
-func newShard(links *link.Manager, r *router) *shard {
-	return &shard{router: r, updates: make(chan []core.Update, updatesWaiting), outbox: link.NewOutbox(links)}
+// An arrival is a feed's message, from a link that is up.
+type arrival struct {
+	peer string
+	wire.Message
 }
 
-// do applies one batch of events, and sends what follows from them.
+func newShard(links *link.Manager, r *router) *shard {
+	return &shard{
+		links: links, router: r, outbox: link.NewOutbox(links),
+		updates: make(chan []core.Update, updatesWaiting), arrived: make(chan struct{}, 1),
+	}
+}
+
+// do applies what has arrived and then one batch of events, and sends what follows from them.
 func (s *shard) do(events func(*core.Shard, time.Time)) {
 	defer dieOfPanic()
 	s.mu.Lock()
+	s.finish(events)
+}
+
+// finish is do for a caller that has taken the lock.
+func (s *shard) finish(events func(*core.Shard, time.Time)) {
 	now := time.Now()
+	s.applyArrivals(now)
 	events(s.core, now)
 	s.router.post(s.core.Settle(now)...)
 	posted := s.outbox.Post(make(link.Posted, 0, 32)) // on the stack, for most gateways
@@ -43,6 +69,8 @@ func (s *shard) do(events func(*core.Shard, time.Time)) {
 	posted.Flush()
 }
 
+func noEvents(*core.Shard, time.Time) {}
+
 func readShard[T any](s *shard, get func(*core.Shard) T) T {
 	defer dieOfPanic()
 	s.mu.Lock()
@@ -50,19 +78,41 @@ func readShard[T any](s *shard, get func(*core.Shard) T) T {
 	return get(s.core)
 }
 
-func (s *shard) receive(peer string, batch []wire.Message) (err error) {
-	s.do(func(c *core.Shard, now time.Time) {
-		for i := 0; i < len(batch) && err == nil; i++ {
-			err = c.Feeds.Receive(now, peer, batch[i])
-			if closed, ok := batch[i].(wire.Unsubscribe); ok {
-				s.outbox.Drop(peer, closed.ID)
-			}
-		}
-	})
-	return err
+// receive takes messages from a link. The caller applies them itself, unless it hands them
+// over or the shard is busy: one busy shard must not hold up the link for all the others.
+func (s *shard) receive(batch []arrival, handOver bool) {
+	defer dieOfPanic()
+	s.inbox.Lock()
+	s.arrivals = append(s.arrivals, batch...)
+	full := len(s.arrivals) >= maxArrivals
+	s.inbox.Unlock()
+	switch {
+	case full:
+		s.do(noEvents)
+	case !handOver && s.mu.TryLock():
+		s.finish(noEvents)
+	default:
+		poke(s.arrived)
+	}
 }
 
-// run gives the shard its ticks and the router's updates.
+func (s *shard) applyArrivals(now time.Time) {
+	s.inbox.Lock()
+	batch := s.arrivals
+	s.arrivals = s.spare
+	s.inbox.Unlock()
+	for _, a := range batch {
+		if err := s.core.Feeds.Receive(now, a.peer, a.Message); err != nil {
+			s.links.Fail(a.peer, err)
+		} else if closed, ok := a.Message.(wire.Unsubscribe); ok {
+			s.outbox.Drop(a.peer, closed.ID)
+		}
+	}
+	clear(batch)
+	s.spare = batch[:0]
+}
+
+// run gives the shard its ticks, the router's updates, and the messages that were left for it.
 func (s *shard) run(ctx context.Context) {
 	timer := time.NewTimer(core.TickEvery)
 	defer timer.Stop()
@@ -77,6 +127,8 @@ func (s *shard) run(ctx context.Context) {
 			timer.Reset(restAfter(time.Since(began)))
 		case updates := <-s.updates:
 			s.do(func(c *core.Shard, now time.Time) { c.Apply(now, updates) })
+		case <-s.arrived:
+			s.do(noEvents)
 		case <-ctx.Done():
 			return
 		}

@@ -30,10 +30,7 @@ func (l *switchLog) add(s status.Switch) {
 	if len(l.pending) < core.MaxWatches { // a report that is stuck, on a full log pipe say, pins no more
 		l.pending = append(l.pending, s)
 	}
-	select {
-	case l.arrived <- struct{}{}:
-	default:
-	}
+	poke(l.arrived)
 }
 
 func (l *switchLog) list() []status.Switch {

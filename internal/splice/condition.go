@@ -161,7 +161,7 @@ func (s *Splicer) ended(now time.Time) bool {
 		return c.live() || c.role == planned && (c.report.State != wire.Ended || c.report.Life == k.departed && k.departed != 0)
 	}
 	over := k.finished && !slices.ContainsFunc(s.candidates, unfinished)
-	if over && k.now != port.Ended && s.host.Lost(s.path) {
+	if over && k.now != port.Ended && s.channel.Lost() {
 		over, k.finished = false, false // routing forgets a channel that has long had no source
 	}
 	if !over {
@@ -228,7 +228,7 @@ func (s *Splicer) stranded(now time.Time) bool {
 	if slices.ContainsFunc(s.candidates, (*candidate).usable) && (since.IsZero() || !s.passed(now, since.Add(cutOffAfter))) {
 		return false
 	}
-	return !s.isState && slices.ContainsFunc(s.host.Absent(s.path, now.Add(forever)), func(name string) bool { return !slices.Contains(s.condition.gone, name) })
+	return !s.isState && slices.ContainsFunc(s.channel.Absent(now.Add(forever)), func(name string) bool { return !slices.Contains(s.condition.gone, name) })
 }
 
 func (s *Splicer) isCutOff(now time.Time) bool {

@@ -155,7 +155,7 @@ func (s *Splicer) awaitsCount(now time.Time) bool {
 func (s *Splicer) countIsGone(now time.Time) bool {
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		return (c.role != detour || c.live()) && (c.aligned() || !s.progressing(now, c) || !s.passed(now, c.clock.appeared.Add(endedAfter)))
-	}) && len(s.host.Absent(s.path, now.Add(-unavailableAfter))) == 0
+	}) && len(s.channel.Absent(now.Add(-unavailableAfter))) == 0
 }
 
 // countsAfresh reports whether the only sources that work have numbers that can

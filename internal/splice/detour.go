@@ -63,7 +63,7 @@ func (s *Splicer) keepWitness(now time.Time) {
 	}) {
 		return
 	}
-	if r, ok := s.host.Detour(active.route, []route.Route{active.route}); ok && len(r.Hops) <= len(active.route.Hops)+witnessExtraHops {
+	if r, ok := s.channel.Detour(active.route, []route.Route{active.route}); ok && len(r.Hops) <= len(active.route.Hops)+witnessExtraHops {
 		if f.witness = s.find(r); f.witness == nil {
 			f.witness = s.addDetour(now, r)
 		}
@@ -128,5 +128,5 @@ func (s *Splicer) findDetour(c *candidate) (route.Route, bool) {
 	if s.failover.rounds%2 == 0 {
 		all = own
 	}
-	return s.host.Detour(c.route, all)
+	return s.channel.Detour(c.route, all)
 }

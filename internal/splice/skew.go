@@ -48,7 +48,7 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	if alone {
 		since = time.Time{}
 	}
-	return young || slices.ContainsFunc(s.host.Absent(s.path, since), unsighted)
+	return young || slices.ContainsFunc(s.channel.Absent(since), unsighted)
 }
 
 // slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest

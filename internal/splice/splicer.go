@@ -41,12 +41,6 @@ import (
 // Host is what the splicers of one shard of a relay share.
 type Host struct {
 	Feeds *feed.Table
-	// Detour finds another path to a route's source; see route.Table.
-	Detour func(r route.Route, shun []route.Route) (route.Route, bool)
-	// Lost reports whether routing has seen a source of a channel vanish unfinished.
-	Lost func(channel string) bool
-	// Absent names the sources that a channel has lost, or that finished after since.
-	Absent func(channel string, since time.Time) []string
 	// Started is when this relay did.
 	Started time.Time
 	// Wake asks for Step to be called soon.
@@ -57,8 +51,20 @@ type Host struct {
 	*Rations
 }
 
-// Channel is what the splicers of one channel share. The zero value is ready.
+// Routing is what is known of one channel's sources, beyond its plan.
+type Routing interface {
+	// Detour finds another path to a route's source; see route.Table.
+	Detour(r route.Route, shun []route.Route) (route.Route, bool)
+	// Lost reports whether one of the sources has been seen to vanish unfinished.
+	Lost() bool
+	// Absent names the sources that are lost, or that finished after since.
+	Absent(since time.Time) []string
+}
+
+// Channel is what the splicers of one channel share. Only Routing needs to be set.
 type Channel struct {
+	Routing
+
 	lead      sourceID  // supplied the latest group of any media track
 	flowing   time.Time // when that was
 	suppliers suppliers
