@@ -81,7 +81,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}
-		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, unstamped: r.Info.Unstamped, appeared: now, progress: now}
+		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, unstamped: r.Unstamped, appeared: now, progress: now}
 		if r.Period > 0 && r.Born.Add(r.Period).Before(now) {
 			k.progress = r.Born.Add(r.Period)
 		}

@@ -103,9 +103,9 @@ func (s *Splicer) lastFrame(c *candidate) time.Time {
 
 // reached returns when the latest frame of a carrying route should have come.
 func (s *Splicer) reached(c *candidate) time.Time {
-	if g := c.hold.Copy(s.output.next); g != nil && (s.stamped() || c.report.Info.Unstamped) {
+	if g := c.hold.Copy(s.output.next); g != nil && (s.stamped() || c.report.Unstamped) {
 		played := playTime(c, g)
-		if c.report.Info.Unstamped { // its first frames may have waited for a batch
+		if c.report.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
 		}
 		if at := g.Born.Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
@@ -117,7 +117,7 @@ func (s *Splicer) reached(c *candidate) time.Time {
 
 // playTime returns how far a copy's timestamps have got beyond its first.
 func playTime(c *candidate, g *feed.Copy) time.Duration {
-	return time.Duration(min(float64(g.Reach)/float64(max(c.report.Info.Timescale, 1))*float64(time.Second), float64(forever)))
+	return time.Duration(min(float64(g.Reach)/float64(max(c.report.Timescale, 1))*float64(time.Second), float64(forever)))
 }
 
 // delay returns how much later than usual a route's reports are coming. They

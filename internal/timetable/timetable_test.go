@@ -21,8 +21,8 @@ func encode(length time.Duration, groups int, arrival func(due time.Duration) ti
 	t := timetable.Timetable{Period: period}
 	for seq := range media.Seq(groups) {
 		first := time.Duration(seq) * length
-		for i := range time.Duration(frames) {
-			into := length * i / frames
+		for i := range frames {
+			into := length * time.Duration(i) / frames
 			now := start.Add(arrival(first + into))
 			if i == 0 {
 				t.Begin(now, seq, first)
@@ -38,7 +38,16 @@ func encode(length time.Duration, groups int, arrival func(due time.Duration) ti
 func TestDates(t *testing.T) {
 	const s = time.Second
 	onTime := func(due time.Duration) time.Duration { return due }
-	lateFrom4s := func(due time.Duration) time.Duration { return due + min(due/(4*s), 1)*5*s }
+	// from4s has frames come on time at first, and then as late says.
+	from4s := func(late func(time.Duration) time.Duration) func(time.Duration) time.Duration {
+		return func(due time.Duration) time.Duration {
+			if due < 4*s {
+				return due
+			}
+			return late(due)
+		}
+	}
+	lateFrom4s := from4s(func(due time.Duration) time.Duration { return due + 5*s })
 	for name, c := range map[string]struct {
 		length  time.Duration
 		groups  int
@@ -46,7 +55,7 @@ func TestDates(t *testing.T) {
 		want    time.Duration
 	}{
 		"a first group that comes at once":    {period, 1, func(time.Duration) time.Duration { return 1900 * time.Millisecond }, 0},
-		"a backlog":                           {period, 3, func(due time.Duration) time.Duration { return due + min(due/s, 1)*(9*s-due) }, 0},
+		"a backlog":                           {period, 5, from4s(func(time.Duration) time.Duration { return 15 * s }), 0},
 		"half speed is never live":            {period, 12, func(due time.Duration) time.Duration { return 2 * due }, 0},
 		"late for under 20 s":                 {period, 11, lateFrom4s, 0},
 		"late for good":                       {period, 14, lateFrom4s, 5 * s},

@@ -256,10 +256,10 @@ func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
 	restarted := m.Leeway != 0
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Info.Ordered, &m.Info.Unstamped, &restarted, &m.Stray)
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray)
 	number64(c, &m.Life)
-	octet(c, &m.Info.Priority)
-	number64(c, &m.Info.Timescale)
+	octet(c, &m.Priority)
+	number64(c, &m.Timescale)
 	number64(c, &m.Head)
 	c.instant(&m.Born)
 	c.duration(&m.Period, time.Microsecond)
@@ -272,7 +272,7 @@ func (m *Progress) code(c *coder) kind {
 		number(c, &m.Basis, media.Contradicted)
 		c.duration(&m.Slip, time.Millisecond)
 	}
-	if c.reading && m.Life != 0 && m.Info.Timescale == 0 {
+	if c.reading && m.Life != 0 && m.Timescale == 0 {
 		c.fail("a track's timescale is 0")
 	}
 	return kindProgress

@@ -32,7 +32,7 @@ func ForVersion(m Message, version uint64) Message {
 		m.Want.Stray = false
 		return m
 	case Progress:
-		m.Info.Unstamped, m.Leeway, m.Stray = false, 0, false
+		m.Unstamped, m.Leeway, m.Stray = false, 0, false
 		return m
 	case Advert:
 		if m.Rosters {

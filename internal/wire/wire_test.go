@@ -109,7 +109,7 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
 	old := Progress{ID: 1, Report: Report{State: Live, Life: 2, Info: media.Info{Timescale: 3, Timing: media.Timing{Steady: true}}}}
 	full := old
-	full.Info.Unstamped, full.Leeway, full.Stray = true, time.Second, true
+	full.Unstamped, full.Leeway, full.Stray = true, time.Second, true
 	// As version 1 codes it: kind, length, feed, state, flags, life, priority, timescale, and five zeros.
 	if got, want := encode(ForVersion(full, 1)), []byte{10, 11, 1, 1, 4, 2, 0, 3, 0, 0, 0, 0, 0}; !bytes.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
