@@ -129,9 +129,9 @@ func (u *upstream) run(ctx context.Context, channels int) {
 		if index%groupFrames == 0 {
 			u.outbox.Send(gatewayName, wire.Begin{ID: feed.ID, Seq: seq, Life: 1, Born: now})
 		}
-		u.outbox.Send(gatewayName, wire.Frame{ID: feed.ID, Slot: wire.Slot(seq), Data: frameOf(channel, index)})
+		u.outbox.Send(gatewayName, wire.Frame{ID: feed.ID, Tag: wire.Tag(seq), Data: frameOf(channel, index)})
 		if index%groupFrames == groupFrames-1 {
-			u.outbox.Send(gatewayName, wire.End{ID: feed.ID, Slot: wire.Slot(seq), Frames: groupFrames, Born: now})
+			u.outbox.Send(gatewayName, wire.End{ID: feed.ID, Tag: wire.Tag(seq), Frames: groupFrames, Born: now})
 		}
 		u.outbox.Post(nil).Flush()
 	}

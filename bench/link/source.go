@@ -91,8 +91,8 @@ func (s *source) emit(f *feed) {
 	}
 	payload := make([]byte, f.size)
 	binary.BigEndian.PutUint64(payload, uint64(time.Since(epoch)))
-	s.out.send(wire.Frame{ID: f.id, Slot: wire.Slot(seq), Data: media.AppendFrame(nil, 0, payload)})
+	s.out.send(wire.Frame{ID: f.id, Tag: wire.Tag(seq), Data: media.AppendFrame(nil, 0, payload)})
 	if f.frames++; f.frames%groupFrames == 0 {
-		s.out.send(wire.End{ID: f.id, Slot: wire.Slot(seq), Frames: groupFrames, Born: time.Now()})
+		s.out.send(wire.End{ID: f.id, Tag: wire.Tag(seq), Frames: groupFrames, Born: time.Now()})
 	}
 }

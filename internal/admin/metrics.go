@@ -82,7 +82,7 @@ func (c collector) collectChannels(out samples) {
 	out.counter("groups_shed_total", "Groups dropped at a full link.", n.Shed)
 	out.counter("hedges_total", "Times that a second route was asked to carry.", n.Hedges)
 	out.counter("source_subscriptions_total", "Subscriptions made to sources.", n.Pulls)
-	out.add(prometheus.CounterValue, "engine_seconds_total", "Time spent under the one lock of routes, feeds and splicers.", n.Engine.Seconds(), nil)
+	out.add(prometheus.CounterValue, "engine_seconds_total", "Time spent forwarding and splicing, by the busiest of the engine's shards.", n.Engine.Seconds(), nil)
 }
 
 func (c collector) collectViewers(out samples) {

@@ -27,9 +27,9 @@ const (
 	routelessFor = 6 * time.Second
 	// renumberedFor withdraws a channel for long enough that players start again.
 	renumberedFor = 500 * time.Millisecond
-	// vigilFor is how long an unavailable track is watched with no viewers. Stock
+	// lingerFor is how long an unavailable track is watched with no viewers. Stock
 	// clients leave when told, and come back only when the channel is announced.
-	vigilFor    = 5 * time.Minute
+	lingerFor   = 5 * time.Minute
 	reviewEvery = 100 * time.Millisecond
 )
 
@@ -44,7 +44,7 @@ type channel struct {
 	planned   bool          // it has had a plan since it gained a watch
 	losses    int           // of local sources, that the listing doesn't reflect yet
 	unrouted  time.Time     // when it lost its last route
-	unsure    bool          // listed in Shard.unsure
+	toReview  bool          // listed in Shard.toReview
 }
 
 // Watch is a track being spliced.
@@ -72,15 +72,15 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 		return nil, fmt.Errorf("a channel's path may have %d bytes, and a track's name %d", media.MaxPath, media.MaxName)
 	}
 	ch := s.channel(path)
-	s.doubt(ch)
+	s.reviewLater(ch)
 	var w *Watch
 	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && !w.closed.IsZero() }); {
 	case i >= 0:
 		w = ch.watches[i]
 		w.closed = time.Time{}
-	case len(ch.watches) >= maxChannelWatches && !endVigil(ch.watches):
+	case len(ch.watches) >= maxChannelWatches && !dropLingering(ch.watches):
 		return nil, fmt.Errorf("%w: a channel may have %d", ErrTooMany, media.MaxTracks)
-	case s.spliced.Load() >= MaxWatches && !endVigil(s.watches):
+	case s.spliced.Load() >= MaxWatches && !dropLingering(s.watches):
 		return nil, fmt.Errorf("%w: a relay serves %d", ErrTooMany, MaxWatches)
 	default:
 		w = &Watch{shard: s, channel: ch, track: track, splicer: splice.New(now, &s.host, &ch.shared, path, track, s.IsState(track))}
@@ -98,8 +98,8 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 	return w, nil
 }
 
-// endVigil drops a watch that has no viewers, and reports whether there was one.
-func endVigil(watches []*Watch) bool {
+// dropLingering drops a watch that has no viewers, and reports whether there was one.
+func dropLingering(watches []*Watch) bool {
 	i := slices.IndexFunc(watches, func(w *Watch) bool { return !w.closed.IsZero() })
 	if i >= 0 {
 		watches[i].drop()
@@ -114,15 +114,15 @@ func (w *Watch) Set(viewers int, budget time.Duration) { w.splicer.SetDemand(vie
 func (w *Watch) Close(now time.Time) {
 	w.closed = now
 	w.splicer.SetSink(nil)
-	if !w.keepsVigil(now) {
+	if !w.lingers(now) {
 		w.drop()
 	}
-	w.shard.doubt(w.channel)
+	w.shard.reviewLater(w.channel)
 }
 
-func (w *Watch) keepsVigil(now time.Time) bool {
+func (w *Watch) lingers(now time.Time) bool {
 	c := w.splicer.Condition()
-	return (c == port.Unavailable || c == port.Ended) && w.splicer.Exists() && w.channel.listing.Routed && now.Sub(w.closed) < vigilFor
+	return (c == port.Unavailable || c == port.Ended) && w.splicer.Exists() && w.channel.listing.Routed && now.Sub(w.closed) < lingerFor
 }
 
 func (w *Watch) drop() {
@@ -139,10 +139,10 @@ func (w *Watch) drop() {
 	s.woken = slices.DeleteFunc(s.woken, func(sp *splice.Splicer) bool { return sp == w.splicer })
 }
 
-func (s *Shard) doubt(ch *channel) {
-	if !ch.unsure {
-		ch.unsure = true
-		s.unsure = append(s.unsure, ch)
+func (s *Shard) reviewLater(ch *channel) {
+	if !ch.toReview {
+		ch.toReview = true
+		s.toReview = append(s.toReview, ch)
 	}
 }
 
@@ -152,9 +152,9 @@ func (s *Shard) review(now time.Time) {
 		return
 	}
 	s.reviewed = now
-	s.unsure = slices.DeleteFunc(s.unsure, func(ch *channel) bool {
+	s.toReview = slices.DeleteFunc(s.toReview, func(ch *channel) bool {
 		for _, w := range slices.Clone(ch.watches) {
-			if !w.closed.IsZero() && !w.keepsVigil(now) {
+			if !w.closed.IsZero() && !w.lingers(now) {
 				w.drop()
 			}
 		}
@@ -162,8 +162,8 @@ func (s *Shard) review(now time.Time) {
 			delete(s.channels, ch.path)
 			return true
 		}
-		ch.unsure = !s.announce(now, ch)
-		return !ch.unsure
+		ch.toReview = !s.announce(now, ch)
+		return !ch.toReview
 	})
 }
 

@@ -24,7 +24,7 @@ func (s *Shard) Apply(now time.Time, updates []Update) {
 			}
 		}
 		if !s.announce(now, ch) {
-			s.doubt(ch)
+			s.reviewLater(ch)
 		}
 	}
 }

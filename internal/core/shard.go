@@ -28,7 +28,7 @@ type Shard struct {
 	watches  []*Watch          // every track being spliced
 	due      []time.Time       // of each one's splicer; kept here, so that a tick fetches only those that are due
 	woken    []*splice.Splicer // waiting for a step
-	unsure   []*channel        // whose announcement may change with time
+	toReview []*channel        // whose announcement may change with time
 	requests []Request         // since the last Settle
 	counted  int               // of Sources, in common.sources
 	awake    time.Time
@@ -121,7 +121,7 @@ func (s *Shard) step(now time.Time) {
 		before := sp.Condition()
 		sp.Step(now)
 		if s.due[sp.Index] = sp.Due(); sp.Condition() != before {
-			s.doubt(ch)
+			s.reviewLater(ch)
 		}
 	}
 	s.woken = slices.Delete(s.woken, 0, count)

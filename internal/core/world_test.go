@@ -251,7 +251,7 @@ type feedEnd struct {
 
 type crossingFeed struct {
 	name string
-	open map[wire.Slot]*cursor
+	open map[wire.Tag]*cursor
 }
 
 type cursor struct {
@@ -273,16 +273,16 @@ func (c *crossings) see(from, to *simnet.Host, m wire.Message) {
 	switch m := m.(type) {
 	case wire.Subscribe:
 		name := fmt.Sprintln(m.Channel, m.Source, from.Name, from.Life, strings.Join(m.Hops, " "), to.Life)
-		c.feeds[feedEnd{to, from, m.ID}] = &crossingFeed{name, map[wire.Slot]*cursor{}}
+		c.feeds[feedEnd{to, from, m.ID}] = &crossingFeed{name, map[wire.Tag]*cursor{}}
 	case wire.Begin:
 		f := c.feeds[feedEnd{from, to, m.ID}]
 		group := crossingGroup{f.name, m.Life, m.Seq}
 		if c.sent[group] == nil {
 			c.sent[group] = new(int)
 		}
-		f.open[wire.Slot(m.Seq)] = &cursor{m.Skip, c.sent[group]}
+		f.open[wire.Tag(m.Seq)] = &cursor{m.Skip, c.sent[group]}
 	case wire.Frame:
-		at := c.feeds[feedEnd{from, to, m.ID}].open[m.Slot]
+		at := c.feeds[feedEnd{from, to, m.ID}].open[m.Tag]
 		if c.frames++; at.next < *at.sent {
 			c.repeated++
 		}

@@ -38,7 +38,7 @@ type Copy struct {
 	sends  []transfer // the peers that it is on its way to
 }
 
-func (c *Copy) slot() wire.Slot { return wire.Slot(c.Seq) }
+func (c *Copy) tag() wire.Tag { return wire.Tag(c.Seq) }
 
 func (c *Copy) grow(now time.Time, data media.Frame) {
 	if len(c.Frames) > 0 {

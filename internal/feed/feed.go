@@ -38,11 +38,11 @@ type Feed struct {
 	// What each frame needs lies together. A relay gets to a feed's next frame only
 	// after hundreds of others', so its cost is the number of places that it is fetched from.
 	cache
-	open    []*Copy    // being received
-	hearers []Listener // the listeners that carry
-	room    struct {   // for as many of those as is usual
-		open    [1]*Copy
-		hearers [1]Listener
+	open     []*Copy    // being received
+	carrying []Listener // the listeners that carry
+	room     struct {   // for as many of those as is usual
+		open     [1]*Copy
+		carrying [1]Listener
 	}
 }
 
@@ -171,7 +171,7 @@ func (f *Feed) recounts() bool {
 func (f *Feed) Apply(now time.Time, m wire.Message) {
 	switch m := m.(type) {
 	case wire.Frame:
-		if c := f.slot(m.Slot); c != nil {
+		if c := f.openCopy(m.Tag); c != nil {
 			f.frame(now, c, m.Data)
 		}
 	case wire.Progress:
@@ -187,19 +187,19 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 	case wire.Begin:
 		f.begin(now, m)
 	case wire.End:
-		if c := f.slot(m.Slot); c != nil {
+		if c := f.openCopy(m.Tag); c != nil {
 			f.end(c, m)
 		}
 	case wire.Abort:
-		if c := f.slot(m.Slot); c != nil {
+		if c := f.openCopy(m.Tag); c != nil {
 			f.abort(c)
 		}
 	}
 }
 
-func (f *Feed) slot(s wire.Slot) *Copy {
+func (f *Feed) openCopy(tag wire.Tag) *Copy {
 	for _, c := range f.open {
-		if c.slot() == s {
+		if c.tag() == tag {
 			return c
 		}
 	}
@@ -211,7 +211,7 @@ func (f *Feed) begin(now time.Time, m wire.Begin) {
 	if c != nil && c.Life != m.Life {
 		c = nil
 	}
-	if other := f.slot(wire.Slot(m.Seq)); other != nil && other != c {
+	if other := f.openCopy(wire.Tag(m.Seq)); other != nil && other != c {
 		f.abort(other)
 	}
 	switch {
@@ -245,17 +245,17 @@ func (f *Feed) frame(now time.Time, c *Copy, data media.Frame) {
 		f.size += len(data)
 		c.forward()
 	}
-	for _, l := range f.hearers {
+	for _, l := range f.carrying {
 		l.Heard(now)
 	}
 }
 
-func (f *Feed) listHearers() {
-	clear(f.hearers)
-	f.hearers = f.room.hearers[:0]
+func (f *Feed) listCarrying() {
+	clear(f.carrying)
+	f.carrying = f.room.carrying[:0]
 	for _, r := range f.listeners {
 		if r.want.Carry {
-			f.hearers = append(f.hearers, r.listener)
+			f.carrying = append(f.carrying, r.listener)
 		}
 	}
 }

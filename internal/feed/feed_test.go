@@ -89,8 +89,8 @@ func (r *transit) begin(seq media.Seq, skip int) wire.Begin {
 	return wire.Begin{ID: 1, Seq: seq, Life: 9, Born: r.now, Skip: skip}
 }
 
-func frame(slot wire.Slot) wire.Frame {
-	return wire.Frame{ID: 1, Slot: slot, Data: media.AppendFrame(nil, 0, []byte("x"))}
+func frame(tag wire.Tag) wire.Frame {
+	return wire.Frame{ID: 1, Tag: tag, Data: media.AppendFrame(nil, 0, []byte("x"))}
 }
 
 func TestRequestsMergeAndAnEarlierOneIsFetched(t *testing.T) {
@@ -102,7 +102,7 @@ func TestRequestsMergeAndAnEarlierOneIsFetched(t *testing.T) {
 
 	r.from("f", subscribe(1, "u", carry(6)))
 	r.expect("f: begin 7+0, f: frame, u: update carry 6+0")
-	r.from("u", r.begin(6, 0), frame(6), wire.End{ID: 1, Slot: 6, Frames: 1, Born: r.now})
+	r.from("u", r.begin(6, 0), frame(6), wire.End{ID: 1, Tag: 6, Frames: 1, Born: r.now})
 	r.expect("f: begin 6+0, f: frame, f: end")
 
 	r.now = r.now.Add(time.Second)
@@ -144,14 +144,14 @@ func TestAnotherPathResumesAtTheNextFrame(t *testing.T) {
 	want.Skip, want.Life = 2, 9
 	r.from("e", subscribe(2, "v", want))
 	r.expect("e: begin 7+2, v: subscribe carry 7+2")
-	r.from("v", r.begin(7, 2), frame(7), wire.End{ID: 1, Slot: 7, Frames: 3, Born: r.now})
+	r.from("v", r.begin(7, 2), frame(7), wire.End{ID: 1, Tag: 7, Frames: 3, Born: r.now})
 	r.expect("e: frame, e: end")
 }
 
 func TestGroupWithAFrameMissingIsAborted(t *testing.T) {
 	r := newTransit(t)
 	r.from("e", subscribe(1, "u", carry(7)))
-	r.from("u", r.begin(7, 0), frame(7), wire.End{ID: 1, Slot: 7, Frames: 2, Born: r.now})
+	r.from("u", r.begin(7, 0), frame(7), wire.End{ID: 1, Tag: 7, Frames: 2, Born: r.now})
 	r.expect("u: subscribe carry 7+0, e: begin 7+0, e: frame, e: abort")
 }
 
@@ -162,14 +162,14 @@ func TestFullLinkLosesTheWholeGroupAndNobodyElseDoes(t *testing.T) {
 	r.sent, r.refuse = nil, true
 	r.from("u", r.begin(7, 0), frame(7))
 	r.refuse = false
-	r.from("u", frame(7), wire.End{ID: 1, Slot: 7, Frames: 2, Born: r.now})
+	r.from("u", frame(7), wire.End{ID: 1, Tag: 7, Frames: 2, Born: r.now})
 	r.expect("e: begin 7+0, f: begin 7+0, e: abort, f: frame, f: frame, f: end")
 }
 
 func TestStaleGroupsAreNotReplayed(t *testing.T) {
 	r := newTransit(t)
 	r.from("e", subscribe(1, "u", carry(7)))
-	r.from("u", r.begin(7, 0), frame(7), wire.End{ID: 1, Slot: 7, Frames: 1, Born: r.now})
+	r.from("u", r.begin(7, 0), frame(7), wire.End{ID: 1, Tag: 7, Frames: 1, Born: r.now})
 	r.sent, r.now = nil, r.now.Add(media.DefaultBudget+time.Millisecond)
 	r.from("f", subscribe(1, "u", carry(7)))
 	r.expect("")
@@ -215,7 +215,7 @@ func TestCopiesOfAnEarlierCountAreNotResumedPast(t *testing.T) {
 		r := newTransit(t)
 		r.from("e", subscribe(1, "u", carry(0)))
 		for seq := range media.Seq(3) {
-			r.from("u", r.begin(seq, 0), frame(wire.Slot(seq)), wire.End{ID: 1, Slot: wire.Slot(seq), Frames: 1, Born: r.now})
+			r.from("u", r.begin(seq, 0), frame(wire.Tag(seq)), wire.End{ID: 1, Tag: wire.Tag(seq), Frames: 1, Born: r.now})
 		}
 		r.from("f", subscribe(1, "v", wire.Want{Keep: media.DefaultBudget}))
 		if toldFirst {

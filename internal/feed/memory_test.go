@@ -27,9 +27,9 @@ func localFeed(now time.Time, memory *feed.Memory, keep time.Duration) (*feed.Ta
 func supply(now time.Time, f *feed.Feed, seq media.Seq, frames ...media.Frame) {
 	f.Apply(now, wire.Begin{Seq: seq, Life: 1, Born: now})
 	for _, data := range frames {
-		f.Apply(now, wire.Frame{Slot: wire.Slot(seq), Data: data})
+		f.Apply(now, wire.Frame{Tag: wire.Tag(seq), Data: data})
 	}
-	f.Apply(now, wire.End{Slot: wire.Slot(seq), Frames: len(frames), Born: now})
+	f.Apply(now, wire.End{Tag: wire.Tag(seq), Frames: len(frames), Born: now})
 }
 
 func sized(payload int) media.Frame { return media.AppendFrame(nil, 0, make([]byte, payload)) }

@@ -115,17 +115,17 @@ func (c *Copy) forward() {
 func (t *transfer) advance(c *Copy) bool {
 	r := t.to
 	for ; t.next < len(c.Frames); t.next++ {
-		if !t.outlet(wire.Frame{ID: t.id, Slot: c.slot(), Data: c.Frames[t.next]}, t.expires) {
+		if !t.outlet(wire.Frame{ID: t.id, Tag: c.tag(), Data: c.Frames[t.next]}, t.expires) {
 			r.refused()
-			r.send(wire.Abort{ID: r.id, Slot: c.slot()})
+			r.send(wire.Abort{ID: r.id, Tag: c.tag()})
 			return false
 		}
 	}
 	switch {
 	case c.Whole:
-		r.send(wire.End{ID: r.id, Slot: c.slot(), Frames: len(c.Frames), Born: c.Born, Short: c.Short})
+		r.send(wire.End{ID: r.id, Tag: c.tag(), Frames: len(c.Frames), Born: c.Born, Short: c.Short})
 	case c.Dead:
-		r.send(wire.Abort{ID: r.id, Slot: c.slot()})
+		r.send(wire.Abort{ID: r.id, Tag: c.tag()})
 	default:
 		return true
 	}
@@ -163,12 +163,12 @@ func (h Hold) Report() *wire.Report { return &h.report }
 func (h Hold) Want(now time.Time, want wire.Want, viewers int) {
 	h.viewers = viewers
 	h.r.set(now, want)
-	h.listHearers()
+	h.listCarrying()
 }
 
 // Release leaves the feed.
 func (h Hold) Release() {
 	h.viewers, h.listeners = 0, without(h.listeners, h.r)
-	h.listHearers()
+	h.listCarrying()
 	h.remove(h.r)
 }

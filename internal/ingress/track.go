@@ -61,7 +61,7 @@ type group struct {
 	guess       *guess.Group
 }
 
-func (g *group) slot() wire.Slot { return wire.Slot(g.seq) }
+func (g *group) tag() wire.Tag { return wire.Tag(g.seq) }
 
 func (k *track) pull(now time.Time, s *Source) {
 	k.source, k.pulling, k.order, k.declared = s, true, order{}, declared{}
@@ -115,7 +115,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 	case inOrder:
 	}
 	g := &group{seq: seq, guess: guess.NewGroup(seq)}
-	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.slot() == g.slot() }); i >= 0 {
+	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
 		k.giveUp(now, k.open[i])
 	}
 	if len(k.open) >= MaxOpenGroups {
@@ -153,7 +153,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.declared.frame(now, g)
 	}
 	k.gaps.frame(now, k.guess.Settles())
-	k.feed.Apply(now, wire.Frame{Slot: g.slot(), Data: f})
+	k.feed.Apply(now, wire.Frame{Tag: g.tag(), Data: f})
 	if k.reportTiming() {
 		k.send(now)
 	}
@@ -249,7 +249,7 @@ func (k *track) finish(now time.Time, g *group) {
 	}
 	// The report goes first, so that whoever gets the group knows its period.
 	k.sendSoon(now)
-	k.feed.Apply(now, wire.End{Slot: g.slot(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short)})
+	k.feed.Apply(now, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short)})
 }
 
 // noteSlip compares the date of a group that has just ended with the last one's.
@@ -279,7 +279,7 @@ func (k *track) reportGap(now time.Time) {
 
 func (k *track) abort(now time.Time, g *group) {
 	if k.close(g); g.announced {
-		k.feed.Apply(now, wire.Abort{Slot: g.slot()})
+		k.feed.Apply(now, wire.Abort{Tag: g.tag()})
 	}
 }
 

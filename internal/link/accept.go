@@ -12,13 +12,13 @@ import (
 	"github.com/hitless/hitless/internal/wire"
 )
 
-// A gathering collects the connections of one link, which arrive in any order.
-type gathering struct {
+// A pendingLink collects the connections of one link, which arrive in any order.
+type pendingLink struct {
 	lanes    []*lane
 	complete chan struct{}
 }
 
-type gatheringKey struct {
+type pendingKey struct {
 	peer          string
 	process, link uint64
 	lanes         int
@@ -51,7 +51,7 @@ func (m *Manager) accept(n *lane) (peer string, err error) {
 		refuse(err, n)
 		return peer, err
 	}
-	lanes, err := m.gather(gatheringKey{peer, hello.Process, hello.Link, hello.Lanes}, hello.Lane, n)
+	lanes, err := m.gather(pendingKey{peer, hello.Process, hello.Link, hello.Lanes}, hello.Lane, n)
 	if err != nil {
 		refuse(err, n)
 		return peer, err
@@ -92,18 +92,18 @@ func (m *Manager) greet(n *lane) (peer string, hello wire.Hello, err error) {
 // about: a dialler drops its other attempts when one gets through.
 func abandoned(err error) error {
 	if _, failed := errors.AsType[net.Error](err); failed || errors.Is(err, io.EOF) || errors.Is(err, io.ErrClosedPipe) {
-		return part(wire.Duplicate, "no hello: %v", err)
+		return closeWith(wire.Duplicate, "no hello: %v", err)
 	}
 	return err
 }
 
 // gather adds a lane to its link's, and waits for the rest.
-func (m *Manager) gather(key gatheringKey, index int, n *lane) ([]*lane, error) {
+func (m *Manager) gather(key pendingKey, index int, n *lane) ([]*lane, error) {
 	m.mu.Lock()
-	g := m.gatherings[key]
+	g := m.pending[key]
 	if g == nil {
-		g = &gathering{lanes: make([]*lane, key.lanes), complete: make(chan struct{})}
-		m.gatherings[key] = g
+		g = &pendingLink{lanes: make([]*lane, key.lanes), complete: make(chan struct{})}
+		m.pending[key] = g
 	}
 	if g.lanes[index] != nil {
 		m.mu.Unlock()
@@ -111,7 +111,7 @@ func (m *Manager) gather(key gatheringKey, index int, n *lane) ([]*lane, error) 
 	}
 	g.lanes[index] = n
 	if !slices.Contains(g.lanes, nil) {
-		delete(m.gatherings, key)
+		delete(m.pending, key)
 		close(g.complete)
 	}
 	m.mu.Unlock()
@@ -127,8 +127,8 @@ func (m *Manager) gather(key gatheringKey, index int, n *lane) ([]*lane, error) 
 	if !slices.Contains(g.lanes, nil) {
 		return g.lanes, nil
 	}
-	if m.gatherings[key] == g {
-		delete(m.gatherings, key)
+	if m.pending[key] == g {
+		delete(m.pending, key)
 	}
 	return nil, errors.New("some of the link's connections never came")
 }

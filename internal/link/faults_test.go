@@ -125,14 +125,14 @@ func TestWatchdogBlamesOnlyThePeer(t *testing.T) {
 	for name, c := range map[string]struct {
 		ticks   int
 		elapsed time.Duration
-		lanes   []hearing
+		lanes   []laneActivity
 		kernel  func(int) time.Duration
 	}{
-		"we were paused":            {2, time.Minute, []hearing{{}, {}}, unknown},
-		"the Handler is slow":       {100, tickInterval, []hearing{{busy: true}, {busy: true}}, unknown},
-		"our readers are starved":   {100, tickInterval, []hearing{{}, {}}, func(int) time.Duration { return 0 }},
-		"control is behind media":   {40, tickInterval, []hearing{{}, {bytes: 50_000}}, unknown},
-		"a heartbeat is lost twice": {10, tickInterval, []hearing{{}, {bytes: 2}}, unknown},
+		"we were paused":            {2, time.Minute, []laneActivity{{}, {}}, unknown},
+		"the Handler is slow":       {100, tickInterval, []laneActivity{{busy: true}, {busy: true}}, unknown},
+		"our readers are starved":   {100, tickInterval, []laneActivity{{}, {}}, func(int) time.Duration { return 0 }},
+		"control is behind media":   {40, tickInterval, []laneActivity{{}, {bytes: 50_000}}, unknown},
+		"a heartbeat is lost twice": {10, tickInterval, []laneActivity{{}, {bytes: 2}}, unknown},
 	} {
 		var w watchdog
 		for range c.ticks {

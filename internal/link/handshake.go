@@ -14,9 +14,9 @@ const (
 	handshakeTimeout = 3 * time.Second
 	longestHandshake = 4 * handshakeTimeout
 
-	// zombieWait is how long a link to an earlier run of a peer may go on being
+	// oldRunWait is how long a link to an earlier run of a peer may go on being
 	// heard before that run is taken to be alive.
-	zombieWait = quietAfter + 4*tickInterval
+	oldRunWait = quietAfter + 4*tickInterval
 )
 
 func (m *Manager) hello(id uint64, lane, lanes int) wire.Hello {
@@ -31,7 +31,7 @@ func (m *Manager) hello(id uint64, lane, lanes int) wire.Hello {
 func (m *Manager) vet(peer string, h wire.Hello) error {
 	switch {
 	case max(h.Oldest, wire.OldestVersion) > min(h.Newest, wire.NewestVersion):
-		return part(wire.Mismatch, "no protocol version in common: %q speaks %d to %d, and %q speaks %d to %d; upgrade the older",
+		return closeWith(wire.Mismatch, "no protocol version in common: %q speaks %d to %d, and %q speaks %d to %d; upgrade the older",
 			m.cfg.Name, wire.OldestVersion, wire.NewestVersion, peer, h.Oldest, h.Newest)
 	case h.Process == m.process:
 		return errSelf
@@ -49,7 +49,7 @@ func (m *Manager) vet(peer string, h wire.Hello) error {
 // the one whose name sorts first. The other speaks first, and takes the answer
 // as final.
 func (m *Manager) establish(ctx context.Context, peer string, hello wire.Hello, lanes []*lane) error {
-	if err := m.outwaitZombie(ctx, peer, hello.Process); err != nil {
+	if err := m.outwaitOldRun(ctx, peer, hello.Process); err != nil {
 		return err
 	}
 	l := m.newLink(peer, hello.Process, lanes)
@@ -75,15 +75,15 @@ func (m *Manager) establish(ctx context.Context, peer string, hello wire.Hello, 
 	return m.install(l, decides)
 }
 
-// outwaitZombie tells a peer that has restarted from a second relay with the
+// outwaitOldRun tells a peer that has restarted from a second relay with the
 // same name: the link to a dead one falls silent.
-func (m *Manager) outwaitZombie(ctx context.Context, peer string, process uint64) error {
+func (m *Manager) outwaitOldRun(ctx context.Context, peer string, process uint64) error {
 	for start := time.Now(); ; {
 		old := m.current(peer)
 		if old == nil || old.process == process || old.failing() {
 			return nil
 		}
-		if time.Since(start) > zombieWait+min(old.clock.roundTrip(), time.Second) {
+		if time.Since(start) > oldRunWait+min(old.clock.roundTrip(), time.Second) {
 			return errNameTaken(peer)
 		}
 		if !sleep(ctx, tickInterval/5) {

@@ -16,8 +16,8 @@ const (
 
 	// plainBytes is the most that is sent as it came, with no sorting by feed.
 	plainBytes = 4 * writeSize
-	// keptLetters is the most room that is kept for reuse.
-	keptLetters = 8 << 10
+	// keptItems is the most room that is kept for reuse.
+	keptItems = 8 << 10
 )
 
 // An inbox takes a lane's messages unless it is far behind. Every frame that a
@@ -30,26 +30,26 @@ type inbox struct {
 
 	mu  sync.Mutex
 	now time.Duration // when it became dirty
-	mail
+	contents
 }
 
-// mail is what an inbox holds.
-type mail struct {
-	letters []letter
+// contents is what an inbox holds.
+type contents struct {
+	items   []item
 	bytes   int
-	haste   haste
+	urgency urgency
 	last    wire.FeedID
 	run     int  // of its frames in a row
 	burst   bool // some feed sent more frames in a row than a live one does
 }
 
-// plain reports whether the letters may all go, and the order in which they came is as good as any.
-func (m *mail) plain(now time.Duration) bool {
-	return !m.burst && m.bytes <= plainBytes && !slices.ContainsFunc(m.letters, func(l letter) bool { return l.expires.passed(now) })
+// plain reports whether the items may all go, and the order in which they came is as good as any.
+func (m *contents) plain(now time.Duration) bool {
+	return !m.burst && m.bytes <= plainBytes && !slices.ContainsFunc(m.items, func(l item) bool { return l.expires.passed(now) })
 }
 
-// A letter is a feed's message. A frame is held as it is, which saves an allocation.
-type letter struct {
+// An item is a feed's message. A frame is held as it is, which saves an allocation.
+type item struct {
 	wire.Frame              // only its ID, if other is set
 	other      wire.Message // any other kind
 	at         time.Duration
@@ -61,15 +61,15 @@ type expiry time.Duration
 
 func (e expiry) passed(now time.Duration) bool { return e != 0 && now > time.Duration(e) }
 
-func (l *letter) entry() entry {
+func (l *item) entry() entry {
 	if l.other != nil {
 		return entry{msg: l.other, at: l.at}
 	}
 	return entry{msg: l.Frame, size: len(l.Data), at: l.at, expires: l.expires}
 }
 
-// put reports false if the letter must go to the queue instead.
-func (in *inbox) put(l *letter) bool {
+// put reports false if the item must go to the queue instead.
+func (in *inbox) put(l *item) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.admit(); in.closed.Load() {
@@ -79,13 +79,13 @@ func (in *inbox) put(l *letter) bool {
 	return true
 }
 
-// putAll takes letters even if it is closed.
-func (in *inbox) putAll(letters []letter) {
+// putAll takes items even if it is closed.
+func (in *inbox) putAll(items []item) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.admit()
-	for i := range letters {
-		in.add(&letters[i])
+	for i := range items {
+		in.add(&items[i])
 	}
 }
 
@@ -95,42 +95,42 @@ func (in *inbox) admit() {
 		in.dirty.Store(true)
 		in.now = in.clock.now()
 	}
-	if n := len(in.letters); n >= inboxEntries || in.bytes >= inboxBytes || n > 0 && in.now-in.letters[0].at > inboxWait {
+	if n := len(in.items); n >= inboxEntries || in.bytes >= inboxBytes || n > 0 && in.now-in.items[0].at > inboxWait {
 		in.closed.Store(true)
 	}
 }
 
-func (in *inbox) add(l *letter) {
+func (in *inbox) add(l *item) {
 	if in.last != l.ID {
 		in.last, in.run = l.ID, 0
 	}
 	if l.other != nil {
-		in.haste = max(in.haste, hasteOf(l.other))
+		in.urgency = max(in.urgency, urgencyOf(l.other))
 	} else if in.run++; in.run > liveFrames {
 		in.burst = true
 	}
 	l.at = in.now
-	in.letters, in.bytes = append(in.letters, *l), in.bytes+len(l.Data)
+	in.items, in.bytes = append(in.items, *l), in.bytes+len(l.Data)
 }
 
 // empty returns all that it holds, and goes on with the spare slice, which must be cleared.
-func (in *inbox) empty(spare []letter) mail {
-	if cap(spare) > keptLetters {
+func (in *inbox) empty(spare []item) contents {
+	if cap(spare) > keptItems {
 		spare = nil
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	all := in.mail
-	in.mail = mail{letters: spare[:0]}
+	all := in.contents
+	in.contents = contents{items: spare[:0]}
 	return all
 }
 
 // pending returns what waits. Whoever goes on to see that it is sent says so with flushing.
-func (in *inbox) pending(flushing bool) (bytes int, pressing haste) {
+func (in *inbox) pending(flushing bool) (bytes int, pressing urgency) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if flushing {
 		in.dirty.Store(false)
 	}
-	return in.bytes, in.haste
+	return in.bytes, in.urgency
 }

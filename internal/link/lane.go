@@ -104,7 +104,7 @@ func expect[M wire.Message](n *lane) (want M, err error) {
 	n.early = batch[1:]
 	switch m := batch[0].(type) {
 	case wire.Goodbye:
-		return want, &parting{Goodbye: m, remote: true}
+		return want, &closeError{Goodbye: m, remote: true}
 	case M:
 		return m, nil
 	default:
@@ -112,11 +112,11 @@ func expect[M wire.Message](n *lane) (want M, err error) {
 	}
 }
 
-// hearing returns what has come in since the last call.
-func (n *lane) hearing() hearing {
+// activity returns what has come in since the last call.
+func (n *lane) activity() laneActivity {
 	before := n.counted
 	n.counted = n.received.Load()
-	return hearing{bytes: n.counted - before, busy: !n.listening.Load()}
+	return laneActivity{bytes: n.counted - before, busy: !n.listening.Load()}
 }
 
 // closeLanes closes the sockets, with no TLS farewell, which could block. Lanes may be nil.

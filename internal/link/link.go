@@ -32,7 +32,7 @@ type link struct {
 
 	// Owned by Manager.keepTime.
 	watchdog watchdog
-	hearings []hearing
+	activity []laneActivity
 
 	deaf, peerDeaf atomic.Bool
 	peerWide       atomic.Bool
@@ -137,11 +137,11 @@ func (l *link) tick(elapsed time.Duration, beat bool) {
 	if !l.peerWide.Load() {
 		lanes = lanes[:firstWideLane]
 	}
-	l.hearings = l.hearings[:0]
+	l.activity = l.activity[:0]
 	for _, n := range lanes {
-		l.hearings = append(l.hearings, n.hearing())
+		l.activity = append(l.activity, n.activity())
 	}
-	l.watchdog.observe(elapsed, l.hearings, func(i int) time.Duration {
+	l.watchdog.observe(elapsed, l.activity, func(i int) time.Duration {
 		return kernelSilence(l.lanes[i].conn.NetConn())
 	})
 	deaf, down := l.watchdog.verdict(l.clock.roundTrip())

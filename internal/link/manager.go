@@ -87,7 +87,7 @@ type Manager struct {
 	mu         sync.Mutex
 	links      map[string]*link // each peer's newest link, until its LinkDown has returned
 	dialers    map[Peer]*dialer // keyed with Cost left 0
-	gatherings map[gatheringKey]*gathering
+	pending    map[pendingKey]*pendingLink
 	complaints map[string]time.Time // when each recent problem was logged
 	settingUp  int                  // connections to listed peers that are open, and not yet part of a link
 	answered   time.Time            // when a listed peer last did
@@ -108,7 +108,7 @@ func New(cfg Config) *Manager {
 		answered:   time.Now(),
 		links:      map[string]*link{},
 		dialers:    map[Peer]*dialer{},
-		gatherings: map[gatheringKey]*gathering{},
+		pending:    map[pendingKey]*pendingLink{},
 		complaints: map[string]time.Time{},
 	}
 	m.up.Store(&map[string]*link{})
@@ -154,7 +154,7 @@ func (m *Manager) Expel(match func(peer string) bool) {
 	m.mu.Unlock()
 	for peer, l := range links {
 		if match(peer) {
-			l.close(part(wire.Leaving, "%q is no longer in the mesh of %q", peer, m.cfg.Name))
+			l.close(closeWith(wire.Leaving, "%q is no longer in the mesh of %q", peer, m.cfg.Name))
 		}
 	}
 }

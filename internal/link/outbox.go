@@ -36,10 +36,10 @@ type outlet struct {
 }
 
 type tray struct {
-	sender  *mediaSender
-	letters []letter
-	bytes   int
-	used    bool // it is in Outbox.filled
+	sender *mediaSender
+	items  []item
+	bytes  int
+	used   bool // it is in Outbox.filled
 }
 
 // NewOutbox returns an Outbox of m's.
@@ -75,11 +75,11 @@ func (o *Outbox) Send(peer string, msg wire.Message) bool {
 		return true
 	}
 	if f, ok := msg.(wire.Frame); ok {
-		return o.add(out, &letter{Frame: f})
+		return o.add(out, &item{Frame: f})
 	}
 	msg = wire.ForVersion(msg, out.link.version)
 	if id, ok := wire.FeedOf(msg); ok {
-		return o.add(out, &letter{Frame: wire.Frame{ID: id}, other: msg})
+		return o.add(out, &item{Frame: wire.Frame{ID: id}, other: msg})
 	}
 	if l := out.link; msg != nil {
 		if l.tell(msg); len(o.told) == 0 || o.told[len(o.told)-1] != l.control {
@@ -96,7 +96,7 @@ func (o *Outbox) Send(peer string, msg wire.Message) bool {
 func (o *Outbox) Outlet(peer string) func(f wire.Frame, expires time.Time) bool {
 	out := o.outlet(peer)
 	return func(f wire.Frame, expires time.Time) bool {
-		m := letter{Frame: f}
+		m := item{Frame: f}
 		if !expires.IsZero() {
 			m.expires = expiry(max(expires.Sub(o.m.epoch), 1))
 		}
@@ -121,7 +121,7 @@ func (out *outlet) trayOf(id wire.FeedID) *tray {
 	return &out.trays[0]
 }
 
-func (o *Outbox) add(out *outlet, m *letter) bool {
+func (o *Outbox) add(out *outlet, m *item) bool {
 	t := out.trayOf(m.ID)
 	if thin := &out.trays[0]; t == thin && len(m.Data) >= wideFrame && len(out.trays) > 1 {
 		t = &out.trays[out.link.media.nextWide()]
@@ -132,8 +132,8 @@ func (o *Outbox) add(out *outlet, m *letter) bool {
 	if !t.used {
 		t.used, o.filled = true, append(o.filled, t)
 	}
-	if len(t.letters) < traySize && t.bytes+len(m.Data) <= trayBytes && !t.sender.inbox.closed.Load() {
-		t.letters, t.bytes = append(t.letters, *m), t.bytes+len(m.Data)
+	if len(t.items) < traySize && t.bytes+len(m.Data) <= trayBytes && !t.sender.inbox.closed.Load() {
+		t.items, t.bytes = append(t.items, *m), t.bytes+len(m.Data)
 		return true
 	}
 	t.empty()
@@ -145,10 +145,10 @@ func (o *Outbox) add(out *outlet, m *letter) bool {
 }
 
 func (t *tray) empty() {
-	if len(t.letters) > 0 {
-		t.sender.inbox.putAll(t.letters)
-		clear(t.letters)
-		t.letters, t.bytes = t.letters[:0], 0
+	if len(t.items) > 0 {
+		t.sender.inbox.putAll(t.items)
+		clear(t.items)
+		t.items, t.bytes = t.items[:0], 0
 	}
 }
 

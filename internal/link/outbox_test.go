@@ -109,25 +109,25 @@ func TestBacklogThatIsTooOldIsNotSent(t *testing.T) {
 		n.locked(func() { n.perByte = time.Microsecond })
 		outlet, began := a.outbox.Outlet("b"), time.Now()
 		const stale, fading, fresh, frames = 1, 2, 3, 50
-		for slot, left := range []time.Duration{stale: -time.Second, fading: 300 * time.Millisecond, fresh: 2 * time.Second} {
+		for tag, left := range []time.Duration{stale: -time.Second, fading: 300 * time.Millisecond, fresh: 2 * time.Second} {
 			for i := 0; i < frames && left != 0; i++ {
-				outlet(wire.Frame{ID: 1, Slot: wire.Slot(slot), Data: media.AppendFrame(nil, int64(i), make([]byte, 20_000))}, began.Add(left))
+				outlet(wire.Frame{ID: 1, Tag: wire.Tag(tag), Data: media.AppendFrame(nil, int64(i), make([]byte, 20_000))}, began.Add(left))
 			}
 		}
 		a.outbox.Post(nil).Flush()
 		time.Sleep(2 * time.Second)
-		outlet(wire.Frame{ID: 1, Slot: fading, Data: frame(1, 10).Data}, began.Add(300*time.Millisecond)) // alone, it would skip the queue
+		outlet(wire.Frame{ID: 1, Tag: fading, Data: frame(1, 10).Data}, began.Add(300*time.Millisecond)) // alone, it would skip the queue
 		a.outbox.Post(nil).Flush()
 		time.Sleep(time.Second)
 
 		got, _ := b.received()
-		count := map[wire.Slot]int{}
+		count := map[wire.Tag]int{}
 		for _, m := range got {
 			f := m.(wire.Frame)
-			if index, _, _ := f.Data.Split(); int(index) != count[f.Slot] {
-				t.Fatalf("frame %d of group %d came after %d of its frames", index, f.Slot, count[f.Slot])
+			if index, _, _ := f.Data.Split(); int(index) != count[f.Tag] {
+				t.Fatalf("frame %d of group %d came after %d of its frames", index, f.Tag, count[f.Tag])
 			}
-			count[f.Slot]++
+			count[f.Tag]++
 		}
 		if count[stale] != 0 || count[fading] == 0 || count[fading] > frames/2 || count[fresh] != frames {
 			t.Errorf("frames received, by group: %v", count)

@@ -11,40 +11,40 @@ import (
 	"github.com/hitless/hitless/internal/wire"
 )
 
-// A parting is a reason to refuse or close a link that both ends get to know.
-type parting struct {
+// A closeError is a reason to refuse or close a link that both ends get to know.
+type closeError struct {
 	wire.Goodbye
 	remote bool // the peer said it
 }
 
-func (p *parting) Error() string {
+func (p *closeError) Error() string {
 	if p.remote {
 		return fmt.Sprintf("the peer says: %q", p.Text)
 	}
 	return p.Text
 }
 
-func part(reason wire.Reason, format string, args ...any) error {
-	return &parting{Goodbye: wire.Goodbye{Reason: reason, Text: fmt.Sprintf(format, args...)}}
+func closeWith(reason wire.Reason, format string, args ...any) error {
+	return &closeError{Goodbye: wire.Goodbye{Reason: reason, Text: fmt.Sprintf(format, args...)}}
 }
 
 var (
-	errStopping  = part(wire.Leaving, "the relay is stopping")
-	errUnlisted  = part(wire.Leaving, "neither relay lists the other")
-	errDuplicate = part(wire.Duplicate, "the relays have a link already")
-	errSelf      = part(wire.Duplicate, "the relay has dialled itself")
+	errStopping  = closeWith(wire.Leaving, "the relay is stopping")
+	errUnlisted  = closeWith(wire.Leaving, "neither relay lists the other")
+	errDuplicate = closeWith(wire.Duplicate, "the relays have a link already")
+	errSelf      = closeWith(wire.Duplicate, "the relay has dialled itself")
 	errReplaced  = errors.New("a new link replaces this one")
 	errOverflow  = errors.New("the peer is too far behind in reading")
 )
 
 func errNameTaken(name string) error {
-	return part(wire.NameTaken, "two live relays are named %q; rename one", name)
+	return closeWith(wire.NameTaken, "two live relays are named %q; rename one", name)
 }
 
 // goodbye returns the message that tells a peer of err.
 func goodbye(err error) wire.Goodbye {
 	g := wire.Goodbye{Reason: wire.Failed, Text: err.Error()}
-	if p, ok := errors.AsType[*parting](err); ok {
+	if p, ok := errors.AsType[*closeError](err); ok {
 		g.Reason = p.Reason
 	}
 	g.Text = g.Text[:min(len(g.Text), wire.MaxGoodbye)]

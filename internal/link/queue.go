@@ -75,7 +75,7 @@ func refusable(m wire.Message) bool {
 func (q *queue) push(id wire.FeedID, e entry) bool {
 	b := q.feeds[id]
 	if abort, ok := e.msg.(wire.Abort); ok && b != nil && b.refused {
-		q.dropGroup(b, abort.Slot)
+		q.dropGroup(b, abort.Tag)
 	}
 	if refusable(e.msg) && q.over(b, e.at) {
 		if b != nil {
@@ -141,23 +141,23 @@ func (q *queue) count(b *backlog, e entry, sign int) {
 	}
 }
 
-// dropGroup drops the waiting frames of the open group in a slot.
-func (q *queue) dropGroup(b *backlog, slot wire.Slot) {
+// dropGroup drops the waiting frames of the open group with a tag.
+func (q *queue) dropGroup(b *backlog, tag wire.Tag) {
 	b.refused = false
 	entries := b.entries.all()
 scan:
 	for i, e := range slices.Backward(entries) {
 		switch m := e.msg.(type) {
 		case wire.Begin:
-			if wire.Slot(m.Seq) == slot {
+			if wire.Tag(m.Seq) == tag {
 				break scan
 			}
 		case wire.End:
-			if m.Slot == slot {
+			if m.Tag == tag {
 				break scan // an earlier group's: this one's Begin was refused
 			}
 		case wire.Frame:
-			if m.Slot == slot {
+			if m.Tag == tag {
 				q.discard(b, i)
 			}
 		}
@@ -242,7 +242,7 @@ func (q *queue) takeBurst(out []wire.Message, b *backlog, now time.Duration) (_ 
 	}
 	f := e.msg.(wire.Frame)
 	if q.cut == 0 {
-		out = append(out, wire.Large{ID: f.ID, Slot: f.Slot, Size: e.size})
+		out = append(out, wire.Large{ID: f.ID, Tag: f.Tag, Size: e.size})
 	}
 	piece := f.Data[q.cut:min(q.cut+pieceSize, e.size)]
 	if q.cut += len(piece); q.cut == e.size {

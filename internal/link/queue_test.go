@@ -62,8 +62,8 @@ func TestFullQueueRefusesOnlyTheLargerFeeds(t *testing.T) {
 func TestAbortAfterARefusalDropsThatGroupOnly(t *testing.T) {
 	var q queue
 	whole, f := group(1, 10), frame(1, 10)
-	f.Slot = 1
-	begin, abort := wire.Begin{ID: 1, Seq: 1}, wire.Abort{ID: 1, Slot: 1}
+	f.Tag = 1
+	begin, abort := wire.Begin{ID: 1, Seq: 1}, wire.Abort{ID: 1, Tag: 1}
 	pushAll(&q, 0, append(whole, begin, f, f)...)
 	if pushAll(&q, maxWait+1, f) || !pushAll(&q, maxWait+1, abort) {
 		t.Fatal("want the frame refused and the Abort taken")

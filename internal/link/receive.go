@@ -75,7 +75,7 @@ func (l *link) sortControl(m wire.Message) (bool, error) {
 		l.settle()
 		l.mu.Unlock()
 	case wire.Goodbye:
-		return false, &parting{Goodbye: m, remote: true}
+		return false, &closeError{Goodbye: m, remote: true}
 	default:
 		return false, fmt.Errorf("%w: %T on the control connection", wire.ErrMalformed, m)
 	}

@@ -32,10 +32,10 @@ type mediaSender struct {
 
 	mu        sync.Mutex
 	queue     queue
-	spare     []letter
+	spare     []item
 	window    window
 	taken     uint64        // messages that have left the queue
-	haste     haste         // of the most pressing that is queued
+	urgency   urgency       // of the most pressing that is queued
 	wakeAt    time.Duration // when the timer fires; 0 if it is not set
 	wroteAt   time.Duration
 	backlogAt time.Duration // since when the queue has not been empty
@@ -51,7 +51,7 @@ func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
 	return s
 }
 
-func (s *mediaSender) send(l *letter) (taken bool, err error) {
+func (s *mediaSender) send(l *item) (taken bool, err error) {
 	if s.inbox.put(l) {
 		return true, nil
 	}
@@ -60,7 +60,7 @@ func (s *mediaSender) send(l *letter) (taken bool, err error) {
 	if s.sort(); s.queue.notices >= maxNotices {
 		return true, errOverflow
 	}
-	s.haste = max(s.haste, hasteOf(l.other))
+	s.urgency = max(s.urgency, urgencyOf(l.other))
 	s.inbox.dirty.Store(true) // a flush may have come between
 	l.at = s.lane.clock.now()
 	return s.queue.push(l.ID, l.entry()), nil
@@ -69,28 +69,28 @@ func (s *mediaSender) send(l *letter) (taken bool, err error) {
 // sort moves what is in the inbox to the queue. The caller holds s.mu.
 func (s *mediaSender) sort() { s.enqueue(s.inbox.empty(s.spare)) }
 
-func (s *mediaSender) enqueue(m mail) {
-	if s.queue.entries == 0 && len(m.letters) > 0 {
-		s.backlogAt = m.letters[0].at
+func (s *mediaSender) enqueue(m contents) {
+	if s.queue.entries == 0 && len(m.items) > 0 {
+		s.backlogAt = m.items[0].at
 	}
-	for i := range m.letters {
-		l := &m.letters[i]
+	for i := range m.items {
+		l := &m.items[i]
 		s.queue.add(l.ID, l.entry())
 	}
-	clear(m.letters)
-	s.spare, s.haste = m.letters, max(s.haste, m.haste)
+	clear(m.items)
+	s.spare, s.urgency = m.items, max(s.urgency, m.urgency)
 }
 
-// haste is how long a message may wait for company.
-type haste uint8
+// urgency is how long a message may wait for company.
+type urgency uint8
 
 const (
-	mayLinger haste = iota
-	soon            // a delay would delay a whole group
-	atOnce          // a delay would delay a failover
+	mayLinger urgency = iota
+	soon              // a delay would delay a whole group
+	atOnce            // a delay would delay a failover
 )
 
-func hasteOf(m wire.Message) haste {
+func urgencyOf(m wire.Message) urgency {
 	switch m := m.(type) {
 	case wire.End:
 		return soon
@@ -107,7 +107,7 @@ func hasteOf(m wire.Message) haste {
 // wait returns how long what is being flushed should wait. The caller holds s.mu.
 func (s *mediaSender) wait(now time.Duration) time.Duration {
 	bytes, pressing := s.inbox.pending(true)
-	switch bytes, pressing = bytes+s.queue.bytes, max(pressing, s.haste); {
+	switch bytes, pressing = bytes+s.queue.bytes, max(pressing, s.urgency); {
 	case pressing == atOnce || bytes >= writeSize:
 		return 0
 	case pressing == soon || bytes >= worthWriting:
@@ -189,7 +189,7 @@ func (s *mediaSender) queued() int {
 
 // A load is what one write takes: the inbox as it came, or else what the queue picks.
 type load struct {
-	plain  []letter
+	plain  []item
 	picked []wire.Message
 }
 
@@ -203,7 +203,7 @@ func (s *mediaSender) take(out *load) (more bool) {
 	}
 	now := s.lane.clock.now()
 	if m := s.inbox.empty(s.spare); m.plain(now) && s.queue.entries == 0 {
-		out.plain, s.spare = m.letters, out.plain
+		out.plain, s.spare = m.items, out.plain
 	} else {
 		s.enqueue(m)
 	}
@@ -228,7 +228,7 @@ func (s *mediaSender) take(out *load) (more bool) {
 	case s.idle:
 		out.picked = append(out.picked, wire.Idle{})
 	}
-	s.haste, s.idle = mayLinger, false
+	s.urgency, s.idle = mayLinger, false
 	return q.live.len() > 0 || q.entries > 0 && !held || warming
 }
 

@@ -18,14 +18,14 @@ const (
 	// maxRepair keeps a wild round trip from switching the check off.
 	maxRepair = 2 * time.Second
 
-	// While media pours in, the control lane's silence counts for less: its
+	// While media is heavy, the control lane's silence counts for less: its
 	// heartbeats may be behind that media in the queue of a slow path.
-	pouringBytes    = 1 << 10 // in one tick
-	pouringDiscount = 5
+	heavyBytes    = 1 << 10 // in one tick
+	heavyDiscount = 5
 )
 
-// A hearing is what one lane has received during a tick.
-type hearing struct {
+// A laneActivity is what one lane has received during a tick.
+type laneActivity struct {
 	bytes uint64
 	busy  bool // we were not listening
 }
@@ -42,7 +42,7 @@ type watchdog struct {
 // observe accounts for one tick on the lanes in use, whose number never falls.
 // kernel returns how long the kernel has had nothing for a lane, which is less
 // when its reader is starved or a TLS record is still coming in.
-func (w *watchdog) observe(elapsed time.Duration, lanes []hearing, kernel func(lane int) time.Duration) {
+func (w *watchdog) observe(elapsed time.Duration, lanes []laneActivity, kernel func(lane int) time.Duration) {
 	step := min(elapsed, tickInterval*3/2)
 	w.silent = append(w.silent, make([]time.Duration, len(lanes)-len(w.silent))...)
 	var total uint64
@@ -53,8 +53,8 @@ func (w *watchdog) observe(elapsed time.Duration, lanes []hearing, kernel func(l
 		switch {
 		case h.bytes > 0 || h.busy:
 			w.silent[i] = 0
-		case i == controlLane && total >= pouringBytes:
-			w.silent[i] += step / pouringDiscount
+		case i == controlLane && total >= heavyBytes:
+			w.silent[i] += step / heavyDiscount
 		default:
 			w.silent[i] += step
 		}

@@ -63,9 +63,9 @@ func (b *bench) send(track string, born time.Time, payload string) {
 		b.seq++
 	}
 	f.Apply(b.now, wire.Begin{Seq: b.seq, Life: 1, Born: born})
-	f.Apply(b.now, wire.Frame{Slot: wire.Slot(b.seq), Data: media.AppendFrame(nil, 0, []byte(payload))})
+	f.Apply(b.now, wire.Frame{Tag: wire.Tag(b.seq), Data: media.AppendFrame(nil, 0, []byte(payload))})
 	f.Apply(b.now, wire.Progress{Report: wire.Report{State: wire.Live, Life: 1, Head: b.seq, Whole: true, Born: born, Info: media.Info{Timing: media.Timing{Period: period, Steady: true}}}})
-	f.Apply(b.now, wire.End{Slot: wire.Slot(b.seq), Frames: 1, Born: born})
+	f.Apply(b.now, wire.End{Tag: wire.Tag(b.seq), Frames: 1, Born: born})
 }
 
 func (b *bench) describe(text string) {

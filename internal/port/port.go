@@ -2,7 +2,8 @@
 // it. Sources push groups in through an Ingest; viewers' tracks get the spliced
 // result through a Sink.
 //
-// The core calls Sink, Puller and Directory with its lock held. Those methods
+// The core calls Sink, Puller and Directory with a shard's lock held, and for
+// different channels at once. Those methods
 // must return at once, in time that does not grow with the number of viewers,
 // and must not call back into the core. Everything that the core implements
 // (Origin, Ingest, Edge, Demand) is safe for use by many goroutines.

@@ -67,8 +67,8 @@ type Relay struct {
 // needs as much again to work cheaply, and the rest is for viewers and HLS.
 const cacheShare = 3
 
-// maxShards bounds what an idle relay spends on ticks. The shards together take about a
-// tenth of a busy gateway's time, so this many are enough for far more cores.
+// maxShards bounds what an idle relay spends on ticks. The shards together take a small
+// part of a busy gateway's time, so this many are enough for far more cores.
 const maxShards = 16
 
 // Start binds the relay's port and begins dialling its peers.

@@ -68,5 +68,5 @@ type Counters struct {
 	Shed      uint64 `json:"shed"`      // groups dropped at a full link
 	Pulls     uint64 `json:"pulls"`     // subscriptions made to sources
 
-	Engine time.Duration `json:"-"` // spent under the one lock of routes, feeds and splicers
+	Engine time.Duration `json:"-"` // spent under the lock of the busiest shard
 }

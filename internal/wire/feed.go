@@ -105,20 +105,20 @@ type Begin struct {
 	Skip int
 }
 
-// Slot names an open group within its feed: the low byte of its number.
-type Slot uint8
+// Tag names an open group within its feed: the low byte of its number.
+type Tag uint8
 
 // Frame is the next frame of an open group.
 type Frame struct {
 	ID   FeedID
-	Slot Slot
+	Tag  Tag
 	Data media.Frame
 }
 
 // End finishes an open group.
 type End struct {
 	ID     FeedID
-	Slot   Slot
+	Tag    Tag
 	Frames int
 	Born   time.Time // final, and no later than Begin's
 	Short  bool      // markedly shorter than the source's other groups
@@ -126,8 +126,8 @@ type End struct {
 
 // Abort says that an open group will not be finished.
 type Abort struct {
-	ID   FeedID
-	Slot Slot
+	ID  FeedID
+	Tag Tag
 }
 
 // FeedOf returns the feed of a message that travels downstream, and false for any other.

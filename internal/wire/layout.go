@@ -75,7 +75,7 @@ func Append(b []byte, m Message, epoch time.Time) []byte {
 func appendFrame(b []byte, f Frame) []byte {
 	b = append(b, frameBit|byte(f.ID%(1<<idBits)))
 	b = binary.AppendUvarint(b, uint64(f.ID>>idBits))
-	return append(append(b, byte(f.Slot)), f.Data...)
+	return append(append(b, byte(f.Tag)), f.Data...)
 }
 
 func (c *coder) write(m Message) kind {
@@ -289,7 +289,7 @@ func (m *Begin) code(c *coder) kind {
 
 func (m *End) code(c *coder) kind {
 	number64(c, &m.ID)
-	octet(c, &m.Slot)
+	octet(c, &m.Tag)
 	c.flags(&m.Short)
 	number(c, &m.Frames, media.MaxGroupFrames)
 	c.instant(&m.Born)
@@ -298,13 +298,13 @@ func (m *End) code(c *coder) kind {
 
 func (m *Abort) code(c *coder) kind {
 	number64(c, &m.ID)
-	octet(c, &m.Slot)
+	octet(c, &m.Tag)
 	return kindAbort
 }
 
 func (m *Large) code(c *coder) kind {
 	number64(c, &m.ID)
-	octet(c, &m.Slot)
+	octet(c, &m.Tag)
 	number(c, &m.Size, maxEncodedFrame)
 	return kindLarge
 }

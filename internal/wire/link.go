@@ -73,7 +73,7 @@ type Goodbye struct {
 // finished Frame.
 type Large struct {
 	ID   FeedID
-	Slot Slot
+	Tag  Tag
 	Size int
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/media"
 )
 
-// On a small frame, the feed, slot, timestamp difference and length would add a
+// On a small frame, the feed, tag, timestamp difference and length would add a
 // tenth. Most repeat the feed's previous frame, so both ends of a connection
 // remember that one, and a packed frame refers to it in two bytes:
 //
@@ -37,7 +37,7 @@ const (
 type precedent struct {
 	id    FeedID
 	delta int64
-	slot  Slot
+	tag   Tag
 	set   bool
 }
 
@@ -57,7 +57,7 @@ func (m *memory) note(f Frame) (before precedent, delta int64, payload []byte) {
 	delta, payload, ok := f.Data.Split()
 	if ok && len(payload) <= maxPacked {
 		p := m.at(f.ID)
-		before, *p = *p, precedent{id: f.ID, delta: delta, slot: f.Slot, set: true}
+		before, *p = *p, precedent{id: f.ID, delta: delta, tag: f.Tag, set: true}
 	}
 	return before, delta, payload
 }
@@ -77,7 +77,7 @@ func (p *Packer) Append(b []byte, m Message, epoch time.Time) []byte {
 // AppendFrame is Append for a Frame, which making a Message of it would allocate.
 func (p *Packer) AppendFrame(b []byte, f Frame) []byte {
 	before, delta, payload := p.memory.note(f)
-	if !before.set || before.id != f.ID || before.slot != f.Slot || len(f.Data) != shortest(delta, len(payload)) {
+	if !before.set || before.id != f.ID || before.tag != f.Tag || len(f.Data) != shortest(delta, len(payload)) {
 		return appendFrame(b, f)
 	}
 	step, index := delta-before.delta+stepSame, f.ID%memorySize
@@ -122,6 +122,6 @@ func (r *Reader) packed(b []byte) (int, error) {
 	}
 	p.delta = delta
 	data := media.AppendFrame(r.allocate(shortest(delta, int(size))), delta, b[at+n:end])
-	r.batch = append(r.batch, Frame{ID: p.id, Slot: p.slot, Data: data})
+	r.batch = append(r.batch, Frame{ID: p.id, Tag: p.tag, Data: data})
 	return end, nil
 }

@@ -118,7 +118,7 @@ func (r *Reader) frame(b []byte) (int, error) {
 		return 0, nil
 	}
 	id := FeedID(high<<idBits | uint64(b[0]&^frameBit))
-	f := Frame{ID: id, Slot: Slot(b[start-1]), Data: append(r.allocate(end-start), b[start:end]...)}
+	f := Frame{ID: id, Tag: Tag(b[start-1]), Data: append(r.allocate(end-start), b[start:end]...)}
 	r.memory.note(f)
 	r.batch = append(r.batch, f)
 	return end, nil
@@ -176,7 +176,7 @@ func (r *Reader) message(b []byte) (int, error) {
 	}
 	switch m := m.(type) {
 	case Large:
-		r.large = Frame{ID: m.ID, Slot: m.Slot, Data: make([]byte, 0, m.Size)}
+		r.large = Frame{ID: m.ID, Tag: m.Tag, Data: make([]byte, 0, m.Size)}
 	case Piece:
 		return end, r.piece(m.Data)
 	default:

@@ -93,7 +93,7 @@ func samples() (all []Message) {
 			all = append(all, zero)
 		}
 	}
-	return append(all, Advert{Health: true}, Frame{ID: math.MaxUint64, Slot: 255, Data: frame(0)})
+	return append(all, Advert{Health: true}, Frame{ID: math.MaxUint64, Tag: 255, Data: frame(0)})
 }
 
 func TestMessagesSurviveAnySplit(t *testing.T) {
@@ -159,7 +159,7 @@ func TestTimesMoveToTheReadersClock(t *testing.T) {
 func TestFrameOverhead(t *testing.T) {
 	for id, want := range map[FeedID]int{0: 3, 1<<13 - 1: 3, 1<<20 - 1: 4} {
 		data := frame(60)
-		if got := len(encode(Frame{ID: id, Slot: 200, Data: data})) - len(data); got != want {
+		if got := len(encode(Frame{ID: id, Tag: 200, Data: data})) - len(data); got != want {
 			t.Errorf("feed %d: %d bytes over the data, want %d", id, got, want)
 		}
 	}
@@ -168,7 +168,7 @@ func TestFrameOverhead(t *testing.T) {
 func TestRepeatedSmallFramesCostThreeBytesOverTheirPayload(t *testing.T) {
 	var messages []Message
 	for _, delta := range []int64{33333, 33333, 33334, 33333} {
-		messages = append(messages, Frame{ID: 1 << 40, Slot: 9, Data: media.AppendFrame(nil, delta, make([]byte, 60))})
+		messages = append(messages, Frame{ID: 1 << 40, Tag: 9, Data: media.AppendFrame(nil, delta, make([]byte, 60))})
 	}
 	if got := len(encode(messages...)) - len(encode(messages[0])); got != 3*63 {
 		t.Errorf("three frames of 60 bytes took %d", got)
@@ -184,7 +184,7 @@ func TestPackedFramesComeBackByteForByte(t *testing.T) {
 		if random.IntN(20) == 0 {
 			data = []byte{0x40, 1, 0x40, 1, 7} // its numbers are longer than they need be
 		}
-		want = append(want, Frame{ID: FeedID(random.IntN(3)*2047 + random.IntN(8)/7*memorySize), Slot: Slot(random.IntN(8) / 7), Data: data})
+		want = append(want, Frame{ID: FeedID(random.IntN(3)*2047 + random.IntN(8)/7*memorySize), Tag: Tag(random.IntN(8) / 7), Data: data})
 	}
 	if got, err := decode(iotest.OneByteReader(bytes.NewReader(encode(want...))), epoch); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %d frames, error %v", len(got), err)
@@ -195,9 +195,9 @@ func TestPiecesMakeAFrameWhileOthersPass(t *testing.T) {
 	data := frame(500)
 	got, err := decode(bytes.NewReader(encode(
 		Large{ID: 9, Size: 900}, Piece{data[:10]}, // never finished
-		Large{ID: 1, Slot: 2, Size: len(data)}, Piece{data[:100]}, Abort{ID: 5}, Piece{data[100:]},
+		Large{ID: 1, Tag: 2, Size: len(data)}, Piece{data[:100]}, Abort{ID: 5}, Piece{data[100:]},
 	)), epoch)
-	if diff := cmp.Diff([]Message{Abort{ID: 5}, Frame{ID: 1, Slot: 2, Data: data}}, got); err != nil || diff != "" {
+	if diff := cmp.Diff([]Message{Abort{ID: 5}, Frame{ID: 1, Tag: 2, Data: data}}, got); err != nil || diff != "" {
 		t.Errorf("error %v, difference:\n%s", err, diff)
 	}
 }

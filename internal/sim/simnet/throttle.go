@@ -63,7 +63,7 @@ func (t *throttle) push(m wire.Message) bool {
 		b.refused = false
 		b.waiting = slices.DeleteFunc(b.waiting, func(w waiting) bool {
 			f, ok := w.Message.(wire.Frame)
-			return ok && f.Slot == abort.Slot
+			return ok && f.Tag == abort.Tag
 		})
 	}
 	if b.waiting = append(b.waiting, waiting{m, now}); !t.busy {
