@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/internal/meshtest"
@@ -15,13 +16,13 @@ import (
 const crowdSize = 1200
 
 var crowdChannels = []channel{
-	{name: "one", first: high, small: true, library: true},
+	{name: "one", first: high, small: true, library: true, declares: true},
 	{name: "two", first: high, small: true},
 }
 
 // Of every ten in a crowd.
 var crowdKinds = []viewer{
-	{name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib", contrary: true}, {name: "lib", contrary: true},
+	{name: "lib"}, {name: "lib"}, {name: "lib"}, {name: "lib-whole", whole: true}, {name: "lib", contrary: true}, {name: "lib", contrary: true},
 	{name: "lib-spare", spare: true}, {name: "lib-stream", stream: true}, {name: "lib-zaps", zaps: true}, {name: "stock", stock: true},
 }
 
@@ -34,7 +35,7 @@ func (w *world) gather(within Time) {
 	}
 }
 
-var loadGauge = regexp.MustCompile(`(?m)^hitless_(viewers|spare_sessions|headroom|send_window|send_pace|core_use|network_jam).*`)
+var loadGauge = regexp.MustCompile(`(?m)^hitless_(viewers|spare_sessions|viewers_refused|headroom|send_window|send_pace|core_use|network_jam).*`)
 
 func (w *world) sampleLoad(relay string) {
 	c := http.Client{Timeout: sec / 2}
@@ -123,6 +124,15 @@ var crowdScenarios = []struct {
 		w.restart("e2")
 		w.at(w.now().Seconds() + 3.2).crash("e1")
 	}},
+	{"only-edge-is-offered-more", chain, map[string][]string{"e1": {"--capacity", "200Mbit/s"}}, func(w *world) {
+		w.rec.Full["e1"] = []Span{{0, Forever}}
+		w.at(16).gather(sec)
+		w.at(24)
+	}},
+	// In a site, each viewer lists one edge and must be told of the others.
+	{"site-evens-its-load", fan, nil, func(w *world) { w.at(34) }},
+	{"site-edge-crashes", fan, nil, func(w *world) { w.at(16).crash("e1"); w.at(20).restart("e1"); w.at(27).crash("e2") }},
+	{"site-edge-pauses", fan, nil, func(w *world) { w.at(16).pause("e1"); w.at(22).wake("e1"); w.at(28).drain("e3") }},
 }
 
 // awaitSpares waits until the last of the crowd has had a group and 12 s more. By then
@@ -155,7 +165,7 @@ func TestCrowds(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2") // for the relays, which judge their load by their cores
 	for i, s := range crowdScenarios {
 		t.Run(s.name, func(t *testing.T) {
-			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags}, *seed<<8+uint64(i), func(w *world) {
+			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags, site: strings.HasPrefix(s.name, "site-")}, *seed<<8+uint64(i), func(w *world) {
 				for _, edge := range s.layout.edges {
 					w.tasks.Go(func() { w.sampleLoad(edge) })
 				}

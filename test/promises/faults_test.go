@@ -10,7 +10,8 @@ import (
 )
 
 var (
-	faults = flag.Bool("faults", false, "run real relays through every fault; it takes about 20 minutes with -parallel 8")
+	faults = flag.Bool("faults", false, "run every scenario, not only the short set; it takes about 25 minutes with -parallel 8")
+	older  = flag.String("older", "", "an older release of hitless, for the meshes that mix it with this one")
 	seed   = flag.Uint64("seed", 1, "sets where faults fall within groups, the skews, and the viewers' choices")
 	keep   = flag.String("keep", "", "a directory in which to keep each run's record and findings, as JSON")
 )
@@ -19,8 +20,10 @@ const high = 900_000_000
 
 var channels = []channel{
 	{name: "plain", first: high, audio: 50},
-	{name: "shared", first: high, patient: true},
-	{name: "library", first: high, library: true, audio: 50},
+	{name: "shared", first: high, declares: true, patient: true},
+	{name: "library", first: high, library: true, declares: true, audio: 50},
+	{name: "libraryzero", library: true, declares: true, audio: 1},
+	{name: "undeclared", first: high, library: true},
 	{name: "zero", audio: 1},
 	{name: "sendstamp", first: high, stamp: asSent},
 	{name: "legacy", legacy: true},
@@ -30,6 +33,8 @@ var channels = []channel{
 var viewers = []viewer{
 	{name: "lib"},
 	{name: "lib-stream", stream: true},
+	{name: "lib-whole", whole: true},
+	{name: "lib-far", far: true},
 	{name: "lib-3s", budget: 3 * sec},
 	{name: "lib-20s", budget: 20 * sec},
 	{name: "lib-zaps", zaps: true},
@@ -283,9 +288,15 @@ func resend(w *world, name string, away, of Time) {
 }
 
 // halveMain runs the main source at half speed between two seconds of the run.
+// That is one fault, however many steps it takes.
 func halveMain(w *world, from, to float64) {
+	w.at(from).fault(false, "half speed", "main")
+	w.rec.Faults[len(w.rec.Faults)-1].Lasts = Time((to - from) * float64(sec))
 	for at := from; at < to; at += 0.25 {
-		w.at(at).strike(lag(sec/8), "main")
+		w.at(at)
+		for _, s := range w.sources["main"] {
+			lag(sec / 8)(s)
+		}
 	}
 }
 
@@ -313,23 +324,48 @@ func inTurn(w *world, do, undo func(string), relays ...string) {
 	}
 }
 
+// The short set has a crash, a stall and a pause, a restart, and the signals. Its channels
+// are few enough for two of its scenarios to share two cores.
+var (
+	shortScenarios = []string{"source-stalls", "lost-then-clean", "three-at-once", "edge-restarts-at-once"}
+	shortChannels  = []string{"plain", "library", "legacy"}
+)
+
+func channelsWhere(keep func(channel) bool) []channel {
+	return slices.DeleteFunc(slices.Clone(channels), func(c channel) bool { return !keep(c) })
+}
+
 func TestPromises(t *testing.T) {
-	if !*faults {
-		t.Skip("needs -faults")
-	}
 	for i, s := range scenarios {
-		play := func(name string, channels []channel) {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				r := record(t, s.layout, cast{channels: channels, viewers: viewers}, *seed<<8+uint64(i), func(w *world) { s.script(w); sleep(w.ctx, 12*sec) })
-				report(t, name, r, Judge(r))
-			})
-		}
-		play(s.name, channels)
-		if slices.Contains(oddScenarios, s.name) {
-			play("odd-"+s.name, oddChannels)
+		switch {
+		case *faults:
+			play(t, s.name, s.layout, cast{channels: channels}, i, s.script)
+			if slices.Contains(oddScenarios, s.name) {
+				play(t, "odd-"+s.name, s.layout, cast{channels: oddChannels}, i, s.script)
+			}
+		case slices.Contains(shortScenarios, s.name):
+			few := channelsWhere(func(c channel) bool { return slices.Contains(shortChannels, c.name) })
+			play(t, s.name, s.layout, cast{channels: few}, i, s.script)
 		}
 	}
+	if *faults {
+		// Only a declaration tells a track that has failed everywhere from one that rests.
+		declared := channelsWhere(func(c channel) bool { return c.declares })
+		play(t, "declared-video-stalls-everywhere", ladder, cast{channels: declared}, len(scenarios), func(w *world) {
+			w.at(12).strike((*source).stallVideo, "main", "backup")
+			w.at(27).ease(jump, "backup")
+		})
+	}
+}
+
+// play runs and judges a script with every kind of viewer. Each index draws other phases from the seed.
+func play(t *testing.T, name string, l layout, c cast, index int, script func(*world)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		c.viewers = viewers
+		r := record(t, l, c, *seed<<8+uint64(index), func(w *world) { script(w); sleep(w.ctx, 12*sec) })
+		report(t, name, r, Judge(r))
+	})
 }
 
 // report fails a run with a breach, and skips one whose only breaches are void.

@@ -21,12 +21,13 @@ const (
 // What the judge allows where the promises give no figure.
 const (
 	margin   = time.Second            // from a group's end to its delivery
-	crossing = 600 * time.Millisecond // a group with less of its budget left is not owed
+	crossing = 550 * time.Millisecond // a group with less of its budget left is not owed
 	nextPing = 2 * time.Second        // a stock viewer on QUIC sends a packet every 1.5 s
 	handOver = 30 * time.Millisecond  // from the library's last look at an age to the recorder's
 )
 
-// Finding is a breach of a promise, or with Promise "target" a skip or a freeze that P2 allows.
+// Finding is a breach of a promise. With Promise "target" it is a skip or a freeze that
+// P2 allows, and with "health" a false report of a source.
 type Finding struct {
 	Promise string
 	At      Time
@@ -37,7 +38,7 @@ type Finding struct {
 
 // Judge checks a record against every promise.
 func Judge(r *Record) []Finding {
-	findings := judgeRoutes(r)
+	findings := append(judgeRoutes(r), judgeHealth(r)...)
 	for _, w := range r.Watches {
 		c := &hearing{r: r, w: w}
 		c.order()
@@ -89,10 +90,15 @@ func (c *hearing) lives() []*Life {
 // gather works out each group's birth, and which groups could be served here.
 func (c *hearing) gather() {
 	c.born, c.owed = map[int]Time{}, map[int]Time{}
-	for _, l := range c.lives() {
+	aligned := slices.DeleteFunc(c.lives(), func(l *Life) bool { return l.Counts == Forever })
+	for _, l := range aligned {
 		for _, s := range l.Sent[c.w.Track] {
-			if born, ok := c.born[s.Slot]; l.Counts != Forever && (!ok || s.From < born) {
-				c.born[s.Slot] = min(s.From, s.Due)
+			// The earliest source that the channel has had sets the live edge, even once it is gone.
+			for _, earlier := range aligned {
+				start := s.Due + earlier.Skew - s.Covers
+				if born, ok := c.born[s.Slot]; earlier.From <= s.From && (!ok || start < born) {
+					c.born[s.Slot] = start
+				}
 			}
 		}
 	}
@@ -183,21 +189,23 @@ func (c *hearing) playback() {
 	var quiet Time // one outage is one finding
 	for _, slot := range slices.Sorted(maps.Keys(c.owed)) {
 		end := c.owed[slot]
+		near := slices.DeleteFunc(slices.Clone(c.r.Faults), func(f Fault) bool {
+			return f.Planned || !(Span{end - resume, end + margin}).overlaps(Span{f.At, f.At + f.Lasts}) || !c.touches(f)
+		})
+		// A fault that lasts may hinder later groups too, but the first to end after any fault has only the 3 s.
+		first := slices.ContainsFunc(near, func(f Fault) bool { return (Span{max(c.owed[slot-1], c.born[slot]), end}).has(f.At) })
 		deadline, excuse := end+margin, Forever
-		for _, f := range c.r.Faults {
-			if !f.Planned && (Span{end - resume, end + margin}).overlaps(Span{f.At, f.At + f.Lasts}) && c.touches(f) {
-				deadline = max(deadline, f.At+resume)
-				// A fault that lasts may hinder later groups too, but the first to end after it has only the 3 s.
-				if before, ok := c.owed[slot-1]; ok && before > f.At || c.born[slot] > f.At {
-					deadline = max(deadline, min(f.At+f.Lasts, end-margin)+resume)
-				}
-				// Freshness wins: a group with less than the margin left may give way to the next.
-				if next, ok := c.owed[slot+1]; ok && c.w.Budget < defaultBudget && end+margin > c.born[slot]+c.w.Budget {
-					deadline = max(deadline, next+crossing)
-				}
-				if !excused[f.At] {
-					excuse = min(excuse, f.At)
-				}
+		for _, f := range near {
+			deadline = max(deadline, f.At+resume)
+			if !first {
+				deadline = max(deadline, min(f.At+f.Lasts, end-margin)+resume)
+			}
+			// Freshness wins: a group with less than the margin left may give way to the next.
+			if next, ok := c.owed[slot+1]; ok && c.w.Budget < defaultBudget && end+margin > c.born[slot]+c.w.Budget {
+				deadline = max(deadline, next+crossing)
+			}
+			if !excused[f.At] {
+				excuse = min(excuse, f.At)
 			}
 		}
 		if end < c.w.From+coldJoin || deadline > c.w.To || end < quiet {
@@ -229,7 +237,7 @@ func (c *hearing) ages() {
 	for _, e := range c.groups {
 		born, known := c.born[e.Slot] // not if only a misaligned source sent it
 		if s, _ := c.sent(e); !known || e.At >= s.Steadily+lateForGood && c.alone(c.r.Lives[e.Life], Span{e.At - defaultBudget, e.At}) {
-			born = s.From
+			born = s.From - s.Covers
 		}
 		unread := c.w.Stock && anyOverlaps(c.w.Away, Span{born, e.At})
 		if age := e.At - born; age > c.w.Budget+handOver && !unread {
@@ -272,18 +280,22 @@ func (c *hearing) signals() {
 				c.find("P4", e.At, "renumbered (%s), but no source has changed the channel's count", e.Detail)
 			}
 		default:
-			if e.Signal != Overloaded || len(c.groups) > 0 || !c.starved(e.At) {
+			if e.Signal != Overloaded || !c.refusable(e.At) {
 				c.find("P4", e.At, "signal %q (%s)", e.Signal, e.Detail)
 			}
 		}
 	}
 }
 
-// starved reports whether a stock viewer's relay was short of CPU at t, and so may refuse newcomers.
-func (c *hearing) starved(t Time) bool {
-	return c.w.Stock && slices.ContainsFunc(c.r.Faults, func(f Fault) bool {
-		return f.Lasts > 0 && f.Struck[0] == c.w.Relays[0] && (Span{f.At, f.At + f.Lasts}).has(t)
-	})
+// refusable reports whether a stock viewer was at t a newcomer to a relay that had no room, or hardly
+// ran. One whose connection has brought any group is no newcomer, whatever it asks for next.
+func (c *hearing) refusable(t Time) bool {
+	relay, now := c.w.Relays[0], Span{t, t}
+	return c.w.Stock && (anyOverlaps(c.r.Full[relay], now) || anyOverlaps(c.r.Down[relay], now)) &&
+		!slices.ContainsFunc(c.r.Watches, func(w *Watch) bool {
+			return w.Viewer == c.w.Viewer && w.Dialled == c.w.Dialled && w.Track != Catalog &&
+				slices.ContainsFunc(w.Events, func(e Event) bool { return e.Signal == "" && e.At <= t })
+		})
 }
 
 // strays checks that a misaligned source disturbs nobody while the channel's own count can be had.

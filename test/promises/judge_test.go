@@ -66,10 +66,14 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 	}
 	refused := func(at Time, groups int) func(*Record, *Watch) {
 		return func(r *Record, w *Watch) {
-			r.Faults = []Fault{{At: sec, Lasts: 2 * sec, Struck: []string{"edge"}}}
+			r.Down["edge"] = []Span{{sec, 3 * sec}}
 			w.Stock, w.To, w.Events = true, at, w.Events[:groups]
 			signal(w, at, Overloaded)
 		}
+	}
+	reported := func(r *Record, health string) {
+		r.Lives[1].Declared = true
+		r.Routes = []Route{{At: 20 * sec, Channel: "c", Source: "backup", Health: health, Hops: []string{"edge", "backup"}}}
 	}
 	stray := func(r *Record) { r.Lives[1].Renumbered, r.Lives[1].Counts = true, Forever }
 	for _, c := range []struct {
@@ -129,6 +133,37 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"a group from a misaligned standby", "P2", func(r *Record, w *Watch) { stray(r); w.Events[5].Life = 1 }},
 		{"a starved relay refusing a newcomer", "", refused(3*sec, 0)},
 		{"refusing one when it has recovered", "P4", refused(3*sec+sec/10, 0)},
+		{"refusing a viewer who asks again", "P4", func(r *Record, w *Watch) {
+			before := *w
+			before.Stock, before.To, before.Events = true, 2*sec+sec/2, slices.Clone(w.Events[:1])
+			refused(3*sec, 0)(r, w)
+			r.Watches = append(r.Watches, &before)
+		}},
+		{"a refusal by a relay that is only slowed", "P4", func(r *Record, w *Watch) {
+			refused(3*sec, 0)(r, w)
+			r.Down, r.Faults = nil, []Fault{{At: sec, Lasts: Forever, Struck: []string{"edge"}}}
+		}},
+		{"a slow failover at an edge that was already starved", "P2", func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: sec, Lasts: Forever, Struck: []string{"edge"}}, {At: 10*sec + sec/2, Struck: []string{"main"}}}
+			w.Events[5].At += sec * 17 / 10
+		}},
+		{"two skips for one lasting fault", "targetP2", func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: 11*sec + sec/2, Lasts: 10 * sec, Struck: []string{"main"}}}
+			drop(w, 8, 9)
+			drop(w, 5, 6)
+		}},
+		{"a group that is stale by the time that its first frame covers", "P3", func(r *Record, w *Watch) {
+			w.Budget, r.Lives[0].Sent["video"][5].Covers = 2*sec+sec/10, sec/10
+		}},
+		{"a live edge that slips when the earlier source is gone", "P3", func(r *Record, w *Watch) {
+			r.Lives = append(r.Lives, &Life{Channel: "c", Name: "earlier", Span: Span{37 * sec, 38 * sec}, Skew: -sec / 2})
+			w.Budget = 2*sec + sec/2
+		}},
+		{"a source that works, said to be stalled", "health", func(r *Record, _ *Watch) { reported(r, "stalled") }},
+		{"one that hangs, said to work", "health", func(r *Record, w *Watch) {
+			reported(r, "working")
+			r.Lives[1].Sent = map[string][]Sent{"video": r.Lives[1].Sent["video"][:5]}
+		}},
 		{"putting out a viewer", "P4", refused(3*sec, 1)},
 		{"no catalog", "P4", func(r *Record, w *Watch) {
 			r.Watches = append(r.Watches, &Watch{Viewer: "v", Channel: "c", Track: Catalog, Span: w.Span})

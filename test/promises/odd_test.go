@@ -8,6 +8,7 @@ var oddChannels = []channel{
 	{name: "rests", first: high, shape: rests},
 	{name: "rests-04", legacy: true, shape: rests},
 	{name: "at-once", first: high, library: true, shape: atOnce},
+	{name: "at-once-declared", first: high, library: true, declares: true, shape: atOnce},
 	{name: "at-once-04", legacy: true, shape: func(int) (int, Time, int) { return 50, 0, 1 }},
 	{name: "thins", first: high, shape: thins},
 	{name: "stamps-zero", first: high, stamp: func(moment) Time { return 0 }},

@@ -3,7 +3,7 @@
 //
 //	go test ./test/promises -faults -parallel 8 -v -timeout 40m
 //
-// Without -faults only the judge's own tests run.
+// Without -faults only a short set of scenarios runs, with the judge's own tests.
 package promises
 
 import (
@@ -55,7 +55,9 @@ const Restart = "restart"
 type Life struct {
 	Channel, Name, Relay string
 	Span
-	Clean bool
+	Clean    bool
+	Skew     Time // how far its encoder runs behind the programme, when nothing holds it up
+	Declared bool // it tells its relay the period of every track
 	// Counts is when viewers may expect this life's numbers: later than From if
 	// it renumbers the channel, and never if it is a misaligned standby.
 	Counts     Time
@@ -68,7 +70,8 @@ type Life struct {
 type Sent struct {
 	Slot     int // the group's place in the programme, whatever its number
 	Seq      uint64
-	Due      Time // when the later source would have begun it, had nothing stalled
+	Due      Time // of its first frame in the programme: with no skew, had nothing stalled
+	Covers   Time // the time that its first frame covers, which has passed when that is sent
 	Span          // first frame to last
 	Steadily Time // since when the source has kept real-time pace
 }
@@ -117,6 +120,7 @@ const Catalog = "catalog.json"
 type Route struct {
 	At                     Time
 	Channel, Source, State string
+	Health, Timing         string
 	Hops                   []string
 }
 

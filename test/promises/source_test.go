@@ -15,18 +15,19 @@ const afresh = 1 << 63
 
 // channel says how a channel's sources behave.
 type channel struct {
-	name    string
-	library bool   // publish through the client package
-	legacy  bool   // lite-04, which has no timestamps
-	stamp   clock  // of its frames; media time if nil
-	shape   shape  // of its video groups; evenly full if nil
-	first   uint64 // the number of slot 0
-	audio   int    // frames in an audio group; 0 for no audio
-	patient bool   // a viewer with a long budget shares its tracks
-	small   bool   // its frames are tiny, so that a crowd is cheap to serve
-	scheme  string // of its sources
-	skew    Time   // of the backup
-	phase   Time   // when slot 0 begins
+	name     string
+	library  bool   // publish through the client package
+	declares bool   // its period: in TrackConfig, or else in its URL
+	legacy   bool   // lite-04, which has no timestamps
+	stamp    clock  // of its frames; media time if nil
+	shape    shape  // of its video groups; evenly full if nil
+	first    uint64 // the number of slot 0
+	audio    int    // frames in an audio group; 0 for no audio
+	patient  bool   // a viewer with a long budget shares its tracks
+	small    bool   // its frames are tiny, so that a crowd is cheap to serve
+	scheme   string // of its sources
+	skew     Time   // of the backup
+	phase    Time   // when slot 0 begins
 }
 
 // moment is when a frame is made, in each of the ways that a source could count.
@@ -81,6 +82,10 @@ type source struct {
 func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
 	ctx, cancel := context.WithCancel(w.ctx)
 	life.Channel, life.Span, life.Sent = ch.name, Span{w.now(), Forever}, map[string][]Sent{}
+	life.Declared = ch.declares
+	if life.Name != "main" {
+		life.Skew = ch.skew
+	}
 	s := &source{w: w, ch: ch, life: life, first: first, cancel: cancel,
 		stalled: map[string]bool{}, skipTo: life.From - life.Resends, stopAt: Forever, steadily: life.From}
 	w.locked(func() { s.id, w.rec.Lives = len(w.rec.Lives), append(w.rec.Lives, life) })
@@ -121,7 +126,11 @@ func (s *source) publishLibrary(cost uint32) func(string) outlet {
 		p.Abort()
 	}
 	return func(name string) outlet {
-		t, err := p.AddTrack(client.TrackConfig{Name: name})
+		cfg := client.TrackConfig{Name: name}
+		if s.ch.declares {
+			cfg.Period = Time(s.ch.tracks()[name]) * frameGap
+		}
+		t, err := p.AddTrack(cfg)
 		s.w.must(err)
 		return t
 	}
@@ -129,18 +138,14 @@ func (s *source) publishLibrary(cost uint32) func(string) outlet {
 
 // encode makes one track's groups. An outlet fails only once its source has stopped.
 func (s *source) encode(ctx context.Context, track string, frames int, out outlet) {
-	skew := Time(0)
-	if s.life.Name != "main" {
-		skew = s.ch.skew
-	}
-	first := s.first
+	skew, first := s.life.Skew, s.first
 	for slot := 0; ctx.Err() == nil; slot++ {
 		begins := s.ch.phase + Time(slot*frames)*frameGap
-		sent := Sent{Slot: slot, Due: begins + max(0, s.ch.skew)}
 		count, gap, batch := frames, frameGap, 1
 		if track == "video" && s.ch.shape != nil {
 			count, gap, batch = s.ch.shape(slot)
 		}
+		sent := Sent{Slot: slot, Due: begins, Covers: gap}
 		for i := range count {
 			due := begins + skew + Time(i-i%batch+batch-1)*gap
 			if !s.await(ctx, track, begins+skew, due) {

@@ -129,6 +129,11 @@ func (s *source) publishStock(cost uint32) func(string) outlet {
 		cancel()
 	}
 	url := fmt.Sprintf("%s?source=%s&cost=%d", s.url(), s.life.Name, cost)
+	if s.ch.declares {
+		for track, frames := range s.ch.tracks() {
+			url += fmt.Sprintf("&period.%s=%v&frames.%[1]s=%[3]d", track, Time(frames)*frameGap, frames)
+		}
+	}
 	s.w.tasks.Go(func() {
 		dialStock(ctx, url, s.ch.legacy, func(session transport.Session, v lite.Version) {
 			s.w.locked(func() { s.redial = func() { session.Close(0, "") } })

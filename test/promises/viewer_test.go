@@ -15,15 +15,17 @@ import (
 
 // viewer says how somebody watches.
 type viewer struct {
-	name                  string
-	stock, legacy, stream bool
-	scheme                string // drawn by the seed, if empty
-	budget                Time
-	contrary              bool // prefers the last edge
-	spare                 bool // keeps a second connection
-	zaps                  bool // changes channel every few seconds
-	naps                  bool // its application stops reading now and then
-	lineFreezes           bool // it is behind a line that freezes now and then
+	name          string
+	stock, legacy bool
+	stream, whole bool   // otherwise bytes go ahead to a library, and whole to a stock viewer
+	scheme        string // drawn by the seed, if empty
+	budget        Time
+	far           bool // its line has a long round trip, and on QUIC loses packets
+	contrary      bool // prefers the last edge
+	spare         bool // keeps a second connection
+	zaps          bool // changes channel every few seconds
+	naps          bool // its application stops reading now and then
+	lineFreezes   bool // it is behind a line that freezes now and then
 }
 
 // naps are when viewers that nap, or whose line freezes, are away.
@@ -80,9 +82,15 @@ var signalNames = map[client.SignalKind]string{
 }
 
 func (w *world) watchLibrary(v viewer, relays, urls []string, next visit) {
-	cfg := client.WatcherConfig{Mesh: client.Mesh{Relays: urls, InOrder: true, TLS: anyCertificate}, Spare: v.spare}
+	listed := urls
+	if w.site {
+		listed = urls[:1] // the mesh names the others
+	}
+	cfg := client.WatcherConfig{Mesh: client.Mesh{Relays: listed, InOrder: !w.site, TLS: anyCertificate}, Spare: v.spare}
 	if v.stream {
 		cfg.Delivery = client.DeliveryStream
+	} else if v.whole {
+		cfg.Delivery = client.DeliveryWhole
 	}
 	watcher, err := client.NewWatcher(cfg)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,8 @@ type cast struct {
 	channels []channel
 	viewers  []viewer
 	flags    map[string][]string // by relay
+	site     bool                // the relays are near each other, and the edges have public addresses
+	old      []string            // relays that start as the older release
 }
 
 // world is one run: a mesh with every kind of channel and viewer.
@@ -52,6 +55,7 @@ type world struct {
 	t        *testing.T
 	ctx      context.Context
 	layout   layout
+	site     bool
 	mesh     *meshtest.Mesh
 	epoch    time.Time
 	links    map[string]*proxy
@@ -82,19 +86,37 @@ func (w *world) must(err error) {
 func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *Record {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	w := &world{t: t, ctx: ctx, layout: l, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
+	w := &world{t: t, ctx: ctx, layout: l, site: c.site, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
 	w.rec.Down, w.rec.Running, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
+	delay := 10 * time.Millisecond
+	if c.site {
+		delay = 0
+	}
 	for _, link := range strings.Fields(l.links) {
 		from, to, _ := strings.Cut(link, "-")
 		w.must(w.mesh.AddTopology(from + " " + to))
-		w.links[link] = w.newProxy(w.mesh.Relay(to).Addr, 10*time.Millisecond)
+		w.links[link] = w.newProxy(w.mesh.Relay(to).Addr, delay)
 		w.mesh.Relay(from).AddPeer(w.links[link].addr, 1)
 		w.rec.Links = append(w.rec.Links, [2]string{from, to})
 	}
 	for name, flags := range c.flags {
 		w.mesh.Relay(name).Args = append(w.mesh.Relay(name).Args, flags...)
 	}
-	w.mesh.StartAll()
+	for _, edge := range l.edges {
+		if r := w.mesh.Relay(edge); c.site {
+			r.Args = append(r.Args, "--public-address", r.Addr)
+		}
+	}
+	for _, r := range w.mesh.Relays() {
+		if slices.Contains(c.old, r.Name) {
+			w.startOld(r.Name)
+		} else {
+			w.must(r.Start())
+		}
+	}
+	for _, r := range w.mesh.Relays() {
+		w.must(r.WaitReady(meshtest.Context(t)))
+	}
 	w.epoch = time.Now()
 	random := rand.New(rand.NewPCG(seed, 0))
 	w.random = random
@@ -159,7 +181,12 @@ func (w *world) admit(v viewer, home *channel, within Time) {
 	}
 	for _, edge := range edges {
 		addr := w.mesh.Relay(edge).Addr
-		if v.lineFreezes {
+		switch {
+		case v.far && slices.Contains(udpSchemes, v.scheme):
+			addr = w.newLossyLine(addr, random.Uint64())
+		case v.far:
+			addr = w.newProxy(addr, farDelay).addr
+		case v.lineFreezes:
 			line := w.newProxy(addr, 0)
 			addr = line.addr
 			for _, nap := range naps {
@@ -270,6 +297,12 @@ func (w *world) restart(relay string) {
 	w.mesh.Restart(relay)
 	w.rec.Running[relay] = append(w.rec.Running[relay], Span{from, w.now()})
 	w.up(Restart, relay)
+}
+
+// startOld runs the older release as a relay. Its next restart is an upgrade.
+func (w *world) startOld(relay string) {
+	r := w.mesh.Relay(relay)
+	r.Process = w.mesh.Exec(relay, exec.Command(*older, r.Args...))
 }
 
 func (w *world) drain(relay string) {
