@@ -46,11 +46,9 @@ func (l *Life) condition(s Span) (silent, punctual bool) {
 		if track == Catalog {
 			continue
 		}
-		last := Sent{}
-		for _, g := range all {
-			if s.has(g.To) {
-				last = g
-			}
+		var last Sent
+		if n, _ := slices.BinarySearchFunc(all, s.To, func(g Sent, t Time) int { return int(g.To - t) }); n > 0 && s.has(all[n-1].To) {
+			last = all[n-1]
 		}
 		silent = silent || last.To == 0
 		punctual = punctual && last.To > s.To-resume && last.Steadily <= s.From && last.From < last.Due+l.Skew+crossing
