@@ -166,9 +166,6 @@ func TestCrowds(t *testing.T) {
 	for i, s := range crowdScenarios {
 		t.Run(s.name, func(t *testing.T) {
 			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags, site: strings.HasPrefix(s.name, "site-")}, *seed<<8+uint64(i), func(w *world) {
-				for _, edge := range s.layout.edges {
-					w.tasks.Go(func() { w.sampleLoad(edge) })
-				}
 				w.at(4).gather(8 * sec)
 				s.script(w)
 				sleep(w.ctx, 12*sec)

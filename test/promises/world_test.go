@@ -134,6 +134,9 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 	for _, r := range w.mesh.Relays() {
 		w.tasks.Go(func() { w.sampleRoutes(r.AdminAddr) })
 	}
+	for _, edge := range l.edges {
+		w.tasks.Go(func() { w.sampleLoad(edge) })
+	}
 	w.at(2)
 	for _, v := range c.viewers {
 		for _, ch := range w.channels {
