@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// A hung encoder shows within 7 s, says docs/deployment.md. The margin is for the news to travel.
-const noticed = 7*time.Second + margin
+// The figures of docs/deployment.md, with a margin for the news to travel.
+const (
+	noticed = 7*time.Second + margin  // an encoder that hangs
+	noInput = 10*time.Second + margin // one that never starts
+)
 
 // judgeHealth checks what each relay's /routes said of each source against what that source had sent.
 func judgeHealth(r *Record) (findings []Finding) {
@@ -15,7 +18,7 @@ func judgeHealth(r *Record) (findings []Finding) {
 	for _, route := range r.Routes {
 		recently := Span{route.At - noticed, route.At}
 		i := slices.IndexFunc(r.Lives, func(l *Life) bool {
-			return l.Channel == route.Channel && l.Name == route.Source && l.From < recently.From && l.To > recently.To
+			return l.Channel == route.Channel && l.Name == route.Source && l.From+noInput < route.At && l.To > recently.To
 		})
 		if i < 0 || !r.Lives[i].Declared || !r.connected(r.Lives[i].Relay, route.Hops[:1], recently) {
 			continue
