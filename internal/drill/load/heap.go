@@ -42,22 +42,26 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 			size += each
 		}
 	}
-	// With only a limit to go by, the runtime neither collects nor gives pages
-	// back until it comes near that.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(math.MaxInt64)
 	runtime.GC()
 	touch(size - usedMemory())
 	runtime.GC()
-	limit := max(size, readMemory(heldMemory)) * 21 / 20
-	debug.SetMemoryLimit(limit)
-	go func() {
+	go collectWithin(ctx, size)
+}
+
+// collectWithin collects garbage whenever the heap nears size. Left to itself, the runtime
+// makes whoever allocates help it to finish by its goal, which stalls every viewer.
+// With no goal it marks only in the background, and gives no pages back.
+func collectWithin(ctx context.Context, size int64) {
+	for plan.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
 		// If the estimate was too low, growing beats collecting all the time.
-		for plan.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
-			limit = max(limit, usedMemory()*3/2+baseMemory)
-			debug.SetMemoryLimit(limit)
+		size = max(size, usedMemory()*2+baseMemory)
+		// The last fifth is for what is allocated during the collection.
+		if readMemory("/memory/classes/heap/objects:bytes")+readMemory(stackMemory) > size*4/5 {
+			runtime.GC()
 		}
-	}()
+	}
 }
 
 // touch allocates size bytes as garbage, on every core, and writes to each page.
@@ -75,11 +79,14 @@ func touch(size int64) {
 	cores.Wait()
 }
 
-const heldMemory = "/memory/classes/total:bytes"
+const (
+	heldMemory  = "/memory/classes/total:bytes"
+	stackMemory = "/memory/classes/heap/stacks:bytes"
+)
 
 // usedMemory is what survived the last collection, and the goroutines' stacks.
 func usedMemory() int64 {
-	return readMemory("/gc/heap/live:bytes") + readMemory("/memory/classes/heap/stacks:bytes")
+	return readMemory("/gc/heap/live:bytes") + readMemory(stackMemory)
 }
 
 func readMemory(name string) int64 {
