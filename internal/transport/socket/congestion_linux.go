@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -26,12 +27,12 @@ func CheckBBR() error {
 }
 
 func explainBBR(err error) error {
-	switch err { //nolint:errorlint // it is a bare errno
-	case nil:
+	switch {
+	case err == nil:
 		return nil
-	case unix.ENOENT:
+	case errors.Is(err, unix.ENOENT):
 		return fmt.Errorf("%s: run `modprobe tcp_bbr` as root on the host", withoutBBR)
-	case unix.EPERM:
+	case errors.Is(err, unix.EPERM):
 		return fmt.Errorf("%s: add bbr to net.ipv4.tcp_allowed_congestion_control on the host", withoutBBR)
 	}
 	return fmt.Errorf("%s: %w", withoutBBR, err)
