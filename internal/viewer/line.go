@@ -130,7 +130,9 @@ func (s *subscription) trustsLine(g *media.Group) bool {
 // group shorter than a round trip for up to two, which a client that takes notices
 // is spared: it puts groups in order itself.
 func (s *subscription) keepOrder(stream transport.SendStream) {
-	if s.viewer.notices.Load() == nil || !s.shortGroups() {
+	// Only a queue makes a round trip half as long as this, and then the order is most at risk.
+	const neverShort = 500 * time.Millisecond
+	if s.viewer.notices.Load() == nil || !s.shortGroups() || s.track.look().period >= neverShort {
 		stream.JoinSeries(s.id, transport.Code(lite.CodeStale))
 	}
 }

@@ -109,6 +109,29 @@ func TestQUICGroupsFinishInOrderUnderLoss(t *testing.T) {
 	}
 }
 
+// An overloaded network can stretch a round trip to the length of an ordinary group.
+func TestQUICGroupsFinishInOrderWhenTheRoundTripSwells(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sinkWith("video", period), r.connect(0, false)
+		c.kind, c.rtt = transport.QUIC, period*3/5
+		repairs := []time.Duration{0, 0, 2 * c.rtt}
+		c.repair = func() (took time.Duration) {
+			took, repairs = repairs[0], append(repairs[1:], 0)
+			return took
+		}
+		c.watchWithNotices(lite.Terms{MaxLatency: 30 * time.Second})
+		for seq := range media.Seq(6) {
+			born := time.Now()
+			sleep(period)
+			sink.Deliver(&media.Group{Seq: seq, Born: born, Frames: []media.Frame{frame}, Size: len(frame)})
+		}
+		sleep(2 * period)
+		if got := c.records(1); len(got) != 6 || !slices.IsSortedFunc(got, func(a, b record) int { return int(a.at - b.at) }) {
+			r.Errorf("the groups ended as %v", got)
+		}
+	})
+}
+
 func TestStockViewerKeepsUpWithGroupsShorterThanItsRoundTrip(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		const length, count = 20 * ms, 500
