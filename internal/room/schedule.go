@@ -52,9 +52,9 @@ func (s *schedule) free(slot time.Duration, group demand) { s[slot/slotStep].add
 // line on its line, would leave a player the margin that a failover itself needs.
 //
 // It stops short of what would break the promise to resume, unless the line alone takes longer:
-// whole delivery would be later still.
+// whole delivery would be no sooner. A slow line gets no slack, since it has little else to spare.
 func Hold(slot, line, period time.Duration) time.Duration {
-	hold := max(min(slot+line-slack, ResumeWithin-period), line-slack)
+	hold := max(min(slot+line-slack, ResumeWithin-period), min(line, 2*(line-slack)))
 	return max(min(hold, period*9/10), 0) // one end is held at a time
 }
 

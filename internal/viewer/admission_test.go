@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/viewer"
 )
 
-func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
+func TestHandshakesGiveWayToOverdueSendsAndNewcomersAreRefused(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	// The network carries one group in a second.
 	inRig(t, viewer.Options{Egress: egressFor(8 * frameSize)}, func(r *rig) {
@@ -24,8 +24,8 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 			r.Errorf("with six goroutines waiting for its core it rests %v", pause)
 		}
 		r.hub.SetRunnable(0)
-		sink, terms := r.sink("video"), lite.Terms{MaxLatency: 20 * time.Second}
-		deliver := func(seq media.Seq) {
+		sink, terms := r.sinkWith("video", period), lite.Terms{MaxLatency: 20 * time.Second}
+		deliver := func(seq media.Seq, frame media.Frame) {
 			sink.Deliver(&media.Group{Seq: seq, Born: time.Now(), Frames: []media.Frame{frame}, Size: len(frame)})
 		}
 		var last *client
@@ -33,19 +33,19 @@ func TestHandshakesAndJoinsGiveWayToOverdueSends(t *testing.T) {
 			last = r.connect(0, false)
 			last.subscribe("video", terms)
 		}
-		deliver(0)
-		sleep(time.Hour)
-		deliver(1)
+		deliver(0, media.AppendFrame(nil, 0, nil)) // they are let in for this
+		sleep(period)
+		deliver(1, frame)
 		sleep(500 * time.Millisecond)
 		joiner := r.connect(0, false)
-		joiner.subscribe("video", terms)
+		control := joiner.subscribe("video", terms)
 		sleep(time.Second)
 		if pause := r.hub.HandshakePause(false); pause != 20*time.Millisecond {
 			r.Errorf("a relay that is 1.5 s behind rests %v between handshakes", pause)
 		}
 		sleep(5 * time.Second)
-		last.expect("0:fin@5s 1:fin@1h0m5s")
-		joiner.expect("1:fin@1h0m6s")
+		last.expect("0:fin@0s 1:fin@7s")
+		control.expectEnd("overloaded", 8*time.Second)
 	})
 }
 
@@ -102,5 +102,16 @@ func TestASessionThatComesAndGoesIsSlowedAndCounted(t *testing.T) {
 			r.Errorf("it draws %.2f of the capacity, and is counted for %.2f", drawn, taken)
 		}
 		<-played
+	})
+}
+
+func TestTimestampsThatCountFramesDoNotFillTheRelay(t *testing.T) {
+	inRig(t, viewer.Options{Capacity: 100 * bitrate}, func(r *rig) {
+		sink := r.sinkWith("video", 10*time.Microsecond)
+		control := r.connect(0, false).subscribe("video", lite.Terms{})
+		play(sink, 0, 3)
+		if s := r.hub.Stats(); control.end != "" || s.Headroom < 0.98 || s.Headroom == 1 {
+			r.Errorf("the subscription ended with %q: %+v", control.end, s)
+		}
 	})
 }

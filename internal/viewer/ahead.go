@@ -3,6 +3,7 @@ package viewer
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/lite"
@@ -32,6 +33,8 @@ const (
 	// first are slowed by the connection's slow start. A line that takes less than quickLine for
 	// a whole group adds little to a hold, and need not be timed again.
 	lineTimings, quickLine = 5, 100 * time.Millisecond
+	// On a slowLine, which takes this long for a group, one batch is a tenth of a player's margin.
+	slowLine = 500 * time.Millisecond
 	// leastHold is the shortest hold that is worth a write of its own.
 	leastHold = 10 * time.Millisecond
 	// endMargin is the least of the budget that a hold leaves. The end may wait behind a batch.
@@ -42,6 +45,7 @@ const (
 // of a track get the same batches.
 type batch struct {
 	end    int // the index after its last frame
+	size   int
 	joined func() []media.Frame
 }
 
@@ -53,7 +57,7 @@ func joinOnce(frames []media.Frame) func() []media.Frame {
 
 // add appends a frame, and closes a batch if another frame like it would not fit.
 func (o *opening) add(f media.Frame) (closed bool) {
-	o.frames = append(o.frames, f)
+	o.frames, o.grewAt = append(o.frames, f), time.Now()
 	// A key frame says nothing of the next frame's size.
 	if o.unbatched += len(f); o.unbatched+min(len(f), batchSize/4) <= batchSize {
 		return false
@@ -62,7 +66,7 @@ func (o *opening) add(f media.Frame) (closed bool) {
 	if len(o.batches) > 0 {
 		start = o.batches[len(o.batches)-1].end
 	}
-	o.batches, o.unbatched = append(o.batches, batch{len(o.frames), joinOnce(o.frames[start:])}), 0
+	o.batches, o.unbatched = append(o.batches, batch{len(o.frames), o.unbatched, joinOnce(o.frames[start:])}), 0
 	return true
 }
 
@@ -83,11 +87,13 @@ func (s *subscription) sendsAhead() bool {
 // timeLine takes the write that has just been confirmed, to learn the line's time for a group.
 func (s *subscription) timeLine() {
 	c := &s.cursor
-	perByte := max(time.Since(c.wroteAt)-s.rtt, 0).Seconds() / float64(max(c.wrote, 1))
-	line := s.rtt + time.Duration(perByte*float64(s.track.size.Load())*float64(time.Second))
+	rtt := s.viewer.Session.Progress().MinRTT // the smoothed one includes this batch's own queue
+	perByte := max(time.Since(c.wroteAt)-rtt, 0).Seconds() / float64(max(c.wrote, 1))
+	line := rtt + time.Duration(perByte*float64(s.track.size.Load())*float64(time.Second))
 	if s.timings == 0 || line < s.line {
 		s.line = line
 	}
+	s.lineFree = time.Now()
 	if s.timings++; s.line < quickLine {
 		s.timings = lineTimings
 	}
@@ -96,10 +102,10 @@ func (s *subscription) timeLine() {
 
 // sendBatch sends one batch of the open group, and reports whether another is ready. One at a
 // time lets other viewers' ends go between them, and leaves little on the line when a source dies.
-func (s *subscription) sendBatch(o *opening) (more bool) {
-	c := &s.cursor
+func (s *subscription) sendBatch(v *view) (more bool) {
+	c, o := &s.cursor, &v.open
 	b := o.nextBatch(c.sent)
-	if b == nil {
+	if b == nil || !s.lineTakes(b, v) {
 		return false
 	}
 	how := leaveOpen
@@ -115,6 +121,44 @@ func (s *subscription) sendBatch(o *opening) (more bool) {
 		s.timeLine()
 	}
 	return b.end < o.batches[len(o.batches)-1].end
+}
+
+// through returns when the line will have carried size bytes more.
+func (s *subscription) through(size int, now time.Time) time.Time {
+	return later(now, s.lineFree).Add(s.line * time.Duration(size) / time.Duration(max(s.track.size.Load(), 1)))
+}
+
+// bookLine takes a write that is about to begin.
+func (s *subscription) bookLine(size int) {
+	if s.line >= slowLine {
+		s.lineFree = s.through(size, s.cursor.wroteAt)
+	}
+}
+
+// lineTakes reports false if a batch would still be on a slow line when that
+// is needed: for the end that is held, or for a second copy after a fault at the group's end.
+func (s *subscription) lineTakes(b *batch, v *view) bool {
+	if s.line < slowLine {
+		return true
+	}
+	now := time.Now()
+	through := s.through(b.size, now)
+	switch {
+	case !v.open.cutAt.IsZero(): // the fault has come, and the line must not rest
+		// So the end that is held will have a batch or two before it, and starts that much sooner.
+		if now.Before(s.heldUntil) {
+			s.held.timer.Reset(s.heldUntil.Sub(now) - slowLine)
+			s.heldUntil = time.Time{}
+		}
+	case now.Before(s.heldUntil) && through.After(s.heldUntil):
+		s.held.awaited.Store(true)
+		return false
+	case now.Before(v.due) && through.After(v.due):
+		return false
+	case !now.Before(s.heldUntil):
+		s.releaseEnd() // its timer may be just behind
+	}
+	return true
 }
 
 // endTime returns when g, which is whole, should end. A time that has passed means at once.
@@ -138,6 +182,8 @@ func earlier(a, b time.Time) time.Time {
 
 // heldEnd is the end of a group whose frames have all been sent. The next group's go meanwhile.
 type heldEnd struct {
+	awaited atomic.Bool // by a batch
+
 	mu       sync.Mutex // held while the end is written, so that no later one overtakes it
 	timer    *time.Timer
 	stream   transport.SendStream // nil if nothing is held
@@ -158,11 +204,16 @@ func (s *subscription) holdEnd(g *media.Group, at, nextDue time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stream, h.group, h.deadline, h.nextDue = s.cursor.stream, g, s.deadline(g.Born), nextDue
+	s.heldUntil = at
 	s.mu.Lock()
 	s.heldGroup = h.stream
 	s.mu.Unlock()
 	if h.timer == nil {
-		h.timer = time.AfterFunc(time.Until(at), s.releaseEnd)
+		h.timer = time.AfterFunc(time.Until(at), func() {
+			if s.releaseEnd(); h.awaited.Swap(false) {
+				s.wake()
+			}
+		})
 	} else {
 		h.timer.Reset(time.Until(at))
 	}

@@ -93,13 +93,13 @@ func TestAThinGroupIsOneWriteAtItsEnd(t *testing.T) {
 
 // Wherever in a group the source dies, nobody skips or freezes, and all play again within 3 s.
 func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
-	const noticing = 250 * ms
 	for _, c := range []struct {
 		name    string
 		viewers int
 		line    float64
 	}{{"a port that is 70% full", 70, 0}, {"a line of 1.3", 1, 1.3}, {"a line of 2", 1, 2}, {"a line of 10", 1, 10}} {
-		for had := range frames + 1 {
+		for i := range 2 * (frames + 1) {
+			had, noticing := i/2, []time.Duration{0, 250 * ms}[i%2] // a crash, and a stall
 			inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
 				r.uplink.rate = 101 * bitrate
 				sink := r.sink("video")
@@ -112,11 +112,12 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 				for i, v := range viewers {
 					late := v.lateness(2)
 					if len(late) != 5 {
-						r.Fatalf("%s, %d frames: viewer %d got only %v", c.name, had, i, late)
+						r.Errorf("%s, %d frames: viewer %d got only %v", c.name, had, i, late)
+						return
 					}
 					resumed := period - time.Duration(had)*period/frames + late[2]
 					if slices.Max(late)-slices.Min(late) > time.Second || resumed > 3*time.Second {
-						r.Fatalf("%s, %d frames: viewer %d resumed after %v, and its groups were late by %v", c.name, had, i, resumed, late)
+						r.Errorf("%s, %d frames: viewer %d resumed after %v, and its groups were late by %v", c.name, had, i, resumed, late)
 					}
 				}
 			})
@@ -134,12 +135,12 @@ func TestAHeldEndIsAnnouncedAndTheNextGroupGoesMeanwhile(t *testing.T) {
 		if len(got) != 4 || got[2].end != "" || len(got[2].frames) != frames || len(got[3].frames) == 0 {
 			r.Errorf("0.6 s into the hold the viewer has %+v", got)
 		}
-		if end := last.Now + last.Next; last.Kind != lite.NoticeOpen || last.Seq != 2 || last.Frames != frames || end < 6750*ms || end > 6850*ms {
+		if end := last.Now + last.Next; last.Kind != lite.NoticeOpen || last.Seq != 2 || last.Frames != frames || end < 7000*ms || end > 7100*ms {
 			r.Errorf("the hold was announced as %+v", last)
 		}
 		c.Stop(lite.CodeDraining)
 		sleep(time.Second)
-		c.expect("0:fin@3s 1:fin@4.8s 2:draining@6.6s 3:draining@6.6s")
+		c.expect("0:fin@3s 1:fin@5s 2:draining@6.6s 3:draining@6.6s")
 	})
 }
 

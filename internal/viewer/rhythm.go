@@ -24,9 +24,20 @@ type rhythm struct {
 	rate   float64 // bit/s, smoothed
 }
 
-// observe takes a whole group, and the period that its ingress gives. That may be unknown at first.
-func (r *rhythm) observe(g *media.Group, period time.Duration, info media.Info, now time.Time) {
-	r.period = cmp.Or(period, span(g, info), r.period)
+// observe takes a whole group, and the period that its ingress gives.
+func (r *rhythm) observe(g, previous *media.Group, period time.Duration, info media.Info, now time.Time) {
+	// That may be unknown at first, or rest on timestamps that only count frames. A period that is
+	// far too short would make the track seem to fill the relay, so births have the last word.
+	const shortest = 5 * time.Millisecond
+	period = cmp.Or(period, span(g, info))
+	if previous != nil && g.Seq > previous.Seq {
+		if apart := g.Born.Sub(previous.Born) / time.Duration(g.Seq-previous.Seq); apart > 4*period {
+			period = apart
+		}
+	}
+	if period >= shortest {
+		r.period = period
+	}
 
 	if now.Sub(r.started) > catchUp {
 		r.lags = append(r.lags[max(0, len(r.lags)-3):], now.Sub(g.Born))

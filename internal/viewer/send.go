@@ -174,7 +174,7 @@ func (s *subscription) pick(v *view) *media.Group {
 // sendOpen sends more of the open group, and reports whether there is more still.
 func (s *subscription) sendOpen(v *view) (more bool) {
 	if s.delivery == ahead {
-		return s.sendBatch(&v.open)
+		return s.sendBatch(v)
 	}
 	s.sendEarly(&v.open, v.due)
 	return false

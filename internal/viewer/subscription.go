@@ -64,6 +64,9 @@ type subscription struct {
 	timings    uint8         // how often its line has been timed
 	line       time.Duration // and the least that a whole group took
 
+	lineFree  time.Time // when a slow one will have carried what has been written
+	heldUntil time.Time
+
 	held heldEnd
 
 	mu        sync.Mutex

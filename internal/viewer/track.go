@@ -78,9 +78,10 @@ type opening struct {
 	batches   []batch
 	unbatched int // bytes after the last of those
 
+	grewAt   time.Time
 	attempts uint64    // so far, open or not
 	lastCut  uint64    // the latest attempt that was cut
-	cutAt    time.Time // when the first was since the last whole group
+	cutAt    time.Time // when the first to be cut since the last whole group had last grown
 }
 
 func (v *view) latest() *media.Group {
@@ -145,7 +146,7 @@ func (o *opening) close() { o.attempt, o.frames, o.batches, o.unbatched = 0, nil
 func (o *opening) cut() {
 	if o.attempt != 0 {
 		if o.lastCut = o.attempt; o.cutAt.IsZero() {
-			o.cutAt = time.Now()
+			o.cutAt = o.grewAt
 		}
 	}
 	o.close()
@@ -165,7 +166,7 @@ func (t *track) Open(seq media.Seq, born time.Time) {
 	t.progress(func(o *opening) {
 		o.cut()
 		o.attempts++
-		o.attempt, o.seq, o.born = o.attempts, seq, born
+		o.attempt, o.seq, o.born, o.grewAt = o.attempts, seq, born, time.Now()
 	})
 }
 
@@ -194,7 +195,7 @@ func (t *track) Deliver(g *media.Group) {
 		}
 		previous := v.latest()
 		v.noteFailover(g, previous, now)
-		t.rhythm.observe(g, t.source.Period, v.info, now)
+		t.rhythm.observe(g, previous, t.source.Period, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
 		t.period.Store(int64(v.period))
 		v.unstamped = t.source.Unstamped
@@ -205,8 +206,6 @@ func (t *track) Deliver(g *media.Group) {
 
 // noteFailover records how a fault has changed the timing of g, which has just become whole.
 func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
-	// noticing is about the longest that a source is silent before its group is cut.
-	const noticing = 400 * time.Millisecond
 	v.usuallyWhole, v.failedAt = now, time.Time{}
 	if previous == nil {
 		return
@@ -215,7 +214,7 @@ func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
 		v.usuallyWhole = earlier(now, v.due)
 	}
 	if cut := v.open.cutAt; !cut.IsZero() {
-		v.failedAt = cut.Add(-noticing)
+		v.failedAt = cut
 	} else if g.Source != previous.Source {
 		v.failedAt = v.wholeAt
 	}

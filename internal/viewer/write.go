@@ -71,6 +71,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 		head = nil
 	}
 	c.wroteAt, c.wrote = time.Now(), size
+	s.bookLine(size)
 	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid, opens)
 	defer s.viewer.hub.meter.done(size)
 	s.prepaid = 0

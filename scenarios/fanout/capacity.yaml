@@ -1,8 +1,8 @@
 about: >
   2,000 viewers a core on aligned channels. The hottest source dies and stalls at the end of a group, and
-  others die early in one. Then a neighbour dies, and brings a tenth more. Run it with bench/pinned-drill 2.
-duration: 76s
-metrics: [hitless_send_window_seconds, hitless_viewers, hitless_core_use]
+  others die early in one. Then a neighbour dies, and brings a tenth more. Run it with bench/capacity.
+duration: 64s
+metrics: [hitless_send_window_seconds, hitless_viewers, hitless_core_use, hitless_send_pace]
 mesh:
   relays: [in-a, in-b, edge, edge-b]
   links:
@@ -14,10 +14,10 @@ mesh:
 channels:
   - {name: tv, count: 8, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100, skew: -100ms..100ms}]}
 viewers:
-  - {name: staying, count: 4000, at: [edge], fallback: [edge], spare: false, zipf: 0.8, hot: 40%, join: 3s..23s}
-  - {name: moving, count: 400, at: [edge-b], fallback: [edge], zipf: 0.8, hot: 40%, join: 3s..9s}
+  - {name: staying, count: 4000, at: [edge], fallback: [edge], spare: false, zipf: 0.8, hot: 40%, join: 3s..21s}
+  - {name: moving, count: 400, at: [edge-b], fallback: [edge], spare: false, zipf: 0.8, hot: 40%, join: 3s..9s}
 faults:
-  - {name: hottest killed late, do: kill, sources: {channels: [tv/0]}, at: 28s, position: 97%, for: 2s}
-  - {name: hottest stalls late, do: stall, sources: {channels: [tv/0]}, at: 42s, position: 97%, for: 2s, then: jump}
-  - {name: next three killed early, do: kill, sources: {channels: [tv/1, tv/2, tv/3]}, at: 54s, position: 2%}
-  - {name: neighbour dies, do: kill, relays: [edge-b], at: 64s, position: 97%}
+  - {name: hottest killed late, do: kill, sources: {channels: [tv/0]}, at: 24s, position: 97%, for: 2s}
+  - {name: hottest stalls late, do: stall, sources: {channels: [tv/0]}, at: 36s, position: 97%, for: 2s, then: jump}
+  - {name: next three killed early, do: kill, sources: {channels: [tv/1, tv/2, tv/3]}, at: 44s, position: 2%}
+  - {name: neighbour dies, do: kill, relays: [edge-b], at: 52s, position: 97%}
