@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -51,14 +52,15 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 }
 
 // collectWithin collects garbage whenever the heap nears size. Left to itself, the runtime
-// makes whoever allocates help it to finish by its goal, which stalls every viewer.
-// With no goal it marks only in the background, and gives no pages back.
+// parks whoever allocates, so as to finish by its goal, which stalls every viewer.
+// With no goal it parks nobody for long, and gives no pages back.
 func collectWithin(ctx context.Context, size int64) {
+	// The rest is for what is allocated meanwhile. The draw keeps a machine's processes from collecting together.
+	percent := 60 + rand.Int64N(25)
 	for plan.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
 		// If the estimate was too low, growing beats collecting all the time.
 		size = max(size, usedMemory()*2+baseMemory)
-		// The last fifth is for what is allocated during the collection.
-		if readMemory("/memory/classes/heap/objects:bytes")+readMemory(stackMemory) > size*4/5 {
+		if readMemory("/memory/classes/heap/objects:bytes")+readMemory(stackMemory) > size*percent/100 {
 			runtime.GC()
 		}
 	}
