@@ -218,6 +218,8 @@ func (s *stockViewer) group(stream transport.RecvStream) {
 // tell it, so there groups that finished within 100 ms count as in order.
 // It returns the times in which a known order shows that a reader was later than that.
 func sortBursts(events []Event) (late []Span) {
+	// Readers take the time first, and then queue to write it down.
+	slices.SortStableFunc(events, func(a, b Event) int { return int(a.At - b.At) })
 	for i := range events {
 		for j := i; j > 0; j-- {
 			a, b := events[j-1], events[j]
