@@ -5,23 +5,26 @@ The relay, the simulator and the drill were written from one reading of the prom
 splicer, the ingress or the drill. It has its own sources, viewers, proxies and judge. It shares the moq-lite codec, the
 transport and the process launcher with the product, so it cannot see a mistake in those that is the same at both ends.
 
-    go test ./test/promises -faults -parallel 8 -v -timeout 40m [-seed N] [-keep DIR]
+    go test ./test/promises -faults -parallel 8 -v -timeout 60m [-seed N] [-keep DIR] [-older RELEASE]
 
-`TestPromises` is 49 scenarios, and 16 of them again with odd sources, in seven minutes on about five cores. Each has seven kinds of channel (library and stock
-sources; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and ten kinds of
-viewer (library and stock, whole and stream, budgets of 3, 4 and 20 s, changing channel, napping, behind a line that
-freezes), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls
-at seven places in a group. It also gives each source and viewer one of `ws`, `wss`, `tls`, `moql` and `https`.
+`TestPromises` is 50 scenarios, and 16 of them again with odd sources. Each takes about 45 s and most of a core. Each has nine kinds of channel (library and stock
+sources, declared and not; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and twelve kinds of
+viewer (library and stock; ahead, whole and stream; budgets of 3, 4 and 20 s; changing channel; napping; behind a line that
+freezes; 80 ms away, with 1% loss on QUIC), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls
+at nine places in a group. It also gives each source and viewer one of `ws`, `wss`, `tls`, `moql` and `https`.
 
-The runs named `odd-` have ten other channels. Their frames fill a quarter of the period or come all at once, with timestamps and without;
+The runs named `odd-` have eleven other channels. Their frames fill a quarter of the period or come all at once, with timestamps and without;
 their frame rate halves; or their timestamps are all 0, start over, count frames, jump or wrap.
 
-`TestCrowds` is 18 scenarios in 13 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
+`TestCrowds` is 22 scenarios in 16 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
 Each has 1,200 or more viewers of small groups, all judged, on relays limited to two cores. Edges crash, pause, starve, drain, are cut off
-and are too small, and the relay that holds the spares fails first. The record keeps the edges' load gauges, which explain a refusal.
+and are too small, and the relay that holds the spares fails first. In the `site-` runs a viewer lists one edge, and must be told of the others. The record keeps the edges' load gauges, which explain a refusal.
 
-The two can run side by side, with `-run`. `HITLESS_TEST_BINARY` names the relay to check, if it is not the tree's.
-Without `-faults`, only the judge's tests run: they plant breaches of each promise, and five flawed groups.
+`TestUpgrades` is 14 scenarios on meshes that mix the release named by `-older` with the tree's relay, two of them rolling upgrades.
+
+The three can run side by side, with `-run`. `HITLESS_TEST_BINARY` names the relay to check, if it is not the tree's.
+Without `-faults`, as in CI, four scenarios run with three channels each: 45 s on four cores or more, and 85 s on two. So do the judge's tests, which plant
+breaches of each promise, and five flawed groups.
 
 ## What is promised, and how it is checked
 
@@ -29,13 +32,14 @@ Without `-faults`, only the judge's tests run: they plant breaches of each promi
 |---|---|---|
 | P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
 | P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. No owed group may come from a misaligned source. |
-| P3 | Nothing older than the budget | From the first frame at the earlier source, or from when that was due if both stalled, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
-| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a starved relay says it to a stock viewer's new subscription. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
+| P3 | Nothing older than the budget | From the start of the time that the first frame covers, on the schedule of the earliest source that the channel has had, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
+| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a relay that is full or hardly runs says it to a stock viewer whose connection has brought no group. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
+| | Every relay knows a declared source's health | In those samples, one with a track that has been silent for 8 s is not `working`, and one that has been on time for 8 s is neither `stalled` nor `contradicted`. |
 
 A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
 
-Not checked: HLS, the browser library, tokens, slow or lossy lines, a full network, real bitrates under a crowd, wrong wall clocks, loops
+Not checked: HLS, the browser library, tokens, narrow lines, loss on TCP, a full network, real bitrates under a crowd, wrong wall clocks, loops
 briefer than a sample, the order of groups that a stock viewer on QUIC finishes within 100 ms, and the targets. A skip or a freeze that P2
 allows is printed, as `target`. A stock viewer on QUIC whose relay was down for over 5 s is owed nothing on that connection for 6 s more.
 
@@ -59,8 +63,13 @@ The documents promise more than those five. This says where each claim is tested
 | Tokens and certificates decide who publishes, watches and links | configuration | `test/e2e`, `internal/auth`'s tests |
 | Bad input and limits harm only their own session or link | moq-lite, protocol, routing | The packages' tests and fuzzers. Not every limit is driven to its figure. |
 | Damping; no routing traffic at rest; two relays with one name | routing | `internal/route`'s tests, the simulator, `twin` in drills |
-| Peers use the newest version that both speak; version 1 lacks only what is listed | deployment, protocol | The refusal of an unknown one; [mixed meshes and a rolling upgrade](#a-rolling-upgrade), run by hand |
-| A relay with 500 viewers has them keep a spare within 12 s; a spare that is dead or useless costs no promise | deployment, playing | The four `spares-` crowds, which count them. In the browser, only `web`'s tests. |
+| Peers use the newest version that both speak, and a mesh upgrades one relay at a time | deployment, protocol | The refusal of an unknown one; `TestUpgrades`, outside CI |
+| A declared source is dated rightly from its first group, and its silent track gives `unavailable` | timing | Three channels of every run; `declared-video-stalls-everywhere`. Contradictions, only in `internal/ingress`'s tests. |
+| A viewer needs one address; a site evens its load, and a shed viewer loses nothing | moves | The three `site-` crowds. The return to a site, only in `internal/move`'s tests. |
+| A relay that is offered more refuses newcomers, and keeps those who are watching | deployment | `only-edge-is-offered-more`, by `--capacity`; a full port only in `fanout/port.yaml` |
+| Lines of 80 ms and 1% loss cost nothing | guarantees | `lib-far`, at 0.2 Mbit/s; at real bitrates, `scenarios/lines` |
+| A revoked token's sessions close; HLS plays on through outages and restarts | deployment, playing | `test/e2e`, `test/interop`. Not independently. |
+| A relay with 500 viewers has them keep a spare within 12 s; a spare that is dead or useless costs no promise | deployment, moves | The four `spares-` crowds, which count them. In the browser, only `web`'s tests. |
 | Spares give way to viewers, and stop at three quarters of the open files | deployment | The packages' tests. Not under a crowd. |
 | A restart resets the old QUIC connections at their next packet | deployment | `edge-restarts-at-once`, with `--dev` keys only |
 | A relay that starts after a loss learns of it, and withholds `ended` | routing | `lost-then-restarts-then-clean` |
@@ -269,6 +278,39 @@ without those rules.** The judge was left as it is.
 | The harness's clocks, shapes and rations | The existing scenarios keep their faults, times and seeds. |
 | `bench/fanoutbench`: a viewer refused in the warm-up asks again | **Looser**, and allowed: a full relay may refuse, and the count is printed. A measured group that is missing still fails the run. Such a run shows what a relay carries, and not that it admits a crowd at once. |
 | Eight simulator scripts, and a test each in `feed` and `splice` | Only additions. With the code of bd41643 both tests and six scripts fail. One other script is the `splice` test's input, and the last guards against too wide a fix. |
+
+## A ninth review
+
+The eighth review's three wide rules are narrowed, each with a planted breach.
+
+| Rule | Now |
+|---|---|
+| `overloaded` from a starved relay | Only to a stock viewer whose connection has brought no group, at a relay that is full or runs a tenth of the time or less. |
+| 2 s for a group at a starved edge | Not for the first group to end after any fault that touches the viewer. That has 3 s from the fault. |
+| Half speed as a fault every 250 ms | It is one fault, and excuses one skip. |
+
+Two changes go the other way. Ages now start a frame earlier, so a group is owed with 550 ms of its budget left, not 600, which keeps the same groups owed.
+And a stock viewer's groups are sorted by the time at which each was read before their order is judged: a reader that waited for the record's lock had looked like a swap.
+
+Every change to an existing test, scenario or judge since 80e6d1b was read too.
+
+| Change | As strict as before? |
+|---|---|
+| Drill: only a stall as long as the harm sets it aside, and such a run is inconclusive; a busy port excuses no breach; ages start a frame earlier | Stricter. Half the viewer's round trip is added to due times, as the targets say. |
+| Simulator: ages start a frame earlier; skew is remembered; declared tracks may not rest; more shapes of group | Stricter. |
+| Simulator: one more feed is allowed for each source's track | Its subject changed: an ingress now always receives them. |
+| `TestSeeds` plays 250 mixed and 250 declared seeds, not 400 undeclared ones | More in all, but **fewer** in which every source is guessed. |
+| `barely-too-late-for-a-failback` expects no failback | Another behaviour, as exact. A source that stays 0.8 s behind is now left for good, which no promise forbids. |
+| `TestOwnRelayFailingCostsNoGroupAtAnyPosition` uses ahead in place of whole delivery | **Narrower**: whole delivery is still offered. It passes with whole delivery too. |
+| `internal/viewer`: the assertion that no crowd gets in between two readings is gone | Its subject is gone: each subscription now takes a seat as it is admitted. `internal/room` tests the filling. |
+| `internal/viewer/loss_test.go` is gone | **In part.** Its estimator is gone, and `TestPoorLinesAreNoFullPort` and two tests in `network_test.go` cover poor lines. Nothing bounds how often chance losses are blamed. |
+| `TestBusyCoresRefuseNewcomers...` refuses at 85% of the cores, not 70%, and `TestEachViewerKeepsItsSlot` puts a joiner last | They follow the new limits, and are as exact. The joiner's first group comes 0.2 s later. |
+| `slots_test.go`, `TestTicksLeaveMostOfTheLockToLinks` and `holdPackets` are gone | With their subjects. |
+| The browser library's 34 tests of moves are 14 tests of its driver and 36 traces of the Go policy | As strict where a trace goes. The bounds on attempts, a change of channel during a move, and a source that returns a little behind are asserted only in Go. |
+| `fanout/capacity.yaml`: 2,000 viewers a core and two more faults, with half the skew, no stock viewers, no spares, and 20 s to join in place of 6 | Harder in load, and **kinder** in those four. It no longer shows stock viewers or a quick crowd at capacity. |
+| The RTMP test encodes again, where it copied | It follows the new recipe. **Nothing tests the released recipe** on RTMP. |
+| HLS: three tests that asserted a 503 and a falling sequence are replaced; six segments, not five | Their subject changed, and `track_test.go` is as exact. |
+| The rest | Renames, or the same assertions. |
 
 ## Open findings
 
