@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"net/url"
 	"time"
 
@@ -54,7 +55,7 @@ func (w *Watcher) dial(a move.Action) {
 	}
 	go func() {
 		defer cancel()
-		sess, err := w.cfg.connect(ctx, a.Relay, purposes[a.Purpose], params)
+		sess, err := w.cfg.connect(ctx, a.Relay, purposes[a.Purpose], a.Hurry, params)
 		w.update(func(time.Time) {
 			switch {
 			case err != nil:
@@ -162,7 +163,7 @@ func (c *conn) notice(n lite.Notice) {
 		case r != nil:
 			r.notice(n, now)
 		case n.Kind == lite.NoticeClock && c.clock.answered(uint64(n.Seq), n.Now):
-			c.tell(move.Event{Kind: move.Clock, Loose: c.clock.loose(), Spare: n.Code == lite.CodeSpare})
+			c.tell(move.Event{Kind: move.Clock, Viewers: int(min(n.Frames, math.MaxInt32)), Loose: c.clock.loose(), Spare: n.Code == lite.CodeSpare})
 		case n.Kind == lite.NoticeNear:
 			c.tell(c.referral(n.Text))
 		case n.Kind == lite.NoticeSilent:

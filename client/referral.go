@@ -12,28 +12,20 @@ import (
 
 // referral puts what c's relay says of its neighbours in the policy's terms.
 func (c *conn) referral(text string) move.Event {
-	r, cfg := lite.ParseReferral(text), &c.w.cfg
+	r := lite.ParseReferral(text)
 	e := move.Event{Kind: move.Referral, Name: r.From, Shed: r.Shed}
 	for _, n := range r.Near {
 		relay, listed := c.w.listed[strings.ToLower(n.Address)]
 		if !listed {
 			relay = withAddress(c.w.template(c), n.Address)
 		}
-		scheme, rest, _ := strings.Cut(relay, ":")
-		near, spare := move.Neighbour{Relay: relay, Public: n.Public && !cfg.ListedOnly, Room: n.RoomOnTCP}, n.SpareOnTCP
-		if overUDP(scheme) {
-			near.Room, spare = n.RoomOnUDP, n.SpareOnUDP
+		near := move.Neighbour{Relay: relay, Public: n.Public && !c.w.cfg.ListedOnly, Room: n.RoomOnTCP, Spare: n.SpareOnTCP}
+		if scheme, _, _ := strings.Cut(relay, ":"); overUDP(scheme) {
+			near.Room, near.Spare = n.RoomOnUDP, n.SpareOnUDP
 		}
-		switch {
-		case relay == "":
-			continue
-		case spare:
-			near.Spare = relay
-		case n.SpareOnUDP && cfg.Dial == nil && scheme != "ws":
-			// QUIC takes none of the relay's open files. It would go round an application's own dialler.
-			near.Spare = "moql:" + rest
+		if relay != "" {
+			e.Near = append(e.Near, near)
 		}
-		e.Near = append(e.Near, near)
 	}
 	return e
 }

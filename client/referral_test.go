@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,13 +9,14 @@ import (
 	"github.com/hitless/hitless/internal/viewer"
 )
 
+func (w *world) referral(shed bool) lite.Referral {
+	near := lite.Neighbour{Address: w.relays[len(w.relays)-1].name + ":1", Public: true, RoomOnTCP: true, SpareOnTCP: true}
+	return lite.Referral{From: "a", Shed: shed, Near: []lite.Neighbour{near}}
+}
+
 // referToLast has the first relay name the last, and returns a viewer that lists only the first.
-func (w *world) referToLast(cfg client.WatcherConfig, shed *atomic.Bool) *viewing {
-	last := w.relays[len(w.relays)-1]
-	w.relays[0].serve(viewer.Options{Crowded: 1, Refer: func(bool, time.Duration) (lite.Referral, bool) {
-		near := lite.Neighbour{Address: last.name + ":1", Public: true, RoomOnTCP: true, SpareOnTCP: true}
-		return lite.Referral{From: "a", Shed: shed.Load(), Near: []lite.Neighbour{near}}, true
-	}})
+func (w *world) referToLast(cfg client.WatcherConfig) *viewing {
+	w.relays[0].serve(viewer.Options{Crowded: 1, Refer: func(bool) (lite.Referral, bool) { return w.referral(false), true }})
 	cfg.Relays = []string{w.relays[0].url()}
 	return w.view(cfg, "video", client.SubscribeOptions{})
 }
@@ -24,7 +24,7 @@ func (w *world) referToLast(cfg client.WatcherConfig, shed *atomic.Bool) *viewin
 func TestAViewerWithOneAddressMovesWhereItWasReferred(t *testing.T) {
 	for listedOnly, want := range map[bool]string{false: "100@a, 101@a, 102@c", true: "100@a, 101@a"} {
 		inWorld(t, 3, func(w *world) {
-			v := w.referToLast(client.WatcherConfig{ListedOnly: listedOnly, NoSpare: true}, new(atomic.Bool))
+			v := w.referToLast(client.WatcherConfig{ListedOnly: listedOnly, NoSpare: true})
 			w.until(4 * time.Second)
 			w.relays[0].crash()
 			v.expect(6*time.Second, want)
@@ -34,7 +34,7 @@ func TestAViewerWithOneAddressMovesWhereItWasReferred(t *testing.T) {
 
 func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		v := w.referToLast(client.WatcherConfig{}, new(atomic.Bool))
+		v := w.referToLast(client.WatcherConfig{})
 		w.until(15 * time.Second)
 		w.relays[0].freeze(time.Hour)
 		w.until(15300 * time.Millisecond)
@@ -49,11 +49,10 @@ func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 
 func TestAViewerThatIsShedMovesWithoutAHit(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		var shed atomic.Bool
-		v := w.referToLast(client.WatcherConfig{NoSpare: true}, &shed)
+		v := w.referToLast(client.WatcherConfig{NoSpare: true})
 		w.until(10 * time.Second)
-		shed.Store(true)
-		w.expectDials(40*time.Second, 2)
+		w.relays[0].server.Shed([]lite.Referral{w.referral(true)})
+		w.expectDials(16*time.Second, 2)
 		v.expectLateness(3 * oneWay)
 		if left, came := w.relays[0].hub.Stats().Viewers, w.relays[1].hub.Stats().Viewers; left != 0 || came != 1 {
 			t.Errorf("the relays have %d and %d viewers", left, came)

@@ -40,7 +40,7 @@ type session struct {
 }
 
 // connect opens a session. params add to the query of the relay's URL.
-func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purpose, params url.Values) (*session, error) {
+func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purpose, hurry bool, params url.Values) (*session, error) {
 	u, err := url.Parse(relay)
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 	}
 	u.RawQuery = query.Encode()
 
-	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(purpose == transport.Move)}
+	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(hurry)}
 	if m.Sockets != nil && (u.Scheme == "moql" || u.Scheme == "moqt" || u.Scheme == "https") {
 		dialer = &m.Sockets.dialer
 	}

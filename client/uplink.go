@@ -82,7 +82,7 @@ func (u *uplink) report(state uplinkState, err error) {
 func (u *uplink) run() {
 	cfg := &u.p.cfg
 	params := url.Values{"source": {cfg.Source}, "cost": {strconv.FormatUint(uint64(cfg.Cost), 10)}}
-	sess, err := cfg.connect(u.ctx, u.relay, transport.Publish, params)
+	sess, err := cfg.connect(u.ctx, u.relay, transport.Publish, false, params)
 	if err != nil {
 		u.report(uplinkDown, err)
 		return

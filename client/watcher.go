@@ -30,7 +30,7 @@ const (
 type WatcherConfig struct {
 	Mesh
 	Delivery Delivery
-	// A Watcher whose relay is crowded keeps an idle connection to a second, if that has
+	// A Watcher whose relay advises it keeps an idle connection to a second, if that has
 	// room, so that a move needs no handshake. With Spare it always does, and with NoSpare never.
 	Spare, NoSpare bool
 	// ListedOnly keeps it to Relays. By default it also goes to relays near those, if

@@ -152,7 +152,7 @@ func TestOwnRelayFailingCostsNoGroupAtAnyPosition(t *testing.T) {
 		}, 700 * time.Millisecond},
 	} {
 		for at := 3600 * time.Millisecond; at < 5500*time.Millisecond; at += 470 * time.Millisecond {
-			for _, delivery := range []client.Delivery{client.DeliveryAhead, client.DeliveryStream} {
+			for _, delivery := range []client.Delivery{client.DeliveryAhead, client.DeliveryWhole, client.DeliveryStream} {
 				t.Run(fmt.Sprint(c.name, at, delivery), func(t *testing.T) {
 					inWorld(t, 6, func(w *world) {
 						v := w.view(client.WatcherConfig{Delivery: delivery}, "video", client.SubscribeOptions{})

@@ -21,7 +21,7 @@ type NoticeKind uint8
 // The kinds of notice, and the fields that each sets besides Now.
 const (
 	// NoticeClock is the first notice, and the answer to each update of the notice
-	// subscription; Seq is that update's start group.
+	// subscription; Seq is that update's start group, and Frames the number of viewers.
 	NoticeClock NoticeKind = iota
 	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
 	NoticeGroup

@@ -32,8 +32,8 @@ const (
 	// track, because a browser has no other way to see a WebSocket die.
 	idleRefresh Time = 1000
 	// While the clock is loose it is asked again up to looseTries times: at once, and then after doubling waits.
-	looseTries      = 4
-	looseWait  Time = 100
+	looseTries      = 3
+	looseWait  Time = 500
 )
 
 // conn is a connection to one relay.
@@ -59,11 +59,11 @@ type conn struct {
 	restored  Time // when the last outage ended
 	draining  bool
 
+	crowd      Time // how many viewers the relay has
 	crowded    bool // its last group came with the advice to keep a spare
 	expendable bool // the relay knows it for a spare
 	name       string
 	near       []Neighbour
-	standsFor  string // the relay's usual address, if this is a spare on another transport
 }
 
 func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
@@ -73,7 +73,7 @@ func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
 		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, restored: longAgo,
 	}
 	p.conns = append(p.conns, c)
-	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Name: standby})
+	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Hurry: purpose == ToMove && p.budget.spent == 1, Name: standby})
 	return c
 }
 
@@ -107,6 +107,9 @@ func (c *conn) clock(e Event) {
 	if c.asked == Never {
 		return
 	}
+	if c.crowd = min(Time(e.Viewers), largestCrowd); p.plans.playedAt == nil {
+		p.budget.crowd = c.crowd
+	}
 	if c.answers == 0 {
 		c.expendable = e.Spare
 		if p.handshake == 0 {
@@ -135,7 +138,9 @@ func (c *conn) fail(cause Cause) {
 	// No room for a spare or a planned move says nothing of room for a forced one.
 	if closing.Optional = len(c.legs) == 0 && (c == p.spares.conn || c == p.plans.to); !closing.Optional {
 		closing.News = p.roster.News(c.relay, c.dialled, p.now)
-		c.blame(cause, c.dialled)
+		if c.blame(cause, c.dialled); cause == Gone && !c.up {
+			p.budget.refund(p.now)
+		}
 	}
 	for _, l := range slices.Clone(c.legs) {
 		l.sub.lost(l, cause)
@@ -185,8 +190,13 @@ func (c *conn) check() Time {
 		if c.silent = p.now >= due; !c.silent {
 			return min(due, refresh)
 		}
-		c.ask() // a relay that has restarted can say so only in answer to a packet
-		limit = due + SilenceLimit
+		// A relay that has restarted can say so only in answer to a packet. A crowded one is more
+		// likely behind, and has no use for a question from each viewer, or for their new handshakes.
+		if at := due + c.crowd/firstSpacing; p.now < at {
+			return at
+		}
+		c.ask()
+		limit = due + max(SilenceLimit, c.crowd/2)
 	}
 	if p.now < limit {
 		return limit

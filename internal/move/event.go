@@ -46,7 +46,7 @@ const (
 	Down EventKind = "down"
 	// Heard is any notice, and precedes the event for its kind: Conn.
 	Heard EventKind = "heard"
-	// Clock is the answer to the last question: Conn, Loose, Spare (the relay holds this connection as one).
+	// Clock is the answer to the last question: Conn, Viewers, Loose, Spare (the relay holds this connection as one).
 	Clock EventKind = "clock"
 	// Draining says that the relay is shutting down: Conn.
 	Draining EventKind = "draining"
@@ -92,6 +92,7 @@ type Event struct {
 	Promise Time        `json:"promise,omitempty"` // the relay speaks of the track again by then; 0 promises nothing
 	Period  Time        `json:"period,omitempty"`  // of the track's groups; 0 if the relay does not say
 	Bytes   int         `json:"bytes,omitempty"`
+	Viewers int         `json:"viewers,omitempty"` // the relay's
 	Cause   Cause       `json:"cause,omitempty"`
 	Name    string      `json:"name,omitempty"` // the relay's, in the mesh
 	Near    []Neighbour `json:"near,omitempty"` // best first
@@ -110,8 +111,7 @@ type Neighbour struct {
 	Relay  string `json:"relay"`
 	Public bool   `json:"public,omitempty"` // viewers may go there though they don't list it
 	Room   bool   `json:"room,omitempty"`   // for a mover
-	// Spare is where it would keep a spare: Relay, the same relay on another transport, or "".
-	Spare string `json:"spare,omitempty"`
+	Spare  bool   `json:"spare,omitempty"`  // and for a spare
 }
 
 // Cause is why something ended, or is in doubt.
@@ -158,7 +158,7 @@ type ActionKind string
 
 // The kinds of Action, and the fields that each sets.
 const (
-	// Dial opens a connection: Conn, Relay, Purpose, and for a spare Name (of the relay that it stands by for).
+	// Dial opens a connection: Conn, Relay, Purpose, Hurry (a lost first packet is worth sending again early), and for a spare Name (of the relay that it stands by for).
 	Dial ActionKind = "dial"
 	// Close ends one, after its requests: Conn, Cause, News (it is worth a line in a log), Optional (no group depended on it).
 	Close ActionKind = "close"
@@ -187,6 +187,7 @@ type Action struct {
 	Name     string     `json:"name,omitempty"`
 	Seq      uint64     `json:"seq,omitempty"`
 	Cause    Cause      `json:"cause,omitempty"`
+	Hurry    bool       `json:"hurry,omitempty"`
 	News     bool       `json:"news,omitempty"`
 	Optional bool       `json:"optional,omitempty"`
 }

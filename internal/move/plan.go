@@ -6,10 +6,8 @@ const (
 	// planLimit is how long a planned move may take: a slow handshake and two long groups.
 	planLimit Time = 10_000
 	// A viewer goes back to the relay that it had to leave within one to three returnWaits,
-	// so that a site that has healed fills slowly. One that moved over a spare on another
-	// transport takes up its own within one to three bridgeWaits. Each failure doubles the wait.
-	returnWait, bridgeWait Time = 45_000, 5000
-	longestReturn          Time = 600_000
+	// so that a site that has healed fills slowly. Each failure doubles the wait.
+	returnWait, longestReturn Time = 45_000, 600_000
 )
 
 // plans are the moves that no fault forces. The old relay goes on serving until the
@@ -21,7 +19,6 @@ type plans struct {
 
 	playedAt *conn
 	origin   string // the relay to go back to
-	bridged  bool   // it is the present one, on the viewer's own transport
 	returnAt Time
 	returns  int // tries so far
 }
@@ -50,32 +47,25 @@ func (p *Policy) settle(c *conn) {
 	switch {
 	case c == plans.to || c.relay == plans.origin:
 		plans.origin = ""
-	case c.standsFor != "":
-		p.returnTo(c.standsFor, true, 0)
-	case left != nil && left.relay != c.relay && left.standsFor == "" && (plans.origin == "" || plans.bridged):
-		p.returnTo(left.relay, false, 0)
+	case left != nil && left.relay != c.relay && plans.origin == "":
+		p.returnTo(left.relay, 0)
 	}
 }
 
-func (p *Policy) returnTo(relay string, bridged bool, tries int) {
-	wait := returnWait
-	if bridged {
-		wait = bridgeWait
-	}
-	wait = doubled(wait, tries, longestReturn)
-	plans := &p.plans
-	plans.origin, plans.bridged, plans.returns, plans.returnAt = relay, bridged, tries, p.now+wait+p.random.below(2*wait)
+func (p *Policy) returnTo(relay string, tries int) {
+	wait := doubled(returnWait, tries, longestReturn)
+	p.plans.origin, p.plans.returns, p.plans.returnAt = relay, tries, p.now+wait+p.random.below(2*wait)
 }
 
 // followPlans begins, advances and ends planned moves, and returns when to look again.
 func (p *Policy) followPlans() Time {
 	plans, again := &p.plans, Never
 	if plans.origin != "" && p.now >= plans.returnAt {
-		if p.isNear(plans.origin) && !plans.bridged {
+		if p.isNear(plans.origin) {
 			plans.origin = "" // neighbours even their load themselves
 		} else {
 			p.plan(plans.origin)
-			p.returnTo(plans.origin, plans.bridged, plans.returns+1)
+			p.returnTo(plans.origin, plans.returns+1)
 		}
 	}
 	if plans.origin != "" {

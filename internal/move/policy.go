@@ -36,6 +36,7 @@ type Policy struct {
 	near      []Neighbour // of home, or of the last home that named any
 	handshake Time        // the least that a relay has taken to answer a dial; 0 until one has
 	crowding  crowding
+	budget    budget
 	spares    spares
 	plans     plans
 
@@ -49,7 +50,7 @@ func New(cfg Config) *Policy {
 	roster := NewRoster(cfg.Relays, cfg.Seed)
 	return &Policy{
 		cfg: cfg, roster: roster, random: &roster.random,
-		crowding: newCrowding(longAgo), spares: spares{at: Never}, wake: Never, awake: longAgo,
+		crowding: newCrowding(longAgo), budget: budget{crowd: unknownCrowd}, spares: spares{at: Never}, wake: Never, awake: longAgo,
 	}
 }
 

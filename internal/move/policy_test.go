@@ -250,30 +250,31 @@ func TestASpareIsDialledOnlyWhereThereIsRoom(t *testing.T) {
 	w := newWorld(t, "abc", "a", inOrder)
 	w.site("abc")
 	a := w.relay("a")
-	a.crowded, a.near[0].Spare, a.near[1].Spare = true, "", ""
+	a.crowded, a.near[0].Spare, a.near[1].Spare = true, false, false
 	w.watch()
 	w.until(20_000)
 	w.expect("dials", w.dials, "a")
-	a.near[1].Spare = "c"
+	a.near[1].Spare = true
 	w.until(45_000)
 	w.expect("dials", w.dials, "a c:spare")
+	a.crowded = false
+	if w.until(48_000); len(w.conns) != 1 {
+		t.Error("the spare outlived the advice")
+	}
 	w.share("spare-offered")
 }
 
 func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 	w := newWorld(t, "ab", "a", inOrder)
 	w.site("ab")
-	a := w.relay("a")
-	a.crowded, a.near[0].Spare = true, "b over QUIC"
+	w.relay("a").crowded = true
 	w.watch()
 	w.until(15_800)
 	w.worst = 0
 	w.pause("a", forever)
 	w.until(17_000)
 	w.expectPlaying("b", 0)
-	w.until(37_000)
-	w.expect("dials", w.dials, "a b over QUIC:spare b")
-	w.expectPlaying("b", 0)
+	w.expect("dials", w.dials, "a b:spare")
 	w.share("alarm")
 }
 
@@ -295,7 +296,7 @@ func TestACrowdDialsInTheOrderInWhichItsGroupsAreDue(t *testing.T) {
 	waiting := 0
 	for seed := range uint32(100) {
 		w := newWorld(t, "ab", "ab", move.Config{Seed: 1 + seed*40_503, Spare: move.SpareNever})
-		w.relay("a").crowded = true
+		w.relay("a").viewers = 500
 		w.watch()
 		w.until(4100)
 		w.relay("a").refuses = move.Gone
@@ -309,6 +310,34 @@ func TestACrowdDialsInTheOrderInWhichItsGroupsAreDue(t *testing.T) {
 	}
 	if waiting < 30 || waiting > 70 {
 		t.Errorf("%d of 100 had not dialled half-way through their time to spare", waiting)
+	}
+}
+
+// A site of twelve can answer about 12,000 handshakes a second. Its 300,000 viewers must come to ask for fewer, whatever it does.
+func TestADarkCrowdDialsNoFasterThanItsSiteCanAnswer(t *testing.T) {
+	const site = "abcdefghijkl"
+	for name, swamp := range map[string]func(w *world, r *relay){
+		"silent":   func(_ *world, r *relay) { r.thaw = forever },
+		"refusing": func(_ *world, r *relay) { r.refuses, r.cutOff = move.Full, true },
+		"flapping": func(w *world, r *relay) { r.thaw = w.now + 4900 },
+	} {
+		w := newWorld(t, site, site, move.Config{})
+		w.site(site)
+		w.each(site, func(r *relay) { r.viewers = 25_000 })
+		w.watch()
+		w.until(3900)
+		var early int
+		for at := move.Time(8900); at < 125_000; at += 5000 {
+			w.each(site, func(r *relay) { swamp(w, r) })
+			if w.until(at); at == 8900 {
+				early = len(w.dials) - 1
+			} else if at == 28_900 {
+				w.share("swamped-" + name)
+			}
+		}
+		if all := len(w.dials) - 1; early > 4 || all > 11 {
+			t.Errorf("%s: %d dials in the first 5 s, and %d in two minutes", name, early, all)
+		}
 	}
 }
 
@@ -351,7 +380,7 @@ func TestATokenIsGivenUpOnlyWhenSeveralRelaysRejectIt(t *testing.T) {
 func (w *world) faults(random *rand.Rand, names string, until move.Time) {
 	for w.now < joinsAt+until {
 		r := w.relay(names[random.IntN(len(names)):])
-		switch *r = (relay{name: r.name, near: r.near, crowded: r.crowded}); random.IntN(12) {
+		switch *r = (relay{name: r.name, near: r.near, crowded: r.crowded, viewers: r.viewers}); random.IntN(12) {
 		case 0, 1:
 			r.thaw = w.now + move.Time(random.IntN(6000))
 		case 2:

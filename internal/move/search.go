@@ -218,6 +218,9 @@ func (s *subscription) pick() (*conn, Time) {
 		}
 		again = min(again, until)
 	}
+	if p.now < p.budget.next {
+		return nil, min(again, p.budget.next)
+	}
 	if p.now < p.crowding.nextDial {
 		again = min(again, p.crowding.nextDial)
 	}
@@ -230,6 +233,7 @@ func (s *subscription) pick() (*conn, Time) {
 			continue
 		}
 		p.tried(relay)
+		p.budget.spend(p.now, p.random)
 		if p.crowding.playing(p.now) {
 			return p.dial(relay, ToMove, ""), Never
 		}

@@ -43,8 +43,9 @@ func (p *Policy) keepSpare() Time {
 		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
 			sp.failures = 0
 		}
-	case c.answers > 0 && !c.expendable && p.cfg.Spare != SpareAlways && len(c.legs) == 0:
-		c.close(Action{Cause: Unused}) // an older relay would not close it to make room for a viewer
+	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && (!c.expendable || p.home != nil && !p.home.crowded && p.settled()):
+		// An older relay would not close it to make room for a viewer; or home no longer advises one.
+		c.close(Action{Cause: Unused})
 		return p.now
 	}
 	if sp.conn != nil || !p.wantsSpare() {
@@ -83,12 +84,8 @@ func (p *Policy) offeredSpares() {
 		return
 	}
 	for _, n := range p.home.near {
-		if n.Spare != "" && !p.connected(n.Spare) && !p.connected(n.Relay) {
-			c := p.dial(n.Spare, ToSpare, p.home.name)
-			if n.Spare != n.Relay {
-				c.standsFor = n.Relay
-			}
-			p.spares.conn, p.spares.guards, p.spares.waiting = c, p.home, false
+		if n.Spare && !p.connected(n.Relay) {
+			p.spares.conn, p.spares.guards, p.spares.waiting = p.dial(n.Relay, ToSpare, p.home.name), p.home, false
 			return
 		}
 	}

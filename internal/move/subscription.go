@@ -12,6 +12,8 @@ const (
 	// moveLead is how long before its relay's promise a viewer in a crowd must dial. A promise runs
 	// up to 400 ms past the group's usual time, and the rest is for the handshake.
 	moveLead Time = 900
+	// leastCrowd is so many viewers that their handshakes would queue.
+	leastCrowd Time = 500
 	// Numbers that are further behind than the longest budget have restarted. A source that lags by less is waited for.
 	renumberedBeyond Time = 30_000
 )
@@ -125,6 +127,7 @@ func (s *subscription) deliver(seq uint64) {
 func (s *subscription) flowing(l *leg, born Time) {
 	p := s.p
 	p.crowding = newCrowding(p.now)
+	p.budget.played(p.now, l.conn.crowd)
 	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
 	s.deadline, s.due, s.renumbered = p.now+unavailableAfter, longAgo, Never
 	if l.promise != Never {
@@ -150,7 +153,7 @@ func (s *subscription) flowing(l *leg, born Time) {
 func (s *subscription) lost(l *leg, cause Cause) {
 	p, relay := s.p, l.conn.relay
 	// A crowd that loses its relay dials in the order in which its groups are due, not all at once.
-	if spare := l.promise - moveLead - p.now; l.conn.crowded && l.proven && l.bytes == 0 && p.spares.conn == nil && l.promise != Never && spare > 0 {
+	if spare := l.promise - moveLead - p.now; l.conn.crowd >= leastCrowd && l.proven && l.bytes == 0 && p.spares.conn == nil && l.promise != Never && spare > 0 {
 		s.lastTry = p.now + p.random.below(spare)
 	}
 	l.close()

@@ -48,6 +48,7 @@ type relay struct {
 	stalled  bool // it has no new groups, but says that it lives
 	draining bool
 	crowded  bool
+	viewers  int
 	lag      move.Time // of its signs of life, after their promises
 	near     []move.Neighbour
 	shed     bool
@@ -106,7 +107,7 @@ func (w *world) site(names string) {
 	w.each(names, func(r *relay) {
 		r.near = nil
 		for name := range strings.SplitSeq(strings.ReplaceAll(names, r.name, ""), "") {
-			r.near = append(r.near, move.Neighbour{Relay: name, Public: true, Room: true, Spare: name})
+			r.near = append(r.near, move.Neighbour{Relay: name, Public: true, Room: true, Spare: true})
 		}
 	})
 }
@@ -166,7 +167,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		w.tell(move.Event{Kind: move.Up, Conn: c.id})
 	default:
 		c.answer = move.Never
-		w.notice(c, move.Event{Kind: move.Clock, Spare: c.spare})
+		w.notice(c, move.Event{Kind: move.Clock, Viewers: r.viewers, Spare: c.spare})
 		if len(r.near) > 0 {
 			w.notice(c, move.Event{Kind: move.Referral, Name: r.name, Near: r.near, Shed: r.shed})
 		}

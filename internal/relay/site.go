@@ -27,11 +27,12 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		case <-ticker.C:
 		}
 		stats, open := r.hub.Stats(), r.Ready()
+		moverFiles, spareFiles := r.sessions.FileUse()
 		self := site.Member{
-			Address: cfg.Address, Public: cfg.PublicAddress, Viewers: stats.Viewers, Load: int(1000 * (1 - stats.Headroom)),
+			Address: cfg.Address, Public: cfg.PublicAddress, Viewers: stats.Viewers, Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
+			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1,
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
 		}
-		self.MoverFiles, self.SpareFiles = r.sessions.Files()
 		links := map[string]time.Duration{}
 		for _, l := range r.links.Links() {
 			if l.Up {
@@ -39,5 +40,6 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 			}
 		}
 		s.Tick(time.Now(), self, links, r.hub.Popular)
+		r.sessions.Shed(s.Shed())
 	}
 }

@@ -106,12 +106,27 @@ func (srv *Server) busy(p transport.Purpose) bool {
 // WantsSpares reports whether the relay would keep another spare, open files aside.
 func (srv *Server) WantsSpares() bool { return srv.count() < srv.spareRoom && srv.hub.WantsSpares() }
 
-// Files reports whether the relay has open files for more movers, and for more spares.
-func (srv *Server) Files() (movers, spares bool) {
+// FileUse returns the share that is in use of the open files for movers, and of those for spares.
+func (srv *Server) FileUse() (movers, spares float64) {
 	srv.mu.Lock()
 	conns := srv.onTCP
 	srv.mu.Unlock()
-	return transport.HasFiles(conns, transport.Move), transport.HasFiles(conns, transport.Spare)
+	return transport.FileUse(conns, transport.Move), transport.FileUse(conns, transport.Spare)
+}
+
+// Shed gives each referral to a viewer that may follow it, as far as it finds any.
+func (srv *Server) Shed(referrals []lite.Referral) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	looks := 10 * len(referrals) // most may be stock clients, and new sessions wait for this lock
+	for s := range srv.sessions {
+		if looks--; looks < 0 || len(referrals) == 0 {
+			return
+		}
+		if s.isReady() && s.viewer.Shed(referrals[0]) {
+			referrals = referrals[1:]
+		}
+	}
 }
 
 // files returns how many open files a session takes.

@@ -12,66 +12,79 @@ import (
 const (
 	// maxNamed bounds a referral, which then fits one packet.
 	maxNamed = 16
+	// ampleRoom, in thousandths, takes a neighbour's share of a dead relay's viewers twice over. More draws no
+	// more of them: an empty relay's handshakes are no quicker, and a crowd's must be spread.
+	ampleRoom = 200
 	// A relay sheds viewers only to a neighbour with this many fewer, and with a tenth less
 	// of both viewers and load. Smaller differences are not worth a handshake.
 	leastExcess, leastGap = 100, 0.1
-	// evening is the time in which two neighbours would close the gap between them. The libraries ask this often.
-	evening = 30 * time.Second
+	// A site closes two thirds of a gap in the time evening, but sends one relay no more than maxIntake
+	// viewers a second. An empty one of 25,000 is then within a tenth of the others in about 35 s.
+	evening, maxIntake = 10 * time.Second, 1000
 )
 
-// Refer names the near relays for one viewer, those with room first, in an order that spreads
-// viewers by that room. It reports false if there are none.
-//
-// A viewer that has watched here for so long since its last referral may be told to move to
-// the first. A newcomer always is, if that has far fewer, so one address can fill a whole site.
-func (s *Site) Refer(newcomer bool, watched time.Duration) (lite.Referral, bool) {
+// Refer names the near relays for one viewer. It reports false if there are none. A newcomer
+// is told to move on if one of them has far fewer viewers, so one address can fill a whole site.
+func (s *Site) Refer(newcomer bool) (lite.Referral, bool) {
 	v := s.heard.Load()
-	type draw struct {
-		*Member
-		key float64
+	near, target := v.shuffled(), -1
+	if newcomer {
+		target = slices.IndexFunc(near, v.sheds)
 	}
-	var draws []draw
+	return v.referral(near, target), len(near) > 0
+}
+
+// Shed returns a referral for each viewer that should leave in this tick, to even the load.
+func (s *Site) Shed() (referrals []lite.Referral) {
+	v := s.heard.Load()
+	for i := range v.members {
+		if m := &v.members[i]; v.sheds(m) {
+			// Every other member is taken to send as many.
+			rate := min(float64(v.self.Viewers-m.Viewers)/evening.Seconds(), maxIntake) / float64(len(v.members))
+			for range int(rate*TickEvery.Seconds() + rand.Float64()) {
+				near := v.shuffled()
+				referrals = append(referrals, v.referral(near, slices.Index(near, m)))
+			}
+		}
+	}
+	return referrals
+}
+
+// shuffled returns the members that viewers can find: those with room first, in an order that spreads viewers by that room.
+func (v *view) shuffled() []*Member {
+	var near []*Member
+	keys := make(map[*Member]float64, len(v.members))
 	for i := range v.members {
 		if m := &v.members[i]; m.Address != "" {
 			// Sorting by an exponential draw over each weight is a weighted shuffle.
-			d := draw{m, rand.ExpFloat64() / float64(max(1000-m.Load, 1))}
+			near, keys[m] = append(near, m), rand.ExpFloat64()/float64(min(max(1000-m.Load, 1), ampleRoom))
 			if !m.Movers {
-				d.key += 1000
+				keys[m] += 1000
 			}
-			draws = append(draws, d)
 		}
 	}
-	if len(draws) == 0 {
-		return lite.Referral{}, false
+	slices.SortFunc(near, func(a, b *Member) int { return cmp.Compare(keys[a], keys[b]) })
+	return near
+}
+
+// referral names near, and tells the viewer to move to near[target] unless that is negative.
+func (v *view) referral(near []*Member, target int) lite.Referral {
+	referral := lite.Referral{From: v.self.Name, Shed: target >= 0}
+	if referral.Shed {
+		near[0], near[target] = near[target], near[0]
 	}
-	slices.SortFunc(draws, func(a, b draw) int { return cmp.Compare(a.key, b.key) })
-	referral := lite.Referral{From: s.cfg.Name}
-	target := rand.IntN(len(draws))
-	if newcomer {
-		target = max(slices.IndexFunc(draws, func(d draw) bool { return gap(&v.self, d.Member) > 0 }), 0)
-	}
-	if gap := gap(&v.self, draws[target].Member); gap > 0 && (newcomer || rand.Float64() < gap/2*min(watched, evening).Seconds()/evening.Seconds()) {
-		referral.Shed, draws[0], draws[target] = true, draws[target], draws[0]
-	}
-	for _, m := range draws[:min(len(draws), maxNamed)] {
+	for _, m := range near[:min(len(near), maxNamed)] {
 		referral.Near = append(referral.Near, lite.Neighbour{
 			Address: m.Address, Public: m.Public,
 			RoomOnUDP: m.Movers, RoomOnTCP: m.Movers && m.MoverFiles, SpareOnUDP: m.Spares, SpareOnTCP: m.Spares && m.SpareFiles,
 		})
 	}
-	return referral, true
+	return referral
 }
 
-// gap returns by what share of its own a relay is fuller than a neighbour that could take
-// some of its viewers, or 0. Both counts must agree: the load is measured, and so wobbles,
-// and the number of viewers ignores the relays' sizes.
-func gap(self, other *Member) float64 {
-	if !other.Newcomers || !other.MoverFiles || self.Viewers-other.Viewers < leastExcess || self.Load <= other.Load {
-		return 0
-	}
-	gap := 1 - max(float64(other.Viewers)/float64(self.Viewers), float64(other.Load)/float64(self.Load))
-	if gap < leastGap {
-		return 0
-	}
-	return gap
+// sheds reports whether this relay is so much fuller than other that some viewers should move there. Both
+// counts must agree: the load is measured, and so wobbles, and the number of viewers ignores the relays' sizes.
+func (v *view) sheds(other *Member) bool {
+	return other.Address != "" && other.Newcomers && other.MoverFiles && v.self.Viewers-other.Viewers >= leastExcess &&
+		float64(other.Viewers) < (1-leastGap)*float64(v.self.Viewers) && float64(other.Load) < (1-leastGap)*float64(v.self.Load)
 }

@@ -82,7 +82,7 @@ func (m *mesh) quiet(witness, relay string) {
 
 func (m *mesh) expectNear(of, want string) {
 	m.t.Helper()
-	referral, _ := m.sites[of].Refer(false, 0)
+	referral, _ := m.sites[of].Refer(false)
 	var got []string
 	for _, n := range lite.ParseReferral(referral.String()).Near {
 		got = append(got, n.Address[:1])
@@ -145,11 +145,11 @@ func TestARelayThatLosesItsGatewaysDoesNotMournTheOtherEdges(t *testing.T) {
 
 func TestMoversAreSpreadByRoom(t *testing.T) {
 	m := newMesh(t, "abc")
-	m.states["g"].Movers, m.states["h"].Address, m.states["b"].Load = false, "", 750
+	m.states["g"].Movers, m.states["h"].Address, m.states["b"].Load = false, "", 950
 	m.run(time.Second)
 	first := map[string]int{}
 	for range 5000 {
-		referral, _ := m.sites["a"].Refer(false, 0)
+		referral, _ := m.sites["a"].Refer(false)
 		first[referral.Near[0].Address]++
 	}
 	if len(first) != 2 || first["b:1"] < 800 || first["b:1"] > 1200 {
@@ -157,21 +157,18 @@ func TestMoversAreSpreadByRoom(t *testing.T) {
 	}
 }
 
-// ask has each relay's viewers ask it for referrals for so long, each every 30 s, and go where they are sent.
-func (m *mesh) ask(d time.Duration) (moves int) {
-	const every = 30 * time.Second
-	for range d / time.Second {
+// shed has viewers go where they are sent, for so long.
+func (m *mesh) shed(d time.Duration) (moves int) {
+	for range d / site.TickEvery {
 		for name, s := range m.sites {
-			for range m.states[name].Viewers / int(every.Seconds()) {
-				if referral, _ := s.Refer(false, every); referral.Shed {
-					to := referral.Near[0].Address[:1]
-					m.fill(name, m.states[name].Viewers-1)
-					m.fill(to, m.states[to].Viewers+1)
-					moves++
-				}
+			for _, referral := range s.Shed() {
+				to := referral.Near[0].Address[:1]
+				m.fill(name, m.states[name].Viewers-1)
+				m.fill(to, m.states[to].Viewers+1)
+				moves++
 			}
 		}
-		m.run(time.Second)
+		m.run(site.TickEvery)
 	}
 	return moves
 }
@@ -192,12 +189,12 @@ func TestLoadEvensOutSlowlyAndThenStays(t *testing.T) {
 	for name := range strings.SplitSeq("ghbc", "") {
 		m.fill(name, 25_000)
 	}
-	if moves := m.ask(5 * time.Second); moves > 2500 {
+	if moves := m.shed(5 * time.Second); moves > 5100 {
 		t.Errorf("%d moves in 5 s", moves)
 	}
-	moves := m.ask(3 * time.Minute)
-	m.expectEven("ghabc", 0.15)
-	if again := m.ask(5 * time.Minute); moves > 20_000 || again > 500 {
+	moves := m.shed(30 * time.Second)
+	m.expectEven("ghabc", 0.12)
+	if again := m.shed(5 * time.Minute); moves > 20_000 || again > 500 {
 		t.Errorf("%d moves to even the load, and %d afterwards", moves, again)
 	}
 }
@@ -206,7 +203,7 @@ func TestOneAddressFillsASite(t *testing.T) {
 	m := newMesh(t, "abc")
 	for i := range 50_000 {
 		to := "a"
-		if referral, _ := m.sites["a"].Refer(true, 0); referral.Shed {
+		if referral, _ := m.sites["a"].Refer(true); referral.Shed {
 			to = referral.Near[0].Address[:1]
 		}
 		if m.fill(to, m.states[to].Viewers+1); i%100 == 0 {

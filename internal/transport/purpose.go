@@ -30,9 +30,9 @@ var policies = [...]struct {
 }{
 	Spare:    {"spare", time.Second, 512, spareShare},
 	Join:     {"join", 2 * time.Second, 2048, 0.95},
-	Move:     {"move", 2 * time.Second, 3072, 0.95},
-	Unstated: {"", 4 * time.Second, 3328, 0.96}, // stock QUIC clients give up after 5 s
-	Publish:  {"publish", 4 * time.Second, 3584, 0.98},
+	Move:     {"move", 2 * time.Second, 3072, 0.975},
+	Unstated: {"", 4 * time.Second, 3328, 0.98}, // stock QUIC clients give up after 5 s
+	Publish:  {"publish", 4 * time.Second, 3584, 0.985},
 }
 
 const (
@@ -42,9 +42,9 @@ const (
 	invitingMargin = 0.03
 )
 
-// HasFiles reports whether a relay with so many connections on TCP should invite more for a purpose.
-func HasFiles(conns int, p Purpose) bool {
-	return float64(conns) < (policies[p].files-invitingMargin)*fileLimit()
+// FileUse returns the share that so many connections on TCP take of the open files for a purpose. At 1, a relay should invite no more.
+func FileUse(conns int, p Purpose) float64 {
+	return float64(conns) / ((policies[p].files - invitingMargin) * fileLimit())
 }
 
 // ShortOfSpareFiles reports whether conn came when the open files that spares may use were all taken.

@@ -165,10 +165,16 @@ func (h *Hub) CountRefusal() {
 func (h *Hub) HandshakePause(newcomer bool) time.Duration {
 	// A rest of 1 ms lets a core take about half of the handshakes that it could.
 	const lagForOne, waitingForOne, longest = 150 * time.Millisecond, 2, 20
+	// A full relay's sends always wait in a burst, and a dead neighbour's viewers come just then. A rest of
+	// 2 ms lets eight cores take one neighbour's share of 25,000 within a second.
+	const moverBehind = 1.4
 	behind := h.scheduler.lag(time.Now()).Seconds() / lagForOne.Seconds()
 	if newcomer {
 		const sooner, atMost = 15, 3
 		behind = max(behind, min(sooner*behind, atMost))
+	}
+	if !newcomer {
+		behind = min(behind, moverBehind)
 	}
 	rest := max(behind*behind, float64(h.scheduler.packing.runnable()/(waitingForOne*h.cores)))
 	return time.Duration(min(rest, longest)) * time.Millisecond

@@ -59,7 +59,7 @@ type Options struct {
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
 	Crowded int
 	// Refer, if set, names the relays near this one. See site.Site.Refer.
-	Refer func(newcomer bool, watched time.Duration) (lite.Referral, bool)
+	Refer func(newcomer bool) (lite.Referral, bool)
 }
 
 // Stats describes a Hub. Counts of groups are summed over viewers.
@@ -94,7 +94,7 @@ type Hub struct {
 	spares    spares
 	horizon   func() time.Duration
 	crowded   int64
-	refer     func(newcomer bool, watched time.Duration) (lite.Referral, bool)
+	refer     func(newcomer bool) (lite.Referral, bool)
 	stop      context.CancelFunc
 	cores     int
 	hop       uint64

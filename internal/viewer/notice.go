@@ -42,7 +42,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	out := &outbox{session: v.Session, stream: group}
 	out.put(0, func(b []byte) []byte {
-		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Text: lite.TakesTiming}
+		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: uint64(v.hub.viewers.Load()), Text: lite.TakesTiming}
 		clock.Seq, _ = m.Start.Seq()
 		if v.Spare {
 			clock.Code = lite.CodeSpare
@@ -73,7 +73,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
-		v.notify(&lite.Notice{Kind: lite.NoticeClock, Seq: seq}, time.Time{}, time.Time{})
+		v.notify(&lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.viewers.Load())}, time.Time{}, time.Time{})
 		v.refer()
 	}, gone)
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// referEvery spaces a session's referrals. A library that seeks a spare asks no sooner.
 	referEvery = time.Second
+	// shedEvery spaces the requests to move that one viewer gets, since it may ignore them.
+	shedEvery = 30 * time.Second
 	// maxPopular bounds the tracks that neighbours fetch when this relay falls silent.
 	maxPopular = 200
 	// warmFor outlasts the group in which a silent relay's viewers notice and arrive.
@@ -26,15 +28,27 @@ func (v *Viewer) refer() {
 	if !v.Near || v.hub.refer == nil || !first && now.Sub(v.referred) < referEvery {
 		return
 	}
-	watched := now.Sub(v.referred)
-	if v.referred = now; first {
-		watched = 0
-	} else if v.Spare && !v.admitted.Load() {
+	if v.referred = now; !first && v.Spare && !v.admitted.Load() {
 		return // it has a relay to ask
 	}
-	if referral, ok := v.hub.refer(first && !v.Mover, watched); ok {
-		v.notify(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()}, time.Time{}, time.Time{})
+	if referral, ok := v.hub.refer(first && !v.Mover); ok {
+		v.tell(referral)
 	}
+}
+
+func (v *Viewer) tell(referral lite.Referral) {
+	v.notify(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()}, time.Time{}, time.Time{})
+}
+
+// Shed asks the viewer to move as referral says, and reports false if it is not one to ask. It never blocks.
+func (v *Viewer) Shed(referral lite.Referral) bool {
+	now := time.Since(v.hub.started)
+	if !v.Near || !v.admitted.Load() || v.draining.Load() || now < v.sheddable {
+		return false
+	}
+	v.sheddable = now + shedEvery
+	go v.tell(referral)
+	return true
 }
 
 // Popular returns the most watched tracks of a crowded relay, most first. Neighbours

@@ -65,7 +65,8 @@ type Viewer struct {
 	listeners []*listener   // guarded by Directory.mu
 	idleAt    *list.Element // this and the next by spares.mu
 	idleSince time.Time
-	referred  time.Time // only the notice subscription uses it
+	referred  time.Time     // only the notice subscription uses it
+	sheddable time.Duration // and this only Shed, which has one caller
 
 	mu   sync.Mutex
 	subs map[uint64]*subscription

@@ -13,7 +13,7 @@ export function referral(text: string, from: string, listed: string[], listedOnl
     const relay = listed.find((url) => new URL(url).host === host) ?? Object.assign(new URL(from), { hostname, port }).href;
     // WebTransport falls back to WebSocket, which the relay then refuses if it is short of open files.
     const [room, spare] = relay.startsWith("ws") ? ["t", "T"] : ["u", "U"];
-    return [{ relay, public: letters.includes("p") && !listedOnly, room: letters.includes(room), spare: letters.includes(spare) ? relay : "" }];
+    return [{ relay, public: letters.includes("p") && !listedOnly, room: letters.includes(room), spare: letters.includes(spare) }];
   });
   return { kind: "referral", name, near, shed: advice.includes("s") };
 }

@@ -82,7 +82,7 @@ export class Session {
     this.clock.heard(this.now(), notice.now);
     tell({ kind: "heard" });
     // The first answer is loose by the round trips that subscribing took.
-    if (answers) tell({ kind: "clock", loose: notice.sequence === 0 || this.clock.loose, spare: notice.code === Code.spare });
+    if (answers) tell({ kind: "clock", viewers: notice.frames, loose: notice.sequence === 0 || this.clock.loose, spare: notice.code === Code.spare });
     if (notice.kind === Kind.move && notice.path === "") tell({ kind: "draining" });
     if (notice.kind === Kind.silent) tell({ kind: "alarm" });
     if (notice.kind === Kind.near) refer(notice.text);

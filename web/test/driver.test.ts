@@ -190,8 +190,8 @@ test("a crowded relay's viewer keeps a spare where it is told, and moves at that
 test("a referral uses the listed URL for an address, and passes over what is no address", () => {
   const { near } = referral("a s\nB.example:443 u\nc.example:1 puU\n: pu", "https://a.example:4443/p?jwt=t", ["https://b.example/?jwt=b"], false);
   assert.deepEqual(near, [
-    { relay: "https://b.example/?jwt=b", public: false, room: true, spare: "" },
-    { relay: "https://c.example:1/p?jwt=t", public: true, room: true, spare: "https://c.example:1/p?jwt=t" },
+    { relay: "https://b.example/?jwt=b", public: false, room: true, spare: false },
+    { relay: "https://c.example:1/p?jwt=t", public: true, room: true, spare: true },
   ]);
 });
 

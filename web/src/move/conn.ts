@@ -1,3 +1,4 @@
+import { firstSpacing, largestCrowd } from "./budget.ts";
 import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
 import type { Leg } from "./leg.ts";
 import { referred } from "./near.ts";
@@ -15,7 +16,7 @@ const crowdedMove = 250;
 const [answerGrace, suspectGrace] = [500, 50];
 const maxRoundTrip = 300;
 const [clockRefresh, idleRefresh] = [30_000, 1000];
-const [looseTries, looseWait] = [4, 100];
+const [looseTries, looseWait] = [3, 500];
 
 /** A connection to one relay. */
 export class Conn {
@@ -34,14 +35,14 @@ export class Conn {
   silent = false;
   draining = false;
 
+  /** How many viewers the relay has. */
+  crowd = 0;
   /** Its last group came with the advice to keep a spare. */
   crowded = false;
   /** The relay knows it for a spare. */
   expendable = false;
   name = "";
   near: Neighbour[] = [];
-  /** The relay's usual address, if this is a spare on another transport. */
-  standsFor = "";
 
   readonly #p: Policy;
   #heard: Time;
@@ -116,17 +117,21 @@ export class Conn {
       const due = this.#silentAt();
       this.silent = now >= due;
       if (!this.silent) return Math.min(due, refresh);
+      const at = due + share(this.crowd, 1, firstSpacing);
+      if (now < at) return at;
       this.ask();
-      limit = due + silenceLimit;
+      limit = due + Math.max(silenceLimit, share(this.crowd, 1, 2));
     }
     if (now < limit) return limit;
     this.#fail("silent");
     return never;
   }
 
-  #clock({ spare = false, loose }: Event): void {
+  #clock({ viewers = 0, spare = false, loose }: Event): void {
     const p = this.#p;
     if (this.asked === never) return;
+    this.crowd = Math.min(viewers, largestCrowd);
+    if (!p.plans.playedAt) p.budget.crowd = this.crowd;
     if (this.answers === 0) {
       this.expendable = spare;
       p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
@@ -142,6 +147,7 @@ export class Conn {
     const optional = this.legs.length === 0 && (this === p.spares.conn || this === p.plans.to);
     const news = !optional && p.roster.news(this.relay, this.dialled, p.now);
     if (!optional) this.blame(cause, this.dialled);
+    if (!optional && cause === "gone" && !this.up) p.budget.refund(p.now);
     for (const leg of this.legs) leg.sub.lost(leg, cause);
     this.close(cause, news, optional);
   }

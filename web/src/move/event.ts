@@ -24,7 +24,7 @@ export interface Neighbour {
   relay: string;
   public?: boolean;
   room?: boolean;
-  spare?: string;
+  spare?: boolean;
 }
 
 export type NoticeKind = "alive" | "opened" | "vouched" | "cut-off" | "stay";
@@ -44,6 +44,7 @@ export interface Event {
   promise?: Time;
   period?: Time;
   bytes?: number;
+  viewers?: number;
   cause?: Verdict | Failure;
   name?: string;
   near?: Neighbour[];
@@ -58,7 +59,7 @@ export interface Event {
 }
 
 export type Action =
-  | { kind: "dial"; conn: number; relay: string; purpose: Purpose; name: string }
+  | { kind: "dial"; conn: number; relay: string; purpose: Purpose; hurry: boolean; name: string }
   | { kind: "close"; conn: number; cause: Verdict | Failure; news: boolean; optional: boolean }
   | { kind: "ask"; conn: number }
   | { kind: "subscribe"; sub: number; conn: number; seq: number }

@@ -7,7 +7,7 @@ import { doubled } from "./roster.ts";
 import { attempt } from "./search.ts";
 
 const planLimit = 10_000;
-const [returnWait, bridgeWait, longestReturn] = [45_000, 5000, 600_000];
+const [returnWait, longestReturn] = [45_000, 600_000];
 
 export class Plans {
   /** Of the move under way. */
@@ -20,8 +20,6 @@ export class Plans {
   playedAt: Conn | undefined;
   /** The relay to go back to. */
   origin = "";
-  /** It is the present one, on the viewer's own transport. */
-  bridged = false;
   returnAt: Time = 0;
   returns = 0;
 }
@@ -42,24 +40,23 @@ export function settle(p: Policy, conn: Conn): void {
   p.spares.waiting = false;
   if (conn.near.length > 0) p.near = conn.near;
   if (conn === plans.to || conn.relay === plans.origin) plans.origin = "";
-  else if (conn.standsFor) returnTo(p, conn.standsFor, true, 0);
-  else if (left && left.relay !== conn.relay && !left.standsFor && (!plans.origin || plans.bridged)) returnTo(p, left.relay, false, 0);
+  else if (left && left.relay !== conn.relay && !plans.origin) returnTo(p, left.relay, 0);
 }
 
-function returnTo({ plans, now, random }: Policy, relay: string, bridged: boolean, tries: number): void {
-  const wait = doubled(bridged ? bridgeWait : returnWait, tries, longestReturn);
-  [plans.origin, plans.bridged, plans.returns, plans.returnAt] = [relay, bridged, tries, now + wait + random.below(2 * wait)];
+function returnTo({ plans, now, random }: Policy, relay: string, tries: number): void {
+  const wait = doubled(returnWait, tries, longestReturn);
+  [plans.origin, plans.returns, plans.returnAt] = [relay, tries, now + wait + random.below(2 * wait)];
 }
 
 /** Begins, advances and ends planned moves, and returns when to look again. */
 export function followPlans(p: Policy): Time {
   const { plans } = p;
   if (plans.origin && p.now >= plans.returnAt) {
-    if (isNear(p, plans.origin) && !plans.bridged) {
+    if (isNear(p, plans.origin)) {
       plans.origin = "";
     } else {
       plan(p, plans.origin);
-      returnTo(p, plans.origin, plans.bridged, plans.returns + 1);
+      returnTo(p, plans.origin, plans.returns + 1);
     }
   }
   const [again, { from, to }] = [plans.origin ? plans.returnAt : never, plans];

@@ -1,6 +1,7 @@
 // Decides which relay a viewer watches from. It is a pure state machine, and the twin of the Go package
 // internal/move, file for file. That has the reason for each rule and constant, and the traces that both
 // must answer alike, so change the two together.
+import { Budget } from "./budget.ts";
 import { Conn, silenceGrace } from "./conn.ts";
 import { Crowding } from "./crowding.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
@@ -28,6 +29,7 @@ export class Policy {
   /** The least that a relay has taken to answer a dial; 0 until one has. */
   handshake: Time = 0;
   crowding = new Crowding(longAgo);
+  readonly budget = new Budget();
   spares = new Spares();
   plans = new Plans();
 
@@ -80,7 +82,7 @@ export class Policy {
   dial(relay: string, purpose: Purpose, name = ""): Conn {
     const conn = new Conn(this, ++this.#lastConn, relay);
     this.conns.push(conn);
-    this.act({ kind: "dial", conn: conn.id, relay, purpose, name });
+    this.act({ kind: "dial", conn: conn.id, relay, purpose, hurry: purpose === "move" && this.budget.spent === 1, name });
     return conn;
   }
 

@@ -143,18 +143,21 @@ function untried({ p, legs }: Subscription): boolean {
 /** A connection on which the subscription has no leg yet, or else when to ask again. */
 function pick(sub: Subscription): Conn | Time {
   const { p, search } = sub;
-  let again = p.now < p.crowding.nextDial ? p.crowding.nextDial : never;
+  let again = never;
   for (const conn of [p.home, ...p.conns]) {
     if (!conn?.usable || sub.legAt(conn)) continue;
     const until = p.roster.restsUntil(conn.relay);
     if (until <= p.now) return conn;
     again = Math.min(again, until);
   }
+  if (p.now < p.budget.next) return Math.min(again, p.budget.next);
+  if (p.now < p.crowding.nextDial) again = Math.min(again, p.crowding.nextDial);
   for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
     const [relay, at] = p.roster.take(p.now, (relay) => p.connected(relay) || !p.crowding.mayDial(relay, p.now), relays);
     again = Math.min(again, at);
     if (relay === undefined) continue;
     tried(p, relay);
+    p.budget.spend(p.now, p.random);
     return p.dial(relay, p.crowding.playing(p.now) ? "move" : "join");
   }
   return again;

@@ -28,7 +28,7 @@ export function keepSpare(p: Policy): Time {
     p.spares = new Spares();
     const more = Math.min(failures + 1, maxSpareFailures);
     p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
-  } else if (conn && conn.answers > 0 && !conn.expendable && config.spare !== "always" && conn.legs.length === 0) {
+  } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && (!conn.expendable || (home && !home.crowded && p.settled))) {
     conn.close("unused");
     return p.now;
   }
@@ -63,9 +63,7 @@ function seekSpare(p: Policy, home: Conn): boolean {
 
 /** Takes up an offer in home's latest referral, if the viewer is waiting for one. */
 export function offeredSpares(p: Policy, home: Conn): void {
-  const offer = home.near.find(({ relay, spare }) => spare && !p.connected(spare) && !p.connected(relay));
-  if (!p.spares.waiting || !p.settled || !offer?.spare) return;
-  const conn = p.dial(offer.spare, "spare", home.name);
-  if (offer.spare !== offer.relay) conn.standsFor = offer.relay;
-  [p.spares.conn, p.spares.guards, p.spares.waiting] = [conn, home, false];
+  const offer = home.near.find(({ relay, spare }) => spare && !p.connected(relay));
+  if (!p.spares.waiting || !p.settled || !offer) return;
+  [p.spares.conn, p.spares.guards, p.spares.waiting] = [p.dial(offer.relay, "spare", home.name), home, false];
 }

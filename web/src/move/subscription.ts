@@ -11,7 +11,7 @@ import { keep, Search, seek, sweeping } from "./search.ts";
 export const unavailableAfter = 8000;
 const overtime = 1200;
 const secondOpinion = 2000;
-const moveLead = 900;
+const [moveLead, leastCrowd] = [900, 500];
 const renumberedBeyond = 30_000;
 
 /** One track, as one unbroken sequence across relays. */
@@ -106,7 +106,7 @@ export class Subscription {
   lost(leg: Leg, cause: Verdict | Failure): void {
     const [{ p, search }, { conn, request }] = [this, leg];
     const spare = request.promise - moveLead - p.now;
-    if (conn.crowded && leg.proven && request.bytes === 0 && !p.spares.conn && request.promise !== never && spare > 0) {
+    if (conn.crowd >= leastCrowd && leg.proven && request.bytes === 0 && !p.spares.conn && request.promise !== never && spare > 0) {
       search.lastTry = p.now + p.random.below(spare);
     }
     leg.close();
@@ -162,6 +162,7 @@ export class Subscription {
   #flowing(leg: Leg, born: Time): void {
     const { p } = this;
     p.crowding = new Crowding(p.now);
+    p.budget.played(p.now, leg.conn.crowd);
     p.roster.backoff.clear();
     this.deadline = this.restful ? never : p.now + unavailableAfter;
     this.due = leg.request.promise === never ? longAgo : leg.request.promise;
