@@ -32,7 +32,7 @@ breaches of each promise, and five flawed groups.
 |---|---|---|
 | P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
 | P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. No owed group may come from a misaligned source. |
-| P3 | Nothing older than the budget | From the start of the time that the first frame covers, on the schedule of the earliest source that the channel has had, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
+| P3 | Nothing older than the budget | From the start of the time that the first frame covers, on the schedule of the earliest source that has been on time, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
 | P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a relay that is full or hardly runs says it to a stock viewer whose connection has brought no group. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 | | Every relay knows a declared source's health | In those samples, one with a track that has been silent for 8 s is not `working`, and one that has been on time for 8 s is neither `stalled` nor `contradicted`. |
@@ -132,6 +132,7 @@ Those scenarios have not shown these faults since the fixes. [What is still open
   anew, as deployment.md says that it does. Only that is now allowed: a new subscription, at a relay that the script is starving. This is **looser**; see [the eighth review](#an-eighth-review).
 - On a starved edge it held a viewer who had just woken to 1 s, where the others had 2 s. All now have 2 s, which is **looser** too.
 - It dated a group that only a misaligned source had sent from the start of the run.
+- It let a standby set the live edge by a schedule that it had never kept.
 
 ## Other tests that had been changed
 

@@ -93,11 +93,17 @@ func (c *hearing) gather() {
 	aligned := slices.DeleteFunc(c.lives(), func(l *Life) bool { return l.Counts == Forever })
 	for _, l := range aligned {
 		for _, s := range l.Sent[c.w.Track] {
-			// The earliest source that the channel has had sets the live edge, even once it is gone.
-			for _, earlier := range aligned {
-				start := s.Due + earlier.Skew - s.Covers
-				if born, ok := c.born[s.Slot]; earlier.From <= s.From && (!ok || start < born) {
-					c.born[s.Slot] = start
+			c.born[s.Slot] = max(c.born[s.Slot], s.Due+l.Skew-s.Covers)
+		}
+	}
+	// The earliest source that has been on time sets the live edge from then on, even once it is gone.
+	for _, earlier := range aligned {
+		sent := earlier.Sent[c.w.Track]
+		first := slices.IndexFunc(sent, func(s Sent) bool { return s.To < s.Due+earlier.Skew+resume })
+		for _, l := range aligned {
+			for _, s := range l.Sent[c.w.Track] {
+				if first >= 0 && s.Slot >= sent[first].Slot {
+					c.born[s.Slot] = min(c.born[s.Slot], s.Due+earlier.Skew-s.Covers)
 				}
 			}
 		}

@@ -155,8 +155,9 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"a group that is stale by the time that its first frame covers", "P3", func(r *Record, w *Watch) {
 			w.Budget, r.Lives[0].Sent["video"][5].Covers = 2*sec+sec/10, sec/10
 		}},
-		{"a live edge that slips when the earlier source is gone", "P3", func(r *Record, w *Watch) {
-			r.Lives = append(r.Lives, &Life{Channel: "c", Name: "earlier", Span: Span{37 * sec, 38 * sec}, Skew: -sec / 2})
+		{"a live edge that slips when the earlier source is gone", "P3P3", func(r *Record, w *Watch) {
+			r.Lives = append(r.Lives, &Life{Channel: "c", Name: "earlier", Span: Span{35 * sec, 38 * sec}, Skew: -sec / 2,
+				Sent: map[string][]Sent{"video": r.Lives[0].Sent["video"][18:19]}})
 			w.Budget = 2*sec + sec/2
 		}},
 		{"a source that works, said to be stalled", "health", func(r *Record, _ *Watch) { reported(r, "stalled") }},
