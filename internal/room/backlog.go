@@ -46,9 +46,10 @@ func (r *Room) checkBacklog(now time.Time) {
 		}
 	}
 	carried := (b.done - b.then) / span.Seconds()
-	if late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
+	// Over a long span the process was paused, and the port idle.
+	if span < 4*long && late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
 		// A write that is half through counts for nothing, so carried may be too low.
-		p.rate = lowest(p.rate, max(carried, deepestCut*p.rate, slowestPort))
+		p.cut(lowest(p.rate, max(carried, deepestCut*p.rate)), now)
 	}
 	b.since, b.then = now, b.done
 }

@@ -52,8 +52,8 @@ func (r *Room) Book(bits float64, now time.Time) {
 	pace := r.setRate()
 	if p.rate > 0 {
 		// The rate that was found may be wrong. The viewers who are in get what a full relay gives.
-		rate := max(p.rate, r.leastPort(moverLimits, 0))
-		pace = lowest(pace, rate*(1+p.trial(p.rate, now)))
+		least := r.leastPort(moverLimits, 0)
+		pace = lowest(pace, max(p.rate, least)*(1+p.trial(p.rate, p.suspect(least, now), now)))
 	}
 	if pace == 0 {
 		return
@@ -95,19 +95,20 @@ func (p *pacer) noteAnswer(probe Probe, now time.Time) {
 	}
 }
 
-// trial returns the share by which the pace is above the rate just now.
-func (p *pacer) trial(rate float64, now time.Time) float64 {
+// trial returns the share by which the pace is above the rate just now. A rate that is suspect
+// is tried again soon, and boldly, whatever it cost the last time.
+func (p *pacer) trial(rate float64, suspect bool, now time.Time) float64 {
 	since, passed := now.Sub(p.trialAt), !p.failed
 	switch {
 	case since < trialLength && passed:
 		return p.gain
 	case since < resultTime, !p.free.After(now):
 		return 0
-	case passed && rate > p.trialFrom*(1+p.gain/10) && !p.drops:
+	case passed && rate > p.trialFrom*(1+p.gain/10) && (suspect || !p.drops):
 		p.gain, p.rest = min(max(2*p.gain, leastGain), mostGain), 0
 	case passed:
 		p.gain = max(p.gain, leastGain)
-	case p.gain > leastGain:
+	case p.gain > leastGain, suspect && since > 2*resultTime:
 		p.gain = leastGain
 	case since > max(p.rest, leastRest):
 		p.rest = min(2*max(p.rest, leastRest), longestRest)

@@ -60,6 +60,7 @@ type port struct {
 
 	sampler sampler
 	probes  []Probe
+	before  float64 // the rate before the latest run of cuts
 	fitAt   time.Time
 	cutAt   time.Time // probes from before this tell of another pace
 
@@ -207,13 +208,25 @@ func (p *port) fit(now time.Time) {
 func (p *port) judgeTrial(all []Probe, usual outcomes) {
 	_, tried := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return !probe.inTrial || probe.at.Before(p.trialAt) }))
 	lost := tried.failures()
-	if lost >= witnesses/2 && moreFail(usual.failures()/float64(max(len(usual), 1)), lost/float64(len(tried))) {
+	share, usualShare := lost/float64(max(len(tried), 1)), usual.failures()/float64(max(len(usual), 1))
+	// Where the port is known to drop, a hint is enough.
+	if lost >= witnesses/2 && moreFail(usualShare, share) || p.drops && share > 4*usualShare && lost > usual.failures()/2 {
 		if p.failed = true; p.gain == leastGain {
 			p.rest = longestRest
 		}
 	}
 }
 
+// suspect reports whether the rate is well below a recent one, or hardly carries the viewers who are
+// in, for whom least would do. A storm of handshakes leaves little of a port, but is soon over.
+func (p *port) suspect(least float64, now time.Time) bool {
+	return p.rate < 1.05*least || p.rate < deepestCut*p.before && now.Sub(p.cutAt) < longestRest
+}
+
 func (p *port) cut(rate float64, now time.Time) {
+	if now.Sub(p.cutAt) > longestRest {
+		p.before = 0
+	}
+	p.before = max(p.before, p.rate)
 	p.rate, p.cutAt, p.probes = max(rate, slowestPort), now, p.probes[:0]
 }

@@ -192,3 +192,28 @@ func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
 		t.Errorf("%+v", f)
 	}
 }
+
+func TestTheRateSoonRecoversFromAStorm(t *testing.T) {
+	for _, queue := range []time.Duration{5 * ms, 20 * ms} {
+		w := newWorld(machine{port: 1e9, queue: queue, cores: 10e9}, 1)
+		w.run(period)
+		w.offer(190, viewer{}, 20*time.Second)
+		w.run(40 * time.Second)
+		before := w.room.Figures(w.time()).Port
+		w.port /= 2
+		w.run(3 * time.Second)
+		w.port *= 2
+		w.run(8 * time.Second)
+		if after := w.room.Figures(w.time()).Port; after < 0.83*before {
+			t.Errorf("with a queue of %v, a rate of %.3g is still %.3g", queue, before, after)
+		}
+	}
+}
+
+func TestACrowdBetweenTwoReadingsIsTakenToMeetSlowCores(t *testing.T) {
+	now := time.Now()
+	r := room.New(room.Config{Cores: 1}, now)
+	if n := len(fill(r, now, 0, 500*ms, time.Second, 1500*ms)); n < 1000 || n > 1100 {
+		t.Errorf("%d viewers got onto a core that has not been measured", n)
+	}
+}

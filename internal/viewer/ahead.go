@@ -108,6 +108,11 @@ func (s *subscription) sendBatch(v *view) (more bool) {
 	if b == nil || !s.lineTakes(b, v) {
 		return false
 	}
+	if c.stream == nil && !o.cutAt.IsZero() && s.line >= slowLine && s.lineNeeds(int(s.track.size.Load())) > time.Until(s.deadline(o.born)) {
+		s.viewer.hub.stale.Add(1)
+		c.next, s.failedAt = o.seq+1, o.cutAt
+		return false
+	}
 	how := leaveOpen
 	if s.holdsEnds && s.timings < lineTimings {
 		how = leaveOpenConfirmed
@@ -128,6 +133,13 @@ func (s *subscription) through(size int, now time.Time) time.Time {
 	return later(now, s.lineFree).Add(s.line * time.Duration(size) / time.Duration(max(s.track.size.Load(), 1)))
 }
 
+// lineNeeds is how long a slow line will take over a group of size bytes. It errs long: a second copy that is
+// just too late has kept the line from the next group, which then breaks the promise to resume.
+func (s *subscription) lineNeeds(size int) time.Duration {
+	now := time.Now()
+	return s.through(size, now).Sub(now) * 17 / 16
+}
+
 // bookLine takes a write that is about to begin.
 func (s *subscription) bookLine(size int) {
 	if s.line >= slowLine {
@@ -144,7 +156,7 @@ func (s *subscription) lineTakes(b *batch, v *view) bool {
 	now := time.Now()
 	through := s.through(b.size, now)
 	switch {
-	case !v.open.cutAt.IsZero(): // the fault has come, and the line must not rest
+	case !v.open.cutAt.IsZero() || !s.failedAt.IsZero(): // the fault has come, and the line must not rest
 		// So the end that is held will have a batch or two before it, and starts that much sooner.
 		if now.Before(s.heldUntil) {
 			s.held.timer.Reset(s.heldUntil.Sub(now) - slowLine)
@@ -167,8 +179,8 @@ func (s *subscription) endTime(g *media.Group, v *view) time.Time {
 		return time.Time{}
 	}
 	end := v.usuallyWhole.Add(room.Hold(s.seat.Slot, s.line, v.period))
-	if !v.failedAt.IsZero() {
-		end = earlier(end, v.failedAt.Add(room.ResumeWithin))
+	if failed := later(v.failedAt, s.failedAt); !failed.IsZero() {
+		end = earlier(end, failed.Add(room.ResumeWithin))
 	}
 	return earlier(end, s.deadline(g.Born).Add(-endMargin))
 }

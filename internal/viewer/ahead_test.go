@@ -167,3 +167,15 @@ func TestAMoverIsSentTheOpenGroupAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondCopyThatCannotArriveLeavesASlowLineToTheNextGroup(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.watchAhead(1.3, lite.Terms{})
+		play(sink, 0, 3)
+		failOver(sink, 4, frames-1, 700*ms) // at 9.8 s
+		got := slices.DeleteFunc(c.records(1), func(g record) bool { return g.end != "fin" || g.seq < 4 })
+		if len(got) != 2 || got[0].seq != 5 || got[0].at > 12800*ms {
+			r.Errorf("got %+v", got)
+		}
+	})
+}

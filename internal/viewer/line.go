@@ -151,8 +151,11 @@ func (s *subscription) earnCredit() {
 	}
 }
 
+// creditRounds is how many round trips of its budget a group must have left to go unconfirmed.
+const creditRounds = 8
+
 func (s *subscription) spendCredit(g *media.Group) bool {
-	if s.cursor.credit == 0 || time.Until(s.deadline(g.Born)) < 8*s.rtt {
+	if s.cursor.credit == 0 || time.Until(s.deadline(g.Born)) < creditRounds*s.rtt {
 		return false
 	}
 	s.cursor.credit--

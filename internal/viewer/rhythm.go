@@ -16,8 +16,9 @@ const catchUp = 300 * time.Millisecond
 // An early guess costs a sign of life for each viewer, and a late one delays their
 // noticing that the relay has died. So it errs early.
 type rhythm struct {
-	started time.Time
-	lags    []time.Duration // the ages at which the last few groups were whole
+	started       time.Time
+	bits, seconds float64         // of the last few groups, fading
+	lags          []time.Duration // the ages at which the last few groups were whole
 
 	period time.Duration
 	due    time.Time
@@ -51,12 +52,10 @@ func (r *rhythm) observe(g, previous *media.Group, period time.Duration, info me
 		r.due = next
 	}
 
+	// A ratio of sums, so that a backlog whose groups seem very short makes no huge rate.
 	if r.period > 0 {
-		rate := 8 * float64(g.Size) / r.period.Seconds()
-		if r.rate > 0 {
-			rate = (3*r.rate + rate) / 4
-		}
-		r.rate = rate
+		r.bits, r.seconds = 0.75*r.bits+8*float64(g.Size), 0.75*r.seconds+r.period.Seconds()
+		r.rate = r.bits / r.seconds
 	}
 }
 

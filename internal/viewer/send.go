@@ -151,6 +151,13 @@ func (s *subscription) pick(v *view) *media.Group {
 		if i < len(groups)-1 || s.delivery == early && !s.track.isState {
 			need = c.pace * float64(g.Size)
 		}
+		// Groups shorter than a round trip catch up only by sharing one, which takes time to spare.
+		if i < len(groups)-1 && v.period > 0 && v.period < 2*s.rtt {
+			need = max(need, min((creditRounds+2)*s.rtt, s.terms.MaxLatency/2).Seconds())
+		}
+		if s.line >= slowLine && !s.joining {
+			need = max(need, s.lineNeeds(g.Size).Seconds())
+		}
 		if !c.placed && v.wholeAt.Before(s.since) {
 			need = joinSlack.Seconds()
 		}
@@ -160,7 +167,7 @@ func (s *subscription) pick(v *view) *media.Group {
 		if i == len(groups)-1 {
 			c.pace = 0 // so that it is measured again
 		}
-		c.next = g.Seq + 1
+		c.next, s.failedAt = g.Seq+1, v.failedAt
 		if now.After(s.deadline(g.Born)) {
 			c.noteUnfit(now)
 		}
@@ -264,7 +271,7 @@ func (s *subscription) pass(seq media.Seq) {
 	if awaited, ok := c.awaited.Seq(); ok && awaited < seq {
 		s.track.countGaps(awaited, seq)
 	}
-	c.awaited = lite.At(seq + 1)
+	c.awaited, s.failedAt = lite.At(seq+1), time.Time{}
 	s.setStream(nil)
 	c.next, c.failures, c.unfit, s.served = seq+1, 0, time.Time{}, time.Now()
 }
@@ -274,6 +281,7 @@ func (s *subscription) overQUIC() bool { return isQUIC(s.viewer.Session.Kind()) 
 func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.viewer.hub.stale.Add(1)
 	s.abandon(lite.CodeStale)
+	s.failedAt = s.track.look().failedAt
 	s.cursor.next, s.cursor.cleared = seq+1, s.viewer.Session.Mark()
 	s.cursor.failures++
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > starvation-time.Second {

@@ -65,6 +65,7 @@ type subscription struct {
 	line       time.Duration // and the least that a whole group took
 
 	lineFree  time.Time // when a slow one will have carried what has been written
+	failedAt  time.Time // as in view, of a group that it has had to skip
 	heldUntil time.Time
 
 	held heldEnd
