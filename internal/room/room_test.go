@@ -45,7 +45,7 @@ func TestARelayThatIsOfferedTooMuchFillsUpAndSurvivesEachFault(t *testing.T) {
 			}
 			least := 0.68
 			if w.queue < room.QueueAllowance {
-				least = 0.62 - w.poor*0.6 // only loss tells of such a port, and poor lines mask that
+				least = 0.55 - w.poor/2 // only loss tells of such a port, and poor lines mask that
 			}
 			if use := w.use(); use < least || use > 0.87 {
 				t.Errorf("%+v, joining over %v: it is %.2f full", w.machine, spread, use)

@@ -250,7 +250,7 @@ func TestShortGroupsCatchUpFromABacklogThatIsNearlyStale(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		const length, backlog, count = 40 * ms, 150, 400
 		sink, c := r.sinkWith("video", length), r.connect(0, false)
-		c.rtt = 80 * ms
+		c.sluggish = 80 * ms // behind a proxy, which hides the round trip from TCP
 		c.watchWithNotices(lite.Terms{Start: lite.At(0)})
 		small := media.Frame(media.AppendFrame(nil, 0, make([]byte, 300)))
 		for seq := range media.Seq(count) {
@@ -264,7 +264,7 @@ func TestShortGroupsCatchUpFromABacklogThatIsNearlyStale(t *testing.T) {
 				sink.Deliver(&media.Group{Seq: old, Born: r.start.Add(time.Duration(old) * length), Frames: []media.Frame{small}, Size: len(small)})
 			}
 		}
-		sleep(3 * c.rtt)
+		sleep(3 * c.sluggish)
 		if got := c.records(1); got[len(got)-1].seq != count-1 {
 			r.Errorf("the viewer is at group %d of %d", got[len(got)-1].seq, count)
 		}

@@ -36,18 +36,19 @@ type cursor struct {
 	sent    int           // frames
 	doubt   time.Duration // held back from its budget
 
-	pace     float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
-	took     time.Duration // to finish the last group; 0 if that says nothing about the next
-	wroteAt  time.Time     // when the latest write began
-	wrote    int           // and its size
-	credit   int           // groups that may be finished without a round trip
-	failures int           // groups given up since one was finished
-	again    bool          // a group was cut, and the line has not been tried since
-	stalled  time.Time     // when the cut group had last been added to
-	cleared  func() bool   // if a group was given up: whether its bytes have left the line
-	unfit    time.Time     // since when groups have been too old to send, with none finished since
-	timer    *time.Timer
-	head     [20]byte
+	pace      float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
+	took      time.Duration // to finish the last group; 0 if that says nothing about the next
+	confirmed time.Duration // to confirm the last small one: the round trip, through any proxy
+	wroteAt   time.Time     // when the latest write began
+	wrote     int           // and its size
+	credit    int           // groups that may be finished without a round trip
+	failures  int           // groups given up since one was finished
+	again     bool          // a group was cut, and the line has not been tried since
+	stalled   time.Time     // when the cut group had last been added to
+	cleared   func() bool   // if a group was given up: whether its bytes have left the line
+	unfit     time.Time     // since when groups have been too old to send, with none finished since
+	timer     *time.Timer
+	head      [20]byte
 }
 
 func (c *cursor) recheck(wait time.Duration, s *subscription) {
@@ -152,8 +153,8 @@ func (s *subscription) pick(v *view) *media.Group {
 			need = c.pace * float64(g.Size)
 		}
 		// Groups shorter than a round trip catch up only by sharing one, which takes time to spare.
-		if i < len(groups)-1 && v.period > 0 && v.period < 2*s.rtt {
-			need = max(need, min((creditRounds+2)*s.rtt, s.terms.MaxLatency/2).Seconds())
+		if trip := max(s.rtt, c.confirmed); i < len(groups)-1 && v.period > 0 && v.period < 2*trip {
+			need = max(need, min((creditRounds+2)*trip, s.terms.MaxLatency/2).Seconds())
 		}
 		if s.line >= slowLine && !s.joining {
 			need = max(need, s.lineNeeds(g.Size).Seconds())
@@ -260,6 +261,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		s.viewer.hub.groups.Add(1)
 	}
 	if c.took = took; confirm {
+		if g.Size <= smallGroup {
+			c.confirmed = took
+		}
 		s.earnCredit()
 	}
 	s.pass(g.Seq)
