@@ -2,7 +2,7 @@ about: >
   One region at full density: 12 relays of 25,000 viewers, with the sources in two other sites 80 ms away.
   The 40 most popular channels, with three fifths of the viewers, are aligned.
   The staggered ones let each fault meet every position in a group.
-duration: 190s
+duration: 316s
 sample: 15s
 clock_error: 50ms
 metrics: [hitless_spare, hitless_viewers]
@@ -33,11 +33,11 @@ viewers:
     fallback: [r0]
     join: 5s..55s
     change: 1m..10m
-faults:
-  - {name: every active source killed, do: kill, sources: {}, at: 66s, position: 95%, for: 7s}
-  - {name: edge crashes, do: kill, relays: [r0-5], at: 82s, position: 95%, for: 7s}
-  - {name: edge pauses, do: pause, relays: [r0-6], at: 100s, position: 95%, for: 7s}
-  - {name: edge drains, do: drain, relays: [r0-7], at: 118s, position: 50%, for: 9s}
-  - {name: gateway crashes, do: kill, relays: [r0-0], at: 136s, position: 20%, for: 7s}
-  - {name: gateway pauses, do: pause, relays: [r0-1], at: 154s, position: 50%, for: 7s}
-  - {name: gateway drains, do: drain, relays: [r0-1], at: 172s, position: 95%, for: 9s}
+faults: # far enough apart for the load to even out, so that each meets a relay of 25,000
+  - {name: every active source killed, do: kill, sources: {}, at: 64s, position: 95%, for: 7s}
+  - {name: edge crashes, do: kill, relays: [r0-5], at: 80s, position: 95%, for: 7s}
+  - {name: edge pauses, do: pause, relays: [r0-6], at: 124s, position: 95%, for: 7s}
+  - {name: edge drains, do: drain, relays: [r0-7], at: 168s, position: 50%, for: 9s}
+  - {name: gateway crashes, do: kill, relays: [r0-0], at: 212s, position: 20%, for: 7s}
+  - {name: gateway pauses, do: pause, relays: [r0-1], at: 256s, position: 50%, for: 7s}
+  - {name: gateway drains, do: drain, relays: [r0-1], at: 300s, position: 95%, for: 9s}
