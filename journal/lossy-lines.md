@@ -68,6 +68,12 @@ after a line fell to a twentieth, so the cut may reach a half. And the pacer too
 The stock `<moq-watch>` in Chromium on that line, over WebTransport: before, it lost the end of every group, decoded 172 pictures in 12 s and stood still for 1.3 s.
 After, it decoded all, and its longest still was 41 ms.
 
+`scenarios/lines/lossy.yaml` adds a rate of only 12 Mbit/s, on one machine. Before libraries were sent bytes ahead it skipped nothing, but breached P2 three times. Since, two runs held every promise.
+Seven of nine runs of it and its like, while the machine was overloaded several times over, skipped groups, in step with the load's own lag. Those were put down to the emulated line, which is a process too.
+
+Looking at a large run's three breaches of P1 on the wire found one more fault. A library is spared the ordering of groups that are shorter than two round trips, and a jammed port
+can swell the round trip past 1 s. A test reproduced that, and groups of 500 ms or more are now always ordered. That it caused those three is likely, and was not confirmed.
+
 ### What is left
 
 On a line of just four times the bitrate, a whole group takes 0.5 s on the wire and usually 0.85 s on TCP to a stock viewer, whose FIN waits for a round trip. One in a hundred of those FINs
