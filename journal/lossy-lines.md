@@ -69,7 +69,7 @@ The stock `<moq-watch>` in Chromium on that line, over WebTransport: before, it 
 After, it decoded all, and its longest still was 41 ms.
 
 `scenarios/lines/lossy.yaml` adds a rate of only 12 Mbit/s, on one machine. Before libraries were sent bytes ahead it skipped nothing, but breached P2 three times. Since, two runs held every promise.
-Seven of nine runs of it and its like, while the machine was overloaded several times over, skipped groups, in step with the load's own lag. Those were put down to the emulated line, which is a process too.
+Seven of nine runs of it and its like, while the machine was overloaded, skipped groups, in step with the load's own lag. Those were put down to the emulated line, which is a process too.
 
 Looking at a large run's three breaches of P1 on the wire found one more fault. A library is spared the ordering of groups that are shorter than two round trips, and a jammed port
 can swell the round trip past 1 s. A test reproduced that, and groups of 500 ms or more are now always ordered. That it caused those three is likely, and was not confirmed.
