@@ -18,8 +18,9 @@ const (
 	// A word that is this late was held up by an outage of the relay, the line or this process.
 	outage Time = 1000
 	// Playback must resume within resumeWithin of a death. A move is allowed
-	// crowdedMove of that, besides twice the quickest handshake.
-	resumeWithin, crowdedMove Time = 3000, 250
+	// moveTime of that, twice the quickest handshake, and a millisecond in its
+	// neighbours' queues for each queuedPerMilli viewers who move with it.
+	resumeWithin, moveTime, queuedPerMilli Time = 3000, 250, 160
 	// answerGrace is how long a relay may take over a question, besides the round trip, and
 	// suspectGrace how long one may that its neighbour has stopped hearing.
 	answerGrace, suspectGrace Time = 500, 50
@@ -251,4 +252,6 @@ func (c *conn) silentAt() Time {
 }
 
 // timeToLeave is how long after a relay's death a move may begin, to end in time.
-func (p *Policy) timeToLeave() Time { return resumeWithin - crowdedMove - 2*p.handshake }
+func (p *Policy) timeToLeave() Time {
+	return resumeWithin - moveTime - 2*p.handshake - p.budget.crowd/queuedPerMilli
+}

@@ -12,7 +12,7 @@ export const silenceGrace = 200;
 const maxSlack = 450;
 const outage = 1000;
 export const resumeWithin = 3000;
-const crowdedMove = 250;
+const [moveTime, queuedPerMilli] = [250, 160];
 const [answerGrace, suspectGrace] = [500, 50];
 const maxRoundTrip = 300;
 const [clockRefresh, idleRefresh] = [30_000, 1000];
@@ -177,5 +177,5 @@ export class Conn {
 
 /** How long after a relay's death a move may begin, to end in time. */
 export function timeToLeave(p: Policy): Time {
-  return resumeWithin - crowdedMove - 2 * p.handshake;
+  return resumeWithin - moveTime - 2 * p.handshake - share(p.budget.crowd, 1, queuedPerMilli);
 }
