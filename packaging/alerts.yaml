@@ -82,8 +82,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has dropped groups at a full link"
       - alert: HitlessLowHeadroom
-        # Newcomers are refused at 0.2, or at a third of the cores.
-        expr: hitless_headroom_ratio < 0.3 or hitless_core_use_ratio > 0.29 and hitless_subscriptions >= 200
+        # Newcomers are refused at 0.1 to 0.2.
+        expr: hitless_headroom_ratio < 0.3
         for: 5m
         labels: {severity: warning}
         annotations:

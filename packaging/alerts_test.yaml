@@ -56,14 +56,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: The sources of 3 channels differ in their tracks or formats}
-  - name: busy cores warn before viewers are refused, but not on a relay without a crowd
+  - name: little room warns before viewers are refused
     interval: 1m
     input_series:
-      - {series: 'hitless_headroom_ratio{instance="edge"}', values: 0.7x10}
-      - {series: 'hitless_core_use_ratio{instance="edge"}', values: 0.3x10}
-      - {series: 'hitless_subscriptions{instance="edge"}', values: 9000x10}
-      - {series: 'hitless_core_use_ratio{instance="gateway"}', values: 0.5x10}
-      - {series: 'hitless_subscriptions{instance="gateway"}', values: 0x10}
+      - {series: 'hitless_headroom_ratio{instance="edge"}', values: 0.25x10}
+      - {series: 'hitless_headroom_ratio{instance="gateway"}', values: 0.5x10}
     alert_rule_test:
       - alertname: HitlessLowHeadroom
         eval_time: 10m

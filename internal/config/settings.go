@@ -102,7 +102,7 @@ var settings = []setting{
 		}},
 	{key: "state-tracks", usage: "`TRACK` whose latest group is always served; repeatable (default catalog.json)",
 		setList: func(s *Settings, v []string) error { s.StateTracks = v; return nil }},
-	{key: "capacity", usage: "most that viewers may be sent, as a `RATE` such as 20Gbit/s (default: by the number of cores)",
+	{key: "capacity", usage: "most that viewers may be sent, as a `RATE` such as 20Gbit/s (default: what the cores can do)",
 		set: func(s *Settings, v string) (err error) { s.Capacity, err = parseRate(v); return err }},
 	{key: "egress", usage: "`RATE` of the network towards viewers, such as 10Gbit/s (default: learnt)",
 		set: func(s *Settings, v string) (err error) { s.Egress, err = parseRate(v); return err }},
