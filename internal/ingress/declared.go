@@ -14,7 +14,8 @@ import (
 type declared struct {
 	media.Declaration
 	timetable timetable.Timetable
-	latest    *group // the highest begun
+	earlier   timetable.Timetable // of the last subscription, until this one has a group
+	latest    *group              // the highest begun
 
 	period, frames credit // of Period and of Frames
 }
@@ -37,6 +38,16 @@ func (c *credit) note(holds bool) {
 // The count of frames has it all: it is there to catch a first group that is cut short.
 func newDeclared(d media.Declaration) declared {
 	return declared{Declaration: d, timetable: timetable.Timetable{Period: d.Period}, frames: fullCredit}
+}
+
+// renew starts again with what a new subscription declares.
+func (d *declared) renew(with media.Declaration) {
+	earlier := d.earlier
+	if d.latest != nil && d.believed() {
+		earlier = d.timetable
+	}
+	*d = newDeclared(with)
+	d.earlier = earlier
 }
 
 func (d *declared) believed() bool { return d.Period > 0 && d.period >= 0 && d.frames >= 0 }
@@ -75,6 +86,9 @@ func (d *declared) begin(now time.Time, g *group) {
 		if keeps := timetable.Keeps(turn, d.Period, last.step); keeps || !catchingUp {
 			d.period.note(keeps)
 		}
+	}
+	if d.latest == nil && d.earlier.Period == d.Period && d.earlier.Resume(now, g.seq) {
+		d.timetable = d.earlier
 	}
 	if d.latest == nil || g.seq > d.latest.seq {
 		d.latest = g

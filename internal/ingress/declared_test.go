@@ -74,3 +74,39 @@ func TestAStallContradictsNothingThoughFramesAreStampedAsTheyAreSent(t *testing.
 		t.Errorf("the report is %+v", r)
 	}
 }
+
+// A new publisher takes its own first frame for on time. Only the ingress has seen the old one keep better time.
+func TestARestartedPublisherIsLateByItsNumbers(t *testing.T) {
+	d := media.Declaration{Period: period, Whole: true}
+	b := declaring(t, d)
+	play := func(from, to media.Seq, step time.Duration) time.Duration {
+		start := b.now
+		for seq := from; seq < to; seq++ {
+			b.source.Begin(b.now, "video", seq)
+			b.source.Born("video", seq, start.Add(time.Duration(seq-from)*step*frames))
+			for i := range frames {
+				delta := interval
+				if i == 0 {
+					delta = time.Duration(seq) * period
+				}
+				b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, delta.Milliseconds(), nil))
+				b.wait(step)
+			}
+			b.source.End(b.now, "video", seq)
+		}
+		return b.now.Sub(b.hold.Copy(to - 1).Born)
+	}
+	restart := func(away time.Duration) {
+		b.source.Leave(b.now, false)
+		b.wait(away)
+		b.connect()
+		b.source.Declare("video", d)
+		b.source.Info("video", media.Info{Timescale: 1000})
+	}
+	play(10, 14, interval)
+	restart(6 * time.Second)
+	b.wantAge(play(14, 23, interval), period+6*time.Second)
+	b.wantAge(play(23, 27, interval), period) // it has kept pace for 20 s
+	restart(4 * time.Second)
+	b.wantAge(play(32, 34, interval), period) // and now it is on time again
+}

@@ -64,7 +64,8 @@ type group struct {
 func (g *group) tag() wire.Tag { return wire.Tag(g.seq) }
 
 func (k *track) pull(now time.Time, s *Source) {
-	k.source, k.pulling, k.order, k.declared = s, true, order{}, declared{}
+	k.source, k.pulling, k.order = s, true, order{}
+	k.declared.renew(media.Declaration{})
 	k.guess.Subscribed()
 	k.report = wire.Report{}
 	k.describe(media.Info{Timescale: 1000}, s.declared[k.name])
@@ -96,7 +97,7 @@ func (k *track) over(now time.Time, clean bool) {
 func (k *track) describe(info media.Info, d media.Declaration) {
 	k.report.Info, k.guess.Info = info, info
 	if d.Period > 0 && !k.feed.HoldsState() {
-		k.declared = newDeclared(d)
+		k.declared.renew(d)
 	}
 	k.reportTiming()
 }
@@ -175,7 +176,7 @@ func (k *track) announce(now time.Time, g *group) {
 	g.announced = true
 	// A busy publisher may declare a track only after it has described it.
 	if d := k.source.declared[k.name]; d.Period > 0 && k.declared.Period == 0 && !k.feed.HoldsState() {
-		k.declared = newDeclared(d)
+		k.declared.renew(d)
 	}
 	k.declared.begin(now, g)
 	born := k.birth(g, k.guess.Begin(now, g.guess))

@@ -140,6 +140,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
 		}
 		if r.Life != old.Life {
+			if old.Life != 0 {
+				c.lateBy = 0 // that was an earlier life's
+			}
 			if c.clock, c.doneAt = nil, (time.Time{}); c.role == planned && c.live() {
 				s.failover.rounds = 0 // detours to it were of no use while it was away
 			}

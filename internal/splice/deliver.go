@@ -119,7 +119,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 	if !c.want.Carry || !c.aligned() || c.clock == nil {
 		return nil
 	}
-	for _, g := range c.hold.Since(s.output.next) {
+	for _, g := range c.hold.Since(s.startOn(c)) {
 		switch {
 		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups:
 		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
@@ -132,6 +132,24 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		}
 	}
 	return nil
+}
+
+// startOn returns the lowest number that c may supply. A joiner starts after any hole in a cache, which would be a skip.
+func (s *Splicer) startOn(c *candidate) media.Seq {
+	start := s.output.next
+	if s.output.started || !s.edge.steady {
+		return start
+	}
+	later := false
+	for _, g := range c.hold.Copies() {
+		if g.Whole && g.Life == c.report.Life {
+			if before := c.hold.Copy(g.Seq - 1); later && (before == nil || before.Dead) {
+				start = g.Seq
+			}
+			later = true
+		}
+	}
+	return start
 }
 
 // deliverNext delivers one group if it can.

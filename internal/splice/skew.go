@@ -19,6 +19,9 @@ const (
 // stalled or been cut off may be the earliest, and ordinary skew doesn't slip the live edge.
 func (s *Splicer) leadUnknown(now time.Time) bool {
 	e := &s.edge
+	if e.period > 0 && e.period < longGroup {
+		return true // such numbers can't be compared closely, and no joiner waits long for the next group
+	}
 	if !e.steady && now.Sub(e.since) > witnessFor+2*e.likelyPeriod() {
 		return false // its sources never will
 	}

@@ -38,6 +38,7 @@ type Timetable struct {
 	heard time.Time     // the latest frame,
 	late  time.Duration // and how late it was
 
+	hidden    time.Duration // the most lateness that the dates given to Set may leave out
 	forgiven  time.Duration // lateness that has become the source's usual
 	lateSince time.Time     // the start of a run of groups that are all about equally late,
 	lateBy    time.Duration // and how late the first was
@@ -67,9 +68,21 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 
 // Set takes the word of whoever saw the frames first for when the highest group began.
 func (t *Timetable) Set(seq media.Seq, born time.Time) {
-	if seq == t.seq {
-		t.born = born
+	if seq != t.seq {
+		return
 	}
+	t.hidden = min(t.hidden, max(born.Sub(t.born), 0))
+	t.born = born.Add(-t.hidden)
+}
+
+// Resume carries the timetable over to another publisher of the same count, and reports false if seq can't be of that count.
+// That publisher takes its first frame for on time, so only this timetable knows if it is late.
+func (t *Timetable) Resume(now time.Time, seq media.Seq) bool {
+	if t.born.IsZero() || now.Sub(t.heard) > LateForGood || min(seq, t.seq) <= 1 || t.since(seq).Abs() > 3*LateForGood {
+		return false
+	}
+	t.hidden, t.lateSince = 4*LateForGood, time.Time{}
+	return true
 }
 
 // Frame takes a frame that lies so far into its group.
