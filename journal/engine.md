@@ -1,5 +1,7 @@
 # The engine's lock
 
+The lock has since been split: see [shards.md](shards.md).
+
 **Problem.** Routing, feeds and splicing share one lock. At full size a gateway fell behind with half its cores idle
 ([scale.md](scale.md#a-gateways-lock)). It takes 24,000 frames a second and sends each to a dozen peers, so some 300,000 sends a second pass under that lock.
 

@@ -10,6 +10,8 @@ queued for longer than that, all of the work was thrown away, for ever.
 | A limit on the links that a relay sets up at once | Only bounds what it dials. A gateway is mostly dialled. On long paths it also makes a start slow. |
 | **Race only the control connection; one attempt at a time beyond it; more patience after each timeout; stop when the peer has linked** | All 496 links in 18 s. An attempt costs one handshake until the peer has shown that it can answer. |
 
+A gateway with a quarter of a core, started among 60 peers that were dialling it, had all its links in 2 s, against 10 s before.
+
 Attempts that reach nobody cost a peer nothing, so they keep the short interval for 10 s: a brief cut still heals within a second.
 
 `/readyz` said ready after 3 s without a link, for the sake of a mesh's first relay. Now those 3 s count only while no peer answers. A bare TCP
