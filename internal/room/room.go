@@ -44,8 +44,9 @@ type limits struct {
 
 var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
-	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies.
-	newcomerLimits = limits{mean: 0.8, cores: 0.8, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
+	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
+	// rate is found to within a few percent, and gets a little less.
+	newcomerLimits = limits{mean: 0.78, cores: 0.8, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
 	// need not allow for the worst one as well.
@@ -226,6 +227,9 @@ func (r *Room) TooSudden(now time.Time) bool {
 	queued := now.Sub(p.queuedAt) < step
 	if queued || p.rate > 0 && r.mean.bits > p.rate/2 {
 		growth = 1.15 // the limit may be near, and the first figures for it are rough
+		if p.rate > 0 && r.mean.bits > p.rate*2/3 {
+			growth = 1.05 // only long bursts put those right
+		}
 		r.tried = min(r.tried, max(growth*r.mean.bits, r.carried))
 	}
 	if !queued {

@@ -43,9 +43,9 @@ func TestARelayThatIsOfferedTooMuchFillsUpAndSurvivesEachFault(t *testing.T) {
 					t.Errorf("%+v, joining over %v, %.2f full: %d froze and %d skipped %s", w.machine, spread, w.use(), froze, skipped, when)
 				}
 			}
-			least := 0.68
+			least := 0.66
 			if w.queue < room.QueueAllowance {
-				least = 0.55 - w.poor/2 // only loss tells of such a port, and poor lines mask that
+				least = 0.55 - w.poor*0.6 // only loss tells of such a port, and poor lines mask that
 			}
 			if use := w.use(); use < least || use > 0.87 {
 				t.Errorf("%+v, joining over %v: it is %.2f full", w.machine, spread, use)
@@ -128,7 +128,7 @@ func TestChannelsThatAreNotAlignedMakeNoLongBurst(t *testing.T) {
 	now := time.Now()
 	aligned := fill(room.New(hundredViewers, now), now, 0, 0)
 	staggered := fill(room.New(hundredViewers, now), now, 0, 500*ms, time.Second, 1500*ms)
-	if len(aligned) != 45 || len(staggered) != 80 {
+	if len(aligned) != 45 || len(staggered) != 78 {
 		t.Errorf("%d viewers of aligned channels fit, and %d of staggered ones", len(aligned), len(staggered))
 	}
 }
@@ -140,8 +140,8 @@ func TestAGatewayKeepsRoomForItsSiblingsFeeds(t *testing.T) {
 		now = now.Add(room.ReadEvery)
 		r.Read(room.Reading{Forwarded: 20 * bitrate * room.ReadEvery.Seconds()}, now)
 	}
-	// Its own feeds leave 80, four fifths of which may be used, and the sibling's would take 20.
-	if seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms); len(seats) != 44 {
+	// Its own feeds leave 80, 78% of which may be used, and the sibling's would take 20.
+	if seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms); len(seats) != 42 {
 		t.Errorf("%d viewers fit", len(seats))
 	}
 }

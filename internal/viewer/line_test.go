@@ -248,18 +248,18 @@ func TestOneStallOfTheLineCostsOnlyTheGroupThatItMadeStale(t *testing.T) {
 
 func TestShortGroupsCatchUpFromABacklogThatIsNearlyStale(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
-		const length, backlog, count = 40 * ms, 150, 400
+		const length, backlog, count = 40 * ms, 150, 200
 		sink, c := r.sinkWith("video", length), r.connect(0, false)
 		c.sluggish = 80 * ms // behind a proxy, which hides the round trip from TCP
 		c.watchWithNotices(lite.Terms{Start: lite.At(0)})
 		small := media.Frame(media.AppendFrame(nil, 0, make([]byte, 300)))
 		for seq := range media.Seq(count) {
 			born := r.start.Add(time.Duration(seq) * length)
-			if seq < 10 || seq >= 10+backlog { // the relay is paused meanwhile
+			if seq >= backlog { // the relay is paused until then
 				sleep(time.Until(born.Add(length)))
 				sink.Deliver(&media.Group{Seq: seq, Born: born, Frames: []media.Frame{small}, Size: len(small)})
 			}
-			for old := media.Seq(10); seq == 9+backlog && old <= seq; old++ {
+			for old := media.Seq(0); seq == backlog-1 && old <= seq; old++ {
 				time.Sleep(time.Until(born.Add(length)))
 				sink.Deliver(&media.Group{Seq: old, Born: r.start.Add(time.Duration(old) * length), Frames: []media.Frame{small}, Size: len(small)})
 			}

@@ -90,6 +90,8 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 		return now, joinPatience
 	case latest == nil, s.track.isState:
 		return now, 0
+	case latest.Seq >= s.cursor.next && v.resumes: // the promise to resume rests on it
+		return v.usuallyWhole, s.offset - time.Second
 	case latest.Seq >= s.cursor.next:
 		return v.usuallyWhole, s.offset
 	case s.delivery == ahead && len(v.open.batches) > 0:

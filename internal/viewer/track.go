@@ -62,6 +62,7 @@ type view struct {
 	unstamped    bool          // the latest one's frames bear their arrival times
 	wholeAt      time.Time     // when the latest group came
 	usuallyWhole time.Time     // and when it would have come without a fault, if that is earlier
+	resumes      bool          // it is not a second copy, but the first group to end after that fault
 	failedAt     time.Time     // about when its first source failed, if one did
 	due          time.Time     // when the next group should be whole
 	rate         float64       // bit/s
@@ -206,7 +207,10 @@ func (t *track) Deliver(g *media.Group) {
 
 // noteFailover records how a fault has changed the timing of g, which has just become whole.
 func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
-	v.usuallyWhole, v.failedAt = now, time.Time{}
+	// A source may have lived on for this long after its last frame here.
+	const faultDoubt = 50 * time.Millisecond
+	earlierFault := v.failedAt
+	v.usuallyWhole, v.failedAt, v.resumes = now, time.Time{}, false
 	if previous == nil {
 		return
 	}
@@ -217,6 +221,9 @@ func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
 		v.failedAt = cut
 	} else if g.Source != previous.Source {
 		v.failedAt = v.wholeAt
+	} else if now.Add(-v.period).Before(earlierFault.Add(faultDoubt)) {
+		// The standby leads, so its copy of the last group had ended before the fault.
+		v.failedAt, v.resumes = earlierFault, true
 	}
 	v.open.cutAt = time.Time{}
 }
