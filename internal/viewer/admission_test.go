@@ -40,7 +40,7 @@ func TestHandshakesGiveWayToOverdueSendsAndNewcomersAreRefused(t *testing.T) {
 		joiner := r.connect(0, false)
 		control := joiner.subscribe("video", terms)
 		sleep(time.Second)
-		if pause := r.hub.HandshakePause(false); pause != 20*time.Millisecond {
+		if pause := r.hub.HandshakePause(true); pause != 20*time.Millisecond || r.hub.HandshakePause(false) > 2*time.Millisecond {
 			r.Errorf("a relay that is 1.5 s behind rests %v between handshakes", pause)
 		}
 		sleep(5 * time.Second)
