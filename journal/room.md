@@ -1,0 +1,48 @@
+# One measure of room
+
+**Problem.** Admission, strain, two pacers and a loss detector were separate controllers, and nothing ran them in virtual time. They refused newcomers at a third of the cores, and did not notice
+a full port: at 70% of one, without `egress`, the relay had learnt a pace of 8 Gbit/s and broke P2 to P4. Its probes allowed 20 ms, which is all that the port queued, and its pace grew by half each second.
+
+**Choice.** Package `room` keeps the schedule of second copies for the worst fault, and learns what the port and the cores do. It replaces admission, strain, the pacers and the loss detector.
+
+| Left outside it | Why |
+|---|---|
+| QUIC's packing | It follows the runtime's run queue within a millisecond, which is no question of room. It now has its own queue of turns. |
+| The rest between handshakes | The same. Whether the door refuses is `room`'s answer. |
+| Timing the garbage collector | Thin channels still go in bursts. It was not measured again. |
+
+## Finding the port
+
+Each probe carries the slowest port at which it would have found no queue: the highest of (bits since s) / (time since s + 20 ms) over all earlier times s. Only the
+convex hull of the sends matters, so that costs a few comparisons. Behind a token bucket of 1 Gbit/s, whose payload is 956 Mbit/s, the figure parts probes sharply. One second of a drill:
+
+| The probe's figure, Mbit/s | Under 850 | 850-950 | 950-1,050 | 1,050-1,200 |
+|---|---|---|---|---|
+| Late, of those probes | 0 of 47 | 1 of 47 | 57 of 139 | 56 of 68 |
+
+(That run had 10 ms in place of 20.) The rate is the split with the best likelihood. Poor lines fail probes at every figure, and so move no split.
+
+| What went wrong | Seen in | Mended by |
+|---|---|---|
+| Short bursts gave rates up to twice too high | Drills | 20 ms in the figure, since BBR spreads each send and the bucket lets 4 ms through |
+| An overfull port's few lucky probes raised the rate, to 5.5 Gbit/s | 500 viewers joining in 1 s | A rise needs each eight probes in a row to fare well |
+| That crowd was in before any probe had reported | The same | A slow start on the load. Refusing the last of them afterwards was built first, and breaks P4. |
+| A port of 6.8 Gbit/s on loopback | 1,500 viewers | Resends that the receiver reports as needless are no loss, and one hiccup's probes are no proof |
+| A relay with 40 thin viewers refused movers | `faults/edge.yaml` | The idle time between bursts had counted as a backlog |
+| The cores filled to 95% | Simulation | A group's fixed work had been counted for each batch when learning, and once when admitting |
+| The rate stuck at half the port | Simulation | A trial in a burst too short to tell had counted as failed. A failed trial had cut the rate. |
+| Relays stayed slow for 30 s after a storm of handshakes | 12 relays of 25,000; the cause is inferred, and the cure only simulated | A rate well below a recent one is tried again at once |
+| Timestamps that count frames made a track seem to fill the relay | The independent check | Births have the last word on the period |
+| 62% of viewers aligned counted as all | By reckoning | Bursts are laid out by phase |
+
+A port that drops before it has queued 10 ms is the weak case. Only loss tells of it, 300 ms later, and lossy lines mask that. In simulation with half of the lines poor the relay
+filled as little as 26% of such a port, and never too much. Bolder trials found more, and dropped up to 14% of a test's packets.
+
+## Limits
+
+| Limit | Tried | Outcome |
+|---|---|---|
+| Movers, on the cores | 90% | On a shared machine the measured use drifted from 80% to 90%, and half of a dead neighbour's viewers were refused. It is 97%. |
+| Newcomers, on the port | 80% | With the rate found 6% too high the port filled to 81%, and the death of every source broke P2. It is 78%, and the last of it fills slowly. |
+
+Not built: reading the interface's speed, which virtual ones misreport and which says nothing of a cloud's policer; and a confirmation of every batch, which would cost a read for each write.

@@ -1,0 +1,45 @@
+# Sending ahead
+
+**Problem.** Whole delivery sends two seconds of media to everybody at once, so a port could be only a third full. Streaming fills the port, but a failover then
+sends a group twice, and players that were used to early groups freeze. [whole-or-stream.md](whole-or-stream.md) had chosen whole, on loopback, where the port is infinite.
+
+**Choice.** The bytes go in batches while the group is being made, and only the end waits, for a hold that covers a second copy. [docs/capacity.md](../docs/capacity.md) has the rules.
+
+## Rivals
+
+`scenarios/fanout/port.yaml`: 233 viewers fill 70% of a 1 Gbit/s port, under five faults. Four drills at a time on six cores.
+
+RIVALS
+
+## Decisions
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| How a client opts in | `ahead=1` | A released relay rejects an unknown `delivery=`, and ignores an unknown key. |
+| Does the next group wait for the held end? | No, they overlap | One after the other, a line of 1.3 times the bitrate is always backlogged, and a fault finds up to half a second of dead bytes on it. |
+| Who cuts the batches | The track, once for all viewers | Viewers who were served late would drift out of step, and leave tails of nearly two batches. QUIC can also share one joined buffer. |
+| The order of turns | One queue, by deadline | With classes of urgency, a viewer who waited for a batch stayed in the low class when its group became whole. |
+| May a hold change? | No | A player's clock is set by its earliest groups, so a hold that grows costs the same margin as a late copy. A newcomer takes the earliest free slot instead. |
+| The longest hold | 750 ms | P2 allows 3 s from a fault at the start of a group. At 850 ms a busy QUIC relay resumed after 3.02 s. |
+| The trials of stream delivery | Kept for `delivery=stream` alone | Those viewers have no hold and no timed line, and the trial is what keeps P2 for them at 1.3 times the bitrate. Viewers who are sent ahead use none. |
+
+## Slow lines
+
+`scenarios/fanout/lines.yaml`, 20 viewers, a crash and a stall at ten positions. The first version held the end for the line's time less 250 ms, and sent every batch at once.
+
+| Version | 1.3 times: skipped, froze | 2 times: worst hit of a stall |
+|---|---|---|
+| Whole delivery | 0, 0 | 201 ms, and one breach of P2 |
+| The first | 2, 0 | 424 ms |
+| No batch that would still be on the line at the group's end or at the held end; no slack on a slow line | 1, 1 | 208 ms |
+
+The freeze came from taking every fault to be 400 ms older than its cut. After an early crash the group then came a second sooner than usual, and the player moved its clock.
+The fault is now dated by the source's last frame. Two more seeds skipped 1 and 2 groups, against 1 and 1 for whole delivery, and both broke P2: a second copy that was
+just too late had kept the line from the next group. Since the line's time is known, such a copy is now not begun.
+
+## Wrong guesses
+
+- **Timing the line by the first whole group.** That includes slow start, and a mover has no time for it. The quickest of five batches is used.
+- **That P2 rests on the second copy.** Where the standby leads, its copy ended before the fault, and the promise rests on the group after. With every source dead on a port that was 75% full,
+  13 viewers had that one after 3.03 s. It now goes first. If every standby leads, two groups for everybody must pass in 3 s, which no order can do above 75% of the port's payload.
+- **Seven drills with emulated lines at once** on six cores. Old and new both skipped half their groups, and it was the emulator.
