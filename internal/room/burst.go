@@ -24,8 +24,8 @@ func (b *bursts) add(p Price, n float64) {
 	if p.Period < cycle/8 {
 		return
 	}
-	for i := range max((cycle+p.Period/2)/p.Period, 1) {
-		phase := (p.Whole + i*p.Period).Abs() % cycle
+	for after := time.Duration(0); after == 0 || after+p.Period/2 <= cycle; after += p.Period {
+		phase := (p.Whole + after).Abs() % cycle
 		b.at[phase/step].add(p.of(p.AtEnd), n)
 	}
 	b.stale = true

@@ -1,6 +1,7 @@
 package viewer_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/viewer"
 )
 
@@ -176,6 +178,28 @@ func TestASecondCopyThatCannotArriveLeavesASlowLineToTheNextGroup(t *testing.T) 
 		got := slices.DeleteFunc(c.records(1), func(g record) bool { return g.end != "fin" || g.seq < 4 })
 		if len(got) != 2 || got[0].seq != 5 || got[0].at > 12800*ms {
 			r.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	inRig(t, viewer.Options{Egress: 1e12}, func(r *rig) {
+		r.hub.SetRunnable(100)
+		sink := r.sink("video")
+		var last *client
+		for range 40 {
+			last = r.connect(0, false)
+			last.kind = transport.QUIC
+			last.subscribe("video", lite.Terms{})
+		}
+		tls := r.connect(0, false)
+		tls.subscribe("video", lite.Terms{})
+		play(sink, 0, 1)
+		sleep(time.Second)
+		last.expect("0:fin@2.3s 1:fin@4.3s")
+		if late := tls.lateness(0); len(late) != 2 || slices.Max(late) > 50*ms {
+			r.Errorf("the viewer on TLS had its groups after %v", late)
 		}
 	})
 }

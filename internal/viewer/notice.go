@@ -14,13 +14,13 @@ const (
 
 	// dueGrace lets a group be a little late without costing a sign of life.
 	dueGrace = 40 * time.Millisecond
-	// maxSlotGrace bounds what is added to that for the length of the burst. The longer
-	// it is, the more a slot varies, and the less room there is for signs of life.
-	maxSlotGrace = 250 * time.Millisecond
+	// maxBurstGrace bounds what is added to that for the length of the burst. The longer
+	// it is, the more a turn varies, and the less room there is for signs of life.
+	maxBurstGrace = 250 * time.Millisecond
 	// While a group is overdue the relay speaks this often, and half as often
 	// once the failover has plainly not been quick.
 	overdueInterval = 200 * time.Millisecond
-	longestPromise  = 3 * time.Second
+	longestSilence  = 3 * time.Second
 	// A crowded relay speaks less often. When every channel is late at once, its
 	// signs of life could otherwise fill the network that the groups need.
 	signsPerSecond     = 10_000
@@ -107,7 +107,7 @@ func (v *Viewer) notify(n *lite.Notice, born, next time.Time) bool {
 	return ok
 }
 
-// notify sends a notice about this subscription, with a promise of when the next will come.
+// notify sends a notice about this subscription, which says when the next will come.
 func (s *subscription) notify(n *lite.Notice, born, due time.Time) bool {
 	if s.viewer.notices.Load() == nil {
 		return true
@@ -117,14 +117,14 @@ func (s *subscription) notify(n *lite.Notice, born, due time.Time) bool {
 		return s.viewer.notify(n, time.Time{}, time.Time{})
 	}
 	n.Period = time.Duration(s.track.period.Load())
-	return s.viewer.notify(n, born, s.promise(due))
+	return s.viewer.notify(n, born, s.speakBy(due))
 }
 
-// promise returns when the relay will next speak, given when it expects to send
+// speakBy returns when the relay will next speak, given when it expects to send
 // a group, and sees to it that it does.
-func (s *subscription) promise(due time.Time) time.Time {
+func (s *subscription) speakBy(due time.Time) time.Time {
 	hub := s.viewer.hub
-	wait := time.Until(due) + dueGrace + min(time.Duration(hub.scheduler.longest.Load()), maxSlotGrace)
+	wait := time.Until(due) + dueGrace + min(time.Duration(hub.scheduler.longest.Load()), maxBurstGrace)
 	rationed := min(time.Duration(hub.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
 	switch {
 	case wait < -time.Second && !due.IsZero():
@@ -132,7 +132,7 @@ func (s *subscription) promise(due time.Time) time.Time {
 	case wait < dueGrace || due.IsZero():
 		wait = max(overdueInterval, rationed)
 	}
-	wait = min(max(wait, overdueInterval/2), longestPromise)
+	wait = min(max(wait, overdueInterval/2), longestSilence)
 	s.setPulse(wait)
 	return time.Now().Add(wait)
 }
@@ -143,15 +143,15 @@ func (s *subscription) setPulse(wait time.Duration) {
 	switch {
 	case s.over:
 	case s.pulse == nil:
-		s.pulse = time.AfterFunc(wait, s.keepPromise)
+		s.pulse = time.AfterFunc(wait, s.speakInstead)
 	default:
 		s.pulse.Reset(wait)
 	}
 }
 
-// keepPromise speaks in place of a group. It needs no slot: it has to be on time just
-// when the slots are late.
-func (s *subscription) keepPromise() {
+// speakInstead speaks in place of a group. It needs no turn: it has to be on time just
+// when the turns are late.
+func (s *subscription) speakInstead() {
 	s.viewer.hub.beat()
 	s.overdue.Store(true)
 	if !s.adviseStarved() {

@@ -1,6 +1,9 @@
 package viewer
 
 import (
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -27,8 +30,21 @@ func TestQUICSendsFollowTheCores(t *testing.T) {
 	}
 }
 
-func TestTheRuntimeCountsRunnableGoroutines(t *testing.T) {
-	if n := newPacking(1).runnable(); n < 0 { // an unknown metric panics
-		t.Errorf("%d are runnable", n)
+func TestGoroutinesThatWaitForACoreAreCounted(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const started = 50
+	var done sync.WaitGroup
+	defer done.Wait()
+	var stop atomic.Bool
+	defer stop.Store(true)
+	for range started {
+		done.Go(func() {
+			for !stop.Load() {
+				runtime.Gosched()
+			}
+		})
+	}
+	if n := newPacking(1).runnable(); n < started/2 {
+		t.Errorf("%d of %d goroutines are counted", n, started)
 	}
 }

@@ -35,7 +35,7 @@ type subscription struct {
 	turn  atomic.Int32
 	first atomic.Uint64 // the lite.Bound of the first group sent
 
-	// Since its last group, a promise has run out; and it was then told that the relay is starved.
+	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
 	overdue, sentAway atomic.Bool
 
 	// These belong to whoever moved turn from idle.
