@@ -17,7 +17,7 @@ The simulator's shard now steps before it hears from its router, as a relay's do
 
 ## Who applies a link's messages
 
-At first a link's reader took each shard's lock in turn, and forked only for batches of 128 or more. A profile of a mass failover showed four fifths of the work still
+At first a link's reader took each shard's lock in turn, and forked only for batches of 128 or more. A profile of a mass failover showed four fifths of that work still
 on the reader: a read yields one TLS record, which is about 40 small frames. Now batches of 16 or more are left in the shards' queues, and the reader goes on.
 
 ## Measured
@@ -45,7 +45,7 @@ was not traced. On four shared cores, where the work doesn't fit, sharding gaine
 
 `paused-ingress.yaml` stops an ingress with 800 sources of 3 Mbit/s for 3 s, with 2 cores that are three quarters busy. With shards alone, its link held 1 GB, and viewers
 skipped until 10 s after the pause. So the wrong guess was that the lock caused that. Feeds that had caught up went first, and the rest spent what was left on their oldest
-frames, which had expired meanwhile. A frame now carries its group's expiry into the queue, and is dropped there. In one run on a busy machine, the link was empty
-5 s after the pause, and no group after it was skipped.
+frames, which had expired meanwhile. A frame now carries its group's expiry into the queue, and is dropped there. In one run on a busy machine, the link was empty within
+6 s of the pause, and no group after it was skipped.
 
 Jumping to a feed's newest group would clear a backlog faster still. It was not built: in a failover over a slow link it would skip groups that can still be delivered.
