@@ -30,10 +30,9 @@ func (s *Shard) Apply(now time.Time, updates []Update) {
 }
 
 // publish advertises a local source, and has it monitored.
-func (s *Shard) publish(now time.Time, channel, source string, cost uint32) error {
+func (s *Shard) publish(now time.Time, channel, source string, cost uint32) {
 	s.ask(func(r *Router, now time.Time) { r.publish(now, localSource{channel, source, cost}) })
 	s.monitor.Add(now, channel, source)
-	return nil
 }
 
 // withdraw undoes publish.

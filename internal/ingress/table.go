@@ -36,7 +36,7 @@ type Config struct {
 	Incarnation uint64
 	// Publish advertises a source, until Withdraw says that it is lost or Finish
 	// that it left cleanly.
-	Publish  func(now time.Time, channel, source string, cost uint32) error
+	Publish  func(now time.Time, channel, source string, cost uint32)
 	Withdraw func(now time.Time, channel, source string)
 	Finish   func(now time.Time, channel, source string)
 	// Lost reports whether a source of the channel is lost. No track is then reported
@@ -96,9 +96,7 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	if old == nil && t.channels[channel] >= MaxSourcesPerChannel {
 		return nil, fmt.Errorf("%w: a relay takes %d for one channel", ErrTooMany, MaxSourcesPerChannel)
 	}
-	if err := t.cfg.Publish(now, channel, name, cost); err != nil {
-		return nil, err
-	}
+	t.cfg.Publish(now, channel, name, cost)
 	if old != nil {
 		old.detach(now, false)
 		old.puller.Replaced()

@@ -78,7 +78,7 @@ func TestARosterAddsNoRouteAndIsBounded(t *testing.T) {
 	for i := range 3 * maxDepartures {
 		receive(t, table, rosterItem{channel: "c", unfinished: append(table.roster("c").unfinished[:min(i+1, maxDepartures-1)], fmt.Sprint("s", i))})
 	}
-	if lost := table.Absent("c", epoch); len(lost) < maxDepartures-2 || len(lost) > maxDepartures || len(table.Routes("c")) != 1 {
+	if lost := new(table.Listing("c", false)).Absent(epoch); len(lost) < maxDepartures-2 || len(lost) > maxDepartures || len(table.Routes("c")) != 1 {
 		t.Errorf("lost %v, routes %v", lost, table.Routes("c"))
 	}
 	if err := table.Receive(epoch, "peer", encode(rosterItem{channel: "c", finished: make([]string, maxDepartures+1)})); err == nil {

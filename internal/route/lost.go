@@ -28,11 +28,6 @@ func (t *Table) Lost(channel string) bool {
 	return d != nil && len(d.lost) > 0
 }
 
-// Absent names a channel's lost sources, and those that finished if any source has left after since.
-func (t *Table) Absent(channel string, since time.Time) []string {
-	return t.departed[channel].absent(since)
-}
-
 func (d *departures) absent(since time.Time) []string {
 	switch {
 	case d == nil:

@@ -155,13 +155,6 @@ func routes(paths []path) []Route {
 // One Detour makes at most detourTries searches, and triesPerShunned more for each path that they may only find again.
 const detourTries, triesPerShunned = 24, 4
 
-// Detour returns another path to r's source, which shares as few links and relays
-// with shun as it can. It reports false if the source is gone, or if every path
-// that it finds is r or one of shun.
-func (t *Table) Detour(r Route, shun []Route) (Route, bool) {
-	return t.detour(t.channels[r.Channel], r, shun)
-}
-
 func (m *mesh) detour(c *channel, r Route, shun []Route) (Route, bool) {
 	var source *record
 	for _, p := range m.rank(c) {

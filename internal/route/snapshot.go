@@ -64,7 +64,7 @@ func (t *Table) Listing(channel string, withPlan bool) Listing {
 	return l
 }
 
-// Absent is Table.Absent for the listed channel.
+// Absent names the channel's lost sources, and those that finished if any source has left after since.
 func (l *Listing) Absent(since time.Time) []string { return l.departed.absent(since) }
 
 // A Finder searches snapshots for detours, and keeps the trees that it has worked out.
@@ -74,7 +74,9 @@ type Finder struct {
 	mesh mesh
 }
 
-// Detour is Table.Detour for a channel that was listed with its plan.
+// Detour returns another path to r's source, which shares as few links and relays
+// with shun as it can. It reports false if the source is gone, or if every path
+// that it finds is r or one of shun. The channel must have been listed with its plan.
 func (f *Finder) Detour(in *Snapshot, l *Listing, r Route, shun []Route) (Route, bool) {
 	if f.of != in {
 		f.of, f.mesh = in, in.mesh

@@ -53,7 +53,7 @@ type Host struct {
 
 // Routing is what is known of one channel's sources, beyond its plan.
 type Routing interface {
-	// Detour finds another path to a route's source; see route.Table.
+	// Detour finds another path to a route's source; see route.Finder.
 	Detour(r route.Route, shun []route.Route) (route.Route, bool)
 	// Lost reports whether one of the sources has been seen to vanish unfinished.
 	Lost() bool
