@@ -3,6 +3,7 @@ package viewer_test
 import (
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -200,6 +201,50 @@ func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 		last.expect("0:fin@2.3s 1:fin@4.3s")
 		if late := tls.lateness(0); len(late) != 2 || slices.Max(late) > 50*ms {
 			r.Errorf("the viewer on TLS had its groups after %v", late)
+		}
+	})
+}
+
+// Every source dies just before the end of group 4. One channel's standby had ended that already.
+func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t *testing.T) {
+	inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
+		const fault, lead = 9950 * ms, 100 * ms
+		var leading []*client
+		var played sync.WaitGroup
+		for i, track := range []string{"video", "other"} {
+			sink, early := r.sinkWith(track, period), time.Duration(1-i)*lead
+			played.Go(func() {
+				for seq := range media.Seq(7) {
+					start := r.start.Add(time.Duration(seq) * period)
+					g := &media.Group{Seq: seq, Born: start.Add(-early), Source: map[bool]string{true: "main", false: "standby"}[seq < 4]}
+					if sink.Open(seq, g.Born); seq == 4 {
+						time.Sleep(time.Until(r.start.Add(fault)))
+						sink.Append(frame)
+						sink.Cut()
+						sink.Open(seq, g.Born)
+					}
+					for n := range frames {
+						time.Sleep(time.Until(start.Add(time.Duration(n+1) * period / frames)))
+						g.Frames, g.Size = append(g.Frames, frame), g.Size+len(frame)
+						sink.Append(frame)
+					}
+					sink.Deliver(g)
+				}
+			})
+		}
+		for i := range 76 {
+			c := r.connectAs(0, viewer.Config{Ahead: true})
+			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+			if c.subscribe([]string{"video", "other"}[i%2], lite.Terms{}); i%2 == 0 {
+				leading = append(leading, c)
+			}
+		}
+		played.Wait()
+		sleep(period)
+		for i, c := range leading {
+			if late := c.lateness(5); len(late) != 2 || 6*period+late[0]-fault > 3*time.Second {
+				r.Errorf("viewer %d had groups 5 and 6 late by %v", i, late)
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/room"
 )
 
@@ -82,7 +83,10 @@ func (s *scheduler) enqueue(v *view, subs ...*subscription) {
 
 // urgency returns the deadline of the subscription's next turn, in two parts.
 func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset time.Duration) {
-	latest := v.latest()
+	latest, offset := v.latest(), s.offset
+	if v.resumesWith == lite.At(s.cursor.next) {
+		offset /= 4 // the promise to resume rests on it: it follows the second copies, before the rest
+	}
 	switch {
 	case s.joining && s.isMover():
 		return now, -moverLead
@@ -90,12 +94,10 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 		return now, joinPatience
 	case latest == nil, s.track.isState:
 		return now, 0
-	case latest.Seq >= s.cursor.next && v.resumes: // the promise to resume rests on it
-		return v.usuallyWhole, s.offset - time.Second
 	case latest.Seq >= s.cursor.next:
-		return v.usuallyWhole, s.offset
+		return v.usuallyWhole, offset
 	case s.delivery == ahead && len(v.open.batches) > 0:
-		return v.due, s.offset
+		return v.due, offset
 	case s.delivery == early:
 		return now.Add(earlyPatience), 0
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/lite"
 	"github.com/hitless/hitless/internal/media"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/room"
@@ -62,7 +63,7 @@ type view struct {
 	unstamped    bool          // the latest one's frames bear their arrival times
 	wholeAt      time.Time     // when the latest group came
 	usuallyWhole time.Time     // and when it would have come without a fault, if that is earlier
-	resumes      bool          // it is not a second copy, but the first group to end after that fault
+	resumesWith  lite.Bound    // the first group to end after a fault, if that is not the second copy
 	failedAt     time.Time     // about when its first source failed, if one did
 	due          time.Time     // when the next group should be whole
 	rate         float64       // bit/s
@@ -210,7 +211,7 @@ func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
 	// A source may have lived on for this long after its last frame here.
 	const faultDoubt = 50 * time.Millisecond
 	earlierFault := v.failedAt
-	v.usuallyWhole, v.failedAt, v.resumes = now, time.Time{}, false
+	v.usuallyWhole, v.failedAt = now, time.Time{}
 	if previous == nil {
 		return
 	}
@@ -219,11 +220,13 @@ func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
 	}
 	if cut := v.open.cutAt; !cut.IsZero() {
 		v.failedAt = cut
+		if g.Born.Add(v.period).Before(cut.Add(faultDoubt)) { // the standby leads, and had ended g already
+			v.resumesWith = lite.At(g.Seq + 1)
+		}
 	} else if g.Source != previous.Source {
 		v.failedAt = v.wholeAt
-	} else if now.Add(-v.period).Before(earlierFault.Add(faultDoubt)) {
-		// The standby leads, so its copy of the last group had ended before the fault.
-		v.failedAt, v.resumes = earlierFault, true
+	} else if v.resumesWith == lite.At(g.Seq) {
+		v.failedAt = earlierFault
 	}
 	v.open.cutAt = time.Time{}
 }
