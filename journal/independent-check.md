@@ -21,6 +21,7 @@ Each has 1,200 or more viewers of small groups, all judged, on relays limited to
 and are too small, and the relay that holds the spares fails first. In the `site-` runs a viewer lists one edge, and must be told of the others. The record keeps the edges' load gauges, which explain a refusal.
 
 `TestUpgrades` is 14 scenarios on meshes that mix the release named by `-older` with the tree's relay, two of them rolling upgrades.
+Ages there run from a group's first frame, as that release promised.
 
 The three can run side by side, with `-run`. `HITLESS_TEST_BINARY` names the relay to check, if it is not the tree's.
 Without `-faults`, as in CI, four scenarios run with three channels each: 45 s on four cores or more, and 85 s on two. So do the judge's tests, which plant

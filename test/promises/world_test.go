@@ -56,6 +56,7 @@ type world struct {
 	ctx      context.Context
 	layout   layout
 	site     bool
+	mixed    bool // some relays are of an older release
 	mesh     *meshtest.Mesh
 	epoch    time.Time
 	links    map[string]*proxy
@@ -86,7 +87,7 @@ func (w *world) must(err error) {
 func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *Record {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	w := &world{t: t, ctx: ctx, layout: l, site: c.site, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
+	w := &world{t: t, ctx: ctx, layout: l, site: c.site, mixed: len(c.old) > 0, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
 	w.rec.Down, w.rec.Running, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
 	delay := 10 * time.Millisecond
 	if c.site {
