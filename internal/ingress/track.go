@@ -19,6 +19,8 @@ const (
 	reportEvery = 100 * time.Millisecond
 	// repullAfter is the wait before asking again for a track that was refused.
 	repullAfter = time.Second
+	// redatedBy is more than a steady track's dates wander by.
+	redatedBy = 500 * time.Millisecond
 	// pausedAfter is a gap between ticks that the dates of waiting data must allow for.
 	pausedAfter = 500 * time.Millisecond
 )
@@ -190,8 +192,10 @@ func (k *track) announce(now time.Time, g *group) {
 	if first || g.seq > r.Head {
 		// The report of the last group's end already implies that the next has begun.
 		expected := !first && r.Whole && g.seq == r.Head+1
+		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
+		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
 		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
-		if first {
+		if first || redated {
 			k.send(now)
 		} else if !expected || retimed {
 			k.sendSoon(now)

@@ -38,6 +38,9 @@ type Timetable struct {
 	heard time.Time     // the latest frame,
 	late  time.Duration // and how late it was
 
+	firstAt   time.Time // the same for the latest group's first frame
+	firstLate time.Duration
+
 	hidden    time.Duration // the most lateness that the dates given to Set may leave out
 	forgiven  time.Duration // lateness that has become the source's usual
 	lateSince time.Time     // the start of a run of groups that are all about equally late,
@@ -58,6 +61,9 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 	}
 	if seq <= t.seq {
 		return
+	}
+	if !t.lateSince.IsZero() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
+		t.forgiven, t.lateSince = t.late, time.Time{}
 	}
 	passed := t.since(seq)
 	if off := (stamp - t.stamp - passed).Abs(); off <= t.Period/4 {
@@ -92,7 +98,9 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 	if late < 0 {
 		t.born = t.born.Add(late)
 	}
-	t.late = max(late, 0)
+	if t.late = max(late, 0); into == 0 {
+		t.firstAt, t.firstLate = now, t.late
+	}
 	if t.forgiven = min(t.forgiven, t.late); t.late-t.forgiven < max(lateAt, t.lateBy-paceSlack) {
 		t.lateSince = time.Time{} // it has caught up, if only for a moment
 	}
@@ -101,12 +109,12 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 // End takes the end of a group, just after its last frame. Lateness is judged only
 // there, since earlier frames may have waited for a batch.
 func (t *Timetable) End() {
-	switch now, late := t.heard, t.late-t.forgiven; {
-	case late < lateAt:
-	case t.lateSince.IsZero() || (late-t.lateBy).Abs() > paceSlack:
-		t.lateSince, t.lateBy = now, late
-	case now.Sub(t.lateSince) >= LateForGood:
-		t.forgiven, t.lateSince = t.forgiven+late, time.Time{}
+	late := t.late - t.forgiven
+	if late < lateAt || !t.lateSince.IsZero() && (late-t.lateBy).Abs() <= paceSlack {
+		return
+	}
+	if t.lateSince, t.lateBy = t.heard, late; (t.late - t.firstLate).Abs() < lateAt {
+		t.lateSince = t.firstAt // it kept pace throughout this group
 	}
 }
 
