@@ -208,7 +208,7 @@ func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 // Every source dies just before the end of group 4. One channel's standby had ended that already.
 func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t *testing.T) {
 	inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
-		const fault, lead = 9950 * ms, 100 * ms
+		const fault, lead = 9950 * ms, 10 * ms
 		var leading []*client
 		var played sync.WaitGroup
 		for i, track := range []string{"video", "other"} {
@@ -232,7 +232,7 @@ func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t
 				}
 			})
 		}
-		for i := range 76 {
+		for i := range 77 {
 			c := r.connectAs(0, viewer.Config{Ahead: true})
 			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 			if c.subscribe([]string{"video", "other"}[i%2], lite.Terms{}); i%2 == 0 {
