@@ -106,9 +106,9 @@ func (t *trial) outcomes() (outcomes []outcome) {
 	}
 	// The player runs playerMargin behind the earliest that a group has come.
 	earliest, relay := plan.Never, t.relays[0]
-	for group := first; born(t.Channel, t.track, group) < t.To; group++ {
+	for group := first; t.world.born(t.Channel, t.track, group) < t.To; group++ {
 		i, delivered := got[group]
-		if !delivered && born(t.Channel, t.track, group)+t.Viewer.Audience.Budget > t.To {
+		if !delivered && t.world.born(t.Channel, t.track, group)+t.Viewer.Audience.Budget > t.To {
 			continue
 		}
 		var supplier *plan.Source
@@ -125,8 +125,11 @@ func (t *trial) outcomes() (outcomes []outcome) {
 		}
 		o := outcome{group: group, due: t.due(group, relay, supplier), skipped: !delivered, relay: waitedAt}
 		o.window = t.windowAt(o.due)
-		stale := born(t.Channel, t.track, group) + t.Viewer.Audience.Budget
+		stale := t.world.born(t.Channel, t.track, group) + t.Viewer.Audience.Budget
 		o.aside = t.explains(stale-o.due, o.due-inFlight, stale)
+		if t.exact != nil && o.due < t.From {
+			o.aside = true // a source sends no group that ended while nobody asked for it
+		}
 		if delivered {
 			e := t.deliveries[i]
 			if i == 0 || o.due < t.asked {

@@ -22,12 +22,12 @@ const (
 
 // newCarrying returns the history of the quickest paths that can carry every
 // channel, slow and starved ones too. A drain takes no relay out of it.
-func newCarrying(p *plan.Plan) *history {
+func newCarrying(p *plan.Plan, faults []*plan.Fault) *history {
 	var all scenario.Rate
 	for _, c := range p.Channels {
 		all += c.Bitrate * scenario.Rate(len(c.Tracks))
 	}
-	h := newHistory(p, settleTime, func(f *plan.Fault) bool { return impairs(f) && f.Do != scenario.Drain })
+	h := newHistory(p, faults, settleTime, func(f *plan.Fault) bool { return impairs(f) && f.Do != scenario.Drain })
 	h.quickest = true
 	h.delays = func(f *plan.Fault) (time.Duration, bool) {
 		switch {
@@ -44,6 +44,9 @@ func newCarrying(p *plan.Plan) *history {
 // reaches reports whether a source could feed the viewer throughout a time.
 func (t *trial) reaches(s *plan.Source, from, to time.Duration) bool {
 	w := t.world
+	if w.simulation != nil && !t.usable(s, from, to) {
+		return false
+	}
 	if w.live(s, t.track, t.relays, from, to) {
 		return true
 	}
@@ -82,7 +85,7 @@ func (w *world) detour(c *plan.Channel, track string, group, relay int) (latest 
 		if w.cost(s, track, relay, end(s, group)) < unreachable {
 			return 0
 		}
-		if mesh, ingress := w.carrying.at(end(s, group)), w.ingress(s, end(s, group)); healthy(s, track, s.Nominal(group, 0), end(s, group)) && mesh.joins(ingress, relay) {
+		if mesh, ingress := w.carrying.at(end(s, group)), w.ingress(s, end(s, group)); w.healthy(s, track, s.Nominal(group, 0), end(s, group)) && mesh.joins(ingress, relay) {
 			latest = max(latest, end(s, group)+mesh.tree(ingress).delay[relay])
 		}
 	}

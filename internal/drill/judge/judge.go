@@ -1,6 +1,6 @@
-// Package judge holds what a drill's viewers got against the promises of
-// docs/guarantees.md. It knows the schedule and the record, and shares no logic
-// with the relay.
+// Package judge holds what the viewers of a drill or a simulated run got against the
+// promises of docs/guarantees.md. It knows the schedule and the record, and shares
+// no logic with the relay.
 package judge
 
 import (
@@ -52,10 +52,11 @@ type Judge struct {
 }
 
 // New returns a judge that writes into r.
-func New(p *plan.Plan, r *record.Record) *Judge {
-	w := newWorld(p)
-	w.census = takeCensus(p)
-	r.Timeline.Merge(record.NewTimeline(p.Duration))
+func New(p *plan.Plan, r *record.Record) *Judge { return newJudge(newWorld(p, nil), r) }
+
+func newJudge(w *world, r *record.Record) *Judge {
+	w.census = takeCensus(w.Plan)
+	r.Timeline.Merge(record.NewTimeline(w.Duration))
 	return &Judge{
 		world: w, record: r, froze: map[int]bool{}, skipped: map[int]bool{}, refused: map[int]bool{},
 		sourcesLate: map[int]record.Periods{},
@@ -83,12 +84,18 @@ func (j *Judge) Left(v *plan.Viewer) {
 func (j *Judge) Subscription(s *record.Subscription) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	t := newTrial(j, s)
-	t.chart()
+	newTrial(j, s).check()
+}
+
+func (t *trial) check() {
 	t.checkRefusals()
 	t.checkOrder()
-	t.checkAges()
 	t.checkSignals()
+	if t.isCatalog() {
+		return
+	}
+	t.chart()
+	t.checkAges()
 	t.checkSwitches()
 	if t.keepsUp() {
 		t.checkResumption()

@@ -39,9 +39,9 @@ type tree struct {
 
 const unreachable = 1 << 40
 
-func newHistory(p *plan.Plan, linger time.Duration, counts func(*plan.Fault) bool) *history {
+func newHistory(p *plan.Plan, faults []*plan.Fault, linger time.Duration, counts func(*plan.Fault) bool) *history {
 	h := &history{plan: p, linger: linger}
-	for _, f := range p.Faults {
+	for _, f := range faults {
 		if inMesh(f) && counts(f) {
 			h.faults = append(h.faults, f)
 			h.starts = append(h.starts, f.At, f.Undo+linger)
@@ -56,7 +56,9 @@ func newHistory(p *plan.Plan, linger time.Duration, counts func(*plan.Fault) boo
 func inMesh(f *plan.Fault) bool { return len(f.Relays)+len(f.Links) > 0 }
 
 // impairs reports whether a fault leaves its relays or links unfit to carry media.
-func impairs(f *plan.Fault) bool { return f.Do != scenario.Twin && f.Do != scenario.StepClock }
+func impairs(f *plan.Fault) bool {
+	return f.Do != scenario.Twin && f.Do != scenario.StepClock && f.Do != scenario.Reprice
+}
 
 // severs reports whether nothing at all gets through them.
 func severs(f *plan.Fault) bool {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,11 @@ func (t *trial) checkResumption() {
 
 // ended returns when the source of a delivered group finished it.
 func (t *trial) ended(e record.Event) time.Duration {
-	at, _ := t.Channel.Sources[e.Source].Emit(t.track, int(e.Group), t.Channel.Frames-1)
+	s := t.Channel.Sources[e.Source]
+	at, whole := s.Emit(t.track, int(e.Group), t.Channel.Frames-1)
+	if !whole && t.exact != nil { // a simulated source that batches may not have begun the group that the script has it abandon
+		return end(s, int(e.Group))
+	}
 	return at
 }
 
@@ -89,7 +94,11 @@ func (t *trial) checkAges() {
 		if e.Kind != record.Delivered && e.Kind != record.Finished || t.Flaws[i] != "" {
 			continue
 		}
-		birth := born(t.Channel, t.track, int(e.Group))
+		birth := t.world.born(t.Channel, t.track, int(e.Group))
+		if t.exact != nil {
+			t.checkKnowableAge(i, birth)
+			continue
+		}
 		limit := budget + t.world.ClockError
 		if e.Kind == record.Finished {
 			limit += inFlight // the relay leaves the last moments to the library's own check
@@ -135,9 +144,10 @@ func (t *trial) servable(from, to time.Duration) bool {
 func (t *trial) checkSignals() {
 	since, told := t.From, false
 	wait := func(until time.Duration) {
-		limit := since + signalTime
-		excused := t.paused(since, limit) || t.Viewer.Stock && !t.relayLives(t.relays[0], since, limit)
-		if !told && until > limit && !excused {
+		if told {
+			return
+		}
+		if limit, excused := t.signalDue(since, until); until > limit && !excused {
 			t.breach(4, limit, t.explains(until-limit, since, until), "neither a group nor a signal came for %v", (until - since).Round(time.Millisecond))
 		}
 	}
@@ -145,13 +155,17 @@ func (t *trial) checkSignals() {
 		switch e.Kind {
 		case record.Delivered:
 			wait(e.At)
-			since, told = e.At, false
+			since, told = e.At, t.isCatalog()
+		case record.Resumed:
+			if _, ok := t.lastDelivery(e.At + 1); !t.isCatalog() || !ok {
+				since, told = e.At, false
+			}
 		case record.Refused:
 			if t.Viewer.Stock && e.At <= t.admitted { // its application reads the code
 				wait(e.At)
 				told = true
 			}
-		case record.Unavailable, record.Ended:
+		case record.Unavailable, record.Ended, record.Renumbered, record.TooLong:
 			wait(e.At)
 			told = true
 			t.record.Signals++
@@ -161,15 +175,28 @@ func (t *trial) checkSignals() {
 	wait(t.To)
 }
 
+// signalDue returns when a viewer who hears nothing from one time to another must have been told something.
+func (t *trial) signalDue(since, until time.Duration) (limit time.Duration, excused bool) {
+	if t.exact != nil {
+		return t.exactSignalDue(since, until), false
+	}
+	limit = since + signalTime
+	return limit, t.paused(since, limit) || t.Viewer.Stock && !t.relayLives(t.relays[0], since, limit)
+}
+
+// checkSignal checks that a signal is true.
 func (t *trial) checkSignal(e record.Event) {
+	if e.Kind == record.Renumbered && !t.renumbered(e.At) {
+		t.breach(1, e.At, false, "renumbered was signalled, but no source had changed its numbers")
+	}
 	if e.Kind == record.Ended {
 		for _, s := range t.Channel.Sources {
 			// The signal may cross the source's return.
-			if !slices.ContainsFunc(s.Faults, func(f *plan.Fault) bool {
+			finished := slices.ContainsFunc(s.Faults, func(f *plan.Fault) bool {
 				return f.Do == scenario.Exit && f.At <= e.At && e.At < f.Undo+settleTime
-			}) {
-				t.breach(4, e.At, false, "ended was signalled, but source %s had not finished cleanly", s.Name)
-				return
+			})
+			if known := t.exact != nil && t.lossKnown(s, e.At); known || !finished {
+				t.breach(4, e.At, t.exact != nil && !known, "ended was signalled, but source %s had not finished cleanly", s.Name)
 			}
 		}
 		return
@@ -179,28 +206,35 @@ func (t *trial) checkSignal(e record.Event) {
 	possible := !waiting && t.keepsUp() && t.Channel.Group < t.Viewer.Audience.Budget && !t.hindered(e.At-signalTime, e.At)
 	// A source that returns in the middle of a group needs two to finish one. A path needs no such time.
 	if possible && slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
-		return healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.reaches(s, e.At-inFlight, e.At) && t.continues(s, e.At)
+		return t.world.healthy(s, t.track, e.At-inFlight-2*t.Channel.Group, e.At) && t.reaches(s, e.At-inFlight, e.At) && t.continues(s, e.At)
 	}) {
 		// It takes a delay of what the budget leaves a whole group to make a channel stale.
 		aside := t.explains(t.Viewer.Audience.Budget-t.Channel.Group, e.At-signalTime, e.At)
-		t.breach(4, e.At, aside, "unavailable was signalled for a channel that could be served")
+		t.breach(4, e.At, aside, "%v was signalled for a channel that could be served", e.Kind)
 	}
 }
 
 // continues reports whether a source counts as the viewer's subscription does at a time. One
 // that counts differently can be played only after a signal to subscribe anew.
 func (t *trial) continues(s *plan.Source, at time.Duration) bool {
-	for _, e := range slices.Backward(t.Events) {
-		switch {
-		case e.At >= at:
-		case e.Kind == record.Restarted:
-			return true
-		case e.Kind == record.Delivered:
-			group, _ := t.Channel.GroupAt(at)
-			return s.Seq(group)-e.Seq == uint64(group-int(e.Group))
+	last, ok := t.lastDelivery(at)
+	seq, group := t.world.seq(s, at)
+	return !ok || t.isCatalog() || seq-last.Seq == uint64(group-int(last.Group))
+}
+
+// lastDelivery returns the latest group before a time, unless the viewer has subscribed anew since.
+func (t *trial) lastDelivery(before time.Duration) (record.Event, bool) {
+	for _, e := range slices.Backward(t.Events[:t.eventsBefore(before)]) {
+		if e.Kind == record.Restarted || e.Kind == record.Delivered {
+			return e, e.Kind == record.Delivered
 		}
 	}
-	return true
+	return record.Event{}, false
+}
+
+func (t *trial) eventsBefore(at time.Duration) int {
+	n, _ := slices.BinarySearchFunc(t.Events, at, func(e record.Event, at time.Duration) int { return cmp.Compare(e.At, at) })
+	return n
 }
 
 // checkSwitches checks that failback doesn't oscillate (P5): one change in the

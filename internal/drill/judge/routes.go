@@ -21,7 +21,7 @@ type Routes struct {
 
 // NewRoutes returns a judge of routes that writes into r.
 func NewRoutes(p *plan.Plan, r *record.Record) *Routes {
-	return &Routes{world: newWorld(p), record: r}
+	return &Routes{world: newWorld(p, nil), record: r}
 }
 
 // Check checks P5 on the routes that a relay listed between two times. It

@@ -15,12 +15,13 @@ import (
 type trial struct {
 	*Judge
 	*record.Subscription
-	track      string
+	track      string         // empty for the catalog
 	relays     []int          // those that the viewer can use
 	deliveries []record.Event // of sound groups
 	asked      time.Duration  // when a relay was first asked
 	admitted   time.Duration  // when it joined, or got in after being refused
 	windows    []*window      // in order of time
+	exact      *exact         // nil in a real drill
 
 	channelLate record.Periods // when a source's process held things up
 	heldUp      record.Periods // when that, or the viewer's own, did
@@ -47,7 +48,10 @@ const (
 )
 
 func newTrial(j *Judge, s *record.Subscription) *trial {
-	t := &trial{Judge: j, Subscription: s, track: s.Channel.Tracks[s.Track], relays: s.Viewer.Relays, asked: plan.Never, admitted: s.From}
+	t := &trial{Judge: j, Subscription: s, relays: s.Viewer.Relays, asked: plan.Never, admitted: s.From}
+	if !t.isCatalog() {
+		t.track = s.Channel.Tracks[s.Track]
+	}
 	if s.Viewer.Stock {
 		t.relays = t.relays[:1]
 	}
@@ -64,7 +68,11 @@ func newTrial(j *Judge, s *record.Subscription) *trial {
 	return t
 }
 
-func (t *trial) findWindows() {
+// isCatalog reports whether this is the state track that a simulated channel has besides its own. It has one group.
+func (t *trial) isCatalog() bool { return t.Track == len(t.Channel.Tracks) }
+
+// edges returns the starts and ends of the faults that concern the channel.
+func (t *trial) edges() []plan.Edge {
 	faults := slices.Clone(t.world.meshFaults)
 	for _, s := range t.Channel.Sources {
 		for _, f := range s.Faults {
@@ -73,8 +81,12 @@ func (t *trial) findWindows() {
 			}
 		}
 	}
+	return plan.Edges(faults)
+}
+
+func (t *trial) findWindows() {
 	detourUntil := time.Duration(0)
-	for _, e := range plan.Edges(faults) {
+	for _, e := range t.edges() {
 		if e.At > t.To || e.Fault.Undo+detourTime+hitWindow < t.From || e.Undo && e.At-e.Fault.At < time.Millisecond {
 			continue
 		}
@@ -131,7 +143,7 @@ func (t *trial) classify(f *plan.Fault, detour bool) class {
 	switch {
 	case !touches || f.Do == scenario.StepClock:
 		return untouched
-	case f.Do == scenario.Exit || f.Do == scenario.Drain:
+	case f.Do == scenario.Exit || f.Do == scenario.Drain || f.Do == scenario.Reprice:
 		return planned
 	case inMesh(f) && severs(f) && w.best(t.Channel, t.track, relay, f.At) == nil:
 		return ownSilent
@@ -184,7 +196,7 @@ func (t *trial) transfer() time.Duration {
 
 // owed reports whether a group could reach the viewer within its budget.
 func (t *trial) owed(group int) bool {
-	birth, due := born(t.Channel, t.track, group), t.possible(group)
+	birth, due := t.world.born(t.Channel, t.track, group), t.possible(group)
 	return due < birth+t.Viewer.Audience.Budget && !t.hindered(birth-settleTime, due+playerMargin) &&
 		slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			return t.reaches(s, s.Nominal(group, 0), end(s, group)+inFlight)
@@ -238,8 +250,8 @@ func (t *trial) example(at time.Duration, what string) record.Example {
 		kind = "stock"
 	}
 	ex := record.Example{At: at, What: what, Who: fmt.Sprintf("viewer %d (%s, %v, from %s) of %s %s",
-		t.Viewer.ID, kind, t.Viewer.Transport, t.world.Relays[t.relays[0]].Name, t.Channel.Path, t.track)}
-	next, _ := slices.BinarySearchFunc(t.Events, at, func(e record.Event, at time.Duration) int { return cmp.Compare(e.At, at) })
+		t.Viewer.ID, kind, t.Viewer.Transport, t.world.Relays[t.relays[0]].Name, t.Channel.Path, cmp.Or(t.track, "catalog"))}
+	next := t.eventsBefore(at)
 	for _, e := range t.Events[max(next-6, 0):min(next+6, len(t.Events))] {
 		line := fmt.Sprintf("%.3fs %v", e.At.Seconds(), e.Kind)
 		if e.Kind == record.Delivered || e.Kind == record.Finished {

@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/drill/plan"
+	"github.com/hitless/hitless/internal/drill/record"
 	"github.com/hitless/hitless/internal/drill/scenario"
 )
 
-// world answers, from the schedule alone, what a perfect mesh could have done.
+// world answers what a perfect mesh could have done, from the schedule and what the sources sent.
 type world struct {
 	*plan.Plan
+	simulation *record.Simulation // nil in a real drill
+	counted    map[reach]record.Periods
+
 	working  *history // what can carry media
 	settled  *history // what has been able to for long enough to count
 	alive    *history // what passes anything at all
@@ -29,15 +33,31 @@ type move struct {
 	to int
 }
 
-func newWorld(p *plan.Plan) *world {
+func newWorld(p *plan.Plan, simulation *record.Simulation) *world {
+	faults, unsettles := p.Faults, impairs
+	if simulation != nil {
+		// A simulated relay needs no time to work, so one that is starved is held to everything.
+		faults, unsettles = slices.Concat(faults, simulation.Outages), func(f *plan.Fault) bool { return impairs(f) && f.Do != scenario.Starve }
+	}
 	w := &world{
-		Plan: p, edges: plan.Edges(p.Faults),
-		working: newHistory(p, 0, impairs), settled: newHistory(p, settleTime, impairs), alive: newHistory(p, 0, severs),
-		carrying: newCarrying(p), moves: map[*plan.Source][]move{}, refetches: map[*plan.Fault]refetch{},
+		Plan: p, simulation: simulation, counted: map[reach]record.Periods{}, edges: plan.Edges(p.Faults),
+		working: newHistory(p, faults, 0, impairs), settled: newHistory(p, faults, settleTime, unsettles), alive: newHistory(p, faults, 0, severs),
+		carrying: newCarrying(p, faults), moves: map[*plan.Source][]move{}, refetches: map[*plan.Fault]refetch{},
 	}
 	for _, f := range p.Faults {
 		if inMesh(f) {
 			w.meshFaults = append(w.meshFaults, f)
+		}
+	}
+	for _, e := range w.edges {
+		for _, s := range e.Fault.Sources {
+			switch {
+			case e.Fault.Do != scenario.Move:
+			case e.Undo:
+				w.moves[s] = append(w.moves[s], move{e.At, s.Relays[0]})
+			default:
+				w.moves[s] = append(w.moves[s], move{e.At, p.RelayIndex(e.Fault.To)})
+			}
 		}
 	}
 	for _, s := range p.Sources {
@@ -64,7 +84,10 @@ func (w *world) ingress(s *plan.Source, t time.Duration) int {
 }
 
 // healthy reports whether no fault strikes a source's track from one time to another.
-func healthy(s *plan.Source, track string, from, to time.Duration) bool {
+func (w *world) healthy(s *plan.Source, track string, from, to time.Duration) bool {
+	if w.simulation != nil {
+		return from >= 0 && !w.sent(s).Down[trackIndex(s, track)].Touch(from, to)
+	}
 	return from >= 0 && !slices.ContainsFunc(s.Faults, func(f *plan.Fault) bool {
 		// To leave out one track, a source reconnects, which all its tracks feel.
 		reconnects := f.Do == scenario.Omit && (from < f.At && f.At <= to || from < f.Undo && f.Undo <= to)
@@ -72,9 +95,17 @@ func healthy(s *plan.Source, track string, from, to time.Duration) bool {
 	})
 }
 
+// seq returns the number that a source gives the group in progress at a time, and that group's index.
+func (w *world) seq(s *plan.Source, at time.Duration) (seq uint64, group int) {
+	if group, _ = s.Channel.GroupAt(at); w.simulation != nil {
+		return w.sent(s).Seq(group, at), group
+	}
+	return s.Seq(group), group
+}
+
 // sending reports whether a source works, at one ingress, from settleTime before a time to its end.
 func (w *world) sending(s *plan.Source, track string, from, to time.Duration) bool {
-	return healthy(s, track, from-settleTime, to) && w.ingress(s, from-settleTime) == w.ingress(s, to)
+	return w.healthy(s, track, from-settleTime, to) && w.ingress(s, from-settleTime) == w.ingress(s, to)
 }
 
 // live reports whether a source could feed one of the relays throughout a time, over
@@ -96,7 +127,7 @@ func (w *world) arrival(c *plan.Channel, track string, group, relay int, supplie
 	for _, s := range c.Sources {
 		began, ended := s.Nominal(group, 0), end(s, group)
 		anyEnd = max(anyEnd, ended)
-		if !healthy(s, track, began, began) {
+		if !w.healthy(s, track, began, began) {
 			continue
 		}
 		mesh := w.working
@@ -118,11 +149,11 @@ func (w *world) arrival(c *plan.Channel, track string, group, relay int, supplie
 
 // born returns the start of the time that a group covers at the earlier source, which is a frame before
 // it sends the first. A source that worked at the start goes on setting that time after it has failed.
-func born(c *plan.Channel, track string, group int) time.Duration {
+func (w *world) born(c *plan.Channel, track string, group int) time.Duration {
 	first, last := plan.Never, -plan.Never
 	for _, s := range c.Sources {
 		t := s.Nominal(group, 0)
-		if start := s.Nominal(1, 0); healthy(s, track, t, t) || healthy(s, track, start, start) {
+		if start := s.Nominal(1, 0); w.healthy(s, track, t, t) || w.healthy(s, track, start, start) {
 			first = min(first, t)
 		}
 		last = max(last, t)
@@ -132,7 +163,7 @@ func born(c *plan.Channel, track string, group int) time.Duration {
 
 // cost returns what a source costs at a relay, or unreachable if it doesn't work.
 func (w *world) cost(s *plan.Source, track string, relay int, t time.Duration) int {
-	if !healthy(s, track, t, t) {
+	if !w.healthy(s, track, t, t) {
 		return unreachable
 	}
 	return min(s.Cost+w.working.at(t).tree(w.ingress(s, t)).cost[relay], unreachable)

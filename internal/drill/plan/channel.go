@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -45,19 +46,17 @@ func (c *Channel) GroupAt(t time.Duration) (index int, position float64) {
 
 // Source is one publisher of a channel, through all its lives.
 type Source struct {
+	*scenario.Source
 	Index   int // in Plan.Sources
 	Rank    int // in Channel.Sources
-	Name    string
 	Channel *Channel
-	Relays  []int // its ingress, then its fallbacks
-	Cost    int
-	Skew    time.Duration
-	Process bool
-	Guessed bool     // it declares no period
-	Faults  []*Fault // in order of time
+	Relays  []int         // its ingress, then its fallbacks
+	Skew    time.Duration // as drawn
+	Faults  []*Fault      // in order of time
 }
 
 func (p *Plan) addChannels() error {
+	paths := map[string]bool{}
 	for i := range p.Scenario.Channels {
 		set, key := &p.Scenario.Channels[i], fmt.Sprintf("channels.%d", i)
 		if slices.ContainsFunc(p.Channels, func(c *Channel) bool { return c.Name == set.Name }) {
@@ -65,7 +64,11 @@ func (p *Plan) addChannels() error {
 		}
 		first := len(p.Channels)
 		for n := range set.Count {
-			c := &Channel{Channels: set, Index: first + n, Path: fmt.Sprintf("%s/%d", set.Name, n)}
+			c := &Channel{Channels: set, Index: first + n, Path: cmp.Or(set.Path, fmt.Sprintf("%s/%d", set.Name, n))}
+			if paths[c.Path] {
+				return p.Errorf(key+".path", "%q is named twice", c.Path)
+			}
+			paths[c.Path] = true
 			if set.Stagger {
 				// A fault at a round time finds the first channel at the worst
 				// position: just before its group's last frame.
@@ -99,8 +102,7 @@ func (p *Plan) addSources(key string, spec scenario.Source, channels []*Channel)
 		rank := len(c.Sources)
 		ingress := p.place(c, relays)
 		s := &Source{
-			Index: len(p.Sources), Rank: rank, Name: string(rune('a' + rank)), Channel: c,
-			Relays: []int{ingress}, Cost: spec.Cost, Process: spec.Process, Guessed: spec.Guessed,
+			Source: &spec, Index: len(p.Sources), Rank: rank, Channel: c, Relays: []int{ingress},
 			Skew: spec.Skew.Draw(p.random(streamSkew, len(p.Sources))),
 		}
 		for i := range fallback {

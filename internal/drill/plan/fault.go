@@ -65,6 +65,9 @@ func (p *Plan) addFaults() error {
 		if err != nil {
 			return err
 		}
+		if spec.To != "" && p.RelayIndex(spec.To) < 0 {
+			return p.Errorf(key+".to", "no relay is called %q", spec.To)
+		}
 		size := len(targets)
 		if spec.Separately {
 			size = 1
@@ -192,7 +195,7 @@ func (p *Plan) sourceTargets(key string, sel *scenario.SourceSelector) (targets 
 		for _, s := range p.Channels[c].Sources {
 			inRole := sel.Role == scenario.Both || (s.Rank == 0) == (sel.Role == scenario.Active)
 			hasTrack := sel.Track == "" || slices.Contains(s.Channel.Tracks, sel.Track)
-			if inRole && hasTrack && slices.Contains(relays, s.Relays[0]) {
+			if inRole && hasTrack && cmp.Or(sel.Name, s.Name) == s.Name && slices.Contains(relays, s.Relays[0]) {
 				targets = append(targets, func(f *Fault) { f.Sources = append(f.Sources, s) })
 			}
 		}

@@ -37,10 +37,13 @@ type Link struct {
 	scenario.Line
 }
 
-// Read reads a scenario file and expands it.
+// Read reads a scenario file for a drill of real processes, and expands it.
 func Read(path string) (*Plan, error) {
 	s, err := scenario.Read(path)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.CheckReal(); err != nil {
 		return nil, err
 	}
 	return New(s)
@@ -79,12 +82,26 @@ func (p *Plan) addMesh() error {
 		}
 		p.Relays = append(p.Relays, Relay{Name: name})
 	}
+	listed := len(p.Relays) > 0 // otherwise the links name them
 	for i, l := range p.Mesh.Links {
-		from, to := p.RelayIndex(l.Between[0]), p.RelayIndex(l.Between[1])
-		if from < 0 || to < 0 || p.LinkIndex(from, to) >= 0 {
-			return p.Errorf(fmt.Sprintf("mesh.links.%d.between", i), "%v names an unknown relay, or is linked twice", l.Between)
+		for n, name := range l.Between {
+			if !listed && name != "" && p.RelayIndex(name) < 0 {
+				p.Relays = append(p.Relays, Relay{Name: name})
+			}
+			if n == 0 {
+				continue
+			}
+			from, to := p.RelayIndex(l.Between[n-1]), p.RelayIndex(name)
+			if from < 0 || to < 0 || p.LinkIndex(from, to) >= 0 {
+				return p.Errorf(fmt.Sprintf("mesh.links.%d.between", i), "%v names an unknown relay, or is linked twice", l.Between)
+			}
+			p.Links = append(p.Links, Link{from, to, l.Line})
 		}
-		p.Links = append(p.Links, Link{from, to, l.Line})
+	}
+	for i, l := range p.Links {
+		if l.Free {
+			p.Links[i].Cost = 0
+		}
 	}
 	return nil
 }

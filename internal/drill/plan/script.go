@@ -48,6 +48,8 @@ func (f *Fault) bend(first, t time.Duration) (time.Duration, bool) {
 	case scenario.Lag:
 		late = t + f.By
 	case scenario.Pause, scenario.Stall:
+	case scenario.Drop, scenario.Move:
+		return t, true // the encoder goes on, and its next connection gets the open group
 	case scenario.Renumber:
 		// It is a new life, whole between the two restarts.
 		if first < f.At {

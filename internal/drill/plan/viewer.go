@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -145,10 +146,11 @@ func (p *Plan) Viewer(a *Audience, i int) *Viewer {
 		v.Transport = WebTransport
 	}
 	v.Relays = a.relays(i, rng)
-	for at := a.Join.Draw(rng); at < p.Duration; at = v.Stays[len(v.Stays)-1].To {
-		stay := Stay{p.pickChannel(a, i+len(v.Stays), v.Relays[0], rng), at, p.Duration}
+	leave := min(cmp.Or(a.Leave, p.Duration), p.Duration)
+	for at := a.Join.Draw(rng); at < leave; at = v.Stays[len(v.Stays)-1].To {
+		stay := Stay{p.pickChannel(a, i+len(v.Stays), v.Relays[0], rng), at, leave}
 		if a.Change.Max > 0 {
-			stay.To = min(at+a.Change.Draw(rng), p.Duration)
+			stay.To = min(at+a.Change.Draw(rng), leave)
 		}
 		v.Stays = append(v.Stays, stay)
 	}

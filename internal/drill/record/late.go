@@ -51,6 +51,21 @@ func (ps Periods) Count(from, to time.Duration) (n int) {
 	return n
 }
 
+// Touch reports whether a period begins by one time and ends after another, earlier one.
+func (ps Periods) Touch(from, to time.Duration) bool {
+	return slices.ContainsFunc(ps, func(p Period) bool { return p.From <= to && from < p.To })
+}
+
+// Latest returns the last period that begins by a time.
+func (ps Periods) Latest(at time.Duration) (Period, bool) {
+	for _, p := range slices.Backward(ps) {
+		if p.From <= at {
+			return p, true
+		}
+	}
+	return Period{}, false
+}
+
 // Lag tells how late one process of the load ran its timers.
 type Lag struct {
 	Timers Histogram `json:"timers"`

@@ -17,6 +17,8 @@ type Subscription struct {
 	Events   []Event // in order of time
 	// Flaws says what was wrong with a group, by its index in Events.
 	Flaws map[int]string
+	// Notes says what a simulated source knew of a delivered group, by the same index.
+	Notes map[int]Note
 }
 
 // Add appends an event, with its flaw unless that is empty.
@@ -60,10 +62,22 @@ const (
 	Refused
 	// Restarted: the application subscribed anew, so numbers may fall.
 	Restarted
+	// Cut: the relay gave up a group that it had begun to stream. Only a simulated viewer sees this and the next two.
+	Cut
+	// Withdrawn: the relay stopped announcing the channel.
+	Withdrawn
+	// Resumed: the relay took a signal back.
+	Resumed
+	// The rest are signals. A real viewer has the last two as Unavailable.
 	Unavailable
 	Ended
+	Renumbered
+	TooLong
 )
 
 func (k Kind) String() string {
-	return [...]string{"delivered", "on the wire", "asked", "disconnected", "refused", "subscribed anew", "unavailable", "ended"}[k]
+	return [...]string{
+		"delivered", "on the wire", "asked", "disconnected", "refused", "subscribed anew",
+		"cut", "withdrawn", "resumed", "unavailable", "ended", "renumbered", "too-long",
+	}[k]
 }

@@ -52,19 +52,17 @@ func (s *Scenario) check() error {
 	between(c, "duration", s.Duration, time.Second, maxDuration)
 	between(c, "sample", s.Sample, minInterval, maxDuration)
 	between(c, "clock_error", s.ClockError, 0, time.Second)
-	c.require(len(s.Mesh.Relays) > 0 || s.Mesh.Regions != nil, "mesh", "needs relays or regions")
+	c.require(len(s.Mesh.Relays)+len(s.Mesh.Links) > 0 || s.Mesh.Regions != nil, "mesh", "needs relays, links or regions")
 	c.require(len(s.Channels) > 0, "channels", "needs at least one entry")
 	if r := s.Mesh.Regions; r != nil {
 		between(c, "mesh.regions.count", r.Count, 1, maxRelays)
 		between(c, "mesh.regions.relays", r.Relays, 1, maxRelays/max(r.Count, 1))
 		between(c, "mesh.regions.gateways", r.Gateways, 1, r.Relays)
-		c.line("mesh.regions.inside.", r.Inside)
-		c.line("mesh.regions.between.", r.Between)
 	}
 	each(c, "mesh.links", s.Mesh.Links, func(l *Link) {
-		c.require(len(l.Between) == 2 && l.Between[0] != l.Between[1], "between", "needs two different relays")
-		c.line("", l.Line)
+		c.require(len(l.Between) >= 2 && len(slices.Compact(slices.Clone(l.Between))) == len(l.Between), "between", "needs two different relays, or a chain of them")
 	})
+	c.eachLine(c.line)
 	each(c, "channels", s.Channels, c.channels)
 	each(c, "viewers", s.Viewers, c.viewers)
 	viewers := 0
@@ -84,15 +82,23 @@ func (c *checker) line(key string, l Line) {
 
 func (c *checker) channels(set *Channels) {
 	c.require(set.Name != "", "name", "is required")
+	c.require(set.Path == "" || set.Count == 1, "path", "is for a single channel")
 	c.require(set.Bitrate <= maxBitrate, "bitrate", "must be at most 200Mbit")
 	between(c, "count", set.Count, 1, maxChannels)
-	between(c, "group", set.Group, 100*time.Millisecond, 30*time.Second)
+	between(c, "group", set.Group, minInterval, 30*time.Second)
 	between(c, "frames", set.Frames, 1, maxFrames)
 	between(c, "keyframe", set.Keyframe, 1, 1000)
 	c.require(len(set.Sources) <= maxSources, "sources", "may have %d entries at most", maxSources)
+	rank := 0
 	each(c, "sources", set.Sources, func(s *Source) {
 		between(c, "cost", s.Cost, 0, 1<<20)
-		c.require(-set.Group < s.Skew.Min && s.Skew.Max < set.Group, "skew", "must be less than a group")
+		between(c, "batch", s.Batch, 1, maxFrames)
+		between(c, "jitter", s.Jitter, 0, set.Group)
+		c.require(slices.IndexFunc(set.Sources, func(o Source) bool { return o.Name == s.Name }) == rank, "name", "%q is named twice", s.Name)
+		c.require(!s.Guessed || !s.URL, "url", "does not go with guessed")
+		c.require(!s.Unstamped || s.Guessed || s.URL, "unstamped", "needs guessed or url, since the library stamps its frames")
+		rank++
+		c.require(-set.Group < s.Skew.Min && s.Skew.Max <= set.Group, "skew", "must be within a group")
 	})
 }
 
@@ -109,6 +115,7 @@ func (c *checker) viewers(v *Viewers) {
 	}
 	c.require(slices.Contains([]string{"", "whole", "stream"}, v.Delivery), "delivery", "must be whole or stream")
 	c.require(v.Join.Min >= 0 && v.Join.Max < c.Duration, "join", "must fall within the drill")
+	c.require(v.Leave == 0 || v.Leave > v.Join.Max, "leave", "must come after join")
 	c.require(v.Change == Span{} || v.Change.Min >= minInterval, "change", "must be at least %v", minInterval)
 }
 
@@ -119,9 +126,9 @@ func (c *checker) fault(f *Fault) {
 		chosen  bool
 		actions []Action
 	}{
-		{f.Sources != nil, []Action{Kill, Pause, Exit, Stall, Slow, Lag, Truncate, Renumber, Omit}},
+		{f.Sources != nil, []Action{Kill, Pause, Exit, Stall, Slow, Lag, Truncate, Renumber, Omit, Drop, Move}},
 		{len(f.Relays) > 0, []Action{Kill, Pause, PowerOff, Drain, Starve, Twin, StepClock, Isolate}},
-		{len(f.Links) > 0, []Action{Cut, CutOneWay, Reset, Slow}},
+		{len(f.Links) > 0, []Action{Cut, CutOneWay, Reset, Slow, Reprice}},
 		{f.Viewers != "", []Action{Pause, Slow}},
 	} {
 		if kind.chosen {
@@ -134,6 +141,9 @@ func (c *checker) fault(f *Fault) {
 	between(c, "at", f.At, 0, c.Duration)
 	between(c, "by", f.By, 0, maxDuration)
 	between(c, "pick", f.Pick, 0, maxChannels)
+	between(c, "cost", f.Cost, 0, 1<<20)
+	c.require(f.Do != Move || f.To != "", "to", "is required for a move")
+	c.require(f.To == "" || f.Do == Move || f.Do == Twin, "to", "goes with move or twin")
 	c.require(f.For.Min >= 0, "for", "must not be negative")
 	c.require(f.Every == Span{} || f.Every.Min >= minInterval, "every", "must be at least %v", minInterval)
 	c.require(!f.InTurn || f.Every != Span{}, "in_turn", "needs every")

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -92,6 +93,9 @@ func (s *Scenario) Errorf(key, format string, args ...any) error {
 }
 
 func (s *Scenario) setDefaults() {
+	if s.Duration == 0 && !slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Every.Max > 0 && f.Until == 0 }) {
+		s.Duration = s.lastEvent() + Aftermath
+	}
 	s.Sample = cmp.Or(s.Sample, time.Second)
 	s.Mesh.Egress = cmp.Or(s.Mesh.Egress, s.Mesh.Port)
 	for i := range s.Mesh.Links {
@@ -104,7 +108,7 @@ func (s *Scenario) setDefaults() {
 	}
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		c.Count = cmp.Or(c.Count, 1)
+		c.Name, c.Count = cmp.Or(c.Name, c.Path), cmp.Or(c.Count, 1)
 		c.Bitrate = cmp.Or(c.Bitrate, 20e3)
 		c.Group = cmp.Or(c.Group, 2*time.Second)
 		c.Frames = cmp.Or(c.Frames, 60)
@@ -115,11 +119,16 @@ func (s *Scenario) setDefaults() {
 		if len(c.Sources) == 0 {
 			c.Sources = []Source{{}, {Cost: 100}}
 		}
+		for rank := range c.Sources {
+			source := &c.Sources[rank]
+			source.Name, source.Batch = cmp.Or(source.Name, string(rune('a'+rank))), cmp.Or(source.Batch, 1)
+		}
 	}
 	for i := range s.Viewers {
 		v := &s.Viewers[i]
+		v.Count = cmp.Or(v.Count, 1)
 		v.Budget = cmp.Or(v.Budget, 4*time.Second)
-		v.Join = cmp.Or(v.Join, Span{time.Second, 3 * time.Second})
+		v.Join = cmp.Or(v.Join, usualJoin)
 	}
 	for i := range s.Faults {
 		f := &s.Faults[i]
@@ -127,8 +136,23 @@ func (s *Scenario) setDefaults() {
 		f.Until = cmp.Or(f.Until, s.Duration)
 		f.Then = cmp.Or(f.Then, Backlog)
 		f.Speed = cmp.Or(f.Speed, 0.5)
-		if f.Sources != nil {
-			f.Sources.Role = cmp.Or(f.Sources.Role, Active)
+		if sel := f.Sources; sel != nil && sel.Role == "" {
+			if sel.Role = Active; sel.Name != "" {
+				sel.Role = Both
+			}
 		}
 	}
+}
+
+var usualJoin = Span{time.Second, 3 * time.Second}
+
+// lastEvent returns the latest time that the file gives for a join, a departure, a fault or its undoing.
+func (s *Scenario) lastEvent() (last time.Duration) {
+	for _, v := range s.Viewers {
+		last = max(last, cmp.Or(v.Join, usualJoin).Max, v.Leave)
+	}
+	for _, f := range s.Faults {
+		last = max(last, max(f.At, f.Until)+f.For.Max)
+	}
+	return last
 }

@@ -1,5 +1,5 @@
-// Package scenario reads the files that describe a drill: a mesh, its channels,
-// its viewers and a schedule of faults. docs/drills.md explains every key.
+// Package scenario reads the files that describe a drill or a simulated run: a mesh, its
+// channels, its viewers and a schedule of faults. docs/drills.md explains every key.
 package scenario
 
 import (
@@ -9,23 +9,23 @@ import (
 
 // Scenario is one file. Times count from the drill's start.
 type Scenario struct {
-	About    string        `yaml:"about"`
-	Seed     uint64        `yaml:"seed"`
-	Duration time.Duration `yaml:"duration"`
+	About    string        `yaml:"about,omitempty"`
+	Seed     uint64        `yaml:"seed,omitempty"`
+	Duration time.Duration `yaml:"duration,omitempty"`
 	// Sample is how often each relay's admin port is read.
-	Sample time.Duration `yaml:"sample"`
+	Sample time.Duration `yaml:"sample,omitempty"`
 	// ClockError is how far the machines' clocks may disagree. It is forgiven in ages.
-	ClockError time.Duration `yaml:"clock_error"`
+	ClockError time.Duration `yaml:"clock_error,omitempty"`
 	// OverCapacity declares more viewers than the relays can take, so newcomers may be refused.
-	OverCapacity bool `yaml:"over_capacity"`
+	OverCapacity bool `yaml:"over_capacity,omitempty"`
 	// Flat fails the drill if a relay's memory or goroutines grow.
-	Flat bool `yaml:"flat"`
+	Flat bool `yaml:"flat,omitempty"`
 	// Metrics are the prefixes of the relays' metrics to report.
-	Metrics  []string   `yaml:"metrics"`
-	Mesh     Mesh       `yaml:"mesh"`
-	Channels []Channels `yaml:"channels"`
-	Viewers  []Viewers  `yaml:"viewers"`
-	Faults   []Fault    `yaml:"faults"`
+	Metrics  []string   `yaml:"metrics,omitempty"`
+	Mesh     Mesh       `yaml:"mesh,omitempty"`
+	Channels []Channels `yaml:"channels,omitempty"`
+	Viewers  []Viewers  `yaml:"viewers,omitempty"`
+	Faults   []Fault    `yaml:"faults,omitempty"`
 
 	// Path is the file that it was read from.
 	Path string `yaml:"-"`
@@ -36,31 +36,32 @@ type Scenario struct {
 
 // Mesh lists relays and links, or generates them, or both.
 type Mesh struct {
-	Relays  []string `yaml:"relays"`
-	Links   []Link   `yaml:"links"`
-	Regions *Regions `yaml:"regions"`
+	Relays  []string `yaml:"relays,omitempty"`
+	Links   []Link   `yaml:"links,omitempty"`
+	Regions *Regions `yaml:"regions,omitempty"`
 	// Egress is the rate at which one relay can send to its viewers; 0 is unlimited.
-	Egress Rate `yaml:"egress"`
+	Egress Rate `yaml:"egress,omitempty"`
 	// Port puts each relay's viewers behind a real port of this rate, on one machine.
-	Port Rate `yaml:"port"`
+	Port Rate `yaml:"port,omitempty"`
 	// Public gives every relay a public address, so that viewers follow its neighbours' referrals.
-	Public bool `yaml:"public"`
+	Public bool `yaml:"public,omitempty"`
 	// Direct links relays without proxies, so with no delay, faults or byte counts.
-	Direct bool `yaml:"direct"`
+	Direct bool `yaml:"direct,omitempty"`
 }
 
 // Line is what a link costs and how it behaves.
 type Line struct {
-	Cost   int           `yaml:"cost"`
-	RTT    time.Duration `yaml:"rtt"`
-	Jitter time.Duration `yaml:"jitter"`
-	Loss   Share         `yaml:"loss"`
-	Rate   Rate          `yaml:"rate"`
+	Cost   int           `yaml:"cost,omitempty"`
+	Free   bool          `yaml:"free,omitempty"` // it costs 0, which in Cost stands for the default
+	RTT    time.Duration `yaml:"rtt,omitempty"`
+	Jitter time.Duration `yaml:"jitter,omitempty"`
+	Loss   Share         `yaml:"loss,omitempty"`
+	Rate   Rate          `yaml:"rate,omitempty"`
 }
 
-// Link joins two relays. The first dials the second.
+// Link joins two relays, or each of a chain to the next. The first dials the second.
 type Link struct {
-	Between []string `yaml:"between"`
+	Between []string `yaml:"between,omitempty"`
 	Line    `yaml:",inline"`
 }
 
@@ -68,89 +69,104 @@ type Link struct {
 // The first Gateways of a region link to all its relays, and each to the
 // gateway with the same number in every other region.
 type Regions struct {
-	Count    int  `yaml:"count"`
-	Relays   int  `yaml:"relays"`
-	Gateways int  `yaml:"gateways"`
-	Inside   Line `yaml:"inside"`
-	Between  Line `yaml:"between"`
+	Count    int  `yaml:"count,omitempty"`
+	Relays   int  `yaml:"relays,omitempty"`
+	Gateways int  `yaml:"gateways,omitempty"`
+	Inside   Line `yaml:"inside,omitempty"`
+	Between  Line `yaml:"between,omitempty"`
 }
 
 // Channels is a set of like channels, NAME/0, NAME/1, ...
 type Channels struct {
-	Name    string        `yaml:"name"`
-	Count   int           `yaml:"count"`
-	Tracks  []string      `yaml:"tracks"`
-	Bitrate Rate          `yaml:"bitrate"`
-	Group   time.Duration `yaml:"group"`
-	Frames  int           `yaml:"frames"`
+	Name string `yaml:"name,omitempty"`
+	// Path is the whole path of a single channel, and by default its name.
+	Path    string        `yaml:"path,omitempty"`
+	Count   int           `yaml:"count,omitempty"`
+	Tracks  []string      `yaml:"tracks,omitempty"`
+	Bitrate Rate          `yaml:"bitrate,omitempty"`
+	Group   time.Duration `yaml:"group,omitempty"`
+	Frames  int           `yaml:"frames,omitempty"`
 	// Keyframe is how many times larger a group's first frame is than the others.
-	Keyframe int `yaml:"keyframe"`
+	Keyframe int `yaml:"keyframe,omitempty"`
 	// Stagger spreads the channels' group boundaries evenly, so that one fault
 	// meets every position in the group.
-	Stagger bool     `yaml:"stagger"`
-	Sources []Source `yaml:"sources"`
+	Stagger bool     `yaml:"stagger,omitempty"`
+	Sources []Source `yaml:"sources,omitempty"`
 }
 
 // Source describes one source of each channel in a set.
 type Source struct {
+	// Name defaults to a, b, ... in the order of the list.
+	Name string `yaml:"name,omitempty"`
 	// At lists relays or regions, over which the channels are spread. Empty is every relay.
-	At []string `yaml:"at"`
+	At []string `yaml:"at,omitempty"`
 	// Fallback lists the relays that the source moves to when its own fails.
-	Fallback []string `yaml:"fallback"`
-	Cost     int      `yaml:"cost"`
+	Fallback []string `yaml:"fallback,omitempty"`
+	Cost     int      `yaml:"cost,omitempty"`
 	// Skew is how much later than the channel's clock the source emits.
-	Skew Span `yaml:"skew"`
+	Skew Span `yaml:"skew,omitempty"`
 	// Process runs the source as a process of its own, which faults signal.
-	Process bool `yaml:"process"`
+	Process bool `yaml:"process,omitempty"`
 	// Guessed has the source declare nothing, so that its ingress must estimate its timing.
-	Guessed bool `yaml:"guessed"`
+	Guessed bool `yaml:"guessed,omitempty"`
+	// URL has it declare only its period and frames, as a stock publisher can.
+	URL bool `yaml:"url,omitempty"`
+	// Unstamped frames are stamped as they arrive, as lite-04's are.
+	Unstamped bool `yaml:"unstamped,omitempty"`
+	// Batch is how many frames it sends at a time.
+	Batch int `yaml:"batch,omitempty"`
+	// Jitter is the most that a frame is late by.
+	Jitter time.Duration `yaml:"jitter,omitempty"`
 }
 
 // Viewers is a set of like viewers.
 type Viewers struct {
-	Name  string `yaml:"name"`
-	Count int    `yaml:"count"`
+	Name  string `yaml:"name,omitempty"`
+	Count int    `yaml:"count,omitempty"`
 	// At lists relays or regions, over which the viewers are spread. Empty is every relay.
-	At []string `yaml:"at"`
+	At []string `yaml:"at,omitempty"`
 	// Fallback lists the other relays that a viewer knows. Empty picks two of
 	// At in its own region and two elsewhere.
-	Fallback []string `yaml:"fallback"`
+	Fallback []string `yaml:"fallback,omitempty"`
 	// Channels lists sets or channels, most popular first. Empty is every channel.
-	Channels []string `yaml:"channels"`
+	Channels []string `yaml:"channels,omitempty"`
 	// Zipf is the exponent of popularity; 0 deals the channels out evenly.
-	Zipf float64 `yaml:"zipf"`
+	Zipf float64 `yaml:"zipf,omitempty"`
 	// Hot is the share of the viewers on the first channel.
-	Hot Share `yaml:"hot"`
+	Hot Share `yaml:"hot,omitempty"`
 	// Outside is the least share of viewers outside their first source's region.
-	Outside Share `yaml:"outside"`
+	Outside Share `yaml:"outside,omitempty"`
 	// Stock is the share that speaks plain moq-lite, without the viewer library.
-	Stock Share `yaml:"stock"`
+	Stock Share `yaml:"stock,omitempty"`
 	// QUIC, WebSocket and WebTransport are the shares on those transports; the rest use TLS.
-	QUIC         Share `yaml:"quic"`
-	WebSocket    Share `yaml:"websocket"`
-	WebTransport Share `yaml:"webtransport"`
+	QUIC         Share `yaml:"quic,omitempty"`
+	WebSocket    Share `yaml:"websocket,omitempty"`
+	WebTransport Share `yaml:"webtransport,omitempty"`
 	// Spare has the library keep an idle connection to a second relay always, or never.
 	// Unset, it does when its relay is crowded.
-	Spare *bool `yaml:"spare"`
+	Spare *bool `yaml:"spare,omitempty"`
 	// Delivery is "whole" or "stream"; empty leaves it to the library.
-	Delivery string        `yaml:"delivery"`
-	Join     Span          `yaml:"join"`
-	Change   Span          `yaml:"change"`
-	Budget   time.Duration `yaml:"budget"`
+	Delivery string        `yaml:"delivery,omitempty"`
+	Join     Span          `yaml:"join,omitempty"`
+	Leave    time.Duration `yaml:"leave,omitempty"` // 0 is never
+	Change   Span          `yaml:"change,omitempty"`
+	Budget   time.Duration `yaml:"budget,omitempty"`
 	// Rate is the speed at which the viewer reads each TCP connection; 0 is unlimited.
-	Rate Rate `yaml:"rate"`
+	Rate Rate `yaml:"rate,omitempty"`
 	// Line is what all of a viewer's packets cross. Nil is a perfect one.
-	Line *ViewerLine `yaml:"line"`
+	Line *ViewerLine `yaml:"line,omitempty"`
 	// Behind makes the viewer ask to start this many groups in the past.
-	Behind int `yaml:"behind"`
+	Behind int `yaml:"behind,omitempty"`
+	// Expect is what each must see of its first track, in order: sources' names, skips and signals.
+	Expect *string `yaml:"expect,omitempty"`
 }
 
 // ViewerLine is one viewer's line. Rate is towards the viewer, and Loss is each way.
 type ViewerLine struct {
-	Rate   Rate          `yaml:"rate"`
-	RTT    time.Duration `yaml:"rtt"`
-	Jitter time.Duration `yaml:"jitter"`
-	Loss   Share         `yaml:"loss"`
+	Rate   Rate          `yaml:"rate,omitempty"`
+	RTT    time.Duration `yaml:"rtt,omitempty"`
+	Jitter time.Duration `yaml:"jitter,omitempty"`
+	Loss   Share         `yaml:"loss,omitempty"`
 }
 
 // Transfer returns how long so many bytes take over a viewer's line, without its delay.
@@ -176,54 +192,61 @@ func (s *Scenario) HasLines() bool {
 
 // Fault is one entry of the schedule, which may strike many times.
 type Fault struct {
-	Name string `yaml:"name"`
-	Do   Action `yaml:"do"`
+	Name string `yaml:"name,omitempty"`
+	Do   Action `yaml:"do,omitempty"`
 
 	// Exactly one of these says what is struck.
-	Sources *SourceSelector `yaml:"sources"`
-	Relays  []string        `yaml:"relays"`
-	Links   [][]string      `yaml:"links"`
-	Viewers string          `yaml:"viewers"`
+	Sources *SourceSelector `yaml:"sources,omitempty"`
+	Relays  []string        `yaml:"relays,omitempty"`
+	Links   [][]string      `yaml:"links,omitempty"`
+	Viewers string          `yaml:"viewers,omitempty"`
 
-	At time.Duration `yaml:"at"`
+	At time.Duration `yaml:"at,omitempty"`
 	// Position delays each strike to this share of the way through a group of
 	// the first source struck, or of the first channel.
-	Position *Share `yaml:"position"`
+	Position *Share `yaml:"position,omitempty"`
 	// For is the time until the fault is undone; 0 is never.
-	For Span `yaml:"for"`
+	For Span `yaml:"for,omitempty"`
 	// Every repeats the fault until Until, or the end.
-	Every Span          `yaml:"every"`
-	Until time.Duration `yaml:"until"`
+	Every Span          `yaml:"every,omitempty"`
+	Until time.Duration `yaml:"until,omitempty"`
 	// Pick draws this many of the targets for each strike.
-	Pick int `yaml:"pick"`
+	Pick int `yaml:"pick,omitempty"`
 	// InTurn strikes one target after another, once each.
-	InTurn bool `yaml:"in_turn"`
+	InTurn bool `yaml:"in_turn,omitempty"`
 	// Separately gives each target a schedule of its own.
-	Separately bool `yaml:"separately"`
+	Separately bool `yaml:"separately,omitempty"`
 	// Outside declares a fault that something other than the drill applies.
-	Outside bool `yaml:"outside"`
+	Outside bool `yaml:"outside,omitempty"`
 
 	// Then is how a source that fell behind recovers: "backlog" or "jump".
-	Then string `yaml:"then"`
+	Then string `yaml:"then,omitempty"`
 	// Speed is a slow source's pace, or a starved relay's share of the time.
-	Speed Share `yaml:"speed"`
+	Speed Share `yaml:"speed,omitempty"`
 	// By is a source's lag, or the delay added each way to a slow link.
-	By time.Duration `yaml:"by"`
+	By time.Duration `yaml:"by,omitempty"`
 	// Rate is the speed of a slow link or viewer.
-	Rate Rate `yaml:"rate"`
+	Rate Rate `yaml:"rate,omitempty"`
 	// Offset is added to a renumbered source's numbers; 0 restarts them from 0.
-	Offset int64 `yaml:"offset"`
+	Offset int64 `yaml:"offset,omitempty"`
+	// Finish ends a truncated group as if it were whole.
+	Finish bool `yaml:"finish,omitempty"`
+	// To is the relay that a source moves to, or the only one that a twin links to.
+	To string `yaml:"to,omitempty"`
+	// Cost is a link's new cost.
+	Cost int `yaml:"cost,omitempty"`
 }
 
 // SourceSelector picks sources. Every key that is present narrows it.
 type SourceSelector struct {
-	Channels []string `yaml:"channels"`
-	// Role is "active" (a channel's first source, the default), "standby" or "both".
-	Role  string   `yaml:"role"`
-	At    []string `yaml:"at"`
-	First int      `yaml:"first"`
+	Name     string   `yaml:"name,omitempty"`
+	Channels []string `yaml:"channels,omitempty"`
+	// Role is "active" (a channel's first source, the default without a name), "standby" or "both".
+	Role  string   `yaml:"role,omitempty"`
+	At    []string `yaml:"at,omitempty"`
+	First int      `yaml:"first,omitempty"`
 	// Track confines a stall to one track.
-	Track string `yaml:"track"`
+	Track string `yaml:"track,omitempty"`
 }
 
 // Action is what a fault does.
@@ -249,7 +272,14 @@ const (
 	Cut       Action = "cut"
 	CutOneWay Action = "cut-one-way"
 	Reset     Action = "reset"
+	Drop      Action = "drop"
+	Move      Action = "move"
+	Reprice   Action = "reprice"
 )
+
+// Aftermath is how long a scenario with no duration goes on after its last event. It outlasts
+// the damping of routes, and a late source's wait to be called live.
+const Aftermath = 32 * time.Second
 
 // StarvePeriod is the cycle in which a starved relay runs and is stopped.
 const StarvePeriod = 200 * time.Millisecond
