@@ -1,16 +1,18 @@
-// Command sim runs the simulator: many seeds, or one seed or script with a trace.
+// Command sim runs the simulator: many seeds, or one seed or scenario.
 //
 //	go run ./bench/sim -seeds 100000
 //	go run ./bench/sim -seeds 100000 -crowded
-//	go run ./bench/sim -seeds 50000 -near 'internal/sim/testdata/*.txt'
+//	go run ./bench/sim -seeds 50000 -near 'internal/sim/testdata/*.yaml'
+//	go run ./bench/sim scenarios/faults/transit.yaml
 //	go run ./bench/sim -trace 1234
-//	go run ./bench/sim -trace internal/sim/testdata/NAME.txt
+//	go run ./bench/sim -trace internal/sim/testdata/NAME.yaml
 package main
 
 import (
 	"cmp"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"maps"
 	"os"
@@ -19,22 +21,23 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hitless/hitless/internal/drill/judge"
+	"github.com/hitless/hitless/internal/drill/scenario"
 	"github.com/hitless/hitless/internal/sim"
 )
 
 var (
 	seeds   = flag.Int("seeds", 1000, "how many seeds to run")
 	first   = flag.Int("first", 0, "the first seed")
-	show    = flag.Int("show", 1, "failing scripts to print for each rule, shrunk")
+	show    = flag.Int("show", 1, "failing scenarios to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
-	near    = flag.String("near", "", "make a seed's script by moving the times in one of the script files that match this pattern")
-	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the script has them), or mixed")
-	trace   = flag.String("trace", "", "trace this script file, or this seed, shrunk if it fails")
+	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
+	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
+	trace   = flag.String("trace", "", "trace this scenario file, or this seed, shrunk if it fails")
 )
 
 func main() {
@@ -46,27 +49,32 @@ func main() {
 	if err := chooseGenerator(); err != nil {
 		log.Fatal(err)
 	}
-	run := many
-	if *trace != "" {
-		run = one
+	var err error
+	switch {
+	case *trace != "":
+		err = one(*trace, os.Stdout)
+	case flag.NArg() > 0:
+		err = one(flag.Arg(0), nil)
+	default:
+		err = many()
 	}
-	if err := run(); err != nil {
+	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-// generate makes a seed's script.
+// generate drafts a seed's scenario.
 var generate = sim.Random
 
 func chooseGenerator() error {
-	if err := chooseScripts(); err != nil {
+	if err := chooseScenarios(); err != nil {
 		return err
 	}
-	switch script := generate; *sources {
+	switch draft := generate; *sources {
 	case "declared":
-		generate = func(seed uint64) string { return sim.Declaring(script(seed)) }
+		generate = func(seed uint64) *scenario.Scenario { return sim.Declaring(draft(seed)) }
 	case "mixed":
-		generate = func(seed uint64) string { return sim.Mixed(script(seed), seed) }
+		generate = func(seed uint64) *scenario.Scenario { return sim.Mixed(draft(seed), seed) }
 	case "guessed":
 	default:
 		return fmt.Errorf("-sources must be declared, guessed or mixed, not %q", *sources)
@@ -74,7 +82,7 @@ func chooseGenerator() error {
 	return nil
 }
 
-func chooseScripts() error {
+func chooseScenarios() error {
 	if *crowded {
 		generate = sim.Crowded
 	}
@@ -83,44 +91,86 @@ func chooseScripts() error {
 	}
 	files, err := filepath.Glob(*near)
 	if err != nil || len(files) == 0 {
-		return fmt.Errorf("no script matches %q", *near)
+		return fmt.Errorf("no scenario matches %q", *near)
 	}
-	scripts := make([]string, len(files))
+	texts := make([]string, len(files))
 	for i, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {
 			return err
 		}
-		scripts[i] = string(text)
+		if _, err := scenario.Parse(file, text); err != nil {
+			return err
+		}
+		texts[i] = string(text)
 	}
-	generate = func(seed uint64) string { return sim.Near(scripts[seed%uint64(len(scripts))], seed) }
+	generate = func(seed uint64) *scenario.Scenario {
+		draft, _ := scenario.Draft(texts[seed%uint64(len(texts))]) // it has been parsed
+		return sim.Near(draft, seed)
+	}
 	return nil
 }
 
-func one() error {
-	var script string
-	if seed, err := strconv.ParseUint(*trace, 10, 64); err == nil {
-		script = generate(seed)
-		if r, _ := sim.Run(script, nil); r.Breach != nil {
-			script = sim.Shrink(script, r.Breach.Rule)
-		}
-	} else if text, err := os.ReadFile(*trace); err == nil {
-		script = string(text)
+// seedText returns a seed's scenario, shrunk if it fails.
+func seedText(seed uint64) string {
+	text := generate(seed).String()
+	if r, _ := sim.Run("", text, nil); r.Breach != nil {
+		return sim.Shrink(text, r.Breach.Rule)
+	}
+	return text
+}
+
+// one runs a seed or a file, and prints a drill's report of it.
+func one(name string, trace io.Writer) error {
+	var text string
+	if seed, err := strconv.ParseUint(name, 10, 64); err == nil {
+		text = seedText(seed)
+		fmt.Println(text)
+	} else if file, err := os.ReadFile(name); err == nil {
+		text = string(file)
 	} else {
 		return err
 	}
-	fmt.Println(script)
-	r, err := sim.Run(script, os.Stdout)
-	if err == nil && r.Breach != nil {
+	r, err := sim.Run(name, text, trace)
+	if err != nil {
+		return err
+	}
+	fmt.Println(judge.Verdict(r.Plan, r.Record))
+	if r.Breach != nil {
 		return r.Breach
 	}
-	return err
+	return nil
 }
 
+// run is what is kept of one seed.
 type run struct {
-	seed   int
-	script string
-	sim.Result
+	seed     int
+	faults   []string // their kinds
+	breach   *sim.Breach
+	aside    [6]bool // by promise
+	lateness time.Duration
+}
+
+func (r *run) play() error {
+	draft := generate(uint64(r.seed))
+	for _, f := range draft.Faults {
+		r.faults = append(r.faults, sim.Kind(f))
+	}
+	result, err := sim.Run(fmt.Sprint("seed ", r.seed), draft.String(), nil)
+	if err != nil {
+		return err
+	}
+	if r.breach = result.Breach; r.breach != nil {
+		log.Printf("seed %d: %v", r.seed, r.breach)
+	}
+	r.lateness = result.Record.RawLateness.Max
+	for _, h := range result.Record.Hits {
+		r.lateness = max(r.lateness, h.Raw)
+	}
+	for _, b := range result.Record.Breaches {
+		r.aside[b.Promise] = r.aside[b.Promise] || b.Aside
+	}
+	return nil
 }
 
 func many() error {
@@ -128,24 +178,18 @@ func many() error {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range runs {
-		workers.Go(func() (err error) {
-			r := &runs[i]
-			r.seed = *first + i
-			r.script = generate(uint64(r.seed))
-			if r.Result, err = sim.Run(r.script, nil); r.Breach != nil {
-				log.Printf("seed %d: %v", r.seed, r.Breach)
-			}
-			return err
-		})
+		runs[i].seed = *first + i
+		workers.Go(runs[i].play)
 	}
 	if err := workers.Wait(); err != nil {
 		return err
 	}
 	printLateness(runs)
+	printAside(runs)
 	failed := map[string][]run{}
 	for _, r := range runs {
-		if r.Breach != nil {
-			failed[r.Breach.Rule] = append(failed[r.Breach.Rule], r)
+		if r.breach != nil {
+			failed[r.breach.Rule] = append(failed[r.breach.Rule], r)
 		}
 	}
 	total := 0
@@ -165,27 +209,36 @@ func printLateness(runs []run) {
 	byFault := map[string][]run{}
 	for _, r := range runs {
 		name := "several"
-		if faults := sim.Faults(r.script); len(faults) == 1 {
-			name = faults[0]
+		if len(r.faults) == 1 {
+			name = r.faults[0]
 		}
 		byFault[name] = append(byFault[name], r)
 	}
-	fmt.Printf("%-10s %7s   worst lateness of a run: %s\n", "fault", "runs", "p99, max (seed)")
+	fmt.Printf("%-17s %7s   worst lateness of a run: %s\n", "fault", "runs", "p99, max (seed)")
 	for _, name := range slices.Sorted(maps.Keys(byFault)) {
 		list := byFault[name]
-		slices.SortStableFunc(list, func(a, b run) int { return cmp.Compare(a.Lateness, b.Lateness) })
+		slices.SortStableFunc(list, func(a, b run) int { return cmp.Compare(a.lateness, b.lateness) })
 		worst := list[len(list)-1]
-		fmt.Printf("%-10s %7d   %v, %v (%d)\n", name, len(list),
-			list[len(list)*99/100].Lateness.Round(time.Millisecond), worst.Lateness.Round(time.Millisecond), worst.seed)
+		fmt.Printf("%-17s %7d   %v, %v (%d)\n", name, len(list),
+			list[len(list)*99/100].lateness.Round(time.Millisecond), worst.lateness.Round(time.Millisecond), worst.seed)
+	}
+}
+
+// printAside counts the runs with a breach that no relay could have known of.
+func printAside(runs []run) {
+	for promise := range len(run{}.aside) {
+		if seeds := slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return !r.aside[promise] }); len(seeds) > 0 {
+			fmt.Printf("P%d was set aside in %d seeds, such as %d\n", promise, len(seeds), seeds[0].seed)
+		}
 	}
 }
 
 func printFailures(rule string, runs []run) {
-	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(len(sim.Faults(a.script)), len(sim.Faults(b.script))) })
+	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(len(a.faults), len(b.faults)) })
 	fmt.Printf("\n%s: %d seeds\n", rule, len(runs))
 	for _, r := range runs[:min(*show, len(runs))] {
-		script := sim.Shrink(r.script, rule)
-		again, _ := sim.Run(script, nil)
-		fmt.Printf("  seed %d: %v\n    %s\n", r.seed, again.Breach, strings.ReplaceAll(strings.TrimSpace(script), "\n", "\n    "))
+		text := seedText(uint64(r.seed))
+		again, _ := sim.Run("", text, nil)
+		fmt.Printf("# seed %d: %v\n%s\n", r.seed, again.Breach, text)
 	}
 }

@@ -6,7 +6,16 @@ import (
 )
 
 // This file has the cases in which two worlds look alike to every relay, and need different
-// answers. journal/age.md has the arguments.
+// answers. The record notes them for the judge. journal/age.md has the arguments.
+
+const (
+	// lateForGood is how long a late source takes to become the live edge, by P3.
+	lateForGood = 20 * time.Second
+	// countsAfter is how long a path or a source takes to count after it heals, by P2.
+	countsAfter = 3 * time.Second
+	// usualAfter is how many groups an ingress must see to know what length is usual.
+	usualAfter = 3
+)
 
 // pacedAfter is how many groups a source without timestamps must send at full speed. Sooner than
 // that, half speed looks like a source of longer groups that has finished catching up.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"regexp"
 	"time"
 
 	"github.com/hitless/hitless/internal/ingress"
@@ -9,34 +8,8 @@ import (
 	"github.com/hitless/hitless/internal/timetable"
 )
 
-// declaring is how much a source says of its tracks.
-type declaring int
-
-const (
-	nothingDeclared declaring = iota
-	inURL                     // the period and the frames, as a stock publisher can
-	asLibrary                 // the period, whole groups only, and births
-)
-
-var (
-	sourceLines = regexp.MustCompile(`(?m)^(\s*source [^#\n]*?)( unstamped)?( url| declares)?[ \t]*$`)
-	renumbering = regexp.MustCompile(`(?m)^\s*\S+ renumber .*$`)
-)
-
-// Declaring returns a script with sources that declare everything and stay aligned.
-func Declaring(script string) string {
-	script = renumbering.ReplaceAllString(expectations.ReplaceAllString(script, ""), "")
-	return sourceLines.ReplaceAllString(script, "$1 declares")
-}
-
-// Mixed returns a script whose sources each declare everything, only what a URL can, or nothing, as the seed says.
-func Mixed(script string, seed uint64) string {
-	return sourceLines.ReplaceAllStringFunc(expectations.ReplaceAllString(script, ""), func(line string) string {
-		kind := []string{"$1$2", "$1$2 url", "$1 declares"}[seed%3]
-		seed /= 3
-		return sourceLines.ReplaceAllString(line, kind)
-	})
-}
+// usesLibrary reports whether the source declares all that the Go library does: the period, whole groups only, and births.
+func (s *source) usesLibrary() bool { return !s.Guessed && !s.URL }
 
 // publisher is what the process between an encoder and its connection knows of one track.
 type publisher struct {
@@ -55,7 +28,7 @@ func (s *source) startPublisher() {
 // handOver gives the publisher the frames of a batch, whether or not it is connected.
 func (s *source) handOver(t int) {
 	p := &s.tracks[t].publisher
-	if s.declares != asLibrary || s.tracks[t].muted > 0 {
+	if !s.usesLibrary() || s.tracks[t].muted > 0 {
 		return
 	}
 	for p.handed = max(p.handed, s.oldest); p.handed < s.next; p.handed++ {
@@ -76,7 +49,7 @@ func (s *source) handOver(t int) {
 
 // sendable returns the end of the frames that a track's subscription can be sent.
 func (s *source) sendable(t int) int {
-	if s.declares == asLibrary {
+	if s.usesLibrary() {
 		return s.tracks[t].publisher.handed
 	}
 	return s.next
@@ -85,28 +58,18 @@ func (s *source) sendable(t int) int {
 // declare tells the ingress of a media track.
 func (s *source) declare(t int) {
 	d := media.Declaration{Period: s.period, Whole: true}
-	if s.declares == inURL {
+	if s.URL {
 		d = media.Declaration{Period: s.period, Frames: s.frames}
 	}
-	if s.declares != nothingDeclared && t != catalog && (t != audio || s.audio) {
-		s.send(func(conn *ingress.Source, _ time.Time) { conn.Declare(trackNames[t], d) })
+	if !s.Guessed && t != s.catalog {
+		s.send(func(conn *ingress.Source, _ time.Time) { conn.Declare(s.names[t], d) })
 	}
 }
 
 // stateBirth follows the start of a group.
 func (s *source) stateBirth(t int, seq media.Seq) {
-	if s.declares == asLibrary && t != catalog {
+	if s.usesLibrary() && t != s.catalog {
 		born := s.tracks[t].publisher.timetable.Born(seq)
-		s.send(func(conn *ingress.Source, _ time.Time) { conn.Born(trackNames[t], seq, born) })
+		s.send(func(conn *ingress.Source, _ time.Time) { conn.Born(s.names[t], seq, born) })
 	}
-}
-
-// allDeclare reports whether nothing about the channel needs to be guessed.
-func (w *world) allDeclare() bool {
-	for _, s := range w.sources {
-		if s.declares != asLibrary {
-			return false
-		}
-	}
-	return true
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/drill/record"
 	"github.com/hitless/hitless/internal/sim/simnet"
 	"github.com/hitless/hitless/internal/status"
 	"github.com/hitless/hitless/internal/wire"
@@ -18,14 +18,8 @@ type relay struct {
 	node  *core.Node
 
 	down, paused, starved int
-	waiting               int // of its pauses, those that are waits for the CPU
-	bootedAt              time.Duration
-	failedAt              time.Duration // when it was last anything but healthy
 
-	budget    time.Duration // of its viewers; 0 while it has none
-	viewers   []*viewer     // one for each track
-	story     []string      // of its video viewers
-	announced bool
+	seats []seat // by channel
 
 	second   time.Duration
 	requests int // sent in that second
@@ -41,16 +35,15 @@ type feedKey struct {
 }
 
 func (w *world) addRelay(name string) *relay {
-	r := &relay{Host: w.AddHost(name), world: w}
+	r := &relay{Host: w.AddHost(name), world: w, seats: make([]seat, len(w.plan.Channels))}
 	w.relays = append(w.relays, r)
 	return r
 }
 
 func (r *relay) boot() simnet.Node {
 	w := r.world
-	r.viewers, r.announced, r.bootedAt = nil, false, w.Elapsed()
-	for _, s := range w.sources {
-		s.knownLife[r.Index] = 0
+	for i := range r.seats {
+		r.seats[i].announced = false
 	}
 	r.upstream, r.downstream = map[feedKey][]string{}, map[feedKey][]string{}
 	r.node = core.New(core.Config{
@@ -59,7 +52,11 @@ func (r *relay) boot() simnet.Node {
 			w.logf("%s %s: %s at group %d: %s %v to %s %v", r.Name, s.Track, s.Cause, s.Group, s.From.Source, s.From.Hops, s.To.Source, s.To.Hops)
 		},
 	})
-	w.After(0, r.watch)
+	w.After(0, func() {
+		for _, c := range w.channels {
+			r.watch(c)
+		}
+	})
 	return r
 }
 
@@ -85,50 +82,20 @@ func (r *relay) wake() {
 
 func (r *relay) healthy() bool { return r.Working() && r.down+r.starved == 0 }
 
-// serves reports whether the promises rest on the relay. They do on one that is starved.
-func (r *relay) serves() bool {
-	return r.Node != nil && r.down == 0 && r.paused == r.waiting && r.starved <= 1
+// stop ends the relay's process, and with it its viewers' subscriptions.
+func (r *relay) stop(how func(*simnet.Host)) {
+	for i := range r.seats {
+		r.seats[i].vacate()
+	}
+	how(r.Host)
 }
 
-func (r *relay) watch() {
-	w := r.world
-	r.Do(func() {
-		if r.budget == 0 || r.viewers != nil {
-			return
-		}
-		for t, name := range trackNames {
-			if t == audio && !w.audio {
-				continue
-			}
-			v := newViewer(r, t)
-			var sink port.Sink = v
-			if w.tamper != nil {
-				sink = w.tamper(v)
-			}
-			var err error
-			if v.watch, err = r.node.Watch(w.Now(), channel, name, r.budget, sink); err != nil {
-				w.breach("refused", "%s: %v", r.Name, err)
-				return
-			}
-			r.viewers = append(r.viewers, v)
-		}
-	})
-}
-
-func (r *relay) unwatch() {
-	r.Do(func() {
-		for _, v := range r.viewers {
-			v.watch.Close(r.world.Now())
-		}
-		r.viewers = nil
-	})
-}
-
-// Announce implements port.Directory. Stock players stop when a channel is withdrawn.
-func (r *relay) Announce(_ string, active bool) {
+// Announce implements port.Directory.
+func (r *relay) Announce(path string, active bool) {
 	r.world.logf("%s announces %v", r.Name, active)
-	if r.announced = active; !active && len(r.viewers) > 0 && !r.world.anyRenumbered() {
-		r.viewers[video].judgeRefusal("withdrawn")
+	s := &r.seats[slices.IndexFunc(r.world.channels, func(c *channel) bool { return c.spec.Path == path })]
+	if s.announced = active; !active && len(s.viewers) > 0 {
+		s.viewers[0].note(record.Event{Kind: record.Withdrawn}, "")
 	}
 }
 
@@ -166,14 +133,14 @@ func (r *relay) send(peer string, m wire.Message) bool {
 		r.upstream[feedKey{peer, m.ID}] = m.Hops
 		all := slices.Sorted(slices.Values(append([]string{r.Name}, m.Hops...)))
 		if m.Hops[0] != peer || len(slices.Compact(all)) != len(m.Hops)+1 {
-			w.breach("P5 loop", "%s asks %s for a feed by %v", r.Name, peer, m.Hops)
+			w.breach("loop", "%s asks %s for a feed by %v", r.Name, peer, m.Hops)
 		}
 	case wire.Frame:
 		if hops := r.downstream[feedKey{peer, m.ID}]; r.passing != nil && !slices.Equal(hops[1:], r.passing) {
-			w.breach("P5 loop", "%s passes a frame that came by %v to a feed by %v", r.Name, r.passing, hops)
+			w.breach("loop", "%s passes a frame that came by %v to a feed by %v", r.Name, r.passing, hops)
 		}
 	}
-	if r.countRequest(m); r.requests > 2*maxRequests {
+	if r.countRequest(m); r.requests > 2*maxRequests*len(w.channels) {
 		return true // a spin over a link with no delay would never let time pass
 	}
 	w.logMessage(r, peer, m)
@@ -190,8 +157,8 @@ func (r *relay) countRequest(m wire.Message) {
 		if second := r.world.Elapsed().Truncate(time.Second); second != r.second {
 			r.second, r.requests = second, 0
 		}
-		if r.requests++; r.requests > maxRequests {
-			r.world.breach("spin", "%s sends more than %d requests in a second", r.Name, maxRequests)
+		if r.requests++; r.requests > maxRequests*len(r.world.channels) {
+			r.world.breach("spin", "%s sends %d requests in a second", r.Name, r.requests)
 		}
 	}
 }

@@ -5,24 +5,24 @@ import (
 	"slices"
 )
 
-// What Shrink tries to leave out: whole lines, and then the options in those that remain.
+// What Shrink tries to leave out: whole lines, and then the keys in those that remain.
 var spares = []*regexp.Regexp{
 	regexp.MustCompile(`.*\n`),
-	regexp.MustCompile(` (batch|jitter|skew|budget) \S+| (unstamped|jump)\b| cost \d+\b| audio\b`),
+	regexp.MustCompile(`, (batch|jitter|skew|budget|unstamped|then|cost|free): [^,}]+`),
 }
 
-// Shrink drops what a script does not need in order to break a rule.
-func Shrink(script, rule string) string {
-	for before := ""; before != script; {
-		before = script
+// Shrink drops what a scenario does not need in order to break a rule. It works best with one entry on a line.
+func Shrink(text, rule string) string {
+	for before := ""; before != text; {
+		before = text
 		for _, spare := range spares {
-			for _, at := range slices.Backward(spare.FindAllStringIndex(script, -1)) {
-				less := script[:at[0]] + script[at[1]:]
-				if r, err := Run(less, nil); err == nil && r.Breach != nil && r.Breach.Rule == rule {
-					script = less
+			for _, at := range slices.Backward(spare.FindAllStringIndex(text, -1)) {
+				less := text[:at[0]] + text[at[1]:]
+				if r, err := Run("", less, nil); err == nil && r.Breach != nil && r.Breach.Rule == rule {
+					text = less
 				}
 			}
 		}
 	}
-	return script
+	return text
 }

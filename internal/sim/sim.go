@@ -1,17 +1,20 @@
-// Package sim runs a mesh of real relay cores in virtual time, through a script of
-// faults, and judges what viewers get. A script always runs the same way, and a
-// seed makes one. See docs/simulator.md.
+// Package sim runs a scenario on real relay cores in virtual time, and hands what viewers got to
+// the drills' judge. A scenario always runs the same way, and a seed makes one. See docs/simulator.md.
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/drill/judge"
+	"github.com/hitless/hitless/internal/drill/plan"
+	"github.com/hitless/hitless/internal/drill/record"
+	"github.com/hitless/hitless/internal/drill/scenario"
 	"github.com/hitless/hitless/internal/port"
 	"github.com/hitless/hitless/internal/sim/simnet"
 	"github.com/hitless/hitless/internal/wire"
@@ -19,7 +22,7 @@ import (
 
 // Breach is the first thing that went wrong in a run.
 type Breach struct {
-	Rule   string // such as "P3 stale"
+	Rule   string // a promise such as "P3", or an invariant such as "spin"
 	At     time.Duration
 	Detail string
 }
@@ -29,53 +32,58 @@ func (b *Breach) Error() string { return fmt.Sprintf("%s at %v: %s", b.Rule, b.A
 // Result is what a run showed.
 type Result struct {
 	Breach *Breach // nil if there was none
-	// Lateness is the longest time from a group's end at the latest source to its
-	// delivery, while viewers could be served.
-	Lateness time.Duration
+	Plan   *plan.Plan
+	// Simulation is what the judge was given, and Record what it made of that.
+	Simulation *record.Simulation
+	Record     *record.Record
 	// CutOff is when viewers were first told to try another relay, or 0.
 	CutOff time.Duration
 }
 
-// world is one run: a mesh, and one channel.
+// Lateness returns the longest time from a group's end at the latest source to its delivery, after a viewer's first.
+func (r Result) Lateness() (worst time.Duration) {
+	for _, s := range r.Simulation.Subscriptions {
+		playing := false
+		for _, e := range s.Events {
+			if e.Kind != record.Delivered || s.Track == len(s.Channel.Tracks) {
+				continue
+			}
+			late := plan.Never
+			for _, source := range s.Channel.Sources {
+				late = min(late, e.At-source.Nominal(int(e.Group), s.Channel.Frames-1))
+			}
+			if playing {
+				worst = max(worst, late)
+			}
+			playing = true
+		}
+	}
+	return worst
+}
+
+// world is one run.
 type world struct {
 	*simnet.Net
-	relays  []*relay // by the index of their hosts
-	sources []*source
-	trace   io.Writer
+	plan     *plan.Plan
+	relays   []*relay   // by the index of their hosts, which is the plan's. Twins come last.
+	channels []*channel // as in the plan
+	sources  []*source  // as in the plan
+	trace    io.Writer
 	// tamper, if set, stands between a relay and a viewer. Tests plant breaches with it.
 	tamper func(*viewer) port.Sink
 
-	// From the script.
-	period           time.Duration
-	frames           int // in a group
-	audio            bool
-	jitter           time.Duration
-	earliest, latest time.Duration // skew
-	lastEvent        time.Duration
-	expected         []expectation
-
-	// For the judge.
-	struck, undone []time.Duration // faults
-	lasting        int
-	surveyedAt     time.Duration
-	delayed        map[*simnet.Link]int
-	linkFailed     map[*simnet.Link]time.Duration
-	shortened      map[stamp]time.Duration // last frames of short groups; how long the track had been pulled
-	datable        map[stamp]bool          // last frames of groups that their ingress could tell the age of
-	playedAt       map[int]time.Duration   // by the number of the group that began with time, when a count was last delivered
-	result         Result
+	lastEvent  time.Duration
+	surveyedAt time.Duration
+	lasting    int // faults in force
+	slowed     map[*simnet.Link][]*plan.Fault
+	outages    map[any]*plan.Fault // that are going on, by relay or link
+	result     Result
 }
 
-// expectation is the story that a relay's video viewers must be told.
-type expectation struct {
-	relay *relay
-	story string
-}
-
-// Run plays a script. It writes what happens to trace, unless that is nil. An error
-// means that the script is wrong.
-func Run(script string, trace io.Writer) (Result, error) {
-	w, err := newWorld(script, trace)
+// Run plays a scenario, and at least scenario.Aftermath beyond its last event. It writes what
+// happens to trace, unless that is nil. An error means that the scenario is wrong, and names it by path.
+func Run(path, text string, trace io.Writer) (Result, error) {
+	w, err := newWorld(path, text, trace)
 	if err != nil {
 		return Result{}, err
 	}
@@ -83,11 +91,19 @@ func Run(script string, trace io.Writer) (Result, error) {
 	return w.result, nil
 }
 
-func newWorld(script string, trace io.Writer) (*world, error) {
+func newWorld(path, text string, trace io.Writer) (*world, error) {
+	s, err := scenario.Parse(path, []byte(text))
+	if err != nil {
+		return nil, err
+	}
+	p, err := plan.New(s)
+	if err = cmp.Or(err, s.CheckSimulated()); err != nil {
+		return nil, err
+	}
 	w := &world{
-		Net: simnet.New(simnet.Topology{}, rand.New(rand.NewPCG(1, 2))), trace: trace, period: 2 * time.Second, frames: 50,
-		delayed: map[*simnet.Link]int{}, linkFailed: map[*simnet.Link]time.Duration{},
-		shortened: map[stamp]time.Duration{}, datable: map[stamp]bool{}, playedAt: map[int]time.Duration{},
+		Net: simnet.New(simnet.Topology{}, rand.New(rand.NewPCG(p.Seed+1, 2))), plan: p, trace: trace,
+		lastEvent: p.Duration - scenario.Aftermath, slowed: map[*simnet.Link][]*plan.Fault{}, outages: map[any]*plan.Fault{},
+		result: Result{Plan: p, Simulation: new(record.Simulation), Record: new(record.Record)},
 	}
 	w.TickEvery = core.TickEvery
 	w.Boot = func(h *simnet.Host) simnet.Node { return w.relays[h.Index].boot() }
@@ -98,7 +114,23 @@ func newWorld(script string, trace io.Writer) (*world, error) {
 	w.Refused = func(h *simnet.Host, peer string, err error) {
 		w.breach("link closed", "%s from %s: %v", h.Name, peer, err)
 	}
-	return w, w.load(script)
+	for _, r := range p.Relays {
+		w.addRelay(r.Name)
+	}
+	for i, l := range p.Links {
+		w.AddLink(w.Hosts[l.From], w.Hosts[l.To], uint32(l.Cost), l.RTT/2).Jitter = l.Jitter
+		w.setRate(i)
+	}
+	w.addChannels()
+	w.scheduleViewers()
+	w.scheduleFaults()
+	return w, nil
+}
+
+// at schedules one of the scenario's events.
+func (w *world) at(t time.Duration, do func()) {
+	w.After(t, do)
+	w.lastEvent = max(w.lastEvent, t)
 }
 
 func (w *world) play() {
@@ -107,14 +139,7 @@ func (w *world) play() {
 			w.breach("panic", "%v\n%s", p, debug.Stack())
 		}
 	}()
-	for _, l := range w.Links {
-		l.Jitter = w.jitter
-	}
-	for i, s := range w.sources {
-		if i == 0 || s.skew < w.earliest {
-			w.earliest = s.skew
-		}
-		w.latest = max(w.latest, s.skew)
+	for _, s := range w.sources {
 		s.start()
 	}
 	for _, r := range w.relays {
@@ -124,15 +149,11 @@ func (w *world) play() {
 	}
 	w.pass(w.lastEvent)
 	w.checkSettled()
-	for _, e := range w.expected {
-		if got := strings.Join(e.relay.story, " "); got != e.story {
-			w.breach("expectation", "%s saw %q, not %q", e.relay.Name, got, e.story)
-		}
-	}
+	w.judge()
 	w.checkEmptied()
 }
 
-// pass lets time pass under the judge's eye, and stops early at a breach.
+// pass lets time pass, and stops early if an invariant breaks.
 func (w *world) pass(d time.Duration) {
 	for ; d > 0 && w.result.Breach == nil; d -= surveyEvery {
 		w.Run(surveyEvery)
@@ -140,14 +161,24 @@ func (w *world) pass(d time.Duration) {
 	}
 }
 
-func (w *world) frameTime(frame int) time.Duration {
-	return w.period * time.Duration(frame) / time.Duration(w.frames)
+// judge closes the record, and takes its earliest breach unless an invariant broke sooner.
+func (w *world) judge() {
+	w.closeRecord()
+	r := &w.result
+	judge.Simulated(w.plan, r.Simulation, r.Record)
+	for _, b := range r.Record.Breaches {
+		if !b.Aside && (r.Breach == nil || b.First.At < r.Breach.At) {
+			r.Breach = &Breach{fmt.Sprint("P", b.Promise), b.First.At, b.First.Who + ": " + b.First.What}
+		}
+	}
+	for _, failure := range r.Record.Failures {
+		w.breach("expectation", "%s", failure)
+	}
 }
 
 func (w *world) breach(rule, format string, args ...any) {
 	if w.result.Breach == nil {
 		w.result.Breach = &Breach{rule, w.Elapsed(), fmt.Sprintf(format, args...)}
-		w.logf("! %v", w.result.Breach)
 	}
 }
 

@@ -8,36 +8,63 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/drill/judge"
+	"github.com/hitless/hitless/internal/drill/scenario"
 )
 
-// pass runs a script that must break no rule.
-func pass(t *testing.T, script string) Result {
+const ms = time.Millisecond
+
+// pass runs a scenario that must break no rule.
+func pass(t *testing.T, text string) Result {
 	t.Helper()
-	r, err := Run(script, nil)
+	r, err := Run("scenario", text, nil)
 	if err != nil {
-		t.Fatal(err)
+		t.Fatalf("%v\n%s", err, text)
 	}
 	if r.Breach != nil {
-		t.Fatalf("%v\nRun it with: go run ./bench/sim -trace FILE\n\n%s", r.Breach, Shrink(script, r.Breach.Rule))
+		t.Fatalf("%v\nRun it with: go run ./bench/sim -trace FILE\n\n%s", r.Breach, Shrink(text, r.Breach.Rule))
 	}
 	return r
 }
 
-func TestScripts(t *testing.T) {
-	files, err := filepath.Glob("testdata/*.txt")
+func TestSavedScenarios(t *testing.T) {
+	files, err := filepath.Glob("testdata/*.yaml")
 	if err != nil || len(files) == 0 {
-		t.Fatal("no scripts", err)
+		t.Fatal("no scenarios", err)
 	}
 	for _, file := range files {
-		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
 			t.Parallel()
-			script, err := os.ReadFile(file)
+			text, err := os.ReadFile(file)
 			if err != nil {
 				t.Fatal(err)
 			}
-			pass(t, string(script))
-			pass(t, Declaring(string(script)))
+			pass(t, string(text))
+			draft, _ := scenario.Draft(string(text)) // it has just run
+			pass(t, Declaring(draft).String())
 		})
+	}
+}
+
+func TestTheDrillsOfCIRunHereToo(t *testing.T) {
+	files, _ := filepath.Glob("../../scenarios/ci/*.yaml")
+	ran := 0
+	for _, file := range files {
+		s, err := scenario.Read(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if text, _ := os.ReadFile(file); s.CheckSimulated() == nil {
+			r := pass(t, string(text))
+			if report := judge.Verdict(r.Plan, r.Record); report.Outcome != judge.Held || report.Groups == 0 {
+				t.Errorf("%s:\n%v", file, report)
+			}
+			ran++
+		}
+	}
+	if ran == 0 {
+		t.Error("none could run")
 	}
 }
 
@@ -49,24 +76,53 @@ func TestSeeds(t *testing.T) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			pass(t, Mixed(Random(seed), seed))
-			pass(t, Declaring(Crowded(seed)))
+			pass(t, Mixed(Random(seed), seed).String())
+			pass(t, Declaring(Crowded(seed)).String())
 		})
 	}
 }
 
 // diamond has its viewer two hops and an 80 ms round trip from each source.
-func diamond(mainSkew, spareSkew time.Duration) string {
-	return fmt.Sprintf(`links delay 20ms edge-left-a edge-right-b left-right a-b:5
-		groups 2s 60
-		source main a skew %v
-		source spare b cost 1 skew %v
-		1s watch edge
-	`, mainSkew, spareSkew)
+type diamond struct {
+	main, spare string // more keys for the sources
+	declared    bool
+	shape       string // more keys for the channel
+	links       string // more links
+	third       string // one more source
+	viewers     string // in place of one at the edge
 }
 
+func (d diamond) with(faults ...string) string {
+	if d.viewers == "" {
+		d.viewers = "{at: [edge], join: 1s}"
+	}
+	if d.spare == "" {
+		d.spare = "cost: 1"
+	}
+	return fmt.Sprintf(`
+mesh:
+  links: [{between: [edge, left, a], rtt: 40ms}, {between: [edge, right, b], rtt: 40ms}, {between: [left, right], rtt: 40ms}, {between: [a, b], cost: 5, rtt: 40ms}, %s]
+channels:
+  - {path: news/one, bitrate: 61.44kbit, keyframe: 1, sources: [{name: main, at: [a], guessed: %v, %s}, {name: spare, at: [b], guessed: %[2]v, %[4]s}, %s], %s}
+viewers: [%s]
+faults:
+%s`, d.links, !d.declared, d.main, d.spare, d.third, d.shape, d.viewers, list(faults))
+}
+
+func list(faults []string) (text string) {
+	for _, f := range faults {
+		text += "  - {" + f + "}\n"
+	}
+	return text
+}
+
+// The targets of faults in a diamond.
+const (
+	main  = "sources: {name: main}"
+	spare = "sources: {name: spare}"
+)
+
 func TestHitsAtEveryPositionInTheGroup(t *testing.T) {
-	const ms = time.Millisecond
 	const planned, crash, silent, gray = 250 * ms, 400 * ms, 600 * ms, 900 * ms
 	// Hits are greatest around a group's last frame.
 	positions := []time.Duration{0, 700 * ms, 1400 * ms, 1700 * ms, 1850 * ms, 1930 * ms, 1960 * ms, 1980 * ms}
@@ -74,21 +130,27 @@ func TestHitsAtEveryPositionInTheGroup(t *testing.T) {
 		positions = positions[6:7]
 	}
 	for fault, target := range map[string]time.Duration{
-		"drain left": planned, "drain a": planned, "kill spare": planned, "cost edge left 9": planned,
-		"exit main": planned, "kill main": crash, "crash a": crash, "crash left": crash, "reset left a": crash,
-		"stall main": silent, "poweroff a": silent, "pause left": silent, "oneway a left": silent, "partition a,left": silent,
-		"halve main": gray, "lag main 10s": gray, "slow left a 80": gray, "starve left": gray,
+		"drain, relays: [left]": planned, "drain, relays: [a]": planned, "kill, " + spare: planned, "exit, " + main: planned,
+		"reprice, links: [[edge, left]], cost: 9": planned,
+
+		"kill, " + main: crash, "kill, relays: [a]": crash, "kill, relays: [left]": crash, "reset, links: [[left, a]]": crash,
+
+		"stall, " + main: silent, "power-off, relays: [a]": silent, "pause, relays: [left]": silent,
+		"cut-one-way, links: [[a, left]]": silent, "isolate, relays: [a, left]": silent,
+
+		"slow, " + main: gray, "lag, by: 10s, " + main: gray,
+		"slow, links: [[left, a]], rate: 49.152kbit": gray, "starve, speed: 13%, relays: [left]": gray,
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			var worst time.Duration
 			for _, skew := range [][2]time.Duration{{0, 0}, {0, 500 * ms}, {500 * ms, 0}} {
 				const usual = 40 * ms
+				d := diamond{main: fmt.Sprint("skew: ", skew[0]), spare: fmt.Sprint("cost: 1, skew: ", skew[1])}
 				for _, at := range positions {
-					script := fmt.Sprint(diamond(skew[0], skew[1]), 12*time.Second+skew[0]+at, " ", fault, " for 8s")
-					r := pass(t, script)
-					if worst = max(worst, r.Lateness-usual); worst > target {
-						t.Fatalf("a hit of %v against %v:\n%s", worst, target, script)
+					text := d.with(fmt.Sprint("do: ", fault, ", for: 8s, at: ", 12*time.Second+skew[0]+at))
+					if worst = max(worst, pass(t, text).Lateness()-usual); worst > target {
+						t.Fatalf("a hit of %v against %v:\n%s", worst, target, text)
 					}
 				}
 			}
@@ -97,26 +159,31 @@ func TestHitsAtEveryPositionInTheGroup(t *testing.T) {
 	}
 }
 
-// The second fault of each pair strikes at every position, while the first spoils the standby or its path.
+// The last fault strikes at every position, while the others spoil the standby or its path.
 func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
-	const ms, usual = time.Millisecond, 40 * time.Millisecond
-	for pair, target := range map[[2]string]time.Duration{
-		{"9s delay right b 700ms for 9s", "stall main"}:                             250 * ms,
-		{"9s delay edge right 700ms for 9s", "poweroff a"}:                          250 * ms,
-		{"9s slow right b 50 for 9s", "stall main"}:                                 600 * ms,
-		{"11s kill spare for 2.5s", "reset left a"}:                                 150 * ms,
-		{"source third right cost 9\n12.1s truncate spare", "stall main"}:           250 * ms,
-		{"9s delay right a 400ms for 9s\n12.1s truncate spare", "oneway left edge"}: 400 * ms,
-		{"13.6s stall spare for 2s", "reset left a"}:                                250 * ms,
+	const usual, stall, reset = 40 * ms, "do: stall, " + main, "do: reset, links: [[left, a]]"
+	const slow, truncate = "do: slow, at: 9s, for: 9s, links: ", "do: truncate, at: 12.1s, " + spare
+	for i, c := range []struct {
+		trouble      []string
+		fault, third string
+		target       time.Duration
+	}{
+		{[]string{slow + "[[right, b]], by: 700ms"}, stall, "", 250 * ms},
+		{[]string{slow + "[[edge, right]], by: 700ms"}, "do: power-off, relays: [a]", "", 250 * ms},
+		{[]string{slow + "[[right, b]], rate: 30.72kbit"}, stall, "", 600 * ms},
+		{[]string{"do: kill, at: 11s, for: 2.5s, " + spare}, reset, "", 150 * ms},
+		{[]string{truncate}, stall, "{name: third, at: [right], cost: 9, guessed: true}", 250 * ms},
+		{[]string{slow + "[[right, a]], by: 400ms", truncate}, "do: cut-one-way, links: [[left, edge]]", "", 400 * ms},
+		{[]string{"do: stall, at: 13.6s, for: 2s, " + spare}, reset, "", 250 * ms},
 	} {
-		t.Run(pair[0]+", "+pair[1], func(t *testing.T) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
 			var worst time.Duration
+			d := diamond{third: c.third, links: "{between: [left, b], cost: 3, rtt: 40ms}, {between: [right, a], cost: 3, rtt: 40ms}"}
 			for _, at := range []time.Duration{0, 1000 * ms, 1700 * ms, 1900 * ms, 1960 * ms} {
-				script := fmt.Sprint(diamond(0, 0), "links delay 20ms left-b:3 right-a:3\n", pair[0], "\n", 12*time.Second+at, " ", pair[1], " for 4s")
-				r := pass(t, script)
-				if worst = max(worst, r.Lateness-usual); worst > target {
-					t.Fatalf("a hit of %v against %v:\n%s", worst, target, script)
+				text := d.with(append(c.trouble, fmt.Sprint(c.fault, ", for: 4s, at: ", 12*time.Second+at))...)
+				if worst = max(worst, pass(t, text).Lateness()-usual); worst > c.target {
+					t.Fatalf("a hit of %v against %v:\n%s", worst, c.target, text)
 				}
 			}
 			t.Logf("worst hit %v", worst.Round(ms))
@@ -126,45 +193,69 @@ func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
 
 func TestAGroupThatBothSourcesCutShortWaitsForNoOtherPath(t *testing.T) {
 	// A stall of both has sent the edge looking for other paths, which it still watches.
-	script := diamond(0, 0) + "10.2s stall main for 1.5s\n10.2s stall spare for 1.5s\n13.5s truncate main finish\n13.5s truncate spare finish"
+	text := diamond{}.with("do: stall, sources: {role: both}, at: 10.2s, for: 1.5s", "do: truncate, finish: true, sources: {role: both}, at: 13.5s")
 	var trace strings.Builder
-	if r, err := Run(script, &trace); err != nil || r.Breach != nil {
+	if r, err := Run("scenario", text, &trace); err != nil || r.Breach != nil {
 		t.Fatal(err, r.Breach)
 	}
-	if line := regexp.MustCompile(`\S+ edge video: group 100006`).FindString(trace.String()); !strings.HasPrefix(line, "13.") {
+	if line := regexp.MustCompile(`\S+ edge video: group 1000006`).FindString(trace.String()); !strings.HasPrefix(line, "13.") {
 		t.Errorf("the group ended at 13.5 s: %q", line)
 	}
 }
 
 func TestAnEdgeThatIsCutOffSoonSaysSo(t *testing.T) {
-	r := pass(t, diamond(0, 0)+"12.5s partition edge for 3s")
-	if after := r.CutOff - 12500*time.Millisecond; after <= 0 || after > 500*time.Millisecond {
+	r := pass(t, diamond{}.with("do: isolate, relays: [edge], at: 12.5s, for: 3s"))
+	if after := r.CutOff - 12500*ms; after <= 0 || after > 500*ms {
 		t.Errorf("after %v", after)
 	}
-	if r := pass(t, diamond(0, 0)+"12.5s partition a,left for 3s"); r.CutOff != 0 {
+	if r := pass(t, diamond{}.with("do: isolate, relays: [a, left], at: 12.5s, for: 3s")); r.CutOff != 0 {
 		t.Errorf("at %v, with a standby in reach", r.CutOff)
 	}
 }
 
+// oneSource is a scenario without its mesh, and open for more faults.
+const oneSource = `
+channels: [{path: news/one, frames: 50, bitrate: 51.2kbit, keyframe: 1, sources: [{name: main, at: [a], guessed: true}]}]
+viewers: [{at: [edge], join: 1s}]
+faults:
+`
+
 func TestAStarvedEdgeThatGetsNothingSaysSo(t *testing.T) {
-	const mesh = "links edge-a\nsource main a\n1s watch edge\n12.5s slow edge a 5 for 5s\n"
-	if r := pass(t, mesh+"12.5s starve edge for 5s"); r.CutOff == 0 || r.CutOff > 15500*time.Millisecond {
+	const text = "mesh: {links: [{between: [edge, a], rtt: 20ms}]}" + oneSource + "  - {do: slow, links: [[edge, a]], rate: 2.56kbit, at: 12.5s, for: 5s}\n"
+	if r := pass(t, text+"  - {do: starve, relays: [edge], speed: 13%, at: 12.5s, for: 5s}"); r.CutOff == 0 || r.CutOff > 15500*ms {
 		t.Errorf("at %v", r.CutOff)
 	}
-	if r := pass(t, mesh); r.CutOff != 0 {
+	if r := pass(t, text); r.CutOff != 0 {
 		t.Errorf("at %v, though only the link is slow", r.CutOff)
 	}
 }
 
 func TestASlowAnswerIsNoCutOff(t *testing.T) {
-	r := pass(t, `links edge-left-a edge-mid:2 mid-right-a edge-far:5 far-a:5
-		source main a
-		1s watch edge
-		12s delay edge far 200ms for 5s
-		12.5s crash left
-		12.5s crash right`)
+	r := pass(t, `
+mesh:
+  links:
+    - {between: [edge, left, a], rtt: 20ms}
+    - {between: [edge, mid], cost: 2, rtt: 20ms}
+    - {between: [mid, right, a], rtt: 20ms}
+    - {between: [edge, far, a], cost: 5, rtt: 20ms}`+oneSource+`
+  - {do: slow, links: [[edge, far]], by: 200ms, at: 12s, for: 5s}
+  - {do: kill, relays: [left, right], at: 12.5s}`)
 	if r.CutOff != 0 {
 		t.Errorf("at %v, with a path whose links are all heard", r.CutOff)
+	}
+}
+
+func TestASiteThatWasCutOffSaysSoWhenItsOwnSourceFails(t *testing.T) {
+	for _, do := range []string{"kill", "exit", "stall"} {
+		for _, viewers := range []string{"", "{at: [left], join: 19s}"} { // a relay that never had a route to the standby
+			text := diamond{viewers: viewers}.with("do: isolate, relays: [edge, left, a], at: 10s", "at: 25.9s, do: "+do+", "+main)
+			if after := pass(t, text).CutOff - 25900*ms; after <= 0 || after > 500*ms {
+				t.Errorf("after %v:\n%s", after, text)
+			}
+		}
+	}
+	if r := pass(t, diamond{}.with("do: kill, at: 10s, "+spare, "do: kill, at: 25.9s, "+main)); r.CutOff != 0 {
+		t.Errorf("at %v, though no relay has a source", r.CutOff)
 	}
 }
 
@@ -172,7 +263,7 @@ func TestASeedRepeatsExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		var traces [2]strings.Builder
 		for i := range traces {
-			if _, err := Run(Random(seed), &traces[i]); err != nil {
+			if _, err := Run("seed", Near(Random(seed), seed).String(), &traces[i]); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -182,27 +273,22 @@ func TestASeedRepeatsExactly(t *testing.T) {
 	}
 }
 
-func TestAWrongScriptNamesItsLine(t *testing.T) {
-	for _, line := range []string{"5s explode a", "5s kill nobody", "5s cut a edge", "5s crash a soon", "5s lag main"} {
-		if _, err := Run(diamond(0, 0)+line, nil); err == nil || !strings.HasPrefix(err.Error(), "line 6:") {
-			t.Errorf("%q: %v", line, err)
+func TestAWrongScenarioNamesItsLine(t *testing.T) {
+	for fault, want := range map[string]string{
+		"do: explode, relays: [a]":          "must be one of",
+		"do: kill, sources: {name: nobody}": "matches only 0 sources",
+		"do: move, to: nowhere, " + main:    "no relay is called",
+		"do: pause, " + main:                "only hitless drill can do this",
+	} {
+		if _, err := Run("f.yaml", diamond{}.with(fault), nil); err == nil || !strings.HasPrefix(err.Error(), "f.yaml:8:") || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", fault, err)
 		}
 	}
 }
 
-func TestASiteThatWasCutOffSaysSoWhenItsOwnSourceFails(t *testing.T) {
-	for _, fault := range []string{"kill main", "exit main", "stall main"} {
-		for _, watch := range []string{"", "19s watch left\n"} { // a relay that never had a route to the standby
-			script := diamond(0, 0) + "10s partition edge,left,a\n25.9s " + fault
-			if watch != "" {
-				script = strings.Replace(script, "1s watch edge", watch, 1)
-			}
-			if after := pass(t, script).CutOff - 25900*time.Millisecond; after <= 0 || after > 500*time.Millisecond {
-				t.Errorf("after %v:\n%s", after, script)
-			}
-		}
-	}
-	if r := pass(t, diamond(0, 0)+"10s kill spare\n25.9s kill main"); r.CutOff != 0 {
-		t.Errorf("at %v, though no relay has a source", r.CutOff)
+func TestShrinkKeepsOnlyWhatBreaksTheRule(t *testing.T) {
+	text := diamond{viewers: "{at: [edge], join: 1s, expect: nobody}"}.with("do: cut, links: [[a, b]], at: 5s")
+	if got := Shrink(text, "expectation"); strings.Contains(got, "cut") || strings.Contains(got, "cost") || !strings.Contains(got, "nobody") {
+		t.Error(got)
 	}
 }

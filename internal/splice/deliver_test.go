@@ -11,18 +11,18 @@ import (
 )
 
 func TestAGroupDoesNotWaitForOneThatIsHereAndStale(t *testing.T) {
-	script, err := os.ReadFile("../sim/testdata/stale-group-is-not-waited-for.txt")
+	text, err := os.ReadFile("../sim/testdata/stale-group-is-not-waited-for.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var trace strings.Builder
-	if _, err := sim.Run(string(script), &trace); err != nil {
+	if _, err := sim.Run("", string(text), &trace); err != nil {
 		t.Fatal(err)
 	}
-	if strings.Contains(trace.String(), "edge video: group 100004") {
-		t.Fatal("the script no longer leaves a hole")
+	if strings.Contains(trace.String(), "edge video: group 1000004") {
+		t.Fatal("the scenario no longer leaves a hole")
 	}
-	line := regexp.MustCompile(`(\S+) edge video: group 100005`).FindStringSubmatch(trace.String())
+	line := regexp.MustCompile(`(\S+) edge video: group 1000005`).FindStringSubmatch(trace.String())
 	if line == nil {
 		t.Fatal("the group after the hole was not delivered")
 	}

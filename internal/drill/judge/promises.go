@@ -197,6 +197,9 @@ func (t *trial) checkSignal(e record.Event) {
 			})
 			if known := t.exact != nil && t.lossKnown(s, e.At); known || !finished {
 				t.breach(4, e.At, t.exact != nil && !known, "ended was signalled, but source %s had not finished cleanly", s.Name)
+				if t.exact == nil || known {
+					return
+				}
 			}
 		}
 		return

@@ -1,7 +1,9 @@
 package plan_test
 
 import (
+	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -55,6 +57,31 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		if _, err := expand(minimal + text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
+	}
+}
+
+func TestADrillRefusesWhatOnlyTheSimulatorHas(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f.yaml")
+	if err := os.WriteFile(path, []byte(minimal+"faults:\n  - {do: drop, sources: {name: b}, at: 9s}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := plan.Read(path); err == nil || !strings.Contains(err.Error(), "f.yaml:5: faults.0.do: only the simulator") {
+		t.Error(err)
+	}
+}
+
+func TestAShortScenarioIsFilledIn(t *testing.T) {
+	p, err := expand(`
+mesh: {links: [{between: [a, b, c]}]}
+channels: [{path: news/one, sources: [{name: main}, {name: spare}]}]
+viewers: [{join: 1s, leave: 5s}]
+faults: [{do: kill, sources: {name: spare}, at: 6s, for: 2s}]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := fmt.Sprint(p.Duration, len(p.Relays), len(p.Links), p.Viewer(p.Audiences[0], 0).Stays[0].To, p.Faults[0].Sources[0].Rank, " ", p.Channels[0].Path)
+	if want := "40s 3 2 5s 1 news/one"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
