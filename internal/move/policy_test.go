@@ -264,6 +264,18 @@ func TestASpareIsDialledOnlyWhereThereIsRoom(t *testing.T) {
 	w.share("spare-offered")
 }
 
+func TestAFalseAlarmDoesNotMoveTheSpareDownTheList(t *testing.T) {
+	w := newWorld(t, "abc", "abc", inOrder)
+	w.watch()
+	w.until(1900)
+	w.pause("a", 380)
+	w.until(3000)
+	w.relay("a").crowded = true
+	w.until(17_000)
+	w.expect("dials", w.dials, "a b b:spare")
+	w.share("spare-in-order")
+}
+
 func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 	w := newWorld(t, "ab", "a", inOrder)
 	w.site("ab")

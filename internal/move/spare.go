@@ -20,6 +20,7 @@ type spares struct {
 	at       Time  // when to seek one
 	waiting  bool  // for home to name a neighbour with room for it
 	failures int
+	tried    int // relays that have been, since one last served
 }
 
 func (p *Policy) wantsSpare() bool {
@@ -39,7 +40,7 @@ func (p *Policy) keepSpare() Time {
 	case c == p.home, sp.guards != nil && p.home != nil && p.home != sp.guards && p.settled():
 		*sp = spares{at: Never}
 	case c.closed:
-		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures)}
+		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures), tried: sp.tried + 1}
 		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
 			sp.failures = 0
 		}
@@ -64,7 +65,7 @@ func (p *Policy) keepSpare() Time {
 }
 
 // seekSpare asks home where there is room now, so that no dial is made in vain. If
-// home names no neighbours, it tries the next listed relay.
+// home names no neighbours, it tries the listed relays in order.
 func (p *Policy) seekSpare() {
 	switch {
 	case !p.settled():
@@ -72,7 +73,10 @@ func (p *Policy) seekSpare() {
 		p.spares.waiting = true
 		p.home.ask()
 	default:
-		if relay, _ := p.roster.Take(p.now, p.connected); relay != "" {
+		// Not the roster's turn, which a false alarm would have moved past the application's second choice.
+		others := slices.DeleteFunc(slices.Clone(p.cfg.Relays), p.connected)
+		from := p.spares.tried % max(len(others), 1)
+		if relay, _ := p.roster.takeFrom(slices.Concat(others[from:], others[:from]), p.now, p.connected); relay != "" {
 			p.spares.conn = p.dial(relay, ToSpare, "")
 		}
 	}

@@ -17,15 +17,18 @@ export class Spares {
   /** For home to name a neighbour with room for it. */
   waiting = false;
   failures = 0;
+  /** Relays that have been, since one last served. */
+  tried = 0;
 }
 
 /** Seeks a spare if one is wanted, and returns when to look again. */
 export function keepSpare(p: Policy): Time {
-  const [{ home, config }, { conn, guards, failures }] = [p, p.spares];
+  const [{ home, config }, { conn, guards, failures, tried }] = [p, p.spares];
   if (conn && (conn === home || (guards && home && home !== guards && p.settled))) {
     p.spares = new Spares();
   } else if (conn?.closed) {
     p.spares = new Spares();
+    p.spares.tried = tried + 1;
     const more = Math.min(failures + 1, maxSpareFailures);
     p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
   } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && (!conn.expendable || (home && !home.crowded && p.settled))) {
@@ -48,7 +51,7 @@ export function keepSpare(p: Policy): Time {
   return spares.at;
 }
 
-/** Asks home where there is room now, or else dials the next listed relay. Returns whether it dialled. */
+/** Asks home where there is room now, or else dials the listed relays in order. Returns whether it dialled. */
 function seekSpare(p: Policy, home: Conn): boolean {
   if (!p.settled) return false;
   if (home.near.length > 0) {
@@ -56,7 +59,9 @@ function seekSpare(p: Policy, home: Conn): boolean {
     home.ask();
     return false;
   }
-  const [relay] = p.roster.take(p.now, (relay) => p.connected(relay));
+  const others = p.config.relays.filter((relay) => !p.connected(relay));
+  const from = p.spares.tried % Math.max(others.length, 1);
+  const [relay] = p.roster.take(p.now, () => false, [...others.slice(from), ...others.slice(0, from)]);
   if (relay !== undefined) p.spares.conn = p.dial(relay, "spare");
   return relay !== undefined;
 }
