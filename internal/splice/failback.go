@@ -134,7 +134,8 @@ func (s *Splicer) planMove(now time.Time) {
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
 	case s.replacesPath(c):
-		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() &&
+		behind := s.output.started && s.active.sound() && !c.finished(s.output.next-1) // between two groups, only its reports show that
+		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() && !behind &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
 			s.promote(now, c, causeReroute)
 		}

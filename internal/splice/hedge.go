@@ -186,7 +186,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.finished(g.Seq) {
 		return true // no link is to blame for a short group, and viewers are waiting for the other copy
 	}
-	if s.resting(now, c) || mayPass(cause) && !s.promisesBetter(now, c) {
+	if s.resting(now, c, cause) || mayPass(cause) && !s.promisesBetter(now, c) {
 		return false
 	}
 	if !c.finished(s.output.next) {
@@ -198,9 +198,10 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 }
 
 // resting reports whether c's last hedge still speaks against another. If c was late before
-// it carried, the hedge was not to blame, and it rests only until it is punctual.
-func (s *Splicer) resting(now time.Time, c *candidate) bool {
-	return now.Before(c.restUntil) && (!c.wasLate || s.delay(now, c) > lateAllowance) && !s.active.longSilent(now) && !s.lagsBehind(c)
+// it carried, the hedge was not to blame, and it rests only until it is punctual. So does one that has a group which is otherwise lost.
+func (s *Splicer) resting(now time.Time, c *candidate, cause string) bool {
+	excused := c.wasLate || !mayPass(cause) && c.finished(s.output.next)
+	return now.Before(c.restUntil) && (!excused || s.delay(now, c) > lateAllowance) && !s.active.longSilent(now) && !s.lagsBehind(c)
 }
 
 // promisesBetter reports whether a route's reports show less delay than the active
