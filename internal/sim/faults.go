@@ -74,7 +74,7 @@ func (s *source) effect(f *plan.Fault) effect {
 	case scenario.Move:
 		home, to := s.host, s.relays[s.plan.RelayIndex(f.To)]
 		return effect{func() { s.leave(false); s.host = to }, func() { s.leave(false); s.host = home }}
-	case scenario.Stall:
+	case scenario.Stall, scenario.Pause: // the model has no keep-alives to tell them apart
 		stalled := &s.stalled
 		if t >= 0 {
 			stalled = &s.tracks[t].muted

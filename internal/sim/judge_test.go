@@ -134,3 +134,11 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		})
 	}
 }
+
+func TestABreachThatNoRelayCouldKnowOfIsRecordedAndSetAside(t *testing.T) {
+	// The only source comes back 11 s late, which looks like live.
+	r := pass(t, "mesh: {links: [{between: [edge, a]}]}"+oneSource+list([]string{"do: lag, by: 11s, at: 13s, " + main, "do: kill, at: 13s, for: 12s, " + main}))
+	if b := r.Record.Breaches; len(b) != 1 || b[0].Promise != 3 || !b[0].Aside {
+		t.Errorf("the record has %d breaches: %+v", len(b), b)
+	}
+}

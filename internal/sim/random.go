@@ -54,12 +54,12 @@ func stage(seed uint64) *generator {
 	c.Bitrate = scenario.Rate(8 * frameSize * float64(c.Frames) / c.Group.Seconds())
 	for _, name := range []string{"main", "spare", "third"}[:pick(g, 1, 2, 2, 2, 2, 2, 2, 3)] {
 		s := scenario.Source{Name: name, At: []string{g.relay()}, Cost: g.IntN(3), Skew: exactly(pick(g, 0, g.between(0, maxSkew))), Guessed: true}
-		s.Batch, s.Jitter = pick(g, 1, 1, 1, 1, 1, 2, 5, 10), pick(g, 0, 0, 10*time.Millisecond, 35*time.Millisecond)
-		if kinds.IntN(16) == 0 || c.Frames%s.Batch != 0 {
+		s.Batch, s.Jitter = pick(g, 0, 0, 0, 0, 0, 2, 5, 10), pick(g, 0, 0, 10*time.Millisecond, 35*time.Millisecond)
+		if kinds.IntN(16) == 0 || c.Frames%max(s.Batch, 1) != 0 {
 			s.Batch = c.Frames // a group at a time
 		}
 		// Without timestamps, the wait for a batch is part of the skew.
-		s.Unstamped = kinds.IntN(4) == 0 && s.Skew.Max+s.Jitter+g.frameTime(s.Batch-1) <= maxSkew
+		s.Unstamped = kinds.IntN(4) == 0 && s.Skew.Max+s.Jitter+g.frameTime(max(s.Batch-1, 0)) <= maxSkew
 		c.Sources = append(c.Sources, s)
 	}
 	for i, r := range g.Perm(relays)[:1+g.IntN(3)] {

@@ -275,10 +275,10 @@ func TestASeedRepeatsExactly(t *testing.T) {
 
 func TestAWrongScenarioNamesItsLine(t *testing.T) {
 	for fault, want := range map[string]string{
-		"do: explode, relays: [a]":          "must be one of",
-		"do: kill, sources: {name: nobody}": "matches only 0 sources",
-		"do: move, to: nowhere, " + main:    "no relay is called",
-		"do: pause, " + main:                "only hitless drill can do this",
+		"do: explode, relays: [a]":                   "must be one of",
+		"do: kill, sources: {name: nobody}":          "matches only 0 sources",
+		"do: move, to: nowhere, " + main:             "no relay is called",
+		"do: step-clock, relays: [a], outside: true": "only hitless drill can do this",
 	} {
 		if _, err := Run("f.yaml", diamond{}.with(fault), nil); err == nil || !strings.HasPrefix(err.Error(), "f.yaml:8:") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", fault, err)

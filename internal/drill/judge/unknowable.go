@@ -26,6 +26,9 @@ func (t *trial) checkKnowableAge(i int, birth time.Duration) {
 	if e.At-t.startOf(e.Group)+t.Channel.Group/time.Duration(t.Channel.Frames) <= budget {
 		return
 	}
+	if began, ok := t.newLiveEdge(e); ok {
+		birth = began
+	}
 	known := t.knownBirth(e)
 	if knowable := t.edgeKnown(i) && e.At-known > budget; knowable || e.At-birth > budget {
 		t.breach(3, e.At, !knowable, "group %d was delivered at the age of %v; the budget is %v", e.Seq, (e.At - min(birth, known)).Round(time.Millisecond), budget)

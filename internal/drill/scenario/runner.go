@@ -52,7 +52,7 @@ func (s *Scenario) CheckSimulated() error {
 	})
 	each(c, "faults", s.Faults, func(f *Fault) {
 		refuse("viewers", f.Viewers != "")
-		refuse("do", f.Do == StepClock || f.Do == Pause && f.Sources != nil)
+		refuse("do", f.Do == StepClock)
 	})
 	return errors.Join(c.errs...)
 }
