@@ -73,10 +73,26 @@ The price is state that other relays lack. Restarting the relay under hls.js gav
 | One to a standby with a larger picture | played on, since it takes a discontinuity sequence of 0 as unstated |
 | One to a standby with another sample rate | stopped, on a playlist that it could not match with the last |
 
-So numbers and timestamps are left alone whenever they rise, and a changed segment has a URL that no other relay uses for other bytes. Making all relays agree
-would need the mesh to carry each channel's history of restarts.
+So numbers and timestamps are left alone whenever they rise, and a changed segment has a URL that no other relay uses for other bytes.
 
 Players match renditions by their discontinuity sequence, so a change in one track begins a new era for the whole channel.
+
+## A relay that missed the restart
+
+One relay's count outlives the restart for as long as it has players, so weeks later an upgrade of that relay froze them all. A new relay has nothing in the
+groups that shows a restart. Only the first of these options was built and measured; the others were reasoned through.
+
+| Option | Verdict |
+|---|---|
+| **A bookmark in the playlist's query, and a leap where it doesn't fit** | Chosen. The URL is the only state that outlasts every relay. With the relay killed and restarted after a restart from 0, and after a new sample rate, hls.js stopped before and plays on now. |
+| Numbers from the groups' birth, or their date, at every relay | An encoder's clock drifts against it, so relays would disagree with no fault at all. Coarse steps only make that rarer, and miss a restart within one step. |
+| The ingress keeps the count, and health records carry it | Exact while the mesh remembers. But a lone relay forgets, an older relay on the way drops the records, and they come a second after the groups. |
+| The new relay works out the old one's numbers from the bookmark | Rounding can leave them one apart, and hls.js stops on a number that names another URL. A leap leaves no number in common. |
+| The new relay adopts the first player's count | Any viewer could then set everybody's numbers. |
+
+A leap changes only the two sequence tags, so segments keep their URLs and stay shared. It depends on the bookmark and, by the hour, on how far the timestamps went back, so relays that
+missed the same restart agree. A bookmark is reused for an hour, which gives a cache 24 copies of a playlist for each day that its players have watched.
+It does not make all relays agree: a player that returns to the relay that counted on sees the numbers fall.
 
 ## A long group
 

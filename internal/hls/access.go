@@ -40,7 +40,7 @@ func (h *Handler) permit(r *http.Request, channel string) (permit, error) {
 // token. A playlist holds the token itself, which a cache that ignores queries would hand out.
 func (p permit) cacheControl(f file) string {
 	audience, lifetime := "public", f.lifetime
-	if p.bearer || p.token != "" && f.contentType != mp4Type {
+	if f.private || p.bearer || p.token != "" && f.contentType != mp4Type {
 		audience = "private"
 	}
 	if !p.expires.IsZero() {

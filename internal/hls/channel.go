@@ -21,7 +21,9 @@ type channel struct {
 	status  // of the catalog's track
 	tracks  []*track
 	eras    []*era
-	size    int // bytes counted in memory
+	first   bookmark // of the first group that came
+	issued  bookmark // to new players
+	size    int      // bytes counted in memory
 }
 
 func (c *channel) track(name string) *track {

@@ -29,12 +29,18 @@ type era struct {
 func (c *channel) eraOf(s *segment, previous *era) *era {
 	if len(c.eras) == 0 {
 		c.eras = []*era{{origin: originOf(s)}}
+		c.first = c.bookmarkAt(s)
 	}
+	if e := c.eraAt(s.middle()); previous == nil || e.number > previous.number {
+		return e
+	}
+	return previous
+}
+
+// eraAt returns the era that had begun by a time, or else the oldest that is kept.
+func (c *channel) eraAt(at time.Time) *era {
 	for _, e := range slices.Backward(c.eras) {
-		if previous != nil && e.number <= previous.number {
-			return previous
-		}
-		if !s.middle().Before(e.from) {
+		if !at.Before(e.from) {
 			return e
 		}
 	}

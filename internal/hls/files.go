@@ -27,7 +27,7 @@ const (
 	catchUpWait = time.Second
 )
 
-func (h *Handler) open(ctx context.Context, n name, l links) (file, error) {
+func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links) (file, error) {
 	e, err := h.table.channel(ctx, n.channel)
 	if err != nil {
 		return file{}, err
@@ -55,7 +55,7 @@ func (h *Handler) open(ctx context.Context, n name, l links) (file, error) {
 		return t.initFile(ctx, n.header)
 	case listSuffix:
 		h.watchStandIns(e, c, t)
-		return t.listFile(ctx, l)
+		return t.listFile(ctx, from, l)
 	default:
 		return t.segmentFile(ctx, n)
 	}
@@ -123,6 +123,7 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 	if len(video)+len(audio) == 0 {
 		return file{}, failure
 	}
+	l.bookmark = e.bookmark(time.Now())
 	return file{contentType: playlistType, parts: [][]byte{indexPlaylist(video, audio, l)}, lifetime: time.Second}, nil
 }
 
@@ -137,7 +138,7 @@ func (t *track) rendition() rendition {
 	return r
 }
 
-func (t *track) listFile(ctx context.Context, l links) (f file, err error) {
+func (t *track) listFile(ctx context.Context, from *bookmark, l links) (f file, err error) {
 	// A relay that was cold gets the recent past in a burst. Listing half of it
 	// would show a player from another relay a playlist that has gone backwards.
 	cold := false
@@ -149,8 +150,9 @@ func (t *track) listFile(ctx context.Context, l links) (f file, err error) {
 			err = t.why()
 			return
 		}
-		playlist := mediaPlaylist(&t.window, t.name, t.channel.ended(), l)
-		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: t.target / 2}
+		leaps := t.channel.leaps(from)
+		playlist := mediaPlaylist(&t.window, t.name, t.channel.ended(), leaps, l)
+		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: t.target / 2, private: leaps > 0}
 	})
 	return f, err
 }
@@ -167,7 +169,7 @@ func (t *track) initFile(ctx context.Context, id string) (f file, err error) {
 			}
 			h, lifetime = s.header, t.lifetime()
 		}
-		f = file{mp4Type, [][]byte{h.Container.Init}, etag(h.Container.Init), lifetime}
+		f = file{contentType: mp4Type, parts: [][]byte{h.Container.Init}, etag: etag(h.Container.Init), lifetime: lifetime}
 	})
 	return f, err
 }

@@ -56,6 +56,7 @@ type file struct {
 	parts       [][]byte
 	etag        string
 	lifetime    time.Duration // in caches
+	private     bool          // it depends on the query, which a cache may ignore
 }
 
 // refusal is an error with an HTTP status. Any other is a 503.
@@ -106,7 +107,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	f, err := h.open(ctx, n, p.links)
+	f, err := h.open(ctx, n, parseBookmark(r.URL.Query().Get("from")), p.links)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,10 @@ func parseName(path string) (name, bool) {
 
 // links writes the relative URLs of a playlist. Players don't copy a playlist's
 // query to what it lists, so each carries the token.
-type links struct{ token string }
+type links struct {
+	token    string
+	bookmark string // for the links of an index
+}
 
 func (l links) to(track, suffix string) string {
 	// A colon would make the name read as a scheme.
@@ -76,6 +79,17 @@ func (l links) to(track, suffix string) string {
 		link += "?jwt=" + url.QueryEscape(l.token)
 	}
 	return link
+}
+
+func (l links) list(track string) string {
+	switch link := l.to(track, listSuffix); {
+	case l.bookmark == "":
+		return link
+	case l.token == "":
+		return link + "?from=" + l.bookmark
+	default:
+		return link + "&from=" + l.bookmark
+	}
 }
 
 func (l links) init(track, id string) string { return l.to(track, ".init-"+id+initSuffix) }

@@ -10,17 +10,18 @@ import (
 	"golang.org/x/text/language"
 
 	"github.com/hitless/hitless/internal/catalog"
+	"github.com/hitless/hitless/internal/media"
 )
 
 // Version 6 is the first with EXT-X-MAP in a media playlist. EXT-X-GAP needs no more.
 const preamble = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 
-// mediaPlaylist lists a window that is not empty.
-func mediaPlaylist(w *window, track string, ended bool, l links) []byte {
+// mediaPlaylist lists a window that is not empty. Each leap raises its numbers.
+func mediaPlaylist(w *window, track string, ended bool, leaps int, l links) []byte {
 	listed := w.listed()
 	era, header := listed[0].era.number, ""
 	b := fmt.Appendf([]byte(preamble), "#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		w.target/time.Second, listed[0].number, era)
+		w.target/time.Second, listed[0].number+media.Seq(leaps)*numberLeap, era+leaps*eraLeap)
 	for _, s := range listed {
 		for ; era < s.era.number; era++ {
 			b = append(b, "#EXT-X-DISCONTINUITY\n"...)
@@ -71,7 +72,7 @@ func indexPlaylist(video, audio []rendition, l links) []byte {
 		if a.Channels > 0 {
 			b = fmt.Appendf(b, `,CHANNELS="%d"`, a.Channels)
 		}
-		b = fmt.Appendf(b, ",URI=\"%s\"\n", l.to(a.track, listSuffix))
+		b = fmt.Appendf(b, ",URI=\"%s\"\n", l.list(a.track))
 		audioPeak, audioAverage, audioGroup = max(audioPeak, a.peak), max(audioAverage, a.average), `,AUDIO="audio"`
 		if codec := url.PathEscape(a.Codec); !slices.Contains(audioCodecs, codec) {
 			audioCodecs = append(audioCodecs, codec)
@@ -87,7 +88,7 @@ func indexPlaylist(video, audio []rendition, l links) []byte {
 		if v.Framerate > 0 {
 			b = fmt.Appendf(b, ",FRAME-RATE=%.3f", v.Framerate)
 		}
-		b = fmt.Appendf(b, "%s\n%s\n", audioGroup, l.to(v.track, listSuffix))
+		b = fmt.Appendf(b, "%s\n%s\n", audioGroup, l.list(v.track))
 	}
 	return b
 }

@@ -94,6 +94,20 @@ void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, 
     });
   }
 
+  const changes = { "counts from 0": () => ({ offset: 0 }), "has another sample rate": (now: number) => ({ offset: now, rate: 44_100 }) };
+  for (const [name, feed] of Object.entries(changes)) {
+    void test(`in hls.js, on a relay that never saw the source before one that ${name}`, async (t) => {
+      const { relay, main, players, clock } = await onAir(t, {});
+      main.kill("SIGKILL");
+      publish(t, relay, "b", feed(clock()));
+      await playOn(players, "b", 2);
+      await relay.restart();
+      // This is more than the player can have buffered.
+      const read = await recordVideo(players.page);
+      await until("hls.js to play on", async () => (await read()).frames > 10 * frameRate);
+    });
+  }
+
   void test("through 14 s without sound", async (t) => {
     const { players } = await onAir(t, { options: ["-af", "aselect='not(between(t,10.5,24.5))'"] });
     await playOn(players, "a", 24);
