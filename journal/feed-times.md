@@ -9,10 +9,13 @@ dates each such sample one tick after the last.
 |---|---|
 | Let ffmpeg smooth the jump, without `-copyts` | Two receivers would no longer agree. |
 | Date the samples again from their count | Their composition offsets are lost too, and the pair would disagree. |
-| Exit when no input has come for a while | A feed that is merely absent comes back by itself today, with no supervisor. It is only logged. |
+| Exit when no input has come for a while | Too slow as the only rule, and a feed that is merely absent would come back by itself. |
 | **Exit after 50 samples that don't advance, or seven groups' worth without a group** | Chosen. The publisher exits about 3 s after the restart, where it was still dark after 25. |
 
 An ffmpeg that encodes wrote nothing at all after the jump. With `-fps_mode passthrough` it behaves like the copy.
+Users write their own commands, though, and from the pipe that silence looks the same as an absent feed. So the publisher also exits after 30 s without input.
+For an absent feed under a supervisor that costs one restart while there is nothing to send, since the wait for the first input has no limit. Without a supervisor it
+ends a source that would have come back, which `--input-timeout 0` avoids. The other default left a channel dark for as long as its times had gone back, up to a day.
 
 ## Wraps
 

@@ -25,6 +25,7 @@ func newPublish() *cobra.Command {
 		cfg         client.PublisherConfig
 		isSynthetic bool
 		group       time.Duration
+		timeout     time.Duration
 		fps         float64
 		bitrate     int
 	)
@@ -47,6 +48,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 	flags.StringVar(&cfg.Source, "source", "", "this source's `name`; the two of a pair need different ones (default: random)")
 	flags.Uint32Var(&cfg.Cost, "cost", 0, "the mesh plays the cheapest source that works")
 	flags.DurationVar(&group, "group", 2*time.Second, "how long a group lasts: the encoder's keyframe interval, or a multiple of it")
+	flags.DurationVar(&timeout, "input-timeout", 30*time.Second, "exit when input that has begun is this long overdue; 0 waits for ever")
 	flags.BoolVar(&isSynthetic, "synthetic", false, "publish numbered frames, aligned on Unix time, on the track \"video\"")
 	flags.Float64Var(&fps, "fps", 30, "frames a second, with --synthetic")
 	flags.IntVar(&bitrate, "bitrate", 3_000_000, "bits a second, with --synthetic")
@@ -62,6 +64,8 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 		switch err := source.Validate(); {
 		case group < 10*time.Millisecond || group > media.MaxBudget:
 			return usagef("--group must be between 10ms and %v", media.MaxBudget)
+		case timeout < 0:
+			return usagef("--input-timeout can't be negative")
 		case isSynthetic && err != nil:
 			return usagef("--fps and --bitrate: %w", err)
 		case !isSynthetic && (flags.Changed("fps") || flags.Changed("bitrate")):
@@ -81,7 +85,11 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 			if isSynthetic {
 				return publishSynthetic(ctx, p, source)
 			}
-			return publishMP4(ctx, p, cfg, cmd.InOrStdin(), group)
+			in := cmd.InOrStdin()
+			if timeout > 0 {
+				in = grouping.FailWhenSilent(in, group+timeout) // an encoder may write a group at a time
+			}
+			return publishMP4(ctx, p, cfg, in, group)
 		})
 		return advise(cfg.Mesh, err)
 	}

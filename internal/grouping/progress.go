@@ -2,6 +2,7 @@ package grouping
 
 import (
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/hitless/hitless/internal/fmp4"
@@ -42,4 +43,47 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 		return fmt.Errorf("%v of %s has come and made no group; %s", t.idle.Round(time.Second), t.name, restartAdvice)
 	}
 	return nil
+}
+
+// FailWhenSilent returns a reader of in that fails once in has begun, and then brought nothing for limit.
+// An ffmpeg that encodes writes nothing after its feed's times go back, so only a new one would help.
+func FailWhenSilent(in io.Reader, limit time.Duration) io.Reader {
+	return &watchedReader{in: in, limit: limit}
+}
+
+type watchedReader struct {
+	in    io.Reader
+	limit time.Duration
+	begun bool
+	err   error
+	// A read of a pipe cannot be cancelled, so one that is given up must not hold the caller's buffer.
+	buffer [64 << 10]byte
+}
+
+func (r *watchedReader) Read(p []byte) (n int, err error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	if !r.begun {
+		n, err = r.in.Read(p)
+		r.begun = n > 0
+		return n, err
+	}
+	type result struct {
+		n   int
+		err error
+	}
+	done, buffer := make(chan result, 1), r.buffer[:min(len(p), len(r.buffer))]
+	go func() {
+		n, err := r.in.Read(buffer)
+		done <- result{n, err}
+	}()
+	select {
+	case read := <-done:
+		return copy(p, buffer[:read.n]), read.err
+	case <-time.After(r.limit):
+		r.err = fmt.Errorf("no input has come for %v, as happens when a feed stops, or when its times go back and an ffmpeg "+
+			"that encodes it lacks -fps_mode passthrough; %s", r.limit, restartAdvice)
+		return 0, r.err
+	}
 }
