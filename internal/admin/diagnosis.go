@@ -18,6 +18,9 @@ const (
 	countsAgree = 1500 * time.Millisecond
 	// clockError is how fast two relays' clocks may part, while each ages a record.
 	clockError = 200e-6
+	// maxCompared is how many of a channel's sources, best first, are compared with each other. A real
+	// channel has two or three, and one with thousands must not cost every relay millions of comparisons.
+	maxCompared = 8
 )
 
 // source is a route with what its ingress says of it.
@@ -71,6 +74,8 @@ type diagnosis struct {
 	sources []source
 	flows   map[string]bool // by track: whether any source supplies it
 	video   map[string]bool // the same, for the video tracks alone
+
+	anyUnknown bool // of the sources
 }
 
 // diagnose adds to c what the records say, and completes the routes.
@@ -89,11 +94,12 @@ func diagnose(c *report.Channel, routes []status.Route, now time.Time) {
 			}
 		}
 	}
-	if !d.checkSilence() {
+	if d.anyUnknown = slices.ContainsFunc(d.sources, d.unknown); !d.checkSilence() {
 		d.checkStandby()
 	}
-	for i, a := range d.sources {
-		for _, b := range d.sources[i+1:] {
+	best := d.sources[:min(len(d.sources), maxCompared)]
+	for i, a := range best {
+		for _, b := range best[i+1:] {
 			d.compare(a, b)
 		}
 	}
@@ -115,7 +121,7 @@ func (d diagnosis) unknown(s source) bool {
 
 // checkSilence looks for tracks that no source supplies, and reports whether that is all of them.
 func (d diagnosis) checkSilence() (dark bool) {
-	if slices.ContainsFunc(d.sources, d.unknown) {
+	if d.anyUnknown {
 		return false
 	}
 	silent := slices.DeleteFunc(slices.Sorted(maps.Keys(d.flows)), func(name string) bool { return d.flows[name] })
@@ -138,7 +144,7 @@ func (d diagnosis) checkStandby() {
 	for _, s := range d.sources {
 		var stalled []string
 		for _, t := range s.tracks {
-			if t.Stalled && (d.flows[t.Name] || slices.ContainsFunc(d.sources, d.unknown)) {
+			if t.Stalled && (d.flows[t.Name] || d.anyUnknown) {
 				stalled = append(stalled, t.Name)
 			}
 		}
@@ -168,8 +174,13 @@ func (d diagnosis) compare(a, b source) {
 	if len(a.tracks) == 0 || len(b.tracks) == 0 {
 		return
 	}
+	var names []string
+	for _, t := range slices.Concat(a.tracks, b.tracks) {
+		names = append(names, t.Name)
+	}
+	slices.Sort(names)
 	apart := 0.0
-	for _, name := range slices.Sorted(maps.Keys(d.flows)) {
+	for _, name := range slices.Compact(names) {
 		ta, inA := a.track(name)
 		tb, inB := b.track(name)
 		// A track with no format is known only from a declaration, which the other source need not make.

@@ -6,8 +6,22 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/health"
+	"github.com/hitless/hitless/internal/report"
 	"github.com/hitless/hitless/internal/status"
 )
+
+// One token may publish any number of sources to its channel, and every relay diagnoses them.
+func TestAChannelWithManyUnlikeSourcesHasFewReasons(t *testing.T) {
+	var relay fakeRelay
+	for i := range 300 {
+		record := health.Record{Tracks: []health.Track{{Name: "audio", Format: fmt.Sprint("format ", i)}}}
+		relay.routes = append(relay.routes, status.Route{Channel: "news", Source: fmt.Sprint(i), Record: record.Encode()})
+	}
+	list, totals := (&server{relay: relay}).channels()
+	if n := len(list[0].Reasons); n != maxCompared*(maxCompared-1)/2 || totals.Risks[report.Mismatched] != 1 {
+		t.Errorf("%d reasons, and the risks %v", n, list[0].Risks)
+	}
+}
 
 // Each scrape, and each refresh of the live page, asks for this.
 func BenchmarkDiagnosingTenThousandChannels(b *testing.B) {
