@@ -48,6 +48,13 @@ func TestFlagBeatsVariableBeatsEntryBeatsDefaults(t *testing.T) {
 	expect("--egress 8Mbit --public c --peer x:1 --dev", "127.0.0.1:5000 8 [c] 1")
 }
 
+func TestOnePublicAddressServesEveryRelay(t *testing.T) {
+	s, err := resolve(t, "--config testdata/mesh.yaml --name lon1 --public-address {name}.example.com:443", nil)
+	if got := s.ViewerAddress(); err != nil || got != "lon1.example.com:443" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestBadInputNamesItself(t *testing.T) {
 	for args, want := range map[string]string{
 		"--name a":                             "hitless init",
@@ -57,6 +64,8 @@ func TestBadInputNamesItself(t *testing.T) {
 		"--name a --dev --listen 4443":         `--listen: "4443" is not HOST:PORT`,
 		"--name a --dev --peer b:1?cost=-1":    `--peer: the cost "-1"`,
 		"--name a --dev --peer b:1?price=1":    "--peer: ",
+		"--name a --public-address {host}:1":   "--public-address: ",
+		"--name a --public-address 0.0.0.0:1":  "--public-address: ",
 		"--name a --dev --public=":             "--public: a prefix is empty",
 		"--name a --config testdata/mesh.yaml": "one of: lon1 lon2 zrh van",
 	} {

@@ -139,19 +139,10 @@ func (d *setting) apply(s *Settings, values []string) error {
 // setPublicAddress lets {name} stand for the relay's name, so that one default serves a whole mesh.
 func setPublicAddress(s *Settings, address string) error {
 	s.PublicAddress = address
-	if err := CheckHostPort(address); err != nil {
-		return err
-	}
-	if !reachable(address) {
+	if example := strings.ReplaceAll(address, "{name}", "name"); CheckAddress(example) != nil {
 		return fmt.Errorf("%q is not an address that viewers can dial, such as lon1.example.com:4443", address)
 	}
 	return nil
-}
-
-// reachable reports whether address names one host and port.
-func reachable(address string) bool {
-	host, port, _ := net.SplitHostPort(address)
-	return host != "" && port != "0" && !net.ParseIP(host).IsUnspecified() && !strings.ContainsAny(host, " \t\n/?#@")
 }
 
 // ViewerAddress returns the HOST:PORT by which viewers know the relay, or "". A public
@@ -161,7 +152,7 @@ func (s Settings) ViewerAddress() string {
 	switch {
 	case s.PublicAddress != "":
 		return strings.ReplaceAll(s.PublicAddress, "{name}", s.Name)
-	case s.PublicCert != "" || !reachable(address):
+	case s.PublicCert != "" || CheckAddress(address) != nil:
 		return ""
 	}
 	return address
