@@ -97,16 +97,19 @@ func (p *payload) id(token string) string {
 	return "sha256-" + hex.EncodeToString(sum[:10])
 }
 
-// revokedIDs reads a list whose entries are ids, or whole tokens.
+// revokedIDs reads a list whose entries are ids, or whole tokens. An entry's words count
+// too, since "A, B" without its brackets, or a pasted "Bearer TOKEN", must not leave a token good.
 func revokedIDs(entries []string) map[string]bool {
 	ids := make(map[string]bool, len(entries))
 	for _, entry := range entries {
-		entry = strings.TrimSpace(entry)
-		var p payload
-		if _, _, err := jwt.NewParser().ParseUnverified(entry, &p); err == nil {
-			entry = p.id(entry)
+		ids[strings.TrimSpace(entry)] = true
+		for word := range strings.FieldsSeq(strings.ReplaceAll(entry, ",", " ")) {
+			var p payload
+			if _, _, err := jwt.NewParser().ParseUnverified(word, &p); err == nil {
+				word = p.id(word)
+			}
+			ids[word] = true
 		}
-		ids[entry] = true
 	}
 	return ids
 }

@@ -131,6 +131,11 @@ func TestAReloadRevokesATokenOrItsKey(t *testing.T) {
 	expect(unnamed, errRevoked)
 	expect(twin, errRevoked)
 	expect(kept, nil)
+	o.Revoked = []string{"van, Bearer " + unnamed}
+	check(t, s.Reload(o))
+	expect(named, errRevoked)
+	expect(unnamed, errRevoked)
+	expect(kept, nil)
 	check(t, s.Reload(options(newMesh(t, "a"), "a")))
 	expect(kept, errUnknownKey)
 }
