@@ -12,13 +12,18 @@ import (
 const (
 	// The runtime starts a collection between these shares of the way to its goal.
 	earliestTrigger, latestTrigger = 0.7, 0.95
-	// afterglow lets a burst's last packets and their acknowledgements pass first.
-	afterglow = 100 * time.Millisecond
-	// spacing bounds the cost where bursts come often.
-	spacing = time.Second
-	// A collection that is not yet needed may cost one part in thrift of the work since
-	// the last, and must free one part in worthwhile of the live heap.
-	thrift, worthwhile = 30, 6
+	// burstMargin allows for a burst that allocates a fifth more than the last did.
+	burstMargin = 1.2
+	// settleTime lets a burst's last packets, and their acknowledgements from across a continent, pass first.
+	settleTime = 100 * time.Millisecond
+	// minInterval between collections bounds their cost where bursts come often.
+	minInterval = time.Second
+	// maxEarlyCost is the share of the process's CPU time that collections which are not
+	// yet needed may take. It is small enough to be lost in what a busy relay varies by.
+	maxEarlyCost = 1.0 / 30
+	// minGain is the share of the live heap that such a collection must free. Each one marks
+	// the whole live heap, however little it frees.
+	minGain = 1.0 / 6
 )
 
 // heap is a reading of the runtime's figures, in bytes.
@@ -26,9 +31,9 @@ type heap struct {
 	live, inUse, goal, allocated uint64
 	free                         uint64 // and not returned to the system
 	cycles                       uint64 // a count of collections
-	// oddPauses is the collector's pauses less two for each finished collection. So it
+	// extraPauses is the collector's pauses less two for each finished collection. So it
 	// is one higher while the collector marks, and it rises for good only now and then.
-	oddPauses int64
+	extraPauses int64
 }
 
 func readHeap() heap {
@@ -40,9 +45,9 @@ func readHeap() heap {
 	}
 	metrics.Read(s)
 	n := func(i int) uint64 { return s[i].Value.Uint64() }
-	h := heap{live: n(0), inUse: n(1), goal: n(2), allocated: n(3), free: n(4), cycles: n(5), oddPauses: -2 * int64(n(5))}
+	h := heap{live: n(0), inUse: n(1), goal: n(2), allocated: n(3), free: n(4), cycles: n(5), extraPauses: -2 * int64(n(5))}
 	for _, count := range s[6].Value.Float64Histogram().Counts {
-		h.oddPauses += int64(count)
+		h.extraPauses += int64(count)
 	}
 	return h
 }
@@ -53,7 +58,7 @@ func (h heap) fillsUp(before heap) bool {
 	share := func(size uint64) float64 {
 		return (float64(size) - float64(h.live)) / (float64(h.goal) - float64(h.live))
 	}
-	next := (h.allocated - before.allocated) * 6 / 5
+	next := uint64(float64(h.allocated-before.allocated) * burstMargin)
 	return share(h.inUse) < latestTrigger && share(h.inUse+next) > earliestTrigger
 }
 
@@ -68,8 +73,9 @@ type Collector struct {
 	last heap // at the latest lull
 
 	// Of its own latest collection:
-	cycle       uint64
-	cost, spent time.Duration // and the process's CPU time when it ended
+	cycle uint64        // the runtime's count of collections after it
+	cost  time.Duration // the CPU time that it took
+	spent time.Duration // the process's CPU time when it ended
 }
 
 // Lull says that a burst has just ended. It returns at once.
@@ -77,8 +83,8 @@ func (c *Collector) Lull() {
 	if !c.busy.TryLock() {
 		return
 	}
-	time.AfterFunc(afterglow, func() {
-		defer time.AfterFunc(spacing, c.busy.Unlock)
+	time.AfterFunc(settleTime, func() {
+		defer time.AfterFunc(minInterval, c.busy.Unlock)
 		began := Spent()
 		switch c.choose(readHeap(), began) {
 		case leave:
@@ -93,27 +99,30 @@ func (c *Collector) Lull() {
 	})
 }
 
-type chore uint8
+type action uint8
 
 const (
-	leave chore = iota
+	leave action = iota
 	collect
 	release // collect, and return free memory to the system
 )
 
-func (c *Collector) choose(now heap, spent time.Duration) chore {
+// choose decides what to do in a lull, given the process's CPU time so far.
+func (c *Collector) choose(now heap, spent time.Duration) action {
 	due := c.last.allocated > 0 && now.fillsUp(c.last)
-	marking := now.oddPauses > c.last.oddPauses
+	marking := now.extraPauses > c.last.extraPauses
 	c.last = now
-	cheap := spent-c.spent > thrift*c.cost && now.goal < math.MaxInt64/4 // or collection is off
+	enabled := now.goal < math.MaxInt64/4 // GOGC=off sets a goal that no heap reaches
+	cheap := enabled && float64(c.cost) < maxEarlyCost*float64(spent-c.spent)
+	gain := uint64(minGain * float64(now.live))
 	switch {
 	case marking: // another collection would wait for this one, and find nothing
 		return leave
 	// The heap has only grown since that collection, so what is still free was not needed.
 	// The runtime would keep it, since it is within the goal.
-	case cheap && now.cycles == c.cycle && now.free > now.live/worthwhile:
+	case cheap && now.cycles == c.cycle && now.free > gain:
 		return release
-	case due, cheap && now.inUse > now.live+now.live/worthwhile:
+	case due, cheap && now.inUse > now.live+gain:
 		return collect
 	}
 	return leave

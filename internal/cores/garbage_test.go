@@ -3,7 +3,9 @@ package cores
 import (
 	"math"
 	"runtime"
+	"runtime/debug"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -32,12 +34,12 @@ func TestALullKeepsTheHeapSmallOnlyWhereThatIsCheap(t *testing.T) {
 		name string
 		now  heap
 		work time.Duration
-		want chore
+		want action
 	}{
 		{"garbage", heap{live: 200, inUse: 260, goal: 400}, much, collect},
 		{"garbage, but a collection would be a tenth of the work", heap{live: 200, inUse: 260, goal: 400}, little, leave},
 		{"that much, but the next burst would set one off", heap{live: 200, inUse: 360, goal: 400}, little, collect},
-		{"one is under way", heap{live: 200, inUse: 360, goal: 400, oddPauses: 1}, much, leave},
+		{"one is under way", heap{live: 200, inUse: 360, goal: 400, extraPauses: 1}, much, leave},
 		{"hardly any garbage", heap{live: 200, inUse: 210, goal: 400}, much, leave},
 		{"memory that a whole cycle left free", heap{live: 200, inUse: 210, goal: 400, free: 100}, much, release},
 		{"memory that the runtime has just freed", heap{live: 200, inUse: 210, goal: 400, free: 100, cycles: 1}, much, leave},
@@ -46,15 +48,71 @@ func TestALullKeepsTheHeapSmallOnlyWhereThatIsCheap(t *testing.T) {
 		c.now.allocated = 1010
 		collector := Collector{last: heap{allocated: 1000}, cost: cost}
 		if got := collector.choose(c.now, c.work); got != c.want {
-			t.Errorf("%s: chore %d, want %d", c.name, got, c.want)
+			t.Errorf("%s: action %d, want %d", c.name, got, c.want)
 		}
 	}
 }
 
-func TestTheRuntimeStillReportsTheseFigures(t *testing.T) {
-	if h := readHeap(); h.inUse == 0 || h.goal == 0 || h.allocated < h.live {
-		t.Errorf("%+v", h)
+const ballastSize = 32 << 20
+
+var ballast []byte
+
+func TestTheRuntimesFiguresFollowTheHeap(t *testing.T) {
+	runtime.GC()
+	before := readHeap()
+	ballast = make([]byte, ballastSize)
+	runtime.GC()
+	held := readHeap()
+	ballast = nil
+	runtime.GC()
+	dropped := readHeap()
+	for figure, rise := range map[string]int64{
+		"allocated":       int64(held.allocated - before.allocated),
+		"live":            int64(held.live - before.live),
+		"in use":          int64(held.inUse - before.inUse),
+		"live, once free": int64(held.live - dropped.live),
+	} {
+		if rise < ballastSize*7/8 || rise > ballastSize*9/8 {
+			t.Errorf("%s moved by %d bytes for an object of %d", figure, rise, ballastSize)
+		}
 	}
+	if held.goal <= held.live || dropped.cycles < before.cycles+2 {
+		t.Errorf("from %+v to %+v and %+v", before, held, dropped)
+	}
+}
+
+func TestALullCollectsOnceTheBurstHasSettledAndNotAgainAtOnce(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100_000)) // so that only the Collector collects
+	runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		var c Collector
+		// lull reports whether a lull that follows some garbage has collected it after a time.
+		lull := func(wait time.Duration) bool {
+			c.last, c.cost, c.spent = readHeap(), 0, -time.Hour
+			ballast = make([]byte, ballastSize)
+			ballast = nil
+			before := readHeap().cycles
+			c.Lull()
+			time.Sleep(wait - 1)
+			synctest.Wait()
+			if readHeap().cycles != before {
+				t.Errorf("it collected within %v", wait)
+			}
+			time.Sleep(1)
+			synctest.Wait()
+			return readHeap().cycles > before
+		}
+		if !lull(settleTime) || c.cycle != readHeap().cycles {
+			t.Errorf("the first lull left %+v, and noted cycle %d", readHeap(), c.cycle)
+		}
+		if lull(minInterval) {
+			t.Error("a lull just after a collection made another")
+		}
+		if !lull(settleTime) {
+			t.Error("a later lull made no collection")
+		}
+		time.Sleep(minInterval)
+	})
 }
 
 func TestACollectionPausesTwice(t *testing.T) {
@@ -63,7 +121,7 @@ func TestACollectionPausesTwice(t *testing.T) {
 	for range collections {
 		runtime.GC()
 	}
-	if odd := readHeap().oddPauses - before.oddPauses; odd < -1 || odd >= collections/2 {
-		t.Errorf("%d collections made %d pauses more than two each", collections, odd)
+	if extra := readHeap().extraPauses - before.extraPauses; extra < -1 || extra >= collections/2 {
+		t.Errorf("%d collections made %d pauses more than two each", collections, extra)
 	}
 }
