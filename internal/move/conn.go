@@ -10,6 +10,8 @@ const (
 	// healed path sooner than the old one's retransmissions would.
 	SilenceLimit Time = 3000
 
+	// quickDial is as long as a relay lets a viewer's handshake queue.
+	quickDial Time = 2000
 	// silenceGrace is how long a relay may stay quiet past its own promise.
 	silenceGrace Time = 200
 	// maxSlack bounds what a relay that is often late adds to that. With the move
@@ -184,7 +186,7 @@ func (c *conn) spoke(promise Time) {
 // check judges whether the relay is silent, and returns when to check again.
 func (c *conn) check() Time {
 	p := c.p
-	limit := c.dialled + DialTimeout // the search's patience covers a first answer
+	limit := c.dialled + p.dialLimit() // the search's patience covers a first answer
 	if c.answers > 0 {
 		refresh := c.keepAsking()
 		due := c.silentAt()
@@ -204,6 +206,16 @@ func (c *conn) check() Time {
 	}
 	c.fail(Silent)
 	return Never
+}
+
+// dialLimit is how long a dial may take. A QUIC handshake that has waited out a relay's pause takes
+// that for the round trip, and then stalls three times as long on one lost packet. So a viewer that
+// knows its relays to be quick and not crowded starts afresh, in time to find one that has woken.
+func (p *Policy) dialLimit() Time {
+	if p.plans.playedAt == nil {
+		return DialTimeout
+	}
+	return min(quickDial+4*p.handshake+p.budget.crowd, DialTimeout)
 }
 
 // keepAsking asks for the clock if that is due, and returns when it next is.

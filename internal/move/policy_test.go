@@ -353,6 +353,25 @@ func TestADarkCrowdDialsNoFasterThanItsSiteCanAnswer(t *testing.T) {
 	}
 }
 
+func TestAHandshakeThatStallsAfterAPauseIsBegunAfresh(t *testing.T) {
+	for pause := move.Time(8000); pause < 20_000; pause += 700 {
+		w := newWorld(t, "a", "a", inOrder)
+		w.watch()
+		w.until(3000)
+		w.pause("a", pause)
+		w.until(3000 + pause)
+		for _, c := range w.conns {
+			c.answer = move.Never
+		}
+		if w.until(3000 + pause + 2500); w.last+1 < w.newest() {
+			t.Errorf("2.5 s after a pause of %d ms: %v", pause, w.story)
+		}
+		if pause == 8000 {
+			w.share("stalled-handshake")
+		}
+	}
+}
+
 func TestAViewersOwnPauseIsNoOutage(t *testing.T) {
 	w := newWorld(t, "ab", "ab", inOrder)
 	w.watch()

@@ -6,7 +6,7 @@ import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
 
-const dialTimeout = 10_000;
+const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
 export const silenceGrace = 200;
 const maxSlack = 450;
@@ -111,7 +111,7 @@ export class Conn {
   /** Judges whether the relay is silent, and returns when to check again. */
   check(): Time {
     const { now } = this.#p;
-    let limit = this.dialled + dialTimeout;
+    let limit = this.dialled + dialLimit(this.#p);
     if (this.answers > 0) {
       const refresh = this.#keepAsking();
       const due = this.#silentAt();
@@ -173,6 +173,11 @@ export class Conn {
     }
     return Math.max(due, p.awake);
   }
+}
+
+/** How long a dial may take. */
+function dialLimit(p: Policy): Time {
+  return p.plans.playedAt ? Math.min(quickDial + 4 * p.handshake + p.budget.crowd, dialTimeout) : dialTimeout;
 }
 
 /** How long after a relay's death a move may begin, to end in time. */
