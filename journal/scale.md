@@ -31,6 +31,32 @@ touch for the first time.
 | `resubscribe-burst` at 961358e, four relays to each of 15 machines | Promises held, and nobody froze or skipped. Hits for the three faults were 119-157 ms, but their undoing cost up to 260 at p99. At 32 s every region left some sources as silent within 400 ms, which made the worst hit, 801 ms, and most of the 409 such switches. A stall at those sources or their ingress would explain it; that was not shown. | |
 | `crowded-relay` on the same machines, with spares | The crash of a relay with 15,000 viewers froze nobody; without spares that and the pause had frozen 1,441 between them, on three times the cores. The pause was void, as the load ran 467 ms late just before it. One viewer asked its spare at 2.39 s and had the group 700 ms later, a breach of P2. | |
 
+## One region at full density
+
+`scenarios/scale/region.yaml`: 12 relays of 8 cores with 25,000 viewers each, 36% on QUIC, and the sources in two sites 80 ms away.
+
+**What the machines can send.** `bench/burst` is a bare write loop from one such machine to 25,000 viewers of 5 KB groups, on two others. One run a row;
+the waits are p99, of the better and the worse machine of viewers.
+
+| Burst | The last write returned after | Viewers waited |
+|---|---|---|
+| All at once | 1.3-2.4 s | 0.96 and 1.6 s; groups queued behind the last burst's |
+| Paced over 500 ms | 0.5-4.3 s | 1.9 and 1.6 s; the same |
+| Paced over 1 s | 1.0-1.3 s | 1.0 and 1.5 s |
+
+The three made 208,000 retransmission timeouts and 243,000 drops at the sender's own tunnel. So a burst needs about 1.3 s, which is 750 Mbit/s, and the scenario
+declares that. Packets are what is scarce, about 50,000 a second. With all channels aligned no relay could keep P2 there for a fault early in a group: the last release, alone
+with such viewers, had a raw lateness of 1.3 s at p99, froze 5,119 of them and refused 3,651. The scenario therefore aligns three fifths of the viewers.
+
+| Run | What happened | What changed |
+|---|---|---|
+| With spares, at 511f6b6 | **Collapse at 230,000 viewers, before any fault, and no recovery in 150 s.** Spares had doubled the handshakes and sessions, to over 5 cores at 17,000 viewers. One relay hiccuped, its viewers left, and within 6 s every relay was dropping packets. Dark viewers dialled 2.7 times a second each. | A crowd spaces its dials, and a crowded relay advises no spares: [site.md](site.md). |
+| The same without spares | All 300,000 got in. Killing all 800 active sources froze nobody. A crash froze 276 of its 25,000, and a pause 11,672, with 3,599 skips. Void, as the load ran late in one row of hits. Faults came 18 s apart, so later ones met relays of 32,000 that were out of open files. | Movers get through the handshake queue and use more of the files; load evens out in about 35 s; the scenario waits for that. |
+
+**Why the load stalled.** A late process now records what it did meanwhile. In the stalls of the second run it was busy, with 22-58% of the cores of a machine that two shared,
+and read nothing from disk. In half of those listed a garbage collection ended within the stall. So the hosts were not withholding the CPU, as had been guessed. A process has a goroutine for each
+stream, and while the collector marks, each that allocates must first help it or wait. The load now collects with no goal, at a drawn share of its memory, in four processes a machine.
+
 ## A gateway's lock
 
 Routing, feeds and splicing share one lock. When every track is late, each 10 ms tick looks at all 800, which takes 10 ms. The links then got the lock
