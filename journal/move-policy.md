@@ -50,5 +50,7 @@ hottest channel is really off the air, so relays that the viewer knows to be [it
   `unavailable` 2 ms before that group came. Any such relay now gets the overtime.
 - **That a state track's group proves that its channel is on the air.** A relay sends the last state and then says `unavailable`, so the search ended and began again once a second, and with waves
   it would have dialled as fast as relays answered. A repeated state now counts only if its request then lasts a second.
+- **That a slow handshake is always best left to finish.** One on QUIC that waited 4 s for a paused relay takes that for the round trip, and one lost packet then seems to have stalled it until the dial's
+  limit of 10 s, which is when the viewer came back. A viewer that has played now gives a dial 2 s, plus four quick handshakes and its crowd's share.
 - **That the browser's MoQ library takes a group's second copy.** It does only if it has already seen the first one's reset, and otherwise drops it unseen. On WebTransport the two race. The library
   now subscribes again when the group after a cut one comes first. With the loss forced, that group was 360 ms late and none was skipped.

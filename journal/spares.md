@@ -9,6 +9,8 @@ and 1,250 for a pause, and 1,441 viewers froze. [Cheaper handshakes](moves.md) s
 | Every viewer keeps one | Built, as `Spare`. It doubles the connections of every relay, though a few hundred movers are in time without. |
 | A relay with 500 viewers advises its own to keep one | Chosen. The advice rides in each group's notice, and the dials are spread over 10 s. |
 
+At full density they [lose](site.md#spares-lose-at-full-density), so the advice now stops at 1,000 viewers a core.
+
 ## What they give
 
 `scenarios/faults/crowd.yaml`, with its count, its fault and `spare: false` varied: one relay's viewers, a fifth on QUIC, move to five neighbours, 80 ms from the sources.
