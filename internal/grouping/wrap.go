@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/fmp4"
+	"github.com/hitless/hitless/internal/media"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	// answerWait is how long after asking the mesh the input is held back. It is less than
 	// ffmpeg takes to analyse a feed, and no more than an encoder takes to make its first group.
 	answerWait = 2 * time.Second
+	// maxHeld bounds the bytes held back. No live feed brings as many in answerWait, but a file does.
+	maxHeld = media.MaxGroup
 	// askAgain is how long a question stands while there is no input. A receiver may wait
 	// days for its feed, and should be no viewer meanwhile.
 	askAgain = 10 * time.Second
@@ -112,6 +115,7 @@ type unwrapper struct {
 	log      *slog.Logger
 	wraps    int64
 	held     [][]fmp4.Sample
+	taken    int // bytes, while the question stands
 }
 
 // add takes a fragment, and returns those that are ready with their times corrected. moved
@@ -119,9 +123,12 @@ type unwrapper struct {
 func (u *unwrapper) add(samples []fmp4.Sample) (ready [][]fmp4.Sample, moved bool) {
 	u.held = append(u.held, samples)
 	if u.question != nil && len(samples) > 0 {
+		for _, s := range samples {
+			u.taken += len(s.Data)
+		}
 		moved = u.consult(samples[0].PTS())
 	}
-	if u.question != nil && time.Since(u.question.asked) < answerWait {
+	if u.question != nil && time.Since(u.question.asked) < answerWait && u.taken <= maxHeld {
 		return nil, false
 	}
 	return u.flush(), moved

@@ -89,3 +89,17 @@ func TestAReceiverWithoutAFeedStopsWatchingAndAsksAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileIsNotHeldWholeWhileTheMeshIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		question := newChannelTime(func(ctx context.Context) sighting { <-ctx.Done(); return sighting{} })
+		defer question.Close()
+		u := unwrapper{question: question}
+		fragment := []fmp4.Sample{{Track: &fmp4.Track{Timescale: 1}, Data: make([]byte, maxHeld/2)}}
+		for i, want := range []int{0, 0, 3, 1} {
+			if ready, _ := u.add(fragment); len(ready) != want {
+				t.Errorf("fragment %d let %d through, want %d", i, len(ready), want)
+			}
+		}
+	})
+}
