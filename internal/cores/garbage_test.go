@@ -93,12 +93,12 @@ func TestALullCollectsOnceTheBurstHasSettledAndNotAgainAtOnce(t *testing.T) {
 			ballast = nil
 			before := readHeap().cycles
 			c.Lull()
-			time.Sleep(wait - 1)
+			time.Sleep(wait - time.Nanosecond)
 			synctest.Wait()
 			if readHeap().cycles != before {
 				t.Errorf("it collected within %v", wait)
 			}
-			time.Sleep(1)
+			time.Sleep(time.Nanosecond)
 			synctest.Wait()
 			return readHeap().cycles > before
 		}

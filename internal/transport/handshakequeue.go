@@ -129,7 +129,8 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration) bool {
 	defer q.mu.Unlock()
 	q.waiting--
 	if served {
-		// One long step is a hiccup, and must not turn a whole crowd away.
+		// step is a moving average over about this many turns. One long step is a
+		// hiccup, and must not turn a whole crowd away, so each counts for longest at most.
 		const smoothing, longest = 64, 25 * time.Millisecond
 		now := time.Now()
 		q.step += (min(now.Sub(q.moved), longest) - q.step) / smoothing

@@ -80,8 +80,8 @@ func (s *session) useBBR(str *quic.SendStream) {
 // install changes nothing if the library is not laid out as expected, as may be
 // in a program that imports package client and builds with another version.
 func install(conn *quic.Conn, c sendAlgorithm) {
-	if slot := field(conn, "sentPacketHandler", "congestion"); slot.IsValid() && fits(reflect.ValueOf(c), slot.Type()) {
-		*(*sendAlgorithm)(unsafe.Pointer(slot.UnsafeAddr())) = c
+	if target := field(conn, "sentPacketHandler", "congestion"); target.IsValid() && fits(reflect.ValueOf(c), target.Type()) {
+		*(*sendAlgorithm)(unsafe.Pointer(target.UnsafeAddr())) = c
 	}
 }
 
