@@ -312,9 +312,37 @@ Every change to an existing test, scenario or judge since 80e6d1b was read too.
 | `fanout/capacity.yaml`: 2,000 viewers a core and two more faults, with half the skew, no stock viewers, no spares, and 20 s to join in place of 6 | Harder in load, and **kinder** in those four. It no longer shows stock viewers or a quick crowd at capacity. |
 | The RTMP test encodes again, where it copied | It follows the new recipe. **Nothing tests the released recipe** on RTMP. |
 | HLS: three tests that asserted a 503 and a falling sequence are replaced; six segments, not five | Their subject changed, and `track_test.go` is as exact. |
+| The simulator's script language and judge are replaced by scenarios and the drills' judge | Each old rule has a counterpart, and there are more planted breaches. All 232 scripts and their 61 expectations were converted. Read, and not tried with old bugs put back. One reading of the promises is lost, so a mistake in that judge now hides in both. |
 | The rest | Renames, or the same assertions. |
 
 ## Open findings
+
+These runs shared 32 cores with other work, one process a scenario. The crowds had eight cores to themselves in the last two.
+
+| Commit | Seed | Run | Passed | Void | Failed |
+|---|---|---|---|---|---|
+| aa7bdc4 | 74 | All 102 | 94 | 4 | `late-source-reconnects`, `odd-source-stalls`, and two of `TestUpgrades` |
+| d434b88 | 75 | `TestCrowds`, 22 | 22 | | |
+| 80d2ebe | 76 | 14 of `TestPromises`, on eight quiet cores | 13 | | `source-flaps` |
+| 0e78b09 | 72, 74 to 76 | The short set, and eight runs of five scenarios, most of which had failed | 12 | | |
+
+Of the two in `TestUpgrades`, one was an age 40 ms over at an old edge, which that release allowed. The other was a swap of 100 ms at a stock viewer on QUIC,
+while the recorder's own sources ran 90 ms late. Passes with seeds 71, 72 and 75 on cores that others filled were mostly void, with timers up to 1.8 s late.
+There, starved edges also told stock viewers `overloaded`. Each breach below was seen in a run with no late timer.
+
+| Breach | Scenario and seed | Now |
+|---|---|---|
+| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | **Open.** Once in four runs of that seed, and not with the relay of 80e6d1b, in one. |
+| P2: when an undeclared source that rests stalls, the standby's group is held for 1 s. A viewer 40 ms away resumed after 3.01 s. | `odd-source-stalls`, 74 and 75 | **Open.** Both seeds pass at 0e78b09, but the hold was still 0.96 s. |
+| P3: a 3 s viewer got a group 3.15 s old after both sources had stalled for 30 s. The standby trailed by 400 ms. | `both-stall-long`, 72 | **No cause found.** Not seen again in three runs. |
+| P2: the Go library on lossy QUIC resumed 6 s after its only relay woke. | `only-relay-sleeps`, 72 | Seen once. 82c9221 begins a stalled handshake afresh; one run since proves little. |
+| P2, P4: an edge with 200 subscriptions refused viewers of every channel, when one source's timestamps counted frames. | Every `odd-` run | Fixed: that track was priced by a period of microseconds. |
+| P4: `overloaded` for 0.3 s after a relay's own pause, or a backlog. Its use of its cores read 24 and 47. | `only-relay-sleeps`, `ingress-restarts-in-a-stall`, 72 | Not seen on quiet cores since that fix. |
+| P2: at 80 ms, audio with a group a frame never caught up after its relay's pause or restart. It got a group a round trip, each nearly stale. | `chain-pauses`, `chain-crashes`, 72 | Fixed |
+| P3: a declared source that came back 6 s late was served 8 s old, after 10 s at pace. An undeclared one waited for its 20 s. | `late-source-reconnects`, 72 and 74 | Fixed. The first fix then served it a group late. |
+| P3: 4.37 s old. The skew was forgotten for lite-04 audio, once the earlier source had slowed. | `source-slows`, 72 | Fixed |
+
+### Before sources declared their timing
 
 The runs at 7cd6486 had 24 cores, two runs at a time, at load averages of about 20. Each was run once. None was void, and the recorder never ran late.
 The earlier ones shared 32 cores with other work, at load averages of 80 to 100.
