@@ -328,7 +328,7 @@ These runs shared 32 cores with other work, one process a scenario. The crowds h
 
 Of the two in `TestUpgrades`, one was an age 40 ms over at an old edge, which that release allowed. The other was a swap of 100 ms at a stock viewer on QUIC,
 while the recorder's own sources ran 90 ms late. Passes with seeds 71, 72 and 75 on cores that others filled were mostly void, with timers up to 1.8 s late.
-There, starved edges also told stock viewers `overloaded`. Each breach below was seen in a run with no late timer.
+There, starved edges also told stock viewers `overloaded`. Each breach below was seen with no late timer near it.
 
 | Breach | Scenario and seed | Now |
 |---|---|---|

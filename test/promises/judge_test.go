@@ -161,7 +161,7 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			w.Budget = 2*sec + sec/2
 		}},
 		{"a source that works, said to be stalled", "health", func(r *Record, _ *Watch) { reported(r, "stalled") }},
-		{"one that hangs, said to work", "health", func(r *Record, w *Watch) {
+		{"one that hangs, said to work", "health", func(r *Record, _ *Watch) {
 			reported(r, "working")
 			r.Lives[1].Sent = map[string][]Sent{"video": r.Lives[1].Sent["video"][:5]}
 		}},
