@@ -53,7 +53,7 @@ func (t *trial) checkResumption() {
 			continue
 		}
 		resumed := t.To + 1
-		if i := slices.IndexFunc(t.deliveries, func(e record.Event) bool { return e.At > w.At && t.ended(e) > w.At }); i >= 0 {
+		if i := slices.IndexFunc(t.deliveries, func(e record.Event) bool { return e.At >= w.At && t.ended(e) > w.At }); i >= 0 {
 			resumed = t.deliveries[i].At
 		}
 		if resumed > limit && t.couldResume(w.At) {
