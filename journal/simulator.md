@@ -3,6 +3,8 @@
 **Problem.** Most mistakes in failover need two events within a few ms of each other, or a join in the middle of a
 recovery. Real processes give a few such trials a minute, and don't repeat. The simulator gives 40 to 60 a second on a core.
 
+The scripts and the judge of this entry have since [merged with the drills'](one-judge.md).
+
 ## Decisions
 
 - **A seed is a script.** The generator writes the same text that a person would. So a failure can be shrunk by dropping
