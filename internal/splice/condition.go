@@ -35,6 +35,7 @@ type condition struct {
 	// gone names the sources whose ingress has said that they left. Any other that is lost may only be out of reach.
 	gone     []string
 	endedAt  time.Time
+	declared bool // a source has declared a period since the last delivery
 	hasEnded bool // since the last delivery
 	exists   bool // some source has supplied the track
 	// finished: the last source to stop said that it had finished. Whether any other
@@ -178,7 +179,8 @@ func (s *Splicer) ended(now time.Time) bool {
 // that back if it turns out that its news was only slow to come.
 func (s *Splicer) allowRest(now time.Time) {
 	k := &s.condition
-	if s.edge.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.report.Basis == media.Declared }) {
+	k.declared = k.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.report.Basis == media.Declared })
+	if k.declared || s.edge.declared {
 		return // a period says that the track never rests
 	}
 	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() {

@@ -313,7 +313,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o.slip = s.slipAt(g.Seq, born)
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
 	o.count, o.rests, s.edge.supplier = c.clock, false, g.Life
-	s.condition.since, s.condition.pathLost, s.condition.hasEnded = now, false, false
+	s.condition.since, s.condition.pathLost, s.condition.hasEnded, s.condition.declared = now, false, false, false
 	s.channel.lead, s.channel.flowing = c.source, now
 	s.channel.suppliers.set(s.track, c.source)
 	s.moveAtBoundary(now)
