@@ -45,6 +45,8 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.covered += weight * (c.done/span - c.covered)
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	c.readAt, c.done = now, 0
+	load := r.leastPort(moverLimits, 0)
+	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }
 
 // rate is the work that the cores do in a second. Whatever else keeps them busy makes this

@@ -25,6 +25,9 @@ const (
 	forwardWork = 4
 	// payloadShare of a port's rate is left by the headers of 1,500-byte packets and of TLS.
 	payloadShare = 0.95
+	// A rate that was found has been tested once the viewers have needed testedShare of it for a
+	// while. Until then movers may take untestedGain times as much.
+	testedShare, untestedGain = 0.55, 4
 )
 
 // limits apply to the port and to the cores.
@@ -33,6 +36,8 @@ type limits struct {
 	mean float64
 	// cores is that for the cores, where it differs.
 	cores float64
+	// unordered is the extra share that work counts for if the schedule cannot order it.
+	unordered float64
 	// burst bounds the time for what cannot be sent before its group is whole. After a fault early in a
 	// group of 2 s, playback must resume within 1 s of the group's end.
 	burst time.Duration
@@ -46,7 +51,7 @@ var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
 	// rate is found to within a few percent, and gets a little less.
-	newcomerLimits = limits{mean: 0.78, cores: 0.8, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.78, cores: 0.8, unordered: 0.35, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
 	// need not allow for the worst one as well.
@@ -68,7 +73,9 @@ type Price struct {
 	Whole  time.Duration // when one of them was whole, since any time that all tracks share
 	Size   float64       // bits in a group
 	AtEnd  float64       // those of them that cannot be sent before it is whole
-	Weight float64       // the work of a bit on the viewer's transport
+	// Unordered says that the work is done after the turn, by the connection, as on QUIC.
+	Unordered bool
+	Weight    float64 // the work of a bit on the viewer's transport
 }
 
 // Work returns the work of sending so many bits in one go.
@@ -98,12 +105,14 @@ type Room struct {
 	schedule schedule
 	waits    recent
 
-	viewers int
-	mean    demand // a second
-	bursts  bursts
-	carried float64 // the most load that has met no queue
-	tried   float64 // the load that the port may be tried with
-	triedAt time.Time
+	viewers               int
+	mean                  demand  // a second
+	unordered             float64 // the part of its work that is so
+	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
+	bursts                bursts
+	carried               float64 // the most load that has met no queue
+	tried                 float64 // the load that the port may be tried with
+	triedAt               time.Time
 }
 
 // New returns the Room of a relay that starts at now.
@@ -116,6 +125,9 @@ func (r *Room) count(p Price, n float64) {
 	if p.Period > 0 {
 		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
 		r.bursts.add(p, n)
+		if p.Unordered {
+			r.unordered += p.of(p.Size).work * n / p.Period.Seconds()
+		}
 	}
 }
 
@@ -156,8 +168,13 @@ func (r *Room) leastPort(l limits, spare float64) float64 {
 // as much again, since it takes over its sibling's feeds when that dies.
 func (r *Room) used(l limits) float64 {
 	sibling := r.cores.forwarded
-	used := max(r.cores.use(r.mean.work+forwardWork*sibling)/l.cores, r.bursts.needs(l.burst).work/r.cores.rate())
-	if rate := r.portRate(); rate > 0 {
+	used := max(r.cores.use(r.mean.work+l.unordered*r.unordered+forwardWork*sibling)/l.cores, r.bursts.needs(l.burst).work/r.cores.rate())
+	rate := r.portRate()
+	// A rate that was found under a light load may be far too low, and a mover who is refused skips.
+	if l == moverLimits && r.lastingLoad < testedShare*r.port.rate {
+		rate = lowest(untestedGain*r.port.rate, r.setRate())
+	}
+	if rate > 0 {
 		used = max(used, r.leastPort(l, sibling)/rate)
 	}
 	if r.cfg.Capacity > 0 {
@@ -249,8 +266,17 @@ func (r *Room) Leave(s *Seat) {
 	r.count(s.class.price, -1)
 	s.class.viewers--
 	if r.viewers--; r.viewers == 0 { // drop the rounding errors
-		r.mean, r.bursts, r.schedule = demand{}, bursts{}, schedule{}
+		r.mean, r.unordered, r.bursts, r.schedule = demand{}, 0, bursts{}, schedule{}
 	}
+}
+
+// CopyTime is how long the port needs for a group of 2 s to every viewer, or 0 if it is no limit.
+func (r *Room) CopyTime() time.Duration {
+	rate := r.portRate()
+	if rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(cycle) * min(r.mean.bits/rate, moverLimits.mean))
 }
 
 // Waited takes how long a whole group waited to be sent, in a burst that began at since.

@@ -217,3 +217,16 @@ func TestACrowdBetweenTwoReadingsIsTakenToMeetSlowCores(t *testing.T) {
 		t.Errorf("%d viewers got onto a core that has not been measured", n)
 	}
 }
+
+func TestARateFoundUnderALightLoadRefusesNoMovers(t *testing.T) {
+	w := newWorld(machine{port: 0.5e9, queue: 20 * ms, cores: 10e9}, 1)
+	w.run(period)
+	w.offer(40, viewer{}, 5*time.Second)
+	w.run(10 * time.Second)
+	found := w.room.Figures(w.time()).Port
+	w.port = 1e12 // whatever held the probes up has passed
+	w.offer(200, viewer{mover: true}, 300*ms)
+	if w.run(period); found == 0 || w.refused > 0 {
+		t.Errorf("with a rate of %.3g, %d were refused", found, w.refused)
+	}
+}

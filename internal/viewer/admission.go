@@ -24,7 +24,7 @@ type tariff struct {
 
 func (t tariff) price(v *view, epoch time.Time) room.Price {
 	size := v.rate * v.period.Seconds()
-	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(epoch), Size: size, AtEnd: size, Weight: weight(t.kind)}
+	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(epoch), Size: size, AtEnd: size, Weight: weight(t.kind), Unordered: isQUIC(t.kind)}
 	if !t.whole {
 		p.AtEnd = min(size, 8*batchSize)
 	}

@@ -133,11 +133,11 @@ func (s *subscription) through(size int, now time.Time) time.Time {
 	return later(now, s.lineFree).Add(s.line * time.Duration(size) / time.Duration(max(s.track.size.Load(), 1)))
 }
 
-// lineNeeds is how long a slow line will take over a group of size bytes. It errs long: a second copy that is
-// just too late has kept the line from the next group, which then breaks the promise to resume.
+// lineNeeds is how long a slow line will take over a group of size bytes. A second
+// copy that is too late has kept the line from the next group, which then breaks the promise to resume.
 func (s *subscription) lineNeeds(size int) time.Duration {
 	now := time.Now()
-	return s.through(size, now).Sub(now) * 17 / 16
+	return s.through(size, now).Sub(now)
 }
 
 // bookLine takes a write that is about to begin.
@@ -171,6 +171,19 @@ func (s *subscription) lineTakes(b *batch, v *view) bool {
 		s.releaseEnd() // its timer may be just behind
 	}
 	return true
+}
+
+// crowdsOutNext reports whether g is a second copy that has waited so long that the port could no
+// longer bring everybody the next group in time, where the promise to resume rests on that one.
+// A failover may cost a group, but not that promise.
+func (s *subscription) crowdsOutNext(g *media.Group, v *view, now time.Time) bool {
+	const promised = 2950 * time.Millisecond
+	if v.resumesWith != lite.At(g.Seq+1) || s.joining || g != v.latest() {
+		return false
+	}
+	var copies time.Duration
+	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { copies = r.CopyTime() })
+	return copies > 0 && now.Add(copies).Sub(v.failedAt) > promised
 }
 
 // endTime returns when g, which is whole, should end. A time that has passed means at once.

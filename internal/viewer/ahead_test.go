@@ -114,6 +114,15 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 				failOver(sink, 4, had, noticing)
 				for i, v := range viewers {
 					late := v.lateness(2)
+					if had == frames && c.viewers > 1 && len(late) >= 4 {
+						// Group 4 ended with the fault, so the promise rests on group 5, and may cost group 4.
+						if next := v.lateness(5); len(next) != 2 || next[0] > time.Second {
+							r.Errorf("%s: viewer %d had the groups after the fault late by %v", c.name, i, next)
+						}
+						if len(late) == 4 {
+							continue
+						}
+					}
 					if len(late) != 5 {
 						r.Errorf("%s, %d frames: viewer %d got only %v", c.name, had, i, late)
 						return

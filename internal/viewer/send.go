@@ -162,7 +162,7 @@ func (s *subscription) pick(v *view) *media.Group {
 		if !c.placed && v.wholeAt.Before(s.since) {
 			need = joinSlack.Seconds()
 		}
-		if s.deadline(g.Born).Sub(now).Seconds() > need {
+		if s.deadline(g.Born).Sub(now).Seconds() > need && !s.crowdsOutNext(g, v, now) {
 			return g
 		}
 		if i == len(groups)-1 {
