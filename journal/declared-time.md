@@ -73,3 +73,32 @@ detours takes one for each source, so the ration ran out after one round for hal
 
 Asking again did not help. `@moq/net` 0.3.4 keeps its first answer to a request for a track's info, and that answer never comes if the track did not exist. So the info is now asked for only after the
 subscription has brought something. A first attempt also told the core of each unanswered request, which would have made a resting track unavailable.
+
+## What the sweeps and the independent check found
+
+Each round ran 100,000 plain and 100,000 crowded seeds with declared sources, on a range that no fix had seen. The seeds include viewers with a 3.5 s budget.
+
+| First seeds | Failed, plain and crowded | Causes |
+|---|---|---|
+| 210,500,000 and 210,000,000 | 2 and 2 | A run of lateness outlived a frame that was on time. A trailing source lost to a rival that had fallen behind again. The judge asked for a skew that no running relay had seen. One is open, at 3.5 s on a starved edge. |
+| 221,000,000 and 220,000,000 | 1 and 0 | A restarted standby rested for a delay of its earlier life. |
+| 231,000,000 and 230,000,000, stopped at the first failures | 1 and 1 | A standby rested while it had a group that was lost. A working path was given up for a slow one between two groups. |
+| 251,000,000 and 250,000,000 | 2 and 0 | A declared track's silence passed for a rest while its source reconnected. One is open, at 3.5 s behind a slow link. |
+
+Only two of those causes concern dates; the others are in choosing a route. The independent check found one that the simulator's judge excused: a restarted publisher takes its own first
+frame for on time, so a declared source that came back 6 s late was served where an undeclared one was not. The ingress now carries its timetable over to the new publisher.
+
+Letting a URL's period and frames date groups without the estimator made no difference in 6,000 crowded seeds (1 failure each), so the earlier answer still wins.
+
+## Hits
+
+Three runs of each build in turn, on a quiet 32-core machine; the worst hit of each run, in ms.
+
+| | Before | Declared |
+|---|---|---|
+| A source crashes (`faults/source.yaml`) | 69-82 | 72-74 |
+| An ingress crashes (`ci/kill-ingress.yaml`) | 71-79 | 72-75 |
+| A transit relay crashes (`ci/kill-transit.yaml`) | 64-67 | 65-68 |
+| A source pauses or stalls | 225-228 | 219-224 |
+| A source runs at half speed | 461-473 | 429-439 |
+| `faults/slow-links.yaml` | 242-428 groups skipped, P2 and P4 breached | 721-738, nothing skipped, nobody froze |

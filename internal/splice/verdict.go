@@ -89,7 +89,8 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if now.Sub(c.heard) < shortGrace || s.wary(now) {
 		grace = longGrace
 	}
-	if !s.edge.steady {
+	// The period says nothing of when a group is due if the source rests for most of it.
+	if rests := !s.edge.declared && s.output.frames > 1 && s.output.played < s.edge.period/2; rests || !s.edge.steady {
 		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
 	}
 	born, known := s.began(c, s.awaited(c))
