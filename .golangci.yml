@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocritic
@@ -17,6 +18,22 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard: # the layers of docs/architecture.md
+      rules:
+        core:
+          files: ["**/internal/core/**", "**/internal/format/**", "!$test"]
+          deny:
+            - {pkg: github.com/hitless/hitless/internal/transport, desc: the core and the formats do no I/O}
+            - {pkg: github.com/hitless/hitless/internal/session, desc: the core and the formats do no I/O}
+            - {pkg: github.com/hitless/hitless/internal/relay, desc: the core and the formats do no I/O}
+            - {pkg: github.com/hitless/hitless/internal/daemon, desc: the core and the formats do no I/O}
+            - {pkg: github.com/hitless/hitless/internal/cores, desc: the core and the formats do no I/O}
+        relay:
+          files: ["**/internal/{auth,core,cores,daemon,format,relay,session,transport}/**", "!$test"]
+          deny:
+            - {pkg: github.com/hitless/hitless/internal/check, desc: this does not run in a relay}
+            - {pkg: github.com/hitless/hitless/internal/cli, desc: this does not run in a relay}
+            - {pkg: github.com/hitless/hitless/client, desc: this does not run in a relay}
     errcheck:
       exclude-functions:
         - (io.Closer).Close

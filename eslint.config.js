@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import ts from "typescript-eslint";
 
 export default defineConfig({ ignores: ["web/dist", "test/interop/out"] }, js.configs.recommended, {
-  files: ["**/*.ts", "internal/*/page/*.js"],
+  files: ["**/*.ts", "internal/**/page/*.js"],
   extends: [ts.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },
   rules: {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/port"
-	"github.com/hitless/hitless/internal/viewer"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestAViewerThatFitsNowhereAsksLessAndLessOften(t *testing.T) {

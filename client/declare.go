@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/port"
 )
 
 func TestAViewerWithNothingToWatchHoldsUpNoDrain(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 var errGroupTooLarge = errors.New("the group is over the limit of size")

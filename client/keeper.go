@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 const (

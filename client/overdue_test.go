@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/viewer"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 // egress is the rate of a relay whose sends a test can hold up, in bit/s.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"unicode"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // PublisherConfig configures a Publisher. Relays and Channel are required.

@@ -6,8 +6,8 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 // referral puts what c's relay says of its neighbours in the policy's terms.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/viewer"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func (w *world) referral(shed bool) lite.Referral {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 

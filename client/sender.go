@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 

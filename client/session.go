@@ -13,9 +13,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 

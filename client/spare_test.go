@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/viewer"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func (w *world) expectDials(by time.Duration, want int) {

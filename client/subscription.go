@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
 )
 
 // maxQueue bounds the events that wait for an application. The budget bounds

@@ -10,8 +10,8 @@ import (
 
 	"github.com/quic-go/quic-go/quicvarint"
 
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/timetable"
+	"github.com/hitless/hitless/internal/core/timetable"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (

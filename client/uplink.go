@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
 

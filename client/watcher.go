@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/move"
+	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Delivery is how a relay sends groups. The application gets whole groups either way.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/port"
 )
 
 // viewing is an application that reads one subscription, and checks every group

@@ -16,14 +16,14 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
+	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
-	"github.com/hitless/hitless/internal/viewer"
 )
 
 const (

@@ -49,7 +49,7 @@ The documents promise more than those five. This says where each claim is tested
 | Claim | Made in | Tested by |
 |---|---|---|
 | The hits, by class; lateness, join times, bytes between relays, no needless switch | guarantees | Drills, as targets. A miss doesn't fail one. |
-| Nobody freezes or skips at peak load; newcomers are refused first | guarantees, moq-lite | `scenarios/fanout`, outside CI; `internal/viewer`'s tests |
+| Nobody freezes or skips at peak load; newcomers are refused first | guarantees, moq-lite | `scenarios/fanout`, outside CI; `internal/session/viewer`'s tests |
 | A relay with room admits newcomers and movers; its own pause is no load | deployment, moq-lite | `TestCrowds` |
 | A full relay refuses before the key exchange, by purpose, and never a source; a draining one says that it drains | deployment | `internal/transport`'s tests; `survivor-is-too-small`, `chain-drains` |
 | Advice to move comes when a group is due, and is taken back | moq-lite | `edge-is-cut-off`, for its effect on viewers; `client`'s tests |
@@ -58,15 +58,15 @@ The documents promise more than those five. This says where each claim is tested
 | Memory and goroutines don't grow | drills | `scenarios/soak.yaml` |
 | A drain, a rolling restart, or a change of the mesh file or credentials costs nothing | deployment | `test/e2e`, `rolling-restart.yaml` |
 | No wall clock is trusted | architecture | `faults/clock.yaml`, which needs machines whose clocks may be stepped. Not run here. |
-| The browser library keeps all five; HLS keeps P1 and P5, P2 and P4 in part, and not P3 | playing | `test/interop`, `internal/hls`'s tests |
+| The browser library keeps all five; HLS keeps P1 and P5, P2 and P4 in part, and not P3 | playing | `test/interop`, `internal/session/hls`'s tests |
 | Stock clients play through any failure but their own relay's | playing | `test/interop`; stock viewers in every drill |
 | Two encoders or receivers form a pair; a publisher moves without losing a group | publishing | `test/e2e`, `client`'s tests |
 | Tokens and certificates decide who publishes, watches and links | configuration | `test/e2e`, `internal/auth`'s tests |
 | Bad input and limits harm only their own session or link | moq-lite, protocol, routing | The packages' tests and fuzzers. Not every limit is driven to its figure. |
-| Damping; no routing traffic at rest; two relays with one name | routing | `internal/route`'s tests, the simulator, `twin` in drills |
+| Damping; no routing traffic at rest; two relays with one name | routing | `internal/core/route`'s tests, the simulator, `twin` in drills |
 | Peers use the newest version that both speak, and a mesh upgrades one relay at a time | deployment, protocol | The refusal of an unknown one; `TestUpgrades`, outside CI |
-| A declared source is dated rightly from its first group, and its silent track gives `unavailable` | timing | Three channels of every run; `declared-video-stalls-everywhere`. Contradictions, only in `internal/ingress`'s tests. |
-| A viewer needs one address; a site evens its load, and a shed viewer loses nothing | moves | The three `site-` crowds. The return to a site, only in `internal/move`'s tests. |
+| A declared source is dated rightly from its first group, and its silent track gives `unavailable` | timing | Three channels of every run; `declared-video-stalls-everywhere`. Contradictions, only in `internal/core/ingress`'s tests. |
+| A viewer needs one address; a site evens its load, and a shed viewer loses nothing | moves | The three `site-` crowds. The return to a site, only in `internal/clients/move`'s tests. |
 | A relay that is offered more refuses newcomers, and keeps those who are watching | deployment | `only-edge-is-offered-more`, by `--capacity`; a full port only in `fanout/port.yaml` |
 | Lines of 80 ms and 1% loss cost nothing | guarantees | `lib-far`, at 0.2 Mbit/s; at real bitrates, `scenarios/lines` |
 | A revoked token's sessions close; HLS plays on through outages and restarts | deployment, playing | `test/e2e`, `test/interop`. Not independently. |
@@ -200,11 +200,11 @@ Every change to an existing test, scenario or judge since 05732aa was read by so
 | `test/e2e` skips no void run | Stricter, but for what is set aside. |
 | `fanout/overload.yaml` declares `over_capacity` | It could never pass, and now can. A refused viewer is owed groups from when it next asks, so **a drill cannot see a back-off that is too long**. `survivor-is-too-small` can. |
 | `scale/crowded-relay.yaml` without `spare`; `faults/clock.yaml` with joins and failovers; `soak.yaml` with `flat` | Stricter. |
-| `internal/viewer/door_test.go` is gone | As strict. Its sends are in `strain_test.go`, and its storm of handshakes in `internal/transport/queue_test.go`. |
+| `internal/session/viewer/door_test.go` is gone | As strict. Its sends are in `strain_test.go`, and its storm of handshakes in `internal/transport/queue_test.go`. |
 | `line_test.go` expects group 1 of a joiner on a tight line; `files_unix_test.go` admits 170 of 400, not 80 of 200, and a source | Stricter. |
 | Drill: a swap on QUIC within a stall of the recorder is set aside; `clock_error` counts in matching switches | **Looser**, but only where the recorder cannot know. A duplicate still counts, and so does any swap on TLS or at the library. |
 | `example.test.ts` times the groups | Stricter. |
-| The browser tests' bounded waits; `probe_test.go`; the fakes of `client`, `internal/session` and `internal/viewer` | The same assertions, or more. |
+| The browser tests' bounded waits; `probe_test.go`; the fakes of `client`, `internal/session` and `internal/session/viewer` | The same assertions, or more. |
 
 ## A fifth review
 
@@ -254,7 +254,7 @@ Every change to an existing test, scenario or judge from 06862fe to bd41643. No 
 | Drill: `unavailable` is true if no healthy source has the viewer's count | **Looser**, and the design asks for that signal. It is a little wide: it takes the plain code too, and doesn't ask that the viewer then subscribes anew. |
 | `TestBurstsArePacedToWhatTheNetworkTakes` sends from one runner | **Looser**: a workload changed to keep a limit, 50 ms, that racing runners came within 1 ms of. No promise rests on it, and `TestAFullNetworkIsSeenPastPoorLines` races them, at 100 ms. |
 | `ahead_test.go`: a connection may wait 5 s for a reader that took only a header, unless it postpones | **Looser** for that reader, and stricter for one that has not started. It holds up only its own connection. |
-| `internal/viewer`'s tests set the run queue's length, where they read the runtime's | As strict, with one more assertion. |
+| `internal/session/viewer`'s tests set the run queue's length, where they read the runtime's | As strict, with one more assertion. |
 | The ingress's new seeded tests play a tenth of their seeds under `-short` | As strict without it. |
 | The drill that kills the viewers' relay runs alone, not beside other meshes | **Looser**: the same scenario and assertions on a quieter machine. It had skipped a group in one run of eight, under the race detector on two full cores. P2 allows that skip, and the target doesn't. |
 | `TestRollingRestartSkipsNoGroup` runs alone too | **Looser**, and doubtful. Under the race detector on two shared cores, a restarted relay kept losing its links for 10 s in one run of 14. Starvation is likely, but the test no longer looks. |
@@ -304,8 +304,8 @@ Every change to an existing test, scenario or judge since 80e6d1b was read too.
 | `TestSeeds` plays 250 mixed and 250 declared seeds, not 400 undeclared ones | More in all, but **fewer** in which every source is guessed. |
 | `barely-too-late-for-a-failback` expects no failback | Another behaviour, as exact. A source that stays 0.8 s behind is now left for good, which no promise forbids. |
 | `TestOwnRelayFailingCostsNoGroupAtAnyPosition` uses ahead in place of whole delivery | **Narrower**: whole delivery is still offered. It passes with whole delivery too. |
-| `internal/viewer`: the assertion that no crowd gets in between two readings is gone | Its subject is gone: each subscription now takes a seat as it is admitted. `internal/room` tests the filling. |
-| `internal/viewer/loss_test.go` is gone | **In part.** Its estimator is gone, and `TestPoorLinesAreNoFullPort` and two tests in `network_test.go` cover poor lines. Nothing bounds how often chance losses are blamed. |
+| `internal/session/viewer`: the assertion that no crowd gets in between two readings is gone | Its subject is gone: each subscription now takes a seat as it is admitted. `internal/core/room` tests the filling. |
+| `internal/session/viewer/loss_test.go` is gone | **In part.** Its estimator is gone, and `TestPoorLinesAreNoFullPort` and two tests in `network_test.go` cover poor lines. Nothing bounds how often chance losses are blamed. |
 | `TestBusyCoresRefuseNewcomers...` refuses at 85% of the cores, not 70%, and `TestEachViewerKeepsItsSlot` puts a joiner last | They follow the new limits, and are as exact. The joiner's first group comes 0.2 s later. |
 | `slots_test.go`, `TestTicksLeaveMostOfTheLockToLinks` and `holdPackets` are gone | With their subjects. |
 | The browser library's 34 tests of moves are 14 tests of its driver and 36 traces of the Go policy | As strict where a trace goes. The bounds on attempts, a change of channel during a move, and a source that returns a little behind are asserted only in Go. |

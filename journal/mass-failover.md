@@ -3,7 +3,7 @@
 **Problem.** When 400 channels fail at once, each standby should see one subscription a track, no group should cross a link twice for one source and hop list, and requests
 should travel in batches. A drill sees none of that: links are encrypted, and the simulator has one channel.
 
-`TestMassFailover` in `internal/core` runs 60 real cores and 800 channels in virtual time and reads their links. Batches need real links, so `internal/link` tests that 400 requests arrive in one.
+`TestMassFailover` in `internal/core` runs 60 real cores and 800 channels in virtual time and reads their links. Batches need real links, so `internal/session/link` tests that 400 requests arrive in one.
 
 ## Groups did cross twice
 

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hitless/hitless/internal/fmp4"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hitless/hitless/internal/fmp4"
-	"github.com/hitless/hitless/internal/localmesh"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 const (

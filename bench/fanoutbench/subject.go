@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hitless/hitless/internal/localmesh"
+	"github.com/hitless/hitless/internal/check/localmesh"
 )
 
 // subject is one server, reached in one way.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/hitless/hitless/internal/localmesh"
+	"github.com/hitless/hitless/internal/check/localmesh"
 )
 
 // job is what a child process of the benchmark is told to do.

@@ -23,7 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/transport/socket"
 )

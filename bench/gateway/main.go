@@ -24,7 +24,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/hitless/hitless/internal/localmesh"
+	"github.com/hitless/hitless/internal/check/localmesh"
 )
 
 var (

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/link"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+	"github.com/hitless/hitless/internal/session/link"
 )
 
 const (

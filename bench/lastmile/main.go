@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/localmesh"
-	"github.com/hitless/hitless/internal/synthetic"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/clients/synthetic"
 )
 
 const channel = "tv"

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/synthetic"
+	"github.com/hitless/hitless/internal/clients/synthetic"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 

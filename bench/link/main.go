@@ -18,7 +18,7 @@ import (
 	"log"
 	"time"
 
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 const (

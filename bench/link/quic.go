@@ -8,8 +8,8 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/format/wire"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/wire"
 )
 
 // Flow control is kept out of the way, so that loss recovery and congestion control are what is measured.

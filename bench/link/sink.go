@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // warmUp is left out of the measurement.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // The kinds of feed, sent as the channel's name. The track's name is the size of a frame.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/link"
+	"github.com/hitless/hitless/internal/format/wire"
+	"github.com/hitless/hitless/internal/session/link"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/wire"
 )
 
 const sourceName = "source"

@@ -14,11 +14,11 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/hitless/hitless/internal/health"
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/sim/routing"
-	"github.com/hitless/hitless/internal/sim/simnet"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/check/sim/routing"
+	"github.com/hitless/hitless/internal/check/sim/simnet"
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 var (

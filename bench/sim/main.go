@@ -2,10 +2,10 @@
 //
 //	go run ./bench/sim -seeds 100000
 //	go run ./bench/sim -seeds 100000 -crowded
-//	go run ./bench/sim -seeds 50000 -near 'internal/sim/testdata/*.yaml'
+//	go run ./bench/sim -seeds 50000 -near 'internal/check/sim/testdata/*.yaml'
 //	go run ./bench/sim scenarios/faults/transit.yaml
 //	go run ./bench/sim -trace 1234
-//	go run ./bench/sim -trace internal/sim/testdata/NAME.yaml
+//	go run ./bench/sim -trace internal/check/sim/testdata/NAME.yaml
 package main
 
 import (
@@ -25,9 +25,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hitless/hitless/internal/drill/judge"
-	"github.com/hitless/hitless/internal/drill/scenario"
-	"github.com/hitless/hitless/internal/sim"
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/check/sim"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // ErrUnauthorized is wrapped by every error from Authorize. No such error

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/config"
+	"github.com/hitless/hitless/internal/daemon/config"
 )
 
 func newCerts() *cobra.Command {

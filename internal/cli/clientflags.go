@@ -16,7 +16,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/logqueue"
+	"github.com/hitless/hitless/internal/daemon/logqueue"
 )
 
 // clientFlags adds the flags with which publish and watch reach a mesh, and

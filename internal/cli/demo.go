@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hitless/hitless/internal/demo"
+	"github.com/hitless/hitless/internal/cli/demo"
 )
 
 func newDemo() *cobra.Command {

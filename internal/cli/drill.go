@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hitless/hitless/internal/drill"
-	"github.com/hitless/hitless/internal/drill/judge"
-	"github.com/hitless/hitless/internal/drill/lastmile"
-	"github.com/hitless/hitless/internal/drill/plan"
+	"github.com/hitless/hitless/internal/check/drill"
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/drill/lastmile"
+	"github.com/hitless/hitless/internal/check/drill/plan"
 )
 
 func newDrill() *cobra.Command {

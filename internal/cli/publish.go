@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/catalog"
-	"github.com/hitless/hitless/internal/fmp4"
-	"github.com/hitless/hitless/internal/grouping"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/synthetic"
+	"github.com/hitless/hitless/internal/clients/grouping"
+	"github.com/hitless/hitless/internal/clients/synthetic"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 

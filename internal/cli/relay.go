@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hitless/hitless/internal/config"
 	"github.com/hitless/hitless/internal/daemon"
+	"github.com/hitless/hitless/internal/daemon/config"
 )
 
 func newRelay() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hitless/hitless/internal/adminclient"
-	"github.com/hitless/hitless/internal/config"
+	"github.com/hitless/hitless/internal/clients/adminclient"
+	"github.com/hitless/hitless/internal/daemon/config"
 )
 
 func newRoutes() *cobra.Command {

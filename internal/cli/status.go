@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hitless/hitless/internal/report"
+	"github.com/hitless/hitless/internal/daemon/report"
 )
 
 func newStatus() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/config"
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/daemon/config"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 func newToken() *cobra.Command {

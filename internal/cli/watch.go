@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/play"
+	"github.com/hitless/hitless/internal/clients/play"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 func newWatch() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/splice"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/splice"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // MaxWatches is the most tracks that one relay splices at once.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestChannelHasRoomForItsTracksBesideAsManyGuesses(t *testing.T) {

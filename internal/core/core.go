@@ -15,12 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/feed"
-	"github.com/hitless/hitless/internal/port"
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/splice"
-	"github.com/hitless/hitless/internal/status"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/splice"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // TickEvery is the resolution of the timers.

@@ -3,8 +3,8 @@ package core
 import (
 	"fmt"
 
-	"github.com/hitless/hitless/internal/feed"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // MaxFeedsPerLink is the most feeds that one peer may hold open here.

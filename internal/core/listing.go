@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/route"
+	"github.com/hitless/hitless/internal/core/route"
 )
 
 // This file is a shard's side of its dealings with the router.

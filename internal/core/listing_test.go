@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 type idlePuller struct{}

@@ -3,8 +3,8 @@ package core
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // Node is a router and one shard on one goroutine, for simulations. After each batch

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // A Request is something that a shard asks of the router. One shard's must be made in order.

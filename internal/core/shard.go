@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/feed"
-	"github.com/hitless/hitless/internal/ingress"
-	"github.com/hitless/hitless/internal/monitor"
-	"github.com/hitless/hitless/internal/route"
-	"github.com/hitless/hitless/internal/splice"
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/monitor"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/splice"
 )
 
 // pauseAfter is a gap between ticks that means this shard was not running.

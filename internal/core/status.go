@@ -3,7 +3,7 @@ package core
 import (
 	"slices"
 
-	"github.com/hitless/hitless/internal/status"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 // Counters returns the shard's totals.

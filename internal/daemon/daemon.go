@@ -15,13 +15,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hitless/hitless/internal/admin"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/config"
-	"github.com/hitless/hitless/internal/link"
-	"github.com/hitless/hitless/internal/logqueue"
+	"github.com/hitless/hitless/internal/daemon/admin"
+	"github.com/hitless/hitless/internal/daemon/config"
+	"github.com/hitless/hitless/internal/daemon/logqueue"
 	"github.com/hitless/hitless/internal/relay"
-	"github.com/hitless/hitless/internal/viewer"
+	"github.com/hitless/hitless/internal/session/link"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 // pollInterval is how often the files are compared. A change applies at the

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/admin"
-	"github.com/hitless/hitless/internal/config"
+	"github.com/hitless/hitless/internal/daemon/admin"
+	"github.com/hitless/hitless/internal/daemon/config"
 )
 
 // follow reloads at each SIGHUP and each change of a file, until ctx ends.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/wire"
 )
 
 // hold keeps a part of an engine busy until the test ends. do is the part's way to run a function.

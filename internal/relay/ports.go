@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/ingress"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // This file has the engine's side of package port. Each call goes to its channel's shard.

@@ -16,14 +16,14 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/cores"
-	"github.com/hitless/hitless/internal/feed"
-	"github.com/hitless/hitless/internal/hls"
-	"github.com/hitless/hitless/internal/link"
 	"github.com/hitless/hitless/internal/session"
-	"github.com/hitless/hitless/internal/status"
+	"github.com/hitless/hitless/internal/session/hls"
+	"github.com/hitless/hitless/internal/session/link"
+	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/viewer"
 )
 
 // Config describes a relay.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/link"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/format/wire"
+	"github.com/hitless/hitless/internal/session/link"
 )
 
 const (

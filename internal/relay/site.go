@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hitless/hitless/internal/site"
+	"github.com/hitless/hitless/internal/core/site"
 )
 
 // newSite returns the relay's view of its neighbours. It acts through r.links and r.hub, which need not exist yet.

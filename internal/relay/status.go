@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/link"
-	"github.com/hitless/hitless/internal/route"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/session"
-	"github.com/hitless/hitless/internal/status"
-	"github.com/hitless/hitless/internal/viewer"
+	"github.com/hitless/hitless/internal/session/link"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 // listedAtOnce keeps a long listing from holding up frames or adverts: each part takes about 0.2 ms.

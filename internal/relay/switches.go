@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/status"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 const recentSwitches = 2000

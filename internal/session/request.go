@@ -9,8 +9,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/source"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/source"
 )
 
 // request is what a session's URL asks for.

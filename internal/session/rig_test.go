@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
+	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/viewer"
 )
 
 // rig is a Server on real sockets, with a fake core that lists the calls it gets.

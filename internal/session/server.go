@@ -16,10 +16,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/port"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/viewer"
 )
 
 // MaxSessions is how many sessions a relay holds at once.

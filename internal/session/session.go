@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/source"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/source"
+	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
-	"github.com/hitless/hitless/internal/viewer"
 )
 
 // requestTimeout bounds the wait for the setup message, and for the message that opens a stream.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/lite"
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/transport"
 )

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 

@@ -18,9 +18,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/sim/routing"
-	"github.com/hitless/hitless/internal/sim/simnet"
-	"github.com/hitless/hitless/internal/wire"
+	"github.com/hitless/hitless/internal/check/sim/routing"
+	"github.com/hitless/hitless/internal/check/sim/simnet"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 var (

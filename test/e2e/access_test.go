@@ -10,7 +10,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 func TestTokensDecideWhoPublishesAndWatches(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // awaitActive waits until a relay's viewers of a channel are supplied over these hops.

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hitless/hitless/internal/adminclient"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/clients/adminclient"
 )
 
 // scripts/check-install runs the demo to its end.

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/drill/judge"
-	"github.com/hitless/hitless/internal/localmesh"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 const ciScenarios = "../../scenarios/ci/"

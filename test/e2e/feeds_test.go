@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/catalog"
-	"github.com/hitless/hitless/internal/ffmpegtest"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 // groupsOf subscribes at the edge, and returns a function that gives the track's next group.

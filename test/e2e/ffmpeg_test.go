@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/ffmpegtest"
-	"github.com/hitless/hitless/internal/localmesh"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // These encode as docs/publishing.md does, and write a trailer at the end.

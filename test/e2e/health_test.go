@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/meshtest"
-	"github.com/hitless/hitless/internal/report"
-	"github.com/hitless/hitless/internal/synthetic"
+	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/clients/synthetic"
+	"github.com/hitless/hitless/internal/daemon/report"
 )
 
 var pairs = flag.Int("pairs", 6, "channels in the test of sources' health")

@@ -15,8 +15,8 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/meshtest"
-	"github.com/hitless/hitless/internal/synthetic"
+	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/clients/synthetic"
 )
 
 // operated is a mesh set up as an operator would: from an empty directory, with

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/ffmpegtest"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // fullPipe returns a pipe whose reader has stopped reading.

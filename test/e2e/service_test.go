@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/ffmpegtest"
-	"github.com/hitless/hitless/internal/localmesh"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // The unit's command and the example's settings are run as systemd runs them, but by a shell.

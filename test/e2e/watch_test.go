@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/localmesh"
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // awaitOutput waits until a process has written something that matches pattern.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // A relay paces its sends, queues handshakes and refuses viewers only under load.

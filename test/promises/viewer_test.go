@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/lite"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/meshtest"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // layout is a mesh, and where sources and viewers connect to it.

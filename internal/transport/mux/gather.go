@@ -1,6 +1,6 @@
 package mux
 
-import "github.com/hitless/hitless/internal/media"
+import "github.com/hitless/hitless/internal/format/media"
 
 // Gather reads a head and a list of frames as one run of bytes.
 type Gather struct {

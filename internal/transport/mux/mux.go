@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Kind names what a session runs over.

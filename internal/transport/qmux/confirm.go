@@ -1,7 +1,7 @@
 package qmux
 
 import (
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 

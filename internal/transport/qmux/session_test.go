@@ -14,7 +14,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
 
-	"github.com/hitless/hitless/internal/media"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 

@@ -1,5 +1,5 @@
 // Decides which relay a viewer watches from. It is a pure state machine, and the twin of the Go package
-// internal/move, file for file. That has the reason for each rule and constant, and the traces that both
+// internal/clients/move, file for file. That has the reason for each rule and constant, and the traces that both
 // must answer alike, so change the two together.
 import { Budget } from "./budget.ts";
 import { Conn, silenceGrace } from "./conn.ts";

@@ -1,0 +1,60 @@
+package load
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/drill/record"
+)
+
+const lagStep = 10 * time.Millisecond
+
+// pulse tells how late this process runs its goroutines. What it measures of the
+// mesh is uncertain by as much.
+type pulse struct {
+	probed   atomic.Int64                  // the time for which takePulse last woke
+	caughtUp atomic.Int64                  // when its stalls so far are no longer felt
+	lastLate atomic.Pointer[record.Period] // the latest time that it ran too late
+}
+
+// takePulse runs until the drill ends, and calls late whenever it ran too late.
+func (m *Mesh) takePulse(ctx context.Context, late func(record.Period)) (lag record.Lag, steps record.Timeline) {
+	steps = record.NewTimeline(m.Plan.Duration)
+	var before effort
+	for t := time.Duration(0); t < m.Plan.Duration && m.Clock.Wait(ctx, t); t += lagStep {
+		now := m.Clock.Now()
+		after := readEffort(now)
+		if t > 0 && now-before.at > lag.Worst.To-lag.Worst.From {
+			lag.Worst = after.since(before)
+		}
+		before = after
+		lag.Timers.Add(now - t)
+		step := steps.At(m.Plan.Duration, t)
+		step.Lag = max(step.Lag, now-t)
+		// The probes that a stall held up run in a row, and only the first is news.
+		if last := len(lag.Late) - 1; now-t >= record.TooLate && (last < 0 || now > lag.Late[last].To+lagStep) {
+			lag.Late = lag.Late.With(record.Period{From: t, To: now})
+			period := lag.Late[len(lag.Late)-1]
+			m.lastLate.Store(&period)
+			late(period)
+		}
+		m.probed.Store(int64(t))
+		m.caughtUp.Store(max(m.caughtUp.Load(), int64(now+now-t)))
+	}
+	return lag, steps
+}
+
+// latest returns the last time that the process ran too late, or the zero Period.
+func (p *pulse) latest() record.Period {
+	if late := p.lastLate.Load(); late != nil {
+		return *late
+	}
+	return record.Period{}
+}
+
+// lag returns how far the process is behind. A stall is still felt for as long
+// again after it, while the goroutines that it held up take their turns.
+func (p *pulse) lag(now time.Duration) time.Duration {
+	return max(now-time.Duration(p.probed.Load())-lagStep, time.Duration(p.caughtUp.Load())-now, 0)
+}

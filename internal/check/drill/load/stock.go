@@ -1,0 +1,195 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/drill/plan"
+	"github.com/hitless/hitless/internal/check/drill/probe"
+	"github.com/hitless/hitless/internal/check/drill/record"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+const stockRetry = 500 * time.Millisecond
+
+// stockPlayer is a plain moq-lite client. It knows one relay, asks for no
+// notices, and takes every finished group stream for a whole group.
+type stockPlayer struct {
+	*viewer
+	dialer transport.Dialer
+
+	dialling sync.Mutex
+	session  transport.Session
+
+	subscribing sync.Mutex
+	lastID      uint64
+	byID        map[uint64]*record.Subscription
+}
+
+func newStockPlayer(v *viewer) (player, error) {
+	p := &stockPlayer{viewer: v, byID: map[uint64]*record.Subscription{}}
+	p.dialer.TLS, p.dialer.StockWindows = v.TLS, true
+	p.dialer.NetDial = v.line.from(v.home)
+	if v.home != nil {
+		p.dialer.SharedSockets, p.dialer.SharedAddr = 1, v.home
+	}
+	return p, nil
+}
+
+func (p *stockPlayer) close() {
+	if p.session != nil {
+		p.session.Close(0, "")
+	}
+	p.dialer.Close()
+}
+
+func (p *stockPlayer) event(kind record.Kind) record.Event {
+	return record.Event{Kind: kind, Relay: int16(p.Relays[0])}
+}
+
+func (p *stockPlayer) play(ctx context.Context, s *record.Subscription) error {
+	for start := p.start(s); ; start = 0 {
+		err := p.subscribe(ctx, s, start)
+		kind := record.Disconnected
+		if errors.Is(err, io.EOF) {
+			kind = record.Ended
+		} else if reset, ok := errors.AsType[*transport.StreamError](err); ok && reset.Remote {
+			switch lite.Code(reset.Code) {
+			case lite.CodeUnavailable, lite.CodeRenumbered, lite.CodeTooLong:
+				kind = record.Unavailable
+			case lite.CodeOverloaded:
+				kind = record.Refused
+			case lite.CodeUnauthorized:
+				return err
+			}
+		} else if closed, ok := errors.AsType[*transport.SessionError](err); ok && closed.Remote && lite.Code(closed.Code) == lite.CodeOverloaded {
+			kind = record.Refused
+		}
+		p.note(s, p.event(kind), "")
+		if !plan.SleepUntil(ctx, time.Now().Add(stockRetry)) {
+			return nil
+		}
+		p.note(s, p.event(record.Restarted), "")
+	}
+}
+
+// connect returns the session, and dials if there is none that lives.
+func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
+	p.dialling.Lock()
+	defer p.dialling.Unlock()
+	if p.session != nil && p.session.Context().Err() == nil {
+		return p.session, nil
+	}
+	query := url.Values{}
+	for key, value := range map[string]string{"jwt": p.Token, "delivery": p.Audience.Delivery} {
+		if value != "" {
+			query.Set(key, value)
+		}
+	}
+	session, err := p.dialer.Dial(ctx, p.url(p.Relays[0], p.Transport)+"?"+query.Encode())
+	p.ledger.dialled(p.Clock.Now(), err == nil)
+	if err != nil {
+		return nil, err
+	}
+	p.session = session
+	session.Accept(p.receive, func(s transport.Stream) { s.Stop(0); s.Reset(0) })
+	setup := lite.Setup{Role: lite.RoleSubscriber}
+	if p.Transport == plan.TLS || p.Transport == plan.QUIC {
+		setup.Path = "/?" + query.Encode()
+	}
+	stream, err := session.OpenUni(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return session, stream.WriteFrames(setup.Append(nil), nil, true)
+}
+
+// subscribe returns what ended the subscription: io.EOF if the relay finished it.
+func (p *stockPlayer) subscribe(ctx context.Context, s *record.Subscription, start uint64) error {
+	session, err := p.connect(ctx)
+	if err != nil {
+		if _, closed := errors.AsType[*transport.SessionError](err); closed {
+			return err
+		}
+		return errors.New(err.Error()) // it must not pass for the end of a subscription
+	}
+	stream, err := session.OpenBidi(ctx)
+	if err != nil {
+		return err
+	}
+	hangUp := func() { stream.Stop(0); stream.Reset(0) }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+
+	request := lite.Subscribe{ID: p.register(s), Path: s.Channel.Path, Track: s.Channel.Tracks[s.Track]}
+	defer p.lookUp(request.ID, true)
+	request.MaxLatency = p.Audience.Budget
+	if start > 0 {
+		request.Start = lite.At(media.Seq(start))
+	}
+	p.note(s, p.event(record.Asked), "")
+	_, err = stream.Write(request.Append(nil))
+	for replies := lite.NewReader(stream, lite.V05); err == nil; {
+		_, err = replies.Reply()
+	}
+	return err
+}
+
+func (p *stockPlayer) register(s *record.Subscription) uint64 {
+	p.subscribing.Lock()
+	defer p.subscribing.Unlock()
+	p.lastID++
+	p.byID[p.lastID] = s
+	return p.lastID
+}
+
+func (p *stockPlayer) lookUp(id uint64, forget bool) *record.Subscription {
+	p.subscribing.Lock()
+	defer p.subscribing.Unlock()
+	s := p.byID[id]
+	if forget {
+		delete(p.byID, id)
+	}
+	return s
+}
+
+var payloads = sync.Pool{New: func() any { return new([]byte) }}
+
+// receive reads one stream that the relay opened.
+func (p *stockPlayer) receive(stream transport.RecvStream) {
+	defer stream.Stop(0)
+	reader := lite.NewReader(stream, lite.V05)
+	if kind, err := reader.Type(); err != nil || kind != lite.StreamGroup {
+		_, _ = io.Copy(io.Discard, stream) // the setup says nothing that matters here
+		return
+	}
+	header, err := reader.GroupHeader()
+	s := p.lookUp(header.Subscription, false)
+	if err != nil || s == nil {
+		return
+	}
+	check := probe.NewCheck(s.Channel, s.Track, uint64(header.Seq))
+	buffer := payloads.Get().(*[]byte)
+	defer payloads.Put(buffer)
+	for err == nil {
+		var size int
+		if _, size, err = reader.FrameHeader(); err == nil {
+			*buffer = slices.Grow((*buffer)[:0], size)
+			var n int
+			n, err = io.ReadFull(stream, (*buffer)[:size])
+			check.Frame((*buffer)[:n])
+		}
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		e := p.event(record.Delivered)
+		e.Seq, e.Place = uint64(header.Seq), uint16(stream.FinishRank())
+		p.noteGroup(s, e, &check)
+	}
+}

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/drill/plan"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// tampered hides what the relay streams, and lets a test say what becomes of each
+// whole group.
+type tampered struct {
+	*viewer
+	deliver func(v *viewer, g *media.Group)
+}
+
+func (tampered) Open(media.Seq, time.Time) {}
+func (tampered) Append(media.Frame)        {}
+func (tampered) Cut()                      {}
+func (s tampered) Deliver(g *media.Group)  { s.deliver(s.viewer, g) }
+
+func play(v *viewer, g *media.Group) {
+	v.Open(g.Seq, g.Born)
+	for _, f := range g.Frames {
+		v.Append(f)
+	}
+	v.Deliver(g)
+}
+
+func withFrames(g *media.Group, frames ...[]media.Frame) *media.Group {
+	other := *g
+	other.Frames = slices.Concat(frames...)
+	return &other
+}
+
+// fromSource returns the same group as another source would have sent it.
+func fromSource(v *viewer, g *media.Group, source int) *media.Group {
+	other := withFrames(g, g.Frames)
+	other.Source = v.sources[source].Name
+	for i, f := range g.Frames {
+		s := stampOf(f)
+		s.source = source
+		other.Frames[i] = media.AppendFrame(nil, 0, s.payload(frameSize))
+	}
+	return other
+}
+
+func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
+	const victim = plan.FirstSeq + 8
+	once := func(breach func(*viewer, *media.Group)) func(*viewer, *media.Group) {
+		return func(v *viewer, g *media.Group) {
+			if g.Seq == victim {
+				breach(v, g)
+			} else {
+				play(v, g)
+			}
+		}
+	}
+	lose := once(func(*viewer, *media.Group) {})
+	signal := func(c port.Condition) func(*viewer, *media.Group) {
+		return once(func(v *viewer, g *media.Group) { play(v, g); v.Signal(c, ""); v.Signal(port.Flowing, "") })
+	}
+	plain, short := diamond{}.with(), diamond{shape: "group: 1s, frames: 10"}
+	for _, c := range []struct {
+		rule, says, text string
+		deliver          func(*viewer, *media.Group)
+	}{
+		{"sink order", "is opened after", plain, once(func(v *viewer, g *media.Group) { play(v, g); play(v, g) })},
+		{"P1", "its frame 9 is", plain, once(func(v *viewer, g *media.Group) {
+			play(v, withFrames(g, g.Frames[:9], fromSource(v, g, 1).Frames[9:]))
+		})},
+		{"P1", "only 9 frames", plain, once(func(v *viewer, g *media.Group) { play(v, withFrames(g, g.Frames[:9])) })},
+		{"P1", "another source had it whole", diamond{}.with("do: truncate, finish: true, at: 17s, " + main), once(func(v *viewer, g *media.Group) {
+			play(v, fromSource(v, withFrames(g, g.Frames[:30]), 0))
+		})},
+		{"P1", "no source had changed its numbers", plain, signal(port.Renumbered)},
+		{"P2", "skipped", plain, lose},
+		{"P2", "skipped", short.with(), lose},
+		// The promise allows these two, and a real drill only reports them as missed targets.
+		{"P2", "1 groups were skipped", short.with("do: kill, at: 8.5s, " + main), lose},
+		{"P2", "no new group came", diamond{viewers: "{at: [edge], join: 1s, budget: 10s}"}.with(), once(func(v *viewer, g *media.Group) {
+			v.After(1200*ms, func() { play(v, g) })
+		})},
+		{"P3", "at the age of", diamond{viewers: "{at: [edge], join: 1s, budget: 2.5s}"}.with(), once(func(v *viewer, g *media.Group) {
+			v.After(600*ms, func() { play(v, g) })
+		})},
+		{"P4", "unavailable was signalled", plain, signal(port.Unavailable)},
+		{"P4", "too-long was signalled", plain, signal(port.TooLong)},
+		{"P4", "withdrawn was signalled", plain, once(func(v *viewer, g *media.Group) {
+			play(v, g)
+			v.relay.Announce(v.spec.Path, false)
+			v.relay.Announce(v.spec.Path, true)
+		})},
+		{"P4", "main had not finished", diamond{}.with("do: exit, at: 17s, " + spare), signal(port.Ended)},
+		{"P4", "neither a group nor a signal", diamond{}.with("do: kill, sources: {role: both}, at: 17s"), func(v *viewer, g *media.Group) {
+			play(v, g)
+			v.After(12*time.Second, func() { v.Signal(port.Flowing, "") })
+		}},
+		{"P5", "was cut", plain, once(func(v *viewer, g *media.Group) { v.Open(g.Seq, g.Born); v.Cut(); play(v, g) })},
+		{"P5", "times for 0 faults", plain, func(v *viewer, g *media.Group) { play(v, fromSource(v, g, int(g.Seq%2))) }},
+		{"P5", "before any fault", diamond{declared: true, viewers: "{at: [edge], join: 7s}"}.with(), func(v *viewer, g *media.Group) {
+			play(v, fromSource(v, g, min(int(g.Seq/victim), 1)))
+		}},
+		{"loop", "asks left", plain, once(func(v *viewer, _ *media.Group) {
+			v.relay.send("left", wire.Subscribe{Hops: []string{"left", "edge", "a"}})
+		})},
+		{"routes", "ghost", plain, once(func(v *viewer, g *media.Group) {
+			play(v, g)
+			_ = v.relays[1].node.Routes.Publish(v.Now(), v.spec.Path, "ghost", 99) // if it fails, so does the test
+		})},
+		{"expectation", `saw "main", not "spare"`, diamond{viewers: "{at: [edge], expect: spare}"}.with(), play},
+	} {
+		t.Run(c.rule+" "+c.says, func(t *testing.T) {
+			t.Parallel()
+			w, err := newWorld("scenario", c.text, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.tamper = func(v *viewer) port.Sink {
+				if v.track > 0 {
+					return v
+				}
+				return tampered{v, c.deliver}
+			}
+			w.play()
+			if b := w.result.Breach; b == nil || b.Rule != c.rule || !strings.Contains(b.Detail, c.says) {
+				t.Errorf("the judge says: %v", b)
+			}
+		})
+	}
+}
+
+func TestABreachThatNoRelayCouldKnowOfIsRecordedAndSetAside(t *testing.T) {
+	// The only source comes back 11 s late, which looks like live.
+	r := pass(t, "mesh: {links: [{between: [edge, a]}]}"+oneSource+list([]string{"do: lag, by: 11s, at: 13s, " + main, "do: kill, at: 13s, for: 12s, " + main}))
+	if b := r.Record.Breaches; len(b) != 1 || b[0].Promise != 3 || !b[0].Aside {
+		t.Errorf("the record has %d breaches: %+v", len(b), b)
+	}
+}

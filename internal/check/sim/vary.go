@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/drill/scenario"
+)
+
+// These change a draft, and return it. What it expects held only for the draft as it was.
+
+func expectNothing(s *scenario.Scenario) {
+	for i := range s.Viewers {
+		s.Viewers[i].Expect = nil
+	}
+}
+
+func eachSource(s *scenario.Scenario, change func(*scenario.Source)) *scenario.Scenario {
+	expectNothing(s)
+	for _, c := range s.Channels {
+		for i := range c.Sources {
+			change(&c.Sources[i])
+		}
+	}
+	return s
+}
+
+func useLibrary(s *scenario.Source) { s.Guessed, s.URL, s.Unstamped = false, false, false }
+
+// Declaring has the sources declare everything and stay aligned.
+func Declaring(s *scenario.Scenario) *scenario.Scenario {
+	s.Faults = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Renumber })
+	return eachSource(s, useLibrary)
+}
+
+// Mixed has each source declare nothing, only what a URL can, or everything, as the seed says.
+func Mixed(s *scenario.Scenario, seed uint64) *scenario.Scenario {
+	return eachSource(s, func(source *scenario.Source) {
+		if source.Guessed, source.URL = seed%3 == 0, seed%3 == 1; seed%3 == 2 {
+			useLibrary(source)
+		}
+		seed /= 3
+	})
+}
+
+// Near moves some of the times. A cause that one seed in 100,000 finds fails many
+// of these, which shows whether a fix is more than luck.
+func Near(s *scenario.Scenario, seed uint64) *scenario.Scenario {
+	g := newGenerator(seed, 2)
+	reach := pick(g, 30*time.Millisecond, 300*time.Millisecond, 2*time.Second)
+	shift := func(d time.Duration) time.Duration {
+		if d == 0 || g.IntN(2) == 0 {
+			return 0
+		}
+		return max(g.between(-reach, reach), 50*time.Millisecond-d)
+	}
+	move := func(span *scenario.Span) time.Duration {
+		by := shift(span.Min)
+		span.Min, span.Max = span.Min+by, span.Max+by
+		return by
+	}
+	expectNothing(s)
+	for i := range s.Viewers {
+		if v := &s.Viewers[i]; v.Leave == 0 {
+			move(&v.Join)
+		} else {
+			v.Leave += shift(v.Leave-v.Join.Max) + move(&v.Join)
+		}
+	}
+	for i := range s.Faults {
+		f := &s.Faults[i]
+		f.At += shift(f.At)
+		move(&f.For)
+	}
+	if s.Duration > 0 {
+		s.Duration += reach
+	}
+	return s
+}

@@ -1,0 +1,214 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/clients/synthetic"
+)
+
+const (
+	viewersAnEdge = 5
+	viewerCount   = 2 * viewersAnEdge
+	// maxUsual caps the lateness that counts as usual, and so is no part of a hit.
+	maxUsual = 150 * time.Millisecond
+)
+
+// checker returns the source of a group, if the group is whole.
+type checker func(*client.Group) (source string, err error)
+
+func checkSynthetic(g *client.Group) (string, error) { return synthetic.CheckGroup(g.Seq, payloads(g)) }
+
+func checkVideo(g *client.Group) (string, error) {
+	if len(g.Frames) != videoFrames {
+		return "", fmt.Errorf("group %d of the video has %d pictures of %d", g.Seq, len(g.Frames), videoFrames)
+	}
+	return g.Source, nil
+}
+
+func payloads(g *client.Group) [][]byte {
+	out := make([][]byte, len(g.Frames))
+	for i, f := range g.Frames {
+		out[i] = f.Payload
+	}
+	return out
+}
+
+// audience is the viewers of one channel. It judges by what they get, and prints a line for
+// each group once all of them have it or have passed it.
+type audience struct {
+	channel  string
+	check    checker
+	out      io.Writer
+	edges    map[string]string // names by URL
+	watchers []*client.Watcher
+	running  sync.WaitGroup
+
+	mu      sync.Mutex
+	last    [viewerCount]uint64 // each viewer's latest group; 0 before the first
+	pending map[uint64]*line
+	printed int
+	usual   time.Duration
+	settled bool
+	tally   tally
+	err     error
+}
+
+type tally struct {
+	skipped int
+	hit     time.Duration
+}
+
+// line is what the viewers got of one group.
+type line struct {
+	viewers int
+	sources map[string]bool
+	edges   map[string]int
+	late    time.Duration // the worst
+}
+
+// gather starts viewers on both edges. Each falls back on the other edge.
+func gather(channel string, check checker, out io.Writer, a, b *localmesh.Relay) (*audience, error) {
+	aud := &audience{channel: channel, check: check, out: out, edges: map[string]string{a.URL(): a.Name, b.URL(): b.Name}, pending: map[uint64]*line{}}
+	for i := range viewerCount {
+		a, b = b, a
+		w, err := client.NewWatcher(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{a.URL(), b.URL()}, InOrder: true}})
+		if err != nil {
+			aud.leave()
+			return nil, err
+		}
+		aud.watchers = append(aud.watchers, w)
+		aud.running.Go(func() { aud.fail(aud.watch(i, w)) })
+	}
+	return aud, nil
+}
+
+func (a *audience) leave() {
+	for _, w := range a.watchers {
+		w.Close()
+	}
+	a.running.Wait()
+}
+
+func (a *audience) fail(err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.err == nil {
+		a.err = err
+	}
+}
+
+func (a *audience) watch(viewer int, w *client.Watcher) error {
+	sub, err := w.Subscribe(a.channel, synthetic.Track, client.SubscribeOptions{})
+	if err != nil {
+		return err
+	}
+	for {
+		event, err := sub.Next(context.Background())
+		if err != nil {
+			return err
+		}
+		if g, ok := event.(*client.Group); ok {
+			if err := a.receive(viewer, g, time.Now()); err != nil {
+				return fmt.Errorf("viewer %d of %s: %w", viewer, a.channel, err)
+			}
+		}
+	}
+}
+
+func (a *audience) receive(viewer int, g *client.Group, at time.Time) error {
+	source, err := a.check(g)
+	if err != nil {
+		return err
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := a.last[viewer]
+	if g.Seq <= last {
+		return fmt.Errorf("group %d came after %d", g.Seq, last)
+	}
+	if a.last[viewer] = g.Seq; last == 0 {
+		return nil // a joiner's first group comes from the cache, so it says nothing about lateness
+	}
+	a.tally.skipped += int(g.Seq - last - 1)
+	l := a.pending[g.Seq]
+	if l == nil {
+		l = &line{sources: map[string]bool{}, edges: map[string]int{}}
+		a.pending[g.Seq] = l
+	}
+	l.viewers++
+	l.sources[source] = true
+	l.edges[a.edges[g.Relay]]++
+	made := float64(g.Frames[len(g.Frames)-1].Timestamp) / float64(g.Timescale) // both channels are on Unix time
+	l.late = max(l.late, at.Sub(time.UnixMicro(int64(made*1e6))))
+	for _, seq := range slices.Sorted(maps.Keys(a.pending)) {
+		if seq <= slices.Min(a.last[:]) {
+			a.print(seq, a.pending[seq])
+			delete(a.pending, seq)
+		}
+	}
+	return nil
+}
+
+func (a *audience) print(seq uint64, l *line) {
+	if !a.settled {
+		if l.viewers < viewerCount {
+			return // some were still joining
+		}
+		if a.printed == 0 || l.late < a.usual {
+			a.usual = min(l.late, maxUsual)
+		}
+	}
+	hit := max(0, l.late-a.usual)
+	a.tally.hit = max(a.tally.hit, hit)
+	a.printed++
+	fmt.Fprintf(a.out, "  group %d  from %-6s  %2d of %d viewers (edge1 %d, edge2 %2d)  hit %6s\n",
+		seq, strings.Join(slices.Sorted(maps.Keys(l.sources)), "+"), l.viewers, viewerCount, l.edges["edge1"], l.edges["edge2"], millis(hit))
+}
+
+// settle watches a few groups, to learn the usual lateness.
+func (a *audience) settle(ctx context.Context) error {
+	err := a.await(ctx, groupsAFault)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.settled, a.tally.hit = true, 0
+	return err
+}
+
+// await returns when n more groups have been printed.
+func (a *audience) await(ctx context.Context, n int) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	progress := func() (int, error) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.printed, a.err
+	}
+	start, _ := progress()
+	for {
+		if printed, err := progress(); err != nil || printed >= start+n {
+			return err
+		}
+		if sleep(ctx, 20*time.Millisecond) != nil {
+			return fmt.Errorf("the viewers of %s have stopped getting groups", a.channel)
+		}
+	}
+}
+
+// takeTally returns the tally since the last call.
+func (a *audience) takeTally() tally {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t := a.tally
+	a.tally = tally{}
+	return t
+}

@@ -1,0 +1,123 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/status"
+)
+
+// fault harms whatever the active route uses, and returns how to mend it.
+type fault struct {
+	name string
+	do   func(active status.Route) (action string, undo func() error)
+}
+
+func (d *demo) faults() []fault {
+	killRelay := func(name string) (string, func() error) {
+		relay := d.mesh.Relay(name)
+		relay.Kill()
+		return "SIGKILL to " + name, relay.Start
+	}
+	return []fault{
+		{"The active source crashes", func(active status.Route) (string, func() error) {
+			s := d.sources[active.Source]
+			s.kill()
+			return "SIGKILL to " + s.name, func() error { return d.startSource(s) }
+		}},
+		{"The active source stalls", func(active status.Route) (string, func() error) {
+			s := d.sources[active.Source]
+			s.pause()
+			return "SIGSTOP to " + s.name + ", whose connection stays open", s.resume
+		}},
+		{"A transit relay crashes", func(active status.Route) (string, func() error) { return killRelay(active.Hops[1]) }},
+		{"The viewers' relay crashes", func(status.Route) (string, func() error) { return killRelay("edge1") }},
+	}
+}
+
+// inflict waits for a healthy mesh, and then counts what the viewers see from a
+// fault until the mesh is healthy again.
+func (d *demo) inflict(ctx context.Context, f fault) error {
+	if _, err := d.awaitHealth(ctx); err != nil {
+		return err
+	}
+	// Somewhere inside a group, since a fault at its boundary would be too easy.
+	if err := sleep(ctx, 200*time.Millisecond+rand.N(1200*time.Millisecond)); err != nil {
+		return err
+	}
+	active, err := d.awaitHealth(ctx)
+	if err != nil {
+		return err
+	}
+	action, undo := f.do(active)
+	fmt.Fprintf(d.Out, "\n%s: %s\n", f.name, action)
+	defer func() {
+		r := result{fault: f.name}
+		for _, a := range d.audiences {
+			r.tallies = append(r.tallies, a.takeTally())
+		}
+		d.results = append(d.results, r)
+	}()
+	if err := d.eachAudience(func(a *audience) error { return a.await(ctx, groupsAFault) }); err != nil {
+		return err
+	}
+	fmt.Fprintln(d.Out, "  bringing it back")
+	if err := undo(); err != nil {
+		return err
+	}
+	if _, err := d.awaitHealth(ctx); err != nil {
+		return err
+	}
+	return d.eachAudience(func(a *audience) error { return a.await(ctx, 1) })
+}
+
+// awaitHealth returns the synthetic channel's active route once every relay is ready,
+// both sources work, and the same one is active on every channel.
+func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, r := range d.mesh.Relays() {
+		if err := r.WaitReady(ctx); err != nil {
+			return status.Route{}, err
+		}
+	}
+	for {
+		active, err := d.awaitStandby(ctx, channel)
+		video := active
+		if err == nil && d.FFmpeg != "" {
+			video, err = d.awaitStandby(ctx, videoChannel)
+		}
+		if err != nil || video.Source == active.Source {
+			return active, err
+		}
+		time.Sleep(100 * time.Millisecond) // for a failback, or the fault would miss the video
+	}
+}
+
+// awaitStandby returns a channel's active route once it has a working standby.
+func (d *demo) awaitStandby(ctx context.Context, channel string) (status.Route, error) {
+	for {
+		report, err := d.mesh.Relay("edge2").Admin().Status(ctx, channel, 1)
+		for _, c := range report.Channels {
+			if i := slices.IndexFunc(c.Routes, func(r status.Route) bool { return r.State == "active" }); i >= 0 && len(c.Risks) == 0 {
+				return c.Routes[i], nil
+			}
+		}
+		if sleep(ctx, 100*time.Millisecond) != nil {
+			return status.Route{}, errors.Join(fmt.Errorf("the mesh has no working standby: %+v", report.Channels), err)
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}

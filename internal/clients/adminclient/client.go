@@ -1,0 +1,67 @@
+// Package adminclient reads a relay's admin port. It depends on none of the
+// relay's logic, so that checkers can use it.
+package adminclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/daemon/report"
+)
+
+var web = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Client reads the admin port at Addr, a HOST:PORT.
+type Client struct{ Addr string }
+
+// Get returns the body of a page, or an error unless its status is 200.
+func (c Client) Get(ctx context.Context, path string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Addr+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := web.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s: %.200q", req.URL, resp.Status, bytes.TrimSpace(body))
+	}
+	return body, err
+}
+
+// Ready returns nil if the relay is ready.
+func (c Client) Ready(ctx context.Context) error {
+	_, err := c.Get(ctx, "/readyz")
+	return err
+}
+
+// Routes returns a channel's routes in rank order, or every channel's for "".
+func (c Client) Routes(ctx context.Context, channel string) ([]status.Route, error) {
+	return getJSON[[]status.Route](ctx, c, "/routes?channel="+url.QueryEscape(channel))
+}
+
+// Status returns the relay's report, with up to limit channels whose names contain match.
+func (c Client) Status(ctx context.Context, match string, limit int) (report.Report, error) {
+	return getJSON[report.Report](ctx, c, fmt.Sprintf("/status?match=%s&limit=%d", url.QueryEscape(match), limit))
+}
+
+func getJSON[T any](ctx context.Context, c Client, path string) (v T, err error) {
+	body, err := c.Get(ctx, path)
+	if err != nil {
+		return v, err
+	}
+	if err := json.Unmarshal(body, &v); err != nil {
+		return v, fmt.Errorf("%s is not a relay's admin port: %w", c.Addr, err)
+	}
+	return v, nil
+}

@@ -1,0 +1,339 @@
+// Package grouping cuts an encoder's samples into groups that are numbered from
+// their timestamps, so that two encoders with aligned keyframes form a pair.
+//
+// A group is finished as soon as its last sample is in, and never if it was cut
+// short: a standby can then supply it whole.
+package grouping
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// probeGroups is how many groups' worth of input may pass before a grid is found.
+	probeGroups = 4
+	probeBytes  = 4 * media.MaxGroup
+	// Two missed boundaries within this many groups are a setting, not an accident.
+	missWindow = 30
+	// maxReorder is the longest that B-frames keep a keyframe from being shown.
+	maxReorder = 250 * time.Millisecond
+	// A lost packet changes the length of samples twice. This often is a variable frame rate.
+	variableChanges = 4
+)
+
+// Output takes one track's groups.
+type Output interface {
+	Begin(seq uint64) error
+	Write(fmp4.Sample) error
+	Finish() error
+	Abort()
+}
+
+// Cutter cuts the tracks of one encoder.
+type Cutter struct {
+	length time.Duration
+	log    *slog.Logger
+	tracks map[uint32]*track // by the input's ID, which outlasts a change of header
+	lead   *track            // the first video track, whose keyframes set the grid; nil if there is none
+
+	grid   grid
+	locked bool
+
+	// While the grid is being found.
+	held     []fmp4.Sample
+	heldSize int
+	keys     []time.Duration
+}
+
+type track struct {
+	name  string
+	out   Output
+	video bool
+
+	dts   time.Duration
+	frame time.Duration // the length of a sample, smoothed
+	seen  bool
+	lossy bool // its timestamps have had a gap since the last boundary
+	leads bool // it has had a picture that is shown before its group's keyframe
+
+	frozen int           // samples in a row whose time has hardly moved
+	idle   time.Duration // media that has come since the last finished group
+
+	last     time.Duration // the length of the latest sample
+	changes  [2]int        // of that length, in this group and in the one before
+	reorders bool          // it has B-frames
+
+	open     bool
+	adjacent bool  // the last sample finished a group
+	seq      int64 // of the latest group
+	start    time.Duration
+	startDTS time.Duration
+	lastMiss int64
+}
+
+// New returns a Cutter for groups of about the given length.
+func New(length time.Duration, log *slog.Logger) *Cutter {
+	return &Cutter{length: length, log: log, tracks: map[uint32]*track{}, grid: grid{length: length}, locked: true}
+}
+
+// AddTrack sends the groups of an input track to out. It precedes the first Write.
+func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
+	t := &track{name: name, out: out, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	c.tracks[in.ID] = t
+	if t.video && c.lead == nil {
+		c.lead, c.locked = t, false
+	}
+}
+
+// Started reports whether any group has begun.
+func (c *Cutter) Started() bool {
+	for _, t := range c.tracks {
+		if t.seq >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Write takes the samples of one fragment.
+func (c *Cutter) Write(samples []fmp4.Sample) error {
+	for _, s := range samples {
+		t := c.tracks[s.Track.ID]
+		if err := c.checkProgress(t, s); err != nil {
+			return err
+		}
+		t.measure(s)
+		if err := c.sample(t, s); err != nil {
+			return err
+		}
+	}
+	// An encoder that writes a fragment a group won't send the next for a whole
+	// group's time, so a group that is a little short must not wait for it.
+	for _, t := range c.tracks {
+		if c.locked && t.open && wholeGroup(samples, t, c) {
+			if err := t.finish(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// measure learns the track's frame rate.
+func (t *track) measure(s fmp4.Sample) {
+	length := s.Length()
+	if !t.seen {
+		t.frame, t.last = length, length
+	}
+	if length > t.frame*7/4 {
+		t.lossy = true // ffmpeg stretches a sample over those that its input lost
+	}
+	if (length - t.last).Abs() > t.last/4 {
+		t.changes[0]++
+	}
+	t.seen, t.dts, t.last, t.reorders = true, s.Track.Time(s.DTS), length, t.reorders || s.Offset != 0
+	t.frame += (min(length, 2*t.frame+time.Millisecond) - t.frame) / 8
+}
+
+// gap is how long after a boundary the track's first frame may come.
+func (t *track) gap(length time.Duration) time.Duration {
+	if t.changes[0]+t.changes[1] >= variableChanges {
+		return max(t.frame, length/8)
+	}
+	return t.frame
+}
+
+// openEnded reports whether only the next keyframe shows where a group ends. With B-frames
+// and a rate that changes, keyframes differ in how long before their time they are decoded.
+func (t *track) openEnded() bool { return t.reorders && t.changes != [2]int{} }
+
+// wholeGroup reports whether samples hold all of t's open group, up to its boundary.
+// Such a fragment ends where the next keyframe is decoded, which with B-frames is
+// before it is shown. The sound from between the two then opens the next group.
+func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
+	var end time.Duration
+	began, n := false, 0
+	for _, s := range samples {
+		if c.tracks[s.Track.ID] == t {
+			began, n = began || s.PTS() == t.start, n+1
+			end = max(end, s.Track.Time(s.DTS+int64(s.Offset)+int64(s.Duration)))
+		}
+	}
+	if t.openEnded() && n == 1 {
+		return false // its duration is that of an earlier picture
+	}
+	short := c.grid.boundary(t.seq+1) - end
+	return began && (short <= rounding || (t.openEnded() || !t.video && c.lead != nil) && short <= min(maxReorder, c.length/4))
+}
+
+func (c *Cutter) sample(t *track, s fmp4.Sample) error {
+	switch {
+	case s.DTS < 0:
+		return nil // MP4 cannot carry it, so its group is never begun
+	case !c.locked:
+		return c.probe(t, s)
+	case t.video:
+		return c.video(t, s)
+	}
+	return c.audio(t, s)
+}
+
+// probe holds samples until the lead track's keyframes show the grid.
+func (c *Cutter) probe(t *track, s fmp4.Sample) error {
+	c.held, c.heldSize = append(c.held, s), c.heldSize+len(s.Data)+64
+	if t == c.lead && s.Key {
+		c.keys = append(c.keys, s.PTS())
+		if g, ok := fit(c.keys, t.gap(c.length), c.length); ok {
+			// After a break in the input, numbers carry on from those before it.
+			if old := c.grid.nearest(g.start); t.seq >= 0 && (g.seq < old-1 || g.seq > old+1) {
+				g.seq = old
+			}
+			held := c.held
+			c.grid, c.locked, c.held, c.heldSize, c.keys = g, true, nil, 0, nil
+			for _, s := range held {
+				if err := c.sample(c.tracks[s.Track.ID], s); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+	}
+	if first := c.held[0]; s.Track.ID == first.Track.ID && s.PTS()-first.PTS() > probeGroups*c.length || c.heldSize > probeBytes {
+		return c.offBoundary(c.lead)
+	}
+	return nil
+}
+
+func (c *Cutter) video(t *track, s fmp4.Sample) error {
+	pts := s.PTS()
+	seq := c.grid.nearest(pts)
+	off, tol := pts-c.grid.boundary(seq), tolerance(t.gap(c.length), c.length)
+	if step := pts - t.start; t == c.lead && s.Key && t.adjacent && off > tol && (step-c.grid.length).Abs() < t.frame/2 {
+		// Groups have proved a little longer than was thought, as 60 frames at 29.97 are.
+		c.grid, off = grid{seq, pts, step.Round(time.Millisecond)}, 0
+	}
+	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
+	sceneCut := t.open && off < -slack && c.grid.start%c.grid.length == 0
+	switch {
+	case s.Key && seq > t.seq && off.Abs() <= tol && !sceneCut:
+		if err := t.begin(seq, s); err != nil {
+			return err
+		}
+	case t.adjacent, t.open && pts > c.grid.boundary(t.seq+1)+tol:
+		return c.missed(t, s)
+	case !t.open:
+		if seq > c.grid.seq+probeGroups && t.seq < 0 || t.seq >= 0 && seq > t.seq+probeGroups && !t.lossy {
+			return c.offBoundary(t)
+		}
+		return nil
+	}
+	if c.overruns(t, s) {
+		t.abort()
+		t.lossy, t.adjacent = true, true // the next sample is a keyframe on a boundary, or a miss
+		return nil
+	}
+	if pts < t.start-t.frame/2 && !t.leads {
+		t.leads = true
+		c.log.Warn("the groups seem to be open, so a join or a change of encoder will spoil some pictures", "track", t.name,
+			"advice", "give x265 -forced-idr 1 -x265-params open-gop=0, or x264 -x264-params open-gop=0")
+	}
+	if err := t.out.Write(s); err != nil {
+		return err
+	}
+	if end := s.Track.Time(s.DTS + int64(s.Duration)); !t.openEnded() && end-t.startDTS >= c.grid.length-rounding &&
+		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
+		return t.finish()
+	}
+	return nil
+}
+
+// overruns reports whether s lasts far into the next group. The input has then lost
+// the end of this one, which the standby may have whole.
+func (c *Cutter) overruns(t *track, s fmp4.Sample) bool {
+	return s.Track.Time(s.DTS+int64(s.Duration))-t.startDTS > c.grid.length*3/2 && s.Length() > t.frame*3/2
+}
+
+// missed deals with a boundary that had no keyframe. Nothing can be sent until the next.
+func (c *Cutter) missed(t *track, s fmp4.Sample) error {
+	if !t.lossy {
+		if t.seq-t.lastMiss <= missWindow {
+			return c.offBoundary(t)
+		}
+		t.lastMiss = t.seq
+	}
+	c.log.Warn("dropping media until the next keyframe on a group boundary", "track", t.name,
+		"group", t.seq+1, "input_lost_frames", t.lossy, "advice", c.advice())
+	t.abort()
+	if t != c.lead {
+		return nil
+	}
+	c.locked = false // the keyframes may have moved for good
+	return c.probe(t, s)
+}
+
+func (c *Cutter) audio(t *track, s fmp4.Sample) error {
+	seq := c.grid.at(s.PTS())
+	if t.adjacent {
+		seq = max(seq, t.seq+1) // even if the grid has just shifted
+	}
+	// A group begins only at its first sample.
+	if seq > t.seq && (t.open || t.adjacent || s.PTS()-c.grid.boundary(seq) < s.Length()) {
+		if err := t.begin(seq, s); err != nil {
+			return err
+		}
+	}
+	if !t.open || c.overruns(t, s) {
+		t.abort()
+		return nil
+	}
+	if err := t.out.Write(s); err != nil {
+		return err
+	}
+	if s.Track.Time(s.DTS+int64(s.Offset)+int64(s.Duration)) >= c.grid.boundary(t.seq+1) {
+		return t.finish()
+	}
+	return nil
+}
+
+// begin opens a group. One that is still open has had all that the encoder made for it.
+func (t *track) begin(seq int64, s fmp4.Sample) error {
+	if t.open {
+		if err := t.finish(); err != nil {
+			return err
+		}
+	}
+	t.open, t.adjacent, t.lossy, t.changes = true, false, false, [2]int{0, t.changes[0]}
+	t.seq, t.start, t.startDTS = seq, s.PTS(), s.Track.Time(s.DTS)
+	return t.out.Begin(uint64(seq))
+}
+
+func (t *track) finish() error {
+	t.open, t.adjacent, t.idle = false, true, 0
+	return t.out.Finish()
+}
+
+func (t *track) abort() {
+	if t.open {
+		t.out.Abort()
+	}
+	t.open, t.adjacent = false, false
+}
+
+func (c *Cutter) advice() string {
+	return fmt.Sprintf("give ffmpeg -force_key_frames 'expr:gte(t,n_forced*%g)'", c.length.Seconds())
+}
+
+func (c *Cutter) offBoundary(t *track) error {
+	text := fmt.Sprintf("%s has no keyframe at each %v group boundary; %s", t.name, c.length, c.advice())
+	if n := len(c.keys); n > 1 {
+		interval := (c.keys[n-1] - c.keys[n-2]).Round(time.Millisecond)
+		return fmt.Errorf("%s, or, if its keyframes are always %v apart, give hitless publish --group %v", text, interval, interval)
+	}
+	return errors.New(text + ", or set --group to the encoder's keyframe interval")
+}

@@ -1,0 +1,85 @@
+package grouping
+
+import (
+	"context"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// published returns an input track as viewers see it, alone in its MP4.
+func published(t *fmp4.Track) *fmp4.Track {
+	if t.Codec.IsVideo() {
+		return t.As(1, catalog.VideoTimescale)
+	}
+	return t.As(1, t.Timescale)
+}
+
+// cmafOutput sends each sample as a frame that is one MP4 fragment. A group's first frame
+// also has the initialization segment. It begins no group once ctx is done.
+type cmafOutput struct {
+	*client.Track
+	ctx   context.Context
+	name  string
+	clock *fmp4.Track // has the timescale of the frames' timestamps, which cannot change
+
+	input    *fmp4.Track // that the latest sample came from, and that the next two are made of
+	mp4      *fmp4.Track
+	segment  []byte
+	open     bool
+	frames   int // in the open group
+	fragment uint32
+	groups   int // finished
+}
+
+func (o *cmafOutput) Begin(seq uint64) error {
+	if o.open, o.frames = o.ctx.Err() == nil, 0; !o.open {
+		return nil
+	}
+	return o.Track.Begin(seq)
+}
+
+func (o *cmafOutput) Write(s fmp4.Sample) (err error) {
+	if s.Track != o.input {
+		was := o.segment
+		o.input, o.mp4 = s.Track, published(s.Track)
+		if o.segment, err = fmp4.Init(o.mp4); err != nil {
+			return err
+		}
+		if o.open && o.frames > 0 && formatOf(was) != formatOf(o.segment) {
+			o.Abort() // a group has one format
+		}
+	}
+	if !o.open {
+		return nil
+	}
+	o.fragment++
+	frame, err := fmp4.Fragment(o.fragment, s.On(o.mp4).SelfContained())
+	if err != nil {
+		return err
+	}
+	if o.frames++; o.frames == 1 {
+		frame = fmp4.WithInit(frame, o.segment)
+	}
+	return o.Track.Write(s.On(o.clock).DTS, frame)
+}
+
+func formatOf(segment []byte) string {
+	r, _ := catalog.Describe(segment) // the catalog has refused what it cannot describe
+	return r.Format()
+}
+
+func (o *cmafOutput) Finish() error {
+	if !o.open {
+		return nil
+	}
+	o.open = false
+	o.groups++
+	return o.Track.Finish()
+}
+
+func (o *cmafOutput) Abort() {
+	o.open = false
+	o.Track.Abort()
+}

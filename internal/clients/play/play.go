@@ -1,0 +1,246 @@
+// Package play turns a channel into what hitless watch writes: fragmented MP4, or
+// a line for each group.
+package play
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/clients/synthetic"
+	"github.com/hitless/hitless/internal/format/catalog"
+)
+
+// catalogWait is how long a channel whose groups are arriving may take to show
+// that it has a catalog.
+const catalogWait = time.Second
+
+// Player watches one channel.
+type Player struct {
+	Watcher *client.Watcher
+	Channel string
+	Tracks  []string // none: the catalog's first video and audio, or else "video"
+	Budget  time.Duration
+	Lines   bool // even for an MP4 channel
+	Out     io.Writer
+	Log     *slog.Logger
+
+	arrivals chan arrival
+	subs     map[string]*client.Subscription
+	ended    map[string]bool
+	held     []arrival // groups that came before the output was chosen
+	output   output    // nil until then
+}
+
+type output interface {
+	catalog(*catalog.Catalog)
+	group(track string, g *client.Group) error
+	signal(track string, s client.Signal) error
+}
+
+type arrival struct {
+	track string
+	sub   *client.Subscription
+	at    time.Time
+	event client.Event
+	err   error
+}
+
+// Run plays until the channel ends, which returns nil, or until ctx is done.
+func (p *Player) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.arrivals, p.subs, p.ended = make(chan arrival), map[string]*client.Subscription{}, map[string]bool{}
+	// A channel without a catalog would take seconds to say so. The likely tracks
+	// are asked for meanwhile.
+	guess := p.Tracks
+	if len(guess) == 0 {
+		guess = []string{synthetic.Track}
+	}
+	first := append([]string{catalog.Track}, guess...)
+	if p.Lines && len(p.Tracks) > 0 || slices.Contains(guess, catalog.Track) {
+		first, p.output = guess, lines{p.Out}
+	}
+	err := p.follow(ctx, first)
+	var noCatalog <-chan time.Time
+	for err == nil && !p.over() {
+		select {
+		case a := <-p.arrivals:
+			if a.sub == p.subs[a.track] {
+				err = p.handle(ctx, a)
+			}
+			if noCatalog == nil && len(p.held) > 0 {
+				noCatalog = time.After(catalogWait)
+			}
+		case <-noCatalog:
+			if p.output == nil && !p.Lines && isMP4(p.held[0]) {
+				p.held, noCatalog = nil, nil // text would ruin the pipe; the catalog must be on its way
+			} else if p.output == nil {
+				err = p.start(ctx, lines{p.Out}, guess)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+func isMP4(a arrival) bool {
+	g, ok := a.event.(*client.Group)
+	return ok && len(g.Frames) > 0 && bytes.Index(g.Frames[0].Payload, []byte("moof")) == 4
+}
+
+// over reports whether every track has ended. A catalog that is only there to
+// describe them does not count.
+func (p *Player) over() bool {
+	for track := range p.subs {
+		if !p.ended[track] && (track != catalog.Track || len(p.subs) == 1) {
+			return false
+		}
+	}
+	return len(p.held) == 0
+}
+
+// follow makes tracks the ones that are subscribed to.
+func (p *Player) follow(ctx context.Context, tracks []string) error {
+	for track, sub := range p.subs {
+		if !slices.Contains(tracks, track) {
+			sub.Close()
+			delete(p.subs, track)
+		}
+	}
+	for _, track := range tracks {
+		if p.subs[track] == nil {
+			if err := p.subscribe(ctx, track); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Player) subscribe(ctx context.Context, track string) error {
+	sub, err := p.Watcher.Subscribe(p.Channel, track, client.SubscribeOptions{Budget: p.Budget})
+	if err != nil {
+		return err
+	}
+	p.subs[track] = sub
+	go func() {
+		for err := error(nil); err == nil; {
+			var event client.Event
+			event, err = sub.Next(ctx)
+			select {
+			case p.arrivals <- arrival{track, sub, time.Now(), event, err}:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return nil
+}
+
+func (p *Player) handle(ctx context.Context, a arrival) error {
+	if errors.Is(a.err, client.ErrRenumbered) {
+		return p.subscribe(ctx, a.track)
+	}
+	switch e := a.event.(type) {
+	case client.Signal:
+		return p.signal(a.track, e)
+	case *client.Group:
+		p.ended[a.track] = false
+		switch {
+		case a.track == catalog.Track && !slices.Contains(p.Tracks, catalog.Track):
+			return p.catalog(ctx, e)
+		case p.output == nil:
+			p.held = append(p.held, a)
+			return nil
+		}
+		// The wait for a slow reader of the output counts too.
+		if e.Age += time.Since(a.at); e.Age > p.Budget && a.track != catalog.Track {
+			return nil
+		}
+		return p.output.group(a.track, e)
+	}
+	return a.err
+}
+
+func (p *Player) signal(track string, s client.Signal) error {
+	p.ended[track] = s.Kind == client.Ended
+	switch {
+	case track == catalog.Track && len(p.subs) > 1:
+		return nil // the other tracks say it
+	case s.Kind == client.TooLong:
+		// The relay's words travel on another stream, and may not have come yet.
+		return fmt.Errorf("track %q: %q; raise --budget", track, cmp.Or(s.Detail, "groups last too long for the latency budget of "+p.Budget.String()))
+	case p.output == nil && p.Lines:
+		return lines{p.Out}.signal(track, s)
+	}
+	if _, printed := p.output.(lines); !printed {
+		p.Log.Warn(s.Kind.String(), "track", track, "detail", s.Detail)
+	}
+	if p.output == nil {
+		return nil
+	}
+	return p.output.signal(track, s)
+}
+
+func (p *Player) catalog(ctx context.Context, g *client.Group) error {
+	if len(g.Frames) == 0 {
+		return nil
+	}
+	list, err := catalog.Parse(g.Frames[0].Payload)
+	if err != nil {
+		return err
+	}
+	if p.output != nil {
+		p.output.catalog(list)
+		return nil
+	}
+	tracks := p.Tracks
+	for _, section := range []catalog.Section{list.Video, list.Audio} {
+		if names := section.Names(); len(names) > 0 && len(p.Tracks) == 0 {
+			tracks = append(tracks, names[0])
+		}
+	}
+	if len(tracks) == 0 {
+		return nil // a later catalog may list some
+	}
+	cmaf := !p.Lines
+	for _, track := range tracks {
+		r, _ := list.Rendition(track)
+		cmaf = cmaf && r.Container.Kind == catalog.CMAF
+	}
+	if !cmaf {
+		return p.start(ctx, lines{p.Out}, tracks)
+	}
+	out, err := newMovie(p.Out, list, tracks, p.Log)
+	if err != nil {
+		return err
+	}
+	return p.start(ctx, out, append(slices.Clone(tracks), catalog.Track))
+}
+
+func (p *Player) start(ctx context.Context, out output, tracks []string) error {
+	held := p.held
+	p.output, p.held = out, nil
+	if err := p.follow(ctx, tracks); err != nil {
+		return err
+	}
+	for _, a := range held {
+		if a.sub != p.subs[a.track] {
+			continue
+		}
+		ended := p.ended[a.track]
+		if err := p.handle(ctx, a); err != nil {
+			return err
+		}
+		p.ended[a.track] = ended
+	}
+	return nil
+}

@@ -1,0 +1,322 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// Feed is one subscription, shared by everybody here who wants the same track
+// by the same hop list. It carries while any of them does.
+type Feed struct {
+	table  *Table
+	origin origin
+	hops   []string // this relay first
+	index  int      // in table.feeds
+	dirty  bool
+	idle   time.Time // when its last requester left
+
+	// Upstream: a link, or the ingress if opened.
+	link     *link
+	id       wire.FeedID
+	opened   bool
+	asked    wire.Want // From is as the requesters put it, before any resumption
+	resumed  bool      // upstream was asked for less than that
+	carried  time.Time // when it began to ask for frames
+	upstream wire.Report
+	lag      lag   // at the ingress
+	stray    stray // likewise
+
+	// Downstream.
+	requesters []*requester
+	listeners  []*requester // those of them that are not peers
+	viewers    int
+	report     wire.Report
+
+	// What each frame needs lies together. A relay gets to a feed's next frame only
+	// after hundreds of others', so its cost is the number of places that it is fetched from.
+	cache
+	open     []*Copy    // being received
+	carrying []Listener // the listeners that carry
+	room     struct {   // for as many of those as is usual
+		open     [1]*Copy
+		carrying [1]Listener
+	}
+}
+
+// Track returns what the feed is for.
+func (f *Feed) Track() Track { return f.origin.Track }
+
+// Hops returns the pinned hop list, from this relay to the ingress.
+func (f *Feed) Hops() []string { return f.hops }
+
+// Carrying reports whether the feed asks its upstream for frames.
+func (f *Feed) Carrying() bool { return f.asked.Carry }
+
+// HoldsState reports whether the feed's requesters want its latest group at any age.
+func (f *Feed) HoldsState() bool { return f.keep == 0 }
+
+func (f *Feed) local() bool           { return len(f.hops) == 1 }
+func (f *Feed) from(peer string) bool { return !f.local() && f.hops[1] == peer }
+
+// merged is the one request that covers every requester's.
+func (f *Feed) merged() wire.Want {
+	var all wire.Want
+	for _, r := range f.requesters {
+		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
+		if r.want.Carry && (!all.Carry || r.want.From < all.From) {
+			all.Carry, all.From = true, r.want.From
+		}
+	}
+	return all
+}
+
+// shortestCarry is how long a request for frames stands. In a failover one edge withdraws
+// just before the next one asks, and each new request would be sent the cached groups again.
+const shortestCarry = 100 * time.Millisecond
+
+// request brings the upstream's idea of what we want up to date.
+func (f *Feed) request(now time.Time) {
+	want := f.merged()
+	f.keep = want.Keep
+	if f.local() {
+		f.asked = want
+		if !f.opened {
+			f.opened = true
+			f.table.cfg.Open(now, f)
+		}
+		f.lag.update(now, want.Lag, &f.upstream)
+		f.stray.update(now, want)
+		f.publish()
+		return
+	}
+	l := f.table.links[f.hops[1]]
+	if l == nil {
+		return
+	}
+	if !f.asked.Carry {
+		f.carried = now
+	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
+		want.Carry, want.From = true, f.asked.From // until Tick looks again
+	}
+	earlier := want.Carry && (!f.asked.Carry || want.From < f.asked.From)
+	if want.Carry && !earlier {
+		want.From = f.asked.From
+	}
+	if f.link != nil && want == f.asked {
+		return
+	}
+	f.asked = want
+	if earlier {
+		want = f.resume(now, want)
+		f.resumed = want.From > f.asked.From
+	} else if want.Carry {
+		want.From = maxSeq // an upstream only ever lowers From, so this leaves it alone
+	}
+	if f.link != nil {
+		f.table.cfg.Send(l.peer, wire.Update{ID: f.id, Want: want})
+		return
+	}
+	f.link, f.id = l, wire.FeedID(1+f.table.cfg.Shard+l.asked*f.table.cfg.Shards)
+	l.up[f.id] = f
+	l.asked++
+	f.table.cfg.Send(l.peer, wire.Subscribe{
+		ID: f.id, Channel: f.origin.Channel, Source: f.origin.Source, Track: f.origin.Name, Hops: f.hops[1:], Want: want,
+	})
+	f.publish()
+}
+
+const maxSeq = media.Seq(1<<62 - 1)
+
+// resume moves a request past the frames that this relay has already. One life
+// of a source sends the same bytes by every path, so a feed may inherit them
+// from another that broke. Only what was there before the request is copied;
+// frames never flow from one feed to another.
+func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
+	if want.Keep == 0 || f.recounts() {
+		return want
+	}
+	for {
+		var best *Copy
+		for _, sibling := range f.table.byOrigin[f.origin] {
+			if c := sibling.Copy(want.From); c != nil && !c.Dead && (best == nil || c.fullerThan(best)) {
+				best = c
+			}
+		}
+		if best == nil || f.stale(now, best.Born, f.keep) {
+			return want
+		}
+		if own := f.Copy(want.From); own == nil || own.Dead || best.fullerThan(own) {
+			f.add(now, best.inherit())
+		}
+		if !best.Whole {
+			want.Skip, want.Life = len(best.Frames), best.Life
+			return want
+		}
+		want.From++
+	}
+}
+
+// recounts reports whether the source's present life uses numbers that an earlier one's copies have.
+func (f *Feed) recounts() bool {
+	r := &f.upstream
+	return r.State == wire.Live && slices.ContainsFunc(f.table.byOrigin[f.origin], func(sibling *Feed) bool {
+		return slices.ContainsFunc(sibling.copies, func(c *Copy) bool { return c.Whole && c.Life != r.Life && c.Seq >= r.Head })
+	})
+}
+
+// Apply takes a message from upstream. The feed's ID in it is not looked at.
+func (f *Feed) Apply(now time.Time, m wire.Message) {
+	switch m := m.(type) {
+	case wire.Frame:
+		if c := f.openCopy(m.Tag); c != nil {
+			f.frame(now, c, m.Data)
+		}
+	case wire.Progress:
+		newLife := m.Life != f.upstream.Life
+		if f.upstream = m.Report; f.local() {
+			f.lag.update(now, f.asked.Lag, &f.upstream)
+			f.stray.update(now, f.asked)
+		} else if newLife && f.resumed && f.asked.Carry && f.recounts() {
+			f.asked.From = maxSeq // so that the request is made again, from where it was meant to start
+			f.table.touch(f)
+		}
+		f.publish()
+	case wire.Begin:
+		f.begin(now, m)
+	case wire.End:
+		if c := f.openCopy(m.Tag); c != nil {
+			f.end(c, m)
+		}
+	case wire.Abort:
+		if c := f.openCopy(m.Tag); c != nil {
+			f.abort(c)
+		}
+	}
+}
+
+func (f *Feed) openCopy(tag wire.Tag) *Copy {
+	for _, c := range f.open {
+		if c.tag() == tag {
+			return c
+		}
+	}
+	return nil
+}
+
+func (f *Feed) begin(now time.Time, m wire.Begin) {
+	c := f.Copy(m.Seq)
+	if c != nil && c.Life != m.Life {
+		c = nil
+	}
+	if other := f.openCopy(wire.Tag(m.Seq)); other != nil && other != c {
+		f.abort(other)
+	}
+	switch {
+	case c == nil && m.Skip > 0, c != nil && m.Skip > len(c.Frames):
+		return // it answers a request that we have since withdrawn
+	case f.stale(now, m.Born, f.keep):
+		return
+	case c == nil:
+		c = &Copy{Seq: m.Seq, Life: m.Life, Born: m.Born}
+		if last := f.Copy(m.Seq - 1); last != nil { // it will likely be as long
+			c.Frames, c.sends = make([]media.Frame, 0, len(last.Frames)), make([]transfer, 0, len(f.requesters)-len(f.listeners))
+		}
+		f.add(now, c)
+	case c.Dead:
+		c = c.inherit()
+		f.add(now, c)
+	}
+	c.cursor = m.Skip
+	if !c.Whole && !c.Dead && !slices.Contains(f.open, c) {
+		f.open = append(f.open, c)
+	}
+}
+
+func (f *Feed) frame(now time.Time, c *Copy, data media.Frame) {
+	if c.cursor++; c.cursor > len(c.Frames) {
+		if c.Size+len(data) > maxCopyBytes || len(c.Frames) >= media.MaxGroupFrames {
+			f.abort(c)
+			return
+		}
+		c.grow(now, data)
+		f.size += len(data)
+		c.forward()
+	}
+	for _, l := range f.carrying {
+		l.Heard(now)
+	}
+}
+
+func (f *Feed) listCarrying() {
+	clear(f.carrying)
+	f.carrying = f.room.carrying[:0]
+	for _, r := range f.listeners {
+		if r.want.Carry {
+			f.carrying = append(f.carrying, r.listener)
+		}
+	}
+}
+
+func (f *Feed) end(c *Copy, m wire.End) {
+	if m.Frames != len(c.Frames) {
+		f.abort(c)
+		return
+	}
+	c.Whole, c.Short = true, m.Short
+	if m.Born.Before(c.Born) {
+		c.Born = m.Born
+	}
+	f.settle(c)
+}
+
+// abort gives up on an unfinished copy. Its frames stay, for a resumption.
+func (f *Feed) abort(c *Copy) {
+	if !c.Whole && !c.Dead {
+		c.Dead = true
+		f.settle(c)
+	}
+}
+
+func (f *Feed) settle(c *Copy) {
+	if f.open = without(f.open, c); len(f.open) == 0 {
+		f.room.open, f.open = [1]*Copy{}, f.room.open[:0]
+	}
+	c.forward()
+	f.changed()
+}
+
+// publish sends the feed's report downstream if it has changed.
+func (f *Feed) publish() {
+	report := f.upstream
+	if f.link != nil && f.link.quiet {
+		report.Doubt = true
+	}
+	if f.local() {
+		report.Lag, report.Stray = f.lag.now, f.stray.now
+	}
+	if report == f.report {
+		return
+	}
+	f.report = report
+	for _, r := range f.requesters {
+		if r.link != nil {
+			r.send(wire.Progress{ID: r.id, Report: report})
+		}
+	}
+	f.changed()
+}
+
+func (f *Feed) changed() {
+	for _, r := range f.listeners {
+		r.listener.Changed()
+	}
+}
+
+func (f *Feed) remove(r *requester) {
+	f.requesters = without(f.requesters, r)
+	r.stop()
+	f.table.touch(f)
+}

@@ -1,0 +1,61 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// lagHeld is how long an ingress remembers its source's lag after the last edge
+// has stopped reporting it. An edge stops about 3 s after the leading source
+// does, and a late source counts as live after 20 s.
+const lagHeld = 17 * time.Second
+
+// lag is what edges have told an ingress of how far its source trails another.
+// It outlasts them, for a viewer whose edge dies soon after the leading source.
+type lag struct {
+	told  time.Duration
+	seq   media.Seq // began at the leading source
+	born  time.Time // at this time
+	until time.Time // zero while some edge still says so
+	now   time.Duration
+}
+
+// Lag returns how far edges have lately seen a local source behind another.
+func (f *Feed) Lag() time.Duration { return f.lag.now }
+
+// update takes the edges' word, 0 if they have none, and the source's progress.
+func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
+	switch {
+	case told > 0 && r.Life != 0 && (told != l.told || !l.until.IsZero() || r.Head < l.seq):
+		*l = lag{told: told, seq: r.Head, born: r.Born.Add(-told)}
+	case told == 0 && l.until.IsZero():
+		l.until = now.Add(lagHeld)
+	}
+	l.now = 0
+	if l.told <= wire.NoLag || r.Life == 0 || r.Head < l.seq || told == 0 && now.After(l.until) {
+		return
+	}
+	// A source that has caught up since is not held to the old figure.
+	since := time.Duration(min(r.Head-l.seq, 1<<20)) * r.Period
+	if l.now = l.told; r.Born.Sub(l.born)-since < l.told/2 {
+		l.now = 0
+	}
+}
+
+// stray is the edges' word that a source's numbers are not the channel's. An edge that has
+// no history of the channel goes by it. It outlasts them as a lag does.
+type stray struct {
+	now bool
+	at  time.Time // when it was last said
+}
+
+func (s *stray) update(now time.Time, told wire.Want) {
+	switch {
+	case told.Stray:
+		*s = stray{true, now}
+	case told.Lag > 0 || now.Sub(s.at) > lagHeld: // only counts that agree have a lag
+		s.now = false
+	}
+}

@@ -1,0 +1,45 @@
+package guess
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// earlyStalls dates groups after a silence that comes before the numbers can tell the time, and that
+// timestamps don't show: the source has none, or has reconnected. A group or two give only a guess
+// at the period, and the silence may have been made up since. So a group is only as late as both say.
+type earlyStalls struct {
+	owed   time.Duration // the silences, less what has been made up
+	period time.Duration // the longest group, stalls left out
+	rest   time.Duration // the latest silence that was taken for part of a turn
+	seq    media.Seq     // the last group before them,
+	born   time.Time     // and when it began
+}
+
+// date takes a whole group, and returns its birth. It always counts from before
+// the stall, so that a better guess undoes what a poor one made of it.
+func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) time.Time {
+	switch {
+	case k.steady:
+		e.period = k.period + min(k.drift(), k.period/numberDrift)
+	case g.captured:
+		e.period = max(e.period, k.period, k.longest(), g.length())
+	case k.turns.rests:
+		e.period = max(e.period, k.period)
+	case !g.caughtUp() || g.burst.undated():
+		e.period = max(e.period, g.length()+e.rest)
+	}
+	if e.period < minNumberPeriod || g.seq < e.seq {
+		return born
+	}
+	if g.seq > e.seq && g.seq <= e.seq+maxNumberStep {
+		if late := min(e.owed, born.Sub(e.born)-time.Duration(g.seq-e.seq)*e.period); late >= lateAt {
+			born = born.Add(-late)
+		}
+	}
+	if e.owed = min(e.owed, now.Sub(born)-e.period); e.owed < lateAt {
+		e.owed, e.seq, e.born = 0, g.seq, born
+	}
+	return born
+}

@@ -1,0 +1,197 @@
+// Package guess estimates what a source has not declared: its tracks' periods, when each
+// group began, and whether it is whole. Frames go in, and those three come out.
+//
+// Its rules are frozen. A source that they get wrong should declare, and no rule is added for it.
+package guess
+
+import (
+	"iter"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// backlogWindow: a new subscription may open with a burst of old groups, and
+	// only the newest shows how old the others are. None is finished until then.
+	backlogWindow = 40 * time.Millisecond
+	// reopenAfter: until numbers tell the time, what follows such a silence is
+	// treated like a subscription's opening burst.
+	reopenAfter = 2500 * time.Millisecond
+	// wakeWindow is how long a relay may take to read what waited while it was paused.
+	wakeWindow = 500 * time.Millisecond
+)
+
+// Track estimates for one track of one source, over all its connections. The caller keeps the exported fields up to date.
+type Track struct {
+	Info     media.Info
+	Gap      time.Duration    // see wire.Report
+	Siblings iter.Seq[*Track] // all the source's tracks
+
+	timing    media.Timing
+	live      bool          // this subscription has begun a group of its present count
+	firstData time.Time     // of this subscription, or since it was reopened
+	paced     bool          // the frames of a group have been seen to come one by one
+	woke      time.Time     // from a pause that its first data may have waited through,
+	waited    time.Duration // of this length
+	timeline  timeline
+	capture   capture
+	cadence   cadence
+	clock     clock
+	debt      debt
+}
+
+// Timing returns the track's period, as far as it is known.
+func (k *Track) Timing() media.Timing { return k.timing }
+
+// Leeway returns the most that births can be late by, if the source was seen to count afresh. See wire.Report.
+func (k *Track) Leeway() time.Duration { return k.clock.leeway }
+
+// Settles returns when the burst that may open a subscription is over.
+func (k *Track) Settles() time.Time { return k.firstData.Add(backlogWindow) }
+
+// Opening reports whether that burst may still be coming. No group can be dated until it is over.
+func (k *Track) Opening(now time.Time) bool { return now.Sub(k.firstData) < backlogWindow }
+
+// Subscribed starts a subscription, whose timestamps may start anew.
+func (k *Track) Subscribed() {
+	k.live, k.timing, k.firstData, k.woke, k.timeline = false, media.Timing{}, time.Time{}, time.Time{}, timeline{}
+	k.clock.newLife()
+}
+
+// Over ends a subscription, which is clean if the source finished the track.
+func (k *Track) Over(clean bool) {
+	if k.live = false; clean && k.cadence.ended() {
+		k.clock.seqAt = time.Time{}
+	}
+}
+
+// Recounted says that the source has started its numbers again.
+func (k *Track) Recounted() { k.live, k.clock.seqAt = false, time.Time{} }
+
+// Paused takes a time for which this relay was not running. A subscription that had shown nothing
+// before, or neither timestamps nor a period, has no measure of how long its data waited.
+func (k *Track) Paused(now time.Time, asleep time.Duration) {
+	if k.firstData.IsZero() || now.Sub(k.firstData) <= asleep || k.unstamped() && !k.cadence.steady {
+		k.woke, k.waited = now, asleep
+	}
+}
+
+// Frame takes a frame's timestamp. alone says that no other group is open. A group's first frame is followed by Begin.
+func (k *Track) Frame(now time.Time, g *Group, sent time.Duration, alone bool) {
+	stamp := k.place(now, g, sent)
+	k.noteSilence(now, g, alone)
+	if g.count(stamp); g.frames == 1 {
+		return
+	}
+	if stamp > g.last && (k.unstamped() || stamp-g.last < maxFrameStep) {
+		g.reach(stamp)
+		if g.seq < k.clock.seq { // none of its frames can be newer than those of the group that overtook it
+			stamp = min(stamp, k.clock.highest)
+		}
+		k.clock.frame(now, stamp)
+	}
+	k.advance(now, g)
+}
+
+func (k *Track) advance(now time.Time, g *Group) {
+	k.clock.advance(g, &k.cadence)
+	g.burst.frame(g, k.Opening(now))
+	g.joined = g.opening && now.After(k.Settles())
+	k.paced = k.paced || g.moves > 2
+
+	// A group that outlasts every budget is never delivered, so say how long it is getting.
+	// One with no more frames than usual has only stalled.
+	outgrown := g.frames > k.cadence.frames*3/2
+	if span := g.length(); outgrown && span > max(k.timing.Period, 2*time.Second)+time.Second {
+		k.timing = media.Timing{Period: span.Truncate(time.Microsecond)}
+	}
+}
+
+// place returns where on the timeline a frame of g lies.
+func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration {
+	if step, ok := k.timeline.stepTo(sent, g); ok {
+		k.capture.frame(step, g, k.Info)
+	}
+	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.Settles())
+	g.captured = k.capture.proven() && !k.timeline.blind
+	return stamp
+}
+
+// noteSilence takes a frame, which may end a silence that numbers can't measure yet. alone says that no other group is open.
+func (k *Track) noteSilence(now time.Time, g *Group, alone bool) {
+	silence := now.Sub(k.clock.heardAt)
+	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {
+		return
+	}
+	if k.paced && silence > reopenAfter {
+		k.firstData = now
+	}
+	// A silence between groups that leaves a turn of a likely length is far more often a rest than a stall.
+	rested := !k.clock.fresh && alone && g.seq == k.clock.seq+1 && now.Sub(k.clock.seqAt) <= reopenAfter
+	if rested {
+		k.clock.early.rest = silence
+	} else if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
+		k.clock.early.owed += silence
+	}
+}
+
+// unstamped reports whether the track's frames are dated by their arrival.
+func (k *Track) unstamped() bool { return k.Info.Unstamped || k.timeline.blind }
+
+// Begin returns the birth of a group that has had its first frame, or has ended without one.
+func (k *Track) Begin(now time.Time, g *Group) time.Time {
+	g.arrived = now
+	if k.firstData.IsZero() {
+		k.firstData = now
+	}
+	g.opening = k.Opening(now)
+	if !k.live && (g.seq < k.debt.seq || now.Sub(k.clock.heardAt) > lateForGood) {
+		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
+	}
+	g.born = k.clock.begin(now, g, &k.cadence)
+	k.chargeDebt(now, g)
+	if !k.live {
+		k.live = true
+		k.publishCadence()
+	}
+	if g.frames > 0 {
+		k.advance(now, g)
+	}
+	return g.born
+}
+
+// Datable reports whether enough is known of a group that has ended to say when it began. It precedes Finish.
+func (g *Group) Datable() bool { return g.burst.date(g) || g.counted }
+
+// Estimate is what is thought of a group that has ended.
+type Estimate struct {
+	Born     time.Time // when it most likely began
+	Earliest time.Time // the same, less what noise and this relay's pauses may hide
+	Short    bool      // it was finished early
+}
+
+// Finish judges a group that has ended. lag is how far edges have seen the source behind another.
+func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
+	g.gridded = g.onGrid(k.Info)
+	short := k.cadence.finish(g, k.unstamped())
+	born := k.clock.finish(now, g, &k.cadence)
+	k.clock.lag = lag
+	k.publishCadence()
+	g.born = born.Add(-k.cadence.noise)
+	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
+	if since := now.Sub(k.woke); since < wakeWindow || since < lateForGood && k.clock.lastLate >= lateAt {
+		counted := time.Duration(0) // as a silence
+		if k.unstamped() && !g.burst.undated() {
+			counted = min(g.arrived.Sub(g.born), k.waited)
+		}
+		g.born = g.born.Add(counted - k.waited)
+	} else {
+		k.woke = time.Time{}
+	}
+	return Estimate{Born: born, Earliest: g.born, Short: short}
+}
+
+func (k *Track) publishCadence() {
+	k.timing = media.Timing{Period: k.cadence.period.Truncate(time.Microsecond), Steady: k.cadence.steady}
+}

@@ -1,0 +1,301 @@
+// Package ingress turns what local sources send into feeds. It subscribes to a
+// source's track while a feed wants it, dates each group by the source's declaration or
+// else by package guess, and reports the source's progress.
+//
+// The package is a pure state machine.
+package ingress
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/guess"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// Limits on the sources at one relay.
+const (
+	MaxSources           = 20_000
+	MaxSourcesPerChannel = 8
+)
+
+// ErrTooMany refuses a source past a limit.
+var ErrTooMany = errors.New("too many sources")
+
+// Config connects a Table to its relay.
+type Config struct {
+	Name string
+	// Incarnation is random, so that lives differ across restarts.
+	Incarnation uint64
+	// Publish advertises a source, until Withdraw says that it is lost or Finish
+	// that it left cleanly.
+	Publish  func(now time.Time, channel, source string, cost uint32)
+	Withdraw func(now time.Time, channel, source string)
+	Finish   func(now time.Time, channel, source string)
+	// Lost reports whether a source of the channel is lost. No track is then reported
+	// as ended, for the sake of edges that started too late to know of that source.
+	Lost func(channel string) bool
+	// Elsewhere, if set, counts the sources in the relay's other tables.
+	Elsewhere func() int
+}
+
+// sourceKey is a source's name. It outlasts the connections that use it.
+type sourceKey struct{ channel, name string }
+
+// Table holds the sources that publish at this relay and the tracks wanted of them.
+type Table struct {
+	cfg      Config
+	sources  map[sourceKey]*Source
+	channels map[string]int // sources for each
+	tracks   map[sourceKey]map[string]*track
+	timed    []*track // those with something to do later
+	ticked   time.Time
+	serial   uint64
+	pulls    uint64
+}
+
+// NewTable returns a table with no sources.
+func NewTable(cfg Config) *Table {
+	if cfg.Elsewhere == nil {
+		cfg.Elsewhere = func() int { return 0 }
+	}
+	return &Table{cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string]int{}, tracks: map[sourceKey]map[string]*track{}}
+}
+
+// Pulls counts the subscriptions made to sources.
+func (t *Table) Pulls() uint64 { return t.pulls }
+
+// Len returns the number of sources connected.
+func (t *Table) Len() int { return len(t.sources) }
+
+func (t *Table) newLife() wire.Life {
+	t.serial++
+	return wire.Life(t.cfg.Incarnation%(1<<32) + t.serial)
+}
+
+// Attach starts one life of a source, in place of any other with its name.
+func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.Puller) (*Source, error) {
+	if name == "" {
+		name = fmt.Sprintf("%.100s-%x", t.cfg.Name, uint64(t.newLife()))
+	}
+	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
+		return nil, fmt.Errorf("a channel's path must have 1 to %d bytes, and a source's name at most %d", media.MaxPath, media.MaxName)
+	}
+	s := &Source{table: t, key: sourceKey{channel, name}, puller: p, declared: map[string]media.Declaration{}}
+	old := t.sources[s.key]
+	if old == nil && len(t.sources)+t.cfg.Elsewhere() >= MaxSources {
+		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
+	}
+	if old == nil && t.channels[channel] >= MaxSourcesPerChannel {
+		return nil, fmt.Errorf("%w: a relay takes %d for one channel", ErrTooMany, MaxSourcesPerChannel)
+	}
+	t.cfg.Publish(now, channel, name, cost)
+	if old != nil {
+		old.detach(now, false)
+		old.puller.Replaced()
+	}
+	t.sources[s.key] = s
+	t.channels[channel]++
+	for _, k := range t.tracksOf(s.key) {
+		k.pull(now, s)
+	}
+	return s, nil
+}
+
+func (t *Table) tracksOf(s sourceKey) []*track {
+	return slices.SortedFunc(maps.Values(t.tracks[s]), func(a, b *track) int { return cmp.Compare(a.name, b.name) })
+}
+
+// Open starts supplying a feed whose source publishes here, now or later.
+func (t *Table) Open(now time.Time, f *feed.Feed) {
+	id := f.Track()
+	at := sourceKey{id.Channel, id.Source}
+	if t.tracks[at] == nil {
+		t.tracks[at] = map[string]*track{}
+	}
+	k := &track{table: t, name: id.Name, feed: f}
+	k.guess.Siblings = func(yield func(*guess.Track) bool) {
+		for _, other := range t.tracks[at] {
+			if !yield(&other.guess) {
+				return
+			}
+		}
+	}
+	t.tracks[at][id.Name] = k
+	if s := t.sources[at]; s != nil {
+		k.pull(now, s)
+	} else {
+		k.over(now, false)
+	}
+}
+
+// Close stops supplying a feed.
+func (t *Table) Close(f *feed.Feed) {
+	id := f.Track()
+	at := sourceKey{id.Channel, id.Source}
+	k := t.tracks[at][id.Name]
+	if k.pulling {
+		k.source.puller.Release(k.name)
+	}
+	k.source, k.pulling, k.open, k.unsent = nil, false, nil, false
+	if delete(t.tracks[at], id.Name); len(t.tracks[at]) == 0 {
+		delete(t.tracks, at)
+	}
+}
+
+// Tick does what tracks have put off.
+func (t *Table) Tick(now time.Time) {
+	t.ticked = now
+	t.timed = slices.DeleteFunc(t.timed, func(k *track) bool {
+		k.timed = k.tick(now)
+		return !k.timed
+	})
+}
+
+// Woke says that this relay was not running for a while.
+func (t *Table) Woke(now time.Time, asleep time.Duration) {
+	for _, tracks := range t.tracks {
+		for _, k := range tracks {
+			if k.pulling {
+				k.guess.Paused(now, asleep)
+			}
+		}
+	}
+}
+
+// Source is one life of one source. Calls after it has left are ignored, so its
+// frames can never finish a successor's group.
+type Source struct {
+	table    *Table
+	key      sourceKey
+	puller   port.Puller
+	gone     bool
+	declared map[string]media.Declaration // by track
+}
+
+// track returns the named track if this source is being asked for it.
+func (s *Source) track(name string) *track {
+	if k := s.table.tracks[s.key][name]; k != nil && k.source == s && k.pulling {
+		return k
+	}
+	return nil
+}
+
+// Declare takes what the source says of a track, whether or not anybody wants it. It holds from the track's next Info or group.
+func (s *Source) Declare(track string, d media.Declaration) {
+	if _, known := s.declared[track]; known || len(s.declared) < media.MaxTracks {
+		s.declared[track] = d
+	}
+}
+
+// Info describes a track.
+func (s *Source) Info(track string, info media.Info) {
+	if k := s.track(track); k != nil && info.Timescale > 0 {
+		// Edges hear of a period before any group, so that they know a track that starts silent for one that never rests.
+		if k.describe(info, s.declared[track]); k.declared.believed() {
+			k.unsent = true
+			k.later()
+		}
+	}
+}
+
+// Begin opens a group.
+func (s *Source) Begin(now time.Time, track string, seq media.Seq) {
+	if k := s.track(track); k != nil {
+		k.begin(now, seq)
+	}
+}
+
+// Born gives the birth of a group that has no frames yet.
+func (s *Source) Born(track string, seq media.Seq, born time.Time) {
+	if _, g := s.group(track, seq); g != nil && g.frames == 0 {
+		g.stated = born
+	}
+}
+
+// Frame adds a frame to an open group.
+func (s *Source) Frame(now time.Time, track string, seq media.Seq, f media.Frame) {
+	if k, g := s.group(track, seq); g != nil {
+		k.frame(now, g, f)
+	}
+}
+
+// End finishes an open group.
+func (s *Source) End(now time.Time, track string, seq media.Seq) {
+	if k, g := s.group(track, seq); g != nil {
+		k.end(now, g)
+	}
+}
+
+// Abort gives up an open group.
+func (s *Source) Abort(now time.Time, track string, seq media.Seq) {
+	if k, g := s.group(track, seq); g != nil {
+		k.abort(now, g)
+	}
+}
+
+func (s *Source) group(name string, seq media.Seq) (*track, *group) {
+	k := s.track(name)
+	if k == nil {
+		return nil, nil
+	}
+	for _, g := range k.open {
+		if g.seq == seq && !g.ended {
+			return k, g
+		}
+	}
+	return nil, nil
+}
+
+// TrackOver ends a subscription. One that was refused or reset is tried again.
+func (s *Source) TrackOver(now time.Time, track string, clean bool) {
+	if k := s.track(track); k != nil {
+		k.over(now, clean && !s.table.cfg.Lost(s.key.channel))
+	}
+}
+
+// Leave ends this life and withdraws the source.
+func (s *Source) Leave(now time.Time, clean bool) {
+	if s.gone {
+		return
+	}
+	cfg := &s.table.cfg
+	withdraw := cfg.Withdraw
+	if clean || s.finishedItsTracks() {
+		withdraw = cfg.Finish
+	}
+	s.detach(now, clean && !cfg.Lost(s.key.channel))
+	withdraw(now, s.key.channel, s.key.name)
+}
+
+// finishedItsTracks reports whether the source has ended a track and has no media
+// still running. Some clients do only that before they hang up.
+func (s *Source) finishedItsTracks() (finished bool) {
+	for _, k := range s.table.tracks[s.key] {
+		if k.report.State == wire.Live && k.report.Steady {
+			return false
+		}
+		finished = finished || k.report.State == wire.Ended
+	}
+	return finished
+}
+
+func (s *Source) detach(now time.Time, clean bool) {
+	t := s.table
+	s.gone = true
+	delete(t.sources, s.key)
+	if t.channels[s.key.channel]--; t.channels[s.key.channel] == 0 {
+		delete(t.channels, s.key.channel)
+	}
+	for _, k := range t.tracksOf(s.key) {
+		k.source = nil
+		k.over(now, clean || k.report.State == wire.Ended)
+	}
+}

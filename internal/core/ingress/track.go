@@ -1,0 +1,336 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/guess"
+	"github.com/hitless/hitless/internal/core/timetable"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	// MaxOpenGroups is how many of a track's groups may be unfinished at once.
+	// One more aborts the oldest.
+	MaxOpenGroups = 128
+	// reportEvery spaces the reports of tracks that have a group for each frame.
+	reportEvery = 100 * time.Millisecond
+	// repullAfter is the wait before asking again for a track that was refused.
+	repullAfter = time.Second
+	// redatedBy is more than a steady track's dates wander by.
+	redatedBy = 500 * time.Millisecond
+	// pausedAfter is a gap between ticks that the dates of waiting data must allow for.
+	pausedAfter = 500 * time.Millisecond
+)
+
+// track supplies one feed, from whichever life of its source is connected.
+type track struct {
+	table *Table
+	name  string
+	feed  *feed.Feed
+	timed bool // listed in table.timed
+
+	source   *Source
+	pulling  bool
+	repullAt time.Time
+
+	open     []*group
+	order    order
+	gaps     gaps
+	declared declared
+	whole    wire.Report // as the last group ended, in this subscription or an earlier one
+	// guess runs beside a declaration too, so that it is ready if the frames contradict that.
+	guess guess.Track
+
+	report   wire.Report
+	reported time.Time
+	unsent   bool
+}
+
+// group is a group that the source has begun.
+type group struct {
+	seq       media.Seq
+	stated    time.Time // its birth, if the source gave that
+	announced bool      // Begin has gone out, which waits for the first timestamp
+	ended     bool      // End is waiting for the estimator
+
+	frames      int
+	ticks       int64         // the latest frame's timestamp, as sent
+	first       time.Duration // the first frame's
+	reach, step time.Duration // how far the highest lies beyond that, and the longest step on the way
+	guess       *guess.Group
+}
+
+func (g *group) tag() wire.Tag { return wire.Tag(g.seq) }
+
+func (k *track) pull(now time.Time, s *Source) {
+	k.source, k.pulling, k.order = s, true, order{}
+	k.declared.renew(media.Declaration{})
+	k.guess.Subscribed()
+	k.report = wire.Report{}
+	k.describe(media.Info{Timescale: 1000}, s.declared[k.name])
+	if !k.repullAt.IsZero() {
+		k.report.State = wire.Away // a track that was refused stays so until it shows a group
+	}
+	k.send(now)
+	k.table.pulls++
+	s.puller.Pull(k.name)
+}
+
+// over ends the subscription, or says that there is no source to ask.
+func (k *track) over(now time.Time, clean bool) {
+	for _, g := range slices.Clone(k.open) {
+		k.giveUp(now, g)
+	}
+	k.guess.Over(clean)
+	k.pulling, k.repullAt, k.report.State = false, time.Time{}, wire.Away
+	if clean {
+		k.report.State = wire.Ended
+	} else if k.source != nil {
+		k.repullAt = now.Add(repullAfter)
+		k.later()
+	}
+	k.send(now)
+}
+
+// describe takes what the source says of the track, before its groups.
+func (k *track) describe(info media.Info, d media.Declaration) {
+	k.report.Info, k.guess.Info = info, info
+	if d.Period > 0 && !k.feed.HoldsState() {
+		k.declared.renew(d)
+	}
+	k.reportTiming()
+}
+
+func (k *track) begin(now time.Time, seq media.Seq) {
+	switch k.order.admit(now, seq, k.report.Period) {
+	case repeated:
+		return
+	case restarted:
+		for len(k.open) > 0 {
+			k.abort(now, k.open[0])
+		}
+		k.report.Life = 0
+		k.guess.Recounted()
+		k.declared = newDeclared(k.declared.Declaration)
+	case inOrder:
+	}
+	g := &group{seq: seq, guess: guess.NewGroup(seq)}
+	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
+		k.giveUp(now, k.open[i])
+	}
+	if len(k.open) >= MaxOpenGroups {
+		k.giveUp(now, k.open[0])
+	}
+	k.open = append(k.open, g)
+}
+
+func (k *track) giveUp(now time.Time, g *group) {
+	if g.ended {
+		k.finish(now, g)
+	} else {
+		k.abort(now, g)
+	}
+}
+
+func (k *track) frame(now time.Time, g *group, f media.Frame) {
+	delta, _, ok := f.Split()
+	if !ok {
+		k.abort(now, g)
+		return
+	}
+	g.ticks += delta
+	stamp := media.TimeOf(g.ticks, k.report.Timescale)
+	k.guess.Frame(now, g.guess, stamp, len(k.open) == 1)
+	if g.frames++; g.frames == 1 {
+		g.first = stamp
+		if before := k.find(g.seq - 1); before != nil && before.guess.FollowedBy(g.guess) {
+			k.finish(now, before)
+		}
+		k.announce(now, g)
+	} else {
+		reach := max(g.reach, stamp-g.first)
+		g.reach, g.step = reach, max(g.step, reach-g.reach)
+		k.declared.frame(now, g)
+	}
+	k.gaps.frame(now, k.guess.Settles())
+	k.feed.Apply(now, wire.Frame{Tag: g.tag(), Data: f})
+	if k.reportTiming() {
+		k.send(now)
+	}
+}
+
+// dated reports whether the source's word alone dates g.
+func (k *track) dated(g *group) bool { return k.declared.believed() && !g.stated.IsZero() }
+
+// birth returns when g began, given the estimate. A period alone can't date a group that was late
+// from the start, so the earlier answer wins.
+func (k *track) birth(g *group, guessed time.Time) time.Time {
+	if born := k.declared.timetable.Born(g.seq); k.dated(g) || k.declared.believed() && born.Before(guessed) {
+		return born
+	}
+	return guessed
+}
+
+func (k *track) announce(now time.Time, g *group) {
+	g.announced = true
+	// A busy publisher may declare a track only after it has described it.
+	if d := k.source.declared[k.name]; d.Period > 0 && k.declared.Period == 0 && !k.feed.HoldsState() {
+		k.declared.renew(d)
+	}
+	k.declared.begin(now, g)
+	born := k.birth(g, k.guess.Begin(now, g.guess))
+	r := &k.report
+	first, retimed := r.Life == 0, k.reportTiming()
+	if first {
+		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
+		k.reportGap(now)
+	}
+	r.Leeway = k.guess.Leeway().Truncate(time.Millisecond)
+	if first || g.seq > r.Head {
+		// The report of the last group's end already implies that the next has begun.
+		expected := !first && r.Whole && g.seq == r.Head+1
+		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
+		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
+		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
+		if first || redated {
+			k.send(now)
+		} else if !expected || retimed {
+			k.sendSoon(now)
+		}
+	}
+	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: born})
+}
+
+func (k *track) end(now time.Time, g *group) {
+	if !g.announced {
+		k.announce(now, g)
+	}
+	if g.ended = true; k.dated(g) && k.declared.Whole {
+		k.finish(now, g)
+		return
+	}
+	var next *guess.Group
+	if after := k.find(g.seq + 1); after != nil {
+		next = after.guess
+	}
+	k.guess.End(now, g.guess, next)
+	if k.finishWaiting(now) {
+		k.later()
+	}
+}
+
+// finishWaiting finishes the groups that the estimator is ready to judge, and reports whether any still wait.
+func (k *track) finishWaiting(now time.Time) (waiting bool) {
+	for i := 0; i < len(k.open); {
+		if g := k.open[i]; g.ended && !k.guess.Opening(now) && g.guess.Ready(now) {
+			k.finish(now, g)
+		} else {
+			waiting = waiting || g.ended
+			i++
+		}
+	}
+	return waiting
+}
+
+func (k *track) finish(now time.Time, g *group) {
+	if !k.feed.HoldsState() && !g.guess.Datable() && !k.dated(g) {
+		k.abort(now, g)
+		return
+	}
+	k.close(g)
+	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > pausedAfter {
+		k.guess.Paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
+	}
+	estimate := k.guess.Finish(now, g.guess, k.feed.Lag())
+	k.declared.end(g)
+	k.reportTiming()
+	k.reportGap(now)
+	if r := &k.report; g.seq == r.Head {
+		r.Whole, r.Born = true, k.birth(g, estimate.Born)
+		k.noteSlip()
+	}
+	// The report goes first, so that whoever gets the group knows its period.
+	k.sendSoon(now)
+	k.feed.Apply(now, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short)})
+}
+
+// noteSlip compares the date of a group that has just ended with the last one's.
+func (k *track) noteSlip() {
+	r, last := &k.report, &k.whole
+	// After a long absence a source is taken as it comes, like a new one.
+	if since := r.Born.Sub(last.Born); r.Steady && last.Steady && r.Head > last.Head && since < 3*timetable.LateForGood {
+		r.Slip = timetable.Slip(last.Slip, since-time.Duration(min(r.Head-last.Head, 1<<20))*r.Period).Round(time.Millisecond)
+	} else {
+		r.Slip = 0
+	}
+	*last = *r
+}
+
+// reportTiming brings the report's period up to date, and says whether it has changed.
+func (k *track) reportTiming() bool {
+	timing := k.declared.timing(k.guess.Timing())
+	changed := timing != k.report.Timing
+	k.report.Timing = timing
+	return changed
+}
+
+func (k *track) reportGap(now time.Time) {
+	k.report.Gap = k.gaps.usual(now)
+	k.guess.Gap = k.report.Gap
+}
+
+func (k *track) abort(now time.Time, g *group) {
+	if k.close(g); g.announced {
+		k.feed.Apply(now, wire.Abort{Tag: g.tag()})
+	}
+}
+
+func (k *track) find(seq media.Seq) *group {
+	for _, g := range k.open {
+		if g.seq == seq {
+			return g
+		}
+	}
+	return nil
+}
+
+func (k *track) close(g *group) {
+	k.open = slices.DeleteFunc(k.open, func(o *group) bool { return o == g })
+}
+
+func (k *track) send(now time.Time) {
+	k.reported, k.unsent = now, false
+	k.feed.Apply(now, wire.Progress{Report: k.report})
+}
+
+func (k *track) sendSoon(now time.Time) {
+	if now.Sub(k.reported) >= reportEvery {
+		k.send(now)
+		return
+	}
+	k.unsent = true
+	k.later()
+}
+
+func (k *track) later() {
+	if !k.timed {
+		k.timed = true
+		k.table.timed = append(k.table.timed, k)
+	}
+}
+
+// tick does what is due, and reports whether anything is still put off.
+func (k *track) tick(now time.Time) bool {
+	waiting := k.finishWaiting(now)
+	if k.unsent && now.Sub(k.reported) >= reportEvery {
+		k.send(now)
+	}
+	refused := k.source != nil && !k.pulling && !k.repullAt.IsZero()
+	if refused && !now.Before(k.repullAt) {
+		k.pull(now, k.source)
+	}
+	return waiting || k.unsent || refused
+}

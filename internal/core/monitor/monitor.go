@@ -1,0 +1,80 @@
+// Package monitor keeps an ingress subscribed to its own sources, whether anybody watches
+// or not, and works out each one's health record from what arrives. The groups stay at the
+// ingress, where they are ready for a channel's first viewer.
+//
+// The package is a pure state machine.
+package monitor
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+)
+
+// reviewEvery is how often each source is looked at, and so the most that its record can change.
+const reviewEvery = time.Second
+
+// Config connects a Table to its relay.
+type Config struct {
+	Name  string
+	Feeds *feed.Table
+	// IsState reports whether a track holds state, and so may rest for ever.
+	IsState func(track string) bool
+	// Declared names the tracks that a source has declared: those with a period, and its catalog.
+	Declared func(channel, source string) []string
+	// Timing says whether a track's timing is guessed, and how its frames contradict a declaration, if they do.
+	Timing func(channel, source, track string) (guessed bool, contradiction string)
+	// Tell gives the mesh a source's encoded record. An empty one withdraws it.
+	Tell func(now time.Time, channel, source, record string)
+}
+
+type sourceKey struct{ channel, name string }
+
+// Table monitors the sources that publish at this relay.
+type Table struct {
+	cfg     Config
+	sources map[sourceKey]*source
+	queue   []*source // by the time of their next review
+	urgent  []*source // whose tracks have just become known
+}
+
+// NewTable returns a table with no sources.
+func NewTable(cfg Config) *Table { return &Table{cfg: cfg, sources: map[sourceKey]*source{}} }
+
+// Add starts monitoring a source that has connected.
+func (t *Table) Add(now time.Time, channel, name string) {
+	key := sourceKey{channel, name}
+	if s := t.sources[key]; s != nil { // a newer connection took its name
+		s.connected, s.askAt = now, now
+		return
+	}
+	s := &source{table: t, sourceKey: key, connected: now, askAt: now, due: now.Add(reviewEvery)}
+	t.sources[key] = s
+	t.queue, t.urgent = append(t.queue, s), append(t.urgent, s)
+}
+
+// Remove stops monitoring a source that has left.
+func (t *Table) Remove(now time.Time, channel, name string) {
+	key := sourceKey{channel, name}
+	if s := t.sources[key]; s != nil {
+		delete(t.sources, key)
+		s.close(now)
+	}
+}
+
+// Tick reviews the sources that are due. The feeds' Flush must follow.
+func (t *Table) Tick(now time.Time) {
+	urgent := t.urgent
+	t.urgent = nil
+	for _, s := range urgent {
+		s.review(now)
+	}
+	for len(t.queue) > 0 && !now.Before(t.queue[0].due) {
+		s := t.queue[0]
+		if t.queue[0], t.queue = nil, t.queue[1:]; !s.closed {
+			s.review(now)
+			s.due = now.Add(reviewEvery)
+			t.queue = append(t.queue, s)
+		}
+	}
+}

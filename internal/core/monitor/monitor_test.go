@@ -1,0 +1,190 @@
+package monitor
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	period   = 2 * time.Second
+	twoKinds = `{"video":{"renditions":{"video":{"codec":"avc1.64001f"}}},"audio":{"renditions":{"audio":{"codec":"opus"}}}}`
+)
+
+// bench is a monitor of one source, and stands in for the ingress.
+type bench struct {
+	*testing.T
+	now      time.Time
+	feeds    *feed.Table
+	table    *Table
+	open     map[string]*feed.Feed
+	opened   int
+	declared []string
+	records  []string
+	seq      media.Seq
+}
+
+func newBench(t *testing.T) *bench {
+	b := &bench{T: t, now: time.Unix(1000, 0), open: map[string]*feed.Feed{}}
+	b.feeds = feed.NewTable(feed.Config{
+		Name:  "a",
+		Open:  func(_ time.Time, f *feed.Feed) { b.open[f.Track().Name] = f; b.opened++ },
+		Close: func(f *feed.Feed) { delete(b.open, f.Track().Name) },
+	})
+	b.table = NewTable(Config{
+		Name: "a", Feeds: b.feeds, IsState: func(string) bool { return false },
+		Declared: func(string, string) []string { return b.declared },
+		Timing:   func(string, string, string) (bool, string) { return false, "" },
+		Tell:     func(_ time.Time, _, _, record string) { b.records = append(b.records, record) },
+	})
+	b.table.Add(b.now, "c", "main")
+	b.wait(10 * time.Millisecond)
+	return b
+}
+
+func (b *bench) wait(d time.Duration) {
+	for end := b.now.Add(d); b.now.Before(end); b.now = b.now.Add(10 * time.Millisecond) {
+		b.table.Tick(b.now)
+		b.feeds.Tick(b.now)
+		b.feeds.Flush(b.now)
+	}
+}
+
+func (b *bench) send(track string, born time.Time, payload string) {
+	f := b.open[track]
+	if track == catalog.Track {
+		b.seq++
+	}
+	f.Apply(b.now, wire.Begin{Seq: b.seq, Life: 1, Born: born})
+	f.Apply(b.now, wire.Frame{Tag: wire.Tag(b.seq), Data: media.AppendFrame(nil, 0, []byte(payload))})
+	f.Apply(b.now, wire.Progress{Report: wire.Report{State: wire.Live, Life: 1, Head: b.seq, Whole: true, Born: born, Info: media.Info{Timing: media.Timing{Period: period, Steady: true}}}})
+	f.Apply(b.now, wire.End{Tag: wire.Tag(b.seq), Frames: 1, Born: born})
+}
+
+func (b *bench) describe(text string) {
+	b.send(catalog.Track, b.now, text)
+	b.wait(reviewEvery)
+}
+
+// play sends groups that are so late, on the named tracks.
+func (b *bench) play(groups int, late time.Duration, tracks ...string) {
+	for range groups {
+		b.wait(period)
+		b.seq++
+		for _, track := range tracks {
+			b.send(track, b.now.Add(-period-late), "")
+		}
+	}
+}
+
+// expect takes the tracks' names, with "!" after one that has stalled.
+func (b *bench) expect(want string) {
+	b.Helper()
+	var got []string
+	record, _ := health.Decode(b.records[len(b.records)-1])
+	for _, k := range record.Tracks {
+		got = append(got, k.Name+map[bool]string{true: "!"}[k.Stalled])
+	}
+	if strings.Join(got, " ") != want {
+		b.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestAHealthySourceIsToldOfOnlyAsItStartsOrIsRenumbered(t *testing.T) {
+	b := newBench(t)
+	b.describe(twoKinds)
+	for range 50 {
+		b.play(2, 500*time.Millisecond, "video", "audio")
+		b.seq--
+		b.send(catalog.Track, b.now, twoKinds)
+	}
+	if b.expect("audio video"); len(b.records) != 2 || !strings.Contains(b.records[1], `"video":true,"format":"H.264`) {
+		t.Errorf("told %q", b.records)
+	}
+	b.seq += 100
+	if b.play(50, 0, "video", "audio"); len(b.records) != 3 {
+		t.Errorf("told %q", b.records)
+	}
+}
+
+func TestATrackThatStopsOrFallsBehindHasStalledUntilItKeepsUp(t *testing.T) {
+	b := newBench(t)
+	b.describe(twoKinds)
+	b.play(3, 0, "video", "audio")
+	b.play(4, 0, "audio")
+	b.expect("audio video!")
+	b.play(5, 7*time.Second, "video", "audio")
+	b.expect("audio! video!")
+	b.play(2, 0, "video", "audio")
+	b.expect("audio video")
+}
+
+func TestATrackThatNeverStartsHasStalled(t *testing.T) {
+	b := newBench(t)
+	b.describe(twoKinds)
+	b.play(7, 0, "audio")
+	b.expect("audio video!")
+}
+
+func TestTheCatalogAndTheDeclarationSayWhichTracksAreHeld(t *testing.T) {
+	b := newBench(t)
+	b.declared = []string{"data", "video"}
+	b.describe(twoKinds)
+	b.expect("audio data video")
+	b.describe("not JSON")
+	b.expect("audio data video")
+	b.describe("{}")
+	b.expect("data video")
+	var many []string
+	for i := range 10 * media.MaxTracks {
+		many = append(many, fmt.Sprintf(`"v%d":{}`, i))
+	}
+	b.describe(`{"video":{"renditions":{` + strings.Join(many, ",") + `}}}`)
+	if b.wait(time.Minute); len(b.open) != media.MaxTracks+1 {
+		t.Errorf("%d feeds are open", len(b.open))
+	}
+	b.table.Remove(b.now, "c", "main")
+	b.expect("")
+	if b.wait(time.Minute); len(b.open)+len(b.table.queue) > 0 {
+		t.Errorf("%d feeds and %d reviews are left", len(b.open), len(b.table.queue))
+	}
+}
+
+func TestASourceWithNoCatalogIsAskedSeldomButFoundOnceItHasOne(t *testing.T) {
+	b := newBench(t)
+	asked := 0
+	for range 3600 {
+		if f := b.open[catalog.Track]; f != nil {
+			asked++
+			f.Apply(b.now, wire.Progress{Report: wire.Report{State: wire.Away}})
+		}
+		b.wait(time.Second)
+	}
+	if b.expect(""); asked > 150 {
+		t.Errorf("it was asked for %d s of an hour", asked)
+	}
+	for opened := b.opened; b.opened == opened; {
+		b.wait(time.Second)
+	}
+	b.describe(twoKinds)
+	b.expect("audio video")
+}
+
+func TestASourceThatDeclaresACatalogAndSendsNoneIsWaiting(t *testing.T) {
+	b := newBench(t)
+	b.declared = []string{catalog.Track}
+	b.wait(startTime + reviewEvery)
+	if len(b.records) != 1 || !strings.Contains(b.records[0], `"waiting":true`) {
+		t.Fatalf("told %q", b.records)
+	}
+	if b.describe(twoKinds); strings.Contains(b.records[1], "waiting") {
+		t.Errorf("told %q", b.records)
+	}
+}

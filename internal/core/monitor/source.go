@@ -1,0 +1,171 @@
+package monitor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	// maxCatalog bounds what is parsed under the core's lock. A rendition takes about 2 KiB.
+	maxCatalog = 256 << 10
+	// longestRest is the most time between requests to a source that has refused its catalog.
+	longestRest = 5 * time.Minute
+	// startTime is how long a source may be connected before it is said to have no tracks.
+	// A receiver has to wait for a keyframe, and then for its encoder's header.
+	startTime = 10 * time.Second
+)
+
+// source is one source, and the listener of its catalog's feed.
+type source struct {
+	table *Table
+	sourceKey
+	connected time.Time
+	due       time.Time
+	closed    bool
+
+	catalog feed.Hold // has no Feed while the source isn't being asked for it
+	askAt   time.Time
+	latest  media.Frame       // of the catalog, until it is parsed
+	copy    *feed.Copy        // that it came from,
+	frames  int               // and how many frames that had
+	formats map[string]string // by track, from the last catalog that could be read,
+	videos  []string          // and which of those tracks are video
+
+	tracks []*track      // sorted by name
+	record health.Record // the last that the mesh was told,
+	told   time.Time     // and when; zero if none
+}
+
+func (s *source) hold(now time.Time, track string, keep time.Duration, l feed.Listener) feed.Hold {
+	cfg := &s.table.cfg
+	h := cfg.Feeds.Hold(feed.Track{Channel: s.channel, Source: s.name, Name: track}, []string{cfg.Name}, l)
+	h.Want(now, wire.Want{Keep: keep}, 0)
+	return h
+}
+
+// Changed takes the catalog's latest frame. A first catalog doesn't wait for the next review.
+func (s *source) Changed() {
+	if s.catalog.Feed == nil || len(s.catalog.Copies()) == 0 {
+		return
+	}
+	c := s.catalog.Copies()[len(s.catalog.Copies())-1]
+	if len(c.Frames) == 0 || c == s.copy && len(c.Frames) == s.frames {
+		return
+	}
+	if s.copy == nil {
+		s.table.urgent = append(s.table.urgent, s)
+	}
+	s.latest, s.copy, s.frames = c.Frames[len(c.Frames)-1], c, len(c.Frames)
+}
+
+// Heard is never called, since the monitor doesn't carry.
+func (*source) Heard(time.Time) {}
+
+func (s *source) review(now time.Time) {
+	if s.closed {
+		return
+	}
+	declared := s.table.cfg.Declared(s.channel, s.name)
+	hasCatalog := slices.Contains(declared, catalog.Track)
+	s.askForCatalog(now, hasCatalog)
+	s.readCatalog()
+	s.holdTracks(now, declared)
+	record := health.Record{Waiting: hasCatalog && s.copy == nil && len(s.tracks) == 0}
+	for _, k := range s.tracks {
+		if k.hold.Report().State == wire.Ended {
+			continue
+		}
+		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Stalled: k.stalled(now)}
+		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
+			t.Count = k.count(now, t.Guessed)
+		}
+		record.Tracks = append(record.Tracks, t)
+	}
+	if s.isNews(now, record) {
+		s.record, s.told = record, now
+		s.table.cfg.Tell(now, s.channel, s.name, record.Encode())
+	}
+}
+
+// isNews reports whether a record says anything that relays can't work out from the last.
+func (s *source) isNews(now time.Time, record health.Record) bool {
+	if s.told.IsZero() {
+		return len(record.Tracks) > 0 || now.Sub(s.connected) >= startTime
+	}
+	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
+		expected := was.Count.After(now.Sub(s.told))
+		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
+		sameCount := is.Count.Period == 0 || expected.Period > 0 && expected.Apart(is.Count) <= expected.Slack.Seconds()
+		was.Count = is.Count
+		return sameCount && was == is
+	})
+}
+
+// askForCatalog holds the catalog's feed. The ingress repeats a refused request every
+// second, so a source that has no catalog gets rests as long as it has been connected.
+func (s *source) askForCatalog(now time.Time, declared bool) {
+	switch {
+	case s.catalog.Feed == nil:
+		if declared || !now.Before(s.askAt) {
+			s.catalog = s.hold(now, catalog.Track, 0, s)
+		}
+	case !declared && s.copy == nil && s.catalog.Report().State == wire.Away:
+		s.catalog.Release()
+		s.catalog, s.askAt = feed.Hold{}, now.Add(min(now.Sub(s.connected), longestRest))
+	}
+}
+
+func (s *source) readCatalog() {
+	s.Changed() // a publisher may leave the catalog's group open
+	if _, payload, ok := s.latest.Split(); ok && len(payload) <= maxCatalog {
+		if c, err := catalog.Parse(payload); err == nil {
+			s.formats, s.videos = c.Formats(), c.Video.Names()
+		}
+	}
+	s.latest = nil
+}
+
+// holdTracks holds a feed for each media track that the source is known to have, and no others.
+func (s *source) holdTracks(now time.Time, declared []string) {
+	cfg := &s.table.cfg
+	names := slices.AppendSeq(slices.Clone(declared), maps.Keys(s.formats))
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == "" || len(name) > media.MaxName || name == catalog.Track || cfg.IsState(name)
+	})
+	slices.Sort(names)
+	names = slices.Compact(names)
+	names = names[:min(len(names), media.MaxTracks)]
+
+	s.tracks = slices.DeleteFunc(s.tracks, func(k *track) bool {
+		unlisted := !slices.Contains(names, k.name)
+		if unlisted {
+			k.hold.Release()
+		}
+		return unlisted
+	})
+	for i, name := range names {
+		if i == len(s.tracks) || s.tracks[i].name != name {
+			k := &track{name: name, born: now}
+			k.hold = s.hold(now, name, media.DefaultBudget, k)
+			s.tracks = slices.Insert(s.tracks, i, k)
+		}
+	}
+}
+
+func (s *source) close(now time.Time) {
+	if s.catalog.Feed != nil {
+		s.catalog.Release()
+	}
+	for _, k := range s.tracks {
+		k.hold.Release()
+	}
+	s.closed, s.catalog, s.tracks, s.copy = true, feed.Hold{}, nil, nil
+	s.table.cfg.Tell(now, s.channel, s.name, "")
+}

@@ -1,0 +1,116 @@
+// Package port is the boundary between a relay's core and the sessions around
+// it. Sources push groups in through an Ingest; viewers' tracks get the spliced
+// result through a Sink.
+//
+// The core calls Sink, Puller and Directory with a shard's lock held, and for
+// different channels at once. Those methods
+// must return at once, in time that does not grow with the number of viewers,
+// and must not call back into the core. Everything that the core implements
+// (Origin, Ingest, Edge, Demand) is safe for use by many goroutines.
+package port
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Origin admits sources.
+type Origin interface {
+	// Attach starts one life of a source. An earlier one with the same channel
+	// and name is told Replaced. An empty name gets a unique one.
+	Attach(channel, name string, cost uint32, p Puller) (Ingest, error)
+}
+
+// Puller is how the core asks a source for tracks.
+type Puller interface {
+	// Pull subscribes to a track, from the source's latest group.
+	Pull(track string)
+	// Release ends that subscription.
+	Release(track string)
+	// Replaced says that a newer connection took this source's name.
+	Replaced()
+}
+
+// Ingest takes one source's data. A track's Info comes before its groups.
+// Groups may overlap and arrive out of order. The core keeps each frame.
+type Ingest interface {
+	// Declare says what the source knows of a track, before its Info. It may come unasked.
+	Declare(track string, d media.Declaration)
+	Info(track string, info media.Info)
+	Begin(track string, seq media.Seq)
+	// Born follows Begin if the source gives the time at which the group's first frame was due.
+	Born(track string, seq media.Seq, born time.Time)
+	Frame(track string, seq media.Seq, f media.Frame)
+	// End says that the source finished the group; Abort that it never will.
+	End(track string, seq media.Seq)
+	Abort(track string, seq media.Seq)
+	// TrackOver says that the subscription is over, after its last End or Abort:
+	// finished cleanly, or else refused or reset. The core may Pull again.
+	TrackOver(track string, clean bool)
+	// Leave ends this life, and aborts its unfinished groups. It is clean only
+	// if the source said that it has finished.
+	Leave(clean bool)
+}
+
+// Edge supplies spliced tracks.
+type Edge interface {
+	// Watch starts feeding sink, beginning with the groups that can still meet
+	// the budget. A track has one sink at a time; its viewers share it.
+	Watch(channel, track string, budget time.Duration, sink Sink) (Demand, error)
+	// IsState reports whether a track is a state track, such as a catalog. Its
+	// latest group is always served, frame by frame, and is never stale.
+	IsState(track string) bool
+}
+
+// Demand is a sink's hold on a track.
+type Demand interface {
+	// Set reports the number of viewers and the largest budget among them.
+	Set(viewers int, budget time.Duration)
+	// Close stops the sink's calls before it returns.
+	Close()
+}
+
+// Sink receives one spliced track. Every group arrives as Open, an Append for
+// each frame, and then Deliver or Cut. After a Cut the same number may be opened
+// again from another source. Delivered numbers rise, except across Renumbered.
+type Sink interface {
+	// Info comes before the first group, and again when it changes. Its Timing is the
+	// spliced track's: a declared period is there at once, and a guessed one after a group.
+	Info(media.Info)
+	Open(seq media.Seq, born time.Time)
+	Append(media.Frame)
+	Cut()
+	// Deliver finishes the open group. g.Born is final, and may be earlier than Open's.
+	Deliver(g *media.Group)
+	// Signal reports a change of condition; detail is for people.
+	Signal(c Condition, detail string)
+}
+
+// Condition is what a track's viewers should expect. A track starts as Flowing.
+type Condition uint8
+
+// The conditions of a track.
+const (
+	// Flowing: groups are coming, or are expected. It precedes the first group
+	// after any other condition.
+	Flowing Condition = iota
+	// CutOff: this relay has lost its paths to the sources, and another relay may
+	// do better. It comes within a few hundred ms and may clear again.
+	CutOff
+	// Unavailable: no usable source for about 6 s.
+	Unavailable
+	// Ended: every source finished cleanly, and the last group is delivered.
+	Ended
+	// Renumbered: the only sources left count differently. Subscriptions end,
+	// the sink forgets its groups, and Flowing follows with the new numbers.
+	Renumbered
+	// TooLong: groups last longer than the largest budget; detail names both.
+	TooLong
+)
+
+// Directory learns which channels can be watched. A failover changes nothing
+// here; a channel turns inactive when it has ended or become unavailable.
+type Directory interface {
+	Announce(channel string, active bool)
+}

@@ -1,0 +1,119 @@
+package route
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A source is damped at its third flap within flapWindow. It then stays
+// advertised as unstable whether it is there or not, since it may be the last one
+// left, until it has stayed up or stayed away.
+const (
+	flapWindow    = 40 * time.Second
+	restoreAfter  = 20 * time.Second
+	withdrawAfter = 15 * time.Second
+	dampedGap     = 10 * time.Second // between two updates of a damped source
+)
+
+// history is the recent past of a local source that has flapped: left, or come
+// back at another cost without leaving.
+type history struct {
+	flaps  [2]time.Time // the last two, oldest first
+	damped bool
+
+	// While damped: the truth, and when it was last told.
+	up    bool
+	left  recordState // how, if it is not up
+	cost  uint32
+	since time.Time // of the last change to up
+	told  time.Time
+}
+
+// Publish advertises a source that is connected to this relay. It fails if a name
+// is too long, or if the relay has MaxSources already.
+func (t *Table) Publish(now time.Time, channel, source string, cost uint32) error {
+	t.now = now
+	key := sourceKey{channel, source}
+	r := t.self.records.all[key]
+	switch {
+	case len(channel) > media.MaxPath || len(source) > media.MaxName:
+		return fmt.Errorf("a channel's path may have %d bytes and a source's name %d", media.MaxPath, media.MaxName)
+	case r == nil && len(t.self.records.all) >= MaxSources:
+		return fmt.Errorf("this relay has %d sources already", MaxSources)
+	}
+	t.report(recordEntry{key, stateLive, cost}, r != nil && r.cost != cost)
+	return nil
+}
+
+// Withdraw says that a local source is lost.
+func (t *Table) Withdraw(now time.Time, channel, source string) {
+	t.leave(now, sourceKey{channel, source}, stateGone)
+}
+
+// Finish says that a local source has left cleanly. See Lost.
+func (t *Table) Finish(now time.Time, channel, source string) {
+	t.leave(now, sourceKey{channel, source}, stateFinished)
+}
+
+func (t *Table) leave(now time.Time, key sourceKey, how recordState) {
+	if t.now = now; t.self.records.all[key] != nil {
+		t.report(recordEntry{sourceKey: key, state: how}, true)
+	}
+}
+
+// report advertises what happened to a local source, unless it is damped.
+func (t *Table) report(e recordEntry, flap bool) {
+	h := t.local[e.sourceKey]
+	if h == nil && flap && len(t.local) < 2*MaxSources {
+		h = &history{}
+		t.local[e.sourceKey] = h
+	}
+	if h != nil && flap && !h.damped {
+		h.damped = !h.flaps[0].IsZero() && t.now.Sub(h.flaps[0]) < flapWindow
+		h.flaps = [2]time.Time{h.flaps[1], t.now}
+		if h.damped {
+			h.up, h.cost, h.since, h.told = true, t.self.records.all[e.sourceKey].cost, t.now, t.now
+			t.advertise(recordEntry{e.sourceKey, stateUnstable, h.cost})
+		}
+	}
+	switch {
+	case h == nil || !h.damped:
+		t.advertise(e)
+	case !e.state.gone():
+		h.up, h.cost, h.since = true, e.cost, t.now
+	case h.up:
+		h.up, h.left, h.since = false, e.state, t.now
+	}
+	t.maybeFlush()
+}
+
+func (t *Table) advertise(e recordEntry) {
+	if t.self.records.all[e.sourceKey].entry(e.sourceKey) != e {
+		t.advanceRecords(t.self, t.self.records.seq+1)
+		t.applyRecord(t.self, e)
+	}
+}
+
+// reviewLocal ends the damping of sources that have settled, and forgets old flaps.
+func (t *Table) reviewLocal() {
+	for key, h := range t.local {
+		switch settled := t.now.Sub(h.since); {
+		case !h.damped:
+			if t.now.Sub(h.flaps[1]) >= flapWindow {
+				delete(t.local, key)
+			}
+		case t.now.Sub(h.told) < dampedGap:
+		case h.up && settled >= restoreAfter:
+			t.advertise(recordEntry{key, stateLive, h.cost})
+			delete(t.local, key)
+		case !h.up && settled >= withdrawAfter:
+			t.advertise(recordEntry{sourceKey: key, state: h.left})
+			delete(t.local, key)
+		case h.cost != t.self.records.all[key].cost:
+			t.advertise(recordEntry{key, stateUnstable, h.cost})
+			h.told = t.now
+		}
+	}
+}

@@ -1,0 +1,370 @@
+// Package route keeps a relay's routes: one for every live source of every
+// channel in the mesh. It is a pure state machine for one goroutine: events and
+// the time go in, adverts come out, and equal inputs give equal outputs.
+//
+// The advertisement has two parts, so that a relay's death costs the same for 8
+// channels as for 8,000. Each relay's links are flooded (links.go). Each
+// ingress's source records are passed down its best-path tree (records.go), and so
+// are its sources' health records (health.go). Hop lists
+// are never advertised; they are computed here (graph.go, plan.go).
+//
+// Both parts belong to one life of a relay, named by its name and incarnation.
+// A restarted relay is thus a new node, and its old life vanishes like any other
+// relay that no link leads to. docs/routing.md describes the protocol.
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// Limits on what the mesh can make one relay hold.
+const (
+	MaxRelays  = 4096    // lives of relays, those that ended in the last minute included
+	MaxLinks   = 1024    // links of one relay
+	MaxSources = 1 << 15 // sources at one ingress
+
+	maxMeshLinks   = 1 << 18 // link ends in the whole mesh
+	maxMeshSources = 1 << 18 // sources in the whole mesh
+)
+
+const (
+	// Changes go out at once, up to flushBurst in a row, and then one batch each
+	// flushEvery. A lone fault spreads at wire speed, and a storm is coalesced.
+	flushEvery = 10 * time.Millisecond
+	flushBurst = 8
+
+	tidyEvery     = time.Second
+	forgetAfter   = time.Minute     // for a life that is out of reach
+	conflictAfter = 3 * time.Second // a restarted relay's old life is out of reach sooner
+)
+
+// Config describes the relay that owns a Table.
+type Config struct {
+	Name string
+	// Incarnation tells this life of the relay from its others. It is random, and
+	// no order is read into it.
+	Incarnation uint64
+	// Send queues an advert on a link that is up. Adverts must arrive in order, or
+	// else the link must go down at both ends. It must not call the Table.
+	Send func(peer string, a wire.Advert)
+}
+
+// Table is one relay's view of the mesh.
+type Table struct {
+	cfg  Config
+	self *node
+	now  time.Time
+
+	peers  []*peer // in the order that they came up
+	linked map[string]*peer
+
+	mesh
+
+	channels map[string]*channel
+	changed  []string
+	inOrder  int // how many of changed are in their final order
+	departed map[string]*departures
+	local    map[sourceKey]*history
+
+	lostChannels missing[string]
+	failures     missing[Part]
+
+	// Work for the next flush.
+	pending  bool
+	touched  [][2]lifeID // links whose state may differ from the graph's
+	reshaped bool        // a relay began to drain
+	queue    []*node     // nodes with something to tell a peer
+	wanted   []*node     // nodes whose links a peer has a newer version of
+
+	planner planner
+
+	flushDebt time.Time // when the flush allowance is whole again
+	nextTidy  time.Time
+	ready     bool
+	stats     Stats
+}
+
+// peer is one link's routing session.
+type peer struct {
+	name         string
+	cost         uint32
+	node         *node // nil until its hello
+	offered      bool  // we have offered it all that we know,
+	synced       bool  // and it has done the same
+	staged       *recordsItem
+	out, rosters outbox // for the next flush
+
+	hasHealth    bool // it passes on health records
+	stagedHealth *healthItem
+	health       outbox
+}
+
+// New returns the table of a relay with no links and no sources.
+func New(cfg Config) *Table {
+	t := &Table{
+		cfg:      cfg,
+		linked:   map[string]*peer{},
+		mesh:     mesh{byID: map[lifeID]*node{}, byName: map[string][]*node{}},
+		channels: map[string]*channel{},
+		departed: map[string]*departures{},
+		local:    map[sourceKey]*history{},
+
+		lostChannels: missing[string]{},
+		failures:     missing[Part]{},
+	}
+	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
+	t.name(t.self, cfg.Name, cfg.Incarnation)
+	t.self.reachable = true
+	t.self.links.seq, t.self.records.seq, t.self.health.seq = 1, 1, 1
+	t.self.records.held = true
+	t.graph.reset(t.nodes)
+	return t
+}
+
+// LinkUp says that a link to peer works. For a link that is up, it sets the cost.
+// If the two ends disagree about that, the higher cost counts.
+func (t *Table) LinkUp(now time.Time, name string, cost uint32) {
+	t.now = now
+	p := t.linked[name]
+	switch {
+	case p == nil:
+		p = &peer{name: name, cost: cost}
+		t.linked[name] = p
+		t.peers = append(t.peers, p)
+		t.cfg.Send(name, wire.Advert{Data: hasHealthItem{}.append(nil), Health: true})
+		t.put(p, helloItem{t.cfg.Incarnation}.append(nil))
+		t.transmit(p)
+	case p.cost != cost:
+		p.cost = cost
+		if p.node != nil {
+			t.changeOwnLink(linkEntry{to: p.node.id, cost: cost})
+		}
+	}
+	t.maybeFlush()
+}
+
+// LinkDown says that the link to peer is gone. No route uses it once this returns.
+func (t *Table) LinkDown(now time.Time, name string) {
+	t.now = now
+	p := t.linked[name]
+	if p == nil {
+		return
+	}
+	delete(t.linked, name)
+	t.peers = slices.DeleteFunc(t.peers, func(q *peer) bool { return q == p })
+	if p.node == nil {
+		return
+	}
+	p.node.peer = nil
+	for _, n := range t.nodes {
+		t.stopRelyingOn(p, n)
+		n.records.forget(p)
+		n.health.forget(p)
+	}
+	t.changeOwnLink(linkEntry{to: p.node.id, gone: true})
+	t.flush()
+}
+
+// Receive takes an advert from peer. After an error the link must be closed.
+// Stale news, and the withdrawal of something unknown, are not errors.
+func (t *Table) Receive(now time.Time, name string, data []byte) error {
+	t.now = now
+	p := t.linked[name]
+	if p == nil {
+		return fmt.Errorf("advert from %q, whose link is not up", name)
+	}
+	if len(data) == 0 || data[0] < kindHasHealth { // health has adverts of its own, which are no route updates
+		t.stats.Received.Adverts++
+		t.stats.Received.Bytes += uint64(len(data))
+	}
+	defer t.maybeFlush()
+	for r := (reader{b: data}); len(r.b) > 0; {
+		it, err := r.item()
+		if err == nil {
+			err = t.handle(p, it)
+		}
+		if err != nil {
+			return fmt.Errorf("bad advert: %w", err)
+		}
+	}
+	return nil
+}
+
+func (t *Table) handle(p *peer, it item) error {
+	switch it := it.(type) {
+	case helloItem:
+		return t.greet(p, it)
+	case hasHealthItem:
+		p.hasHealth = true
+		return nil
+	}
+	if p.node == nil {
+		return errors.New("no hello")
+	}
+	switch it := it.(type) {
+	case syncedItem:
+		p.synced = true
+	case linksItem:
+		return t.receiveLinks(p, it)
+	case recordsItem:
+		return t.receiveRecords(p, it)
+	case rosterItem:
+		t.receiveRoster(p, it)
+	case healthItem:
+		return t.receiveHealth(p, it)
+	case requestItem:
+		switch it.kind {
+		case kindAsk:
+			t.receiveAsk(p, it)
+		case kindFollow, kindUnfollow:
+			t.receiveFollow(p, it)
+		default:
+			t.receiveHealthRequest(p, it)
+		}
+	}
+	return nil
+}
+
+// greet learns which life of the peer is at the other end, and advertises the link.
+func (t *Table) greet(p *peer, hello helloItem) error {
+	switch {
+	case p.node != nil:
+		return errors.New("second hello")
+	case p.name == t.cfg.Name:
+		return fmt.Errorf("the peer is also named %q", p.name)
+	case len(t.self.links.to) >= MaxLinks:
+		return fmt.Errorf("more than %d links", MaxLinks)
+	}
+	n := t.node(lifeOf(p.name, hello.incarnation))
+	if n == nil {
+		return fmt.Errorf("more than %d relays", MaxRelays)
+	}
+	if n == t.self || n.peer != nil || !t.name(n, p.name, hello.incarnation) {
+		return errors.New("the peer's identity is taken")
+	}
+	p.node, n.peer = n, p
+	t.changeOwnLink(linkEntry{to: n.id, cost: p.cost})
+	return nil
+}
+
+// SetDraining makes every relay route around this one where it can, and rank its
+// sources last. It lasts for the rest of this life.
+func (t *Table) SetDraining(now time.Time) {
+	t.now = now
+	if !t.self.links.draining {
+		t.self.links.draining, t.reshaped = true, true
+		t.advanceLinks(t.self, t.self.links.seq+1, nil)
+		t.flush()
+	}
+}
+
+// Tick lets time pass. Call it every 10 to 50 ms.
+func (t *Table) Tick(now time.Time) {
+	t.now = now
+	t.chaseWanted()
+	if !now.Before(t.nextTidy) {
+		t.nextTidy = now.Add(tidyEvery)
+		t.reviewLocal()
+		t.forgetUnreachable()
+		t.forgetDepartures()
+		t.lostChannels.expire(now)
+		t.failures.expire(now)
+	}
+	t.maybeFlush()
+	t.sweepPlans()
+}
+
+// Linked reports whether any link is up.
+func (t *Table) Linked() bool { return len(t.peers) > 0 }
+
+// Ready reports whether the table has caught up with its neighbours: it has the
+// links and the sources of every relay that they know. Once it has caught up with
+// at least one, it stays ready.
+func (t *Table) Ready(time.Time) bool {
+	if t.ready || len(t.peers) == 0 {
+		return true
+	}
+	t.ready = len(t.touched) == 0 &&
+		!slices.ContainsFunc(t.peers, func(p *peer) bool { return !p.synced || !p.node.reachable }) &&
+		!slices.ContainsFunc(t.nodes, func(n *node) bool {
+			return n.links.want > n.links.seq || n.reachable && !n.records.held
+		})
+	return t.ready
+}
+
+func (t *Table) maybeFlush() {
+	if t.pending && t.flushDebt.Before(t.now.Add(flushBurst*flushEvery)) {
+		t.flush()
+	}
+}
+
+// flush brings the graph up to date and sends the latest state of whatever has
+// changed since the last flush.
+func (t *Table) flush() {
+	if t.flushDebt.Before(t.now) {
+		t.flushDebt = t.now
+	}
+	if t.flushDebt.Before(t.now.Add(flushBurst * flushEvery)) {
+		t.flushDebt = t.flushDebt.Add(flushEvery)
+	}
+	t.settle()
+	for _, n := range t.queue {
+		n.queued = false
+		t.sendLinks(n)
+		t.sendRecords(n)
+		t.sendHealth(n)
+	}
+	clear(t.queue)
+	t.queue = t.queue[:0]
+	for _, p := range t.peers {
+		if p.node != nil && !p.offered {
+			t.offerRosters(p)
+			t.offerAll(p)
+		}
+		t.transmit(p)
+	}
+	t.pending = false
+}
+
+// enqueue has the next flush look at n.
+func (t *Table) enqueue(n *node) {
+	t.pending = true
+	if !n.queued {
+		n.queued = true
+		t.queue = append(t.queue, n)
+	}
+}
+
+// outbox packs encoded items into adverts.
+type outbox [][]byte
+
+func (o *outbox) add(encoded []byte) {
+	if len(*o) == 0 || len((*o)[len(*o)-1])+len(encoded) > advertSize {
+		*o = append(*o, nil)
+	}
+	last := &(*o)[len(*o)-1]
+	*last = append(*last, encoded...)
+}
+
+// put adds an encoded item to p's next adverts.
+func (t *Table) put(p *peer, encoded []byte) {
+	t.pending = true
+	p.out.add(encoded)
+}
+
+func (t *Table) transmit(p *peer) {
+	for i, data := range slices.Concat(p.rosters, p.out) {
+		t.stats.Sent.Adverts++
+		t.stats.Sent.Bytes += uint64(len(data))
+		t.cfg.Send(p.name, wire.Advert{Data: data, Rosters: i < len(p.rosters)})
+	}
+	for _, data := range p.health {
+		t.cfg.Send(p.name, wire.Advert{Data: data, Health: true})
+	}
+	p.rosters, p.out, p.health = nil, nil, nil
+}

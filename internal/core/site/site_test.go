@@ -1,0 +1,222 @@
+package site_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+// mesh is two gateways, g and h, with edges that link only to those, and a far relay z.
+type mesh struct {
+	t      *testing.T
+	now    time.Time
+	sites  map[string]*site.Site
+	states map[string]*site.Member
+	links  map[string]map[string]time.Duration
+	post   []func()
+	sent   int
+	paused string
+	alarms []string
+}
+
+func newMesh(t *testing.T, edges string) *mesh {
+	t.Helper()
+	m := &mesh{t: t, now: time.Now(), sites: map[string]*site.Site{}, states: map[string]*site.Member{}, links: map[string]map[string]time.Duration{}}
+	for name := range strings.SplitSeq("ghz"+edges, "") {
+		m.links[name] = map[string]time.Duration{}
+		m.states[name] = &site.Member{Address: name + ":1", Newcomers: true, Movers: true, MoverFiles: true}
+		m.sites[name] = site.New(site.Config{
+			Name: name,
+			Send: func(peer string, report []byte) {
+				m.sent++
+				m.post = append(m.post, func() {
+					if err := m.sites[peer].Receive(name, report); err != nil {
+						t.Error(err)
+					}
+				})
+			},
+			OnSilence: func(relay string, tracks []site.Track) {
+				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", relay, tracks))
+			},
+		})
+	}
+	link := func(a, b string, rtt time.Duration) { m.links[a][b], m.links[b][a] = rtt, rtt }
+	link("g", "h", time.Millisecond)
+	link("g", "z", 80*time.Millisecond)
+	for edge := range strings.SplitSeq(edges, "") {
+		link(edge, "g", time.Millisecond)
+		link(edge, "h", time.Millisecond)
+	}
+	m.run(time.Second)
+	return m
+}
+
+func (m *mesh) deliver() {
+	for ; len(m.post) > 0; m.post = m.post[1:] {
+		m.post[0]()
+	}
+}
+
+func (m *mesh) run(d time.Duration) {
+	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(site.TickEvery) {
+		for name, s := range m.sites {
+			if state := *m.states[name]; name != m.paused {
+				tracks := state.Tracks
+				state.Tracks = nil
+				s.Tick(m.now, state, m.links[name], func() []site.Track { return tracks })
+			}
+		}
+		m.deliver()
+	}
+}
+
+func (m *mesh) quiet(witness, relay string) {
+	m.sites[witness].Quiet(relay, true)
+	m.deliver()
+}
+
+func (m *mesh) expectNear(of, want string) {
+	m.t.Helper()
+	referral, _ := m.sites[of].Refer(false)
+	var got []string
+	for _, n := range lite.ParseReferral(referral.String()).Near {
+		got = append(got, n.Address[:1])
+	}
+	if slices.Sort(got); strings.Join(got, "") != want {
+		m.t.Errorf("%s names %v, want %s", of, got, want)
+	}
+}
+
+func (m *mesh) expectAlarms(want string) {
+	m.t.Helper()
+	if slices.Sort(m.alarms); strings.Join(m.alarms, ", ") != want {
+		m.t.Errorf("got %q, want %q", m.alarms, want)
+	}
+}
+
+func (m *mesh) fill(name string, viewers int) {
+	m.states[name].Viewers, m.states[name].Load = viewers, viewers/40
+}
+
+func TestEdgesKnowEachOtherThroughTheirGatewaysAndThenKeepQuiet(t *testing.T) {
+	m := newMesh(t, "abc")
+	m.expectNear("a", "bcgh")
+	m.expectNear("z", "")
+	before := m.sent
+	if m.run(time.Minute); m.sent != before {
+		t.Errorf("a steady site sent %d reports", m.sent-before)
+	}
+}
+
+func TestTheAlarmNeedsEveryWitnessAndBringsThePopularTracks(t *testing.T) {
+	m := newMesh(t, "ab")
+	m.states["a"].Tracks = []site.Track{{Channel: "hot", Name: "video", Viewers: 900}, {Channel: "cold", Name: "video", Viewers: 2}}
+	m.run(11 * time.Second)
+	m.paused = "a"
+	m.quiet("g", "a")
+	m.expectAlarms("")
+	m.quiet("h", "a")
+	m.run(time.Second)
+	m.expectAlarms("b misses a[{hot video 900}], g misses a[{hot video 900}], h misses a[{hot video 900}]")
+	m.expectNear("b", "gh")
+
+	for _, witness := range []string{"g", "h"} {
+		delete(m.links[witness], "a")
+		m.sites[witness].Down(m.now, "a")
+	}
+	m.run(time.Minute)
+	m.paused, m.links["g"]["a"] = "", time.Millisecond
+	m.sites["a"].Down(m.now, "g")
+	m.run(time.Second)
+	m.expectNear("b", "agh")
+}
+
+func TestARelayThatLosesItsGatewaysDoesNotMournTheOtherEdges(t *testing.T) {
+	m := newMesh(t, "ab")
+	m.quiet("a", "g")
+	m.quiet("a", "h")
+	m.expectAlarms("a misses g[], a misses h[]")
+}
+
+func TestMoversAreSpreadByRoom(t *testing.T) {
+	m := newMesh(t, "abc")
+	m.states["g"].Movers, m.states["h"].Address, m.states["b"].Load = false, "", 950
+	m.run(time.Second)
+	first := map[string]int{}
+	for range 5000 {
+		referral, _ := m.sites["a"].Refer(false)
+		first[referral.Near[0].Address]++
+	}
+	if len(first) != 2 || first["b:1"] < 800 || first["b:1"] > 1200 {
+		t.Errorf("named first: %v, want b for a fifth and c for the rest", first)
+	}
+}
+
+// shed has viewers go where they are sent, for so long.
+func (m *mesh) shed(d time.Duration) (moves int) {
+	for range d / site.TickEvery {
+		for name, s := range m.sites {
+			for _, referral := range s.Shed() {
+				to := referral.Near[0].Address[:1]
+				m.fill(name, m.states[name].Viewers-1)
+				m.fill(to, m.states[to].Viewers+1)
+				moves++
+			}
+		}
+		m.run(site.TickEvery)
+	}
+	return moves
+}
+
+func (m *mesh) expectEven(names string, within float64) {
+	m.t.Helper()
+	var counts []int
+	for name := range strings.SplitSeq(names, "") {
+		counts = append(counts, m.states[name].Viewers)
+	}
+	if float64(slices.Min(counts)) < (1-within)*float64(slices.Max(counts)) {
+		m.t.Errorf("viewers: %v", counts)
+	}
+}
+
+func TestLoadEvensOutSlowlyAndThenStays(t *testing.T) {
+	m := newMesh(t, "abc")
+	for name := range strings.SplitSeq("ghbc", "") {
+		m.fill(name, 25_000)
+	}
+	if moves := m.shed(5 * time.Second); moves > 5100 {
+		t.Errorf("%d moves in 5 s", moves)
+	}
+	moves := m.shed(30 * time.Second)
+	m.expectEven("ghabc", 0.12)
+	if again := m.shed(5 * time.Minute); moves > 20_000 || again > 500 {
+		t.Errorf("%d moves to even the load, and %d afterwards", moves, again)
+	}
+}
+
+func TestOneAddressFillsASite(t *testing.T) {
+	m := newMesh(t, "abc")
+	for i := range 50_000 {
+		to := "a"
+		if referral, _ := m.sites["a"].Refer(true); referral.Shed {
+			to = referral.Near[0].Address[:1]
+		}
+		if m.fill(to, m.states[to].Viewers+1); i%100 == 0 {
+			m.run(site.TickEvery)
+		}
+	}
+	m.expectEven("ghabc", 0.2)
+}
+
+func TestABadReportIsAnError(t *testing.T) {
+	for _, report := range []string{"", "[]", `[{"name":"another"}]`, `{"name":"g"}`, `[{"name":"g"}` + strings.Repeat(",{}", 100) + "]"} {
+		if newMesh(t, "a").sites["a"].Receive("g", []byte(report)) == nil {
+			t.Errorf("accepted %q", report)
+		}
+	}
+}

@@ -1,0 +1,288 @@
+package splice
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// sourceID tells sources apart within a channel.
+type sourceID struct{ ingress, name string }
+
+// role is why a route is held.
+type role uint8
+
+const (
+	planned role = iota
+	detour       // the witness, or tried because every planned route failed
+	retired      // no longer in the plan
+)
+
+// Routes outside the plan are dropped this long after they were last needed. A
+// retired route stays because its last report may trail its withdrawal.
+const (
+	retiredFor = 2 * time.Second
+	detourFor  = 5 * time.Second
+)
+
+// candidate is a route that may supply the track, and its feed.
+type candidate struct {
+	splicer *Splicer
+	route   route.Route
+	source  sourceID
+	hold    feed.Hold
+	role    role
+	created time.Time
+	needed  time.Time
+	// returned: routing has brought it back since this life began, and its reports may be slow to follow.
+	returned bool
+
+	report    wire.Report // as last observed
+	clock     *clock      // of report.Life
+	done      media.Seq   // the highest group finished, if doneAt is set
+	doneAt    time.Time   // when we learnt that
+	alignedAt time.Time   // when its numbers last counted
+	soundFor  time.Time   // working without a break since then; zero if not working
+
+	want      wire.Want
+	askedAt   time.Time     // when it was asked to carry as a hedge; zero if it is none
+	rest      time.Duration // after its last hedge that did no good
+	restUntil time.Time
+	wasLate   bool      // already, when it was last asked
+	excused   time.Time // it had no chance to send before then
+	trying    time.Time // since when it has been carrying; fetching a shed group again is no new start
+	refetch   bool      // it has stopped carrying only to do that
+	heard     time.Time // its latest frame, or excused
+	answered  bool      // a frame has come since it was asked to carry
+
+	jitter   jitter
+	transit  time.Duration // how long after its end a group is usually here
+	lateBy   time.Duration // how much later than that the latest was
+	usualGap time.Duration // between the source's frames, when all is well
+	skew     time.Duration // how long after this route the active one usually finishes
+}
+
+func (s *Splicer) newCandidate(now time.Time, r route.Route) *candidate {
+	c := &candidate{
+		splicer: s, route: r, source: sourceID{r.Hops[len(r.Hops)-1], r.Source},
+		created: now, needed: now, skew: unknownSkew, transit: firstTransit, usualGap: forever,
+	}
+	c.hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.track}, r.Hops, c)
+	return c
+}
+
+func (s *Splicer) find(r route.Route) *candidate {
+	for _, c := range s.candidates {
+		if c.route.Source == r.Source && slices.Equal(c.route.Hops, r.Hops) {
+			return c
+		}
+	}
+	return nil
+}
+
+// Changed implements feed.Listener.
+func (c *candidate) Changed() { c.splicer.host.Wake(c.splicer) }
+
+// Heard implements feed.Listener. It is the only work done for each frame.
+func (c *candidate) Heard(now time.Time) {
+	s := c.splicer
+	if c.answered {
+		c.jitter.heard(now, now.Sub(c.heard))
+	}
+	if c.heard = now; !c.answered || s.isState {
+		c.answered = true
+		s.host.Wake(s)
+	}
+	if c == s.output.from {
+		s.output.pump(s.sink)
+	}
+}
+
+func (c *candidate) hedged() bool  { return !c.askedAt.IsZero() }
+func (c *candidate) live() bool    { return c.report.State == wire.Live }
+func (c *candidate) waiting() bool { return c.report.State == wire.Waiting }
+func (c *candidate) aligned() bool { return c.clock == nil || !c.clock.misaligned }
+
+// sound reports whether the route was working when it was last observed.
+func (c *candidate) sound() bool { return !c.soundFor.IsZero() }
+
+// pending reports whether the route has yet to answer, with nothing known against its links.
+func (c *candidate) pending() bool { return c.waiting() && !c.report.Doubt }
+
+// inProgress returns the group that the source should finish next.
+func (c *candidate) inProgress() media.Seq {
+	if c.report.Whole {
+		return c.report.Head + 1
+	}
+	return c.report.Head
+}
+
+// usable reports whether asking it for groups could bring any.
+func (c *candidate) usable() bool { return (c.live() || c.waiting()) && c.aligned() }
+
+// left reports whether the source finished a group before it went. Its ingress still has that.
+func (c *candidate) left(seq media.Seq) bool {
+	return (c.report.State == wire.Away || c.report.State == wire.Ended) && c.aligned() && c.finished(seq)
+}
+
+// observe reads a candidate's report.
+func (s *Splicer) observe(now time.Time, c *candidate) {
+	if r := c.hold.Report(); *r != c.report {
+		old := c.report
+		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
+		s.condition.note(c, old.State)
+		if c.role == detour && old.Life == 0 && r.Life != 0 {
+			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
+		}
+		if r.Life != old.Life {
+			if old.Life != 0 {
+				c.lateBy = 0 // that was an earlier life's
+			}
+			if c.clock, c.doneAt = nil, (time.Time{}); c.role == planned && c.live() {
+				s.failover.rounds = 0 // detours to it were of no use while it was away
+			}
+		}
+		if c.live() && !s.isState {
+			c.clock = s.edge.update(now, c.source, r)
+			if c.noteDone(now) && r.Steady {
+				c.learnDelay(now)
+				s.verdict.hear(now, c)
+			}
+		}
+	}
+	if !s.working(now, c) {
+		c.soundFor = time.Time{}
+	} else if !c.sound() {
+		c.soundFor = now
+	}
+}
+
+// noteDone reports whether the source has just finished a group.
+func (c *candidate) noteDone(now time.Time) bool {
+	r := &c.report
+	done, ended := r.Head, r.Born.Add(cmp.Or(r.Period, guessedPeriod))
+	if !r.Whole {
+		if done == 0 {
+			return false
+		}
+		done, ended = done-1, r.Born
+	}
+	switch {
+	case c.doneAt.IsZero() && ended.Before(now):
+		c.done, c.doneAt = done, ended // old news: we have only just subscribed
+	case c.doneAt.IsZero() || done > c.done:
+		c.done, c.doneAt = done, now
+		return true
+	}
+	return false
+}
+
+// finished reports whether the route has brought word that its source is past a group.
+func (c *candidate) finished(seq media.Seq) bool { return !c.doneAt.IsZero() && c.done >= seq }
+
+// workingSlack is how far behind the live edge a working route may finish
+// groups: the sources' skew, the path, and jitter.
+const workingSlack = time.Second
+
+// working reports whether a route keeps up with the live edge.
+func (s *Splicer) working(now time.Time, c *candidate) bool {
+	if !c.live() || !c.aligned() || c.report.Doubt {
+		return false
+	}
+	if s.isState || s.edge.period == 0 {
+		return true
+	}
+	awaited := c.inProgress()
+	if s.edge.steady {
+		return s.edge.age(now, awaited, s.reported(c, awaited)) < s.edge.period+workingSlack
+	}
+	return awaited >= s.output.next || awaited+1 == s.output.next && now.Sub(s.output.at) < workingSlack
+}
+
+// request tells a candidate's feed what is wanted of it.
+func (s *Splicer) request(now time.Time, c *candidate) {
+	want, refetch := wire.Want{Carry: true}, c.refetch
+	if !s.isState {
+		want = s.mediaWant(now, c)
+	}
+	if want.Carry && !c.want.Carry {
+		if c.excused, c.heard, c.answered = now, now, false; !refetch {
+			c.trying = now
+		}
+	}
+	if want != c.want {
+		c.want = want
+		c.hold.Want(now, want, s.viewers)
+	}
+}
+
+func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
+	want := wire.Want{Keep: s.budget}
+	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
+	if s.settledAtStart && (c.role == planned || c == s.active) {
+		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
+		if c.aligned() {
+			c.alignedAt = now
+		}
+		// Not at once: the ingress's echo causes a step, so a verdict that wavered would spin.
+		if want.Stray = s.output.started && now.Sub(c.alignedAt) > shortestHedge; s.output.started && c.aligned() && c.report.Stray {
+			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
+		}
+	} else if c.role == retired {
+		want.Lag, want.Stray = c.want.Lag, c.want.Stray // it is about to be closed, which is not worth an update
+	}
+	if c.refetch = s.wasShed(now, c); c.refetch {
+		s.host.Wake(s) // a feed that carries anew is sent its cached groups again
+	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
+		if want.Carry, want.From = true, s.output.next; c.want.Carry {
+			want.From = min(want.From, c.want.From)
+		}
+	}
+	return want
+}
+
+// wasShed reports whether a link on c's path dropped the group that its source has just
+// finished, and has room again: the report of its end was punctual.
+func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
+	r := &c.report
+	if !c.want.Carry || !c.live() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.excused) < answerWithin {
+		return false
+	}
+	g := c.hold.Copy(r.Head)
+	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.born(r.Head, r.Born.Add(-r.Lag)))
+}
+
+// prune drops routes that are outside the plan and of no more use.
+func (s *Splicer) prune(now time.Time) {
+	s.candidates = slices.DeleteFunc(s.candidates, func(c *candidate) bool {
+		keep := retiredFor
+		if c.role == detour {
+			keep = detourFor
+		}
+		if c.usable() && (c == s.active && c.sound() || c.role == detour && s.failover.stuck()) || c == s.failover.witness {
+			c.needed = now
+		}
+		if c.role == planned || now.Sub(c.needed) < keep {
+			return false
+		}
+		if c == s.active {
+			s.active = nil
+			s.lookAgain(now)
+			s.endSegment(c, causeOfLoss(c))
+		}
+		if c == s.failback.successor {
+			s.failback.successor = nil
+		}
+		if c == s.output.from {
+			s.output.cut(s.sink)
+		}
+		s.condition.pathLost = s.condition.pathLost || c.cutOff()
+		c.hold.Release()
+		return true
+	})
+}

@@ -1,0 +1,262 @@
+package splice
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	unavailableAfter = 6 * time.Second
+	// endedAfter lets a source that is only changing relays show up again.
+	endedAfter = 400 * time.Millisecond
+	// cutOffAfter is the least silence that goes with doubt about every path.
+	cutOffAfter = 200 * time.Millisecond
+	// slowAnswer is how long a new route may take to answer while all its links are heard.
+	slowAnswer = 600 * time.Millisecond
+	// A track with long groups is unavailable this long after one was due.
+	afterDue = 4 * time.Second
+	// lastChance is the further wait for a group that is on its way. It ends before
+	// the 8 s at which viewer libraries give up by themselves.
+	lastChance = 1800 * time.Millisecond
+)
+
+// condition is what viewers have been told, and the grounds for it.
+type condition struct {
+	now      port.Condition
+	detail   string
+	since    time.Time // the last sign that the track works
+	rested   time.Time // the last time that this was only a sibling's group
+	pathLost bool      // a route vanished because its path did
+	// gone names the sources whose ingress has said that they left. Any other that is lost may only be out of reach.
+	gone     []string
+	endedAt  time.Time
+	declared bool // a source has declared a period since the last delivery
+	hasEnded bool // since the last delivery
+	exists   bool // some source has supplied the track
+	// finished: the last source to stop said that it had finished. Whether any other
+	// was lost is for routing to say, at this relay or at that source's ingress.
+	finished bool
+	departed wire.Life // the latest whose route has been withdrawn
+}
+
+// note records a change in a candidate's report.
+func (k *condition) note(c *candidate, was wire.State) {
+	switch state := c.report.State; {
+	case state == was:
+	case state == wire.Live || state == wire.Ended:
+		k.exists, k.finished = true, state == wire.Ended
+		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.source.name })
+	case state == wire.Away && was == wire.Live:
+		k.finished = false
+		k.gone = append(k.gone[max(len(k.gone)-maxClocks, 0):], c.source.name)
+	}
+}
+
+func (c *candidate) cutOff() bool { return c.report.State == wire.Broken || c.report.Doubt }
+
+// Condition returns what the track's viewers have been told.
+func (s *Splicer) Condition() port.Condition { return s.condition.now }
+
+// Exists reports whether any source has ever had this track.
+func (s *Splicer) Exists() bool { return s.condition.exists }
+
+func (s *Splicer) setCondition(now time.Time, c port.Condition, detail string) {
+	k := &s.condition
+	if c == k.now {
+		return
+	}
+	if c > port.CutOff {
+		s.output.cut(s.sink)
+	}
+	if k.now == port.Ended || k.now == port.TooLong {
+		k.since = now
+	}
+	k.now, k.detail = c, detail
+	s.sink.Signal(c, detail)
+}
+
+// judge decides the track's condition. Only a delivery ends Unavailable.
+func (s *Splicer) judge(now time.Time) {
+	k := &s.condition
+	if s.ended(now) {
+		s.edge.clocks, k.hasEnded = nil, true
+		s.setCondition(now, port.Ended, "every source has finished")
+		return
+	}
+	anyLive := slices.ContainsFunc(s.candidates, (*candidate).live)
+	if k.now == port.Ended && !anyLive {
+		if slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned && c.waiting() }) {
+			s.setCondition(now, port.Flowing, "") // a source is back, though it has sent nothing yet
+		}
+		return
+	}
+	if s.stateServed(now) && anyLive {
+		k.since = now
+	} else {
+		s.allowRest(now)
+	}
+	starved := s.starved(s.pauses.read(now))
+	switch {
+	case (starved || k.hasEnded || s.countIsGone(now)) && s.countsAfresh(now):
+		s.renumber(now)
+	case anyLive && s.tooLong() && !s.edge.unstamped && now.Sub(s.output.at) > s.edge.period:
+		s.setCondition(now, port.TooLong, s.whyTooLong())
+	case starved && k.now != port.Ended && k.now != port.TooLong, starved && !anyLive:
+		s.setCondition(now, port.Unavailable, s.whyUnavailable())
+	case k.now == port.Unavailable && !s.isState:
+	case s.fallsBehind(now):
+		s.setCondition(now, port.CutOff, "this relay is too short of CPU to keep up")
+	case s.stranded(now):
+		s.setCondition(now, port.CutOff, "the sources in this relay's reach have failed, and another is out of its reach")
+	case s.isCutOff(now):
+		s.setCondition(now, port.CutOff, "this relay has no working path to a source")
+	default:
+		s.setCondition(now, port.Flowing, "")
+	}
+}
+
+// tooLong reports whether no group could meet the budget. By arrival times, that may only
+// mean that the source is running slow, so it is then no more than a reason for Unavailable.
+func (s *Splicer) tooLong() bool { return s.edge.period+sendMargin > s.budget }
+
+func (s *Splicer) whyTooLong() string {
+	return fmt.Sprintf("groups last %v, which is too long for a latency budget of %v", s.edge.period.Round(10*time.Millisecond), s.budget)
+}
+
+// waitLimit is how long viewers go without a group before the track is unavailable.
+func (s *Splicer) waitLimit() time.Duration {
+	if s.tooLong() {
+		return unavailableAfter
+	}
+	return max(unavailableAfter, s.edge.period+afterDue)
+}
+
+// starved reports whether viewers have waited too long for a group. One that will miss
+// the last chance is not waited for, or the signal would come just before it.
+func (s *Splicer) starved(now time.Time) bool {
+	limit := s.condition.since.Add(s.waitLimit())
+	last := limit.Add(lastChance)
+	return s.passed(now, last) || s.passed(now, limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		if s.isState || !c.sound() {
+			return false
+		}
+		g := s.offered(now, c, false)
+		return g != nil && s.dueBy(c, g.Born).Before(last)
+	})
+}
+
+func (s *Splicer) ended(now time.Time) bool {
+	k := &s.condition
+	for _, c := range s.candidates {
+		if c.role == retired && c.report.Life != 0 {
+			k.departed = c.report.Life
+		}
+	}
+	unfinished := func(c *candidate) bool {
+		// Routing may know that a source is back before a slow feed has even said that it left.
+		return c.live() || c.role == planned && (c.report.State != wire.Ended || c.report.Life == k.departed && k.departed != 0)
+	}
+	over := k.finished && !slices.ContainsFunc(s.candidates, unfinished)
+	if over && k.now != port.Ended && s.channel.Lost() {
+		over, k.finished = false, false // routing forgets a channel that has long had no source
+	}
+	if !over {
+		k.endedAt = time.Time{}
+		return false
+	}
+	if k.endedAt.IsZero() {
+		k.endedAt = now
+	}
+	return now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
+// allowRest keeps a track that has nothing to say from being unavailable, and takes
+// that back if it turns out that its news was only slow to come.
+func (s *Splicer) allowRest(now time.Time) {
+	k := &s.condition
+	k.declared = k.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.report.Basis == media.Declared })
+	if k.declared || s.edge.declared {
+		return // a period says that the track never rests
+	}
+	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() {
+		k.since, k.rested = s.channel.flowing, s.channel.flowing
+	}
+	for _, c := range s.candidates {
+		if born := c.report.Born; k.since.Equal(k.rested) && c.live() && c.aligned() && c.report.Head > s.output.next &&
+			born.Before(k.since) && born.After(s.output.at) {
+			k.since = born
+			if born.Before(s.created) {
+				k.since = s.created
+			}
+		}
+	}
+}
+
+// restingBesideSibling reports whether the sources just have nothing to say on
+// this track: they offer nothing new, and another of their tracks flows.
+func (s *Splicer) restingBesideSibling(now time.Time) bool {
+	resting := false
+	for _, c := range s.candidates {
+		if c.live() && (c.report.Head > s.output.next || !c.aligned() || s.progressing(now, c)) {
+			return false
+		}
+		resting = resting || c.usable() && !c.report.Doubt && c.source == s.channel.lead
+	}
+	return resting
+}
+
+// lostInFlow reports whether a regular track went quiet because the source that was supplying it
+// is gone. The silence of the others is then a stall, unless that source was seen to rest too.
+func (s *Splicer) lostInFlow() bool {
+	o := &s.output
+	if o.count == nil || !s.edge.steady {
+		return false
+	}
+	o.rests = o.rests || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.source.name == o.count.source.name && c.live() && !c.report.Doubt
+	})
+	return !o.rests && o.count.source.name != s.channel.lead.name
+}
+
+// stranded reports whether no route can be counted on, while the channel has a source that
+// other relays may reach. The path to that one may have been lost long before.
+func (s *Splicer) stranded(now time.Time) bool {
+	since := s.failover.helpless
+	if slices.ContainsFunc(s.candidates, (*candidate).usable) && (since.IsZero() || !s.passed(now, since.Add(cutOffAfter))) {
+		return false
+	}
+	return !s.isState && slices.ContainsFunc(s.channel.Absent(now.Add(forever)), func(name string) bool { return !slices.Contains(s.condition.gone, name) })
+}
+
+func (s *Splicer) isCutOff(now time.Time) bool {
+	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
+	for _, c := range s.candidates {
+		if c.live() && !c.report.Doubt && (c.aligned() || c.answered) {
+			return false
+		}
+		if c.usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {
+			s.lookAgain(now)
+			return s.condition.now == port.CutOff && !c.answered
+		}
+		lost = lost || c.cutOff() || c.waiting() && s.condition.now == port.CutOff // only an answer ends it
+	}
+	return lost
+}
+
+func (s *Splicer) whyUnavailable() string {
+	switch live := slices.ContainsFunc(s.candidates, (*candidate).live); {
+	case live && s.tooLong():
+		return s.whyTooLong() + ", unless the source is running slow"
+	case live:
+		return "the channel's sources have stalled or are too far behind"
+	case len(s.candidates) > 0 && !s.Exists():
+		return "no source supplies this track"
+	default:
+		return "no source of this channel can be reached"
+	}
+}

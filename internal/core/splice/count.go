@@ -1,0 +1,197 @@
+package splice
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+)
+
+const (
+	// A source is misaligned if its numbers are this far from those delivered so
+	// far, or, before the first delivery, from the best working source's.
+	farFromHistory = 75 * time.Second
+	farAtStart     = 5 * time.Minute
+	// Fewer groups than this are never far, however long each may be.
+	nearGroups = 30
+	// restartSeen is how far into a new count its first report may be, with a group for each frame.
+	restartSeen = 2 * time.Second
+	// strayLimit bounds the wait for the channel's own count, while only a stray one is known.
+	strayLimit = 1500 * time.Millisecond
+)
+
+// align forgets old witnesses, and decides whose numbers count.
+func (s *Splicer) align(now time.Time) {
+	e := &s.edge
+	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
+	e.noteAgreement()
+	if s.output.started {
+		s.compareCounts(s.output.last, s.output.count, farFromHistory)
+	} else if best := s.firstCount(now); best != nil {
+		far := farAtStart
+		if slices.ContainsFunc(s.candidates, (*candidate).stray) {
+			far = farFromHistory // others have one
+		}
+		s.compareCounts(best.clock.mark, best.clock, far)
+	}
+}
+
+// offset is how far k's numbers are ahead of those that m stands for.
+func (e *liveEdge) offset(k *clock, m mark) time.Duration {
+	if k.seq+nearGroups > m.seq && m.seq+nearGroups > k.seq {
+		return 0
+	}
+	d := float64(int64(k.seq-m.seq))*float64(e.likelyPeriod()) - float64(k.born.Sub(m.born))
+	if away := k.born.Sub(m.born) - unavailableAfter; e.period == 0 && away > 0 && d > 0 {
+		d = max(d-float64(away/leastPeriod)*float64(guessedPeriod), 0) // the guess may be far too long
+	}
+	return time.Duration(max(min(d, float64(forever)), -float64(forever)))
+}
+
+// compareCounts marks the counts that are far from a reference, or are known to differ from its own, as misaligned.
+func (s *Splicer) compareCounts(reference mark, own *clock, far time.Duration) {
+	e := &s.edge
+	compare := func(k *clock) {
+		offset := e.offset(k, reference)
+		k.misaligned = offset > far || offset < -far && k.seq < reference.seq || e.countsApart(k, own) || e.countsApart(own, k)
+		if !e.steady && k.life == e.supplier {
+			k.misaligned = false // its own groups come as they please
+		}
+	}
+	for _, k := range e.clocks {
+		compare(k)
+	}
+	// A count that no longer tells the time still decides whether its route's groups can be used.
+	for _, c := range s.candidates {
+		if c.clock != nil && !slices.Contains(e.clocks, c.clock) {
+			compare(c.clock)
+		}
+	}
+}
+
+// countsApart reports whether k trails other by more than it can be late. The two counts then
+// differ, however alike. Without that proof k is taken to be late: freshness wins.
+func (e *liveEdge) countsApart(k, other *clock) bool {
+	// By their own periods only. The track's depends on who is misaligned, so the answer would flip with every step.
+	at, known := other.born, k.seq <= other.seq
+	if other.own.steady {
+		at, known = at.Add(periods(other.seq, k.seq, other.own.period)), true
+	} else if k.own.steady {
+		at, known = at.Add(periods(other.seq, k.seq, k.own.period)), true
+	}
+	return known && k.leeway > 0 && e.agreed[k.source] != k.leeway && k.born.Sub(at) > k.leeway+maxSkew+lagStep
+}
+
+// noteAgreement finds restarted counts that are in step with another source's. If they
+// part later, one of them is late, whether or not its ingress can see that.
+func (e *liveEdge) noteAgreement() {
+	for _, k := range e.clocks {
+		if k.leeway == 0 || !k.steady || e.agreed[k.source] == k.leeway || !slices.ContainsFunc(e.clocks, func(other *clock) bool {
+			return other.source != k.source && other.steady && e.project(other.mark, k.seq).Sub(k.born).Abs() <= maxSkew+lagStep
+		}) {
+			continue
+		}
+		if e.agreed == nil || len(e.agreed) == maxClocks {
+			e.agreed = map[sourceID]time.Duration{}
+		}
+		e.agreed[k.source] = k.leeway
+	}
+}
+
+// firstCount returns the route whose numbers a track goes by until it has delivered a group.
+func (s *Splicer) firstCount(now time.Time) *candidate {
+	trusted := s.leastAstray(now)
+	best := s.bestProgressing(now, trusted)
+	if best == nil || best.report.Whole && s.fresh(now, best.report.Born) {
+		return best
+	}
+	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
+	for _, c := range trusted {
+		if c != best && c.report.Whole && s.progressing(now, c) && (best.report.Whole || best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
+			return c
+		}
+	}
+	return best
+}
+
+// leastAstray returns the routes that a track with no history may take its count from. It passes
+// over a source that an edge has seen to leave the channel's count, and then one that has only
+// just started again from nothing, as long as some other keeps up. Then it passes over those that don't.
+func (s *Splicer) leastAstray(now time.Time) []*candidate {
+	restarted := func(c *candidate) bool {
+		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
+	}
+	keepsUp := func(c *candidate) bool {
+		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
+		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
+	}
+	trusted := s.candidates
+	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted, func(c *candidate) bool { return !keepsUp(c) }} {
+		if rest := slices.DeleteFunc(slices.Clone(trusted), astray); slices.ContainsFunc(rest, keepsUp) {
+			trusted = rest
+		}
+	}
+	return trusted
+}
+
+func (c *candidate) stray() bool { return c.live() && c.report.Stray }
+
+// awaitsCount reports whether every source that has answered is known to be astray. A relay
+// that has just started may not have the route to another yet.
+func (s *Splicer) awaitsCount(now time.Time) bool {
+	astray := false
+	for _, c := range s.candidates {
+		if c.live() && !c.report.Stray {
+			return false
+		}
+		astray = astray || c.live()
+	}
+	return astray && now.Sub(s.created) < strayLimit
+}
+
+// countIsGone reports whether no source is left that could go on with the numbers delivered:
+// none is lost or has just left, and each has been seen to take up others. Nothing is then gained by waiting.
+func (s *Splicer) countIsGone(now time.Time) bool {
+	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return (c.role != detour || c.live()) && (c.aligned() || !s.progressing(now, c) || !s.passed(now, c.clock.appeared.Add(endedAfter)))
+	}) && len(s.channel.Absent(now.Add(-unavailableAfter))) == 0
+}
+
+// countsAfresh reports whether the only sources that work have numbers that can
+// never follow those delivered.
+func (s *Splicer) countsAfresh(now time.Time) bool {
+	o, found := &s.output, false
+	for _, c := range s.candidates {
+		if !o.started || !s.progressing(now, c) {
+			continue
+		}
+		// A source that trails another is late, not renumbered, unless it has only
+		// just started from nothing.
+		k := c.clock
+		restarted := (k.first <= 1 || periods(0, k.first, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
+		// A first report looks punctual even if a backlog is about to follow it.
+		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
+		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {
+			return false
+		}
+	}
+	return found
+}
+
+// renumber starts the track again with a new count.
+func (s *Splicer) renumber(now time.Time) {
+	c := s.bestProgressing(now, s.candidates)
+	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.last.seq, c.clock.seq))
+	s.output = output{info: s.output.info}
+	s.edge.clocks = slices.DeleteFunc(s.edge.clocks, func(k *clock) bool {
+		// The count that is left behind may have stopped only a moment ago.
+		return now.Sub(k.progress) > s.edge.period+workingSlack || k.source.name == c.source.name && k != c.clock
+	})
+	for _, k := range s.edge.clocks {
+		k.misaligned = false
+	}
+	s.active, s.switchFrom, s.condition.since, s.channel.renumbers, s.edge.since = c, nil, now, now, now
+	s.setCondition(now, port.Flowing, "")
+	s.host.Wake(s)
+}

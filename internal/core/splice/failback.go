@@ -1,0 +1,204 @@
+package splice
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// A better route is taken after it has worked for firstHold, doubled for each
+	// time that it has failed us. Failures are forgotten after forgiveAfter.
+	firstHold    = 3 * time.Second
+	maxHold      = 5 * time.Minute
+	forgiveAfter = 10 * time.Minute
+
+	// It must then carry trialGroups whole groups, over at least trialTime, none
+	// more than trialSlack after the active route's. That is inside what would
+	// count as late, so a route that passes is not dropped again at once.
+	trialGroups = 2
+	trialTime   = 3 * time.Second
+	trialSlack  = 620 * time.Millisecond
+
+	// unfitFor is how long one track's complaint about a source holds for the others.
+	unfitFor = time.Second
+)
+
+// failback moves the track to a better route, with no hurry and no risk.
+type failback struct {
+	failures  map[string]failure
+	displaced bool       // the active route has its place through a failure
+	successor *candidate // on trial
+	since     time.Time
+	awaited   media.Seq // the trial's next group
+	passed    int
+	quickest  time.Duration // that one of its groups took to be whole
+}
+
+type failure struct {
+	count int
+	at    time.Time
+}
+
+// key survives the candidate, which goes when its route is withdrawn.
+func (c *candidate) key() string { return c.route.Source + "\x00" + strings.Join(c.route.Hops, "\x00") }
+
+func (f *failback) blame(now time.Time, c *candidate) {
+	if f.failures == nil {
+		f.failures = map[string]failure{}
+	}
+	maps.DeleteFunc(f.failures, func(_ string, old failure) bool { return now.Sub(old.at) > forgiveAfter })
+	key := c.key()
+	f.failures[key] = failure{f.failures[key].count + 1, now}
+	c.soundFor = time.Time{}
+}
+
+func (f *failback) rested(now time.Time, c *candidate) bool {
+	if !c.sound() || now.Sub(c.soundFor) < firstHold {
+		return false
+	}
+	past := f.failures[c.key()]
+	return now.Sub(past.at) > forgiveAfter || now.Sub(c.soundFor) >= min(firstHold<<min(past.count, 10), maxHold)
+}
+
+// complaint is until when the channel's tracks avoid a source for the sake of one of them.
+type complaint struct {
+	failing  time.Time // on that track, so the others leave it too
+	unproved time.Time // so they don't go back to it yet, but any that is still there stays
+}
+
+func (ch *Channel) complain(now time.Time, c *candidate) {
+	if ch.unfit == nil {
+		ch.unfit = map[sourceID]complaint{}
+	}
+	maps.DeleteFunc(ch.unfit, func(_ sourceID, k complaint) bool { return now.After(k.unproved) })
+	k := ch.unfit[c.source]
+	if k.unproved = now.Add(unfitFor); !c.sound() {
+		k.failing = k.unproved
+	}
+	ch.unfit[c.source] = k
+}
+
+// preferred returns the route that should be active: the best-ranked that has
+// proved itself, and that no other track of the channel is having to avoid.
+func (s *Splicer) preferred(now time.Time) *candidate {
+	if i := slices.IndexFunc(s.candidates, s.replacesPath); i >= 0 {
+		return s.candidates[i]
+	}
+	for _, c := range s.candidates {
+		if c.role != planned {
+			break
+		}
+		if s.trails(c) > unknownSkew || c != s.active && s.trails(c) > inStep {
+			continue // viewers are better off on a dearer source that is in step
+		}
+		fit := c == s.active || s.failback.rested(now, c)
+		if !fit && c.source != s.active.source && now.Sub(s.output.at) < s.edge.period+workingSlack {
+			s.channel.complain(now, c)
+		}
+		if k := s.channel.unfit[c.source]; now.Before(k.failing) || now.Before(k.unproved) && c.source != s.active.source {
+			continue
+		}
+		if fit {
+			return c
+		}
+		if c.source == s.active.source {
+			break // the source is right, and only its new path is unproved
+		}
+	}
+	return s.active
+}
+
+// replacesPath reports whether c is the new path to a source whose present path
+// routing has given up, as when a relay drains. That move can't wait for a hold.
+func (s *Splicer) replacesPath(c *candidate) bool {
+	return s.active.role == retired && c.role == planned && c.source == s.active.source && c.usable() && !c.report.Doubt
+}
+
+// planMove starts, follows and calls off the trial of a better route.
+func (s *Splicer) planMove(now time.Time) {
+	f := &s.failback
+	if s.failover.troubleAt.Equal(now) {
+		return
+	}
+	c := s.preferred(now)
+	switch {
+	case c == s.active:
+		f.successor = nil
+	case c != f.successor && !s.replacesPath(c) && !s.mayStartTrial(now, c):
+		f.successor = nil
+	case c != f.successor:
+		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
+	case s.replacesPath(c):
+		behind := s.output.started && s.active.sound() && !c.finished(s.output.next-1) // between two groups, only its reports show that
+		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() && !behind &&
+			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
+			s.promote(now, c, causeReroute)
+		}
+	default:
+		s.followTrial(now, c)
+	}
+}
+
+// mayStartTrial reports whether the links can spare a second copy of the track, and
+// books it. After a mass failover, trials all at once would double their load.
+func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
+	// At the start of a group there is nothing to catch up on. A move that no failure
+	// called for may be a drain's, which can't wait its turn.
+	return s.output.at.Equal(now) && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
+}
+
+func (s *Splicer) followTrial(now time.Time, c *candidate) {
+	f, o := &s.failback, &s.output
+	for _, g := range c.hold.Since(f.awaited) {
+		if !g.Whole || g.Life != c.report.Life {
+			break
+		}
+		f.awaited = g.Seq + 1
+		f.passed++
+		took := g.Grew.Sub(g.Born)
+		if s.edge.steady && f.passed > 1 && (took > s.edge.period+c.transit+overdueAfter || s.behindEdge(g) > unknownSkew) {
+			f.blame(now, c) // it would be dropped again, as overdue or as later than the earliest source
+			f.successor = nil
+			return
+		}
+		// A path that is a little too slow passes at first, but falls further behind with each group.
+		if f.quickest = min(f.quickest, took); s.edge.steady && !g.Grew.IsZero() && took > f.quickest+lateAllowance {
+			f.passed, f.since, f.quickest = 0, now, took
+		}
+	}
+	if f.awaited >= o.next {
+		return
+	}
+	if s.lookAgain(now); now.Sub(o.at)+s.edge.span(f.awaited, o.last.seq) > trialSlack {
+		f.blame(now, c)
+		f.successor = nil
+	}
+}
+
+// behindEdge returns how long after the earliest source's last frame a copy was whole.
+func (s *Splicer) behindEdge(g *feed.Copy) time.Duration {
+	return g.Grew.Sub(s.edge.born(g.Seq, g.Born)) - s.edge.period + s.edge.cover
+}
+
+// moveAtBoundary ends a successful trial. It is called just after a delivery,
+// so the successor's segment starts with a group of which nothing has been sent.
+func (s *Splicer) moveAtBoundary(now time.Time) {
+	f := &s.failback
+	c := f.successor
+	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.sound() || s.silent(s.readUntil(now, c), c) {
+		return
+	}
+	if c.report.Gap > c.usualGap+gapAllowance {
+		return // its frames have become jerky, as when its ingress is short of CPU
+	}
+	if c.source == s.active.source || s.active.role == retired {
+		s.promote(now, c, causeReroute)
+	} else {
+		s.promote(now, c, causeFailback)
+	}
+}

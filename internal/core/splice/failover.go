@@ -1,0 +1,184 @@
+package splice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// Why a segment ended.
+const (
+	causeLost       = "source_lost"
+	causeEnded      = "source_ended"
+	causeBroken     = "path_broken"
+	causeSilent     = "silent"
+	causeLate       = "late"
+	causeIncomplete = "incomplete"
+	causeMisaligned = "misaligned"
+	causeFailback   = "failback"
+	causeReroute    = "reroute"
+)
+
+const (
+	// answerWithin is how long a route has to send its first frame when asked.
+	answerWithin = 350 * time.Millisecond
+	// lateAllowance is how much later than usual a route may be and count as punctual.
+	lateAllowance = 150 * time.Millisecond
+	// slowAllowance is how far frames that still come may fall behind. It leaves a
+	// standby a round trip and a retransmission before the long grace is over.
+	slowAllowance = 220 * time.Millisecond
+	// overdueAfter is how late a group may be when there is nothing else to go by.
+	overdueAfter = 450 * time.Millisecond
+	// lastCall: with this little of the budget left, usual skew is no excuse.
+	lastCall = 400 * time.Millisecond
+)
+
+// causeOfLoss names the reason that an unusable route gives.
+func causeOfLoss(c *candidate) string {
+	switch {
+	case c.report.State == wire.Away:
+		return causeLost
+	case c.report.State == wire.Ended:
+		return causeEnded
+	case !c.aligned():
+		return causeMisaligned
+	default:
+		return causeBroken
+	}
+}
+
+// trouble returns the evidence that a carrying route won't supply the next
+// group on time, or "" if there is none.
+func (s *Splicer) trouble(now time.Time, c *candidate) string {
+	if !c.usable() {
+		return causeOfLoss(c)
+	}
+	read := s.readUntil(now, c)
+	if !c.want.Carry || !c.answered && !s.passed(read, c.excused.Add(answerWithin)) {
+		return ""
+	}
+	g := s.awaited(c)
+	switch {
+	case g != nil && g.Whole && c.clock != nil && !s.short(c, g) && s.fresh(now, s.bornOf(c, g)):
+		return ""
+	case g != nil && (g.Dead || s.short(c, g)), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
+		return causeIncomplete
+	case s.silent(read, c):
+		return causeSilent
+	case s.passed(read, c.excused.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
+		return causeLate
+	}
+	return ""
+}
+
+// awaited returns c's copy of the next group. Before the first, that is the newest of its present life.
+func (s *Splicer) awaited(c *candidate) *feed.Copy {
+	if s.output.started {
+		return c.hold.Copy(s.output.next)
+	}
+	for _, g := range slices.Backward(c.hold.Copies()) {
+		if g.Life == c.report.Life {
+			return g
+		}
+	}
+	return nil
+}
+
+// overdue reports whether a group is still trickling in long after its own
+// source should have finished it. That needs no standby to compare with.
+func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
+	born, known := s.began(c, g)
+	if s.edge.period == 0 { // a first group, which is older than its Born yet shows
+		return known && !s.output.started && s.passed(now, born.Add(s.edge.likelyPeriod()+lateAllowance))
+	}
+	if !s.output.started && (c != s.active && c.report.Whole || c.waiting()) && s.passed(now, c.trying.Add(workingSlack)) && s.passed(now, c.doneAt.Add(overdueAfter)) {
+		return true // it has only to send what it has
+	}
+	due := s.dueBy(c, born)
+	if !s.edge.steady && s.output.started {
+		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
+		known, due = known && now.Sub(s.edge.since) < witnessFor, born.Add(max(guessedPeriod, s.output.played+s.frameTime())+c.transit)
+	}
+	return known && s.passed(now, due.Add(overdueAfter))
+}
+
+// silent reports whether frames have stopped for longer than can be afforded.
+func (s *Splicer) silent(now time.Time, c *candidate) bool {
+	if !c.paced() {
+		// With no pace to go by, only a path that says nothing at all is silent.
+		return (c.waiting() || c.report.Doubt) && s.passed(now, c.heard.Add(answerWithin))
+	}
+	tolerated := c.tolerated()
+	if c == s.active && s.witnessOverdue(now) {
+		tolerated = c.report.Gap + witnessAllowance // two paths seldom stall at once
+	}
+	return s.unaffordable(now, c, c.heard.Add(tolerated))
+}
+
+// slow reports whether a route's frames have fallen behind their timestamps. A standby
+// starts behind, so it is slow only if it has lost ground since it was asked.
+func (s *Splicer) slow(now time.Time, c *candidate) bool {
+	deadline := s.reached(c).Add(c.report.Gap + slowAllowance)
+	if c == s.active {
+		return c.paced() && s.unaffordable(now, c, deadline)
+	}
+	g := c.hold.Copy(s.output.next)
+	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.excused.Sub(g.Born), 0)))
+}
+
+// unaffordable reports whether a deadline for c's next frame has passed. It is
+// put off while the group's end is far away.
+func (s *Splicer) unaffordable(now time.Time, c *candidate, deadline time.Time) bool {
+	return s.passed(now, deadline.Add(min(max(s.lastFrame(c).Sub(deadline), 0), patience)))
+}
+
+// late reports whether another route has been waiting with a group that c still
+// lacks, for longer than the usual skew between them.
+func (s *Splicer) late(now time.Time, c *candidate) bool {
+	for _, other := range s.candidates {
+		if other == c || !other.live() || !other.aligned() || !other.finished(s.output.next) {
+			continue
+		}
+		born := s.bornOf(other, &feed.Copy{Seq: other.done, Born: s.reported(other, other.done)})
+		if !s.fresh(now, born) {
+			continue
+		}
+		seq := s.output.next
+		if !s.output.started && now.Sub(c.trying) < s.edge.likelyPeriod()+workingSlack {
+			// Any first group will do, so c is late only with the one that it is in.
+			// It is late too if it has gone on from a group without finishing it.
+			// Or if that group began so long after the viewers came that they would wait too long for it.
+			inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew
+			if seq = c.inProgress(); !c.live() || seq > other.done && inTime && (c.report.Whole || c.clock == nil || other.done < c.clock.first) {
+				continue
+			}
+			seq = min(seq, other.done)
+		}
+		usual := s.finishedAt(other, seq).Add(unknownSkew)
+		switch {
+		case c == s.active && other.source == c.source: // only the paths differ
+			usual = other.doneAt.Add(s.edge.span(other.done, seq) + max(c.transit-other.transit, 0))
+		case c == s.active:
+			usual = s.finishedAt(other, seq).Add(other.skew)
+		}
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.ordinary()-s.lineMargin()-lastCall)) {
+			return true
+		}
+	}
+	return false
+}
+
+// finishedAt estimates when c finished a group no higher than c.done.
+func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
+	at := c.doneAt.Add(s.edge.span(c.done, seq))
+	if s.edge.steady { // c.done may have been cut short
+		// Without timestamps, a group is born with its first batch, and its last comes a gap before the next.
+		if next := s.reported(c, seq+1).Add(-max(s.frameTime(), c.report.Gap)); next.After(at) {
+			return next
+		}
+	}
+	return at
+}

@@ -1,0 +1,283 @@
+package splice
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	// witnessFor is how long a source's count goes on telling the time after its
+	// last progress. It matches the time for which a late source must keep pace
+	// before its ingress calls it live.
+	witnessFor = 20 * time.Second
+	// longGroup is more than a frame of sound lasts.
+	longGroup = 250 * time.Millisecond
+	// Until a track has shown its period, it is taken to have the usual one, and no less than the least.
+	guessedPeriod = 2 * time.Second
+	leastPeriod   = 10 * time.Millisecond
+	maxClocks     = 32
+	// forever is longer than any budget, and safe to add to a time.
+	forever = 1000 * time.Hour
+)
+
+// mark ties a group number to a time.
+type mark struct {
+	seq  media.Seq
+	born time.Time
+}
+
+// cadence is the usual length of groups, and whether they keep to it.
+type cadence struct {
+	period   time.Duration // 0 until a group has been finished
+	steady   bool
+	declared bool
+}
+
+// clock is where one life of a source has got to.
+type clock struct {
+	mark
+	cadence
+	own        cadence // as its ingress reports it
+	source     sourceID
+	life       wire.Life
+	first      media.Seq
+	appeared   time.Time
+	leeway     time.Duration // see wire.Report
+	progress   time.Time     // when seq last rose, or was finished
+	whole      bool
+	unstamped  bool
+	misaligned bool
+	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
+}
+
+// liveEdge knows when each group began at the earliest source. A source's own
+// timestamps can't show that it has been behind from the start; another's
+// numbers can, even for a while after that other has died.
+type liveEdge struct {
+	clocks []*clock
+	cadence
+	cover     time.Duration // see learnCover
+	unstamped bool          // period is by arrival times, so its source may only be running slow
+	supplier  wire.Life     // of the last group delivered
+	playing   bool          // viewers have not just joined, or come back
+	// agreed is the leeway of each restarted count that has been in step with another source's.
+	agreed map[sourceID]time.Duration
+
+	since, latest time.Time // the run of progress that has been watched without a break
+	inDoubt       bool      // a source whose lead is unknown may be the earliest
+}
+
+func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock {
+	i := slices.IndexFunc(e.clocks, func(k *clock) bool { return k.source == source && k.life == r.Life })
+	if i < 0 {
+		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool {
+			// A count that had barely begun is abandoned, and one that starts from nothing is not late by the last.
+			return k.source.name == source.name && (k.seq <= 1 || r.Head <= 1 && e.offset(k, mark{r.Head, r.Born}) <= farAtStart)
+		})
+		if len(e.clocks) == maxClocks {
+			e.clocks = slices.Delete(e.clocks, 0, 1)
+		}
+		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, unstamped: r.Unstamped, appeared: now, progress: now}
+		if r.Period > 0 && r.Born.Add(r.Period).Before(now) {
+			k.progress = r.Born.Add(r.Period)
+		}
+		i, e.clocks = len(e.clocks), append(e.clocks, k)
+	}
+	k := e.clocks[i]
+	if r.Head > k.seq || r.Head == k.seq && r.Whole && !k.whole {
+		k.progress = now
+	}
+	if now.Sub(e.latest) > 2*e.likelyPeriod()+workingSlack {
+		e.since = now
+	}
+	if k.progress.After(e.latest) {
+		e.latest = k.progress
+	}
+	if r.Head >= k.seq { // a slower path to the same source brings older news
+		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
+		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
+		k.cadence = k.own
+	}
+	return k
+}
+
+// keptBy reports whether k keeps the track's cadence. A period far shorter than
+// timestamps show was learnt from groups that were cut short.
+func (e *liveEdge) keptBy(k *clock) bool {
+	return k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped)
+}
+
+// learnPeriod takes the track's cadence from a source that declares one, or else from one that
+// is seen to keep to one, or else from any that has finished a group. The active source goes first.
+func (e *liveEdge) learnPeriod(active *clock) {
+	e.discountSlowness()
+	merit := func(k *clock) int {
+		switch {
+		case k == nil || k.period == 0 || k.misaligned:
+			return 0
+		case k.declared:
+			return 3
+		case k.steady:
+			return 2
+		default:
+			return 1
+		}
+	}
+	best := active
+	for _, k := range e.clocks {
+		if merit(k) > merit(best) {
+			best = k
+		}
+	}
+	if merit(best) > 0 {
+		e.cadence, e.unstamped = best.cadence, best.unstamped && !best.declared
+	}
+}
+
+// discountSlowness corrects a period by arrival times that shows only that its source has run
+// slow. Sources cut their groups alike, so another's that is markedly shorter is the true one.
+// A source that stopped some time ago is left alone: an error in the other's would grow with each group.
+func (e *liveEdge) discountSlowness() {
+	for _, k := range e.clocks {
+		k.cadence = k.own
+		if !k.unstamped || k.declared || e.latest.Sub(k.progress) > 2*e.likelyPeriod()+workingSlack {
+			continue
+		}
+		for _, other := range e.clocks {
+			if its := other.own; its.steady && !other.misaligned && its.period >= longGroup && its.period < k.period-k.period/10 {
+				k.cadence = its
+			}
+		}
+	}
+}
+
+// span is the usual time from the start of one group to the start of another.
+func (e *liveEdge) span(from, to media.Seq) time.Duration { return periods(from, to, e.period) }
+
+func periods(from, to media.Seq, period time.Duration) time.Duration {
+	d := float64(int64(to-from)) * float64(period)
+	return time.Duration(max(min(d, float64(forever)), -float64(forever)))
+}
+
+// project returns when seq begins, if groups keep their usual length from m on.
+func (e *liveEdge) project(m mark, seq media.Seq) time.Time { return m.born.Add(e.span(m.seq, seq)) }
+
+// bornBy returns the latest time at which seq can have begun, going by k.
+func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
+	switch {
+	case e.keptBy(k):
+		// By its own period: a small error in another's would grow with each group since k stopped.
+		return k.born.Add(periods(k.seq, seq, k.period)), true
+	case e.steady:
+		// How late such a source is is an estimate, which must not make others look late too.
+		m := k.mark
+		if floor := k.progress.Add(-cmp.Or(min(k.own.period, e.period), e.period) - maxSkew); m.born.Before(floor) {
+			m.born = floor
+		}
+		return e.project(m, seq), true
+	case max(k.period, e.period) < longGroup:
+	case seq < k.seq && k.life != e.supplier:
+		// Of several long groups, all but one can be assumed to be of the usual length.
+		// A joiner loses little by waiting for k's own group, so it assumes that of all.
+		if e.playing {
+			seq++
+		}
+		return e.project(k.mark, seq), true
+	case seq > k.seq && k.seq <= k.first+2 && !e.playing && e.supplier != 0:
+		// An outage came before the track could be steady. What follows it may be a backlog.
+		return k.born.Add(periods(k.seq, seq, max(k.period, guessedPeriod))), true
+	}
+	return k.born, seq <= k.seq
+}
+
+// born corrects one source's own idea of when a group began.
+func (e *liveEdge) born(seq media.Seq, own time.Time) time.Time {
+	for _, k := range e.clocks {
+		if at, ok := e.bornBy(k, seq); ok && !k.misaligned && at.Before(own) {
+			own = at
+		}
+	}
+	return own
+}
+
+func (e *liveEdge) age(now time.Time, seq media.Seq, own time.Time) time.Duration {
+	return now.Sub(e.born(seq, own))
+}
+
+// lagStep is the precision of a reported lag, and what it must change by.
+const lagStep = 50 * time.Millisecond
+
+// lag is what to tell k's ingress, for the sake of relays that join after the
+// source that it trails has gone. told is the last answer.
+func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duration {
+	if k == nil || k.misaligned || !k.steady && !k.whole {
+		return 0
+	}
+	lag := time.Duration(0)
+	for _, other := range e.clocks {
+		if other.source != k.source && !other.misaligned && !e.countsApart(k, other) && e.keptBy(other) && now.Sub(other.progress) < e.period+workingSlack {
+			at := other.born.Add(periods(other.seq, k.seq, other.period))
+			if k.steady {
+				at = other.born.Add(max(at.Sub(other.born), periods(other.seq, k.seq, k.period)))
+			} else if k.born.Sub(at) < 2*other.period {
+				continue // its first dates are rough, and show only a lag of whole groups
+			}
+			lag = max(lag, k.born.Sub(at), wire.NoLag)
+		}
+	}
+	switch {
+	case lag == 0 || lag > farFromHistory:
+		return 0
+	case lag < lagStep/2:
+		return wire.NoLag
+	case lag <= told+lagStep/2 && lag > told-3*lagStep:
+		return told
+	default:
+		return lag.Truncate(lagStep) + lagStep
+	}
+}
+
+// likelyPeriod is the period, or a guess until the first group ends.
+func (e *liveEdge) likelyPeriod() time.Duration { return cmp.Or(e.period, guessedPeriod) }
+
+// expired reports whether k is too old to tell the time. Its source may have stopped up to a
+// group after its last progress, so a lead that is only skew counts for that much longer.
+// A greater lead does not, as a source that is late for good would wait the longer.
+func (s *Splicer) expired(now time.Time, k *clock) bool {
+	over := now.Sub(k.progress) - witnessFor
+	return over > 0 && (over > s.edge.period || !s.edge.steady || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		if !s.progressing(now, c) {
+			return false
+		}
+		at, _ := s.edge.bornBy(k, c.clock.seq)
+		return c.clock.born.Sub(at).Abs() > maxSkew+lagStep
+	}))
+}
+
+// bestProgressing returns the best-ranked route whose source is getting on,
+// preferring one that keeps to its own time.
+func (s *Splicer) bestProgressing(now time.Time, among []*candidate) *candidate {
+	var best *candidate
+	for _, c := range among {
+		if !s.progressing(now, c) {
+			continue
+		}
+		allowed := s.edge.likelyPeriod() + lateAllowance
+		if c.report.Whole {
+			allowed += s.edge.likelyPeriod()
+		}
+		if now.Sub(c.report.Born) < allowed && c.report.Lag < workingSlack {
+			return c
+		}
+		best = cmp.Or(best, c)
+	}
+	return best
+}
+
+func (s *Splicer) progressing(now time.Time, c *candidate) bool {
+	return c.live() && c.clock != nil && now.Sub(c.clock.progress) < 2*max(c.clock.period, time.Second)+time.Second
+}

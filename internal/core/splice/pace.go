@@ -1,0 +1,162 @@
+package splice
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// jitter learns the gaps that recur on a route, such as those of a lossy link's
+// retransmissions. They are not worth a hedge.
+type jitter struct {
+	longest [3]time.Duration // in the current window, and in the two before
+	since   time.Time
+}
+
+const (
+	jitterWindow = 2500 * time.Millisecond
+	// gapAllowance is what a gap may exceed the usual by. With a round trip to
+	// the standby it makes up the hit of a silent failure.
+	gapAllowance = 55 * time.Millisecond
+	// patience is the further silence allowed while the group's end is far off,
+	// when waiting costs the viewer nothing.
+	patience = 300 * time.Millisecond
+	// firstTransit is the most that a path is taken to need until it has shown more.
+	firstTransit = 150 * time.Millisecond
+	// maxSkew is how far aligned sources may be apart; unknownSkew allows for their paths too.
+	maxSkew     = 500 * time.Millisecond
+	unknownSkew = maxSkew + firstTransit
+)
+
+func (j *jitter) heard(now time.Time, gap time.Duration) {
+	if now.Sub(j.since) > jitterWindow {
+		j.longest, j.since = [3]time.Duration{0, j.longest[0], j.longest[1]}, now
+	}
+	j.longest[0] = max(j.longest[0], gap)
+}
+
+// paced reports whether the source's frames are known to come at regular times. One group
+// whose timestamps fill it shows that, before the groups are known to be regular.
+func (c *candidate) paced() bool { return (c.report.Steady || c.splicer.stamped()) && c.report.Gap > 0 }
+
+// tolerated is the longest silence that is not yet evidence of anything.
+func (c *candidate) tolerated() time.Duration {
+	recurring := min(c.jitter.longest[1], c.jitter.longest[2], c.report.Gap+patience)
+	return max(c.report.Gap, recurring) + gapAllowance
+}
+
+// longSilent reports whether the route has been silent for too long, wherever in its group it is.
+func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c.tolerated()+patience }
+
+// learnDelay takes a report that has just arrived, of a group's end or of the next one's start. What is
+// usual is slow to rise, so that a route that slows down can't teach us to wait for
+// it, and falls by halves, since the group may have been a short one.
+func (c *candidate) learnDelay(now time.Time) {
+	r, frame, heldUp := &c.report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
+	if !r.Whole {
+		c.lateBy = max(now.Sub(r.Born)-r.Gap-frame-c.transit-heldUp, 0)
+		return
+	}
+	took := now.Sub(r.Born) - r.Period
+	took = max(took, -frame)
+	c.transit = min(max(took, (took+c.transit)/2), c.transit+r.Period/50, unknownSkew)
+	c.lateBy = max(took-c.transit-heldUp, 0)
+	if c.usualGap += r.Period / 200; r.Gap > 0 {
+		c.usualGap = min(c.usualGap, r.Gap)
+	}
+}
+
+// began returns when c's source began the next group, of which c has g, or should have.
+func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool) {
+	switch {
+	case !s.output.started && (g == nil || c.trying.Before(g.Born)):
+		return c.trying, true // any group since it was asked would have done
+	case !s.output.started && g.Whole:
+		return g.Born.Add(s.edge.period), true // it is too old, and the next may come all at once
+	case g != nil:
+		return g.Born, true
+	case c.clock != nil:
+		return s.edge.project(c.clock.mark, s.output.next), true
+	default:
+		return time.Time{}, false
+	}
+}
+
+// reported returns when c's source begins a group, going by what has come over c itself.
+func (s *Splicer) reported(c *candidate, seq media.Seq) time.Time {
+	return s.edge.project(mark{c.report.Head, c.report.Born}, seq)
+}
+
+// dueBy returns when a group is usually whole by way of c.
+func (s *Splicer) dueBy(c *candidate, born time.Time) time.Time {
+	return born.Add(s.edge.period + c.transit)
+}
+
+// lastFrame returns when c's source should send the next group's last frame, or zero.
+func (s *Splicer) lastFrame(c *candidate) time.Time {
+	if c.clock == nil {
+		return time.Time{}
+	}
+	return s.edge.project(c.clock.mark, s.output.next+1).Add(-s.frameTime())
+}
+
+// reached returns when the latest frame of a carrying route should have come.
+func (s *Splicer) reached(c *candidate) time.Time {
+	if g := c.hold.Copy(s.output.next); g != nil && (s.stamped() || c.report.Unstamped) {
+		played := playTime(c, g)
+		if c.report.Unstamped { // its first frames may have waited for a batch
+			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
+		}
+		if at := g.Born.Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
+			return at
+		}
+	}
+	return c.heard
+}
+
+// playTime returns how far a copy's timestamps have got beyond its first.
+func playTime(c *candidate, g *feed.Copy) time.Duration {
+	return time.Duration(min(float64(g.Reach)/float64(max(c.report.Timescale, 1))*float64(time.Second), float64(forever)))
+}
+
+// delay returns how much later than usual a route's reports are coming. They
+// share its links' queues, so that tells how a route is doing before it carries.
+func (s *Splicer) delay(now time.Time, c *candidate) time.Duration {
+	if !s.edge.steady || c.clock == nil {
+		return 0
+	}
+	return max(c.lateBy, now.Sub(s.dueBy(c, s.reported(c, c.inProgress()))))
+}
+
+// frameTime is a group's length over its frames, or 0 before the first.
+func (s *Splicer) frameTime() time.Duration {
+	if s.output.frames == 0 {
+		return 0
+	}
+	return s.edge.period / time.Duration(s.output.frames)
+}
+
+// stamped reports whether timestamps tell how far a group has got.
+func (s *Splicer) stamped() bool {
+	return s.output.frames > 1 && (s.output.played+s.frameTime()-s.edge.period).Abs() < s.edge.period/10
+}
+
+// learnSkews takes a group that the active source has just supplied.
+func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
+	for _, c := range s.candidates {
+		var lead time.Duration
+		if c.finished(g.Seq) {
+			// One late group is no reason to wait longer for the next.
+			lead = min(now.Sub(s.finishedAt(c, g.Seq)), c.skew+s.edge.period/50)
+		}
+		if k := c.clock; k != nil { // the sources' own skew, which a slow path can't hide
+			lead = max(lead, g.Born.Sub(s.edge.project(k.mark, g.Seq)))
+		}
+		lead = min(lead, unknownSkew)
+		if c.skew == unknownSkew && c.clock != nil && c.report.Whole {
+			c.skew = lead
+		}
+		c.skew = max(lead, c.skew-min(s.edge.period/10, c.skew))
+	}
+}

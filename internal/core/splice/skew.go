@@ -1,0 +1,108 @@
+package splice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/timetable"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// joinTime covers the groups that a relay finds already whole when it begins to watch.
+	joinTime = 2 * time.Second
+	// inStep is the allowed skew, and what dates can be out by.
+	inStep = maxSkew + 2*lagStep
+)
+
+// leadUnknown reports whether some source is not showing how early it is. One that has died,
+// stalled or been cut off may be the earliest, and ordinary skew doesn't slip the live edge.
+func (s *Splicer) leadUnknown(now time.Time) bool {
+	e := &s.edge
+	if e.period > 0 && e.period < longGroup {
+		return true // such numbers can't be compared closely, and no joiner waits long for the next group
+	}
+	if !e.steady && now.Sub(e.since) > witnessFor+2*e.likelyPeriod() {
+		return false // its sources never will
+	}
+	for _, k := range e.clocks {
+		// A source that was alone may yet turn out to have been late. One that is
+		// behind now may have been so ever since its ingress first heard it.
+		if k.steady && !k.misaligned {
+			// Only a group that ends on time has a date that is more than an estimate.
+			punctual := now.Sub(k.born) < 2*k.period+workingSlack && k.whole && k.progress.Sub(k.born) < k.period+maxSkew
+			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+		}
+	}
+	unsighted := func(name string) bool {
+		return !slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.sighted && !k.misaligned && k.source.name == name })
+	}
+	alone := true
+	for _, c := range s.candidates {
+		if unsighted(c.source.name) {
+			return true
+		}
+		alone = alone && c.source == s.active.source
+	}
+	// Routing knows of no source that left before this relay started.
+	young := now.Sub(s.host.Started) < witnessFor && (alone || now.Sub(e.since) < joinTime)
+	// One that finished long ago is forgotten only once the channel has a pair again.
+	since := now.Add(-witnessFor)
+	if alone {
+		since = time.Time{}
+	}
+	return young || slices.ContainsFunc(s.channel.Absent(since), unsighted)
+}
+
+// slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest
+// source stops telling the time, or is called live again after slowing. As much of that as may be skew is remembered.
+func (s *Splicer) slipAt(seq media.Seq, born time.Time) time.Duration {
+	if !s.output.started || !s.edge.steady {
+		return 0
+	}
+	return min(timetable.Slip(s.output.slip, born.Sub(s.edge.project(s.output.last, seq))), maxSkew)
+}
+
+// doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
+func (s *Splicer) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
+	doubt, spread := s.slipAt(seq, born), late
+	for _, c := range s.candidates {
+		if c.live() && c.aligned() {
+			trails := s.trails(c)
+			doubt = max(doubt, min(c.report.Slip-trails, maxSkew))
+			// No source is more than the allowed skew ahead of one that keeps time.
+			if c.clock != nil && c.clock.sighted && c.report.Slip < lagStep && trails <= maxSkew {
+				spread = max(spread, trails)
+			}
+		}
+	}
+	switch {
+	case !s.edge.inDoubt:
+		return doubt
+	case late > maxSkew+lagStep && !s.playing():
+		return maxSkew // more than skew, so its own date bounds nothing
+	default:
+		return max(doubt, maxSkew-spread)
+	}
+}
+
+// trails returns how much later than the earliest source c's begins its groups.
+func (s *Splicer) trails(c *candidate) time.Duration {
+	if k := c.clock; k != nil && s.edge.steady && k.steady {
+		return k.born.Sub(s.edge.born(k.seq, k.born))
+	}
+	return 0
+}
+
+// startInStep has a track that has yet to deliver start on the best route whose source is within the allowed skew.
+func (s *Splicer) startInStep() {
+	if s.output.started || s.trails(s.active) <= inStep {
+		return
+	}
+	for _, c := range s.candidates {
+		if c.sound() && c.report.Steady && s.trails(c) <= inStep {
+			s.active = c
+			return
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package splice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// alarmLag is how far a source must trail another to be reported as misaligned.
+const alarmLag = 1500 * time.Millisecond
+
+var conditionNames = map[port.Condition]string{
+	port.Flowing: "flowing", port.CutOff: "cut_off", port.Unavailable: "unavailable",
+	port.Ended: "ended", port.Renumbered: "renumbered", port.TooLong: "too_long",
+}
+
+// Status describes the track for operators.
+func (s *Splicer) Status() status.Track {
+	t := status.Track{
+		Channel: s.path, Track: s.track, Viewers: s.viewers, Condition: conditionNames[s.condition.now],
+		Feeds: []status.Route{}, NoStandby: true,
+	}
+	disjoint := false
+	for _, c := range s.candidates {
+		if c != s.active && (c.role == retired || c.role == detour && !c.hedged()) {
+			continue
+		}
+		t.Feeds = append(t.Feeds, s.describeRoute(c))
+		t.Misaligned = t.Misaligned || !c.aligned() || c.want.Lag > alarmLag
+		if s.active != nil && c.source != s.active.source && s.standing(c) {
+			t.NoStandby = false
+			disjoint = disjoint || !slices.ContainsFunc(c.route.Hops[1:], func(hop string) bool {
+				return slices.Contains(s.active.route.Hops, hop)
+			})
+		}
+	}
+	t.SharedPath = !t.NoStandby && !disjoint
+	return t
+}
+
+func (s *Splicer) describeRoute(c *candidate) status.Route {
+	r := status.Route{Channel: s.path, Source: c.route.Source, Cost: c.route.Cost, Hops: c.route.Hops, State: "standby"}
+	if c.report.Life != 0 || c.report.Basis != media.Guessed {
+		r.Timing = c.report.Basis.String()
+	}
+	switch {
+	case !c.aligned():
+		r.State = "misaligned"
+	case c == s.active && c.usable() && s.condition.now == port.Flowing:
+		r.State = "active"
+	case !s.standing(c):
+		r.State = "failed"
+	}
+	return r
+}
+
+// standing reports whether a route works, or has yet to be heard from.
+func (s *Splicer) standing(c *candidate) bool {
+	return c.sound() || c.pending() && s.due.Sub(c.created) < workingSlack
+}

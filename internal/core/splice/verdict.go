@@ -1,0 +1,152 @@
+package splice
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// One rule says when a route that is silent or late loses a group to another source:
+// when the group is more than a grace past due. The grace is short only if the source
+// looks dead: it sends nothing, no other path has word from it, and the last change
+// of source was not a false alarm.
+//
+// So delays that players can wait out change the source at most twice between two real
+// failures, or in an hour: away, and back. A longer delay is a failure.
+const (
+	shortGrace = 190 * time.Millisecond
+	longGrace  = overdueAfter
+	// playersWait bounds a grace. It runs from the group's end at the earliest source.
+	playersWait = 800 * time.Millisecond
+	// longestWait is the same, from when a rival had the group. It holds however long the
+	// active route has taught us that it needs, and leaves playback within 3 s of the last group.
+	longestWait = 900 * time.Millisecond
+	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
+	hopelessAfter = 700 * time.Millisecond
+	// settleFor is how long after a change of source a stale group is no reason for another.
+	settleFor = time.Minute
+	waryFor   = time.Hour
+)
+
+// verdict follows the source that was last dropped, to learn whether that was needed.
+type verdict struct {
+	changed   time.Time // when it was dropped
+	accused   sourceID  // zero if its case is closed
+	awaited   media.Seq // the group that it is to finish next
+	dropped   media.Seq // the group that it lost
+	waryUntil time.Time
+	borrowed  time.Time // when a group last came by another path
+}
+
+// open starts the case of a route that has lost a group to another source.
+func (v *verdict) open(now time.Time, c *candidate, seq media.Seq, cause string) {
+	*v = verdict{changed: now}
+	if mayPass(cause) {
+		v.accused, v.awaited, v.dropped = c.source, seq, seq
+	}
+}
+
+// hear takes the news that c has finished a group, by whichever path is first. The alarm was false if the
+// accused kept within the long grace until it was on time again.
+func (v *verdict) hear(now time.Time, c *candidate) {
+	switch {
+	case c.source != v.accused || c.done < v.awaited:
+	case c.lateBy > longGrace || c.done > v.awaited && c.report.Period > lateAllowance:
+		v.accused = sourceID{}
+	case c.done > v.dropped && c.lateBy < lateAllowance:
+		v.accused, v.waryUntil = sourceID{}, now.Add(waryFor)
+	default:
+		v.awaited = c.done + 1
+	}
+}
+
+// mayPass reports whether trouble of this kind can end by itself.
+func mayPass(cause string) bool { return cause == causeSilent || cause == causeLate }
+
+// keepsGroup reports whether the active route, though in trouble, still has time
+// to finish the group that a rival has whole.
+func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy, cause string) bool {
+	c, earliest := s.active, s.bornOf(rival, theirs)
+	if s.switchFrom != nil && s.switchFrom.source == rival.source {
+		return false // it has supplied nothing yet, so viewers see no change of source
+	}
+	if rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
+		return true // two backlogs, draining side by side, would take turns with every group
+	}
+	if !mayPass(cause) || !s.output.started || s.pressed(now, earliest) {
+		return false
+	}
+	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
+		// Both are late, from a backlog or a busy link. Being first once proves little.
+		// It proves nothing against a source that trails but keeps its own time, while the rival has fallen behind again.
+		return now.Before(theirs.Grew.Add(longGrace)) || rival.source != c.source && s.trails(c) > inStep && s.delay(now, c) < lateAllowance
+	}
+	if rival.source == c.source {
+		return false // viewers get the same bytes either way
+	}
+	grace := shortGrace
+	if now.Sub(c.heard) < shortGrace || s.wary(now) {
+		grace = longGrace
+	}
+	// The period says nothing of when a group is due if the source rests for most of it.
+	if rests := !s.edge.declared && s.output.frames > 1 && s.output.played < s.edge.period/2; rests || !s.edge.steady {
+		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
+	}
+	born, known := s.began(c, s.awaited(c))
+	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait)) &&
+		now.Before(s.finishedAt(rival, theirs.Seq).Add(longestWait))
+}
+
+// borrows reports whether the active route keeps its place though another path to its
+// source supplies this group. One lost packet is no reason to leave the best path.
+func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
+	c, v := s.active, &s.verdict
+	if rival.source != c.source || cause != causeSilent || c.report.Doubt || c.longSilent(now) || v.borrowed.Equal(s.output.at) {
+		return false
+	}
+	v.borrowed = now
+	s.repay(rival)
+	return true
+}
+
+// passedOver reports whether a rival's copy is not worth another change of source. It
+// is too late for players, and the source that took over lately has a later group, or
+// both are working through a backlog.
+func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
+	c := s.active
+	own := s.offered(now, c, true)
+	if own != nil && own.Seq == theirs.Seq {
+		return false // they are compared as they are
+	}
+	if own != nil && !s.output.started {
+		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
+	}
+	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
+		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
+		return false
+	}
+	// Behind a full link a source can be silent for long, since its groups are shed.
+	sameLink := len(c.route.Hops) > 1 && len(rival.route.Hops) > 1 && c.route.Hops[1] == rival.route.Hops[1]
+	backlogged := !c.longSilent(now) || sameLink && s.progressing(now, c)
+	return own != nil || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
+}
+
+// wary reports whether leaving a silent source would likely be a mistake.
+func (s *Splicer) wary(now time.Time) bool { return s.vouchedFor() || now.Before(s.verdict.waryUntil) }
+
+// hopeless reports whether the active route is too far behind to be waited for.
+func (s *Splicer) hopeless(now time.Time) bool {
+	return now.Sub(s.reached(s.active)) > s.active.report.Gap+hopelessAfter
+}
+
+// vouchedFor reports whether another path has brought word that the active source
+// finished the next group in good time. Then only the active path is at fault.
+func (s *Splicer) vouchedFor() bool {
+	for _, c := range s.candidates {
+		if s.output.started && s.otherPath(c) && c.finished(s.output.next) && c.lateBy < longGrace {
+			return true
+		}
+	}
+	return false
+}

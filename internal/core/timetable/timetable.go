@@ -1,0 +1,138 @@
+// Package timetable says when the groups of a track with a declared period began.
+// A publisher keeps a timetable from what its encoder hands it, and an ingress keeps
+// one from what arrives.
+//
+// It trusts no wall clock, and rests on one fact: no frame comes before its time.
+// The frame that came soonest fixes the timetable, and every later arrival is
+// lateness, so a backlog is old however fast it comes.
+package timetable
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// LateForGood is how long a late source must keep real-time pace before its
+	// groups count as live again.
+	LateForGood = 20 * time.Second
+	// lateAt is more than the jitter of a source that is on time.
+	lateAt = 300 * time.Millisecond
+	// paceSlack is how far a late source's lateness may wander while it counts as keeping pace.
+	paceSlack = time.Second
+	// An encoder's clock may run slower than ours by one part in drift.
+	drift = 1000
+	// farthest bounds the distance between two numbers, so that durations don't overflow.
+	farthest = 1 << 24
+)
+
+// Timetable dates the groups of one count. Only Period needs to be set.
+type Timetable struct {
+	Period time.Duration
+
+	// The highest group so far.
+	seq   media.Seq
+	stamp time.Duration // of its first frame
+	born  time.Time     // zero before the first frame
+	heard time.Time     // the latest frame,
+	late  time.Duration // and how late it was
+
+	firstAt   time.Time // the same for the latest group's first frame
+	firstLate time.Duration
+
+	hidden    time.Duration // the most lateness that the dates given to Set may leave out
+	forgiven  time.Duration // lateness that has become the source's usual
+	lateSince time.Time     // the start of a run of groups that are all about equally late,
+	lateBy    time.Duration // and how late the first was
+}
+
+// Keeps reports whether the timestamps of two groups in a row are a period apart. Frames
+// need not divide the period, so a group may begin up to a frame after its boundary.
+func Keeps(turn, period, frame time.Duration) bool {
+	return (turn - period).Abs() <= period/20+min(frame, period/4)
+}
+
+// Begin takes a group's number and the timestamp of its first frame. The numbers say how much
+// time has passed. Timestamps that nearly agree with them are more exact, as at 29.97 frames a second.
+func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
+	if t.born.IsZero() {
+		t.seq, t.stamp, t.born, t.heard = seq, stamp, now, now
+	}
+	if seq <= t.seq {
+		return
+	}
+	if !t.lateSince.IsZero() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
+		t.forgiven, t.lateSince = t.late, time.Time{}
+	}
+	passed := t.since(seq)
+	if off := (stamp - t.stamp - passed).Abs(); off <= t.Period/4 {
+		passed = stamp - t.stamp
+	}
+	t.seq, t.stamp, t.born = seq, stamp, t.born.Add(passed)
+}
+
+// Set takes the word of whoever saw the frames first for when the highest group began.
+func (t *Timetable) Set(seq media.Seq, born time.Time) {
+	if seq != t.seq {
+		return
+	}
+	t.hidden = min(t.hidden, max(born.Sub(t.born), 0))
+	t.born = born.Add(-t.hidden)
+}
+
+// Resume carries the timetable over to another publisher of the same count, and reports false if seq can't be of that count.
+// That publisher takes its first frame for on time, so only this timetable knows if it is late.
+func (t *Timetable) Resume(now time.Time, seq media.Seq) bool {
+	if t.born.IsZero() || now.Sub(t.heard) > LateForGood || min(seq, t.seq) <= 1 || t.since(seq).Abs() > 3*LateForGood {
+		return false
+	}
+	t.hidden, t.lateSince = 4*LateForGood, time.Time{}
+	return true
+}
+
+// Frame takes a frame that lies so far into its group.
+func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
+	t.born, t.heard = t.born.Add(min(now.Sub(t.heard), time.Minute)/drift), now
+	late := now.Sub(t.born) - t.since(seq) - into
+	if late < 0 {
+		t.born = t.born.Add(late)
+	}
+	if t.late = max(late, 0); into == 0 {
+		t.firstAt, t.firstLate = now, t.late
+	}
+	if t.forgiven = min(t.forgiven, t.late); t.late-t.forgiven < max(lateAt, t.lateBy-paceSlack) {
+		t.lateSince = time.Time{} // it has caught up, if only for a moment
+	}
+}
+
+// End takes the end of a group, just after its last frame. Lateness is judged only
+// there, since earlier frames may have waited for a batch.
+func (t *Timetable) End() {
+	late := t.late - t.forgiven
+	if late < lateAt || !t.lateSince.IsZero() && (late-t.lateBy).Abs() <= paceSlack {
+		return
+	}
+	if t.lateSince, t.lateBy = t.heard, late; (t.late - t.firstLate).Abs() < lateAt {
+		t.lateSince = t.firstAt // it kept pace throughout this group
+	}
+}
+
+// Born returns when a group's first frame was due.
+func (t *Timetable) Born(seq media.Seq) time.Time { return t.born.Add(t.since(seq) + t.forgiven) }
+
+func (t *Timetable) since(seq media.Seq) time.Duration {
+	return time.Duration(min(max(int64(seq-t.seq), -farthest), farthest)) * t.Period
+}
+
+// leastSlip is more than the dates of two groups in a row differ by through drift and jitter.
+const leastSlip = 15 * time.Millisecond
+
+// Slip returns how far a run of dates has moved later in all, after one that came step later than
+// a period after the last. Dates step like that when a source that has fallen behind is called live again.
+func Slip(slip, step time.Duration) time.Duration {
+	if step > 0 && step < leastSlip {
+		return slip
+	}
+	return max(slip+step, 0)
+}

@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/daemon/report"
+	"github.com/hitless/hitless/internal/session"
+	"github.com/hitless/hitless/internal/session/link"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+type fakeRelay struct {
+	ready, draining bool
+	routes          []status.Route
+	tracks          []status.Track
+	lost            []string
+	topology        route.Topology
+	switches        []status.Switch
+}
+
+func (f fakeRelay) Ready() bool               { return f.ready }
+func (f fakeRelay) Draining() bool            { return f.draining }
+func (f fakeRelay) Tracks() []status.Track    { return f.tracks }
+func (f fakeRelay) Switches() []status.Switch { return f.switches }
+func (f fakeRelay) LostChannels() []string    { return f.lost }
+func (fakeRelay) Counters() status.Counters   { return status.Counters{} }
+func (f fakeRelay) Topology() route.Topology  { return f.topology }
+func (fakeRelay) RouteStats() route.Stats     { return route.Stats{} }
+func (fakeRelay) Conflicts() []string         { return nil }
+func (fakeRelay) Viewers() viewer.Stats       { return viewer.Stats{} }
+func (fakeRelay) Sessions() session.Stats     { return session.Stats{} }
+func (fakeRelay) Links() []link.Status        { return []link.Status{{Peer: "b", Up: true}, {Peer: "b"}} }
+func (f fakeRelay) Routes(channel string) []status.Route {
+	return slices.DeleteFunc(slices.Clone(f.routes), func(r status.Route) bool { return channel != "" && r.Channel != channel })
+}
+
+// get fetches a page, with headers given as name, value.
+func get(t *testing.T, relay Relay, path string, headers ...string) (int, string) {
+	process := Process{Name: "a", Sites: map[string]string{"a": "x", "b": "y"}, MeshExpiry: time.Now()}
+	server := httptest.NewServer(Handler(relay, func() Process { return process }, NewSwitches(slog.Default())))
+	defer server.Close()
+	req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+path, nil)
+	for pair := range slices.Chunk(headers, 2) {
+		req.Header.Set(pair[0], pair[1])
+	}
+	req.Host = req.Header.Get("Host")
+	resp, err := server.Client().Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(resp.Body)
+	return resp.StatusCode, string(body)
+}
+
+func TestReadyOnlyBetweenCatchingUpAndDraining(t *testing.T) {
+	for want, relay := range map[string]fakeRelay{"503 starting": {}, "200 ready": {ready: true}, "503 draining": {draining: true}} {
+		if code, body := get(t, relay, "/readyz"); fmt.Sprint(code, " ", body) != want+"\n" {
+			t.Errorf("got %d %s; want %s", code, body, want)
+		}
+		if code, _ := get(t, relay, "/healthz"); code != http.StatusOK {
+			t.Errorf("/healthz is %d while %s", code, want)
+		}
+	}
+}
+
+func troubled() fakeRelay {
+	f := fakeRelay{topology: route.Topology{Relays: []route.Relay{{Name: "a"}}}}
+	for _, channel := range strings.Fields("fine fine idle idle lone shared shared stalled stalled") {
+		f.routes = append(f.routes, status.Route{Channel: channel, Source: "s"})
+	}
+	f.tracks = []status.Track{
+		{Channel: "fine", Condition: "flowing", Viewers: 9},
+		{Channel: "over", Condition: "ended", Viewers: 1, NoStandby: true},
+		{Channel: "dark", Condition: "unavailable", Viewers: 1, NoStandby: true},
+		{Channel: "shared", Condition: "flowing", Viewers: 1, SharedPath: true},
+		{Channel: "stalled", Track: "audio", Condition: "flowing", Viewers: 2},
+		{Channel: "stalled", Track: "video", Condition: "flowing", Viewers: 2, NoStandby: true, Misaligned: true},
+	}
+	return f
+}
+
+func TestChannelsAtRiskComeFirst(t *testing.T) {
+	_, body := get(t, troubled(), "/status?limit=5")
+	var r report.Report
+	if err := json.Unmarshal([]byte(body), &r); err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, c := range r.Channels {
+		got = append(got, fmt.Sprint(c.Name, c.Risks))
+	}
+	want := []string{"dark[off_air]", "stalled[no_standby misaligned]", "lone[no_standby]", "shared[shared_path]", "fine[]"}
+	if diff := cmp.Diff(want, got); diff != "" || r.Matching != 7 || r.Totals.AtRisk != 4 || len(r.Problems) != 1 {
+		t.Errorf("%s%+v", diff, r)
+	}
+}
+
+func TestMetricsCountRisksAndNameNoChannel(t *testing.T) {
+	_, body := get(t, troubled(), "/metrics")
+	for _, want := range []string{
+		"channels_no_standby 2", "channels_shared_path 1", "channels_off_air 1", "channels_misaligned 1",
+		`relays{state="unreachable"} 1`, `link_up{peer="b"} 1`, `switches_total{cause="silent"} 0`,
+	} {
+		if !strings.Contains(body, "\nhitless_"+want+"\n") {
+			t.Errorf("no %s", want)
+		}
+	}
+	if strings.Contains(body, "dark") {
+		t.Error("a channel's name is in the metrics")
+	}
+}
+
+func TestAlertsAndManualAgreeWithMetrics(t *testing.T) {
+	_, metrics := get(t, troubled(), "/metrics")
+	read := func(path string) string {
+		data, err := os.ReadFile("../../../" + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(data)
+	}
+	alerts, manual := read("packaging/alerts.yaml"), read("docs/deployment.md")
+	for _, c := range []struct{ pattern, in, also, problem string }{
+		{`(hitless_\w+)`, alerts, metrics, "an alert uses %s, which is no metric"},
+		{`alert: (\w+)`, alerts, manual, "the manual lacks the alert %s"},
+		{`TYPE hitless_(\w+)`, metrics, manual, "the manual lacks the metric %s"},
+	} {
+		for _, m := range regexp.MustCompile(c.pattern).FindAllStringSubmatch(c.in, -1) {
+			if !regexp.MustCompile(`\b` + m[1] + `\b`).MatchString(c.also) {
+				t.Errorf(c.problem, m[1])
+			}
+		}
+	}
+}
+
+func TestAWebPageCannotReadLoopbackUnderItsOwnName(t *testing.T) {
+	for host, want := range map[string]int{"localhost:1": 200, "[::1]:1": 200, "127.0.0.1": 200, "evil.example:1": 403} {
+		if code, _ := get(t, fakeRelay{}, "/status", "Host", host, "User-Agent", "Mozilla/5.0"); code != want {
+			t.Errorf("Host %s: %d", host, code)
+		}
+	}
+}
+
+func TestAStormOfSwitchesIsSummarised(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out bytes.Buffer
+		s := NewSwitches(slog.New(slog.NewTextHandler(&out, nil)))
+		for i := range switchBurst + 1000 {
+			s.Record(status.Switch{Channel: fmt.Sprint("c", i/2), Cause: "silent", Viewers: 3, Hit: time.Duration(i%500) * time.Millisecond})
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		s.Record(status.Switch{Channel: "later\nlevel=ERROR", Cause: "failback"})
+
+		lines := strings.Split(strings.TrimSpace(out.String()), "\n")
+		const summary = `switches=1000 channels=500 viewers=1500 cause.silent=1000 worst_hit_ms=499 worst_channel=c249`
+		if len(lines) != switchBurst+2 || !strings.HasSuffix(lines[switchBurst], summary) || !strings.Contains(lines[switchBurst+1], "cause=failback") {
+			t.Fatal(out.String())
+		}
+	})
+}

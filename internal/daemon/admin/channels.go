@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/daemon/report"
+)
+
+// channels describes every channel, in no order, and totals them. A channel's risks are those
+// in its sources' health records, and those that its viewers here meet on any track.
+func (s *server) channels() ([]report.Channel, report.Totals) {
+	routes, tracks := map[string][]status.Route{}, map[string][]status.Track{}
+	lost := s.relay.LostChannels()
+	for _, name := range lost {
+		routes[name] = nil
+	}
+	for _, t := range s.relay.Tracks() {
+		routes[t.Channel], tracks[t.Channel] = nil, append(tracks[t.Channel], t)
+	}
+	for _, r := range s.relay.Routes("") {
+		routes[r.Channel] = append(routes[r.Channel], r)
+	}
+
+	list, now := make([]report.Channel, 0, len(routes)), time.Now()
+	totals := report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{}}
+	for name, all := range routes {
+		c := report.Channel{Name: name, Sources: len(all), Routes: all}
+		if len(all) > 0 {
+			diagnose(&c, all, now)
+		} else if _, isLost := slices.BinarySearch(lost, name); isLost {
+			c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
+		}
+		addWatched(&c, tracks[name])
+		c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
+		list = append(list, c)
+		count(&totals, c, all)
+	}
+	return list, totals
+}
+
+// addWatched adds what the splicers here know, and takes the routes of the track most at risk.
+func addWatched(c *report.Channel, tracks []status.Track) {
+	routes, most := c.Routes, -1
+	for _, t := range tracks {
+		risks := trackRisks(t)
+		if len(risks) > most && len(t.Feeds) > 0 {
+			c.Routes, most = describeFeeds(t.Feeds, routes), len(risks)
+		}
+		c.Risks, c.Viewers = append(c.Risks, risks...), max(c.Viewers, t.Viewers)
+	}
+}
+
+// describeFeeds gives each feed its source's health, and tells a second path to the active source from a standby source.
+func describeFeeds(feeds, routes []status.Route) []status.Route {
+	feeds = slices.Clone(feeds)
+	for i, f := range feeds {
+		if f.State == "standby" && slices.ContainsFunc(feeds, func(a status.Route) bool { return a.State == "active" && a.Source == f.Source }) {
+			feeds[i].State = "spare_path"
+		}
+		for _, r := range routes {
+			if r.Source == f.Source && r.Ingress() == f.Ingress() {
+				feeds[i].Health, feeds[i].Timing = r.Health, cmp.Or(r.Timing, f.Timing)
+			}
+		}
+	}
+	return feeds
+}
+
+func trackRisks(t status.Track) []report.Risk {
+	var risks []report.Risk
+	switch {
+	case t.Condition == "ended":
+		return nil
+	case t.Condition != "flowing":
+		risks = append(risks, report.OffAir)
+	case t.NoStandby:
+		risks = append(risks, report.NoStandby)
+	case t.SharedPath:
+		risks = append(risks, report.SharedPath)
+	}
+	if t.Misaligned {
+		risks = append(risks, report.Misaligned)
+	}
+	if slices.ContainsFunc(t.Feeds, func(f status.Route) bool { return f.Timing == "contradicted" }) {
+		risks = append(risks, report.Contradicted)
+	}
+	return risks
+}
+
+func count(t *report.Totals, c report.Channel, routes []status.Route) {
+	t.Channels++
+	t.Watched += min(c.Viewers, 1)
+	t.AtRisk += min(len(c.Risks), 1)
+	for _, risk := range c.Risks {
+		t.Risks[risk]++
+	}
+	for _, r := range routes {
+		if t.Sources[r.Health]++; r.Timing == "guessed" || r.Timing == "contradicted" {
+			t.Guessed++
+		}
+	}
+}
+
+// byUrgency puts the channels at risk first, and then those that most people watch.
+func byUrgency(a, b report.Channel) int {
+	return cmp.Or(urgency(a)-urgency(b), b.Viewers-a.Viewers, cmp.Compare(a.Name, b.Name))
+}
+
+func urgency(c report.Channel) int {
+	if len(c.Risks) == 0 {
+		return len(report.Risks)
+	}
+	return slices.Index(report.Risks, c.Risks[0])
+}

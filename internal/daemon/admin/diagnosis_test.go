@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/daemon/report"
+)
+
+func getStatus(t *testing.T, relay Relay, query string) (r report.Report) {
+	t.Helper()
+	_, body := get(t, relay, "/status?"+query)
+	if err := json.Unmarshal([]byte(body), &r); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
+	var (
+		video  = health.Track{Name: "video", Video: true, Format: "H.264"}
+		small  = health.Track{Name: "video1", Video: true, Format: "H.264"}
+		audio  = health.Track{Name: "audio", Format: "AAC 48000 Hz 2 ch"}
+		cd     = health.Track{Name: "audio", Format: "AAC 44100 Hz 2 ch"}
+		data   = health.Track{Name: "data"}
+		untrue = health.Track{Name: "video", Video: true, Format: "H.264", Guessed: true, Contradiction: "its groups last 1s"}
+	)
+	stalled := func(k health.Track) health.Track { k.Stalled = true; return k }
+	has := func(tracks ...health.Track) status.Route {
+		return status.Route{Record: health.Record{Tracks: tracks}.Encode(), Recorded: time.Now()}
+	}
+	counts := func(at float64, ago time.Duration) status.Route {
+		r := has(health.Track{Name: "video", Count: health.Count{At: at, Period: 2 * time.Second, Slack: time.Second}})
+		r.Recorded = r.Recorded.Add(-ago)
+		return r
+	}
+	waiting := status.Route{Record: health.Record{Waiting: true}.Encode()}
+	well, month := has(audio, video), 30*24*time.Hour
+	for name, c := range map[string]struct {
+		sources       []status.Route
+		risks, reason string
+	}{
+		"a sound pair":             {[]status.Route{well, well}, "", ""},
+		"behind an old relay":      {[]status.Route{well, {}}, "", ""},
+		"a pair with no catalogs":  {[]status.Route{has(), has()}, "", ""},
+		"a third that has stalled": {[]status.Route{well, well, has(stalled(audio), stalled(video))}, "", ""},
+		"one declares more":        {[]status.Route{well, has(audio, data, video)}, "", ""},
+		"alone":                    {[]status.Route{well}, "no_standby", "s0 is the only source"},
+		"a hung standby":           {[]status.Route{well, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
+		"hung, beside an unknown":  {[]status.Route{{}, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
+		"each lacks half":          {[]status.Route{has(stalled(audio), video), has(audio, stalled(video))}, "no_standby", "s0 has stalled on audio; s1"},
+		"neither has had input":    {[]status.Route{waiting, waiting}, "off_air", "No source is sending."},
+		"a standby with no input":  {[]status.Route{well, waiting}, "no_standby", "s1 is connected, but has had no input"},
+		"a standby with no tracks": {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
+		"a standby that flaps":     {[]status.Route{well, {State: "unstable"}}, "no_standby", "s1 keeps disconnecting"},
+		"both hung":                {[]status.Route{has(stalled(video)), has(stalled(video))}, "off_air", "No source is sending."},
+		"sound alone":              {[]status.Route{has(audio, stalled(video))}, "off_air silent_track no_standby", "a picture"},
+		"no sound":                 {[]status.Route{has(stalled(audio), video), has(stalled(audio), video)}, "silent_track", "sending audio"},
+		"one rendition":            {[]status.Route{has(video, stalled(small)), has(video, stalled(small))}, "silent_track", "sending video1"},
+		"another sample rate":      {[]status.Route{well, has(cd, video)}, "mismatched", "48000 Hz 2 ch from s0, but AAC 44100"},
+		"a missing track":          {[]status.Route{has(video), well}, "mismatched", "s0 lacks the track audio"},
+		"a false declaration":      {[]status.Route{well, has(audio, untrue)}, "contradicted", "s1, track video: its groups last 1s."},
+		"counts of two ages":       {[]status.Route{counts(1000, time.Hour), counts(2800.3, 0)}, "", ""},
+		"a month's drift":          {[]status.Route{counts(0, month), counts(month.Seconds()/2+100, 0)}, "", ""},
+		"a wrap of MPEG-TS apart":  {[]status.Route{counts(1000, 0), counts(48722, 0)}, "misaligned", "95444 s apart"},
+	} {
+		for i := range c.sources {
+			c.sources[i].Channel, c.sources[i].Source = "c", fmt.Sprint("s", i)
+		}
+		got := getStatus(t, fakeRelay{routes: c.sources}, "").Channels[0]
+		reasons := strings.Join(got.Reasons, " ")
+		if fmt.Sprint(got.Risks) != "["+c.risks+"]" || !strings.Contains(reasons, c.reason) || c.reason == "" && reasons != "" {
+			t.Errorf("%s: %v %q", name, got.Risks, reasons)
+		}
+	}
+}
+
+func TestSourcesAreCountedAndListedWithTheirHealthAndTiming(t *testing.T) {
+	var relay fakeRelay
+	for _, k := range []health.Track{{}, {Guessed: true}, {Stalled: true}} {
+		relay.routes = append(relay.routes, status.Route{Channel: "c", Record: health.Record{Tracks: []health.Track{k}}.Encode()})
+	}
+	relay.routes = append(relay.routes, status.Route{Channel: "c"})
+	for path, wants := range map[string][]string{
+		"/metrics": {`{health="working"} 2`, `{health="stalled"} 1`, `{health="unknown"} 1`, "sources_guessed 1"},
+		"/routes":  {`"timing":"guessed","health":"working"`, `"timing":"declared","health":"stalled"`},
+	} {
+		_, body := get(t, relay, path)
+		for _, want := range wants {
+			if !strings.Contains(body, want) {
+				t.Errorf("%s lacks %s", path, want)
+			}
+		}
+	}
+}
+
+func TestAChannelThatLostEverySourceStaysAtRisk(t *testing.T) {
+	if r := getStatus(t, fakeRelay{lost: []string{"c"}}, ""); r.Totals.AtRisk != 1 || r.Totals.Risks[report.OffAir] != 1 {
+		t.Errorf("%+v", r.Totals)
+	}
+}
+
+func TestTheFilterIgnoresCaseAndTheChosenChannelIgnoresTheFilter(t *testing.T) {
+	r := getStatus(t, troubled(), "match=LON&limit=1&channel=idle")
+	if r.Matching != 1 || r.Channels[0].Name != "lone" || r.Chosen == nil || r.Chosen.Name != "idle" {
+		t.Errorf("%+v, %+v", r.Channels, r.Chosen)
+	}
+}
+
+func TestARelayThatVanishedIsMissedUnlessTheMeshFileDroppedIt(t *testing.T) {
+	topology := route.Topology{Relays: []route.Relay{{Name: "a"}}, Lost: []string{"b"}}
+	if got := relays(topology, Process{}); len(got) != 2 || got[1].State != "unreachable" {
+		t.Errorf("with no mesh file: %+v", got)
+	}
+	if got := relays(topology, Process{Sites: map[string]string{"a": ""}}); len(got) != 1 {
+		t.Errorf("with one: %+v", got)
+	}
+}
+
+func TestASwitchNamesWhatFailed(t *testing.T) {
+	now := time.Now()
+	relay := fakeRelay{switches: []status.Switch{{At: now, Cause: "silent", From: status.Route{Hops: []string{"edge", "transit", "ingress"}}}}}
+	for want, failures := range map[string]map[route.Part]time.Time{
+		"relay transit":           {{A: "edge", B: "transit"}: now, {A: "transit"}: now.Add(2 * time.Second), {A: "ingress"}: now},
+		"link ingress to transit": {{A: "ingress", B: "transit"}: now, {A: "transit"}: now.Add(-time.Minute)},
+		"":                        {{A: "elsewhere"}: now},
+	} {
+		relay.topology.Failures = failures
+		if got := getStatus(t, relay, "").Switches[0].Failed; got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+// Package admin serves a relay's admin port: health, metrics, routes, profiles
+// and the live page. Nothing on it changes the relay.
+package admin
+
+import (
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session"
+	"github.com/hitless/hitless/internal/session/link"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+// Relay is what the admin port reads. All of it is safe for concurrent use.
+type Relay interface {
+	Ready() bool
+	Draining() bool
+	// Routes returns every channel's for "".
+	Routes(channel string) []status.Route
+	// LostChannels is sorted.
+	LostChannels() []string
+	Tracks() []status.Track
+	Switches() []status.Switch
+	Counters() status.Counters
+	Links() []link.Status
+	Topology() route.Topology
+	RouteStats() route.Stats
+	Conflicts() []string
+	Viewers() viewer.Stats
+	Sessions() session.Stats
+}
+
+// Process is what the process knows and its relay doesn't.
+type Process struct {
+	Name, Version string
+	Started       time.Time
+	// Sites has every relay of the mesh file.
+	Sites map[string]string
+	// ReloadError is why the latest reload failed, if it did.
+	ReloadError error
+	// The certificates' expiry, zero for a --dev relay.
+	MeshExpiry, PublicExpiry time.Time
+}
+
+//go:embed page/index.html page/*.css page/*.js
+var pageFiles embed.FS
+
+// defaultChannels is how many channels /status describes unless asked for more.
+const defaultChannels = 50
+
+type server struct {
+	relay   Relay
+	process func() Process
+}
+
+// Handler returns the admin port's handler.
+func Handler(relay Relay, process func() Process, switches *Switches) http.Handler {
+	s := &server{relay, process}
+	page, _ := fs.Sub(pageFiles, "page") // fails only for a malformed name
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(page))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.HandleFunc("GET /routes", s.serveRoutes)
+	mux.HandleFunc("GET /status", s.serveStatus)
+	mux.Handle("GET /metrics", s.metrics(switches))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return guard(mux)
+}
+
+// guard keeps web pages that an operator visits out of the admin port. Such a
+// page could point its own DNS name at loopback, but can't change its Host.
+func guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		host, _, err := net.SplitHostPort(r.Host)
+		if err != nil {
+			host = strings.Trim(r.Host, "[]")
+		}
+		fromBrowser := strings.HasPrefix(r.UserAgent(), "Mozilla/")
+		if fromBrowser && local != nil && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
+			http.Error(w, "on loopback, open the admin port as localhost or by IP address", http.StatusForbidden)
+			return
+		}
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) state() string {
+	switch {
+	case s.relay.Draining():
+		return "draining"
+	case s.relay.Ready():
+		return "ready"
+	}
+	return "starting"
+}
+
+func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
+	state := s.state()
+	if state != "ready" {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	fmt.Fprintln(w, state)
+}
+
+func (s *server) serveRoutes(w http.ResponseWriter, r *http.Request) {
+	routes := s.relay.Routes(media.CleanPath(r.FormValue("channel")))
+	for i := range routes {
+		newSource(&routes[i]).describe()
+	}
+	writeJSON(w, routes)
+}
+
+func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
+	limit := defaultChannels
+	if v := r.FormValue("limit"); v != "" {
+		var err error
+		if limit, err = strconv.Atoi(v); err != nil || limit < 0 {
+			http.Error(w, "limit must be a whole number", http.StatusBadRequest)
+			return
+		}
+	}
+	writeJSON(w, s.report(query{match: strings.TrimSpace(r.FormValue("match")), limit: limit, channel: media.CleanPath(r.FormValue("channel"))}))
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(v) // fails only if the client has gone
+}

@@ -1,0 +1,103 @@
+// Package report is what /status says about a relay, for the live page and for
+// 'hitless status'.
+package report
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/status"
+)
+
+// Report is one relay's state at one moment.
+type Report struct {
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	// State is "starting", "ready" or "draining".
+	State   string    `json:"state"`
+	Started time.Time `json:"started"`
+	Now     time.Time `json:"now"`
+	// Problems are sentences about what needs an operator, other than channels.
+	Problems []string `json:"problems"`
+
+	Viewers  int             `json:"viewers"`
+	Counters status.Counters `json:"counters"`
+
+	Relays []Relay `json:"relays"`
+	Links  []Link  `json:"links"`
+	Peers  []Peer  `json:"peers"`
+
+	// Channels holds the first of the Matching ones, the most urgent first.
+	Channels []Channel `json:"channels"`
+	Matching int       `json:"matching"`
+	Totals   Totals    `json:"totals"`
+	// Chosen is the channel that the request named, if there is such a one.
+	Chosen *Channel `json:"chosen,omitempty"`
+	// Switches are the recent ones of the matching channels, the newest first.
+	Switches []status.Switch `json:"switches"`
+}
+
+// Relay is a relay that is within reach, or that the mesh file lists, or that vanished lately.
+type Relay struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// State is "up", "draining" or "unreachable".
+	State   string `json:"state"`
+	Sources int    `json:"sources"`
+}
+
+// Link is a working link anywhere in the mesh.
+type Link struct {
+	A    string `json:"a"`
+	B    string `json:"b"`
+	Cost uint32 `json:"cost"`
+}
+
+// Peer is one of this relay's own links, or a listed peer that has none.
+type Peer struct {
+	Name string `json:"name"` // its address, until it has answered
+	// State is "up", "quiet" or "down".
+	State string        `json:"state"`
+	Cost  uint32        `json:"cost"`
+	RTT   time.Duration `json:"rtt_ns"`
+	Error string        `json:"error"`
+}
+
+// Channel is a channel that has a source or viewers here, or that lately lost its last source.
+type Channel struct {
+	Name    string `json:"name"`
+	Sources int    `json:"sources"`
+	Viewers int    `json:"viewers"`
+	Risks   []Risk `json:"risks"`
+	// Reasons are sentences about the risks that the sources' health records show.
+	Reasons []string `json:"reasons,omitempty"`
+	// Routes are the pinned ones if the channel is watched here. A second path
+	// to the active source has the state "spare_path".
+	Routes []status.Route `json:"routes"`
+}
+
+// Totals count every channel, matching or not.
+type Totals struct {
+	Channels int            `json:"channels"`
+	Watched  int            `json:"watched"`
+	AtRisk   int            `json:"at_risk"`
+	Risks    map[Risk]int   `json:"risks"`
+	Sources  map[string]int `json:"sources"` // by their routes' Health
+	Guessed  int            `json:"guessed"` // sources whose timing is estimated
+}
+
+// Risk is a reason why a channel is off the air, or one fault away from it.
+type Risk string
+
+// The risks of a channel.
+const (
+	OffAir       Risk = "off_air"      // no source gives it a picture, or its viewers here get nothing, and it has not ended
+	SilentTrack  Risk = "silent_track" // no source supplies one of its tracks, while another flows
+	NoStandby    Risk = "no_standby"   // it has one source, or only one that works
+	Misaligned   Risk = "misaligned"   // its sources number their groups differently
+	Mismatched   Risk = "mismatched"   // its sources differ in their tracks or formats, so players can't follow a failover
+	SharedPath   Risk = "shared_path"  // every standby shares a relay or link with the active route
+	Contradicted Risk = "contradicted" // a source's frames don't keep to the timing that it declares
+)
+
+// Risks lists every Risk, the most urgent first.
+var Risks = []Risk{OffAir, SilentTrack, NoStandby, Misaligned, Mismatched, SharedPath, Contradicted}

@@ -1,0 +1,87 @@
+// Package catalog reads and writes the track that lists a channel's renditions,
+// in the form that moq players expect.
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// Track is the name of the catalog's track. Each group has one frame, of JSON.
+const Track = "catalog.json"
+
+// CMAF is the kind of container whose frames are MP4 fragments.
+const CMAF = "cmaf"
+
+// Catalog lists a channel's renditions.
+type Catalog struct {
+	Video Section `json:"video,omitzero"`
+	Audio Section `json:"audio,omitzero"`
+}
+
+// Section holds the renditions of one kind, by the name of their track.
+type Section struct {
+	Renditions map[string]Rendition `json:"renditions"`
+}
+
+// Rendition says how to decode one track.
+type Rendition struct {
+	Codec       string    `json:"codec"` // as in RFC 6381, such as "avc1.64001f"
+	Container   Container `json:"container"`
+	Description string    `json:"description,omitempty"` // decoder configuration, in hex
+	Width       int       `json:"codedWidth,omitempty"`
+	Height      int       `json:"codedHeight,omitempty"`
+	Framerate   float64   `json:"framerate,omitempty"`
+	Language    string    `json:"language,omitempty"` // as in ISO 639-2, such as "deu"
+	SampleRate  int       `json:"sampleRate,omitempty"`
+	Channels    int       `json:"numberOfChannels,omitempty"`
+	Bitrate     int64     `json:"bitrate,omitempty"` // that the encoder declares
+	Jitter      int64     `json:"jitter,omitempty"`  // milliseconds that a player should buffer
+}
+
+// Container says how a track's frames are wrapped.
+type Container struct {
+	Kind string `json:"kind"`
+	Init []byte `json:"init,omitempty"` // for CMAF, the track's initialization segment
+}
+
+// Parse decodes the frame of a catalog group.
+func Parse(frame []byte) (*Catalog, error) {
+	var c Catalog
+	if err := json.Unmarshal(frame, &c); err != nil {
+		return nil, fmt.Errorf("reading the catalog: %w", err)
+	}
+	return &c, nil
+}
+
+// Frame encodes the catalog. Equal catalogs give equal bytes, so a failover
+// between like encoders changes nothing for a player.
+func (c *Catalog) Frame() ([]byte, error) { return json.Marshal(c) }
+
+// Rendition returns the rendition of a track.
+func (c *Catalog) Rendition(track string) (Rendition, bool) {
+	r, ok := c.Video.Renditions[track]
+	if !ok {
+		r, ok = c.Audio.Renditions[track]
+	}
+	return r, ok
+}
+
+// Names returns the section's tracks in sorted order.
+func (s Section) Names() []string { return slices.Sorted(maps.Keys(s.Renditions)) }
+
+// MP4 returns the track that a CMAF rendition's initialization segment describes.
+func (r Rendition) MP4() (*fmp4.Track, error) {
+	if r.Container.Kind != CMAF {
+		return nil, fmt.Errorf("the container is %q, not MP4", r.Container.Kind)
+	}
+	tracks, err := fmp4.ParseInit(r.Container.Init)
+	if err != nil {
+		return nil, err
+	}
+	return tracks[0], nil
+}

@@ -1,0 +1,90 @@
+package lite
+
+import (
+	"time"
+
+	"github.com/quic-go/quic-go/quicvarint"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A session turns notices on by subscribing to this reserved track. It gets one
+// group that never ends, with a notice in each frame.
+const (
+	NoticePath  = ".hitless"
+	NoticeTrack = "notices"
+)
+
+// NoticeKind tells notices apart. A receiver ignores kinds that it does not know.
+type NoticeKind uint8
+
+// The kinds of notice, and the fields that each sets besides Now.
+const (
+	// NoticeClock is the first notice, and the answer to each update of the notice
+	// subscription; Seq is that update's start group, and Frames the number of viewers.
+	NoticeClock NoticeKind = iota
+	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
+	NoticeGroup
+	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
+	// With Frames, it says that a group which was sent ahead is whole, and that its end is held.
+	NoticeOpen
+	// NoticeAlive says that the relay lives although no group has come: Next, and of its
+	// newest whole group Seq, and as Age how long it has had it.
+	NoticeAlive
+	// NoticeMove asks the viewer to try another relay while this one goes on
+	// serving it: Code. With no Path it is about the whole session.
+	NoticeMove
+	// NoticeSignal explains why a subscription is being ended: Code, Text.
+	NoticeSignal
+	// NoticeStay takes back a NoticeMove about one track: Next.
+	NoticeStay
+	// NoticeNear follows a NoticeClock to a viewer that asked for it: Text (a Referral).
+	NoticeNear
+	// NoticeSilent tells a spare that nobody hears the relay that it stands by for: Text (its name).
+	NoticeSilent
+)
+
+// Notice is what a relay tells our libraries beyond moq-lite.
+type Notice struct {
+	Kind   NoticeKind
+	Now    time.Duration // the relay's monotonic clock when it wrote this
+	Path   string        // of the subscription, as the viewer gave it
+	Track  string
+	Next   time.Duration // the relay speaks of this track again by Now+Next; 0 promises nothing
+	Seq    media.Seq
+	Age    time.Duration // the group's age at Now
+	Frames uint64
+	Code   Code
+	Text   string
+	Period time.Duration // of the track's groups; 0 if it is unknown, or the relay is too old to say
+}
+
+// AppendFrame appends the notice as a frame of the notice track.
+func (m *Notice) AppendFrame(b []byte, v Version) []byte {
+	if v >= V05 {
+		b = append(b, 0) // no difference in timestamp
+	}
+	start := len(b)
+	b = appendDuration(append(b, byte(m.Kind)), m.Now, time.Microsecond)
+	b = appendString(appendString(b, m.Path), m.Track)
+	b = appendDuration(b, m.Next, time.Microsecond)
+	b = appendDuration(quicvarint.Append(b, uint64(m.Seq)), m.Age, time.Microsecond)
+	b = quicvarint.Append(quicvarint.Append(b, m.Frames), uint64(m.Code))
+	return sized(appendDuration(appendString(b, m.Text), m.Period, time.Microsecond), start)
+}
+
+// ParseNotice decodes the payload of a frame of the notice track. Bytes after
+// the known fields are for later versions, and are ignored.
+func ParseNotice(payload []byte) (Notice, error) {
+	f := fields{b: payload}
+	m := Notice{
+		Kind: NoticeKind(f.byte()), Now: f.duration(time.Microsecond),
+		Path: f.string(), Track: f.string(), Next: f.duration(time.Microsecond),
+		Seq: media.Seq(f.uint()), Age: f.duration(time.Microsecond),
+		Frames: f.uint(), Code: f.code(), Text: f.string(),
+	}
+	if len(f.b) > 0 {
+		m.Period = f.duration(time.Microsecond)
+	}
+	return m, f.err
+}

@@ -1,0 +1,170 @@
+// Package wire defines the messages that relays exchange, and their encoding.
+//
+// Times are on the local monotonic clock. A link converts them on the way, so
+// that they include the time spent in transit.
+package wire
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// MaxHops is the most relays in a hop list.
+const MaxHops = 32
+
+// Message is anything that one relay sends another. Messages are passed as
+// values and are not changed once sent.
+type Message interface{ message() }
+
+// FeedID names a feed on one link. The requester picks it, and doesn't use it
+// again while the link lives.
+type FeedID uint64
+
+// Life tells one connection of a source from its others. It is never 0.
+type Life uint64
+
+// Subscribe opens a feed. It travels upstream, on the control connection.
+type Subscribe struct {
+	ID                     FeedID
+	Channel, Source, Track string
+	Hops                   []string // from the receiver to the ingress, both included
+	Want                   Want
+}
+
+// Update changes what a feed asks for. It travels like Subscribe.
+type Update struct {
+	ID   FeedID
+	Want Want
+}
+
+// Unsubscribe closes a feed. It travels like Subscribe.
+type Unsubscribe struct{ ID FeedID }
+
+// Want is what a requester needs from a feed.
+type Want struct {
+	Carry bool          // frames too, not only progress
+	Keep  time.Duration // the oldest group worth holding or sending, or 0 for the latest at any age; whole ms
+	Lag   time.Duration // how far the requester sees this source behind another, 0 if it can't tell; whole ms
+	Stray bool          // the requester sees that this source's numbers are not the channel's
+	From  media.Seq     // first group to carry
+	Skip  int           // frames of group From that the requester has already,
+	Life  Life          // and the life that they came from
+}
+
+// NoLag is the Lag of a source that is seen to be behind no other.
+const NoLag = time.Millisecond
+
+// State is the condition of a feed's source, or of the path to it.
+type State uint8
+
+// The states of a feed.
+const (
+	Waiting State = iota // nothing is known yet
+	Live                 // the source is connected and has begun a group
+	Away                 // the source is not connected, or refuses the track
+	Ended                // the source finished the track cleanly
+	Broken               // a link on the path is down
+)
+
+// Report is a feed's progress.
+type Report struct {
+	State State
+	Doubt bool // a link on the path has gone quiet
+	Life  Life // 0 until a group has begun; the rest is then unset
+	// Info has the period, in whole µs. A declared one is reported before the first group.
+	media.Info
+	Head  media.Seq     // the highest group begun
+	Whole bool          // whether Head is finished
+	Born  time.Time     // Head's first frame, by this source's own timestamps
+	Gap   time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
+	Lag   time.Duration // how far the ingress has been told that it trails another source; whole ms
+	Stray bool          // the ingress has been told that its numbers are not the channel's
+	// Leeway is the most that Born can be late by, if the source was seen to count afresh, or else 0.
+	// The new count began no earlier than the old one stopped. Whole ms.
+	Leeway time.Duration
+	// Slip is how much later this source's dates have become, since it fell behind and was called live again. Whole ms.
+	Slip time.Duration
+}
+
+// The messages below travel downstream, on a media connection, and keep their
+// order within a feed.
+
+// Progress carries a Report, to feeds that watch and feeds that carry.
+type Progress struct {
+	ID FeedID
+	Report
+}
+
+// Begin opens a group, whose next Frame has index Skip.
+type Begin struct {
+	ID   FeedID
+	Seq  media.Seq
+	Life Life
+	Born time.Time
+	Skip int
+}
+
+// Tag names an open group within its feed: the low byte of its number.
+type Tag uint8
+
+// Frame is the next frame of an open group.
+type Frame struct {
+	ID   FeedID
+	Tag  Tag
+	Data media.Frame
+}
+
+// End finishes an open group.
+type End struct {
+	ID     FeedID
+	Tag    Tag
+	Frames int
+	Born   time.Time // final, and no later than Begin's
+	Short  bool      // markedly shorter than the source's other groups
+}
+
+// Abort says that an open group will not be finished.
+type Abort struct {
+	ID  FeedID
+	Tag Tag
+}
+
+// FeedOf returns the feed of a message that travels downstream, and false for any other.
+func FeedOf(m Message) (FeedID, bool) {
+	switch m := m.(type) {
+	case Frame:
+		return m.ID, true
+	case Progress:
+		return m.ID, true
+	case Begin:
+		return m.ID, true
+	case End:
+		return m.ID, true
+	case Abort:
+		return m.ID, true
+	default:
+		return 0, false
+	}
+}
+
+// Advert carries routing information, which package route encodes. It travels
+// on the control connection, in order.
+type Advert struct {
+	Data    []byte
+	Rosters bool // it holds rosters and nothing else, so a peer can do without it
+	Health  bool // likewise for what concerns sources' health
+}
+
+// MaxAdvert is the most bytes in an Advert.
+const MaxAdvert = 1 << 20
+
+func (Subscribe) message()   {}
+func (Update) message()      {}
+func (Unsubscribe) message() {}
+func (Progress) message()    {}
+func (Begin) message()       {}
+func (Frame) message()       {}
+func (End) message()         {}
+func (Abort) message()       {}
+func (Advert) message()      {}

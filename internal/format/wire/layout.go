@@ -1,0 +1,315 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// kind is a message's first byte. docs/protocol.md lists the same numbers.
+type kind uint8
+
+const (
+	kindHello kind = iota + 1
+	kindGoodbye
+	kindTerms
+	kindHeartbeat
+	kindIdle
+	kindAdvert
+	kindSubscribe
+	kindUpdate
+	kindUnsubscribe
+	kindProgress
+	kindBegin
+	kindEnd
+	kindAbort
+	kindLarge
+	kindPiece
+	kindFence
+	kindRosters
+	kindHealth
+	kindSite
+
+	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
+	frameBit = 0x80
+	idBits   = 6
+)
+
+const (
+	maxBody         = 8 << 10             // bytes in the body of any kind without a limit of its own
+	maxEncodedFrame = media.MaxFrame + 16 // a payload after two QUIC varints
+)
+
+var zeros [MaxPiece]byte
+
+// limit returns the most bytes in the body of a message of this kind.
+func (k kind) limit() uint64 {
+	switch k {
+	case kindAdvert, kindRosters, kindHealth, kindSite:
+		return MaxAdvert
+	case kindPiece, kindIdle:
+		return MaxPiece
+	default:
+		return maxBody
+	}
+}
+
+// Append appends the encoding of m to b. Times are sent relative to epoch.
+func Append(b []byte, m Message, epoch time.Time) []byte {
+	if f, ok := m.(Frame); ok {
+		return appendFrame(b, f)
+	}
+	c := coder{buf: append(b, 0), epoch: epoch}
+	k := c.write(m)
+	c.buf[len(b)] = byte(k)
+	var size [binary.MaxVarintLen32]byte
+	n := binary.PutUvarint(size[:], uint64(len(c.buf)-len(b)-1))
+	return slices.Insert(c.buf, len(b)+1, size[:n]...)
+}
+
+func appendFrame(b []byte, f Frame) []byte {
+	b = append(b, frameBit|byte(f.ID%(1<<idBits)))
+	b = binary.AppendUvarint(b, uint64(f.ID>>idBits))
+	return append(append(b, byte(f.Tag)), f.Data...)
+}
+
+func (c *coder) write(m Message) kind {
+	switch m := m.(type) {
+	case Hello:
+		return m.code(c)
+	case Goodbye:
+		return m.code(c)
+	case Terms:
+		return m.code(c)
+	case Heartbeat:
+		return m.code(c)
+	case Idle:
+		return m.code(c)
+	case Fence:
+		return m.code(c)
+	case Site:
+		return m.code(c)
+	case Advert:
+		return m.code(c)
+	case Subscribe:
+		return m.code(c)
+	case Update:
+		return m.code(c)
+	case Unsubscribe:
+		return m.code(c)
+	case Progress:
+		return m.code(c)
+	case Begin:
+		return m.code(c)
+	case End:
+		return m.code(c)
+	case Abort:
+		return m.code(c)
+	case Large:
+		return m.code(c)
+	case Piece:
+		return m.code(c)
+	default:
+		panic(fmt.Sprintf("wire: %T has no encoding", m))
+	}
+}
+
+// readers has an entry for every kind.
+var readers = [...]func(*coder) Message{
+	kindHello:       read((*Hello).code),
+	kindGoodbye:     read((*Goodbye).code),
+	kindTerms:       read((*Terms).code),
+	kindHeartbeat:   read((*Heartbeat).code),
+	kindIdle:        read((*Idle).code),
+	kindFence:       read((*Fence).code),
+	kindAdvert:      read((*Advert).code),
+	kindRosters:     readAdvert(Advert{Rosters: true}),
+	kindHealth:      readAdvert(Advert{Health: true}),
+	kindSite:        read((*Site).code),
+	kindSubscribe:   read((*Subscribe).code),
+	kindUpdate:      read((*Update).code),
+	kindUnsubscribe: read((*Unsubscribe).code),
+	kindProgress:    read((*Progress).code),
+	kindBegin:       read((*Begin).code),
+	kindEnd:         read((*End).code),
+	kindAbort:       read((*Abort).code),
+	kindLarge:       read((*Large).code),
+	kindPiece:       read((*Piece).code),
+}
+
+func read[M Message](code func(*M, *coder) kind) func(*coder) Message {
+	return func(c *coder) Message {
+		var m M
+		code(&m, c)
+		return m
+	}
+}
+
+func (m *Hello) code(c *coder) kind {
+	number64(c, &m.Oldest)
+	number64(c, &m.Newest)
+	number64(c, &m.Process)
+	number64(c, &m.Link)
+	number(c, &m.Lane, math.MaxInt32)
+	number(c, &m.Lanes, math.MaxInt32)
+	c.duration(&m.Clock, time.Microsecond)
+	c.rest(new([]byte))
+	return kindHello
+}
+
+func (m *Goodbye) code(c *coder) kind {
+	octet(c, &m.Reason)
+	c.text(&m.Text, MaxGoodbye)
+	return kindGoodbye
+}
+
+func (m *Terms) code(c *coder) kind {
+	c.flags(&m.Named)
+	number(c, &m.Cost, math.MaxUint32)
+	return kindTerms
+}
+
+func (m *Heartbeat) code(c *coder) kind {
+	c.flags(&m.Deaf, &m.Wide)
+	c.duration(&m.Clock, time.Microsecond)
+	c.duration(&m.Transit, time.Microsecond)
+	return kindHeartbeat
+}
+
+func (m *Idle) code(c *coder) kind {
+	padding := zeros[:m.Padding]
+	c.rest(&padding)
+	m.Padding = len(padding)
+	return kindIdle
+}
+
+func (m *Fence) code(c *coder) kind {
+	number64(c, &m.Count)
+	return kindFence
+}
+
+func (m *Site) code(c *coder) kind {
+	if c.rest(&m.Data); c.reading {
+		m.Data = bytes.Clone(m.Data)
+	}
+	return kindSite
+}
+
+func (m *Advert) code(c *coder) kind {
+	c.rest(&m.Data)
+	if c.reading {
+		m.Data = bytes.Clone(m.Data)
+	}
+	switch {
+	case m.Rosters:
+		return kindRosters
+	case m.Health:
+		return kindHealth
+	}
+	return kindAdvert
+}
+
+func readAdvert(empty Advert) func(*coder) Message {
+	return func(c *coder) Message {
+		m := empty
+		m.code(c)
+		return m
+	}
+}
+
+func (m *Subscribe) code(c *coder) kind {
+	number64(c, &m.ID)
+	c.text(&m.Channel, media.MaxPath)
+	c.text(&m.Source, media.MaxName)
+	c.text(&m.Track, media.MaxName)
+	c.texts(&m.Hops, MaxHops, media.MaxName)
+	m.Want.code(c)
+	return kindSubscribe
+}
+
+func (m *Update) code(c *coder) kind {
+	number64(c, &m.ID)
+	m.Want.code(c)
+	return kindUpdate
+}
+
+func (m *Unsubscribe) code(c *coder) kind {
+	number64(c, &m.ID)
+	return kindUnsubscribe
+}
+
+func (w *Want) code(c *coder) {
+	c.flags(&w.Carry, &w.Stray)
+	c.duration(&w.Keep, time.Millisecond)
+	c.duration(&w.Lag, time.Millisecond)
+	number64(c, &w.From)
+	number(c, &w.Skip, media.MaxGroupFrames)
+	number64(c, &w.Life)
+}
+
+func (m *Progress) code(c *coder) kind {
+	number64(c, &m.ID)
+	number(c, &m.State, Broken)
+	restarted := m.Leeway != 0
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray)
+	number64(c, &m.Life)
+	octet(c, &m.Priority)
+	number64(c, &m.Timescale)
+	number64(c, &m.Head)
+	c.instant(&m.Born)
+	c.duration(&m.Period, time.Microsecond)
+	c.duration(&m.Lag, time.Millisecond)
+	c.duration(&m.Gap, time.Millisecond)
+	if restarted {
+		c.duration(&m.Leeway, time.Millisecond)
+	}
+	if c.optional(m.Basis != media.Guessed || m.Slip != 0) {
+		number(c, &m.Basis, media.Contradicted)
+		c.duration(&m.Slip, time.Millisecond)
+	}
+	if c.reading && m.Life != 0 && m.Timescale == 0 {
+		c.fail("a track's timescale is 0")
+	}
+	return kindProgress
+}
+
+func (m *Begin) code(c *coder) kind {
+	number64(c, &m.ID)
+	number64(c, &m.Seq)
+	number64(c, &m.Life)
+	c.instant(&m.Born)
+	number(c, &m.Skip, media.MaxGroupFrames)
+	return kindBegin
+}
+
+func (m *End) code(c *coder) kind {
+	number64(c, &m.ID)
+	octet(c, &m.Tag)
+	c.flags(&m.Short)
+	number(c, &m.Frames, media.MaxGroupFrames)
+	c.instant(&m.Born)
+	return kindEnd
+}
+
+func (m *Abort) code(c *coder) kind {
+	number64(c, &m.ID)
+	octet(c, &m.Tag)
+	return kindAbort
+}
+
+func (m *Large) code(c *coder) kind {
+	number64(c, &m.ID)
+	octet(c, &m.Tag)
+	number(c, &m.Size, maxEncodedFrame)
+	return kindLarge
+}
+
+func (m *Piece) code(c *coder) kind {
+	c.rest(&m.Data)
+	return kindPiece
+}

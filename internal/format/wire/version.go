@@ -1,0 +1,43 @@
+package wire
+
+import "github.com/hitless/hitless/internal/format/media"
+
+// The protocol versions that this build speaks.
+const (
+	OldestVersion = 1
+	NewestVersion = 3
+)
+
+// ForVersion returns as much of m as a peer of that version understands, or nil if that is
+// nothing. Each version only adds to the last, so one reader serves all.
+func ForVersion(m Message, version uint64) Message {
+	if _, ok := m.(Site); ok && version < 3 {
+		return nil
+	}
+	if a, ok := m.(Advert); ok && a.Health && version < 3 {
+		return nil
+	}
+	if p, ok := m.(Progress); ok && version < 3 {
+		p.Basis, p.Slip = media.Guessed, 0
+		m = p
+	}
+	if version >= 2 {
+		return m
+	}
+	switch m := m.(type) {
+	case Subscribe:
+		m.Want.Stray = false
+		return m
+	case Update:
+		m.Want.Stray = false
+		return m
+	case Progress:
+		m.Unstamped, m.Leeway, m.Stray = false, 0, false
+		return m
+	case Advert:
+		if m.Rosters {
+			return nil
+		}
+	}
+	return m
+}

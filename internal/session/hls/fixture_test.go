@@ -1,0 +1,206 @@
+package hls
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const period = 2 * time.Second
+
+// HLS never looks inside a sample, so one codec stands for both kinds of track.
+var testTrack = &fmp4.Track{ID: 1, Timescale: 48000, Codec: &codecs.MPEG4Audio{
+	Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48000, ChannelConfig: 2},
+}}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func testCatalog() *catalog.Catalog {
+	container := catalog.Container{Kind: catalog.CMAF, Init: must(fmp4.Init(testTrack))}
+	return &catalog.Catalog{
+		Video: catalog.Section{Renditions: map[string]catalog.Rendition{
+			"video": {Codec: "avc1.64001f", Width: 1280, Height: 720, Framerate: 25, Bitrate: 3e6, Container: container},
+		}},
+		Audio: catalog.Section{Renditions: map[string]catalog.Rendition{
+			"audio": {Codec: "mp4a.40.2", Channels: 2, Language: "deu", Bitrate: 128e3, Container: container},
+		}},
+	}
+}
+
+// testGroup returns a 2 s group that has just finished, and its bytes as a segment.
+func testGroup(seq media.Seq, source string) (*media.Group, []byte) {
+	g, whole := &media.Group{Seq: seq, Born: time.Now().Add(-period), Source: source}, []byte(nil)
+	for i := range int64(4) {
+		sample := fmp4.Sample{Track: testTrack, DTS: (4*int64(seq) + i) * 24000, Duration: 24000, Key: true, Data: []byte(source)}
+		payload := must(fmp4.Fragment(1, sample))
+		g.Frames, whole = append(g.Frames, media.AppendFrame(nil, 0, payload)), append(whole, payload...)
+	}
+	return g, whole
+}
+
+type key struct{ channel, track string }
+
+type listener struct {
+	deliver func(*media.Group)
+	signal  func(port.Condition, string)
+}
+
+// relay is a handler on a stand-in for the edge, which has the one channel news/one.
+type relay struct {
+	*Handler
+	catalog *catalog.Catalog
+	full    bool
+
+	mu      sync.Mutex
+	history []*media.Group
+	taps    map[key]listener
+}
+
+func newRelay() *relay {
+	r := &relay{catalog: testCatalog(), taps: map[key]listener{}}
+	r.Handler = New(r, auth.Dev("test").Authorize, func() bool { return !r.full })
+	return r
+}
+
+func (r *relay) Live(channel string) bool { return channel == "news/one" }
+
+func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch track {
+	case catalog.Track:
+		deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(r.catalog.Frame()))}})
+	default:
+		for _, g := range r.history {
+			if time.Since(g.Born) <= budget {
+				deliver(g)
+			}
+		}
+	}
+	r.taps[key{channel, track}] = listener{deliver, signal}
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.taps, key{channel, track})
+	}, nil
+}
+
+func (r *relay) each(call func(key, listener)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for k, l := range r.taps {
+		call(k, l)
+	}
+}
+
+func (r *relay) deliver(g *media.Group) {
+	r.mu.Lock()
+	r.history = append(r.history, g)
+	r.mu.Unlock()
+	r.each(func(k key, l listener) {
+		if k.track != catalog.Track {
+			l.deliver(g)
+		}
+	})
+}
+
+func (r *relay) signal(c port.Condition) { r.each(func(_ key, l listener) { l.signal(c, "") }) }
+
+func (r *relay) tapped() (n int) {
+	r.each(func(key, listener) { n++ })
+	return n
+}
+
+// play delivers groups in real time to all the relays.
+func play(from, to media.Seq, source string, relays ...*relay) {
+	for seq := from; seq <= to; seq++ {
+		time.Sleep(period)
+		for _, r := range relays {
+			g, _ := testGroup(seq, source)
+			r.deliver(g)
+		}
+	}
+}
+
+// get asks for a file of news/one. Headers come as names and values.
+func (r *relay) get(file string, headers ...string) *httptest.ResponseRecorder {
+	return r.do(http.MethodGet, "/hls/news/one/"+file, headers...)
+}
+
+func (r *relay) do(method, target string, headers ...string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(method, target, nil)
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	w := httptest.NewRecorder()
+	r.ServeHTTP(w, request)
+	return w
+}
+
+// outline is the video playlist in short.
+func (r *relay) outline(t *testing.T) string {
+	t.Helper()
+	return r.outlineOf(t, "video")
+}
+
+// outlineOf is a playlist in short, such as "7 gap | 9 end", where | is a discontinuity.
+func (r *relay) outlineOf(t *testing.T, track string) string {
+	t.Helper()
+	w := r.get(track + listSuffix)
+	expect(t, w, http.StatusOK)
+	var words []string
+	gap := false
+	for line := range strings.Lines(w.Body.String()) {
+		switch line = strings.TrimSpace(line); {
+		case line == "#EXT-X-GAP":
+			gap = true
+		case line == "#EXT-X-DISCONTINUITY":
+			words = append(words, "|")
+		case line == "#EXT-X-ENDLIST":
+			words = append(words, "end")
+		case line[0] == '#':
+		case gap:
+			words, gap = append(words, "gap"), false
+		default:
+			words = append(words, strings.Split(line, ".")[1])
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// expect checks a response's status, and headers given as names and values.
+func expect(t *testing.T, w *httptest.ResponseRecorder, status int, headers ...string) {
+	t.Helper()
+	if w.Code != status {
+		t.Fatalf("status %d, want %d: %s", w.Code, status, bytes.TrimSpace(w.Body.Bytes()))
+	}
+	for pair := range slices.Chunk(headers, 2) {
+		equal(t, w.Header().Get(pair[0]), pair[1])
+	}
+}
+
+func equal[T comparable](t *testing.T, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("got:\n%v\nwant:\n%v", got, want)
+	}
+}

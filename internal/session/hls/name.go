@@ -1,0 +1,97 @@
+package hls
+
+import (
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// The files of a channel. Those with a suffix start with a track's escaped name. They
+// differ by path and never by query, which a CDN may ignore.
+const (
+	indexFile     = "index.m3u8"
+	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
+	listSuffix    = ".list.m3u8"
+	initSuffix    = ".mp4" // after TRACK.init-ID, or TRACK.init for the latest
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, or TRACK.NUMBER-GROUP
+)
+
+// name is what a URL asks for.
+type name struct {
+	channel string
+	kind    string // a file, or a suffix
+	track   string
+	header  string
+	label   string // of a segment
+	number  media.Seq
+}
+
+// parseName reads a URL's escaped path.
+func parseName(path string) (name, bool) {
+	path, ok := strings.CutPrefix(path, Prefix)
+	slash := strings.LastIndexByte(path, '/')
+	if !ok || slash < 0 {
+		return name{}, false
+	}
+	channel, err1 := url.PathUnescape(path[:slash])
+	file, err2 := url.PathUnescape(path[slash+1:])
+	n := name{channel: media.CleanPath(channel)}
+	if err1 != nil || err2 != nil || n.channel == "" || len(n.channel) > media.MaxPath || !utf8.ValidString(n.channel) {
+		return name{}, false
+	}
+	if file == indexFile || file == accessFile {
+		n.kind = file
+		return n, true
+	}
+	for _, n.kind = range []string{listSuffix, initSuffix, segmentSuffix} {
+		if n.track, ok = strings.CutSuffix(file, n.kind); ok {
+			break
+		}
+	}
+	if ok && n.kind != listSuffix {
+		dot := strings.LastIndexByte(n.track, '.')
+		last := n.track[dot+1:]
+		first, second, _ := strings.Cut(last, "-")
+		if n.track = n.track[:max(dot, 0)]; n.kind == initSuffix {
+			n.header, ok = second, first == "init"
+		} else {
+			number, err := strconv.ParseUint(first, 10, 63)
+			n.number, n.label, ok = media.Seq(number), last, err == nil
+		}
+	}
+	return n, ok && n.track != "" && len(n.track) <= media.MaxName
+}
+
+// links writes the relative URLs of a playlist. Players don't copy a playlist's
+// query to what it lists, so each carries the token.
+type links struct {
+	token    string
+	bookmark string // for the links of an index
+}
+
+func (l links) to(track, suffix string) string {
+	// A colon would make the name read as a scheme.
+	link := strings.ReplaceAll(url.PathEscape(track), ":", "%3A") + suffix
+	if l.token != "" {
+		link += "?jwt=" + url.QueryEscape(l.token)
+	}
+	return link
+}
+
+func (l links) list(track string) string {
+	switch link := l.to(track, listSuffix); {
+	case l.bookmark == "":
+		return link
+	case l.token == "":
+		return link + "?from=" + l.bookmark
+	default:
+		return link + "&from=" + l.bookmark
+	}
+}
+
+func (l links) init(track, id string) string { return l.to(track, ".init-"+id+initSuffix) }
+
+func (l links) segment(track, label string) string { return l.to(track, "."+label+segmentSuffix) }

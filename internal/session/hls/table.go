@@ -1,0 +1,186 @@
+package hls
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// budget reaches back over a whole playlist of 2 s groups, with room for a
+	// player that comes from another relay with an old one.
+	budget = 16 * time.Second
+	// idleAfter is several playlist reloads, even for the longest groups.
+	idleAfter = 40 * time.Second
+
+	// maxTracks, catalogs included, is ten for each channel of a large broadcaster.
+	maxTracks = 8192
+
+	// A request for a channel that is not in the mesh waits a little, for a player that
+	// was started with its source. It holds a connection meanwhile, so only a few may.
+	maxEarly  = 256
+	earlyWait = 6 * time.Second
+	earlyPoll = 100 * time.Millisecond
+)
+
+var (
+	errFull    = errors.New("this relay serves as many HLS tracks as it can")
+	errUnknown = errors.New("the channel is unavailable: it has no source")
+)
+
+// memory counts the bytes in all windows.
+type memory struct {
+	held  atomic.Int64
+	limit int64
+}
+
+// table holds the channels and tracks that players have asked for lately.
+type table struct {
+	edge   Edge
+	memory memory
+	early  atomic.Int64 // requests that wait for their channel to appear
+
+	mu       sync.Mutex // taken before a channel's, and never by a tap's calls
+	channels map[string]*entry
+	taps     int
+}
+
+// entry is a channel with its taps, by the name of their track. The catalog's outlasts the others.
+type entry struct {
+	*channel
+	path string
+	taps map[string]*tap
+}
+
+type tap struct {
+	stop     func()
+	lastUsed time.Time
+	idle     *time.Timer
+}
+
+// channel returns a channel whose catalog is being watched. A name that leads nowhere takes no place.
+func (t *table) channel(ctx context.Context, path string) (*entry, error) {
+	if e, err := t.enter(path); !errors.Is(err, errUnknown) {
+		return e, err
+	}
+	defer t.early.Add(-1)
+	if t.early.Add(1) > maxEarly {
+		return nil, errUnknown
+	}
+	ctx, cancel := context.WithTimeout(ctx, earlyWait)
+	defer cancel()
+	for !t.edge.Live(path) {
+		select {
+		case <-ctx.Done():
+			return nil, errUnknown
+		case <-time.After(earlyPoll):
+		}
+	}
+	return t.enter(path)
+}
+
+func (t *table) enter(path string) (*entry, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.channels[path]
+	if e == nil {
+		if !t.edge.Live(path) {
+			return nil, errUnknown
+		}
+		e = &entry{channel: &channel{memory: &t.memory, changed: make(chan struct{})}, path: path, taps: map[string]*tap{}}
+		if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
+			return nil, err
+		}
+		t.channels[path] = e
+	}
+	e.taps[catalog.Track].lastUsed = time.Now()
+	return e, nil
+}
+
+// track returns a track of a channel that has a catalog, and keeps it watched for a while.
+// One that has left the catalog is served for as long as players ask.
+func (t *table) track(e *entry, name string) (*track, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e.mu.Lock()
+	tr, c := e.track(name), e.catalog
+	e.mu.Unlock()
+	if tr == nil {
+		var err error
+		if tr, err = newTrack(e.channel, c, name); err != nil {
+			return nil, err
+		}
+		e.update(func() { e.tracks = append(e.tracks, tr) })
+		deliver := func(g *media.Group) { e.deliver(tr, g) }
+		signal := func(c port.Condition, detail string) { e.update(func() { tr.signal(c, detail) }) }
+		if err := t.start(e, name, deliver, signal); err != nil {
+			e.forget(name)
+			return nil, err
+		}
+	}
+	e.taps[name].lastUsed = time.Now()
+	return tr, nil
+}
+
+func newTrack(c *channel, list *catalog.Catalog, name string) (*track, error) {
+	r, ok := list.Rendition(name)
+	if !ok {
+		return nil, refusal{http.StatusNotFound, "the channel's catalog has no such track"}
+	}
+	if name == catalog.Track || name == "" || len(name) > media.MaxName {
+		return nil, refusal{http.StatusNotImplemented, "the catalog has a track whose name is reserved or too long"}
+	}
+	h, err := newHeader(r)
+	if err != nil {
+		return nil, refusal{http.StatusNotImplemented, fmt.Sprintf("track %q cannot be served as HLS: %v", name, err)}
+	}
+	_, video := list.Video.Renditions[name]
+	return &track{channel: c, name: name, video: video, header: h, since: time.Now()}, nil
+}
+
+func (e *entry) forget(name string) {
+	e.update(func() { e.tracks = slices.DeleteFunc(e.tracks, func(t *track) bool { return t.name == name }) })
+}
+
+func (t *table) start(e *entry, name string, deliver func(*media.Group), signal func(port.Condition, string)) error {
+	if t.taps >= maxTracks || t.memory.held.Load() >= t.memory.limit {
+		return errFull
+	}
+	stop, err := t.edge.Tap(e.path, name, budget, deliver, signal)
+	if err != nil {
+		return err
+	}
+	t.taps++
+	e.taps[name] = &tap{stop: stop, idle: time.AfterFunc(idleAfter, func() { t.expire(e, name) })}
+	return nil
+}
+
+// expire stops a tap that has not been used for idleAfter, which outlasts any request.
+func (t *table) expire(e *entry, name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tap := e.taps[name]
+	left := idleAfter - time.Since(tap.lastUsed)
+	if name == catalog.Track && len(e.taps) > 1 {
+		left = max(left, time.Second)
+	}
+	if left > 0 {
+		tap.idle.Reset(left)
+		return
+	}
+	tap.stop()
+	e.forget(name)
+	t.taps--
+	if delete(e.taps, name); len(e.taps) == 0 {
+		delete(t.channels, e.path)
+	}
+}

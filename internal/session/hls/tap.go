@@ -1,0 +1,69 @@
+package hls
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+// Edge supplies channels.
+type Edge interface {
+	// Live reports whether the mesh has a source for a channel.
+	Live(channel string) bool
+	// Tap starts calls to deliver with a track's whole groups, from the oldest within
+	// the budget, and to signal with its changes of condition. None comes after stop
+	// has returned.
+	Tap(channel, track string, budget time.Duration,
+		deliver func(*media.Group), signal func(port.Condition, string)) (stop func(), err error)
+}
+
+// TapHub takes tracks from a hub, which shares them with its other viewers.
+func TapHub(hub *viewer.Hub) Edge { return hubEdge{hub} }
+
+type hubEdge struct{ *viewer.Hub }
+
+func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
+	tap, err := e.Hub.Tap(channel, track, budget)
+	if err != nil {
+		return nil, err
+	}
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		defer tap.Close()
+		for before := (viewer.Snapshot{}); ; {
+			now := tap.Snapshot()
+			replay(before, now, deliver, signal)
+			select {
+			case <-now.Changed:
+				before = now
+			case <-quit:
+				return
+			}
+		}
+	}()
+	return func() { close(quit); <-done }, nil
+}
+
+// replay makes the calls that lead from one snapshot to a later one.
+func replay(before, now viewer.Snapshot, deliver func(*media.Group), signal func(port.Condition, string)) {
+	if now.Epoch != before.Epoch {
+		signal(port.Renumbered, "")
+		before.Groups, before.Condition = nil, port.Renumbered
+	}
+	for _, g := range now.Groups {
+		if n := len(before.Groups); n > 0 && g.Seq <= before.Groups[n-1].Seq {
+			continue
+		}
+		if before.Condition != port.Flowing {
+			signal(port.Flowing, "")
+			before.Condition = port.Flowing
+		}
+		deliver(g)
+	}
+	if now.Condition != before.Condition {
+		signal(now.Condition, now.Detail)
+	}
+}

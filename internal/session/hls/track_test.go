@@ -1,0 +1,393 @@
+package hls
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// send delivers to some tracks a group that has just finished, of samples that last 100 ms.
+func (r *relay) send(seq media.Seq, start, duration time.Duration, tracks ...string) {
+	for _, name := range tracks {
+		rendition, _ := r.catalog.Rendition(name)
+		mp4 := must(rendition.MP4())
+		g := &media.Group{Seq: seq, Born: time.Now().Add(-duration)}
+		const length = 100 * time.Millisecond
+		for at := start; at < start+duration; at += length {
+			sample := fmp4.Sample{Track: mp4, DTS: ticks(mp4, at), Duration: uint32(ticks(mp4, length)), Key: at == start, Data: []byte(name + g.Born.String())}
+			g.Frames = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, sample))))
+		}
+		r.each(func(k key, l listener) {
+			if k.track == name {
+				l.deliver(g)
+			}
+		})
+	}
+}
+
+// run sends groups in real time, numbered by their timestamps.
+func (r *relay) run(from, to media.Seq, tracks ...string) {
+	for seq := from; seq <= to; seq++ {
+		time.Sleep(period)
+		r.send(seq, time.Duration(seq)*period, period, tracks...)
+	}
+}
+
+// recatalog publishes a change to the catalog.
+func (r *relay) recatalog(change func(*catalog.Catalog)) {
+	change(r.catalog)
+	r.each(func(k key, l listener) {
+		if k.track == catalog.Track {
+			l.deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(r.catalog.Frame()))}})
+		}
+	})
+}
+
+func soundAt(rate uint32) func(*catalog.Catalog) {
+	return func(c *catalog.Catalog) {
+		config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: int(rate), ChannelConfig: 2}
+		r := must(catalog.Describe(must(fmp4.Init(&fmp4.Track{ID: 1, Timescale: rate, Codec: &codecs.MPEG4Audio{Config: config}}))))
+		c.Audio.Renditions = map[string]catalog.Rendition{"audio": r}
+	}
+}
+
+// watched is onAir with the sound watched too.
+func watched(t *testing.T, test func(*testing.T, *relay)) {
+	onAir(t, func(t *testing.T, r *relay) {
+		equal(t, r.outlineOf(t, "audio"), "100 101 102")
+		test(t, r)
+	})
+}
+
+// samples returns the samples of a track's listed segments, and checks that they leave no hole.
+func (r *relay) samples(t *testing.T, track string) (all []fmp4.Sample) {
+	t.Helper()
+	for word := range strings.FieldsSeq(r.outlineOf(t, track)) {
+		all = append(all, must(fmp4.ParseFragments(r.get(track+"."+word+segmentSuffix).Body.Bytes(), testTrack))...)
+	}
+	for i, s := range all[1:] {
+		if hole := s.DTS - all[i].DTS - int64(all[i].Duration); hole < -512 || hole > 512 {
+			t.Fatalf("a hole of %d ticks at %v", hole, s.PTS())
+		}
+	}
+	return all
+}
+
+func TestAnOutageIsGapsForAsLongAsItLasts(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		time.Sleep(7 * time.Second)
+		r.signal(port.Unavailable)
+		equal(t, r.outline(t), "100 101 102 gap")
+		time.Sleep(time.Second)
+		for range 100 {
+			time.Sleep(10 * period)
+			equal(t, r.outline(t), "gap gap gap gap gap gap")
+			equal(t, r.outlineOf(t, "audio"), r.outline(t))
+		}
+		expect(t, r.get("index.m3u8"), http.StatusOK)
+		r.signal(port.Flowing)
+		r.run(1107, 1108, "video")
+		equal(t, r.outline(t), "gap gap gap gap 1107 1108")
+	})
+}
+
+func TestAGapIsNotTakenBack(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		time.Sleep(period)
+		late, _ := testGroup(103, "a")
+		time.Sleep(5 * time.Second)
+		equal(t, r.outline(t), "100 101 102 gap")
+		r.deliver(late)
+		// The source stays that late, and all its groups are listed.
+		for seq := media.Seq(104); seq <= 105; seq++ {
+			time.Sleep(period)
+			r.outline(t)
+			g, _ := testGroup(seq, "a")
+			g.Born = g.Born.Add(-5 * time.Second)
+			r.deliver(g)
+		}
+		equal(t, r.outline(t), "100 101 102 gap 104 105")
+	})
+}
+
+func TestARestartCountsOnAfterADiscontinuity(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		r.signal(port.Renumbered)
+		r.signal(port.Flowing)
+		r.run(0, 1, "video", "audio")
+		for _, track := range []string{"video", "audio"} {
+			equal(t, r.outlineOf(t, track), "100 101 102 | 103-0 104-1")
+		}
+		expect(t, r.get("video.103.m4s"), http.StatusNotFound)
+		equal(t, must(fmp4.ParseFragments(r.get("audio.103-0.m4s").Body.Bytes(), testTrack))[0].PTS(), 103*period)
+
+		r.signal(port.Ended)
+		equal(t, r.outline(t), "100 101 102 | 103-0 104-1 end")
+		r.signal(port.Flowing)
+		r.run(5000, 5000, "video", "audio")
+		equal(t, r.outline(t), "5000")
+		equal(t, strings.Contains(r.get("audio.list.m3u8").Body.String(), "DISCONTINUITY-SEQUENCE:2\n"), true)
+	})
+}
+
+func TestANewHeaderHasANewURLAndADiscontinuityInEveryTrack(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		r.recatalog(soundAt(44100))
+		r.run(103, 104, "audio", "video")
+		equal(t, r.outline(t), "100 101 102 | 103 104")
+		equal(t, r.outlineOf(t, "audio"), "100 101 102 | 103-103 104-104")
+		maps := strings.Split(r.get("audio.list.m3u8").Body.String(), `#EXT-X-MAP:URI="`)[1:]
+		equal(t, len(maps), 2)
+		for i, want := range []int{48000, 44100} {
+			url, _, _ := strings.Cut(maps[i], `"`)
+			served := must(catalog.Describe(r.get(url).Body.Bytes()))
+			equal(t, served.SampleRate, want)
+			equal(t, must(served.MP4()).Timescale, 48000)
+		}
+	})
+}
+
+func TestALongGroupIsSplit(t *testing.T) {
+	type group struct {
+		seq    media.Seq
+		tenths int
+	}
+	for want, groups := range map[string][]group{
+		"101 102 103 104 105 106":         {{103, 60}, {106, 20}},            // two keyframes were missed
+		"100 101 102 103 104 105":         {{103, 32}, {104, 8}, {105, 20}},  // one came late
+		"101 102 103 104 105-104 106-105": {{103, 40}, {104, 20}, {105, 20}}, // the source counts its groups
+	} {
+		onAir(t, func(t *testing.T, r *relay) {
+			at := 103 * period
+			for _, g := range groups {
+				duration := time.Duration(g.tenths) * time.Second / 10
+				time.Sleep(duration)
+				r.send(g.seq, at, duration, "video")
+				at += duration
+			}
+			equal(t, r.outline(t), want)
+			equal(t, strings.Contains(r.get("video.list.m3u8").Body.String(), "TARGETDURATION:2\n"), true)
+			all := r.samples(t, "video")
+			equal(t, all[len(all)-1].PTS()+100*time.Millisecond, at)
+		})
+	}
+}
+
+func TestSilenceStandsInForMissingSound(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		r.run(103, 103, "video")
+		r.send(103, 103*period, period/4, "audio")
+		r.recatalog(func(c *catalog.Catalog) { c.Audio = catalog.Section{} })
+		for seq := media.Seq(104); seq < 140; seq++ {
+			r.run(seq, seq, "video")
+			if newest := r.samples(t, "audio"); newest[len(newest)-1].PTS() < time.Duration(seq-2)*period {
+				t.Fatalf("at group %d the sound is %s", seq, r.outlineOf(t, "audio"))
+			}
+		}
+		equal(t, strings.Contains(r.get("index.m3u8").Body.String(), "audio.list.m3u8"), true)
+		r.recatalog(func(c *catalog.Catalog) { *c = *testCatalog() })
+		r.run(140, 140, "video")
+		r.send(140, 140*period+period/2, period/2, "audio")
+		equal(t, r.outlineOf(t, "audio"), "135 136 137 138 139 140")
+		r.samples(t, "audio")
+	})
+}
+
+func TestANewPlayerGetsSilenceWhileTheSoundIsAway(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.history = nil
+		go r.run(103, 106, "video")
+		equal(t, strings.Contains(r.get("index.m3u8").Body.String(), "audio.list.m3u8"), true)
+		r.samples(t, "audio")
+		time.Sleep(4 * period)
+	})
+}
+
+func TestAnotherRenditionStandsInForAMissingOne(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.recatalog(func(c *catalog.Catalog) {
+			small := c.Video.Renditions["video"]
+			small.Height = 360
+			c.Video.Renditions["video1"] = small
+		})
+		time.Sleep(period + time.Millisecond)
+		r.outline(t)
+		r.send(103, 103*period, period, "video1")
+		r.run(104, 104, "video1")
+		equal(t, r.outline(t), "100 101 102 103")
+		equal(t, r.get("video.103.m4s").Body.String(), r.get("video1.103.m4s").Body.String())
+	})
+}
+
+func TestRatesOfALadderThatOpensOnBlack(t *testing.T) {
+	for height, real := range map[int]int{720: 3_000_000, 360: 600_000} {
+		var m meter
+		h := &header{Rendition: catalog.Rendition{Width: height * 16 / 9, Height: height, Framerate: 30}}
+		for _, rate := range []int{7000, 7000, 7000, real / 4, real, real, real} {
+			m.add(&segment{header: h, duration: period, size: rate / 4}, period)
+			if peak, average := m.rates(h); peak < int64(real)*9/10 || peak > int64(real)*5/4 || average > peak {
+				t.Errorf("%dp at %d bit/s: a peak of %d, and an average of %d", height, rate, peak, average)
+			}
+		}
+	}
+}
+
+// auditor holds a track's playlists to RFC 8216 section 6.2.1.
+type auditor struct {
+	first, next, target int
+	entries             map[int]string    // all that was said of each number
+	bodies              map[string]string // by URL
+}
+
+func (a *auditor) check(t *testing.T, r *relay, track string) {
+	t.Helper()
+	w := r.get(track + listSuffix)
+	expect(t, w, http.StatusOK)
+	fail := func(why string) { t.Helper(); t.Fatalf("%s:\n%s", why, w.Body) }
+	var number, era int
+	var init, entry string
+	for line := range strings.Lines(w.Body.String()) {
+		tag, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		figure, _ := strconv.ParseFloat(strings.TrimSuffix(value, ","), 64)
+		switch tag {
+		case "#EXT-X-TARGETDURATION":
+			if int(figure) != a.target {
+				fail("the target changed")
+			}
+		case "#EXT-X-MEDIA-SEQUENCE":
+			if number = int(figure); number < a.first {
+				fail("the media sequence fell")
+			}
+			a.first = number
+		case "#EXT-X-DISCONTINUITY-SEQUENCE":
+			era = int(figure)
+		case "#EXT-X-DISCONTINUITY":
+			era++
+		case "#EXT-X-MAP":
+			init = strings.Split(value, `"`)[1]
+		case "#EXTINF", "#EXT-X-GAP", "#EXT-X-PROGRAM-DATE-TIME":
+			if entry += line; figure >= float64(a.target)+0.5 {
+				fail("a segment is too long")
+			}
+		}
+		if tag[0] == '#' {
+			continue
+		}
+		entry += fmt.Sprint(era, init, tag)
+		if before, ok := a.entries[number]; ok && before != entry {
+			fail("an entry changed from " + before)
+		} else if !ok && !strings.Contains(entry, "GAP") {
+			for _, url := range []string{init, tag} {
+				file := r.get(url)
+				if before, ok := a.bodies[url]; file.Code != http.StatusOK || ok && before != file.Body.String() {
+					fail(url + " is missing or has changed")
+				}
+				a.bodies[url] = file.Body.String()
+			}
+		}
+		a.entries[number], number, entry = entry, number+1, ""
+	}
+	if number < a.next {
+		fail("the end went back")
+	}
+	a.next = number
+}
+
+func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			watched(t, func(t *testing.T, r *relay) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				auditors := map[string]*auditor{}
+				for _, track := range []string{"video", "audio"} {
+					auditors[track] = &auditor{target: 2, entries: map[int]string{}, bodies: map[string]string{}}
+				}
+				seq, moved := media.Seq(103), map[string]time.Time{}
+				pass := func(periods int, tracks ...string) {
+					for range periods {
+						r.run(seq, seq, tracks...)
+						seq++
+						for track, a := range auditors {
+							before := a.next
+							if a.check(t, r, track); a.next > before {
+								moved[track] = time.Now()
+							} else if at, ok := moved[track]; ok && time.Since(at) > 4*period {
+								t.Fatalf("the %s has stood still at %s", track, r.outlineOf(t, track))
+							}
+						}
+					}
+				}
+				for range 12 {
+					switch n := 1 + random.IntN(12); random.IntN(6) {
+					case 0:
+						pass(n)
+					case 1:
+						pass(n, "video")
+					case 2:
+						pass(n, "audio")
+					case 3:
+						pass(n - 1)
+						r.signal(port.Renumbered)
+						r.signal(port.Flowing)
+						seq = media.Seq(random.IntN(300))
+					case 4:
+						r.recatalog(soundAt([]uint32{32000, 44100, 48000}[n%3]))
+					case 5:
+						pass(1)
+						time.Sleep(period)
+						r.send(seq-1, time.Duration(seq-1)*period, 2*period, "video", "audio")
+						seq++
+					}
+					pass(2, "video", "audio")
+				}
+				pass(6, "video", "audio")
+				equal(t, strings.ContainsAny(r.outline(t), "g|"), false)
+				equal(t, strings.ContainsAny(r.outlineOf(t, "audio"), "g|"), false)
+				era := func(track string) int { return r.table.channels["news/one"].track(track).newest().era.number }
+				equal(t, era("audio"), era("video"))
+				equal(t, auditors["audio"].next, auditors["video"].next)
+			})
+		})
+	}
+}
+
+// A source may send any numbers and times. They must not make a playlist go back.
+func TestNonsenseFromASource(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			watched(t, func(t *testing.T, r *relay) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				tenths := func(n int) time.Duration { return time.Duration(random.IntN(n)) * time.Second / 10 }
+				tracks, auditors := []string{"video", "audio"}, map[string]*auditor{}
+				for _, track := range tracks {
+					auditors[track] = &auditor{entries: map[int]string{}, bodies: map[string]string{}}
+				}
+				seq, start := media.Seq(103), 103*period
+				for range 40 {
+					time.Sleep(tenths(50))
+					duration := tenths(50) + time.Second/10
+					r.send(seq, start, duration, tracks[random.IntN(2)])
+					seq, start = seq+media.Seq(random.IntN(4)), max(0, start+tenths(80)-2*time.Second)
+					for track, a := range auditors {
+						a.target = int(r.table.channels["news/one"].track(track).target / time.Second)
+						a.check(t, r, track)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,179 @@
+package link
+
+import (
+	"maps"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// These bound a tray, and with it how far a lane may be filled past its bounds.
+const traySize, trayBytes = 256, 1 << 20
+
+// wideFrame is the size of frame that moves a feed to a wide lane.
+const wideFrame = 4 << 10
+
+// An Outbox sends to peers, for one goroutine at a time that works in batches. It gathers
+// each lane's messages on a tray, which takes no lock, and hands them over together.
+// A Manager may have many Outboxes, but all of a feed's messages must go through one.
+type Outbox struct {
+	m       *Manager
+	outlets map[string]*outlet
+	filled  []*tray          // those that this batch has used
+	told    []*controlSender // likewise
+}
+
+// An outlet is one Outbox's way into one link.
+//
+// Every feed starts on the thin lane, where reports and small frames of many
+// feeds share TLS records and no video is ahead of them. A feed's first large
+// frame moves it for good to one of the wide lanes, which are several because one
+// TCP connection can't fill a long path that loses packets.
+type outlet struct {
+	link  *link
+	trays []tray // the thin lane's, then the wide lanes'
+	moved map[wire.FeedID]*tray
+}
+
+type tray struct {
+	sender *mediaSender
+	items  []item
+	bytes  int
+	used   bool // it is in Outbox.filled
+}
+
+// NewOutbox returns an Outbox of m's.
+func NewOutbox(m *Manager) *Outbox { return &Outbox{m: m, outlets: map[string]*outlet{}} }
+
+// outlet returns the way into a peer's present link, or nil if it has none.
+func (o *Outbox) outlet(peer string) *outlet {
+	up := *o.m.up.Load()
+	l, out := up[peer], o.outlets[peer]
+	if l == nil {
+		return nil
+	}
+	if out == nil || out.link != l {
+		maps.DeleteFunc(o.outlets, func(peer string, old *outlet) bool { return up[peer] != old.link })
+		out = &outlet{link: l, moved: map[wire.FeedID]*tray{}}
+		for _, s := range l.media.senders {
+			out.trays = append(out.trays, tray{sender: s})
+		}
+		o.outlets[peer] = out
+	}
+	return out
+}
+
+// Send takes a message for the next Post at the latest, or drops it if the peer has no
+// link or its version lacks the message. It never blocks.
+//
+// It returns false only for a Begin or a Frame that it refuses because the
+// feed's queue is over its bounds. The caller must then send Abort, which also
+// drops the frames of that group that still wait.
+func (o *Outbox) Send(peer string, msg wire.Message) bool {
+	out := o.outlet(peer)
+	if out == nil {
+		return true
+	}
+	if f, ok := msg.(wire.Frame); ok {
+		return o.add(out, &item{Frame: f})
+	}
+	msg = wire.ForVersion(msg, out.link.version)
+	if id, ok := wire.FeedOf(msg); ok {
+		return o.add(out, &item{Frame: wire.Frame{ID: id}, other: msg})
+	}
+	if l := out.link; msg != nil {
+		if l.tell(msg); len(o.told) == 0 || o.told[len(o.told)-1] != l.control {
+			o.told = append(o.told, l.control)
+		}
+	}
+	return true
+}
+
+// Outlet returns Send for the frames of a peer's present link. Call it from LinkUp.
+//
+// A frame that still waits when it expires is dropped, unless that time is zero. A group's frames
+// must expire together, so that the peer gets only its first few, and gives it up at its End.
+func (o *Outbox) Outlet(peer string) func(f wire.Frame, expires time.Time) bool {
+	out := o.outlet(peer)
+	return func(f wire.Frame, expires time.Time) bool {
+		m := item{Frame: f}
+		if !expires.IsZero() {
+			m.expires = expiry(max(expires.Sub(o.m.epoch), 1))
+		}
+		return o.add(out, &m)
+	}
+}
+
+// Drop forgets a feed that the peer has closed, and all that it has waiting.
+func (o *Outbox) Drop(peer string, id wire.FeedID) {
+	if out := o.outlet(peer); out != nil {
+		t := out.trayOf(id)
+		t.empty()
+		t.sender.remove(id)
+		delete(out.moved, id)
+	}
+}
+
+func (out *outlet) trayOf(id wire.FeedID) *tray {
+	if t := out.moved[id]; t != nil {
+		return t
+	}
+	return &out.trays[0]
+}
+
+func (o *Outbox) add(out *outlet, m *item) bool {
+	t := out.trayOf(m.ID)
+	if thin := &out.trays[0]; t == thin && len(m.Data) >= wideFrame && len(out.trays) > 1 {
+		t = &out.trays[out.link.media.nextWide()]
+		out.moved[m.ID] = t
+		thin.empty()
+		t.sender.adopt(m.ID, thin.sender.remove(m.ID))
+	}
+	if !t.used {
+		t.used, o.filled = true, append(o.filled, t)
+	}
+	if len(t.items) < traySize && t.bytes+len(m.Data) <= trayBytes && !t.sender.inbox.closed.Load() {
+		t.items, t.bytes = append(t.items, *m), t.bytes+len(m.Data)
+		return true
+	}
+	t.empty()
+	taken, err := t.sender.send(m)
+	if err != nil {
+		out.link.close(err)
+	}
+	return taken
+}
+
+func (t *tray) empty() {
+	if len(t.items) > 0 {
+		t.sender.inbox.putAll(t.items)
+		clear(t.items)
+		t.items, t.bytes = t.items[:0], 0
+	}
+}
+
+// Posted is the lanes that have been given something to send.
+type Posted []interface{ flush() }
+
+// Post queues all that has been sent, and appends the lanes that it used to posted. It
+// must end each batch.
+func (o *Outbox) Post(posted Posted) Posted {
+	for _, s := range o.told {
+		posted = append(posted, s)
+	}
+	for _, t := range o.filled {
+		t.empty()
+		t.used, posted = false, append(posted, t.sender)
+	}
+	clear(o.told)
+	clear(o.filled)
+	o.told, o.filled = o.told[:0], o.filled[:0]
+	return posted
+}
+
+// Flush starts the sending. It wakes goroutines, so it is best done with no lock held.
+func (p Posted) Flush() {
+	for _, lane := range p {
+		lane.flush()
+	}
+}

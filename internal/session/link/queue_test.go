@@ -1,0 +1,135 @@
+package link
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+func pushAll(q *queue, now time.Duration, messages ...wire.Message) (taken bool) {
+	for _, m := range messages {
+		if id, _ := wire.FeedOf(m); !push(q, id, m, now) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestHogIsRefusedAndOthersAreNot(t *testing.T) {
+	var q queue
+	hog, small := frame(1, 4<<20), frame(2, 10_000)
+	refused := false
+	for now := time.Duration(0); now < 10*time.Second; now += 33 * time.Millisecond {
+		refused = !pushAll(&q, now, hog) || refused
+		if !pushAll(&q, now, small) {
+			t.Fatalf("the small feed was refused at %v", now)
+		}
+		if q.take(nil, 0, 100_000, true); q.feeds[small.ID] != nil {
+			t.Fatalf("the small feed was left waiting at %v", now)
+		}
+	}
+	if !refused || q.bytes > maxFeedBytes+len(hog.Data) {
+		t.Errorf("refused %v, with %d bytes queued", refused, q.bytes)
+	}
+}
+
+func TestHogYieldsToOtherBursts(t *testing.T) {
+	var q queue
+	pushAll(&q, 0, group(1, 1<<20)...)
+	pushAll(&q, 0, group(2, 10_000)...)
+	if q.take(nil, 0, 2*burstTurn, true); q.feeds[2] != nil {
+		t.Error("the second burst still waits")
+	}
+}
+
+func TestFullQueueRefusesOnlyTheLargerFeeds(t *testing.T) {
+	var q queue
+	big := frame(0, 4<<20)
+	for ; big.ID < 25; big.ID++ {
+		pushAll(&q, 0, big, big, big)
+	}
+	if big.ID = 0; pushAll(&q, 0, big, big) || !pushAll(&q, 0, group(99, 10_000)...) {
+		t.Error("want a large feed refused and a small one taken")
+	}
+}
+
+func TestAbortAfterARefusalDropsThatGroupOnly(t *testing.T) {
+	var q queue
+	whole, f := group(1, 10), frame(1, 10)
+	f.Tag = 1
+	begin, abort := wire.Begin{ID: 1, Seq: 1}, wire.Abort{ID: 1, Tag: 1}
+	pushAll(&q, 0, append(whole, begin, f, f)...)
+	if pushAll(&q, maxWait+1, f) || !pushAll(&q, maxWait+1, abort) {
+		t.Fatal("want the frame refused and the Abort taken")
+	}
+	if got := q.take(nil, 0, 1<<20, true); !reflect.DeepEqual(got, append(whole, begin, abort)) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// Whatever is pushed, taken and dropped, the peer reads each feed's messages
+// in order, and all of them unless the feed was dropped.
+func TestFeedsKeepTheirOrder(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var q queue
+		var stream []byte
+		take := func() {
+			for _, m := range q.take(nil, 0, 1+random.IntN(writeSize), true) {
+				stream = wire.Append(stream, m, time.Time{})
+			}
+		}
+		ids, dropped := []wire.FeedID{0, 1, 2, 3}, map[wire.FeedID]bool{}
+		sent := map[wire.FeedID][]wire.Message{}
+		for step := range 200 {
+			switch i := random.IntN(len(ids)); random.IntN(10) {
+			case 0:
+				q.remove(ids[i])
+				dropped[ids[i]] = true
+				ids[i] += wire.FeedID(len(ids))
+			case 1, 2, 3:
+				for range 1 + random.IntN(2)*random.IntN(12) {
+					payload := make([]byte, random.IntN(3*pieceSize)>>random.IntN(8))
+					batch := []wire.Message{wire.Frame{ID: ids[i], Data: media.AppendFrame(nil, int64(step), payload)}, wire.End{ID: ids[i], Frames: step}}
+					pushAll(&q, 0, batch...)
+					sent[ids[i]] = append(sent[ids[i]], batch...)
+				}
+			default:
+				take()
+			}
+		}
+		for q.entries > 0 {
+			take()
+		}
+		if q.bytes != 0 || q.notices != 0 || len(q.feeds) != 0 {
+			t.Fatalf("seed %d: an empty queue counts %d bytes, %d notices, %d feeds", seed, q.bytes, q.notices, len(q.feeds))
+		}
+		got := map[wire.FeedID][]wire.Message{}
+		r := wire.NewReader(bytes.NewReader(stream), time.Now)
+		for batch, err := r.Read(); err == nil; batch, err = r.Read() {
+			for _, m := range batch {
+				id, _ := wire.FeedOf(m)
+				got[id] = append(got[id], m)
+			}
+		}
+		for id, want := range sent {
+			if dropped[id] {
+				want = want[:len(got[id])]
+			}
+			if !slices.EqualFunc(got[id], want, func(a, b wire.Message) bool { return reflect.DeepEqual(a, b) }) {
+				t.Fatalf("seed %d: feed %d got %d messages, want %d in order", seed, id, len(got[id]), len(want))
+			}
+		}
+	}
+}
+
+func push(q *queue, id wire.FeedID, m wire.Message, now time.Duration) bool {
+	f, _ := m.(wire.Frame)
+	return q.push(id, entry{msg: m, size: len(f.Data), at: now})
+}

@@ -1,0 +1,110 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// receive reads a lane until it fails.
+func (l *link) receive(index int) error {
+	sort := func(m wire.Message) (bool, error) { return l.sortMedia(index, m) }
+	if index == controlLane {
+		sort = l.sortControl
+	}
+	for l.ctx.Err() == nil {
+		batch, err := l.lanes[index].read()
+		if err != nil {
+			return l.broken(index, err)
+		}
+		// What came before a Goodbye or a fault still counts.
+		kept := batch[:0]
+		for _, m := range batch {
+			var keep bool
+			if keep, err = sort(m); err != nil {
+				break
+			} else if keep {
+				kept = append(kept, m)
+			}
+		}
+		if err := errors.Join(l.deliver(kept), err); err != nil {
+			return err
+		}
+		if index == thinLane {
+			l.thinHandled.Add(uint64(len(kept)))
+			for _, s := range l.thinMoved {
+				s.raise()
+			}
+		}
+	}
+	return nil
+}
+
+// broken returns the reason to close a link whose lane has failed. If the peer
+// closed it on purpose, a better one is on its way on the control lane.
+func (l *link) broken(index int, err error) error {
+	if index != controlLane {
+		sleep(l.ctx, goodbyeWait)
+	}
+	if errors.Is(err, io.EOF) {
+		return errors.New("the peer closed the connection")
+	}
+	return err
+}
+
+// sortControl acts on the link's own messages, and reports whether m is for the Handler.
+func (l *link) sortControl(m wire.Message) (bool, error) {
+	switch m := m.(type) {
+	case wire.Advert, wire.Subscribe, wire.Update, wire.Unsubscribe:
+		return true, nil
+	case wire.Heartbeat:
+		l.clock.exchange(m.Clock, m.Transit, l.clock.now())
+		if m.Wide {
+			l.peerWide.Store(true)
+		}
+		if l.peerDeaf.Swap(m.Deaf) != m.Deaf {
+			l.changed.raise()
+		}
+	case wire.Site:
+		return false, l.m.cfg.Site.Receive(l.peer, m.Data)
+	case wire.Terms:
+		l.mu.Lock()
+		l.theirs = m
+		l.settle()
+		l.mu.Unlock()
+	case wire.Goodbye:
+		return false, &closeError{Goodbye: m, remote: true}
+	default:
+		return false, fmt.Errorf("%w: %T on the control connection", wire.ErrMalformed, m)
+	}
+	return false, nil
+}
+
+// sortMedia is sortControl for the other lanes.
+func (l *link) sortMedia(index int, m wire.Message) (bool, error) {
+	if _, ok := wire.FeedOf(m); ok {
+		return true, nil
+	}
+	if _, ok := m.(wire.Idle); ok {
+		return false, nil
+	}
+	fence, ok := m.(wire.Fence)
+	if !ok || index == thinLane {
+		return false, fmt.Errorf("%w: %T on connection %d", wire.ErrMalformed, m, index)
+	}
+	for l.thinHandled.Load() < fence.Count {
+		if !l.thinMoved[index].wait(l.ctx) {
+			return false, l.ctx.Err()
+		}
+	}
+	return false, nil
+}
+
+func (l *link) deliver(batch []wire.Message) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	return l.m.cfg.Handler.Receive(l.peer, batch)
+}

@@ -1,0 +1,268 @@
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	writeSize = 32 << 10 // what a media lane commits to at a time
+
+	// A TLS record costs 22 bytes, so a write of less than worthWriting waits up
+	// to linger for company, unless it is pressing.
+	worthWriting = 1200
+	linger       = 10 * time.Millisecond
+	// thinSpacing is the least time between writes on the thin lane, short of a fault
+	// or a full write. Hundreds of feeds would otherwise make a packet, and an
+	// acknowledgement, of every few frames and of each group's end.
+	thinSpacing = 5 * time.Millisecond
+)
+
+// A mediaSender writes to a media lane, in the order that its queue picks.
+type mediaSender struct {
+	lane     *lane
+	wake     signal
+	timer    *time.Timer // ends the lingering, or a wait for the governor
+	governor *governor   // shared by the link's lanes
+	spacing  time.Duration
+	inbox    inbox
+
+	mu        sync.Mutex
+	queue     queue
+	spare     []item
+	window    window
+	taken     uint64        // messages that have left the queue
+	urgency   urgency       // of the most pressing that is queued
+	wakeAt    time.Duration // when the timer fires; 0 if it is not set
+	wroteAt   time.Duration
+	backlogAt time.Duration // since when the queue has not been empty
+	wrote     bool          // since the last tick
+	idle      bool          // an Idle is due, unless there is something else to write
+}
+
+// newMediaSender returns a sender that warms its lane up after a delay.
+func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
+	s := &mediaSender{lane: n, governor: g, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
+	s.inbox.clock = n.clock
+	s.timer = time.AfterFunc(linger, s.wake.raise)
+	return s
+}
+
+func (s *mediaSender) send(l *item) (taken bool, err error) {
+	if s.inbox.put(l) {
+		return true, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sort(); s.queue.notices >= maxNotices {
+		return true, errOverflow
+	}
+	s.urgency = max(s.urgency, urgencyOf(l.other))
+	s.inbox.dirty.Store(true) // a flush may have come between
+	l.at = s.lane.clock.now()
+	return s.queue.push(l.ID, l.entry()), nil
+}
+
+// sort moves what is in the inbox to the queue. The caller holds s.mu.
+func (s *mediaSender) sort() { s.enqueue(s.inbox.empty(s.spare)) }
+
+func (s *mediaSender) enqueue(m contents) {
+	if s.queue.entries == 0 && len(m.items) > 0 {
+		s.backlogAt = m.items[0].at
+	}
+	for i := range m.items {
+		l := &m.items[i]
+		s.queue.add(l.ID, l.entry())
+	}
+	clear(m.items)
+	s.spare, s.urgency = m.items, max(s.urgency, m.urgency)
+}
+
+// urgency is how long a message may wait for company.
+type urgency uint8
+
+const (
+	mayLinger urgency = iota
+	soon              // a delay would delay a whole group
+	atOnce            // a delay would delay a failover
+)
+
+func urgencyOf(m wire.Message) urgency {
+	switch m := m.(type) {
+	case wire.End:
+		return soon
+	case wire.Abort:
+		return atOnce
+	case wire.Progress:
+		if m.State != wire.Live || m.Doubt {
+			return atOnce
+		}
+	}
+	return mayLinger
+}
+
+// wait returns how long what is being flushed should wait. The caller holds s.mu.
+func (s *mediaSender) wait(now time.Duration) time.Duration {
+	bytes, pressing := s.inbox.pending(true)
+	switch bytes, pressing = bytes+s.queue.bytes, max(pressing, s.urgency); {
+	case pressing == atOnce || bytes >= writeSize:
+		return 0
+	case pressing == soon || bytes >= worthWriting:
+		return s.wroteAt + s.spacing - now
+	default:
+		return linger
+	}
+}
+
+func (s *mediaSender) flush() {
+	if !s.inbox.dirty.Load() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.lane.clock.now()
+	if wait := s.wait(now); wait <= 0 {
+		s.wake.raise()
+	} else {
+		s.wakeBy(now, wait)
+	}
+}
+
+// wakeBy sets the timer, unless it will fire sooner. The caller holds s.mu.
+func (s *mediaSender) wakeBy(now, wait time.Duration) {
+	if s.wakeAt == 0 || now+wait < s.wakeAt {
+		s.wakeAt = now + wait
+		s.timer.Reset(wait)
+	}
+}
+
+// tick makes sure that the peer hears something on this lane at each heartbeat.
+// Besides showing life, that lets TCP notice a lost packet without a timeout.
+func (s *mediaSender) tick(beat bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if beat && !s.wrote {
+		s.idle = true
+		s.wake.raise()
+	}
+	s.wrote = false
+	now := s.lane.clock.now()
+	if bytes, _ := s.inbox.pending(false); s.queue.entries == 0 && bytes <= plainBytes {
+		s.window.keep(now)
+	}
+	if s.window.warming(now) {
+		s.wake.raise()
+	}
+}
+
+// remove takes out what a feed has waiting, and returns it behind a Fence for all that has gone.
+func (s *mediaSender) remove(id wire.FeedID) []entry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sort()
+	entries, fence := s.queue.remove(id), entry{msg: wire.Fence{Count: s.taken}, at: s.lane.clock.now()}
+	if len(entries) > 0 {
+		fence.at = entries[0].at
+	}
+	return append([]entry{fence}, entries...)
+}
+
+// adopt queues what remove returned from another sender.
+func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sort()
+	for _, e := range entries {
+		s.queue.add(id, e)
+	}
+}
+
+func (s *mediaSender) queued() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bytes, _ := s.inbox.pending(false)
+	return bytes + s.queue.bytes
+}
+
+// A load is what one write takes: the inbox as it came, or else what the queue picks.
+type load struct {
+	plain  []item
+	picked []wire.Message
+}
+
+// take fills an empty load, and reports whether more should follow at once.
+func (s *mediaSender) take(out *load) (more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.wakeAt != 0 {
+		s.wakeAt = 0
+		s.timer.Stop()
+	}
+	now := s.lane.clock.now()
+	if m := s.inbox.empty(s.spare); m.plain(now) && s.queue.entries == 0 {
+		out.plain, s.spare = m.items, out.plain
+	} else {
+		s.enqueue(m)
+	}
+	held := false
+	if s.queue.bursts.len() > 0 {
+		s.window.burst(now)
+		if held = !s.governor.admit(now); held {
+			s.wakeBy(now, governorPoll)
+		}
+	}
+	out.picked = s.queue.take(out.picked, now, writeSize, !held)
+	count := len(out.plain) + len(out.picked)
+	s.taken += uint64(count)
+	q := &s.queue
+	s.inbox.closed.Store(q.entries > 0 && (now-s.backlogAt > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
+	warming := s.window.warming(now) && !held
+	switch {
+	case count > 0:
+		s.wrote, s.wroteAt = true, now
+	case warming:
+		out.picked = append(out.picked, s.window.pad())
+	case s.idle:
+		out.picked = append(out.picked, wire.Idle{})
+	}
+	s.urgency, s.idle = mayLinger, false
+	return q.live.len() > 0 || q.entries > 0 && !held || warming
+}
+
+// unload appends the load's encoding to b, and empties it.
+func (o *load) unload(b []byte, packer *wire.Packer, epoch time.Time) []byte {
+	for i := range o.plain {
+		if l := &o.plain[i]; l.other == nil {
+			b = packer.AppendFrame(b, l.Frame)
+		} else {
+			b = packer.Append(b, l.other, epoch)
+		}
+	}
+	for _, m := range o.picked {
+		b = packer.Append(b, m, epoch)
+	}
+	clear(o.plain)
+	clear(o.picked)
+	o.plain, o.picked = o.plain[:0], o.picked[:0]
+	return b
+}
+
+func (s *mediaSender) run(ctx context.Context) error {
+	var (
+		next   load
+		buf    []byte
+		more   bool
+		packer wire.Packer
+	)
+	for more && ctx.Err() == nil || s.wake.wait(ctx) {
+		more = s.take(&next)
+		buf = next.unload(buf[:0], &packer, s.lane.clock.epoch)
+		if err := s.lane.write(buf); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package link
+
+import (
+	"net"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	// A lane on a long path starts by sending padding, so that its first burst
+	// doesn't spend half a dozen round trips on opening TCP's windows.
+	warmBytes = 2 << 20
+	warmTime  = time.Second           // at most, which also spares a slow path
+	longPath  = 10 * time.Millisecond // round trip
+
+	// Every 10 s, BBR all but stops a connection for 200 ms, to drain the queue
+	// that it may have built. A lane that keeps up has built none, so it restarts
+	// BBR before then. One that is backlogged doesn't, and is drained as usual.
+	// A restart during the repair of a loss costs the window, so it is put off
+	// for as long as it can be.
+	renewInterval, renewDeadline = 6 * time.Second, 9 * time.Second
+
+	// BBR is restarted for a burst too. It may have taken the rate of the live
+	// feeds for the path's, and would need seconds to find out otherwise.
+	burstRenewInterval = time.Second
+)
+
+// A window keeps a media lane's congestion window ready for a burst. Its times
+// are on the link's clock.
+type window struct {
+	conn      net.Conn
+	warmFrom  time.Duration
+	padding   int // bytes still to send
+	renewedAt time.Duration
+	keptUp    bool // the lane has been without a backlog since the last burst
+}
+
+func newWindow(conn net.Conn, now, delay time.Duration) window {
+	w := window{conn: conn, warmFrom: now + delay, renewedAt: now}
+	if kernelRoundTrip(conn) >= longPath {
+		w.padding = warmBytes
+	}
+	return w
+}
+
+// warming reports whether the lane should pad when it has nothing else to send.
+func (w *window) warming(now time.Duration) bool {
+	return w.padding > 0 && now >= w.warmFrom && now < w.warmFrom+warmTime
+}
+
+func (w *window) pad() wire.Message {
+	w.padding -= pieceSize
+	return wire.Idle{Padding: pieceSize}
+}
+
+// keep is called at ticks when the lane has no backlog.
+func (w *window) keep(now time.Duration) {
+	w.keptUp = true
+	if age := now - w.renewedAt; age >= renewDeadline || age >= renewInterval && !repairing(w.conn) {
+		w.renew(now)
+	}
+}
+
+// burst is called when a burst waits.
+func (w *window) burst(now time.Duration) {
+	if w.keptUp && now-w.renewedAt >= burstRenewInterval {
+		if repairing(w.conn) {
+			return
+		}
+		w.renew(now)
+	}
+	w.keptUp = false
+}
+
+func (w *window) renew(now time.Duration) {
+	w.renewedAt = now
+	renewCongestion(w.conn)
+}

@@ -1,0 +1,181 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+const (
+	// trailing is how long what a publisher sent before an ending may arrive after
+	// it: streams are not ordered with one another.
+	trailing = time.Second
+	// farewell is how soon after finishing its tracks a publisher must disconnect
+	// for that to count as a clean exit.
+	farewell = 3 * time.Second
+	// retriesPerSecond limits asking again for tracks that a channel's source has
+	// refused, however many such names viewers want.
+	retriesPerSecond = 32
+	maxRefused       = 4096
+)
+
+var (
+	errReleased = errors.New("released")
+	errReplaced = errors.New("replaced")
+)
+
+// life is one life of a source: one announcement of one channel. It is the
+// core's port.Puller.
+type life struct {
+	session *Session
+	path    string // on the wire
+	channel string
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+
+	latest  map[string]*pull // by track, while it runs; guarded by Session.mu
+	retries *rate.Limiter
+
+	// gate orders the calls to ingest. The core never waits for it.
+	gate     sync.Mutex
+	ingest   port.Ingest         // nil once the life is over
+	broken   map[string]struct{} // tracks that had groups and then were reset
+	refused  map[string]struct{} // tracks whose last pull failed before any group
+	severed  bool                // the session ended under a track that had groups
+	finished time.Time           // when a track last finished
+}
+
+func newLife(s *Session, path, channel string) *life {
+	l := &life{session: s, path: path, channel: channel, latest: make(map[string]*pull), broken: make(map[string]struct{})}
+	l.refused, l.retries = make(map[string]struct{}), rate.NewLimiter(retriesPerSecond, retriesPerSecond)
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	return l
+}
+
+func (l *life) attach() error {
+	s := l.session
+	l.gate.Lock()
+	defer l.gate.Unlock()
+	ingest, err := s.Origin.Attach(l.channel, s.Name, s.Cost, l)
+	if err != nil {
+		return err
+	}
+	l.ingest = ingest
+	s.Log.Info("source announced", "channel", l.channel, "source", s.Name, "cost", s.Cost)
+	for track, d := range s.Declared {
+		if track != "" && d.Period > 0 {
+			ingest.Declare(track, d)
+		}
+	}
+	return nil
+}
+
+// tell calls f with the core's end of this life, unless the life is over.
+func (l *life) tell(f func(port.Ingest)) {
+	l.gate.Lock()
+	defer l.gate.Unlock()
+	if l.ingest != nil {
+		f(l.ingest)
+	}
+}
+
+// Pull implements port.Puller.
+func (l *life) Pull(track string) {
+	l.session.mu.Lock()
+	defer l.session.mu.Unlock()
+	l.startPull(track, time.Now())
+}
+
+// startPull needs Session.mu.
+func (l *life) startPull(track string, wanted time.Time) {
+	s := l.session
+	previous := l.latest[track]
+	if previous != nil {
+		previous.cancel(errReleased)
+	}
+	p := newPull(l, track, s.nextID, wanted)
+	s.nextID++
+	if s.pulls == nil {
+		s.pulls = make(map[uint64]*pull)
+	}
+	s.pulls[p.id], l.latest[track] = p, p
+	go func() {
+		if previous != nil {
+			<-previous.done // its last Abort must not hit this one's group
+		}
+		p.run()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.pulls, p.id)
+		if l.latest[track] == p {
+			delete(l.latest, track)
+		}
+	}()
+}
+
+// Release implements port.Puller.
+func (l *life) Release(track string) {
+	l.session.mu.Lock()
+	defer l.session.mu.Unlock()
+	if p := l.latest[track]; p != nil {
+		p.cancel(errReleased)
+	}
+}
+
+// Replaced implements port.Puller.
+func (l *life) Replaced() {
+	l.cancel(errReplaced)
+	go func() {
+		l.leave(false, false)
+		s := l.session
+		s.mu.Lock()
+		current := s.channels[l.path] == l
+		if current {
+			delete(s.channels, l.path)
+		}
+		last := current && len(s.channels) == 0
+		s.mu.Unlock()
+		if last {
+			s.Session.Close(transport.Code(lite.CodeReplaced), "a newer connection took this source's name")
+		}
+	}()
+}
+
+// leave ends the life. ended says that the publisher announced its end, and
+// connected that its tracks' last groups may still be on their way.
+func (l *life) leave(ended, connected bool) {
+	l.session.mu.Lock()
+	pulls := slices.Collect(maps.Values(l.latest))
+	l.session.mu.Unlock()
+
+	// Once the session is gone every pull ends by itself, after what had already arrived.
+	wait := trailing
+	if !connected && l.session.Session.Context().Err() == nil {
+		wait = 0
+	}
+	timeout := time.AfterFunc(wait, func() { l.cancel(errReleased) })
+	defer timeout.Stop()
+	unfinished := false
+	for _, p := range pulls {
+		<-p.done
+		unfinished = unfinished || p.interrupted
+	}
+	l.cancel(errReleased)
+
+	l.tell(func(ingest port.Ingest) {
+		saidSo := ended || !unfinished && !l.severed && !l.finished.IsZero() && time.Since(l.finished) < farewell
+		clean := saidSo && len(l.broken) == 0
+		ingest.Leave(clean)
+		l.ingest = nil
+		l.session.Log.Debug("source left", "channel", l.channel, "source", l.session.Name, "clean", clean)
+	})
+}

@@ -1,0 +1,198 @@
+// Package source takes in what a session publishes. Each channel that the
+// session announces becomes one life of a source in the core, whose tracks are
+// subscribed to while the core wants them.
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// MaxChannels is how many channels one session may publish at once.
+const MaxChannels = 1024
+
+// requestTimeout bounds opening a stream, and the rest of a message once it has begun.
+const requestTimeout = 10 * time.Second
+
+// ErrLimit is wrapped by the error for a session that exceeds a limit.
+var ErrLimit = errors.New("limit exceeded")
+
+// Config describes a publisher's session.
+type Config struct {
+	Session transport.Session
+	Version lite.Version
+	Grant   auth.Grant
+	Origin  port.Origin
+	Name    string // of the source; may be empty
+	Cost    uint32
+	Hop     uint64 // this relay's id in announcements
+	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.
+	Declared Declarations
+	Epoch    time.Time // zero of the clock in notices, on which publishers give births
+	Log      *slog.Logger
+	// Fail closes the session for something that the peer sent.
+	Fail func(error)
+}
+
+// Session is the publishing half of a session.
+type Session struct {
+	Config
+	started time.Time // zero of the timestamps given to lite-04 frames
+
+	opening chan struct{} // full while a pull opens a stream
+	starved atomic.Bool   // and that has to wait
+	library atomic.Bool
+
+	// The core takes mu with its own lock held, so it is never held in a call to the core.
+	mu       sync.Mutex
+	channels map[string]*life // by the path on the wire
+	pulls    map[uint64]*pull // by subscription id
+	nextID   uint64
+}
+
+// New returns a Session that does nothing until Discover.
+func New(cfg Config) *Session {
+	return &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
+}
+
+// MarkLibrary says that the publisher is our library, which subscribes to notices.
+func (s *Session) MarkLibrary() { s.library.Store(true) }
+
+// Channels returns how many channels the session publishes.
+func (s *Session) Channels() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.channels)
+}
+
+// ask writes the message that opens a stream.
+func ask(stream transport.Stream, message []byte) error {
+	_ = stream.SetWriteDeadline(time.Now().Add(requestTimeout))
+	_, err := stream.Write(message)
+	if err != nil {
+		hangUp(stream, lite.CodeCancel)
+	}
+	return err
+}
+
+func hangUp(stream transport.Stream, code lite.Code) {
+	stream.Reset(transport.Code(code))
+	stream.Stop(transport.Code(code))
+}
+
+// check closes the session if err is the peer's fault.
+func (s *Session) check(err error) {
+	if errors.Is(err, lite.ErrMalformed) || errors.Is(err, ErrLimit) || errors.Is(err, auth.ErrUnauthorized) {
+		s.Fail(err)
+	}
+}
+
+// Discover asks the peer what it publishes, and follows the answers. It keeps no
+// goroutine between them, since most peers are viewers with nothing to say.
+func (s *Session) Discover() {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	stream, err := s.Session.OpenBidi(ctx)
+	if err == nil && ask(stream, lite.AnnounceRequest{ExcludeHop: s.Hop}.Append(nil)) == nil {
+		s.await(stream, s.Version >= lite.V05)
+	}
+}
+
+func (s *Session) await(stream transport.Stream, expectOK bool) {
+	_ = stream.SetReadDeadline(time.Time{})
+	stream.WhenReadable(func() {
+		_ = stream.SetReadDeadline(time.Now().Add(requestTimeout))
+		err := s.readAnnouncement(lite.NewReader(stream, s.Version), expectOK)
+		if err == nil {
+			s.await(stream, false)
+			return
+		}
+		s.check(err)
+		hangUp(stream, lite.CodeCancel)
+		// The end of the stream withdraws everything, but does not say that it finished.
+		s.mu.Lock()
+		channels := s.channels
+		s.channels = nil
+		s.mu.Unlock()
+		for _, l := range channels {
+			go l.leave(false, errors.Is(err, io.EOF))
+		}
+	})
+}
+
+func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
+	if expectOK {
+		_, err := r.AnnounceOK()
+		return err
+	}
+	m, err := r.Announce()
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	l, count := s.channels[m.Suffix], len(s.channels)
+	if !m.Active {
+		delete(s.channels, m.Suffix)
+	}
+	s.mu.Unlock()
+	switch {
+	case m.Active && m.Track != "":
+		if l != nil && len(m.Track) <= media.MaxName {
+			l.tell(func(ingest port.Ingest) { ingest.Declare(m.Track, m.Declared) })
+		}
+	case !m.Active && l != nil:
+		go l.leave(true, true)
+	case m.Active && l == nil && !slices.Contains(m.Hops, s.Hop):
+		if count >= MaxChannels {
+			return fmt.Errorf("%w: a session may publish %d channels", ErrLimit, MaxChannels)
+		}
+		return s.attach(m.Suffix)
+	}
+	return nil
+}
+
+func (s *Session) attach(path string) error {
+	channel := s.Grant.Channel(path)
+	switch {
+	case len(channel) > media.MaxPath || channel == "" || path == lite.NoticePath:
+		return fmt.Errorf("%w: a channel's path has 1 to %d bytes, and is not %q", ErrLimit, media.MaxPath, lite.NoticePath)
+	case !s.Grant.CanPublish(channel):
+		return fmt.Errorf("%w: the token does not allow publishing %q", auth.ErrUnauthorized, channel)
+	}
+	l := newLife(s, path, channel)
+	s.mu.Lock()
+	if s.channels == nil {
+		s.channels = make(map[string]*life)
+	}
+	s.channels[path] = l
+	s.mu.Unlock()
+	if err := l.attach(); err != nil {
+		return fmt.Errorf("%w: channel %q: %w", ErrLimit, channel, err)
+	}
+	return nil
+}
+
+// Group takes in a group stream whose header has been read.
+func (s *Session) Group(stream transport.RecvStream, header lite.GroupHeader) {
+	s.mu.Lock()
+	p := s.pulls[header.Subscription]
+	s.mu.Unlock()
+	code := lite.CodeCancel
+	if p != nil {
+		code = p.receive(stream, header)
+	}
+	stream.Stop(transport.Code(code))
+}

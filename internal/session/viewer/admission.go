@@ -1,0 +1,181 @@
+package viewer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+const (
+	// While whole groups have been waiting for longer than these, nobody more is let in.
+	newcomerLag, moverLag = 800 * time.Millisecond, 1600 * time.Millisecond
+	// crowd is so many subscriptions that their lag is no hiccup, nor their cut a local matter.
+	crowd = 200
+)
+
+// tariff tells apart the viewers of one track who cost differently.
+type tariff struct {
+	kind  transport.Kind
+	whole bool // they are sent nothing of a group until it is whole
+}
+
+func (t tariff) price(v *view, epoch time.Time) room.Price {
+	size := v.rate * v.period.Seconds()
+	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(epoch), Size: size, AtEnd: size, Weight: weight(t.kind), Unordered: isQUIC(t.kind)}
+	if !t.whole {
+		p.AtEnd = min(size, 8*batchSize)
+	}
+	return p
+}
+
+// reprice follows a track's bitrate.
+func (t *track) reprice(v *view) {
+	t.hub.meter.locked(func(r *room.Room, _ time.Time) {
+		for tariff, class := range t.classes {
+			r.Reprice(class, tariff.price(v, t.hub.started))
+		}
+	})
+}
+
+// admit reports whether the subscription may be served. If not, it has been refused, or will ask
+// again. It waits to decide until the track's bitrate is known.
+func (s *subscription) admit(v *view) bool {
+	// The wait is short beside the time in which the load may double.
+	const suddenWait = 100 * time.Millisecond
+	// After this the group that it is waiting for would be too old, and another relay may have room.
+	const longestWait = 2500 * time.Millisecond
+	if s.admitted || v.period == 0 || v.latest() == nil {
+		return true
+	}
+	if s.firstAsked.IsZero() {
+		s.firstAsked = time.Now()
+	}
+	var sudden bool
+	s.viewer.hub.meter.locked(func(r *room.Room, now time.Time) { sudden = r.TooSudden(now) && !s.isMover() })
+	switch {
+	case sudden && time.Since(s.firstAsked) < longestWait:
+		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
+	case sudden || s.viewer.hub.lagging(s.isMover()) || !s.takeSeat(v):
+		s.refuse()
+	}
+	return s.admitted
+}
+
+func (s *subscription) takeSeat(v *view) bool {
+	hub := s.viewer.hub
+	t := tariff{s.viewer.Session.Kind(), s.delivery == whole}
+	price := t.price(v, hub.started)
+	hub.meter.locked(func(r *room.Room, now time.Time) {
+		if s.track.classes[t] == nil {
+			s.track.classes[t] = new(room.Class)
+		}
+		s.seat, s.admitted = r.Admit(s.track.classes[t], price, s.isMover(), now)
+	})
+	if s.admitted {
+		s.viewer.admitted.Store(true)
+		s.admittedAt = time.Now()
+		s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
+		s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds)
+	}
+	return s.admitted
+}
+
+// leave frees the subscription's seat. A session that comes and goes draws a group from the cache
+// each time. So, from the second time in a period, its seat stays taken until that period is over.
+func (s *subscription) leave() {
+	if !s.admitted {
+		return
+	}
+	free := func() { s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { r.Leave(&s.seat) }) }
+	if paidUntil := s.admittedAt.Add(s.track.look().period); !s.joining && time.Now().Before(paidUntil) {
+		if last := s.viewer.paidUntil.Swap(&paidUntil); last != nil && time.Now().Before(*last) {
+			time.AfterFunc(time.Until(paidUntil), free)
+			return
+		}
+	}
+	free()
+}
+
+// refuse ends a subscription for which there is no room. A viewer who changes channel
+// brings its own, but the end of the old subscription may be read after the new one.
+func (s *subscription) refuse() {
+	const overtaking = 200 * time.Millisecond
+	if s.roomBy.IsZero() && s.joining && s.viewer.admitted.Load() {
+		s.roomBy = time.Now().Add(overtaking)
+	}
+	if wait := time.Until(s.roomBy); wait > 0 {
+		s.cursor.recheck(min(wait, overtaking/10), s)
+		return
+	}
+	s.viewer.hub.refused.Add(1)
+	s.viewer.hub.meter.arrived(s.viewer.Session.Kind(), refusalCost, quicRefusalCost)
+	s.fail(lite.CodeOverloaded, "this relay is full")
+}
+
+// isMover reports whether the viewer was watching already, here or on another relay.
+func (s *subscription) isMover() bool {
+	return s.terms.Start != 0 || s.viewer.Mover || s.viewer.admitted.Load()
+}
+
+// lagging reports whether the sends are too late just now to take another viewer.
+func (h *Hub) lagging(mover bool) bool {
+	lag := h.scheduler.lag(time.Now())
+	return h.subscriptions.Load() >= crowd && (lag > moverLag || !mover && lag > newcomerLag)
+}
+
+// Room returns the share of the relay's room that is still open to newcomers.
+func (h *Hub) Room() float64 { return min(max(h.meter.left(false), 0), 1) }
+
+// Busy reports whether a viewer would be refused, whatever it asked for. A mover
+// comes from another relay, and may use the room that is kept from newcomers.
+func (h *Hub) Busy(mover bool) bool {
+	// A relay that is sending most of a crowd away is no use to its neighbours' crowds.
+	if cutOff := h.cutOff.Load(); mover && cutOff >= crowd && 2*cutOff > h.subscriptions.Load() {
+		return true
+	}
+	var full bool
+	h.meter.locked(func(r *room.Room, now time.Time) { full = r.Full(mover, now) })
+	return full || h.lagging(mover)
+}
+
+// AdmitPlayer reports whether there is room for a new HLS player. Those hold no
+// subscription, so a crowd of them alone shows only in the use of the cores.
+func (h *Hub) AdmitPlayer() bool {
+	full := h.Busy(false)
+	if full {
+		h.CountRefusal()
+	}
+	return !full
+}
+
+// CountRefusal counts a client that was refused before it could subscribe.
+func (h *Hub) CountRefusal() {
+	h.refused.Add(1)
+	h.meter.arrived(transport.TLS, refusalCost, 0)
+}
+
+// HandshakePause is how long each core should rest between handshakes, so that
+// they give way to sends that are overdue, and leave no queue for the cores in which
+// links and signs of life would wait. They never stop, since sources and a dead
+// neighbour's viewers need them too. A newcomer, who has no picture to lose, gives way
+// to sends almost at once.
+func (h *Hub) HandshakePause(newcomer bool) time.Duration {
+	// A rest of 1 ms lets a core take about half of the handshakes that it could.
+	const lagForOne, waitingForOne, longest = 150 * time.Millisecond, 2, 20
+	// A full relay's sends always wait in a burst, and a dead neighbour's viewers come just then. A rest of
+	// 2 ms lets eight cores take one neighbour's share of 25,000 within a second.
+	const moverBehind = 1.4
+	behind := h.scheduler.lag(time.Now()).Seconds() / lagForOne.Seconds()
+	if newcomer {
+		const sooner, atMost = 15, 3
+		behind = max(behind, min(sooner*behind, atMost))
+	}
+	if !newcomer {
+		behind = min(behind, moverBehind)
+	}
+	rest := max(behind*behind, float64(h.scheduler.packing.runnable()/(waitingForOne*h.cores)))
+	return time.Duration(min(rest, longest)) * time.Millisecond
+}

@@ -1,0 +1,98 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+const (
+	// Viewers of a track that is cut off are told to move from adviceLead to
+	// adviceLead+adviceSpread before their next group is due.
+	adviceLead, adviceSpread = 100 * time.Millisecond, 300 * time.Millisecond
+	// stateAdviceDelay is how long those of a state track are left alone.
+	stateAdviceDelay = time.Second
+	// starvedInterval spaces a starved relay's advice, which takes CPU from the groups.
+	starvedInterval = time.Second
+	// starvedWrite is how long a starved relay may take over sending a group before it advises a move.
+	starvedWrite = 300 * time.Millisecond
+)
+
+// advice is what a subscription has made of its track's being cut off.
+type advice struct {
+	at      time.Time // when to tell the viewer; zero while the track is not cut off
+	told    bool
+	counted bool // in Hub.cutOff
+}
+
+// advise tells the viewer that another relay may do better, and takes that back
+// if the paths return. A gateway that is slow for a moment looks like a cut to its
+// whole region, so nobody is told before it matters.
+func (s *subscription) advise(v *view) {
+	a, now := &s.advice, time.Now()
+	if v.condition != port.CutOff || s.viewer.notices.Load() == nil {
+		if a.told && v.condition == port.Flowing {
+			s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.due)
+		}
+		s.forgetAdvice()
+		return
+	}
+	if a.at.IsZero() {
+		if a.at = s.adviceTime(v, now); a.at.After(now) {
+			time.AfterFunc(a.at.Sub(now), s.wake)
+		}
+		if a.counted = !s.joining; a.counted {
+			s.viewer.hub.cutOff.Add(1)
+		}
+	}
+	if !a.told && !now.Before(a.at) {
+		a.told = true
+		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.detail}, time.Time{}, v.due)
+	}
+}
+
+// adviseStarved sends away a viewer whose group is overdue at a starved relay, or takes
+// that back, and reports whether it spoke. A sign of life would hold the viewer until
+// the group was stale.
+func (s *subscription) adviseStarved() bool {
+	v, starved := s.track.look(), s.viewer.hub.pauses.starved.Load()
+	switch wasSent := s.sentAway.Swap(starved); {
+	case starved:
+		move := lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: "this relay is too short of CPU to keep up"}
+		s.notify(&move, time.Time{}, time.Now().Add(starvedInterval))
+	case wasSent && v.condition == port.Flowing:
+		s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.due)
+	default:
+		return false
+	}
+	return true
+}
+
+// watchWrite sends the viewer away if a starved relay is slow to send it a group, which
+// the viewer would take for its own line's doing. Call done when the write is over.
+func (s *subscription) watchWrite() (done func() bool) {
+	if !s.viewer.hub.pauses.starved.Load() {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(starvedWrite, func() { s.adviseStarved() }).Stop
+}
+
+func (s *subscription) adviceTime(v *view, now time.Time) time.Time {
+	switch {
+	case s.joining:
+		return now
+	case s.track.isState:
+		return now.Add(stateAdviceDelay)
+	case s.delivery == early || v.due.IsZero():
+		return now // its line may need all the time there is for a second copy
+	}
+	return v.due.Add(-adviceLead - time.Duration(s.viewer.rank)*time.Millisecond%adviceSpread)
+}
+
+func (s *subscription) forgetAdvice() {
+	if s.advice.counted {
+		s.viewer.hub.cutOff.Add(-1)
+	}
+	s.advice = advice{}
+}

@@ -1,0 +1,270 @@
+package viewer
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// delivery is when a subscription is sent a group's bytes.
+type delivery uint8
+
+const (
+	// whole sends nothing until the group is whole. Only that keeps a stock client from
+	// showing part of a group that is then cut.
+	whole delivery = iota
+	// ahead sends the group in batches while it is being made, and holds its end back until
+	// the viewer's slot. It is for clients that keep a group to themselves until it ends.
+	ahead
+	// early sends frames as they come, and ends the group as soon as it can.
+	early
+)
+
+const (
+	// batchSize is the most that a batch should hold, in bytes: what one system call sends.
+	batchSize = 124 << 10
+	// A viewer's first batches are confirmed, to time its line. The quickest counts, since the
+	// first are slowed by the connection's slow start. A line that takes less than quickLine for
+	// a whole group adds little to a hold, and need not be timed again.
+	lineTimings, quickLine = 5, 100 * time.Millisecond
+	// On a slowLine, which takes this long for a group, one batch is a tenth of a player's margin.
+	slowLine = 500 * time.Millisecond
+	// leastHold is the shortest hold that is worth a write of its own.
+	leastHold = 10 * time.Millisecond
+	// endMargin is the least of the budget that a hold leaves. The end may wait behind a batch.
+	endMargin = 300 * time.Millisecond
+)
+
+// batch is a run of an open group's frames that is sent ahead in one write. All viewers
+// of a track get the same batches.
+type batch struct {
+	end    int // the index after its last frame
+	size   int
+	joined func() []media.Frame
+}
+
+// joinOnce returns frames in one buffer, which is made when it is first needed. QUIC copies
+// small frames for each viewer, but sends one large buffer from where it is.
+func joinOnce(frames []media.Frame) func() []media.Frame {
+	return sync.OnceValue(func() []media.Frame { return []media.Frame{slices.Concat(frames...)} })
+}
+
+// add appends a frame, and closes a batch if another frame like it would not fit.
+func (o *opening) add(f media.Frame) (closed bool) {
+	o.frames, o.grewAt = append(o.frames, f), time.Now()
+	// A key frame says nothing of the next frame's size.
+	if o.unbatched += len(f); o.unbatched+min(len(f), batchSize/4) <= batchSize {
+		return false
+	}
+	start := 0
+	if len(o.batches) > 0 {
+		start = o.batches[len(o.batches)-1].end
+	}
+	o.batches, o.unbatched = append(o.batches, batch{len(o.frames), o.unbatched, joinOnce(o.frames[start:])}), 0
+	return true
+}
+
+// nextBatch returns the first batch after so many frames, or nil.
+func (o *opening) nextBatch(sent int) *batch {
+	i, _ := slices.BinarySearchFunc(o.batches, sent+1, func(b batch, end int) int { return b.end - end })
+	if i == len(o.batches) {
+		return nil
+	}
+	return &o.batches[i]
+}
+
+// sendsAhead reports whether bytes go ahead yet. A newcomer starts with a whole group, at once.
+func (s *subscription) sendsAhead() bool {
+	return s.delivery == ahead && s.cursor.placed && s.viewer.notices.Load() != nil
+}
+
+// timeLine takes the write that has just been confirmed, to learn the line's time for a group.
+func (s *subscription) timeLine() {
+	c := &s.cursor
+	rtt := s.viewer.Session.Progress().MinRTT // the smoothed one includes this batch's own queue
+	perByte := max(time.Since(c.wroteAt)-rtt, 0).Seconds() / float64(max(c.wrote, 1))
+	line := rtt + time.Duration(perByte*float64(s.track.size.Load())*float64(time.Second))
+	if s.timings == 0 || line < s.line {
+		s.line = line
+	}
+	s.lineFree = time.Now()
+	if s.timings++; s.line < quickLine {
+		s.timings = lineTimings
+	}
+	s.offset = room.Turn(s.seat.Slot, s.line, false)
+}
+
+// sendBatch sends one batch of the open group, and reports whether another is ready. One at a
+// time lets other viewers' ends go between them, and leaves little on the line when a source dies.
+func (s *subscription) sendBatch(v *view) (more bool) {
+	c, o := &s.cursor, &v.open
+	b := o.nextBatch(c.sent)
+	if b == nil || !s.lineTakes(b, v) {
+		return false
+	}
+	if c.stream == nil && !o.cutAt.IsZero() && s.line >= slowLine && s.lineNeeds(int(s.track.size.Load())) > time.Until(s.deadline(o.born)) {
+		s.viewer.hub.stale.Add(1)
+		c.next, s.failedAt = o.seq+1, o.cutAt
+		return false
+	}
+	how := leaveOpen
+	if s.holdsEnds && s.timings < lineTimings {
+		how = leaveOpenConfirmed
+	}
+	c.attempt = o.attempt
+	if err := s.write(o.seq, o.frames[:b.end], b.joined, s.deadline(o.born), how); err != nil {
+		s.giveUp(o.seq, err)
+		return false
+	}
+	if how == leaveOpenConfirmed {
+		s.timeLine()
+	}
+	return b.end < o.batches[len(o.batches)-1].end
+}
+
+// through returns when the line will have carried size bytes more.
+func (s *subscription) through(size int, now time.Time) time.Time {
+	return later(now, s.lineFree).Add(s.line * time.Duration(size) / time.Duration(max(s.track.size.Load(), 1)))
+}
+
+// lineNeeds is how long a slow line will take over a group of size bytes. A second
+// copy that is too late has kept the line from the next group, which then breaks the promise to resume.
+func (s *subscription) lineNeeds(size int) time.Duration {
+	now := time.Now()
+	return s.through(size, now).Sub(now)
+}
+
+// bookLine takes a write that is about to begin.
+func (s *subscription) bookLine(size int) {
+	if s.line >= slowLine {
+		s.lineFree = s.through(size, s.cursor.wroteAt)
+	}
+}
+
+// lineTakes reports false if a batch would still be on a slow line when that
+// is needed: for the end that is held, or for a second copy after a fault at the group's end.
+func (s *subscription) lineTakes(b *batch, v *view) bool {
+	if s.line < slowLine {
+		return true
+	}
+	now := time.Now()
+	through := s.through(b.size, now)
+	switch {
+	case !v.open.cutAt.IsZero() || !s.failedAt.IsZero(): // the fault has come, and the line must not rest
+		// So the end that is held will have a batch or two before it, and starts that much sooner.
+		if now.Before(s.heldUntil) {
+			s.held.timer.Reset(s.heldUntil.Sub(now) - slowLine)
+			s.heldUntil = time.Time{}
+		}
+	case now.Before(s.heldUntil) && through.After(s.heldUntil):
+		s.held.awaited.Store(true)
+		return false
+	case now.Before(v.due) && through.After(v.due):
+		return false
+	case !now.Before(s.heldUntil):
+		s.releaseEnd() // its timer may be just behind
+	}
+	return true
+}
+
+// crowdsOutNext reports whether g is a second copy that has waited so long that the port could no
+// longer bring everybody the next group in time, where the promise to resume rests on that one.
+// A failover may cost a group, but not that promise.
+func (s *subscription) crowdsOutNext(g *media.Group, v *view, now time.Time) bool {
+	const promised = 2950 * time.Millisecond
+	if v.resumesWith != lite.At(g.Seq+1) || s.joining || g != v.latest() {
+		return false
+	}
+	var copies time.Duration
+	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { copies = r.CopyTime() })
+	return copies > 0 && now.Add(copies).Sub(v.failedAt) > promised
+}
+
+// endTime returns when g, which is whole, should end. A time that has passed means at once.
+func (s *subscription) endTime(g *media.Group, v *view) time.Time {
+	if !s.holdsEnds || g != v.latest() || s.viewer.notices.Load() == nil {
+		return time.Time{}
+	}
+	end := v.usuallyWhole.Add(room.Hold(s.seat.Slot, s.line, v.period))
+	if failed := later(v.failedAt, s.failedAt); !failed.IsZero() {
+		end = earlier(end, failed.Add(room.ResumeWithin))
+	}
+	return earlier(end, s.deadline(g.Born).Add(-endMargin))
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+// heldEnd is the end of a group whose frames have all been sent. The next group's go meanwhile.
+type heldEnd struct {
+	awaited atomic.Bool // by a batch
+
+	mu       sync.Mutex // held while the end is written, so that no later one overtakes it
+	timer    *time.Timer
+	stream   transport.SendStream // nil if nothing is held
+	group    *media.Group
+	deadline time.Time
+	nextDue  time.Time
+}
+
+// announceHold tells the viewer that g is whole, and when it will end.
+func (s *subscription) announceHold(g *media.Group, end time.Time) bool {
+	s.overdue.Store(false)
+	return s.notify(&lite.Notice{Kind: lite.NoticeOpen, Seq: g.Seq, Frames: uint64(len(g.Frames))}, g.Born, end)
+}
+
+// holdEnd takes the group under way from the cursor, and ends it at a later time.
+func (s *subscription) holdEnd(g *media.Group, at, nextDue time.Time) {
+	h := &s.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stream, h.group, h.deadline, h.nextDue = s.cursor.stream, g, s.deadline(g.Born), nextDue
+	s.heldUntil = at
+	s.mu.Lock()
+	s.heldGroup = h.stream
+	s.mu.Unlock()
+	if h.timer == nil {
+		h.timer = time.AfterFunc(time.Until(at), func() {
+			if s.releaseEnd(); h.awaited.Swap(false) {
+				s.wake()
+			}
+		})
+	} else {
+		h.timer.Reset(time.Until(at))
+	}
+}
+
+// releaseEnd ends the group that is held, if there is one. So small a write needs no turn.
+func (s *subscription) releaseEnd() {
+	h := &s.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	stream, g := h.stream, h.group
+	if stream == nil {
+		return
+	}
+	h.stream, h.group = nil, nil
+	h.timer.Stop()
+	if code, over := s.stopped(); over {
+		stream.Reset(transport.Code(code))
+		return
+	}
+	s.viewer.Session.Hold() // the notice and the end share a packet
+	defer s.viewer.Session.Flush()
+	if s.vouch(g, h.nextDue) && time.Now().Before(h.deadline) && stream.Close() == nil {
+		s.viewer.hub.groups.Add(1)
+		return
+	}
+	stream.Reset(transport.Code(lite.CodeStale))
+	s.viewer.hub.stale.Add(1)
+}

@@ -1,0 +1,46 @@
+package viewer
+
+import (
+	"maps"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// gaps holds the numbers that a track passed over, until a viewer goes without them.
+// Often none does: those of a relay that was paused or cut off have moved. It maps
+// the group after each gap to the first that is missing, and is guarded by track.mu.
+type gaps map[media.Seq]media.Seq
+
+// noteGap is for a track whose groups have just gained one. Whoever taps a track
+// reads it later, and is taken to miss every gap.
+func (t *track) noteGap(groups []*media.Group, previous *media.Group) {
+	maps.DeleteFunc(t.gaps, func(after, _ media.Seq) bool { return after < groups[0].Seq })
+	latest := groups[len(groups)-1]
+	if previous == nil || t.interrupted {
+		t.interrupted = false
+		if missed, ended := t.hub.outages.end(t.key, latest, time.Now()); ended {
+			t.hub.skipped.Add(missed)
+			return
+		}
+	}
+	switch seq := latest.Seq; {
+	case previous == nil || seq <= previous.Seq+1:
+	case t.taps.Load() > 0:
+		t.hub.skipped.Add(uint64(seq - previous.Seq - 1))
+	default:
+		t.gaps[seq] = previous.Seq + 1
+	}
+}
+
+// countGaps is for a viewer that was waiting for one group and has been sent a later one.
+func (t *track) countGaps(awaited, sent media.Seq) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for after, first := range t.gaps {
+		if awaited < after && after <= sent {
+			t.hub.skipped.Add(uint64(after - max(first, awaited)))
+			delete(t.gaps, after)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package viewer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A guess is a track that has been asked for and has brought nothing yet. Only a
+// source knows its tracks' names, so junk looks like any other guess. Guesses
+// have room of their own, and when it is full, the most suspect gives way.
+const (
+	maxGuesses        = 20_000
+	maxChannelGuesses = media.MaxTracks
+	maxKnownNames     = 4096
+
+	// A player asks for about this many tracks at once, and is no more suspect for it.
+	usualGuesses = 4
+	// A track that exists has normally brought something by then.
+	fairTrial = 2500 * time.Millisecond
+
+	// A session may have so many guesses at live channels come to nothing, since
+	// each cost the sources a request.
+	missBurst       = media.MaxTracks
+	missesPerSecond = 2
+)
+
+var (
+	errTooManyGuesses = errors.New("too many tracks have been asked for that no source supplies")
+	errTooManyMisses  = errors.New("this session asks too often for tracks that no source supplies")
+)
+
+// guesses holds a Hub's guesses. Like the rest of this file, it needs Hub.mu.
+type guesses struct {
+	byChannel map[string][]*track // oldest first
+	count     int
+	known     map[string]struct{} // names that have brought a group, on any channel
+}
+
+// guesser is a session's record.
+type guesser struct {
+	open, missed int
+	misses       *rate.Limiter // nil until it has had one
+}
+
+// suspicion is 0 for a session that behaves like a player, and for the relay itself.
+func (g *guesser) suspicion(more int) float64 {
+	if g == nil {
+		return 0
+	}
+	return float64((g.open+more-1)/usualGuesses + min(g.missed, missBurst))
+}
+
+func (v *view) proven() bool { return v.open.attempts > 0 || len(v.groups) > 0 }
+
+// unlikely is 0 for a name that is probably a track, and 1 for any other. That comes before suspicion.
+func (h *Hub) unlikely(key trackKey) int {
+	if _, known := h.guesses.known[key.name]; (known || h.edge.IsState(key.name)) && h.directory.has(key.channel) {
+		return 0
+	}
+	return 1
+}
+
+// rivals returns the guesses of which one must go for another on a channel, or nil if there is room.
+func (h *Hub) rivals(channel string) []*track {
+	const sample = 256
+	own := h.guesses.byChannel[channel]
+	if len(own) >= maxChannelGuesses {
+		return slices.Clone(own)
+	}
+	var some []*track
+	if h.guesses.count >= maxGuesses {
+		for _, others := range h.guesses.byChannel { // from a random place
+			if some = append(some, others...); len(some) >= sample {
+				break
+			}
+		}
+	}
+	return some
+}
+
+// makeRoom decides whether asker may start a track. Between equals that are not
+// suspect at all the newcomer wins, so no number of idle sessions keeps it out.
+func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
+	if asker != nil && asker.misses != nil && asker.misses.Tokens() < 1 {
+		return errTooManyMisses
+	}
+	rivals := h.rivals(key.channel)
+	if rivals == nil {
+		return nil
+	}
+	var victim *track
+	worstName, worstBlame := 0, -1.0
+	for _, t := range rivals {
+		if v := t.look(); v.proven() {
+			h.settleGuess(t)
+			return nil
+		}
+		blame := t.asker.suspicion(0)
+		if time.Since(t.asked) > fairTrial {
+			blame += maxChannelGuesses / usualGuesses
+		}
+		holders, _ := t.holders()
+		blame /= float64(max(holders, 1)) // a track that others wait for too is less the asker's
+		if name := h.unlikely(t.key); cmp.Or(cmp.Compare(name, worstName), cmp.Compare(blame, worstBlame)) > 0 {
+			victim, worstName, worstBlame = t, name, blame
+		}
+	}
+	own := asker.suspicion(1)
+	if order := cmp.Or(cmp.Compare(worstName, h.unlikely(key)), cmp.Compare(worstBlame, own)); order < 0 || order == 0 && own > 0 {
+		return errTooManyGuesses
+	}
+	h.drop(victim)
+	victim.Signal(port.Unavailable, errTooManyGuesses.Error())
+	v := victim.look()
+	h.scheduler.enqueue(&v, victim.audience.rouse(nil, whole)...)
+	return nil
+}
+
+func (h *Hub) addGuess(t *track, asker *guesser) {
+	t.asked, t.asker = time.Now(), asker
+	h.guesses.byChannel[t.key.channel] = append(h.guesses.byChannel[t.key.channel], t)
+	h.guesses.count++
+	if asker != nil {
+		asker.open++
+	}
+}
+
+// settleGuess is for a track that has brought something, or is being dropped.
+func (h *Hub) settleGuess(t *track) {
+	if t.asked.IsZero() {
+		return
+	}
+	g, channel, asker, v := &h.guesses, t.key.channel, t.asker, t.look()
+	t.asked, t.asker = time.Time{}, nil
+	g.count--
+	if g.byChannel[channel] = slices.DeleteFunc(g.byChannel[channel], func(other *track) bool { return other == t }); len(g.byChannel[channel]) == 0 {
+		delete(g.byChannel, channel)
+	}
+	if v.proven() {
+		g.learn(t.key.name)
+	}
+	if asker == nil {
+		return
+	}
+	if asker.open--; !v.proven() && h.directory.has(channel) {
+		if asker.missed++; asker.misses == nil {
+			asker.misses = rate.NewLimiter(missesPerSecond, missBurst)
+		}
+		asker.misses.Allow()
+	}
+}
+
+func (g *guesses) learn(name string) {
+	for other := range g.known {
+		if len(g.known) < maxKnownNames {
+			break
+		}
+		delete(g.known, other)
+	}
+	g.known[name] = struct{}{}
+}

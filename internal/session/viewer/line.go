@@ -1,0 +1,163 @@
+package viewer
+
+import (
+	"context"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// Bytes that have been written cannot be taken back. So where a slow line would
+// make them hold up something that matters more, one part in so many goes first.
+const (
+	resendTrial = 4
+	firstTrial  = 8
+)
+
+// framesFor returns how many frames it takes to pass size bytes, or 0 if they all do not.
+func framesFor(frames []media.Frame, size int) int {
+	for i, f := range frames {
+		if size -= len(f); size < 0 {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// trial sends the first part of a group, and returns how long the rest will take.
+func (s *subscription) trial(seq media.Seq, part []media.Frame, size int, deadline time.Time) (time.Duration, error) {
+	c := &s.cursor
+	if err := s.write(seq, part, nil, deadline, leaveOpenConfirmed); err != nil {
+		return 0, err
+	}
+	return c.predict(time.Since(c.wroteAt)-s.rtt, size), nil
+}
+
+// discountAnswer corrects a trial by the time that an answer takes on the empty line.
+// On a busy machine that is far more than the round trip, and a trial multiplies it.
+func (s *subscription) discountAnswer(size int) (time.Duration, error) {
+	c, asked := &s.cursor, time.Now()
+	err := c.stream.WriteConfirmed(nil, nil)
+	return c.predict(asked.Sub(c.wroteAt)-max(time.Since(asked), s.rtt), size), err
+}
+
+// predict takes the line's time for the latest write, and returns its time for the rest of size.
+func (c *cursor) predict(took time.Duration, size int) time.Duration {
+	c.pace = max(took, 1).Seconds() / float64(max(c.wrote, 1))
+	return time.Duration(c.pace * float64(size-c.wrote) * float64(time.Second))
+}
+
+// secondCopyInDoubt reports whether a group that was cut has too little of its
+// budget left for a line that only just carries the track.
+func (s *subscription) secondCopyInDoubt(born time.Time) bool {
+	return s.cursor.again && !s.track.isState && time.Until(s.deadline(born)) < s.track.look().period*5/4
+}
+
+// tryResend fails if a streaming viewer's line is better left to the next group.
+// A copy that is just too late costs the viewer two seconds, so it errs that way,
+// unless the next group would itself come too long after the fault.
+func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, born time.Time) error {
+	const resumeWithin, nextLate = 3 * time.Second, 400 * time.Millisecond
+	if len(part) == 0 {
+		return nil
+	}
+	deadline := s.deadline(born)
+	rest, err := s.trial(seq, part, size, deadline)
+	doubt := rest / 16
+	if next := born.Add(2*s.track.look().period + nextLate); next.Sub(s.cursor.stalled) > resumeWithin {
+		doubt = -doubt
+	}
+	if err == nil && rest+doubt > time.Until(deadline) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
+
+// tryLine fails if a whole group would be late and would hold up what matters more: the
+// next group of a joiner, of a streaming viewer or of one who has just lost a group, or the
+// signal that a stock viewer will be owed.
+func (s *subscription) tryLine(g *media.Group) error {
+	const margin = time.Second
+	c, deadline := &s.cursor, s.deadline(g.Born)
+	if c.stream != nil || s.track.isState {
+		return nil
+	}
+	if s.delivery == early && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)) {
+		return s.tryResend(g.Seq, g.Frames[:len(g.Frames)/resendTrial], g.Size, g.Born)
+	}
+	if c.took > 0 || g.Size <= smallGroup || s.overQUIC() { // there a reset takes the bytes back
+		return nil
+	}
+	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*5/8
+	behind := c.cleared != nil && s.delivery != early && !c.cleared()
+	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
+	if part == 0 || !lateJoiner && !behind && !s.owedSignal() {
+		return nil
+	}
+	rest, err := s.trial(g.Seq, g.Frames[:part], g.Size, deadline)
+	if err == nil && rest > time.Until(deadline) {
+		rest, err = s.discountAnswer(g.Size)
+	}
+	switch {
+	case err != nil || rest <= time.Until(deadline):
+		return err
+	case s.owedSignal() && rest > signalLimit-margin-time.Since(s.served):
+		return errTooSlow
+	case lateJoiner, behind && rest > time.Until(deadline)*9/8:
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+// smallGroup is a size in bytes that holds up no line for long.
+const smallGroup = 16 << 10
+
+// trustsLine reports whether a group may be finished without a round trip to a viewer
+// that checks ages itself: the line has been quick, or there is time to spare for a
+// mover's first group or a small one.
+func (s *subscription) trustsLine(g *media.Group) bool {
+	const untried = 250 * time.Millisecond
+	took := s.cursor.took
+	if s.joining && (s.terms.Start != 0 || g.Size <= smallGroup) {
+		took = untried
+	}
+	return s.viewer.notices.Load() != nil && took > 0 && took < time.Until(s.deadline(g.Born))/4
+}
+
+// keepOrder makes a new group finish after the last. On QUIC that holds the end of a
+// group shorter than a round trip for up to two, which a client that takes notices
+// is spared: it puts groups in order itself.
+func (s *subscription) keepOrder(stream transport.SendStream) {
+	// Only a queue makes a round trip half as long as this, and then the order is most at risk.
+	const neverShort = 500 * time.Millisecond
+	if s.viewer.notices.Load() == nil || !s.shortGroups() || s.track.look().period >= neverShort {
+		stream.JoinSeries(s.id, transport.Code(lite.CodeStale))
+	}
+}
+
+func (s *subscription) shortGroups() bool {
+	period := s.track.look().period
+	return period > 0 && period < 2*s.rtt
+}
+
+// earnCredit follows a confirmed group. A round trip for each would hold back groups
+// that are shorter than one, so on a line that keeps up the next few share it.
+func (s *subscription) earnCredit() {
+	c, period := &s.cursor, s.track.look().period
+	if c.credit = 0; period > 0 && s.shortGroups() && c.took < s.rtt+period {
+		c.credit = int(2 * s.rtt / period)
+	}
+}
+
+// creditRounds is how many round trips of its budget a group must have left to go unconfirmed.
+const creditRounds = 8
+
+func (s *subscription) spendCredit(g *media.Group) bool {
+	if s.cursor.credit == 0 || time.Until(s.deadline(g.Born)) < creditRounds*s.rtt {
+		return false
+	}
+	s.cursor.credit--
+	return true
+}

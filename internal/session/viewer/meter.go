@@ -1,0 +1,151 @@
+package viewer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+const (
+	// What a client's arrival costs a fast core, with and without its handshake,
+	joinCost, refusalCost = time.Millisecond, 50 * time.Microsecond
+	// and what QUIC adds to a handshake, and to a subscription that is refused.
+	quicJoinCost, quicRefusalCost = 1300 * time.Microsecond, 300 * time.Microsecond
+
+	// A receiver may hold back its answer to a lone packet, so smaller sends are no probes.
+	leastProbe = 3000
+	// lossWait is how long a connection takes to find that a last packet was lost.
+	lossWait = 300 * time.Millisecond
+	// Probes are then looked at together, every lossGrain, which saves waking idle cores.
+	lossGrain = 20 * time.Millisecond
+	// usualLoss is the share of a send's packets that a poor line may lose by itself.
+	usualLoss = 0.05
+)
+
+// weight is the work of a bit on a transport, relative to TLS.
+func weight(kind transport.Kind) float64 {
+	switch kind {
+	case transport.TLS:
+		return 1
+	case transport.WebSocket:
+		return 1.5
+	case transport.QUIC, transport.WebTransport:
+	}
+	return 5
+}
+
+func isQUIC(kind transport.Kind) bool {
+	return kind == transport.QUIC || kind == transport.WebTransport
+}
+
+// meter runs a relay's room.Room: it has the lock, the clock and the measurements.
+type meter struct {
+	arrivals atomic.Int64 // the CPU time that they are taken to have cost
+
+	mu   sync.Mutex
+	room *room.Room
+}
+
+// locked calls f with the Room and the time.
+func (m *meter) locked(f func(r *room.Room, now time.Time)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f(m.room, time.Now())
+}
+
+func (m *meter) left(mover bool) (left float64) {
+	m.locked(func(r *room.Room, now time.Time) { left = r.Left(mover, now) })
+	return left
+}
+
+// arrived takes the cost of a handshake or a refusal, and what QUIC adds to it.
+func (m *meter) arrived(kind transport.Kind, cost, onQUIC time.Duration) {
+	if isQUIC(kind) {
+		cost += onQUIC
+	}
+	m.arrivals.Add(int64(cost))
+}
+
+// read gives the Room its readings, until ctx ends. The process had used spent at the start.
+func (m *meter) read(ctx context.Context, spent time.Duration, cpu func() time.Duration, forwarded func() uint64) {
+	ticker := time.NewTicker(room.ReadEvery)
+	defer ticker.Stop()
+	var sent uint64
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		spentBefore, sentBefore := spent, sent
+		spent = cpu() - time.Duration(m.arrivals.Load())
+		if forwarded != nil {
+			sent = forwarded() // it falls when a link goes
+		}
+		reading := room.Reading{CPU: spent - spentBefore, Forwarded: 8 * float64(sent-min(sentBefore, sent))}
+		m.locked(func(r *room.Room, now time.Time) { r.Read(reading, now) })
+	}
+}
+
+// send takes a write of size bytes that is about to begin, of which prepaid are booked already.
+// It may be the one that opens a group.
+func (m *meter) send(session transport.Session, size, prepaid int, opens bool) {
+	bits := 8 * float64(size)
+	work := bits * weight(session.Kind())
+	if opens {
+		work = room.Work(bits, weight(session.Kind()))
+	}
+	var probe room.Probe
+	var wanted bool
+	m.locked(func(r *room.Room, now time.Time) {
+		r.Book(8*float64(size-prepaid), now)
+		probe, wanted = r.Send(bits, work, size >= leastProbe, now)
+	})
+	if wanted {
+		m.watch(session, probe)
+	}
+}
+
+// done takes a write that has returned.
+func (m *meter) done(size int) {
+	m.locked(func(r *room.Room, now time.Time) { r.Done(8*float64(size), now) })
+}
+
+// refund gives back the port's time for bytes that were booked and not sent.
+func (m *meter) refund(size int) {
+	m.locked(func(r *room.Room, now time.Time) { r.Book(-8*float64(size), now) })
+}
+
+// watch finds out whether a write that is about to begin meets a queue, or loses packets.
+// It times only the first acknowledgement, which a slow line delays no more than a fast one.
+func (m *meter) watch(session transport.Session, probe room.Probe) {
+	before, began := session.Progress(), time.Now()
+	allowed := before.MinRTT + before.MinRTT/8 + room.QueueAllowance
+	time.AfterFunc(allowed, func() {
+		switch after := session.Progress(); {
+		case after.Sent == before.Sent: // the viewer isn't reading
+			return
+		case isQUIC(session.Kind()): // its answers wait for the cores at both ends
+		case after.Answered == before.Answered:
+			probe.Late = true
+		default:
+			probe.Timely = time.Since(began) < allowed+room.QueueAllowance/2 // unless this timer was late
+		}
+		if probe.Late || probe.Timely {
+			m.locked(func(r *room.Room, now time.Time) { r.Answered(probe, now) })
+		}
+		time.AfterFunc(cores.Coarse(2*before.MinRTT+lossWait, lossGrain), func() {
+			after := session.Progress()
+			if after.Answered == before.Answered { // the viewer has gone
+				return
+			}
+			probe.Lost = float64(after.Lost)-float64(before.Lost) > usualLoss*float64(after.Sent-before.Sent)
+			m.locked(func(r *room.Room, now time.Time) { r.Observe(probe, now) })
+		})
+	})
+}

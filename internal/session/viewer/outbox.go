@@ -1,0 +1,60 @@
+package viewer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// patience is how long a viewer may leave control messages unread.
+const patience = time.Minute
+
+// outbox lets many goroutines put messages on one stream, of whom at most one
+// waits for it.
+type outbox struct {
+	session transport.Session
+	stream  transport.SendStream
+
+	mu       sync.Mutex
+	pending  []byte
+	spare    []byte
+	flushing bool
+	broken   bool
+}
+
+// put has add append a message, unless more than limit bytes are waiting. If
+// flush is returned true, the caller must see that flush is called.
+func (o *outbox) put(limit int, add func([]byte) []byte) (ok, flush bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.broken || len(o.pending) > limit {
+		return false, false
+	}
+	o.pending = add(o.pending)
+	flush, o.flushing = !o.flushing, true
+	return true, flush
+}
+
+func (o *outbox) flush() {
+	const worthKeeping = 512
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.pending) > 0 && !o.broken {
+		b := o.pending
+		o.pending, o.spare = o.spare, nil
+		o.mu.Unlock()
+		_ = o.stream.SetWriteDeadline(time.Now().Add(patience))
+		_, err := o.stream.Write(b)
+		if isTimeout(err) {
+			o.session.Close(transport.Code(lite.CodeTimeout.Closing()), "the viewer has stopped reading")
+		}
+		o.mu.Lock()
+		o.broken = err != nil
+		if cap(b) <= worthKeeping {
+			o.spare = b[:0]
+		}
+	}
+	o.flushing = false
+}

@@ -1,0 +1,85 @@
+package viewer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// referEvery spaces a session's referrals. A library that seeks a spare asks no sooner.
+	referEvery = time.Second
+	// shedEvery spaces the requests to move that one viewer gets, since it may ignore them.
+	shedEvery = 30 * time.Second
+	// maxPopular bounds the tracks that neighbours fetch when this relay falls silent.
+	maxPopular = 200
+	// warmFor outlasts the group in which a silent relay's viewers notice and arrive.
+	warmFor = 3 * time.Second
+)
+
+// refer names the relay's neighbours to a viewer that wants them, with each reading of the clock.
+// It must run on the notice subscription's goroutine.
+func (v *Viewer) refer() {
+	now, first := time.Now(), v.referred.IsZero()
+	if !v.Near || v.hub.refer == nil || !first && now.Sub(v.referred) < referEvery {
+		return
+	}
+	if v.referred = now; !first && v.Spare && !v.admitted.Load() {
+		return // it has a relay to ask
+	}
+	if referral, ok := v.hub.refer(first && !v.Mover); ok {
+		v.tell(referral)
+	}
+}
+
+func (v *Viewer) tell(referral lite.Referral) {
+	v.notify(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()}, time.Time{}, time.Time{})
+}
+
+// Shed asks the viewer to move as referral says, and reports false if it is not one to ask. It never blocks.
+func (v *Viewer) Shed(referral lite.Referral) bool {
+	now := time.Since(v.hub.started)
+	if !v.Near || !v.admitted.Load() || v.draining.Load() || now < v.sheddable {
+		return false
+	}
+	v.sheddable = now + shedEvery
+	go v.tell(referral)
+	return true
+}
+
+// Popular returns the most watched tracks of a crowded relay, most first. Neighbours
+// can fetch a smaller audience's as it arrives.
+func (h *Hub) Popular() []site.Track {
+	if h.viewers.Load() < h.crowded {
+		return nil
+	}
+	h.mu.Lock()
+	tracks := make([]site.Track, 0, len(h.tracks))
+	for key, t := range h.tracks {
+		viewers, _ := t.holders()
+		tracks = append(tracks, site.Track{Channel: key.channel, Name: key.name, Viewers: viewers})
+	}
+	h.mu.Unlock()
+	slices.SortFunc(tracks, func(a, b site.Track) int { return cmp.Compare(b.Viewers, a.Viewers) })
+	return tracks[:min(len(tracks), maxPopular)]
+}
+
+// Expect prepares for the viewers of a neighbour that has fallen silent: it warns those
+// that keep a spare here, and starts fetching their tracks.
+func (h *Hub) Expect(neighbour string, tracks []site.Track) {
+	for _, v := range h.spares.standingBy(neighbour) {
+		go v.notify(&lite.Notice{Kind: lite.NoticeSilent, Text: neighbour}, time.Time{}, time.Time{})
+	}
+	if h.Busy(true) {
+		return
+	}
+	for _, t := range tracks {
+		if held, err := h.acquire(nil, t.Channel, t.Name, media.DefaultBudget); err == nil {
+			time.AfterFunc(warmFor, held.release)
+		}
+	}
+}

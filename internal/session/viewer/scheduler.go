@@ -1,0 +1,224 @@
+package viewer
+
+import (
+	"cmp"
+	"container/heap"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+const (
+	// shortestBurst is the least time for which turns must have been waiting to count as a burst.
+	shortestBurst = 25 * time.Millisecond
+	// pausedAfter is how late a runner must be to show that the process wasn't running.
+	// That wait says nothing of the load, or of a viewer's next turn.
+	pausedAfter = 500 * time.Millisecond
+	// moverLead puts a mover's first group, which is late already, before any other.
+	moverLead = 2 * time.Second
+	// joinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
+	joinPatience = time.Second
+	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
+	earlyPatience = 800 * time.Millisecond
+)
+
+// scheduler decides when each waiting subscription has its turn to send.
+//
+// The earliest deadline goes first. A turn's deadline is when its group is usually whole, plus
+// an offset that follows from the viewer's slot. So a viewer's place is the same from group to
+// group, a channel that a failover made late overtakes the rest, and bytes that go ahead take
+// only the time that nobody else wants.
+//
+// The pace is set by the port, if that is slower, or by the runners, which take the turns as
+// fast as the cores allow.
+type scheduler struct {
+	maxRunners int
+	meter      *meter
+	lull       func() // Options.Lull
+	started    time.Time
+	rushUntil  atomic.Int64 // since started; see yield
+	longest    atomic.Int64 // of the recent waits of whole groups
+
+	mu sync.Mutex
+	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for packing.
+	tcp, quic queue
+	packing   packing
+	runners   int
+	resting   []chan bool
+	busySince time.Time // when no turn was last waiting
+	expected  time.Time // when a runner should next look at the queues
+	resumed   time.Time // when one last came far too late
+}
+
+func newScheduler(cores int, meter *meter, lull func()) *scheduler {
+	return &scheduler{maxRunners: cores, meter: meter, lull: lull, packing: newPacking(cores), started: time.Now()}
+}
+
+func (s *scheduler) waiting() int { return len(s.tcp) + len(s.quic) }
+
+// enqueue gets a turn for each of subs, which are of the track that v shows.
+func (s *scheduler) enqueue(v *view, subs ...*subscription) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting() == 0 {
+		s.expected, s.busySince = now, now
+	}
+	for _, sub := range subs {
+		from, offset := sub.urgency(v, now)
+		sub.queuedAt, sub.owedFrom = now, later(from, now)
+		q := &s.tcp
+		if sub.overQUIC() {
+			q = &s.quic
+		}
+		heap.Push(q, waiter{from.Sub(s.started) + offset, sub.viewer.rank, sub})
+	}
+	for ; s.runners < min(s.maxRunners, s.waiting()); s.runners++ {
+		s.startRunner()
+	}
+}
+
+// urgency returns the deadline of the subscription's next turn, in two parts.
+func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset time.Duration) {
+	latest, offset := v.latest(), s.offset
+	if v.resumesWith == lite.At(s.cursor.next) {
+		offset /= 4 // the promise to resume rests on it: it follows the second copies, before the rest
+	}
+	switch {
+	case s.joining && s.isMover():
+		return now, -moverLead
+	case s.joining && !s.track.isState:
+		return now, joinPatience
+	case latest == nil, s.track.isState:
+		return now, 0
+	case latest.Seq >= s.cursor.next:
+		return v.usuallyWhole, offset
+	case s.delivery == ahead && len(v.open.batches) > 0:
+		return v.due, offset
+	case s.delivery == early:
+		return now.Add(earlyPatience), 0
+	}
+	return now, 0
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// lag is how long the most urgent turn has been owed.
+func (s *scheduler) lag(now time.Time) (lag time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, q := range [...]queue{s.tcp, s.quic} {
+		if len(q) > 0 {
+			lag = max(lag, now.Sub(later(q[0].sub.owedFrom, s.resumed)))
+		}
+	}
+	return lag
+}
+
+// take returns the next subscription to send, if any, and hands on the runner's place.
+func (s *scheduler) take() (sub *subscription) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting() == 0 {
+		s.stopRunner()
+		return nil
+	}
+	s.meter.locked(func(r *room.Room, now time.Time) {
+		if now.Sub(s.expected) > pausedAfter {
+			s.resumed, s.busySince = now, now
+		}
+		wait := r.Wait(now)
+		if wait == 0 {
+			sub, wait = s.pop(now)
+		}
+		if s.expected = now.Add(wait); sub == nil {
+			time.AfterFunc(wait, s.run)
+			return
+		}
+		// The successor starts before this send does, so the port's time is booked now.
+		sub.prepaid = sub.nextWrite()
+		r.Book(8*float64(sub.prepaid), now)
+		since := later(sub.owedFrom, s.resumed)
+		if sub.waited = max(now.Sub(since), 0); !sub.joining {
+			r.Waited(sub.waited, since, now)
+			s.longest.Store(int64(r.Figures(now).Window))
+		}
+	})
+	switch {
+	case sub == nil:
+	case s.waiting() > 0:
+		s.startRunner()
+	default:
+		s.stopRunner()
+		if s.lull != nil && s.expected.Sub(s.busySince) > max(shortestBurst, time.Duration(s.longest.Load())/2) {
+			s.lull()
+		}
+	}
+	return sub
+}
+
+// pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
+func (s *scheduler) pop(now time.Time) (*subscription, time.Duration) {
+	q := &s.tcp
+	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
+		wait := s.packing.admit(s.quic[0].sub.nextWrite(), now)
+		if wait == 0 {
+			q = &s.quic
+		} else if len(s.tcp) == 0 {
+			return nil, wait
+		}
+	}
+	sub, _ := heap.Pop(q).(*subscription)
+	return sub, 0
+}
+
+// nextWrite is about how many bytes the subscription's next turn will send.
+func (s *subscription) nextWrite() int {
+	size := int(s.track.size.Load())
+	switch {
+	case s.delivery == early:
+		return 0
+	case s.sendsAhead():
+		return min(size, batchSize)
+	}
+	return size
+}
+
+// queue is a heap of turns. The keys are copied into it, since each subscription that a
+// comparison looked at would be a cache miss.
+type queue []waiter
+
+type waiter struct {
+	deadline time.Duration // since the scheduler started
+	rank     uint64
+	sub      *subscription
+}
+
+func (w waiter) before(other waiter) bool {
+	return cmp.Or(cmp.Compare(w.deadline, other.deadline), cmp.Compare(w.rank, other.rank)) < 0
+}
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].before(q[j]) }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+
+func (q *queue) Push(x any) {
+	w, _ := x.(waiter)
+	*q = append(*q, w)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	sub := (*q)[last].sub
+	(*q)[last] = waiter{}
+	*q = (*q)[:last]
+	return sub
+}

@@ -1,0 +1,277 @@
+package viewer_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func (c *client) watchWithNotices(terms lite.Terms) *stream {
+	control := c.subscribe("video", terms)
+	c.subscribe(lite.NoticeTrack, lite.Terms{})
+	return control
+}
+
+func (c *client) expectSignal(code lite.Code, text string) {
+	c.rig.Helper()
+	all := c.notices()
+	if n := all[len(all)-1]; n.Kind != lite.NoticeSignal || n.Code != code || !strings.Contains(n.Text, text) {
+		c.rig.Errorf("the last notice is %+v, want %v with %q", n, code, text)
+	}
+}
+
+func TestConditionsEndSubscriptions(t *testing.T) {
+	for condition, want := range map[port.Condition]lite.Code{
+		port.Unavailable: lite.CodeUnavailable, port.Renumbered: lite.CodeRenumbered, port.TooLong: lite.CodeTooLong,
+	} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, c := r.sink("video"), r.connect(0, false)
+			control := c.watchWithNotices(lite.Terms{})
+			play(sink, 0, 0)
+			sink.Signal(condition, "why")
+			if condition == port.Renumbered {
+				sink.Signal(port.Flowing, "why")
+			}
+			sleep(0)
+			control.expectEnd(want.String(), period)
+			c.expectSignal(want, "why")
+		})
+	}
+}
+
+func TestEndedComesAfterTheLastGroupAndAPause(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(2, false)
+		control := c.watchWithNotices(lite.Terms{})
+		play(sink, 0, 0)
+		sink.Signal(port.Ended, "")
+		sleep(5 * time.Second)
+		c.expect("0:fin@3s")
+		control.expectEnd("fin", 3300*time.Millisecond)
+		c.expectSignal(lite.CodeEnded, "")
+	})
+}
+
+func TestRequestOnAnUnavailableTrackIsHeldForAWhile(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink := r.sink("video")
+		sink.Signal(port.Unavailable, "")
+		early := r.connect(0, false).subscribe("video", lite.Terms{})
+		sleep(4 * time.Second)
+		early.expectEnd("unavailable", 3*time.Second)
+
+		c := r.connect(0, false)
+		c.subscribe("video", lite.Terms{})
+		sleep(time.Second)
+		sink.Signal(port.Flowing, "")
+		play(sink, 7, 8)
+		c.expect("7:fin@7s 8:fin@9s")
+	})
+}
+
+func TestTrackInfoOfAnUnknownChannelIsAnsweredInTime(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		c := r.connect(0, false)
+		s := &stream{client: c}
+		c.TrackInfo(s, lite.TrackRequest{Path: "nowhere", Track: "video"})
+		s.expectEnd("unavailable", 7*time.Second)
+	})
+}
+
+func TestShortBudgetGetsAnErrorWithBothFigures(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, short, tight := r.sink("video"), r.connect(0, false), r.connect(0, false)
+		short.watchWithNotices(lite.Terms{MaxLatency: time.Second})
+		tight.watchWithNotices(lite.Terms{MaxLatency: 2010 * time.Millisecond})
+		play(sink, 0, 0)
+		short.expectSignal(lite.CodeTooLong, "2s, and the latency budget is 1s")
+		play(sink, 1, 3)
+		tight.expectSignal(lite.CodeTooLong, "2.01s")
+	})
+}
+
+func TestGroupsThatAreLongByArrivalTimesAreOnlyUnavailable(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, short := r.sink("video"), r.connect(0, false)
+		sink.Info(media.Info{Timescale: 1000, Unstamped: true})
+		short.watchWithNotices(lite.Terms{MaxLatency: time.Second})
+		play(sink, 0, 3)
+		short.expectSignal(lite.CodeUnavailable, "2s, and the latency budget is 1s")
+	})
+}
+
+func TestStartBeyondTheLiveEdgeIsNotLeftWaiting(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink := r.sink("video")
+		near := r.connect(0, false).subscribe("video", lite.Terms{Start: lite.At(9)})
+		far := r.connect(0, false).subscribe("video", lite.Terms{Start: lite.At(5000)})
+		play(sink, 0, 4)
+		near.expectEnd("unavailable", 8*time.Second)
+		far.expectEnd("renumbered", 8*time.Second)
+	})
+}
+
+func TestRelayKeepsItsPromisesToSpeakAndIsQuietInHealth(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		c.watchWithNotices(lite.Terms{})
+		play(sink, 0, 4)
+		sink.Signal(port.CutOff, "")
+		sleep(5 * time.Second)
+
+		var promised time.Duration
+		var healthy, moves int
+		for _, n := range c.notices()[1:] {
+			if promised != 0 && n.Now > promised {
+				r.Errorf("%+v came after %v", n, promised)
+			}
+			promised = n.Now + n.Next
+			switch {
+			case n.Kind == lite.NoticeMove:
+				moves++
+			case n.Now > period && n.Now <= 5*period:
+				healthy++
+				if n.Kind != lite.NoticeGroup || n.Age != period || n.Frames != frames || n.Text != "main" || n.Next > period+50*time.Millisecond {
+					r.Errorf("in health: %+v", n)
+				}
+			}
+		}
+		if healthy != 4 || moves != 1 || promised < 15*time.Second {
+			r.Errorf("%d notices for 4 groups, %d moves, last promise %v", healthy, moves, promised)
+		}
+	})
+}
+
+func TestGroupSentBeforeNoticesWereAskedForIsVouchedFor(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		play(r.sink("video"), 0, 0)
+		c := r.connect(0, false)
+		c.watchWithNotices(lite.Terms{})
+		if !slices.ContainsFunc(c.notices(), func(n lite.Notice) bool { return n.Kind == lite.NoticeGroup && n.Seq == 0 }) {
+			r.Errorf("got %+v", c.notices())
+		}
+	})
+}
+
+func TestAnnouncementsFollowTheDirectory(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		r.directory.Announce("news/one", true)
+		r.directory.Announce("newsroom", true)
+		sleep(0)
+		c := r.connect(0, false)
+		s := &stream{client: c}
+		c.Announcements(s, lite.AnnounceRequest{Prefix: "news"})
+		for _, active := range []bool{true, false, true} {
+			r.directory.Announce("news/one", active)
+			r.directory.Announce("sport", active)
+		}
+		sleep(0)
+
+		replies := lite.NewReader(bytes.NewReader(s.data), lite.V05)
+		ok, _ := replies.AnnounceOK()
+		got := fmt.Sprint(ok.Active)
+		for m, err := replies.Announce(); err == nil; m, err = replies.Announce() {
+			got += fmt.Sprintf(" %s:%v", m.Suffix, m.Active)
+		}
+		if want := "1 one:true one:false one:true"; got != want {
+			r.Errorf("got %s, want %s", got, want)
+		}
+	})
+}
+
+func TestSessionPastItsLimitIsRefused(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		c := r.connect(0, false)
+		for range viewer.MaxSubscriptions {
+			c.subscribe("video", lite.Terms{}).expectEnd("", 0)
+		}
+		c.subscribe("video", lite.Terms{}).expectEnd("limit", 0)
+	})
+}
+
+// A viewer with a larger budget can make the core deliver groups that are too old for this one.
+func TestOldGroupsAreABacklogOnceAndUnavailableIfTheyLast(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		control := c.subscribe("video", lite.Terms{})
+		deliver := func(seq media.Seq) {
+			sink.Deliver(&media.Group{Seq: seq, Born: r.start.Add(time.Duration(seq) * period), Frames: []media.Frame{frame}})
+			sleep(time.Millisecond)
+		}
+		play(sink, 0, 0)
+		sleep(8 * time.Second)
+		for seq := range media.Seq(4) {
+			deliver(seq + 1)
+		}
+		sleep(3 * time.Second)
+		for seq := range media.Seq(3) {
+			sleep(period)
+			deliver(seq + 5)
+		}
+		c.expect("0:fin@2s 4:fin@10s")
+		control.expectEnd("unavailable", 16*time.Second)
+	})
+}
+
+func TestStockViewerOnTooSlowALineIsToldAndInvitedBack(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		r.directory.Announce("news", true)
+		sink, c := r.sink("video"), r.connect(0.4, false)
+		sleep(0)
+		announcements := &stream{client: c}
+		c.Announcements(announcements, lite.AnnounceRequest{})
+		control := c.subscribe("video", lite.Terms{})
+		play(sink, 0, 3)
+		c.expect("0:stale@4s 1:stale@6s")
+		control.expectEnd("unavailable", 6*time.Second)
+		want := lite.Announce{Suffix: "news", Active: true}.Append(lite.Announce{Suffix: "news"}.Append(nil))
+		if !bytes.HasSuffix(announcements.data, want) {
+			r.Errorf("the announcements are %x", announcements.data)
+		}
+	})
+}
+
+func TestEveryGroupUpToTheEndIsAccountedFor(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink := r.sink("video")
+		control := r.connect(0, false).subscribe("video", lite.Terms{})
+		play(sink, 3, 3)
+		play(sink, 6, 6)
+		sink.Signal(port.Ended, "")
+		sleep(time.Second)
+		var want []byte
+		for _, m := range []lite.Reply{
+			{Kind: lite.ReplyStart, Group: 3}, {Kind: lite.ReplyDrop, Group: 4, Last: 5, Code: lite.CodeStale}, {Kind: lite.ReplyEnd, Group: 7},
+		} {
+			want = m.Append(want, lite.V05)
+		}
+		if !bytes.Equal(control.data, want) {
+			r.Errorf("the replies are %x, want %x", control.data, want)
+		}
+	})
+}
+
+// The core waits on behalf of a viewer with a long budget, so it signals nothing.
+func TestStalledGroupIsUnavailableInTimeAndSilenceIsNot(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, sparse := r.sink("video"), r.sink("subtitles")
+		terms := lite.Terms{MaxLatency: 3 * time.Second}
+		whole, streaming := r.connect(0, false).subscribe("video", terms), r.connect(0, true).subscribe("video", terms)
+		quiet := r.connect(0, false).subscribe("subtitles", terms)
+		play(sink, 0, 0)
+		sparse.Deliver(&media.Group{Born: time.Now(), Frames: []media.Frame{frame}})
+		open(sink, 1, 5)
+		sleep(time.Minute)
+		whole.expectEnd("unavailable", 8500*time.Millisecond)
+		streaming.expectEnd("unavailable", 8500*time.Millisecond)
+		quiet.expectEnd("", 0)
+	})
+}

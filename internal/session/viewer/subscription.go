@@ -1,0 +1,252 @@
+package viewer
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// rttLifetime is how long a reading of the round trip is used, since each costs a system call.
+const rttLifetime = 5 * time.Second
+
+// The states of a subscription's turn.
+const (
+	idle    int32 = iota
+	busy          // waiting for its turn, or sending
+	changed       // busy, and there is news since it last looked
+)
+
+// subscription is one viewer's cursor into a track.
+type subscription struct {
+	viewer   *Viewer
+	track    *track
+	control  transport.Stream
+	id       uint64
+	path     string
+	delivery delivery
+	index    int // in the audience, whose lock guards it
+
+	turn  atomic.Int32
+	first atomic.Uint64 // the lite.Bound of the first group sent
+
+	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
+	overdue, sentAway atomic.Bool
+
+	// These belong to whoever moved turn from idle.
+	queuedAt time.Time
+	owedFrom time.Time     // that, or when its group will be whole, if that is later
+	waited   time.Duration // from then for the latest turn
+	prepaid  int           // bytes booked on the port for this turn
+	joining  bool          // it has not been sent a group yet
+	hold     hold
+	terms    lite.Terms
+	epoch    uint64
+	since    time.Time // it subscribed, or last had a group to send
+	served   time.Time // it subscribed, or last had a group finished
+	rtt      time.Duration
+	rttAt    time.Time
+	advice   advice
+	cursor   cursor
+
+	admitted   bool
+	firstAsked time.Time // for a seat
+	admittedAt time.Time
+	roomBy     time.Time // see refuse
+	seat       room.Seat
+	offset     time.Duration // of its turns; see room.Turn
+	holdsEnds  bool          // its groups are large enough to go ahead
+	timings    uint8         // how often its line has been timed
+	line       time.Duration // and the least that a whole group took
+
+	lineFree  time.Time // when a slow one will have carried what has been written
+	failedAt  time.Time // as in view, of a group that it has had to skip
+	heldUntil time.Time
+
+	held heldEnd
+
+	mu        sync.Mutex
+	updated   *lite.Terms
+	group     transport.SendStream // the group being sent, for stop to reset
+	heldGroup transport.SendStream // and the last whose end was held
+	pulse     *time.Timer
+	over      bool
+	code      lite.Code // why it is over
+}
+
+func newSubscription(v *Viewer, held hold, control transport.Stream, m lite.Subscribe) *subscription {
+	s := &subscription{
+		viewer: v, track: held.track, control: control, id: m.ID, path: m.Path,
+		joining: true, hold: held, epoch: held.look().epoch, since: time.Now(), served: time.Now(),
+	}
+	switch {
+	case v.Stream || held.isState:
+		s.delivery = early
+	case v.Ahead:
+		s.delivery = ahead
+	}
+	s.turn.Store(busy)
+	s.setTerms(m.Terms)
+	return s
+}
+
+func (s *subscription) start() {
+	s.count(1)
+	s.track.audience.add(s)
+	s.signOfLife()
+	s.enqueue()
+}
+
+// enqueue gets the subscription a turn. It is for whoever moved turn from idle.
+func (s *subscription) enqueue() {
+	v := s.track.look()
+	s.viewer.hub.scheduler.enqueue(&v, s)
+}
+
+func (s *subscription) count(n int64) {
+	s.viewer.hub.subscriptions.Add(n)
+	if s.delivery == early && !s.track.isState {
+		s.viewer.hub.streaming.Add(n)
+	}
+}
+
+// rouse notes that there is news, and reports whether the caller must get s a turn.
+func (s *subscription) rouse() bool {
+	for {
+		switch turn := s.turn.Load(); {
+		case turn == changed:
+			return false
+		case s.turn.CompareAndSwap(turn, turn+1):
+			return turn == idle
+		}
+	}
+}
+
+func (s *subscription) wake() {
+	if s.rouse() {
+		s.enqueue()
+	}
+}
+
+func (s *subscription) update(terms lite.Terms) {
+	s.mu.Lock()
+	s.updated = &terms
+	s.mu.Unlock()
+	s.wake()
+}
+
+// stop ends the subscription from outside its turn, which then cleans up.
+func (s *subscription) stop(code lite.Code) {
+	s.mu.Lock()
+	if s.over {
+		s.mu.Unlock()
+		return
+	}
+	s.over, s.code = true, code
+	group, held := s.group, s.heldGroup
+	if s.pulse != nil {
+		s.pulse.Stop()
+	}
+	s.mu.Unlock()
+	for _, stream := range [...]transport.SendStream{held, group} {
+		if stream != nil {
+			stream.Reset(transport.Code(code))
+		}
+	}
+	Refuse(s.control, code)
+	s.wake()
+}
+
+// run is one turn. It sends at most one group, so that a viewer with a backlog
+// takes no more than its share.
+func (s *subscription) run() {
+	s.turn.Store(busy)
+	s.mu.Lock()
+	updated, over := s.updated, s.over
+	s.updated = nil
+	s.mu.Unlock()
+	if over {
+		s.refund()
+		s.cleanUp() // and turn stays busy for good
+		return
+	}
+	if updated != nil {
+		s.setTerms(*updated)
+	}
+	more := s.step()
+	s.refund()
+	if !more && s.turn.CompareAndSwap(busy, idle) {
+		return
+	}
+	s.enqueue()
+}
+
+// refund gives back what was booked for a turn that wrote nothing.
+func (s *subscription) refund() {
+	if s.prepaid > 0 {
+		s.viewer.hub.meter.refund(s.prepaid)
+		s.prepaid = 0
+	}
+}
+
+// stopped reports whether the subscription is over, and why.
+func (s *subscription) stopped() (lite.Code, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.code, s.over
+}
+
+func (s *subscription) cleanUp() {
+	s.releaseEnd()
+	s.abandon(s.code)
+	if s.cursor.timer != nil {
+		s.cursor.timer.Stop()
+	}
+	s.track.audience.remove(s)
+	s.leave()
+	s.forgetAdvice()
+	s.count(-1)
+	s.hold.release()
+	s.viewer.remove(s)
+	s.viewer.end(s.control, s.code)
+}
+
+func (s *subscription) setTerms(terms lite.Terms) {
+	terms.MaxLatency = min(cmp.Or(terms.MaxLatency, media.DefaultBudget), media.MaxBudget)
+	if s.track.isState {
+		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
+	}
+	if start, ok := terms.Start.Seq(); ok {
+		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
+	}
+	if max(terms.MaxLatency, media.DefaultBudget) != s.hold.budget {
+		if held, err := s.viewer.hub.acquire(&s.viewer.guesser, s.track.key.channel, s.track.key.name, terms.MaxLatency); err == nil {
+			s.hold.release()
+			s.hold = held
+		}
+	}
+	s.terms = terms
+}
+
+// step does the next thing that the track calls for, and reports whether there is more.
+func (s *subscription) step() (more bool) {
+	if s.queuedAt.Sub(s.rttAt) > rttLifetime {
+		s.rtt, s.rttAt = s.viewer.Session.RTT(), s.queuedAt
+	}
+	v := s.track.look()
+	switch {
+	case v.epoch != s.epoch:
+		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))
+	case s.admit(&v):
+		s.advise(&v)
+		if more = s.send(&v); !more {
+			s.judge(&v)
+		}
+	}
+	return more
+}

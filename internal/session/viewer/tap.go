@@ -1,0 +1,54 @@
+package viewer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Tap gives code in this process a track's recent whole groups. It counts as one viewer.
+type Tap struct {
+	hold hold
+	once sync.Once
+}
+
+// Snapshot is a track at one moment. Nothing in it may be changed.
+type Snapshot struct {
+	Info media.Info // Timescale is 0 until it is known
+	// Groups rise. They are those that were within the largest budget when the
+	// latest came, and for a state track only the latest.
+	Groups    []*media.Group
+	Condition port.Condition
+	Detail    string
+	Epoch     uint64          // rises each time that the track is renumbered
+	Changed   <-chan struct{} // closed when there is a newer Snapshot
+}
+
+// Tap watches a track, and keeps its groups for budget, until Close.
+func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
+	held, err := h.acquire(nil, channel, track, budget)
+	if err != nil {
+		return nil, err
+	}
+	held.taps.Add(1)
+	return &Tap{hold: held}, nil
+}
+
+// Snapshot returns the track as it is now.
+func (t *Tap) Snapshot() Snapshot {
+	v := t.hold.look()
+	return Snapshot{Info: v.info, Groups: v.groups, Condition: v.condition, Detail: v.detail, Epoch: v.epoch, Changed: v.changed}
+}
+
+// Close lets go of the track.
+func (t *Tap) Close() {
+	t.once.Do(func() {
+		t.hold.taps.Add(-1)
+		t.hold.release()
+	})
+}
+
+// Live reports whether a channel can be watched, without taking a place for it.
+func (h *Hub) Live(channel string) bool { return h.directory.has(channel) }

@@ -1,0 +1,276 @@
+package viewer
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+const (
+	// readTimeout bounds the rest of a message once its first byte has come.
+	readTimeout = 10 * time.Second
+	// infoTimeout answers a track request before stock clients give up, at 10 s.
+	infoTimeout = 7 * time.Second
+	// A session may ask about all its tracks and subscribe to them twice over at once. Then its
+	// requests wait, at a rate that no hand on a remote control reaches, so that a loop costs little.
+	requestBurst, requestsPerSecond = 4 * MaxSubscriptions, 20
+)
+
+// Config describes a viewer's session.
+type Config struct {
+	Session transport.Session
+	Version lite.Version
+	Grant   auth.Grant
+	Stream  bool   // it wants frames as they come
+	Ahead   bool   // it keeps a group to itself until that ends, so the bytes may go ahead
+	Mover   bool   // it says that it was watching at another relay
+	Spare   bool   // and that it keeps this session in case that one fails
+	Standby string // the name of that relay, if it wants to be told when it falls silent
+	Near    bool   // it wants to be told of the relays near this one
+	// Fail closes the session for something that the peer sent.
+	Fail func(error)
+}
+
+// Viewer serves the requests of one session. Everything that it holds is let go
+// when the session's streams end.
+type Viewer struct {
+	Config
+	hub  *Hub
+	rank uint64
+
+	notices  atomic.Pointer[outbox]
+	requests atomic.Int32 // streams being served
+	admitted atomic.Bool  // it has been let in once, so it is no newcomer
+	draining atomic.Bool
+
+	pace      *rate.Limiter             // of its requests
+	paidUntil atomic.Pointer[time.Time] // see subscription.leave
+
+	guesser   guesser       // guarded by Hub.mu
+	listeners []*listener   // guarded by Directory.mu
+	idleAt    *list.Element // this and the next by spares.mu
+	idleSince time.Time
+	referred  time.Time     // only the notice subscription uses it
+	sheddable time.Duration // and this only Shed, which has one caller
+
+	mu   sync.Mutex
+	subs map[uint64]*subscription
+}
+
+// NewViewer returns the Viewer for a session.
+func (h *Hub) NewViewer(cfg Config) *Viewer {
+	h.meter.arrived(cfg.Session.Kind(), joinCost, quicJoinCost)
+	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1), pace: rate.NewLimiter(requestsPerSecond, requestBurst)}
+	if v.Spare {
+		h.spares.note(v, true)
+		context.AfterFunc(v.Session.Context(), func() { h.spares.note(v, false) })
+	}
+	return v
+}
+
+func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
+
+// Refuse ends both sides of a request's stream.
+func Refuse(s transport.Stream, code lite.Code) {
+	s.Reset(transport.Code(code))
+	s.Stop(transport.Code(code))
+}
+
+// begin counts a request, which must be followed by end, or refuses it.
+func (v *Viewer) begin(s transport.Stream) bool {
+	_ = v.pace.Wait(v.Session.Context()) // if the session has ended, so does the request
+	if v.requests.Add(1) > MaxSubscriptions {
+		v.end(s, lite.CodeLimit)
+		return false
+	}
+	return true
+}
+
+func (v *Viewer) end(s transport.Stream, code lite.Code) {
+	v.requests.Add(-1)
+	Refuse(s, code)
+}
+
+// acquire holds the track that a request names, or returns the code to refuse it with.
+func (v *Viewer) acquire(path, name string, budget time.Duration) (hold, lite.Code, error) {
+	channel := v.Grant.Channel(path)
+	if !v.Grant.CanWatch(channel) {
+		return hold{}, lite.CodeUnauthorized, errors.New("the token does not allow watching this channel")
+	}
+	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
+		return hold{}, lite.CodeLimit, errors.New("the channel's path is empty, or it or the track's name is too long")
+	}
+	held, err := v.hub.acquire(&v.guesser, channel, name, budget)
+	if errors.Is(err, errHubClosed) {
+		return hold{}, lite.CodeDraining, err
+	}
+	return held, lite.CodeLimit, err
+}
+
+// follow calls update for each change of terms on a subscribe stream, and then
+// gone, once the viewer has ended its side. It keeps no goroutine meanwhile.
+func (v *Viewer) follow(s transport.Stream, update func(lite.Terms), gone func()) {
+	_ = s.SetReadDeadline(time.Time{})
+	s.WhenReadable(func() {
+		_ = s.SetReadDeadline(time.Now().Add(readTimeout))
+		terms, err := lite.NewReader(s, v.Version).Update()
+		if err == nil {
+			update(terms)
+			v.follow(s, update, gone)
+			return
+		}
+		if errors.Is(err, lite.ErrMalformed) || errors.Is(err, io.ErrUnexpectedEOF) {
+			v.Fail(err)
+		}
+		gone()
+	})
+}
+
+// Announcements serves an announce stream.
+func (v *Viewer) Announcements(s transport.Stream, m lite.AnnounceRequest) {
+	if !v.begin(s) {
+		return
+	}
+	l := &listener{viewer: v, prefix: v.Grant.Channel(m.Prefix), out: outbox{session: v.Session, stream: s}}
+	v.hub.directory.listen(l)
+	_ = s.SetReadDeadline(time.Time{})
+	s.WhenReadable(func() {
+		v.hub.directory.forget(l)
+		v.end(s, lite.CodeCancel)
+	})
+}
+
+// TrackInfo serves a track stream. It starts a track that nobody watches, since
+// stock clients subscribe only once they have the answer.
+func (v *Viewer) TrackInfo(s transport.Stream, m lite.TrackRequest) {
+	if !v.begin(s) {
+		return
+	}
+	info, code := media.Info{Timescale: 1000}, lite.CodeCancel
+	if m.Path != lite.NoticePath {
+		info, code = v.awaitInfo(m)
+	}
+	if info.Timescale != 0 {
+		_ = s.SetWriteDeadline(time.Now().Add(readTimeout))
+		_ = s.WriteFrames(lite.TrackInfo{Info: info, MaxLatency: media.MaxBudget}.Append(nil), nil, true)
+	}
+	v.end(s, code)
+}
+
+// awaitInfo returns a track's info, or else why there is none.
+func (v *Viewer) awaitInfo(m lite.TrackRequest) (media.Info, lite.Code) {
+	held, code, err := v.acquire(m.Path, m.Track, 0)
+	if err != nil {
+		return media.Info{}, code
+	}
+	defer held.release()
+	asked := time.Now()
+	timeout := time.NewTimer(infoTimeout)
+	defer timeout.Stop()
+	for {
+		now := held.look()
+		switch {
+		case now.info.Timescale != 0:
+			return now.info, lite.CodeCancel
+		case now.condition == port.Ended:
+			return media.Info{}, lite.CodeEnded
+		case now.condition == port.Unavailable:
+			timeout.Reset(holdUnavailable - time.Since(asked))
+		}
+		select {
+		case <-now.changed:
+		case <-timeout.C:
+			return media.Info{}, lite.CodeUnavailable
+		case <-v.Session.Context().Done():
+			return media.Info{}, lite.CodeCancel
+		}
+	}
+}
+
+// Subscribe serves a subscribe stream.
+func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
+	if !v.begin(s) {
+		return
+	}
+	if v.Version < lite.V05 {
+		_ = s.SetWriteDeadline(time.Now().Add(readTimeout))
+		_, _ = s.Write(lite.Reply{Kind: lite.ReplyOK, Terms: m.Terms}.Append(nil, v.Version))
+	}
+	if m.Path == lite.NoticePath {
+		v.serveNotices(s, m)
+		return
+	}
+	held, code, err := v.acquire(m.Path, m.Track, m.MaxLatency)
+	if err != nil {
+		v.notify(&lite.Notice{Kind: lite.NoticeSignal, Path: m.Path, Track: m.Track, Code: code, Text: err.Error()}, time.Time{}, time.Time{})
+		v.end(s, code)
+		return
+	}
+	sub := newSubscription(v, held, s, m)
+	if !v.add(sub) {
+		held.release()
+		v.end(s, lite.CodeProtocol)
+		return
+	}
+	sub.start()
+	v.follow(s, sub.update, func() { sub.stop(lite.CodeCancel) })
+}
+
+func (v *Viewer) add(sub *subscription) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.subs[sub.id] != nil {
+		return false
+	}
+	if len(v.subs) == 0 {
+		v.subs = make(map[uint64]*subscription, 1)
+		v.hub.viewers.Add(1)
+		v.hub.spares.note(v, false)
+	}
+	v.subs[sub.id] = sub
+	return true
+}
+
+func (v *Viewer) remove(sub *subscription) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if delete(v.subs, sub.id); len(v.subs) == 0 {
+		v.hub.viewers.Add(-1)
+		v.hub.spares.note(v, true)
+	}
+}
+
+func (v *Viewer) subscriptions() []*subscription {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Collect(maps.Values(v.subs))
+}
+
+// Move advises the viewer that the relay is draining. It may block.
+func (v *Viewer) Move() {
+	v.draining.Store(true)
+	v.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeDraining}, time.Time{}, time.Time{})
+}
+
+// Stop resets every subscription. A stock client takes a closed session for a
+// clean end, and a cut-off group for a whole one, unless this comes first.
+func (v *Viewer) Stop(code lite.Code) {
+	for _, sub := range v.subscriptions() {
+		sub.stop(code)
+	}
+}
