@@ -168,7 +168,9 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 		return
 	}
 	if p.queuedAt = now; p.rate > 0 {
-		p.backOff(now)
+		if p.rate*8/9 > r.mean.bits/moverLimits.mean { // or resting would leave the viewers too little
+			p.backOff(now)
+		}
 		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
 	}
 }

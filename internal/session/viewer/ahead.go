@@ -94,7 +94,7 @@ func (s *subscription) timeLine() {
 		s.line = line
 	}
 	s.lineFree = time.Now()
-	if s.timings++; s.line < quickLine {
+	if s.timings = min(s.timings+1, lineTimings); s.line < quickLine {
 		s.timings = lineTimings
 	}
 	s.offset = room.Turn(s.seat.Slot, s.line, false)
@@ -114,7 +114,8 @@ func (s *subscription) sendBatch(v *view) (more bool) {
 		return false
 	}
 	how := leaveOpen
-	if s.holdsEnds && s.timings < lineTimings {
+	// A line that seems slow is timed again with each group, since a crowd may have slowed its first batches.
+	if s.holdsEnds && (s.timings < lineTimings || c.stream == nil && s.line > slowLine/2 && o.cutAt.IsZero()) {
 		how = leaveOpenConfirmed
 	}
 	c.attempt = o.attempt
@@ -177,13 +178,15 @@ func (s *subscription) lineTakes(b *batch, v *view) bool {
 // longer bring everybody the next group in time, where the promise to resume rests on that one.
 // A failover may cost a group, but not that promise.
 func (s *subscription) crowdsOutNext(g *media.Group, v *view, now time.Time) bool {
-	const promised = 2950 * time.Millisecond
+	const promised = 2900 * time.Millisecond // the port is not kept busy all the while
+	// Copies that start sooner than this are not of most sources, so the rest has gone ahead meanwhile.
+	const mostSources = 1200 * time.Millisecond
 	if v.resumesWith != lite.At(g.Seq+1) || s.joining || g != v.latest() {
 		return false
 	}
 	var copies time.Duration
 	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { copies = r.CopyTime() })
-	return copies > 0 && now.Add(copies).Sub(v.failedAt) > promised
+	return copies > 0 && now.Sub(v.failedAt) > mostSources && now.Add(copies).Sub(v.failedAt) > promised
 }
 
 // endTime returns when g, which is whole, should end. A time that has passed means at once.

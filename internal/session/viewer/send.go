@@ -156,7 +156,7 @@ func (s *subscription) pick(v *view) *media.Group {
 		if trip := max(s.rtt, c.confirmed); i < len(groups)-1 && v.period > 0 && v.period < 2*trip {
 			need = max(need, min((creditRounds+2)*trip, s.terms.MaxLatency/2).Seconds())
 		}
-		if s.line >= slowLine && !s.joining {
+		if s.line >= slowLine && !s.joining && !v.failedAt.IsZero() {
 			need = max(need, s.lineNeeds(g.Size).Seconds())
 		}
 		if !c.placed && v.wholeAt.Before(s.since) {
