@@ -44,5 +44,7 @@ filled as little as 26% of such a port, and never too much. Bolder trials found 
 |---|---|---|
 | Movers, on the cores | 90% | On a shared machine the measured use drifted from 80% to 90%, and half of a dead neighbour's viewers were refused. It is 97%. |
 | Newcomers, on the port | 80% | With the rate found 6% too high the port filled to 81%, and the death of every source broke P2. It is 78%, and the last of it fills slowly. |
+| Newcomers on QUIC | 80% of the cores | 520 a core got in. Its work is done after the turn, in no order, and both runs broke P2 and refused movers. It is 60%. |
+| Movers, on a rate found under a light load | That rate | On a busy machine's loopback a relay at 4% of its cores refused 2,500 dials. They now get four times the rate. |
 
 Not built: reading the interface's speed, which virtual ones misreport and which says nothing of a cloud's policer; and a confirmation of every batch, which would cost a read for each write.

@@ -9,7 +9,15 @@ sends a group twice, and players that were used to early groups freeze. [whole-o
 
 `scenarios/fanout/port.yaml`: 233 viewers fill 70% of a 1 Gbit/s port, under five faults. Four drills at a time on six cores.
 
-RIVALS
+| Build | Skipped | Froze | P2 | Raw lateness p50, p99 | CPU |
+|---|---|---|---|---|---|
+| The first release, three runs | 3-10 | 233 | Breached | 0.8 s, 1.7 s | 24-27% |
+| Whole delivery with admission lifted and the port paced (`ahead/whole-with-admission-lifted.patch`) | 0 | 31 | Breached | 0.7 s, 1.4 s | 27% |
+| Sent ahead with no hold (`ahead/no-hold.patch`) | 0 | 67, when all sources died | Held | 0.06 s, 0.2 s | 25% |
+| Sent ahead with the hold, three runs | 0 | 0 | Breached for 4 viewers in one run, when all died | 0.4 s, 0.8 s | 27-30% |
+| **The same, and the last second copies give way**, three runs | 16-23, when all died | 0 | Held | 0.4 s, 0.8 s | 34%, on busier cores |
+
+No hold is the real rival. It is 0.35 s sooner at the median, and as good when one source fails. The hold buys only the death of every source.
 
 ## Decisions
 
@@ -41,5 +49,9 @@ just too late had kept the line from the next group. Since the line's time is kn
 
 - **Timing the line by the first whole group.** That includes slow start, and a mover has no time for it. The quickest of five batches is used.
 - **That P2 rests on the second copy.** Where the standby leads, its copy ended before the fault, and the promise rests on the group after. With every source dead on a port that was 75% full,
-  13 viewers had that one after 3.03 s. It now goes first. If every standby leads, two groups for everybody must pass in 3 s, which no order can do above 75% of the port's payload.
+  13 viewers had that one after 3.03 s. It now goes first. But if every standby leads, two groups for everybody must pass in 3 s, which no order can do above 75% of the port's payload,
+  or 70% of its rate. So second copies that start too late are skipped, which P2 allows. Aiming the next group at 2.95 s skipped 1-10 at 70%, and breached with half the viewers stock; 2.85 s skipped 21-25. It is 2.9 s.
+  Skipping only where the standby surely leads breached in three runs of three.
+- **That a line need be timed only once.** A crowd that joined in 1 s was timed on a busy port. Its viewers were taken for slow lines for good, and skipped 500 to 1,800 groups in 100 s with no need.
+  The guess before that, that the pacer's rests starved them, changed nothing.
 - **Seven drills with emulated lines at once** on six cores. Old and new both skipped half their groups, and it was the emulator.
