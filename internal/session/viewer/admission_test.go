@@ -115,3 +115,18 @@ func TestTimestampsThatCountFramesDoNotFillTheRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalsTakeNoneOfThePortsTime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // so that one runner looks at the port while another refuses
+	inRig(t, viewer.Options{Egress: egressFor(10 * bitrate)}, func(r *rig) {
+		sink := r.sink("video")
+		for range 2000 {
+			r.connect(0, false).subscribe("video", lite.Terms{})
+		}
+		play(sink, 0, 0)
+		sleep(period / 2) // the four who fit need 0.8 s
+		if s := r.hub.Stats(); s.Refused != 1996 || s.Groups != 4 {
+			r.Errorf("some wait for a port that is idle: %+v", s)
+		}
+	})
+}

@@ -116,11 +116,6 @@ func (m *meter) done(size int) {
 	m.locked(func(r *room.Room, now time.Time) { r.Done(8*float64(size), now) })
 }
 
-// refund gives back the port's time for bytes that were booked and not sent.
-func (m *meter) refund(size int) {
-	m.locked(func(r *room.Room, now time.Time) { r.Book(-8*float64(size), now) })
-}
-
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.
 // It times only the first acknowledgement, which a slow line delays no more than a fast one.
 func (m *meter) watch(session transport.Session, probe room.Probe) {

@@ -48,9 +48,10 @@ type scheduler struct {
 	packing   packing
 	runners   int
 	resting   []chan bool
-	busySince time.Time // when no turn was last waiting
-	expected  time.Time // when a runner should next look at the queues
-	resumed   time.Time // when one last came far too late
+	paused    *time.Timer // of the last runner that had to wait
+	busySince time.Time   // when no turn was last waiting
+	expected  time.Time   // when a runner should next look at the queues
+	resumed   time.Time   // when one last came far too late
 }
 
 func newScheduler(cores int, meter *meter, lull func()) *scheduler {
@@ -140,7 +141,7 @@ func (s *scheduler) take() (sub *subscription) {
 			sub, wait = s.pop(now)
 		}
 		if s.expected = now.Add(wait); sub == nil {
-			time.AfterFunc(wait, s.run)
+			s.paused = time.AfterFunc(wait, s.run)
 			return
 		}
 		// The successor starts before this send does, so the port's time is booked now.
@@ -163,6 +164,17 @@ func (s *scheduler) take() (sub *subscription) {
 		}
 	}
 	return sub
+}
+
+// refund gives back the port's time for bytes that were booked and not sent. A runner may be
+// waiting that time out already, and each refusal would then leave the port idle for a whole group.
+func (s *scheduler) refund(size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.meter.locked(func(r *room.Room, now time.Time) { r.Book(-8*float64(size), now) })
+	if s.paused != nil && s.paused.Stop() {
+		s.startRunner()
+	}
 }
 
 // pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
