@@ -60,6 +60,7 @@ type conn struct {
 	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it speaks
 	slack     Time // see spoke
 	restored  Time // when the last outage ended
+	tardy     Time // see leg.excuse
 	draining  bool
 
 	crowd      Time // how many viewers the relay has
@@ -73,7 +74,7 @@ func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
 	p.lastConn++
 	c := &conn{
 		p: p, id: p.lastConn, relay: relay, dialled: p.now, heard: p.now, fed: p.now,
-		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, restored: longAgo,
+		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, restored: longAgo, tardy: longAgo,
 	}
 	p.conns = append(p.conns, c)
 	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Hurry: purpose == ToMove && p.budget.spent == 1, Name: standby})

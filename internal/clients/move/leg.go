@@ -34,6 +34,7 @@ type leg struct {
 	cutOff   Time  // when it said that it has no path; Never if it has not
 	overdue  bool  // see judgeDelay
 	excused  Time  // until then a delay is not its own
+	upstream Time  // nor until then, if its word that the source is late is to be believed
 	verdict  Cause // why it ended the last request, until a group comes
 	retry    Time  // when to ask, while there is no request
 
@@ -154,14 +155,19 @@ func (l *leg) notice(e Event) {
 
 // excuse takes in a sign of life, which names the relay's newest group and says since when
 // it has had it. One that was written long after it was promised excuses nothing: a relay
-// that cannot run its timers cannot read its links either.
+// that cannot run its timers cannot read its links either. Without a crowd to make it late, its
+// other signs about this period are not believed either.
 func (l *leg) excuse(e Event, promised Time) {
 	switch had := e.At - e.Age; {
-	case e.At-promised > unpunctual || l.promise == Never:
+	case e.At-promised > unpunctual:
+		if l.conn.crowd < leastCrowd {
+			l.conn.tardy = l.sub.p.now
+		}
+	case l.promise == Never:
 	case e.Seq < max(l.sub.next, l.floor):
-		l.excused = max(l.excused, l.promise+sendWindow)
+		l.upstream = max(l.upstream, l.promise+sendWindow)
 	case had > l.sub.usualArrival()+noticeablyLate:
-		l.excused = max(l.excused, had+sendWindow)
+		l.upstream = max(l.upstream, had+sendWindow)
 	}
 }
 
@@ -237,6 +243,9 @@ func (l *leg) judgeDelay() Time {
 		limit = longAgo
 	case l.proven && s.period != 0 && !s.sparse:
 		limit = max(s.usualArrival()+max(p.timeToLeave()-s.period, leastOverdue), l.excused)
+		if l.conn.tardy < s.usualArrival() {
+			limit = max(limit, l.upstream)
+		}
 	}
 	limit = max(limit, l.conn.fed+lineGap, p.awake)
 	if l.overdue = p.now >= limit; l.overdue {

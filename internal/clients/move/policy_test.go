@@ -101,6 +101,36 @@ func TestOnlyAPunctualRelayIsExcusedForLackingTheGroup(t *testing.T) {
 	}
 }
 
+func TestOneLateSignEndsTheExcusesOfARelayWithoutACrowd(t *testing.T) {
+	for viewers, dials := range map[int]string{300: "a b", 25_000: "a"} {
+		w := newWorld(t, "ab", "ab", move.Config{InOrder: true, Spare: move.SpareNever})
+		w.relay("a").viewers = viewers
+		w.watch()
+		w.until(4500)
+		w.relay("a").stalled = true
+		w.until(6100) // one punctual sign has come
+		w.relay("a").lag = 160
+		w.until(6850)
+		w.expect("dials", w.dials, dials)
+		w.share(fmt.Sprint("tardy-", viewers))
+	}
+}
+
+// A starved relay tells one track to leave, and has yet to get round to the other.
+func TestAChannelsOtherTracksFollowOneThatWasFailed(t *testing.T) {
+	const audio = 3
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.watch()
+	w.tell(move.Event{Kind: move.Watch, Sub: audio, Channel: "tv", Budget: 4000})
+	w.until(3990)
+	w.pause("a", forever)
+	w.notice(w.conns[0], move.Event{Kind: move.CutOff, Sub: 1, Promise: w.now + 1000})
+	w.until(4150)
+	w.expect("video", w.story, "1@a 2@a 3@b")
+	w.expect("audio", w.others, "1@a 2@a 3@b")
+	w.share("follow")
+}
+
 func TestASecondRelaysVerdictDoesNotEndAHealthyWatch(t *testing.T) {
 	for _, verdict := range []move.Cause{move.Renumbered, move.Ended, move.TooLong} {
 		w := newWorld(t, "ab", "ab", inOrder)

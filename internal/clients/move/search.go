@@ -44,7 +44,7 @@ func (s *subscription) keep(l *leg) {
 	for _, left := range slices.Clone(s.legs) {
 		if left != l {
 			left.close()
-			s.bringState(left.conn, l.conn)
+			s.bringChannel(left, l.conn)
 		}
 	}
 	if s.searching {
@@ -54,15 +54,20 @@ func (s *subscription) keep(l *leg) {
 	s.p.settle(l.conn)
 }
 
-// bringState moves the channel's state tracks after its media. No group of theirs is
-// ever overdue, so they would keep a connection to a starved relay.
-func (s *subscription) bringState(from, to *conn) {
-	for _, l := range slices.Clone(from.legs) {
-		if state := l.sub; !s.state && state.state && state.channel == s.channel && l.proven {
+// bringChannel sends the channel's other tracks after one that has left a relay. State tracks
+// simply move: no group of theirs is ever overdue, so they would keep a connection to a starved
+// relay. If the relay failed this track, other media ask the new one too, before they are overdue themselves.
+func (s *subscription) bringChannel(left *leg, to *conn) {
+	for _, l := range slices.Clone(left.conn.legs) {
+		other := l.sub
+		if s.state || other.channel != s.channel || !l.proven || !other.state && !left.failing() {
+			continue
+		}
+		if other.state {
 			l.close()
-			if state.legAt(to) == nil {
-				state.try(to)
-			}
+		}
+		if other.legAt(to) == nil {
+			other.try(to)
 		}
 	}
 }
@@ -251,7 +256,7 @@ func (s *subscription) try(c *conn) {
 		}
 		s.legs[1+max(i, 0)].close()
 	}
-	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, retry: longAgo, request: noRequest()}
+	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)
 	s.tries, s.lastTry = s.tries+1, s.p.now
 }

@@ -34,6 +34,7 @@ type world struct {
 	busy   bool     // there has been an event in this step
 	dials  []string // "b" or "b:spare"
 	story  []string // "3@a" or "unavailable"
+	others []string // the same of any second media track
 	last   uint64
 	states int       // deliveries of the state track
 	worst  move.Time // the greatest lateness
@@ -296,6 +297,10 @@ func (w *world) obey(a move.Action, cause move.Event) {
 func (w *world) delivered(a move.Action, c *conn) {
 	if a.Sub == catalog {
 		w.states++
+		return
+	}
+	if a.Sub != 1 {
+		w.others = append(w.others, fmt.Sprintf("%d@%s", a.Seq, c.relay.name))
 		return
 	}
 	age := w.now - move.Time(a.Seq)*period

@@ -34,6 +34,8 @@ export class Conn {
   answers = 0;
   silent = false;
   draining = false;
+  /** When a relay without a crowd last wrote a sign of life late. */
+  tardy: Time = longAgo;
 
   /** How many viewers the relay has. */
   crowd = 0;

@@ -2,7 +2,7 @@ import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
 import { lineFreeAt } from "./line.ts";
 import { share, without } from "./roster.ts";
-import type { Subscription } from "./subscription.ts";
+import { leastCrowd, type Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
 export const lineGap = 500;
@@ -60,6 +60,8 @@ export class Leg {
 
   /** Until then a delay is not its own. */
   #excused: Time = longAgo;
+  /** Nor until then, if its word that the source is late is to be believed. */
+  #upstream: Time = longAgo;
   #retry: Time = longAgo;
 
   constructor(sub: Subscription, conn: Conn) {
@@ -181,9 +183,10 @@ export class Leg {
   /** Takes in a sign of life, which may put a delay upstream. */
   #excuse({ seq = 0, at = 0, age = 0 }: Event, promised: Time): void {
     const [{ sub, request }, had] = [this, at - age];
+    if (at - promised > unpunctual && this.conn.crowd < leastCrowd) this.conn.tardy = sub.p.now;
     if (at - promised > unpunctual || request.promise === never) return;
-    if (seq < Math.max(sub.next, request.floor)) this.#excused = Math.max(this.#excused, request.promise + sendWindow);
-    else if (had > sub.usualArrival + noticeablyLate) this.#excused = Math.max(this.#excused, had + sendWindow);
+    if (seq < Math.max(sub.next, request.floor)) this.#upstream = Math.max(this.#upstream, request.promise + sendWindow);
+    else if (had > sub.usualArrival + noticeablyLate) this.#upstream = Math.max(this.#upstream, had + sendWindow);
   }
 
   #over(cause: Verdict | Failure): void {
@@ -207,6 +210,7 @@ export class Leg {
       limit = longAgo;
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = Math.max(sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue), this.#excused);
+      if (this.conn.tardy < sub.usualArrival) limit = Math.max(limit, this.#upstream);
     }
     limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
     this.overdue = p.now >= limit;

@@ -39,18 +39,18 @@ export function keep(sub: Subscription, leg: Leg): void {
   for (const left of sub.legs) {
     if (left === leg) continue;
     left.close();
-    bringState(sub, left.conn, leg.conn);
+    bringChannel(sub, left, leg.conn);
   }
   if (sub.search.searching) sub.p.act({ kind: "settle", sub: sub.id, conn: leg.conn.id });
   sub.search = new Search();
   settle(sub.p, leg.conn);
 }
 
-/** Moves the channel's state tracks after its media. */
-function bringState(sub: Subscription, from: Conn, to: Conn): void {
-  for (const leg of from.legs) {
-    if (sub.state || !leg.sub.state || leg.sub.channel !== sub.channel || !leg.proven) continue;
-    leg.close();
+/** Sends the channel's other tracks after one that has left a relay. */
+function bringChannel(sub: Subscription, left: Leg, to: Conn): void {
+  for (const leg of left.conn.legs) {
+    if (sub.state || leg.sub.channel !== sub.channel || !leg.proven || (!leg.sub.state && !left.failing)) continue;
+    if (leg.sub.state) leg.close();
     if (!leg.sub.legAt(to)) attempt(leg.sub, to);
   }
 }

@@ -11,7 +11,8 @@ import { keep, Search, seek, sweeping } from "./search.ts";
 export const unavailableAfter = 8000;
 const overtime = 1200;
 const secondOpinion = 2000;
-const [moveLead, leastCrowd] = [900, 500];
+const moveLead = 900;
+export const leastCrowd = 500;
 const renumberedBeyond = 30_000;
 
 /** One track, as one unbroken sequence across relays. */
