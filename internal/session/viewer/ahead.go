@@ -108,7 +108,7 @@ func (s *subscription) sendBatch(v *view) (more bool) {
 	if b == nil || !s.lineTakes(b, v) {
 		return false
 	}
-	if c.stream == nil && !o.cutAt.IsZero() && s.line >= slowLine && s.lineNeeds(int(s.track.size.Load())) > time.Until(s.deadline(o.born)) {
+	if c.stream == nil && !o.cutAt.IsZero() && s.tooLateForLine(o.born, int(s.track.size.Load())) {
 		s.viewer.hub.stale.Add(1)
 		c.next, s.failedAt = o.seq+1, o.cutAt
 		return false
@@ -134,11 +134,13 @@ func (s *subscription) through(size int, now time.Time) time.Time {
 	return later(now, s.lineFree).Add(s.line * time.Duration(size) / time.Duration(max(s.track.size.Load(), 1)))
 }
 
-// lineNeeds is how long a slow line will take over a group of size bytes. A second
-// copy that is too late has kept the line from the next group, which then breaks the promise to resume.
-func (s *subscription) lineNeeds(size int) time.Duration {
-	now := time.Now()
-	return s.through(size, now).Sub(now)
+// tooLateForLine reports whether a slow line cannot bring a second copy of size bytes within the budget.
+// One that is too late has kept the line from the next group, which then breaks the promise to resume.
+func (s *subscription) tooLateForLine(born time.Time, size int) bool {
+	// The line's time includes the round trip, so only this is left to allow for: how far
+	// the viewer's reading of our clock can drift between two of its questions.
+	const drift = 20 * time.Millisecond
+	return s.line >= slowLine && s.through(size, time.Now()).After(born.Add(s.terms.MaxLatency-drift-s.cursor.doubt))
 }
 
 // bookLine takes a write that is about to begin.
@@ -158,10 +160,8 @@ func (s *subscription) lineTakes(b *batch, v *view) bool {
 	through := s.through(b.size, now)
 	switch {
 	case !v.open.cutAt.IsZero() || !s.failedAt.IsZero(): // the fault has come, and the line must not rest
-		// So the end that is held will have a batch or two before it, and starts that much sooner.
-		if now.Before(s.heldUntil) {
-			s.held.timer.Reset(s.heldUntil.Sub(now) - slowLine)
-			s.heldUntil = time.Time{}
+		if through.After(s.heldUntil) {
+			s.releaseEnd() // behind this batch it could be stale
 		}
 	case now.Before(s.heldUntil) && through.After(s.heldUntil):
 		s.held.awaited.Store(true)

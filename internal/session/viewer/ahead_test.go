@@ -192,6 +192,18 @@ func TestASecondCopyThatCannotArriveLeavesASlowLineToTheNextGroup(t *testing.T) 
 	})
 }
 
+// The copy is whole at 10.43 s, and the line takes 1.54 s of the 1.57 s that are left.
+func TestASecondCopyThatJustFitsASlowLineIsSent(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.watchAhead(1.3, lite.Terms{})
+		play(sink, 0, 3)
+		failOver(sink, 4, frames-1, 630*ms)
+		if late := c.lateness(4); len(late) != 3 || late[0] > period {
+			r.Errorf("the groups from the fault on were late by %v", late)
+		}
+	})
+}
+
 func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	inRig(t, viewer.Options{Egress: 1e12}, func(r *rig) {

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
@@ -15,6 +16,9 @@ const (
 	resendTrial = 4
 	firstTrial  = 8
 )
+
+// resumeWithin is how soon after a fault a viewer is promised a group.
+const resumeWithin = 3 * time.Second
 
 // framesFor returns how many frames it takes to pass size bytes, or 0 if they all do not.
 func framesFor(frames []media.Frame, size int) int {
@@ -59,7 +63,7 @@ func (s *subscription) secondCopyInDoubt(born time.Time) bool {
 // A copy that is just too late costs the viewer two seconds, so it errs that way,
 // unless the next group would itself come too long after the fault.
 func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, born time.Time) error {
-	const resumeWithin, nextLate = 3 * time.Second, 400 * time.Millisecond
+	const nextLate = 400 * time.Millisecond
 	if len(part) == 0 {
 		return nil
 	}
@@ -90,25 +94,59 @@ func (s *subscription) tryLine(g *media.Group) error {
 	if c.took > 0 || g.Size <= smallGroup || s.overQUIC() { // there a reset takes the bytes back
 		return nil
 	}
-	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*5/8
+	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*s.leastEighths()/8
 	behind := c.cleared != nil && s.delivery != early && !c.cleared()
 	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
 	if part == 0 || !lateJoiner && !behind && !s.owedSignal() {
 		return nil
 	}
-	rest, err := s.trial(g.Seq, g.Frames[:part], g.Size, deadline)
-	if err == nil && rest > time.Until(deadline) {
-		rest, err = s.discountAnswer(g.Size)
+	untilSignal := func() time.Duration { return signalLimit - margin - time.Since(s.served) }
+	judge := func(rest time.Duration) error {
+		switch left := time.Until(deadline); {
+		case rest <= left:
+		case s.owedSignal() && rest > untilSignal():
+			return errTooSlow
+		case lateJoiner, behind && rest > left*9/8:
+			return context.DeadlineExceeded
+		}
+		return nil
 	}
-	switch {
-	case err != nil || rest <= time.Until(deadline):
+	verdict, err := s.judgeTrial(g, part, g.Size, judge)
+	if err != nil || verdict == nil {
 		return err
-	case s.owedSignal() && rest > signalLimit-margin-time.Since(s.served):
-		return errTooSlow
-	case lateJoiner, behind && rest > time.Until(deadline)*9/8:
-		return context.DeadlineExceeded
 	}
-	return nil
+	// Slow start, or one lost packet, can make a trial several times too slow. So before the
+	// viewer loses what it is owed, the next part is tried too, if that holds up nothing.
+	spare := time.Until(deadline)
+	if errors.Is(verdict, errTooSlow) {
+		spare = untilSignal()
+	}
+	more := framesFor(g.Frames[part:len(g.Frames)-1], g.Size/firstTrial)
+	if more == 0 || lateJoiner || time.Since(c.wroteAt) > spare {
+		return verdict
+	}
+	if second, err := s.judgeTrial(g, part+more, g.Size-c.wrote, judge); err == nil {
+		return second
+	}
+	return verdict
+}
+
+// leastEighths is how many eighths of a period a joiner's first group must have left to go untried.
+// A stream suits lines that take nearly a period for a group, where one that fails costs the next too.
+func (s *subscription) leastEighths() time.Duration {
+	if s.delivery == early {
+		return 7
+	}
+	return 5
+}
+
+// judgeTrial sends g up to a frame, and returns what judge makes of the time that the rest of size will take.
+func (s *subscription) judgeTrial(g *media.Group, end, size int, judge func(rest time.Duration) error) (verdict, err error) {
+	rest, err := s.trial(g.Seq, g.Frames[:end], size, s.deadline(g.Born))
+	if err == nil && judge(rest) != nil {
+		rest, err = s.discountAnswer(size)
+	}
+	return judge(rest), err
 }
 
 // smallGroup is a size in bytes that holds up no line for long.
@@ -124,6 +162,23 @@ func (s *subscription) trustsLine(g *media.Group) bool {
 		took = untried
 	}
 	return s.viewer.notices.Load() != nil && took > 0 && took < time.Until(s.deadline(g.Born))/4
+}
+
+// hurries reports whether a group that follows a failover has no time for the round trip that
+// confirms it. A line that has been timed as slow needs all of the budget. On any other TCP line the
+// promise to resume is at risk if loss makes the group take twice as long as the last.
+func (s *subscription) hurries(g *media.Group, v *view) bool {
+	const worthSaving = 20 * time.Millisecond
+	took := s.cursor.took
+	switch {
+	case v.failedAt.IsZero() || g != v.latest() || s.joining:
+		return false
+	case s.line >= slowLine:
+		return true
+	case s.overQUIC() || s.rtt < worthSaving:
+		return false
+	}
+	return took > 0 && took < time.Until(s.deadline(g.Born))*2/3 && time.Since(v.failedAt)+2*took > resumeWithin
 }
 
 // keepOrder makes a new group finish after the last. On QUIC that holds the end of a

@@ -165,6 +165,68 @@ func TestJoinerOnATightLineLosesNoGroupThatItCouldHaveHad(t *testing.T) {
 	})
 }
 
+// finished returns the numbers of the groups from first on that the client has whole.
+func (c *client) finished(first media.Seq) (got []media.Seq) {
+	for _, g := range c.records(1) {
+		if g.end == "fin" && g.seq >= first {
+			got = append(got, g.seq)
+		}
+	}
+	return got
+}
+
+// The bytes of a group that was too late make the next one start late too.
+func TestOneLateGroupDoesNotCostAStreamThoseAfterIt(t *testing.T) {
+	for _, line := range []float64{1.02, 1.1, 1.2, 1.3} {
+		for asked := 50 * ms; asked < period; asked += 100 * ms {
+			inRig(t, viewer.Options{}, func(r *rig) {
+				sink, c := r.sink("video"), r.connect(line, true)
+				play(sink, 0, 0)
+				time.AfterFunc(asked, func() {
+					c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 1, Path: "news", Track: "video"})
+					c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+				})
+				play(sink, 1, 4)
+				sleep(period)
+				if got := c.finished(2); len(got) != 3 {
+					r.Errorf("line %v, asked after %v: of groups 2 to 4 came %v", line, asked, got)
+				}
+			})
+		}
+	}
+}
+
+// The first group comes 5 s after the request, and slow start and a timeout hold up its first part.
+func TestOneSlowTrialDoesNotCostAStockViewerItsSubscription(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(4, false)
+		c.rtt = 80 * ms
+		control := c.subscribe("video", lite.Terms{})
+		sleep(5 * time.Second)
+		c.drained = time.Now().Add(750 * ms)
+		sink.Deliver(&media.Group{Born: time.Now().Add(-period), Frames: slices.Repeat([]media.Frame{frame}, frames), Size: frames * len(frame)})
+		play(sink, 1, 1)
+		sleep(time.Second)
+		if got := c.finished(0); len(got) != 2 || control.end != "" {
+			r.Errorf("groups %v came, and the subscription ended as %q", got, control.end)
+		}
+	})
+}
+
+// The source dies as group 2 begins, and the line takes 0.95 s for a group.
+func TestAStockViewerSavesARoundTripWhenThePromiseToResumeIsAtRisk(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(2.1, false)
+		c.rtt = 80 * ms
+		c.subscribe("video", lite.Terms{})
+		play(sink, 0, 1)
+		failOver(sink, 2, 0, 0)
+		if late := c.lateness(2); len(late) != 3 || late[0] > time.Second || late[1] < late[0]+c.rtt {
+			r.Errorf("the groups were late by %v; want only the first to go unconfirmed", late)
+		}
+	})
+}
+
 func TestMoverWithNoticesHasItsBacklogWithoutARoundTrip(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink, c := r.sink("video"), r.connect(0, false)

@@ -43,8 +43,8 @@ type cursor struct {
 	wrote     int           // and its size
 	credit    int           // groups that may be finished without a round trip
 	failures  int           // groups given up since one was finished
-	again     bool          // a group was cut, and the line has not been tried since
-	stalled   time.Time     // when the cut group had last been added to
+	again     bool          // a group was cut or given up, and the line has not been tried since
+	stalled   time.Time     // when that group was last added to
 	cleared   func() bool   // if a group was given up: whether its bytes have left the line
 	unfit     time.Time     // since when groups have been too old to send, with none finished since
 	timer     *time.Timer
@@ -156,13 +156,11 @@ func (s *subscription) pick(v *view) *media.Group {
 		if trip := max(s.rtt, c.confirmed); i < len(groups)-1 && v.period > 0 && v.period < 2*trip {
 			need = max(need, min((creditRounds+2)*trip, s.terms.MaxLatency/2).Seconds())
 		}
-		if s.line >= slowLine && !s.joining && !v.failedAt.IsZero() {
-			need = max(need, s.lineNeeds(g.Size).Seconds())
-		}
 		if !c.placed && v.wholeAt.Before(s.since) {
 			need = joinSlack.Seconds()
 		}
-		if s.deadline(g.Born).Sub(now).Seconds() > need && !s.crowdsOutNext(g, v, now) {
+		lateCopy := !s.joining && !v.failedAt.IsZero() && s.tooLateForLine(g.Born, g.Size)
+		if s.deadline(g.Born).Sub(now).Seconds() > need && !lateCopy && !s.crowdsOutNext(g, v, now) {
 			return g
 		}
 		if i == len(groups)-1 {
@@ -228,7 +226,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	if !nextDue.IsZero() {
 		nextDue = nextDue.Add(s.waited + s.waited/8) // a turn far into the burst varies more
 	}
-	confirm := !s.track.isState && !s.trustsLine(g) && !s.spendCredit(g)
+	confirm := !s.track.isState && !s.trustsLine(g) && !s.hurries(g, v) && !s.spendCredit(g)
 	var end time.Time
 	if !s.joining {
 		end = s.endTime(g, v)
@@ -288,6 +286,8 @@ func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.failedAt = s.track.look().failedAt
 	s.cursor.next, s.cursor.cleared = seq+1, s.viewer.Session.Mark()
 	s.cursor.failures++
+	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
+	s.cursor.again, s.cursor.stalled = s.delivery == early, time.Now()
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > starvation-time.Second {
 		s.failAlone(errTooSlow.Error())
 	}
