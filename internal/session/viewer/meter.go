@@ -17,7 +17,7 @@ const (
 	// and what QUIC adds to a handshake, and to a subscription that is refused.
 	quicJoinCost, quicRefusalCost = 1300 * time.Microsecond, 300 * time.Microsecond
 
-	// A receiver may hold back its answer to a lone packet, so smaller sends are no probes.
+	// Smaller sends are a lone packet on any path, and so are no probes.
 	leastProbe = 3000
 	// lossWait is how long a connection takes to find that a last packet was lost.
 	lossWait = 300 * time.Millisecond
@@ -107,7 +107,7 @@ func (m *meter) send(session transport.Session, size, prepaid int, opens bool) {
 		probe, wanted = r.Send(bits, work, size >= leastProbe, now)
 	})
 	if wanted {
-		m.watch(session, probe)
+		m.watch(session, probe, size)
 	}
 }
 
@@ -118,7 +118,7 @@ func (m *meter) done(size int) {
 
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.
 // It times only the first acknowledgement, which a slow line delays no more than a fast one.
-func (m *meter) watch(session transport.Session, probe room.Probe) {
+func (m *meter) watch(session transport.Session, probe room.Probe, size int) {
 	before, began := session.Progress(), time.Now()
 	allowed := before.MinRTT + before.MinRTT/8 + room.QueueAllowance
 	time.AfterFunc(allowed, func() {
@@ -126,6 +126,7 @@ func (m *meter) watch(session transport.Session, probe room.Probe) {
 		case after.Sent == before.Sent: // the viewer isn't reading
 			return
 		case isQUIC(session.Kind()): // its answers wait for the cores at both ends
+		case size <= before.Segment: // the answer to a lone packet may wait until the viewer reads it
 		case after.Answered == before.Answered:
 			probe.Late = true
 		default:

@@ -20,6 +20,7 @@ type uplink struct {
 	mu      sync.Mutex
 	rate    float64       // bit/s; 0 is unlimited
 	depth   time.Duration // of the queue, beyond which it drops; 0 is unlimited
+	segment int           // the packets' size that connections report
 	dropped int
 	free    time.Time
 	longest time.Duration // that anything has queued
@@ -67,7 +68,7 @@ func (c *client) sendPackets(size int) {
 func (c *client) Progress() (p transport.Progress) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.Lost = c.lost
+	p.Lost, p.Segment = c.lost, c.rig.uplink.segment
 	for _, at := range c.acks {
 		if p.Sent++; !c.deaf && !at.Add(c.ackDelay).After(time.Now()) {
 			p.Answered++
@@ -261,6 +262,19 @@ func TestDelayedAnswersToLonePacketsAreNoJam(t *testing.T) {
 			sink.Deliver(g)
 		}
 		if s := r.hub.Stats(); s.Jam > 0 || s.Groups == 0 {
+			r.Errorf("%+v", s)
+		}
+	})
+}
+
+// With jumbo frames a thin group is a lone packet, whose answer waits for the viewer. Viewers who
+// share a machine, as behind a proxy, read the later the further into a burst they are.
+func TestSlowReadersOfLonePacketsAreNoFullPort(t *testing.T) {
+	inCrowd(t, 1000, func(r *rig, join func(int) []*client, play func(int)) {
+		r.uplink.segment = 8948
+		join(1500)
+		play(8)
+		if s := r.hub.Stats(); s.Refused > 0 || s.Window > 200*time.Millisecond || r.hub.Busy(false) {
 			r.Errorf("%+v", s)
 		}
 	})

@@ -56,6 +56,7 @@ type Progress struct {
 	Answered uint64 // grows when one is acknowledged
 	Lost     uint64 // grows when one is found to be lost
 	MinRTT   time.Duration
+	Segment  int // the most bytes in one packet, on TCP
 }
 
 // Session is one connection. Its methods may be called from any goroutine.
