@@ -71,7 +71,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 	full := func() bool { return p.watches() && h.Busy(p) }
 	q, t := &h.queues[p], &policies[p]
 	defer h.waiting.Add(-1)
-	if h.waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience) {
+	if h.waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience, t.smoothing) {
 		return ErrBusy
 	}
 	defer q.leave()
@@ -99,8 +99,8 @@ type turnQueue struct {
 }
 
 // await waits for a turn. It reports false at once if that would take longer than
-// patience, so that the client still has time to go elsewhere.
-func (q *turnQueue) await(ctx context.Context, patience time.Duration) bool {
+// patience, so that the client still has time to go elsewhere. It goes by the pace of the last smoothing turns.
+func (q *turnQueue) await(ctx context.Context, patience time.Duration, smoothing int) bool {
 	select {
 	case q.turns <- struct{}{}:
 		return true
@@ -129,11 +129,10 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration) bool {
 	defer q.mu.Unlock()
 	q.waiting--
 	if served {
-		// step is a moving average over about this many turns. One long step is a
-		// hiccup, and must not turn a whole crowd away, so each counts for longest at most.
-		const smoothing, longest = 64, 25 * time.Millisecond
+		// One long step is a hiccup, and must not turn a whole crowd away.
+		const longest = 25 * time.Millisecond
 		now := time.Now()
-		q.step += (min(now.Sub(q.moved), longest) - q.step) / smoothing
+		q.step += (min(now.Sub(q.moved), longest) - q.step) / time.Duration(smoothing)
 		q.moved = now
 	}
 	return served

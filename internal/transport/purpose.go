@@ -25,14 +25,15 @@ const (
 var policies = [...]struct {
 	name       string
 	patience   time.Duration // the longest wait in the HandshakeQueue
+	smoothing  int           // the turns over which that wait is predicted; a newcomer's span a burst of sends, which slows them for a moment
 	maxWaiting int64         // how many may be waiting there
 	files      float64       // the share of the open files that may be in use
 }{
-	Spare:    {"spare", time.Second, 512, spareShare},
-	Join:     {"join", 2 * time.Second, 2048, 0.95},
-	Move:     {"move", 2 * time.Second, 3072, 0.975},
-	Unstated: {"", 4 * time.Second, 3328, 0.98}, // stock QUIC clients give up after 5 s
-	Publish:  {"publish", 4 * time.Second, 3584, 0.985},
+	Spare:    {"spare", time.Second, 64, 512, spareShare},
+	Join:     {"join", 2 * time.Second, 512, 2048, 0.95},
+	Move:     {"move", 2 * time.Second, 64, 3072, 0.975},
+	Unstated: {"", 4 * time.Second, 64, 3328, 0.98}, // stock QUIC clients give up after 5 s
+	Publish:  {"publish", 4 * time.Second, 64, 3584, 0.985},
 }
 
 const (

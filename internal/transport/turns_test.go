@@ -70,3 +70,27 @@ func TestTheLastQUICHandshakesAreKeptForSources(t *testing.T) {
 		t.Errorf("past the limit: %v", err)
 	}
 }
+
+func TestABurstOfSendsTurnsNoNewcomerAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, join, began := turnQueue{turns: make(chan struct{}, 1)}, policies[Join], time.Now()
+		var refused atomic.Int64
+		var crowd sync.WaitGroup
+		for range 3000 {
+			crowd.Go(func() {
+				if !q.await(t.Context(), join.patience, join.smoothing) {
+					refused.Add(1)
+					return
+				}
+				defer q.leave()
+				if time.Sleep(time.Millisecond); time.Since(began)%(2*time.Second) < 700*time.Millisecond {
+					time.Sleep(9 * time.Millisecond) // the rest while sends are due
+				}
+			})
+			time.Sleep(1500 * time.Microsecond)
+		}
+		if crowd.Wait(); refused.Load() > 0 {
+			t.Errorf("%d were refused by a queue that keeps up", refused.Load())
+		}
+	})
+}

@@ -130,3 +130,16 @@ func TestRefusalsTakeNoneOfThePortsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestHandshakesDoNotGiveWayToOtherNewcomers(t *testing.T) {
+	inRig(t, viewer.Options{Egress: egressFor(10 * bitrate)}, func(r *rig) {
+		sink := r.sink("video")
+		for range 4 {
+			r.connect(0, false).subscribe("video", lite.Terms{})
+		}
+		play(sink, 0, 0)
+		if sleep(300 * ms); r.hub.Stats().Groups == 4 || r.hub.HandshakePause(true) != 0 {
+			r.Errorf("it rests %v: %+v", r.hub.HandshakePause(true), r.hub.Stats())
+		}
+	})
+}

@@ -112,14 +112,19 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// lag is how long the most urgent turn has been owed.
+// lag is how long the most urgent turn has been owed. A joiner's is owed only after joinPatience.
 func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, q := range [...]queue{s.tcp, s.quic} {
-		if len(q) > 0 {
-			lag = max(lag, now.Sub(later(q[0].sub.owedFrom, s.resumed)))
+		if len(q) == 0 {
+			continue
 		}
+		owed := now.Sub(later(q[0].sub.owedFrom, s.resumed))
+		if q[0].sub.joining {
+			owed -= joinPatience
+		}
+		lag = max(lag, owed)
 	}
 	return lag
 }
