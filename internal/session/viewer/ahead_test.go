@@ -204,6 +204,26 @@ func TestASecondCopyThatJustFitsASlowLineIsSent(t *testing.T) {
 	})
 }
 
+// The standby's copy of group 4 comes in a rush, while the end of group 3 is still held.
+func TestASecondCopyDoesNotMakeAHeldEndStale(t *testing.T) {
+	for had := 1; had <= 7; had++ {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, c := r.sink("video"), r.watchAhead(1.3, lite.Terms{})
+			play(sink, 0, 3)
+			born := open(sink, 4, had).Born
+			sink.Cut()
+			sink.Open(4, born)
+			for range had {
+				sink.Append(frame)
+			}
+			sleep(period)
+if late := c.lateness(2); len(late) != 2 || late[1] > late[0]+50*ms {
+				r.Errorf("%d frames: groups 2 and 3 were late by %v", had, late)
+			}
+		})
+	}
+}
+
 func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	inRig(t, viewer.Options{Egress: 1e12}, func(r *rig) {
