@@ -33,8 +33,9 @@ const (
 	// first are slowed by the connection's slow start. A line that takes less than quickLine for
 	// a whole group adds little to a hold, and need not be timed again.
 	lineTimings, quickLine = 5, 100 * time.Millisecond
-	// On a slowLine, which takes this long for a group, one batch is a tenth of a player's margin.
-	slowLine = 500 * time.Millisecond
+	// On a slowLine, which takes this long for a group, one batch is a tenth of a player's margin. It is
+	// clearly under the 500 ms of a line of four times the bitrate, which must not change sides by chance.
+	slowLine = 450 * time.Millisecond
 	// leastHold is the shortest hold that is worth a write of its own.
 	leastHold = 10 * time.Millisecond
 	// endMargin is the least of the budget that a hold leaves. The end may wait behind a batch.

@@ -217,7 +217,7 @@ func TestASecondCopyDoesNotMakeAHeldEndStale(t *testing.T) {
 				sink.Append(frame)
 			}
 			sleep(period)
-if late := c.lateness(2); len(late) != 2 || late[1] > late[0]+50*ms {
+			if late := c.lateness(2); len(late) != 2 || late[1] > late[0]+50*ms {
 				r.Errorf("%d frames: groups 2 and 3 were late by %v", had, late)
 			}
 		})

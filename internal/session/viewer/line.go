@@ -94,7 +94,7 @@ func (s *subscription) tryLine(g *media.Group) error {
 	if c.took > 0 || g.Size <= smallGroup || s.overQUIC() { // there a reset takes the bytes back
 		return nil
 	}
-	lateJoiner := !c.placed && time.Until(deadline) < s.track.look().period*s.leastEighths()/8
+	lateJoiner := !c.placed && time.Until(deadline) < s.untriedJoin()
 	behind := c.cleared != nil && s.delivery != early && !c.cleared()
 	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
 	if part == 0 || !lateJoiner && !behind && !s.owedSignal() {
@@ -131,13 +131,14 @@ func (s *subscription) tryLine(g *media.Group) error {
 	return verdict
 }
 
-// leastEighths is how many eighths of a period a joiner's first group must have left to go untried.
+// untriedJoin is how much of its budget a joiner's first group must have left to go without a trial.
 // A stream suits lines that take nearly a period for a group, where one that fails costs the next too.
-func (s *subscription) leastEighths() time.Duration {
+func (s *subscription) untriedJoin() time.Duration {
+	period := s.track.look().period
 	if s.delivery == early {
-		return 7
+		return period * 7 / 8
 	}
-	return 5
+	return period * 5 / 8
 }
 
 // judgeTrial sends g up to a frame, and returns what judge makes of the time that the rest of size will take.
