@@ -52,6 +52,7 @@ type common struct {
 	cfg              Config
 	rations          splice.Rations
 	snapshot         atomic.Pointer[route.Snapshot] // the router's latest
+	catchingUp       atomic.Bool                    // see route.Table.CatchingUp
 	sources, spliced atomic.Int64                   // sources and tracks, in all shards
 }
 

@@ -58,6 +58,8 @@ func (ch *channel) Lost() bool { return ch.listing.Lost || ch.losses > 0 }
 
 func (ch *channel) Absent(since time.Time) []string { return ch.listing.Absent(since) }
 
+func (ch *channel) CatchingUp() bool { return ch.shard.catchingUp.Load() }
+
 func (ch *channel) Detour(r route.Route, shun []route.Route) (route.Route, bool) {
 	return ch.shard.finder.Detour(ch.shard.snapshot.Load(), &ch.listing, r, shun)
 }

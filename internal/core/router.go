@@ -67,6 +67,7 @@ func (r *Router) Updates() []Update {
 	if now := r.Routes.Snapshot(); now != r.snapshot.Load() {
 		r.snapshot.Store(now)
 	}
+	r.catchingUp.Store(r.Routes.CatchingUp())
 	count := min(len(r.owed), owedAtOnce)
 	channels := append(r.Routes.Changed(), r.owed[:count]...)
 	r.owed = r.owed[count:]

@@ -194,6 +194,16 @@ func (t *Table) ask(p *peer, n *node) {
 	t.put(p, requestItem{kindAsk, n.id, n.links.seq}.append(nil))
 }
 
+// askAfterLost asks a new peer for news of the relays that are out of reach. If it
+// is the way back to them, that saves the round trip of waiting for its offers.
+func (t *Table) askAfterLost(p *peer) {
+	for _, n := range t.nodes {
+		if !n.reachable && n.links.seq > 0 {
+			t.ask(p, n)
+		}
+	}
+}
+
 // chaseWanted turns to every peer for what the first did not supply in time.
 func (t *Table) chaseWanted() {
 	t.wanted = slices.DeleteFunc(t.wanted, func(n *node) bool {

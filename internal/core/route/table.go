@@ -138,6 +138,7 @@ func (t *Table) LinkUp(now time.Time, name string, cost uint32) {
 		t.peers = append(t.peers, p)
 		t.cfg.Send(name, wire.Advert{Data: hasHealthItem{}.append(nil), Health: true})
 		t.put(p, helloItem{t.cfg.Incarnation}.append(nil))
+		t.askAfterLost(p)
 		t.transmit(p)
 	case p.cost != cost:
 		p.cost = cost
@@ -291,10 +292,13 @@ func (t *Table) Ready(time.Time) bool {
 	}
 	t.ready = len(t.touched) == 0 &&
 		!slices.ContainsFunc(t.peers, func(p *peer) bool { return !p.synced || !p.node.reachable }) &&
-		!slices.ContainsFunc(t.nodes, func(n *node) bool {
-			return n.links.want > n.links.seq || n.reachable && !n.records.held
-		})
+		!slices.ContainsFunc(t.nodes, func(n *node) bool { return n.links.want > n.links.seq }) && !t.CatchingUp()
 	return t.ready
+}
+
+// CatchingUp reports whether some relay in reach has sources, or none, that the table has yet to hear of.
+func (t *Table) CatchingUp() bool {
+	return slices.ContainsFunc(t.nodes, func(n *node) bool { return n.reachable && !n.records.held })
 }
 
 func (t *Table) maybeFlush() {

@@ -20,7 +20,7 @@ const (
 	slowAnswer = 600 * time.Millisecond
 	// A track with long groups is unavailable this long after one was due.
 	afterDue = 4 * time.Second
-	// lastChance is the further wait for a group that is on its way. It ends before
+	// lastChance is the further wait for a group or a route that is on its way. It ends before
 	// the 8 s at which viewer libraries give up by themselves.
 	lastChance = 1800 * time.Millisecond
 )
@@ -141,13 +141,26 @@ func (s *Splicer) waitLimit() time.Duration {
 func (s *Splicer) starved(now time.Time) bool {
 	limit := s.condition.since.Add(s.waitLimit())
 	last := limit.Add(lastChance)
-	return s.passed(now, last) || s.passed(now, limit) && !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		if s.isState || !c.sound() {
+	if !s.passed(now, limit) || s.routeIsComing() && !s.passed(now, last) {
+		return false
+	}
+	return s.isState || !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		if !c.sound() {
 			return false
 		}
-		g := s.offered(now, c, false)
-		return g != nil && s.dueBy(c, g.Born).Before(last)
+		g, last := s.offered(now, c, false), last
+		if c.soundFor.After(limit) && s.waitLimit() == unavailableAfter {
+			last = last.Add(workingSlack) // having waited for the route, wait for its first group too; P4 has room for that
+		}
+		return g != nil && s.dueBy(c, g.Born).Before(last) && !s.passed(now, last)
 	})
+}
+
+// routeIsComing reports whether a way to a source is opening, and is two round trips at most from supplying the track.
+func (s *Splicer) routeIsComing() bool {
+	return s.condition.now != port.Unavailable && s.condition.exists && (s.channel.CatchingUp() || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.role == planned && c.pending() && c.report.Life == 0 && c.created.After(s.condition.since)
+	}))
 }
 
 func (s *Splicer) ended(now time.Time) bool {

@@ -336,6 +336,9 @@ func (s *Splicer) reportSwitch(now time.Time, to *candidate, seq media.Seq) {
 	if s.switchFrom = nil; from == nil || from == to {
 		return
 	}
+	if from.source != to.source && !s.verdict.changed.Before(s.output.at) {
+		s.verdict.changed = now
+	}
 	s.host.OnSwitch(status.Switch{
 		At: now, Channel: s.path, Track: s.track, From: s.describeRoute(from), To: s.describeRoute(to),
 		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers,

@@ -89,6 +89,7 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 	if i := slices.IndexFunc(s.candidates, s.replacesPath); i >= 0 {
 		return s.candidates[i]
 	}
+	var proving *candidate // the best that works, and has only its hold to wait out
 	for _, c := range s.candidates {
 		if c.role != planned {
 			break
@@ -100,7 +101,15 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		if !fit && c.source != s.active.source && now.Sub(s.output.at) < s.edge.period+workingSlack {
 			s.channel.complain(now, c)
 		}
+		if proving == nil && c.sound() {
+			proving = c
+		}
 		if k := s.channel.unfit[c.source]; now.Before(k.failing) || now.Before(k.unproved) && c.source != s.active.source {
+			continue
+		}
+		// Such a move would be followed by another: to the better source, or back when this one's damping ends.
+		interim := proving != nil && c.source != proving.source || s.active.route.Unstable && s.active.sound() && c.route.Cost > s.active.route.Cost
+		if fit && interim && c.source != s.active.source && s.mayStay(now) {
 			continue
 		}
 		if fit {
@@ -111,6 +120,12 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		}
 	}
 	return s.active
+}
+
+// mayStay reports whether nothing but its rank speaks against the active route.
+func (s *Splicer) mayStay(now time.Time) bool {
+	c := s.active
+	return c.role == planned && s.trails(c) <= unknownSkew && !now.Before(s.channel.unfit[c.source].failing)
 }
 
 // replacesPath reports whether c is the new path to a source whose present path

@@ -59,6 +59,8 @@ type Routing interface {
 	Lost() bool
 	// Absent names the sources that are lost, or that finished after since.
 	Absent(since time.Time) []string
+	// CatchingUp reports whether a relay has come within reach whose sources are not yet known.
+	CatchingUp() bool
 }
 
 // Channel is what the splicers of one channel share. Only Routing needs to be set.

@@ -31,7 +31,7 @@ const (
 
 // verdict follows the source that was last dropped, to learn whether that was needed.
 type verdict struct {
-	changed   time.Time // when it was dropped
+	changed   time.Time // when it was dropped, and then when its successor first supplied a group
 	accused   sourceID  // zero if its case is closed
 	awaited   media.Seq // the group that it is to finish next
 	dropped   media.Seq // the group that it lost
@@ -78,9 +78,10 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 		return false
 	}
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
-		// Both are late, from a backlog or a busy link. Being first once proves little.
+		// Both are late, from a backlog or a busy link. Being first once proves little, unless viewers have waited out the grace already.
 		// It proves nothing against a source that trails but keeps its own time, while the rival has fallen behind again.
-		return now.Before(theirs.Grew.Add(longGrace)) || rival.source != c.source && s.trails(c) > inStep && s.delay(now, c) < lateAllowance
+		return now.Before(theirs.Grew.Add(longGrace)) && now.Sub(s.output.at) < s.edge.period+longGrace ||
+			rival.source != c.source && s.trails(c) > inStep && s.delay(now, c) < lateAllowance
 	}
 	if rival.source == c.source {
 		return false // viewers get the same bytes either way
@@ -90,7 +91,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 		grace = longGrace
 	}
 	// The period says nothing of when a group is due if the source rests for most of it.
-	if rests := !s.edge.declared && s.output.frames > 1 && s.output.played < s.edge.period/2; rests || !s.edge.steady {
+	if s.sendsEarly() || !s.edge.steady {
 		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
 	}
 	born, known := s.began(c, s.awaited(c))
@@ -121,6 +122,9 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	}
 	if own != nil && !s.output.started {
 		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
+	}
+	if own == nil && !s.playing() {
+		return false // any group is better than none
 	}
 	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
 		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {

@@ -80,11 +80,21 @@ func (t *trial) couldResume(fault time.Duration) bool {
 			at, whole := s.Emit(t.track, group, t.Channel.Frames-1)
 			return whole && at <= fault
 		})
-		if !endedBefore && t.owed(group) {
+		// Nothing can resume if the last path fails before a standby could be asked.
+		if due := t.possible(group); !endedBefore && t.owed(group) && t.connected(due, min(due+playerMargin, fault+resumeTime)) {
 			return true
 		}
 	}
 	return false
+}
+
+// connected reports whether some source's ingress has a path to the viewer, however poor, throughout a time.
+func (t *trial) connected(from, to time.Duration) bool {
+	return t.world.alive.always(from, to, func(e *epoch) bool {
+		return slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
+			return slices.ContainsFunc(t.relays, func(r int) bool { return e.joins(t.world.ingress(s, from), r) })
+		})
+	})
 }
 
 // checkAges checks P3. On the wire it binds while the relay lives and the viewer reads.
