@@ -28,6 +28,11 @@ func (w *world) checkSettled() {
 			spare = w.spareFeed()
 		}
 	}
+	// A flapping source is restored only after 20 s, and several edges may then try it one after another.
+	for spare != "" && w.lasting == 0 && w.Elapsed() < w.lastEvent+scenario.Aftermath*3/2 {
+		w.pass(time.Second)
+		spare = w.spareFeed()
+	}
 	if w.result.Breach != nil {
 		return
 	}

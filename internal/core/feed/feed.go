@@ -148,7 +148,11 @@ func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
 		if best == nil || f.stale(now, best.Born, f.keep) {
 			return want
 		}
-		if own := f.Copy(want.From); own == nil || own.Dead || best.fullerThan(own) {
+		switch own := f.Copy(want.From); {
+		case own != nil && !own.Dead && !best.fullerThan(own):
+		case own != nil && !own.Dead && own.Life == best.Life:
+			f.extend(own, best)
+		default:
 			f.add(now, best.inherit())
 		}
 		if !best.Whole {
@@ -157,6 +161,20 @@ func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
 		}
 		want.From++
 	}
+}
+
+// extend gives an open copy the further frames of a fuller one. Replacing it would abort it for everybody downstream.
+func (f *Feed) extend(c, fuller *Copy) {
+	for _, data := range fuller.Frames[min(len(c.Frames), len(fuller.Frames)):] {
+		c.grow(fuller.Grew, data)
+		f.size += len(data)
+	}
+	if fuller.Whole {
+		f.end(c, wire.End{Frames: len(fuller.Frames), Born: fuller.Born, Short: fuller.Short})
+		return
+	}
+	c.forward()
+	f.changed()
 }
 
 // recounts reports whether the source's present life uses numbers that an earlier one's copies have.

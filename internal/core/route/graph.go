@@ -132,7 +132,7 @@ func linkOf(a, b *node) link {
 
 // terms bend a search away from the plain shortest paths.
 type terms struct {
-	avoid  []link // these links, and the relays at their ends, are used only if need be
+	avoid  []link // these links, and the relays at their ends, are used only if need be; a link may be listed again
 	ban    []link // never used; a link from a relay to itself bans the relay
 	byHops bool   // every link costs the same
 }
@@ -186,8 +186,12 @@ func (tr *tree) step(from, to *node, cost uint32) distance {
 		if m&markAvoid != 0 {
 			d.penalty++
 		}
-		if both&markAvoid != 0 && slices.Contains(tr.avoid, linkOf(from, to)) {
-			d.penalty++
+		if both&markAvoid != 0 {
+			times := uint64(0)
+			for _, l := range tr.avoid {
+				times += uint64(bit(l == linkOf(from, to)))
+			}
+			d.penalty += times * times // two links that each failed once are likelier to work than one that failed twice
 		}
 	}
 	return d

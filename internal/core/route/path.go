@@ -189,13 +189,13 @@ func (m *mesh) detour(c *channel, r Route, shun []Route) (Route, bool) {
 	return Route{}, false
 }
 
-// appendLinks adds the links of a hop list to links, each once.
+// appendLinks adds the links of a hop list to links. One that several failed paths share is the likeliest cause, so it is listed for each.
 func (m *mesh) appendLinks(links []link, hops []string) []link {
 	for i := 1; i < len(hops); i++ {
 		for _, a := range m.byName[hops[i-1]] {
 			for _, b := range m.byName[hops[i]] {
-				if l := linkOf(a, b); a.reachable && b.reachable && !slices.Contains(links, l) {
-					links = append(links, l)
+				if a.reachable && b.reachable {
+					links = append(links, linkOf(a, b))
 				}
 			}
 		}

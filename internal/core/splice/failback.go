@@ -150,7 +150,7 @@ func (s *Splicer) planMove(now time.Time) {
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
 	case s.replacesPath(c):
 		behind := s.output.started && s.active.sound() && !c.finished(s.output.next-1) // between two groups, only its reports show that
-		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() && !behind &&
+		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() && !behind && s.trouble(now, c) == "" &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
 			s.promote(now, c, causeReroute)
 		}
@@ -164,7 +164,7 @@ func (s *Splicer) planMove(now time.Time) {
 func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
 	// At the start of a group there is nothing to catch up on. A move that no failure
 	// called for may be a drain's, which can't wait its turn.
-	return s.output.at.Equal(now) && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
+	return s.output.at.Equal(now) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
 }
 
 func (s *Splicer) followTrial(now time.Time, c *candidate) {
@@ -195,6 +195,9 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 	}
 }
 
+// jerky reports whether the source's frames come less evenly than they did, as when its ingress is short of CPU.
+func (c *candidate) jerky() bool { return c.report.Gap > c.usualGap+gapAllowance }
+
 // behindEdge returns how long after the earliest source's last frame a copy was whole.
 func (s *Splicer) behindEdge(g *feed.Copy) time.Duration {
 	return g.Grew.Sub(s.edge.born(g.Seq, g.Born)) - s.edge.period + s.edge.cover
@@ -208,8 +211,9 @@ func (s *Splicer) moveAtBoundary(now time.Time) {
 	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.sound() || s.silent(s.readUntil(now, c), c) {
 		return
 	}
-	if c.report.Gap > c.usualGap+gapAllowance {
-		return // its frames have become jerky, as when its ingress is short of CPU
+	if c.jerky() {
+		f.successor = nil
+		return
 	}
 	if c.source == s.active.source || s.active.role == retired {
 		s.promote(now, c, causeReroute)

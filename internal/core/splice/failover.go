@@ -176,12 +176,8 @@ func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
 	at := c.doneAt.Add(s.edge.span(c.done, seq))
 	if s.edge.steady { // c.done may have been cut short
 		// Without timestamps, a group is born with its first batch, and its last comes a gap before the next.
-		usual := s.reported(c, seq+1).Add(-max(s.frameTime(), c.report.Gap))
-		if s.sendsEarly() {
-			usual = s.reported(c, seq).Add(s.output.played)
-		}
-		if usual.After(at) {
-			return usual
+		if next := s.reported(c, seq+1).Add(-max(s.frameTime(), c.report.Gap)); next.After(at) {
+			return next
 		}
 	}
 	return at

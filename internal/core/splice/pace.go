@@ -142,11 +142,6 @@ func (s *Splicer) stamped() bool {
 	return s.output.frames > 1 && (s.output.played+s.frameTime()-s.edge.period).Abs() < s.edge.period/10
 }
 
-// sendsEarly reports whether the sources finish each group early in its period, and rest until the next.
-func (s *Splicer) sendsEarly() bool {
-	return !s.edge.declared && s.output.frames > 1 && s.output.played < s.edge.period/2
-}
-
 // learnSkews takes a group that the active source has just supplied.
 func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
 	for _, c := range s.candidates {

@@ -278,7 +278,10 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	s.active, s.failback.successor, old.needed = c, nil, now
 	s.replanned(now)
 	for _, other := range s.candidates {
-		other.skew = unknownSkew
+		if other.skew = unknownSkew; cause == causeFailback && s.edge.steady && other.sound() && other.report.Steady {
+			// The trial has shown how the two compare.
+			other.skew = min(max(s.trails(c)+c.transit-s.trails(other)-other.transit, 0), unknownSkew)
+		}
 	}
 	s.lookAgain(now)
 }

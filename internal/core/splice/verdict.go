@@ -91,7 +91,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 		grace = longGrace
 	}
 	// The period says nothing of when a group is due if the source rests for most of it.
-	if s.sendsEarly() || !s.edge.steady {
+	if rests := !s.edge.declared && s.output.frames > 1 && s.output.played < s.edge.period/2; rests || !s.edge.steady {
 		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
 	}
 	born, known := s.began(c, s.awaited(c))
@@ -123,8 +123,8 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if own != nil && !s.output.started {
 		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
 	}
-	if own == nil && !s.playing() {
-		return false // any group is better than none
+	if s.switchFrom != nil || own == nil && !s.playing() {
+		return false // the active route has supplied nothing yet, or viewers have nothing at all
 	}
 	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
 		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {

@@ -288,6 +288,10 @@ func (t *trial) checkSwitches() {
 				t.record.NeedlessSwitch = t.example(to.At, "the source changed for no reason")
 			}
 		}
+		// A group that an earlier fault spoilt at one source must come from another, however late.
+		if s, group := t.Channel.Sources[from.Source], int(to.Group); cause != nil && end(s, group) < cause.At && !t.world.healthy(s, t.track, s.Nominal(group, 0), end(s, group)) {
+			continue
+		}
 		if switches == 0 {
 			since = from.At
 		}
