@@ -84,7 +84,7 @@ Each round ran 100,000 plain and 100,000 crowded seeds with declared sources, on
 | 221,000,000 and 220,000,000 | 1 and 0 | A restarted standby rested for a delay of its earlier life. |
 | 231,000,000 and 230,000,000, stopped at the first failures | 1 and 1 | A standby rested while it had a group that was lost. A working path was given up for a slow one between two groups. |
 | 251,000,000 and 250,000,000 | 2 and 0 | A declared track's silence passed for a rest while its source reconnected. One is open, at 3.5 s behind a slow link. |
-| 261,000,000, plain only, read by the drills' judge | 3 | Open. 261064592 and 261071403 call the catalog unavailable while a lagging link comes back. In 261051688 the only path dies 0.9 s after a stall, so the judge may be asking too much. |
+| 261,000,000, plain only, read by the drills' judge | 3 | [Since fixed](failing-seeds.md). 261064592 and 261071403 call the catalog unavailable while a lagging link comes back. In 261051688 the only path dies 0.9 s after a stall, so the judge may be asking too much. |
 
 An undeclared source that rests through most of its period was waited for until the period was over, which held the standby's group for 1 s. It now goes by the standby's copy, for a hit of 0.2 s.
 

@@ -332,8 +332,8 @@ There, starved edges also told stock viewers `overloaded`. Each breach below was
 
 | Breach | Scenario and seed | Now |
 |---|---|---|
-| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | **Open.** Once in four runs of that seed, and not with the relay of 80e6d1b, in one. |
-| P2: when an undeclared source that rests stalls, the standby's group is held for 1 s. A viewer 40 ms away resumed after 3.01 s. | `odd-source-stalls`, 74 and 75 | **Open.** Both seeds pass at 0e78b09, but the hold was still 0.96 s. |
+| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | **Open.** Once in four runs of that seed, and not with the relay of 80e6d1b, in one. [What the record shows](failing-seeds.md#undeclared-sources). |
+| P2: when an undeclared source that rests stalls, the standby's group is held for 1 s. A viewer 40 ms away resumed after 3.01 s. | `odd-source-stalls`, 74 and 75 | [Fixed](failing-seeds.md#undeclared-sources): the stall came just after a failback. The hold is now 0.3 s, and both seeds pass. |
 | P3: a 3 s viewer got a group 3.15 s old after both sources had stalled for 30 s. The standby trailed by 400 ms. | `both-stall-long`, 72 | **No cause found.** Not seen again in three runs. |
 | P2: the Go library on lossy QUIC resumed 6 s after its only relay woke. | `only-relay-sleeps`, 72 | Seen once. 82c9221 begins a stalled handshake afresh; one run since proves little. |
 | P2, P4: an edge with 200 subscriptions refused viewers of every channel, when one source's timestamps counted frames. | Every `odd-` run | Fixed: that track was priced by a period of microseconds. |

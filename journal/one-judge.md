@@ -39,9 +39,9 @@ The old judge looked every 100 ms, so it could count a healed path up to 100 ms 
 | Seed | Breach | State |
 |---|---|---|
 | 1151, mixed | A joiner with a long budget got an old cached group, and then jumped over a hole | Fixed in the relay |
-| 28379, crowded | P2: the standby's whole copy, on the only path and 363 ms late, is given up just before it lands | Open |
-| 21030, crowded and guessed | P5: four changes between two sources in the 24 s after a move | Open |
-| 23997, crowded | P5: four changes among three sources in the 16 s after a slow link | Open |
+| 28379, crowded | P2: the standby's whole copy, on the only path and 363 ms late, is given up just before it lands | [Fixed](failing-seeds.md) |
+| 21030, crowded and guessed | P5: four changes between two sources in the 24 s after a move | [Fixed](failing-seeds.md) |
+| 23997, crowded | P5: four changes among three sources in the 16 s after a slow link | [Fixed](failing-seeds.md) |
 | 22485, crowded and guessed | None. The judge overlooked a group delivered at the very instant of a fault. | Fixed in the judge |
 
 The old judge owed nothing over a lengthened link, and counted only returns to a source. Its excuses were also silent. Now a sweep counts them:

@@ -1,0 +1,52 @@
+# The last failing seeds of declared sources
+
+**Problem.** Under the merged judge, five known seeds failed with aligned sources that declare. Two further rounds of sweeps found eleven more:
+7 in 200,000 seeds from 300,000,000 and 301,000,000, and 4 in about 90,000 from 320,000,000 and 321,000,000. None was about dates.
+[The simulator's page](../docs/simulator.md#results) has the last round.
+
+## Faults of the relay
+
+Each shrunk scenario is a test. The last column counts failures among its neighbours (`-near`), before and after.
+
+| Seed | Cause | Change | Neighbours |
+|---|---|---|---|
+| 28379, 301005572, 300070240 | A hedge ended after 2 s, with its copy nearly whole. | It has until the group is overdue. | 240 of 500, then 0 |
+| 301005572 | With both routes late, the rival had to lead by 450 ms, however long viewers had waited. | The grace also runs from the last delivery. | 368 of 500, then 0 |
+| 261064592, 261071403 | Over a link with a round trip of 0.8 s, routes came 2.4 s after the link, and `unavailable` came in between. | One round trip less, and the splicer is told that routing is catching up. | 385 and 421 of 500, then 0 |
+| 23997 | The pause between two changes of source ran from the first decision, not from its first group. A failback stopped at the second-best source. | Both. | 249 of 500, then 0 |
+| 21030, guessed | Two sources had flapped, and the dearer's damping ended first. | Damping alone moves nobody to a dearer source. | 146 of 200, then 0 |
+| 301011551, 301091432 | A fresh group was passed over to spare viewers a change of source, though they had nothing, or had seen no change. | Not then. | 299 of 500, then 0 |
+| 300060003 | A transit feed replaced its open copy with a fuller one, which aborted it downstream. | It extends the copy. | 49 of 200, then 0 |
+| 320003254 | A trial that could not pass, as its source looked jerky, carried a second copy for minutes. | Reports show that without a trial. | 0 of 200 after |
+| 321022572 | A working path was left for one whose reports had caught up, but not its frames. | The new path must be out of trouble. | 0 of 100 after |
+| 300097975 | Each planned path had a slow link, and two detours had both. | A link weighs the square of the failed paths that share it. | 108 of 200, then **5 of 100** |
+
+What was tried first:
+
+- Keeping a hedge while it is out of trouble. One that sends in batches looks slow as soon as its link lags, and 2 of 500 still failed.
+- Waiting for a route without shortening the opening. On paper that only moves the signal to a time when it is no longer true. With both, 6 of 500 still failed that way,
+  since the route's newest whole group was stale. So a route that was waited for has 1 s more. A library viewer gives up by itself at 8 s, and gains less from that.
+- Weighing a link by the number of failed paths. The right path then tied with those already tried, and nothing changed.
+
+## Faults of the checks
+
+| Seed | The check asked for | Now |
+|---|---|---|
+| 261051688 | Playback within 3 s, though the only path died 0.9 s after the fault. P2 needs a path. | Some path must last until 1 s after the group was due, or to the end of the 3 s. |
+| 320022164 | Three changes of source at most, where three groups in a row were each whole at one source only. P2 forbids the alternative. | A change doesn't count if its group ended before the latest fault, and was spoilt at the source in use. |
+| 300084520 | A moment without second copies within 32 s, where damping and holds let four edges try a source one after another. | The simulator looks for 16 s more. |
+
+## Left open
+
+Seed 321013723 has a link that carries 90% of the channel for good. Playback stops for 6 s or more at a time, and the fresh request to the other source is what gets through, so the
+source changes each time. That is no failback, but the judge was left as it is. Asking the same source afresh would be the fix.
+
+## Undeclared sources
+
+A source that rests through most of its period held the standby's group for 1 s. The first guess was that the standby's finish was dated by the period, and a change to that did nothing.
+The record showed a failback in the very group before. Every change of route forgot the skew, and allowed 650 ms. A failback now keeps what its trial measured, and the hold
+in `odd-source-stalls` with seed 74 fell from 0.99 to 0.32 s. In the first group after a *failover* the skew is still unknown.
+
+The 12 skipped groups of lite-04 audio remain unexplained. The switch was for lateness, after the active source's groups had bunched for 0.3 s. The splicer skipped three groups without
+waiting for them, and viewers with budgets of 3 and 4 s alike dropped the next nine. That fits the earlier source's cached groups being dated seconds too early for a moment. It does not fit a slow drift
+from one of its dead lives, which was the first guess. The simulator can't have a skew of more than a group, so it could not replay this.
