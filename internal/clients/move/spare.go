@@ -75,6 +75,9 @@ func (p *Policy) seekSpare() {
 	default:
 		// Not the roster's turn, which a false alarm would have moved past the application's second choice.
 		others := slices.DeleteFunc(slices.Clone(p.cfg.Relays), p.connected)
+		if lost := p.plans.origin; slices.Contains(others, lost) {
+			others = append(without(others, lost), lost) // it is the least likely to answer
+		}
 		from := p.spares.tried % max(len(others), 1)
 		if relay, _ := p.roster.takeFrom(slices.Concat(others[from:], others[:from]), p.now, p.connected); relay != "" {
 			p.spares.conn = p.dial(relay, ToSpare, "")

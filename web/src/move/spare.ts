@@ -60,6 +60,7 @@ function seekSpare(p: Policy, home: Conn): boolean {
     return false;
   }
   const others = p.config.relays.filter((relay) => !p.connected(relay));
+  others.sort((a, b) => Number(a === p.plans.origin) - Number(b === p.plans.origin));
   const from = p.spares.tried % Math.max(others.length, 1);
   const [relay] = p.roster.take(p.now, () => false, [...others.slice(from), ...others.slice(0, from)]);
   if (relay !== undefined) p.spares.conn = p.dial(relay, "spare");
