@@ -50,6 +50,7 @@ type request struct {
 	promise Time
 	floor   uint64 // the relay is done with the groups below
 	owes    bool   // it has vouched for a group that has not all come
+	vouched Time   // when it last vouched for one
 	expects Time   // when to ask whether it lives, unless bytes come first
 	recheck Time   // if it lasts until then, an old state that it brought means that the channel is back
 
@@ -143,7 +144,7 @@ func (l *leg) notice(e Event) {
 			l.excused = max(l.excused, l.promise+lineGap)
 		}
 	case Vouched:
-		l.owes, l.conn.crowded = l.owes || e.Seq >= l.floor, e.Spare
+		l.owes, l.vouched, l.conn.crowded = l.owes || e.Seq >= l.floor, now, e.Spare
 	case Alive:
 		l.excuse(e, promised)
 		l.proven = l.proven || s.sparse && l.verdict == ""
@@ -240,7 +241,7 @@ func (l *leg) judgeDelay() Time {
 	switch {
 	case l.promise == Never:
 	case l.owes && l.bytes > 0:
-		limit = longAgo
+		limit = l.vouched + lineGap // the notice may overtake the last bytes, after a long hold
 	case l.proven && s.period != 0 && !s.sparse:
 		limit = max(s.usualArrival()+max(p.timeToLeave()-s.period, leastOverdue), l.excused)
 		if l.conn.tardy < s.usualArrival() {

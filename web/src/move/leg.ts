@@ -27,6 +27,7 @@ class Request {
   floor = 0;
   /** It has vouched for a group that has not all come. */
   owes = false;
+  vouched = 0;
   /** When to ask whether it lives, unless bytes come first. */
   expects: Time = never;
   /** If it lasts until then, an old state that it brought means that the channel is back. */
@@ -173,7 +174,7 @@ export class Leg {
     if (event.kind === "cut-off") this.cutOff = Math.min(this.cutOff, now);
     if (event.kind === "stay") this.cutOff = never;
     if (event.kind === "opened" && event.held && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + lineGap);
-    if (event.kind === "vouched") [request.owes, conn.crowded] = [request.owes || seq >= request.floor, event.spare ?? false];
+    if (event.kind === "vouched") [request.owes, request.vouched, conn.crowded] = [request.owes || seq >= request.floor, sub.p.now, event.spare ?? false];
     if (event.kind !== "alive") return;
     this.#excuse(event, promised);
     this.proven ||= sub.sparse && !this.verdict;
@@ -207,7 +208,7 @@ export class Leg {
     const [{ sub, request }, { p }] = [this, this.sub];
     let limit = never;
     if (request.promise !== never && request.owes && request.bytes > 0) {
-      limit = longAgo;
+      limit = request.vouched + lineGap;
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = Math.max(sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue), this.#excused);
       if (this.conn.tardy < sub.usualArrival) limit = Math.max(limit, this.#upstream);
