@@ -38,7 +38,7 @@ func (f *failover) stuck() bool { return !f.detourAt.IsZero() }
 func (s *Splicer) hedge(now time.Time) {
 	f := &s.failover
 	cause := s.trouble(now, s.active)
-	s.endHedges(now, cause != "")
+	s.endHedges(now, cause)
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
 	}
@@ -76,14 +76,16 @@ func (s *Splicer) hedge(now time.Time) {
 
 // endHedges withdraws those whose time is up. A route that has fallen behind too may
 // share a full link with the active one, so it rests, for longer each time.
-// While the active route is in trouble, one that is bringing the next group has until that is overdue.
-func (s *Splicer) endHedges(now time.Time, troubled bool) {
+// While the active route is in trouble, one that is bringing the next group has until that is overdue,
+// or for as long as its frames come if the active route has lost the group.
+func (s *Splicer) endHedges(now time.Time, cause string) {
 	for _, c := range s.candidates {
 		age := now.Sub(c.askedAt)
 		if !c.hedged() || age <= longestHedge && (age <= shortestHedge || !s.output.at.After(c.askedAt)) {
 			continue
 		}
-		if g := s.offered(now, c, false); troubled && g != nil && g.Seq == s.output.next && !s.overdue(now, c, g) {
+		if g := s.offered(now, c, false); cause != "" && g != nil && g.Seq == s.output.next &&
+			(!s.overdue(now, c, g) || cause == causeIncomplete && !s.silent(now, c)) {
 			continue
 		}
 		if c.askedAt = (time.Time{}); c.answered && s.delay(now, c) > lateAllowance {
