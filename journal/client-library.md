@@ -91,6 +91,16 @@ The advice was not enough: it needs the CPU that is missing, and one sign of lif
 froze or skipped, with hits of 616, 967, 739 and 733 ms against a target of 700. The last two are the limit itself. The 967 was a streaming viewer whose frames still
 trickled, and who had to wait for the advice. In a second run the worst was 816 ms, and one viewer froze, 743 ms after its group was due. A lower limit was not tried: it is also what keeps a crowded mesh from dialling at every late burst.
 
+Later a run on a busy machine froze 73 viewers, and the spacing of dials was suspected. It was not that: for 300 viewers the first waits are 7 to 30 ms, and traces showed every first dial
+leaving with the doubt. On quiet cores three runs froze 8, 0 and 2, and a fourth none. The traces showed two waits:
+
+| Wait | Change |
+|---|---|
+| One track was sent away and had its group from the new relay, while its sibling waited 400-500 ms more for the old one. | The channel's other tracks ask the new relay too. |
+| One punctual sign excused the relay for 1.6 s, although the next was 300 ms late. | A late sign ends the excuse. Only under 500 viewers, since a crowd makes honest relays late. |
+
+Four runs then froze 0, 1, 0 and 0, with worst hits of 629, 1,054, 527 and 744 ms. The first release, in one run, froze none, with 767.
+
 ## Patience that is learnt
 
 A crowded relay's word queues behind its burst, so a connection adds up to 450 ms to its patience, by how late words have been. It also learnt that from

@@ -74,10 +74,27 @@ Seven of nine runs of it and its like, while the machine was overloaded, skipped
 Looking at a large run's three breaches of P1 on the wire found one more fault. A library is spared the ordering of groups that are shorter than two round trips, and a jammed port
 can swell the round trip past 1 s. A test reproduced that, and groups of 500 ms or more are now always ordered. That it caused those three is likely, and was not confirmed.
 
-### What is left
+### Stock viewers on TCP
 
-On a line of just four times the bitrate, a whole group takes 0.5 s on the wire and usually 0.85 s on TCP to a stock viewer, whose FIN waits for a round trip. One in a hundred of those FINs
-is lost with nothing behind it, and waits 290 ms for a timeout. After a fault at the very start of a group, that can pass P2's 3 s. Libraries are sent the bytes ahead, and have the time.
+On a line of just four times the bitrate, a whole group takes 0.5 s on the wire. A log of every write to 48 stock viewers showed where the rest goes. Their stream window is 256 KiB,
+about two round trips of the line, and each loss holds it shut for one. With the round trip before the FIN, a group takes 750 ms at the median, 885 at p90 and 1,170 at p99. Few of the slow
+ones had a timeout; some ended in BBR's probe of the round trip. The receiver's TCP window hardly counts, and BBR does not start slowly after a lull.
+
+| Option | Outcome |
+|---|---|
+| A ping every half round trip, so that no loss waits for a timeout | Worse: 826 ms at the median. It kept BBR in start-up, which overflowed the line's queue. |
+| No round trip before the FIN | About 70 ms sooner. But a line that collapses just then delivers a stale group. |
+| **The same, only for a group on which the promise to resume may fail** | Chosen. With 40 viewers and a crash 20 ms into a group, four runs breached P2 3 times, against 10. |
+
+The three are what is left. Sending a stock client bytes ahead would end them, and would let it show part of a group that is then cut.
+
+Two other faults cost a viewer groups with no failover:
+
+- **A first trial times slow start.** Its 100 KB took 270-430 ms, which predicted up to 2.3 s for a rest that took 0.7. With one timeout more, on a channel that starts late, the viewer is told `unavailable`.
+  A verdict that costs something owed now needs a second trial to agree.
+- **BBR ends its start-up at a quarter to two fifths of the line's rate**, on one connection in some hundreds, and regains about half as much again with each group. One viewer lost three groups in a way that fits this.
+  The relay now compares the kernel's pace with what the line has carried, and restarts BBR if it is under 0.7 of that. In about 900 connections that fired twice. In the first case the pace had been
+  4.7 Mbit/s, and the next group took 720 ms. A collapse within a group is not caught until the next.
 
 ## Silent connections
 

@@ -45,6 +45,26 @@ The freeze came from taking every fault to be 400 ms older than its cut. After a
 The fault is now dated by the source's last frame. Two more seeds skipped 1 and 2 groups, against 1 and 1 for whole delivery, and both broke P2: a second copy that was
 just too late had kept the line from the next group. Since the line's time is known, such a copy is now not begun.
 
+### The last skips at 1.3 times
+
+Two runs on quiet cores skipped 2 groups each, where whole delivery skipped none. A log of every write showed two causes.
+
+| Cause | Change |
+|---|---|
+| A copy that needed 1,543 ms was refused with 1,529 left. The deadline allowed for the round trip and the last mile, which the line's time already includes. | A timed line is compared with the budget itself, less 20 ms, and that copy goes unconfirmed. |
+| The held end's timer raced the first batches of a second copy, and could lose. | The end is written just before the batch that would make it late. |
+
+Three runs then skipped nothing. The stall's worst hit is 255-259 ms against whole delivery's 195, though its worst raw lateness is the smaller, 1,720 against 1,741.
+
+A line of four times the bitrate takes 500 ms, which was also the threshold for a slow one. Once lines were timed again it fell on the other side, and a crash's hit went
+from 107 to 236 ms. The threshold is now 450.
+
+### A stream that never caught up
+
+On a busy machine a joiner in stream delivery got nothing for 9 s. Its line had sunk to about 1.1 times the bitrate, and in virtual time that gives the same story: the first group fails
+at its deadline, its bytes delay the next, and that one then has under a period left too. The first release has the same rules. After a group is given up, the next is now tried with
+a quarter, as a second copy is, and a stream's joiner is tried sooner. From 1.02 times up, a joiner loses no group that it is owed.
+
 ## Wrong guesses
 
 - **Timing the line by the first whole group.** That includes slow start, and a mover has no time for it. The quickest of five batches is used.

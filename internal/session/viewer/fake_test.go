@@ -157,6 +157,9 @@ type client struct {
 	lost     uint64             // packets
 	deaf     bool               // none is
 
+	pacing   float64 // the kernel's, in bytes a second; 0 is unlimited
+	restarts int
+
 	kind transport.Kind
 	rtt  time.Duration
 	// sluggish is how long the client takes to answer a ping that it has been sent.
@@ -205,6 +208,16 @@ func (c *client) OpenUni(context.Context) (transport.SendStream, error) {
 	s := &stream{client: c}
 	c.opened = append(c.opened, s)
 	return s, nil
+}
+
+func (c *client) RestartBelow(rate float64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pacing == 0 || c.pacing >= rate {
+		return false
+	}
+	c.restarts++
+	return true
 }
 
 func (c *client) setLine(line float64) {

@@ -150,6 +150,17 @@ func (s *subscription) judgeTrial(g *media.Group, end, size int, judge func(rest
 	return judge(rest), err
 }
 
+// checkPacing restarts TCP's search for the line's rate, if the kernel has settled on much less than the line
+// has carried. On a lossy line BBR now and then ends its start-up at a quarter of the rate, and
+// since it sends only in bursts it takes several groups to recover.
+func (s *subscription) checkPacing() {
+	const least = 0.7 // BBR itself goes down to three quarters, to drain a queue
+	c := &s.cursor
+	if tcp, ok := s.viewer.Session.(interface{ RestartBelow(rate float64) bool }); ok && c.carried > 0 && tcp.RestartBelow(least*c.carried) {
+		c.carried = 0 // the line may really have slowed
+	}
+}
+
 // smallGroup is a size in bytes that holds up no line for long.
 const smallGroup = 16 << 10
 

@@ -227,6 +227,23 @@ func TestAStockViewerSavesARoundTripWhenThePromiseToResumeIsAtRisk(t *testing.T)
 	})
 }
 
+func TestTCPIsRestartedOnceWhenItPacesFarBelowWhatTheLineHasCarried(t *testing.T) {
+	for pacing, want := range map[float64]int{0.75: 0, 0.4: 1} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, c := r.sink("video"), r.connect(3, false)
+			c.subscribe("video", lite.Terms{})
+			play(sink, 0, 1)
+			sleep(time.Second)
+			c.pacing = pacing * 3 * bitrate / 8
+			c.setLine(pacing * 3) // and the line really is that slow
+			play(sink, 2, 5)
+			if c.restarts != want {
+				r.Errorf("at %v of the rate there were %d restarts", pacing, c.restarts)
+			}
+		})
+	}
+}
+
 func TestMoverWithNoticesHasItsBacklogWithoutARoundTrip(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink, c := r.sink("video"), r.connect(0, false)

@@ -37,6 +37,7 @@ type cursor struct {
 	doubt   time.Duration // held back from its budget
 
 	pace      float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
+	carried   float64       // the most bytes a second, of the whole groups that kept it busy for long
 	took      time.Duration // to finish the last group; 0 if that says nothing about the next
 	confirmed time.Duration // to confirm the last small one: the round trip, through any proxy
 	wroteAt   time.Time     // when the latest write began
@@ -233,6 +234,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	}
 	hold := time.Until(end) > leastHold
 
+	if fresh {
+		s.checkPacing()
+	}
 	err := context.DeadlineExceeded
 	if hold && s.announceHold(g, end) || !hold && s.vouch(g, nextDue) {
 		err = s.tryLine(g)
@@ -261,6 +265,8 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	if c.took = took; confirm {
 		if g.Size <= smallGroup {
 			c.confirmed = took
+		} else if fresh && took > slowLine {
+			c.carried = max(c.carried, float64(g.Size)/took.Seconds())
 		}
 		s.earnCredit()
 	}

@@ -158,6 +158,9 @@ func (s *Session) RTT() time.Duration { return s.sock.RTT() }
 // Progress implements mux.Session.
 func (s *Session) Progress() mux.Progress { return s.sock.Progress() }
 
+// RestartBelow is that of the session's socket.
+func (s *Session) RestartBelow(rate float64) bool { return s.sock.RestartBelow(rate) }
+
 // Context implements mux.Session.
 func (s *Session) Context() context.Context { return s.ctx }
 
