@@ -12,7 +12,7 @@ mesh:
 channels:
   - {name: tv, count: 8, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100, skew: -200ms..200ms}]}
 viewers:
-  - {name: watching, count: 1620, at: [edge], zipf: 0.8, hot: 40%, stock: 10%, join: 3s..9s}
-  - {name: not reading, count: 180, at: [edge], zipf: 0.8, hot: 40%, stock: 50%, join: 3s..9s}
+  - {name: watching, count: 2700, at: [edge], zipf: 0.8, hot: 40%, stock: 10%, join: 3s..9s}
+  - {name: not reading, count: 300, at: [edge], zipf: 0.8, hot: 40%, stock: 50%, join: 3s..9s}
 faults:
   - {name: viewers stop reading, do: pause, viewers: not reading, at: 14s}

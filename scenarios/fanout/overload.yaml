@@ -14,5 +14,5 @@ mesh:
 channels:
   - {name: tv, count: 8, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100, skew: -200ms..200ms}]}
 viewers:
-  - {name: watching, count: 1800, at: [edge], zipf: 0.8, hot: 40%, join: 3s..9s}
-  - {name: late, count: 2200, at: [edge], zipf: 0.8, hot: 40%, join: 14s..19s}
+  - {name: watching, count: 3000, at: [edge], zipf: 0.8, hot: 40%, join: 3s..9s}
+  - {name: late, count: 4000, at: [edge], zipf: 0.8, hot: 40%, join: 14s..19s}
