@@ -38,6 +38,33 @@ convex hull of the sends matters, so that costs a few comparisons. Behind a toke
 A port that drops before it has queued 10 ms is the weak case. Only loss tells of it, 300 ms later, and lossy lines mask that. In simulation with half of the lines poor the relay
 filled as little as 26% of such a port, and never too much. Bolder trials found more, and dropped up to 14% of a test's packets.
 
+## Refusals that took the port's time
+
+With 500 viewers asking for a port that carries 250, the death of every source broke P2. The suspects were a rate found too high and the rule that skips second copies, and it was neither.
+A turn books its write before it starts, and a newcomer's books a whole group, 6 ms of that port. A refusal gave the time back, but the other runners had gone to sleep on it, and the pacer
+makes up for only 4 ms. There were over 200 refusals a second. A refund now wakes a runner.
+
+| `port-overload.yaml` with all joining in 1 s, and every source killed twice; three runs each | Breaches of P2 | Skipped | Raw lateness p99 |
+|---|---|---|---|
+| Before | 41-56 | 95-117 | 1.1-1.3 s |
+| After | 0 | 73-75 | 0.8 s |
+
+The simulation could not show it, since it has one runner and decides admission outside the turns. Booking nothing for newcomers was not built: every runner could then start a whole group at once.
+
+## Refusals on thin channels
+
+One run of 5,000 thin viewers on two cores kept 135 newcomers waiting, and its logs were not kept. Its lateness stopped at just 0.9 s, so the first guess was a false port rate. On loopback a thin group
+is one packet, and 18% of such probes were late, because the answer waits for the reader. They are now no evidence of a queue. But no false rate was seen in six more runs.
+
+`join-storm.yaml` then showed the same refusals with the room half empty. They came from the handshake queue.
+
+| Build | Newcomers kept waiting | Refusals | Lateness p99 |
+|---|---|---|---|
+| The first release | 23 | 2,500 | 0.35 s |
+| With `room` | 119, 185 | 3,700-4,000 | 0.5-0.8 s |
+| Handshakes no longer rest for the turns of other newcomers | 8, 44 | 1,900-2,300 | 0.4-0.5 s |
+| **And a newcomer's wait is predicted from 512 turns, not 64**, which had been those of one burst | 0, 0 | 1,000-1,100 | 0.4-0.5 s |
+
 ## Limits
 
 | Limit | Tried | Outcome |
