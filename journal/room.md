@@ -65,6 +65,10 @@ is one packet, and 18% of such probes were late, because the answer waits for th
 | Handshakes no longer rest for the turns of other newcomers | 8, 44 | 1,900-2,300 | 0.4-0.5 s |
 | **And a newcomer's wait is predicted from 512 turns, not 64**, which had been those of one burst | 0, 0 | 1,000-1,100 | 0.4-0.5 s |
 
+That load also costs more CPU than in the first release: 4.8-5.0 s in 16 s against 4.2-4.5, two pairs side by side. Half of the difference is not the sends. The ingress was near enough to count as a
+neighbour, so the edge kept asking viewers to move to a relay that they do not list. With 80 ms between the two it is 4.1-4.3 s against 3.9-4.0. In a profile the rest is spread over the engine's
+shards, the finishing of QUIC's streams, and wake-ups.
+
 ## Limits
 
 | Limit | Tried | Outcome |
