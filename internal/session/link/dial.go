@@ -204,25 +204,38 @@ func (d *dialer) found(peer string) {
 }
 
 // race starts attempts at a control connection at intervals, and returns the first to get through.
-// An attempt made during a silent cut may hang, so the next doesn't wait for it. It returns nil
-// when ctx ends, or when the peer has dialled a link meanwhile.
+// An attempt made during a silent cut may hang, so the next doesn't wait for it. One that has
+// reached the peer gets the longest interval, since another would only queue behind it. It returns
+// nil when ctx ends, or when the peer has dialled a link meanwhile.
 func (d *dialer) race(ctx context.Context) *lane {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan *lane)
-	for d.link() == nil {
-		d.m.tasks.Go(func() {
-			control, err := d.connect(ctx, &clock{epoch: d.m.epoch}, func() { d.reached.Add(1) })
-			if err != nil {
-				d.report(ctx, err)
-				return
-			}
-			select {
-			case won <- control:
-			case <-ctx.Done():
-				closeLanes(control)
-			}
+	var queued atomic.Int32 // attempts that wait for the peer's side of the handshake
+	attempt := func() {
+		var reached int32
+		control, err := d.connect(ctx, &clock{epoch: d.m.epoch}, func() {
+			reached = 1
+			queued.Add(reached)
+			d.reached.Add(reached)
 		})
+		queued.Add(-reached)
+		if err != nil {
+			d.report(ctx, err)
+			return
+		}
+		select {
+		case won <- control:
+		case <-ctx.Done():
+			closeLanes(control)
+		}
+	}
+	for began := (time.Time{}); d.link() == nil; {
+		wait := time.Until(began.Add(redialLongest * 3 / 2))
+		if wait <= 0 || queued.Load() == 0 {
+			began, wait = time.Now(), d.interval()
+			d.m.tasks.Go(attempt)
+		}
 		select {
 		case control := <-won:
 			if d.link() == nil {
@@ -231,7 +244,7 @@ func (d *dialer) race(ctx context.Context) *lane {
 			closeLanes(control)
 		case <-ctx.Done():
 			return nil
-		case <-time.After(d.interval()):
+		case <-time.After(wait):
 		}
 	}
 	return nil
