@@ -11,6 +11,7 @@ Each shrunk scenario is a test. The last column counts failures among its neighb
 | Seed | Cause | Change | Neighbours |
 |---|---|---|---|
 | 28379, 301005572, 300070240 | A hedge ended after 2 s, with its copy nearly whole. | It has until the group is overdue. | 240 of 500, then 0 |
+| 330010575 | The same, on a link that lags by 540 ms, so that the copy was overdue. | If the active route has lost the group, it has as long as its frames come. | 0 of 100 after |
 | 301005572 | With both routes late, the rival had to lead by 450 ms, however long viewers had waited. | The grace also runs from the last delivery. | 368 of 500, then 0 |
 | 261064592, 261071403 | Over a link with a round trip of 0.8 s, routes came 2.4 s after the link, and `unavailable` came in between. | One round trip less, and the splicer is told that routing is catching up. | 385 and 421 of 500, then 0 |
 | 23997 | The pause between two changes of source ran from the first decision, not from its first group. A failback stopped at the second-best source. | Both. | 249 of 500, then 0 |
@@ -40,6 +41,9 @@ What was tried first:
 
 Seed 321013723 has a link that carries 90% of the channel for good. Playback stops for 6 s or more at a time, and the fresh request to the other source is what gets through, so the
 source changes each time. That is no failback, but the judge was left as it is. Asking the same source afresh would be the fix.
+
+The last round failed 0 plain and 4 crowded seeds of 100,000 each, against 3 and 4 in the first. So the aim of none is missed, and each round of crowded seeds still finds new kinds.
+All four also failed before these changes. Only 330010575 was fixed, and no sweep has run since.
 
 ## Undeclared sources
 
