@@ -72,6 +72,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [ports-and-lines](ports-and-lines.md) | Drills shape real packets, and a late load excuses only what it explains |
 | [simulator](simulator.md), [one-judge](one-judge.md) | The core runs in virtual time, on the drills' scenarios and before their judge |
 | [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge, and what is left |
+| [failing-seeds](failing-seeds.md) | What the last failing seeds showed, and how each kind was mended |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
