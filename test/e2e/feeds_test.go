@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
@@ -43,12 +44,18 @@ func (s studio) groupsOf(track string) func() *client.Group {
 func TestTheCatalogDescribesEachTrackByItsSupplierAndSettles(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t)
-	args := encode + "-tune zerolatency " + onUnixTime()
+	began := time.Now()
+	from := func(t time.Duration) string {
+		return encode + fmt.Sprintf("-tune zerolatency -output_ts_offset %.0f ", 1000+t.Seconds())
+	}
 	noWait := strings.Replace(toMP4, "delta 500000", "delta 50000", 1) // for the missing sound, which would make the picture late
 	// The main source's sound stops, so the picture stays with it and the sound goes to the standby.
-	s.source("main", 0, strings.Replace(testCard, "sine=", "sine=d=7:", 1)+args+"-ac 6 "+noWait)
-	s.source("standby", 10, testCard+args+"-profile:v baseline -pix_fmt yuv420p -ac 2 -map 0 -map 1 -map 1 "+toMP4)
+	s.source("main", 0, strings.Replace(testCard, "sine=", "sine=d=11:", 1)+from(0)+"-ac 6 "+noWait)
 	video, audio := s.groupsOf("video"), s.groupsOf("audio")
+	video() // before there is a standby, whose first group might come sooner
+	later := time.Since(began).Truncate(2*time.Second) + 2*time.Second
+	time.Sleep(time.Until(began.Add(later))) // so that the two are in step
+	s.source("standby", 10, testCard+from(later)+"-profile:v baseline -pix_fmt yuv420p -ac 2 -map 0 -map 1 -map 1 "+toMP4)
 	for apart := 0; apart < 2; {
 		if apart++; video().Source != "main" {
 			apart = 0
