@@ -315,7 +315,68 @@ Every change to an existing test, scenario or judge since 80e6d1b was read too.
 | The simulator's script language and judge are replaced by scenarios and the drills' judge | Each old rule has a counterpart, and there are more planted breaches. All 232 scripts and their 61 expectations were converted. Read, and not tried with old bugs put back. One reading of the promises is lost, so a mistake in that judge now hides in both. |
 | The rest | Renames, or the same assertions. |
 
+## A tenth review
+
+Every change to an existing test, scenario or judge from 80d2ebe to 460ed39 was read by somebody who had made none of them. The first five rules below
+were then undone one at a time. For the judge's and the simulator's, the saved scenarios and `TestSeeds` were run.
+
+| Change | As strict as before, and as the promise? |
+|---|---|
+| `TestAFailoverCostsNobodyItsMargin`: at a port that is 70% full, a viewer may skip the group that ended with the fault | **Looser.** It used to pass with no skip, and now 7 of 70 viewers skip in one of its cases. P2 allows that, and guarantees.md lists the missed target. The rule is **too wide**: all 70 could skip, and one who does is no longer checked for a freeze before the fault. The test's name and comment still say that nobody skips. |
+| Drill and simulator: P2's 3 s apply only if a path lasts for 1 s after the group is due, or to the end of the 3 s | **Looser** by up to 0.5 s of a path's life. P2 does need a path. Only `only-path-dies-after-a-stall` fails without it. No planted breach marks the new limit. |
+| Drill and simulator: a change of source is no oscillation if the source in use had spoilt that group before the last fault | **Looser**, and allowed: the alternative is a skip. Only `each-source-lacks-a-group-in-turn` fails without it. It has no planted breach either. |
+| Simulator: a needless second copy may flow until 48 s after the last event, not 32 | **Looser**: a limit was raised. It is about bytes, and no promise. Only `trials-one-after-another` fails without it. |
+| Simulator: a last source that is late for good dates its own groups | **Looser** only in what is recorded. It is P3's own exception, which drills had. A breach that a relay could know of still fails, and no test needs it. |
+| Drill and simulator: a group delivered at the instant of a fault counts as resumption | **Looser** by that instant. It must still have ended after the fault. |
+| `bench/fanoutbench`: 1,100 or 800 viewers a core, not 1,500 or 1,200, and six groups of warm-up, not two | **A lighter workload**, fitted to what a relay admits. Its figures don't compare with earlier ones at the defaults. |
+| The catalog's test in `test/e2e` starts the standby after the viewer's first group | The same assertions, on a **narrower** case: the sources no longer start together. |
+| Two comparisons of an HLS index ignore `?from=` | As strict for the rest. `bookmark_test.go` tests that parameter. |
+| `dead-neighbour`, `not-reading` and `overload` in `scenarios/fanout` have 1.7 to 2 times the viewers; the test of the runtime's heap figures | Stricter. |
+| The simulator refuses `step-clock` in its test of errors, since it now plays `pause`; two traces of the move policy were recorded again | Their subjects changed, and they are as exact. |
+| The rest | New paths, or additions. |
+
+The ninth review's author had changed this judge, so those changes were read too. The judge was left as it is.
+
+| Change | As strict as before? |
+|---|---|
+| A group is owed with 550 ms of its budget left, not 600 | Yes. Births moved 40 ms earlier, so it is 10 ms stricter. |
+| A stock viewer's groups are sorted by when they were read | Yes. It removes only the order in which readers got the record's lock. QMux's ranks and QUIC's 100 ms are as they were. |
+| In a mixed mesh, ages run from the first frame | **Looser** by 40 ms, after a run had failed by that much. That is right for an old edge, but it covers the new edges too, even once a rolling upgrade is over. `TestPromises` holds those to the full rule. |
+| Only a source that has been on time sets the live edge | **Looser** than its first form, and still stricter than 80e6d1b's judge. No relay can know a schedule that was never kept. |
+| A source's health is judged from 11 s after it starts, not 8 | **Looser**, and a little wide: deployment.md gives 10 s only to a source that has had no input. |
+
 ## Open findings
+
+**At ce909aa, with seed 83, all 102 scenarios passed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 8 cores,
+and the rest nine at a time on 18. The older release was 80e6d1b. The recorder ran late in seven crowds, by 154 ms at most, and no crowd had a finding of any kind.
+One run of a scenario proves little about a rare breach, so those below that have no known cause stay open: the skip in `source-flaps`, and the age in `both-stall-long`.
+
+| Commit | Seed | Run | Passed | Void | Failed |
+|---|---|---|---|---|---|
+| ce909aa | 83 | `TestPromises`, 66 | 66 | | |
+| ce909aa | 83 | `TestUpgrades`, 14 | 14 | | |
+| ce909aa | 83 | `TestCrowds`, 22 | 22 | | |
+| ce909aa | 97 | The first 33 of `TestPromises` and 11 crowds to finish, on cores that drills filled. The other 58 were stopped or not begun. | 43 | | `second-crowd-at-once` |
+
+P2 allows the 11 findings with seed 83, though those players would freeze.
+
+| Scenario | Finding |
+|---|---|
+| `lagging-standby-takes-over` | When their edge paused, seven viewers got lite-04 audio 1.01 to 1.05 s late. The viewer who is 80 ms away, **with the default budget**, skipped a group of audio. |
+| `sources-fail-at-a-starved-edge` | That viewer got a lite-04 group 1.31 s late. |
+| `three-at-once` | A viewer with a 3 s budget skipped a group. |
+
+**The failure with seed 97 is put down to the machine**, whose load average was 130. It was not run again. From 16.4 to 24.1 s, as the second crowd arrived, the recorder
+stalled 11 times, for up to 2.1 s. The edges' send windows rose to 1.9 and 2.2 s with a fifth of their cores in use, so they refused viewers. The judge voided 4,264 findings, and kept 93:
+
+- 53 are `overloaded`, told to 37 stock viewers during the stalls. No stall voids that signal.
+- 40 are of 32 library viewers, 4 to 12 s after the last stall. Seven of them had been playing. The surviving edge refused nobody after 30.3 s, yet some had no picture
+  when the run ended at 36.8 s. The three that were read had been refused, and guarantees.md lets such a viewer wait up to 30 s before it asks again.
+  So a few seconds of starvation can cost a viewer much longer.
+
+Four other crowds of that pass had 5 to 98 findings each that P2 allows.
+
+### While sources came to declare their timing
 
 These runs shared 32 cores with other work, one process a scenario. The crowds had eight cores to themselves in the last two.
 
@@ -332,10 +393,10 @@ There, starved edges also told stock viewers `overloaded`. Each breach below was
 
 | Breach | Scenario and seed | Now |
 |---|---|---|
-| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | **Open.** Once in four runs of that seed, and not with the relay of 80e6d1b, in one. [What the record shows](failing-seeds.md#undeclared-sources). |
+| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | **Open.** Once in four runs of that seed, and not with the relay of 80e6d1b, in one. Seeds 83 and 97 pass at ce909aa. [What the record shows](failing-seeds.md#undeclared-sources). |
 | P2: when an undeclared source that rests stalls, the standby's group is held for 1 s. A viewer 40 ms away resumed after 3.01 s. | `odd-source-stalls`, 74 and 75 | [Fixed](failing-seeds.md#undeclared-sources): the stall came just after a failback. The hold is now 0.3 s, and both seeds pass. |
-| P3: a 3 s viewer got a group 3.15 s old after both sources had stalled for 30 s. The standby trailed by 400 ms. | `both-stall-long`, 72 | **No cause found.** Not seen again in three runs. |
-| P2: the Go library on lossy QUIC resumed 6 s after its only relay woke. | `only-relay-sleeps`, 72 | Seen once. 82c9221 begins a stalled handshake afresh; one run since proves little. |
+| P3: a 3 s viewer got a group 3.15 s old after both sources had stalled for 30 s. The standby trailed by 400 ms. | `both-stall-long`, 72 | **No cause found.** Not seen again in five runs. |
+| P2: the Go library on lossy QUIC resumed 6 s after its only relay woke. | `only-relay-sleeps`, 72 | Seen once. 82c9221 begins a stalled handshake afresh; three runs since prove little. |
 | P2, P4: an edge with 200 subscriptions refused viewers of every channel, when one source's timestamps counted frames. | Every `odd-` run | Fixed: that track was priced by a period of microseconds. |
 | P4: `overloaded` for 0.3 s after a relay's own pause, or a backlog. Its use of its cores read 24 and 47. | `only-relay-sleeps`, `ingress-restarts-in-a-stall`, 72 | Not seen on quiet cores since that fix. |
 | P2: at 80 ms, audio with a group a frame never caught up after its relay's pause or restart. It got a group a round trip, each nearly stale. | `chain-pauses`, `chain-crashes`, 72 | Fixed |
