@@ -54,3 +54,10 @@ hottest channel is really off the air, so relays that the viewer knows to be [it
   limit of 10 s, which is when the viewer came back. A viewer that has played now gives a dial 2 s, plus four quick handshakes and its crowd's share.
 - **That the browser's MoQ library takes a group's second copy.** It does only if it has already seen the first one's reset, and otherwise drops it unseen. On WebTransport the two race. The library
   now subscribes again when the group after a cut one comes first. With the loss forced, that group was 360 ms late and none was skipped.
+
+## Two faults that only repeated runs showed
+
+| Seen | Cause | Change |
+|---|---|---|
+| A quarter of the runs of one test dialled once too often | A new spare was sought in the list's order, so first at the relay that had just crashed. Sorting by the roster's back-off did nothing, since a healthy group clears that. | The relay that the viewer had to leave goes last. |
+| 18 of 3,000 runs cut early frames with no fault | A group's notice overtook its last bytes after a pause of 0.5 s, which read as a relay frozen in mid-group. A held end is such a pause, so on a busy relay this would have dialled for nothing. | The half second runs from the notice too. None of 1,500 runs then failed. |

@@ -16,3 +16,9 @@ Attempts that reach nobody cost a peer nothing, so they keep the short interval 
 
 `/readyz` said ready after 3 s without a link, for the sake of a mesh's first relay. Now those 3 s count only while no peer answers. A bare TCP
 connection that closes again is no answer, since a container's port proxy takes connections with nothing behind it.
+
+## An attempt that waits in the peer's queue
+
+One run in about 30 of `TestBusyRelayGetsAllItsLinks` ended with 17 of 20 links. Twenty peers that each tried once a second offered more than the 17 handshakes a second that its gateway
+can do, since attempts went on while an earlier one sat in the gateway's queue. Making no attempt while one has reached the peer passed too, but a machine that loses power just after accepting would then
+hold the dialler for the whole handshake's limit. So such an attempt earns the longest interval, 1.5 s, which is already the worst case for a healed path. 40 runs in a row then passed.

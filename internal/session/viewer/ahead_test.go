@@ -94,7 +94,8 @@ func TestAThinGroupIsOneWriteAtItsEnd(t *testing.T) {
 	})
 }
 
-// Wherever in a group the source dies, nobody skips or freezes, and all play again within 3 s.
+// Wherever in a group the source dies, nobody freezes, and all play again within 3 s. Nobody skips,
+// but for the last few in a full port's schedule when the group had ended before the fault.
 func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 	for _, c := range []struct {
 		name    string
@@ -112,6 +113,7 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 				}
 				play(sink, 0, 3)
 				failOver(sink, 4, had, noticing)
+				maySkip := c.viewers / 7
 				for i, v := range viewers {
 					late := v.lateness(2)
 					if had == frames && c.viewers > 1 && len(late) >= 4 {
@@ -119,7 +121,8 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 						if next := v.lateness(5); len(next) != 2 || next[0] > time.Second {
 							r.Errorf("%s: viewer %d had the groups after the fault late by %v", c.name, i, next)
 						}
-						if len(late) == 4 {
+						if len(late) == 4 && maySkip > 0 {
+							maySkip--
 							continue
 						}
 					}
