@@ -54,3 +54,7 @@ in `odd-source-stalls` with seed 74 fell from 0.99 to 0.32 s. In the first group
 The 12 skipped groups of lite-04 audio remain unexplained. The switch was for lateness, after the active source's groups had bunched for 0.3 s. The splicer skipped three groups without
 waiting for them, and viewers with budgets of 3 and 4 s alike dropped the next nine. That fits the earlier source's cached groups being dated seconds too early for a moment. It does not fit a slow drift
 from one of its dead lives, which was the first guess. The simulator can't have a skew of more than a group, so it could not replay this.
+
+## Mixed sources
+
+With `-sources mixed`, 3 of 10,000 seeds from 240,000,000 failed before these fixes, each by a source that gives no births. That sweep was not repeated.
