@@ -5,6 +5,8 @@ sample: 15s
 clock_error: 50ms
 mesh:
   regions: {count: 5, relays: 12, inside: {rtt: 2ms}, between: {rtt: 80ms}}
+  public: true
+  egress: 750Mbit # what bench/burst gets through one of the test machines
 channels:
   - name: spread
     count: 400

@@ -6,6 +6,7 @@ sample: 15s
 clock_error: 50ms
 mesh:
   regions: {count: 5, relays: 12, inside: {rtt: 2ms}, between: {rtt: 80ms}}
+  public: true
 channels:
   - name: spread
     count: 400
