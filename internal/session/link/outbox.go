@@ -19,8 +19,9 @@ const wideFrame = 4 << 10
 type Outbox struct {
 	m       *Manager
 	outlets map[string]*outlet
-	filled  []*tray          // those that this batch has used
-	told    []*controlSender // likewise
+	up      *map[string]*link // Manager.up, as of the last Post
+	filled  []*tray           // those that this batch has used
+	told    []*controlSender  // likewise
 }
 
 // An outlet is one Outbox's way into one link.
@@ -47,13 +48,11 @@ func NewOutbox(m *Manager) *Outbox { return &Outbox{m: m, outlets: map[string]*o
 
 // outlet returns the way into a peer's present link, or nil if it has none.
 func (o *Outbox) outlet(peer string) *outlet {
-	up := *o.m.up.Load()
-	l, out := up[peer], o.outlets[peer]
+	l, out := (*o.m.up.Load())[peer], o.outlets[peer]
 	if l == nil {
 		return nil
 	}
 	if out == nil || out.link != l {
-		maps.DeleteFunc(o.outlets, func(peer string, old *outlet) bool { return up[peer] != old.link })
 		out = &outlet{link: l, moved: map[wire.FeedID]*tray{}}
 		for _, s := range l.media.senders {
 			out.trays = append(out.trays, tray{sender: s})
@@ -168,6 +167,11 @@ func (o *Outbox) Post(posted Posted) Posted {
 	clear(o.told)
 	clear(o.filled)
 	o.told, o.filled = o.told[:0], o.filled[:0]
+	// A link that has gone may have seconds of frames queued, and its peer may never return.
+	if up := o.m.up.Load(); up != o.up {
+		o.up = up
+		maps.DeleteFunc(o.outlets, func(peer string, out *outlet) bool { return (*up)[peer] != out.link })
+	}
 	return posted
 }
 

@@ -3,8 +3,10 @@ package link
 import (
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -131,6 +133,25 @@ func TestBacklogThatIsTooOldIsNotSent(t *testing.T) {
 		}
 		if count[stale] != 0 || count[fading] == 0 || count[fading] > frames/2 || count[fresh] != frames {
 			t.Errorf("frames received, by group: %v", count)
+		}
+	})
+}
+
+func TestOutboxKeepsNoFrameOfALinkThatHasGone(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		n.mute(true, a, b)
+		var last weak.Pointer[byte]
+		for range 100 {
+			f := frame(1, 100_000)
+			last = weak.Make(&f.Data[0])
+			a.post("b", f)
+		}
+		b.Close()
+		time.Sleep(time.Minute)
+		a.post("b") // an empty batch, as at any tick
+		if runtime.GC(); last.Value() != nil {
+			t.Error("what was queued for the peer is still held")
 		}
 	})
 }
