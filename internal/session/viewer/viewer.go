@@ -58,8 +58,9 @@ type Viewer struct {
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
-	pace      *rate.Limiter             // of its requests
-	paidUntil atomic.Pointer[time.Time] // see subscription.leave
+	pace       *rate.Limiter             // of its requests
+	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
+	paidUntil  atomic.Pointer[time.Time] // see subscription.leave
 
 	guesser   guesser       // guarded by Hub.mu
 	listeners []*listener   // guarded by Directory.mu
@@ -75,7 +76,8 @@ type Viewer struct {
 // NewViewer returns the Viewer for a session.
 func (h *Hub) NewViewer(cfg Config) *Viewer {
 	h.meter.arrived(cfg.Session.Kind(), joinCost, quicJoinCost)
-	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1), pace: rate.NewLimiter(requestsPerSecond, requestBurst)}
+	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1)}
+	v.pace, v.updatePace = rate.NewLimiter(requestsPerSecond, requestBurst), rate.NewLimiter(requestsPerSecond, requestBurst)
 	if v.Spare {
 		h.spares.note(v, true)
 		context.AfterFunc(v.Session.Context(), func() { h.spares.note(v, false) })
@@ -130,6 +132,7 @@ func (v *Viewer) follow(s transport.Stream, update func(lite.Terms), gone func()
 		_ = s.SetReadDeadline(time.Now().Add(readTimeout))
 		terms, err := lite.NewReader(s, v.Version).Update()
 		if err == nil {
+			_ = v.updatePace.Wait(v.Session.Context()) // each takes a turn, and may take the Hub's lock and a shard's
 			update(terms)
 			v.follow(s, update, gone)
 			return
