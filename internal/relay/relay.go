@@ -107,6 +107,7 @@ func Start(cfg Config) (*Relay, error) {
 	r.running.Go(func() { r.engine.run(ctx) })
 	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch) })
 	r.running.Go(func() { r.reportToSite(ctx, near, cfg) })
+	r.running.Go(func() { r.sessions.WatchPauses(ctx) })
 	r.SetPeers(cfg.Peers)
 	return r, nil
 }

@@ -1,4 +1,9 @@
 package session
 
+import "time"
+
 // SetSpareRoom stands in for a small limit on open files. Call it before the Server listens.
 func (srv *Server) SetSpareRoom(sessions int) { srv.spareRoom = sessions }
+
+// Woke tells the Server that the process did not run for a time.
+func (srv *Server) Woke(since time.Time, pause time.Duration) { srv.woke(since, pause) }

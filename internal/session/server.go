@@ -131,7 +131,7 @@ func (srv *Server) Shed(referrals []lite.Referral) {
 
 // files returns how many open files a session takes.
 func (s *session) files() int {
-	if kind := s.conn.Kind(); kind == transport.QUIC || kind == transport.WebTransport {
+	if s.conn.Kind().OverQUIC() {
 		return 0
 	}
 	return 1
@@ -150,7 +150,7 @@ func (srv *Server) Serve(conn transport.Session) {
 		conn.Close(transport.Code(lite.CodeUnsupported.Closing()), "this relay speaks moq-lite-05 and moq-lite-04")
 		return
 	}
-	s := &session{server: srv, conn: conn, version: version, ready: make(chan struct{}), first: make(chan struct{})}
+	s := &session{server: srv, conn: conn, version: version, began: time.Now(), ready: make(chan struct{}), first: make(chan struct{})}
 	srv.mu.Lock()
 	draining, full := srv.emptied != nil, len(srv.sessions) >= MaxSessions
 	if !draining && !full {

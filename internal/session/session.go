@@ -29,6 +29,7 @@ type session struct {
 	server  *Server
 	conn    transport.Session
 	version lite.Version
+	began   time.Time
 
 	// ready is closed once the session is authorised, and the fields after it are set.
 	ready  chan struct{}

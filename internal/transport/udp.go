@@ -23,11 +23,11 @@ import (
 	"github.com/hitless/hitless/internal/transport/quicmux"
 )
 
+// QUICIdle is the idle timeout that a relay asks for. Until a dead relay is restarted, a stock client
+// notices only by that. This is the shortest whose keep-alives, at half of it, are not needed between 2 s groups.
+const QUICIdle = 5 * time.Second
+
 const (
-	// Until a dead relay is restarted, a stock client notices only by the idle timeout
-	// that the relay asked for. This is the shortest whose keep-alives, at half of it,
-	// are not needed between 2 s groups.
-	quicIdle      = 5 * time.Second
 	quicKeepAlive = 2300 * time.Millisecond
 	// acceptors is how many goroutines wait for connections. The library refuses
 	// a connection when 32 are waiting to be accepted, which a busy relay reaches
@@ -41,7 +41,7 @@ const (
 func quicConfig(limits qmux.Limits) *quic.Config {
 	return &quic.Config{
 		HandshakeIdleTimeout: handshakeTimeout / 2,
-		MaxIdleTimeout:       quicIdle,
+		MaxIdleTimeout:       QUICIdle,
 		// Windows start large, because a whole group is sent in one burst.
 		InitialStreamReceiveWindow:     limits.Stream,
 		MaxStreamReceiveWindow:         limits.Stream,

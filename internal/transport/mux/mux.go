@@ -26,6 +26,9 @@ const (
 	WebTransport Kind = "webtransport"
 )
 
+// OverQUIC reports whether sessions of this kind run on QUIC, and not on TCP.
+func (k Kind) OverQUIC() bool { return k == QUIC || k == WebTransport }
+
 // Code is an application's reason for resetting a stream or closing a session.
 // WebTransport has room for 32 bits; a peer's larger code reads as the largest.
 type Code uint32

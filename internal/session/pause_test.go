@@ -1,0 +1,40 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+func TestAPausePastTheIdleTimeoutClosesOnlyTheViewersThatItTimedOut(t *testing.T) {
+	r := newRig(t, nil)
+	watch := func(scheme, channel string) (*peer, transport.Stream) {
+		p := r.dial(scheme, "/", lite.V05, lite.RoleSubscriber)
+		control := p.subscribe(0, channel, "video")
+		r.expect("watch " + channel)
+		return p, control
+	}
+	source := r.publish("moqt", lite.V05)
+	overTCP, _ := watch("tls", "tcp")
+	raw, control := watch("moqt", "raw")
+	web, _ := watch("https", "web")
+	paused := time.Now()
+	afterwards, _ := watch("moqt", "afterwards")
+
+	r.server.Woke(paused, transport.QUICIdle-time.Millisecond)
+	raw.subscribe(1, "still here", "video")
+	r.expect("watch still here")
+
+	r.server.Woke(paused, transport.QUICIdle)
+	r.expectReset(control, lite.CodeTimeout)
+	raw.expectClose(lite.CodeTimeout)
+	web.expectClose(lite.CodeTimeout)
+	for name, p := range map[string]*peer{"tcp again": overTCP, "afterwards again": afterwards} {
+		p.subscribe(2, name, "video")
+		r.expect("watch " + name)
+	}
+	source.subscribe(2, "two", "video")
+	r.expect("watch news/two")
+}
