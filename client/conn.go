@@ -144,7 +144,7 @@ func (c *conn) acceptUni(stream transport.RecvStream) {
 	case header.Subscription == noticeID:
 		readNotices(stream, r, c.notice, c.broke)
 	default:
-		c.receive(stream, r, header)
+		c.receive(stream, header)
 	}
 }
 

@@ -21,6 +21,18 @@ type Group struct {
 	Source    string        // name of the source that sent it
 	Relay     string        // URL of the relay that delivered it, as listed or as the mesh named it
 	Age       time.Duration // from its first frame, at the earlier source, to hand-over
+
+	storage *storage
+}
+
+// Release lets later groups reuse this one's memory, which spares the garbage collector in a
+// program with many subscriptions. It is optional. After it, nothing may use the frames or their
+// payloads, which the group's EarlyFrames share.
+func (g *Group) Release() {
+	if g.storage != nil {
+		g.storage.release()
+	}
+	g.Frames, g.storage = nil, nil
 }
 
 // EarlyFrame is a frame of a group that is not whole yet. The Group follows,

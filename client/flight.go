@@ -32,6 +32,7 @@ type flight struct {
 	shown    transport.RecvStream   // the one that frames came from
 	frames   []Frame
 	finished bool
+	storage  *storage // of the frames, once it is
 
 	dated   bool          // a notice has set born
 	born    time.Duration // on the relay's clock
@@ -117,10 +118,11 @@ func (r *request) settle(now time.Time) time.Time {
 }
 
 // receive reads one group stream to its end, on that stream's goroutine.
-func (c *conn) receive(stream transport.RecvStream, reader *lite.Reader, header lite.GroupHeader) {
+func (c *conn) receive(stream transport.RecvStream, header lite.GroupHeader) {
 	seq := uint64(header.Seq)
 	var r *request
 	var f *flight
+	var like extent
 	c.w.update(func(now time.Time) {
 		if r = find(c.requests, func(r *request) bool { return r.id == header.Subscription }); r == nil {
 			return
@@ -129,6 +131,7 @@ func (c *conn) receive(stream transport.RecvStream, reader *lite.Reader, header 
 			r.trace(Trace{Kind: TraceGroupOpened, Seq: seq})
 			f.attempts = append(f.attempts, stream)
 			f.intake.begin(c.w.millis(now))
+			like = r.sub.extent
 		}
 	})
 	if f == nil {
@@ -146,7 +149,9 @@ func (c *conn) receive(stream transport.RecvStream, reader *lite.Reader, header 
 			})
 		}
 	}
-	frames, err := readFrames(&meter{stream, &f.intake, c.w.epoch}, reader, c.w.cfg.KeepBytes, progress)
+	store := newStorage(like)
+	err := readFrames(&meter{stream, &f.intake, c.w.epoch}, store, c.w.cfg.KeepBytes, progress)
+	frames := store.frames
 	if err != nil {
 		stream.Stop(cancelled)
 	}
@@ -166,7 +171,7 @@ func (c *conn) receive(stream transport.RecvStream, reader *lite.Reader, header 
 		r.trace(Trace{Kind: TraceGroupFinished, Seq: seq, Place: stream.FinishRank(), Frames: frames, Source: f.source})
 		if !f.finished {
 			r.sub.show(f, stream, frames)
-			f.finished = true
+			f.finished, f.storage, r.sub.extent = true, store, store.extent()
 		}
 	})
 }

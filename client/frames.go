@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"sync"
@@ -46,9 +47,16 @@ func (m *meter) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// readFrames returns the frames of a group, with an error unless it was finished.
-func readFrames(stream io.Reader, reader *lite.Reader, keepBytes int, progress func([]Frame)) ([]Frame, error) {
-	var frames []Frame
+// readAhead buffers spare each small frame three calls on its stream. Larger payloads bypass them.
+var readAhead = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
+// readFrames adds the frames of a group to into, and returns an error unless it was finished.
+func readFrames(from io.Reader, into *storage, keepBytes int, progress func([]Frame)) error {
+	stream := readAhead.Get().(*bufio.Reader)
+	defer readAhead.Put(stream)
+	defer stream.Reset(nil)
+	stream.Reset(from)
+	reader := lite.NewReader(stream, lite.V05)
 	var timestamp int64
 	total := 0
 	for {
@@ -57,26 +65,26 @@ func readFrames(stream io.Reader, reader *lite.Reader, keepBytes int, progress f
 			if codeOf(err) == lite.CodeEnded && errors.Is(err, io.EOF) {
 				err = nil
 			}
-			return frames, err
+			return err
 		}
-		if total += size; total > media.MaxGroup || len(frames) == media.MaxGroupFrames {
-			return frames, errGroupTooLarge
+		if total += size; total > media.MaxGroup || len(into.frames) == media.MaxGroupFrames {
+			return errGroupTooLarge
 		}
 		keep := size
 		if keepBytes > 0 {
 			keep = min(size, keepBytes)
 		}
-		payload := make([]byte, keep)
+		payload := into.payload(keep)
 		if err := fill(stream, payload); err != nil {
-			return frames, err
+			return err
 		}
 		if err := discard(stream, size-keep); err != nil {
-			return frames, err
+			return err
 		}
 		timestamp += delta
-		frames = append(frames, Frame{Timestamp: timestamp, Payload: payload, Size: size})
+		into.frames = append(into.frames, Frame{Timestamp: timestamp, Payload: payload, Size: size})
 		if progress != nil {
-			progress(frames)
+			progress(into.frames)
 		}
 	}
 }

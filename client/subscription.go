@@ -28,6 +28,7 @@ type Subscription struct {
 	timescale uint64
 	next      uint64  // above the last number delivered
 	state     []Frame // the last group of a state track; nil on other tracks
+	extent    extent  // of the last group that was finished
 	signalled bool    // since the last group
 	offered   *flight // the group that the policy is being asked about
 	// details are the latest words for each signal.
@@ -192,7 +193,7 @@ func (s *Subscription) deliver(seq uint64) {
 	}
 	s.previewing, s.next, s.signalled = nil, seq+1, false
 	clear(s.details)
-	s.push(&Group{Seq: seq, Frames: f.frames, Timescale: s.timescale, Source: f.source, Relay: f.request.conn.relay}, born)
+	s.push(&Group{Seq: seq, Frames: f.frames, Timescale: s.timescale, Source: f.source, Relay: f.request.conn.relay, storage: f.storage}, born)
 }
 
 // preview queues the frames that an unfinished group has so far, if the

@@ -15,7 +15,7 @@ type Trace struct {
 	Seq    uint64  // the group; for TraceSubscribed the first one asked for, or 0
 	Place  uint64  // for TraceGroupFinished, its rank among Conn's finished streams; 0 over QUIC
 	Source string  // for TraceGroupFinished, if the relay has named it by then
-	Frames []Frame // for TraceGroupFinished and TraceGroupReset; read-only
+	Frames []Frame // for TraceGroupFinished and TraceGroupReset; read-only, and good until the group is released
 	Signal Signal  // for TraceSignal
 	Err    error   // for TraceDisconnected and TraceGroupReset
 }

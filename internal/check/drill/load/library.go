@@ -82,6 +82,7 @@ func (p *libraryPlayer) subscribe(ctx context.Context, s *record.Subscription, s
 		switch e := event.(type) {
 		case *client.Group:
 			p.group(s, record.Event{Kind: record.Delivered, Seq: e.Seq, Relay: p.relay(e.Relay)}, e.Frames)
+			e.Release()
 		case client.Signal:
 			kind := record.Unavailable
 			if e.Kind == client.Ended {
