@@ -30,8 +30,9 @@ type sendAlgorithm interface {
 
 // controller is called only by the connection's own goroutine.
 type controller struct {
-	bbr      *bbr.Sender
-	finisher *finisher
+	bbr     *bbr.Sender
+	session *session
+	acked   bool // since CanSend was last asked
 }
 
 func (c *controller) TimeUntilSend() int64               { return int64(c.bbr.NextSend()) }
@@ -45,8 +46,9 @@ func (c *controller) SetMaxDatagramSize(int64)           {}
 
 // CanSend is asked before each packet is made, with none of the library's locks held.
 func (c *controller) CanSend(inFlight int64) bool {
-	c.finisher.betweenPackets()
-	return c.bbr.CanSend(inFlight)
+	c.session.finisher.betweenPackets(c.acked && inFlight == 0)
+	c.acked = false
+	return !c.session.holdsBack() && c.bbr.CanSend(inFlight)
 }
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
@@ -56,6 +58,7 @@ func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
 }
 
 func (c *controller) OnPacketAcked(number, size, _, now int64) {
+	c.acked = true
 	c.bbr.OnAcked(time.Duration(now), number, size)
 }
 
@@ -67,11 +70,12 @@ func (s *session) useBBR(str *quic.SendStream) {
 	if str == nil || s.hasController() {
 		return
 	}
+	s.Flush()
 	// A limiter runs on the connection's goroutine, and this one lets nothing through.
 	// Any other error is reported again by the write that follows.
 	_, _ = str.WriteWithLimit([]byte{0}, func(int) int {
 		if path := s.conn.RemoteAddr(); s.bbrPath.Swap(path) != path {
-			install(s.conn, &controller{bbr.New(s.conn.ConnectionStats().MinRTT), &s.finisher})
+			install(s.conn, &controller{bbr: bbr.New(s.conn.ConnectionStats().MinRTT), session: s})
 		}
 		return 0
 	})

@@ -2,9 +2,11 @@ package quicmux
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +42,18 @@ func TestEveryPrivateFieldIsWhereItIsLookedFor(t *testing.T) {
 	}
 }
 
+func TestAStreamFrameIsLaidOutAsTheLibrarys(t *testing.T) {
+	shape := func(of reflect.Type) (fields []string) {
+		for f := range of.Fields() {
+			fields = append(fields, fmt.Sprint(f.Name, f.Type.Kind(), f.Offset, f.Type.Size()))
+		}
+		return fields
+	}
+	if ours, theirs := shape(reflect.TypeFor[streamFrame]()), shape(private().frameType); !slices.Equal(ours, theirs) {
+		t.Errorf("ours is %q, and the library's %q", ours, theirs)
+	}
+}
+
 func TestNothingThatAClientImportsJoinsASeries(t *testing.T) {
 	const ownFiles = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
 	files, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", ownFiles, "github.com/hitless/hitless/client").Output()
@@ -52,8 +66,8 @@ func TestNothingThatAClientImportsJoinsASeries(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if bytes.Contains(text, []byte(".JoinSeries")) {
-			t.Errorf("%s joins a series, which would read the private fields of whichever quic-go a client builds with", name)
+		if bytes.Contains(text, []byte(".JoinSeries")) || bytes.Contains(text, []byte(".Hold()")) {
+			t.Errorf("%s joins a series or holds packets, which would read the private fields of whichever quic-go a client builds with", name)
 		}
 	}
 }

@@ -16,26 +16,35 @@ const slowestLine = 8 << 10
 const finUrgency = 2
 
 // finisher follows the streams of one connection that are in a series, until the peer has
-// all of each or it is reset, and sends their FINs in turn. Nothing announces an
-// acknowledgement, so whoever waits for one looks again every so often.
+// all of each or it is reset, and sends their FINs in turn. Nothing announces which stream an
+// acknowledgement was for, so whoever waits for one looks again every so often.
 type finisher struct {
 	session  *session
 	batchDue atomic.Bool // several FINs wait for betweenPackets
 
-	mu     sync.Mutex
-	queues map[uint64][]*entry // oldest first
-	owed   int                 // by all entries
-	looked time.Time
-	timer  *time.Timer // set while a FIN waits
+	mu      sync.Mutex
+	entries []*entry // by series, and then oldest first
+	owed    int      // by all of them
+	looked  time.Time
+	timer   *time.Timer
+	alarm   time.Time // when that is set for: while a FIN waits, or for the first deadline
 }
 
 // entry is a stream in a series.
 type entry struct {
-	series uint64
-	str    *quic.SendStream
-	finish func() error // sends the FIN
-	owed   int          // at most this many bytes are not acknowledged
-	stage  stage
+	series   uint64
+	str      *quic.SendStream
+	ends     ender
+	loan     *loan
+	owed     int       // at most this many bytes are not acknowledged
+	deadline time.Time // for that, once it is no longer being written
+	stage    stage
+}
+
+// ender ends a stream in the way of the library that opened it.
+type ender interface {
+	sendFin()
+	expire()
 }
 
 type stage uint8
@@ -48,42 +57,52 @@ const (
 )
 
 // join enters a stream that has not been written to.
-func (f *finisher) join(series uint64, str *quic.SendStream, finish func() error) *entry {
-	e := &entry{series: series, str: str, finish: finish}
+func (f *finisher) join(series uint64, str *quic.SendStream, ends ender) *entry {
+	e := &entry{series: series, str: str, ends: ends}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.queues == nil {
-		f.queues = make(map[uint64][]*entry, 1)
+	i := len(f.entries)
+	for i > 0 && f.entries[i-1].series > series {
+		i--
 	}
-	f.queues[series] = append(f.queues[series], e)
+	f.entries = slices.Insert(f.entries, i, e)
 	return e
+}
+
+// lend gives e's stream room for a small group, once.
+func (f *finisher) lend(e *entry) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if e.loan == nil {
+		e.loan = lend(e.str)
+	}
 }
 
 // look brings every entry up to date, unless that was only just done.
 func (f *finisher) look() {
-	now := time.Now()
-	if now.Sub(f.looked) < time.Millisecond {
-		return
-	}
-	f.looked = now
-	for series, queue := range f.queues {
-		if f.queues[series] = slices.DeleteFunc(queue, f.update); len(f.queues[series]) == 0 {
-			delete(f.queues, series)
-		}
+	if now := time.Now(); now.Sub(f.looked) >= time.Millisecond {
+		f.looked, f.entries = now, slices.DeleteFunc(f.entries, f.update)
 	}
 }
 
 // update reports whether e is over.
 func (f *finisher) update(e *entry) bool {
+	if e.stage == over {
+		return true
+	}
 	owed, done := peek(e.str)
 	f.owed, e.owed = f.owed+owed-e.owed, owed
-	if done {
-		if e.stage == waiting {
-			_ = e.finish() // the peer stopped it, and the library keeps it until then
-		}
-		e.stage = over
+	if !done {
+		return false
 	}
-	return done
+	switch {
+	case e.stage == waiting:
+		e.ends.sendFin() // the peer stopped it, and the library keeps it until then
+	case e.stage == closed && e.loan != nil:
+		e.loan.recall(e.str)
+	}
+	e.stage, e.loan = over, nil
+	return true
 }
 
 // behind returns how many bytes the peer lacks: of e, and of all series.
@@ -100,42 +119,81 @@ func (f *finisher) pause(waited time.Duration) time.Duration {
 	return min(max(max(f.session.conn.ConnectionStats().SmoothedRTT, waited)/8, 2*time.Millisecond), 25*time.Millisecond)
 }
 
-// close has e finished in its turn.
-func (f *finisher) close(e *entry) {
+// close has e finished in its turn, and reset if the peer lacks any of it at the deadline.
+func (f *finisher) close(e *entry, deadline time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	e.stage = waiting
-	if f.look(); !f.update(e) && f.advance(f.queues[e.series], false) && f.timer == nil {
-		f.timer = time.AfterFunc(f.pause(0), f.poll)
+	if e.stage == over {
+		e.ends.sendFin() // as in update
+		return
 	}
+	e.stage, e.deadline = waiting, deadline
+	f.look()
+	f.update(e)
+	f.settle(false)
 }
 
 func (f *finisher) poll() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.look()
-	more := false
-	for _, queue := range f.queues {
-		more = f.advance(queue, false) || more
-	}
-	if more && f.session.conn.Context().Err() == nil {
-		f.timer.Reset(f.pause(0))
-	} else {
-		f.timer = nil
+	now := time.Now()
+	f.alarm, f.entries = time.Time{}, slices.DeleteFunc(f.entries, func(e *entry) bool {
+		if !f.update(e) && !e.deadline.IsZero() && !now.Before(e.deadline) {
+			e.deadline = time.Time{}
+			e.ends.expire()
+		}
+		return f.update(e)
+	})
+	if f.session.conn.Context().Err() == nil {
+		f.settle(false)
 	}
 }
 
 // betweenPackets runs on the connection's goroutine, so the FINs that it sets share the next packet.
-func (f *finisher) betweenPackets() {
-	if !f.batchDue.Load() {
+// Once the peer has all that was sent, it also lets go of the streams, and of their timer.
+func (f *finisher) betweenPackets(allAcked bool) {
+	if !allAcked && !f.batchDue.Load() {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.batchDue.Store(false)
-	for _, queue := range f.queues {
-		f.advance(queue, true)
+	f.entries = slices.DeleteFunc(f.entries, f.update)
+	f.settle(true)
+}
+
+// settle lets the FINs go whose turn it is, and sets the timer.
+func (f *finisher) settle(betweenPackets bool) {
+	var alarm time.Time
+	sooner := func(t time.Time) {
+		if !t.IsZero() && (alarm.IsZero() || t.Before(alarm)) {
+			alarm = t
+		}
 	}
+	for rest := f.entries; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].series == rest[0].series {
+			n++
+		}
+		if f.advance(rest[:n], betweenPackets) {
+			sooner(time.Now().Add(f.pause(0)))
+			sooner(f.alarm)
+		}
+		rest = rest[n:]
+	}
+	for _, e := range f.entries {
+		sooner(e.deadline)
+	}
+	switch {
+	case alarm.Equal(f.alarm):
+	case alarm.IsZero():
+		f.timer.Stop()
+	case f.timer == nil:
+		f.timer = time.AfterFunc(time.Until(alarm), f.poll)
+	default:
+		f.timer.Reset(time.Until(alarm))
+	}
+	f.alarm = alarm
 }
 
 // advance lets a series' next FIN go, and reports whether any still waits. Streams that lack
@@ -158,15 +216,7 @@ func (f *finisher) advance(queue []*entry, betweenPackets bool) bool {
 	}
 	for _, e := range queue[:n] {
 		e.stage = closed
-		_ = e.finish() // it fails only on a stream that has been reset
+		e.ends.sendFin()
 	}
 	return slices.ContainsFunc(queue[n:], func(e *entry) bool { return e.stage == waiting })
-}
-
-// expire reports whether the peer still lacks some of e, whose time is up.
-func (f *finisher) expire(e *entry) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.look()
-	return !f.update(e)
 }

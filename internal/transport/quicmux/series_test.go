@@ -42,6 +42,7 @@ type line struct {
 	free     time.Time
 	last     [2]time.Time
 	finished map[int]time.Time // when the viewer had each group whole
+	received map[int][]byte
 }
 
 var viewerAddr, relayAddr = &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 2}
@@ -79,7 +80,7 @@ func must[T any](v T, err error) T {
 
 func onLine(t *testing.T, seed uint64, f func(*line)) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &line{T: t, random: rand.New(rand.NewPCG(seed, 0)), finished: map[int]time.Time{}}
+		l := &line{T: t, random: rand.New(rand.NewPCG(seed, 0)), finished: map[int]time.Time{}, received: map[int][]byte{}}
 		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		cert := must(x509.CreateCertificate(rand.NewChaCha8([32]byte{}), new(x509.Certificate), new(x509.Certificate), key.Public(), key))
 		conf := &tls.Config{
@@ -108,7 +109,8 @@ func onLine(t *testing.T, seed uint64, f func(*line)) {
 			if b, err := io.ReadAll(s); err == nil {
 				l.mu.Lock()
 				defer l.mu.Unlock()
-				l.finished[int(binary.BigEndian.Uint16(b))] = time.Now()
+				seq := int(binary.BigEndian.Uint16(b))
+				l.finished[seq], l.received[seq] = time.Now(), b
 			}
 		}, nil)
 		time.Sleep(time.Second)

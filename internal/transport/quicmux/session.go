@@ -30,6 +30,8 @@ type session struct {
 	cancel   context.CancelCauseFunc
 
 	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
+
+	holding, heldBack atomic.Bool // see Hold and holdsBack
 }
 
 func (s *session) init(conn *quic.Conn, info mux.Info) {
@@ -46,9 +48,24 @@ func (s *session) Progress() mux.Progress {
 	return mux.Progress{Sent: stats.PacketsSent, Answered: stats.PacketsReceived, Lost: stats.PacketsLost, MinRTT: stats.MinRTT}
 }
 
-// Hold and Flush do nothing: the library already packs what is written together.
-func (s *session) Hold()  {}
-func (s *session) Flush() {}
+// Hold has the controller refuse packets. Otherwise an idle core takes the connection's
+// goroutine at the first write, and sends a notice or a group before its FIN is set.
+func (s *session) Hold() { s.holding.Store(true) }
+
+func (s *session) Flush() {
+	if s.holding.Swap(false) && s.heldBack.Swap(false) {
+		wake(s.conn)
+	}
+}
+
+// holdsBack reports whether a packet must wait for Flush, which will then ask again.
+func (s *session) holdsBack() bool {
+	if !s.holding.Load() {
+		return false
+	}
+	s.heldBack.Store(true)
+	return s.holding.Load() // Flush may have come between
+}
 
 // Mark has nothing to wait for: a reset takes a stream's bytes back.
 func (s *session) Mark() func() bool { return func() bool { return true } }
@@ -72,6 +89,15 @@ func (s *session) openError(ctx context.Context, err error) error {
 		return ctx.Err()
 	}
 	return s.end(err)
+}
+
+// openNowOrWait looks at ctx only if the stream cannot be had at once.
+func openNowOrWait[S any](ctx context.Context, s *session, now func() (S, error), wait func(context.Context) (S, error)) (S, error) {
+	if str, err := now(); err == nil {
+		return str, nil
+	}
+	s.Flush()
+	return wait(ctx)
 }
 
 // acceptAll hands each stream that accept yields to a new goroutine.
@@ -131,7 +157,7 @@ func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 }
 
 func (s *raw) OpenUni(ctx context.Context) (mux.SendStream, error) {
-	str, err := s.conn.OpenUniStreamSync(ctx)
+	str, err := openNowOrWait(ctx, &s.session, s.conn.OpenUniStream, s.conn.OpenUniStreamSync)
 	if err != nil {
 		return nil, s.openError(ctx, err)
 	}
@@ -184,7 +210,7 @@ func (s *web) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 }
 
 func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {
-	str, err := s.wt.OpenUniStreamSync(ctx)
+	str, err := openNowOrWait(ctx, &s.session, s.wt.OpenUniStream, s.wt.OpenUniStreamSync)
 	if err != nil {
 		return nil, s.openError(ctx, err)
 	}

@@ -76,6 +76,9 @@ const batch = 64 << 10
 // fewPackets is how many bytes a connection may owe its peer with no write waiting.
 const fewPackets = 16 << 10
 
+// headerRoom is the most that WebTransport puts before a stream's first write.
+const headerRoom = 16
+
 var batches = sync.Pool{New: func() any { return new([batch]byte) }}
 
 // The states of a sender.
@@ -92,9 +95,11 @@ type sender[C code] struct {
 	state    atomic.Int32
 	writeErr error // why WriteFrames failed
 
-	deadline atomic.Pointer[time.Time]
-	entry    *entry // if the stream is in a series
-	late     mux.Code
+	entry *entry // if the stream is in a series
+	late  mux.Code
+
+	mu       sync.Mutex
+	deadline time.Time
 }
 
 func newSender[C code](s *session, str sendSide[C]) *sender[C] {
@@ -102,7 +107,7 @@ func newSender[C code](s *session, str sendSide[C]) *sender[C] {
 }
 
 func (w *sender[C]) JoinSeries(series uint64, late mux.Code) {
-	w.entry, w.late = w.session.finisher.join(series, w.raw, w.str.Close), late
+	w.entry, w.late = w.session.finisher.join(series, w.raw, w), late
 }
 
 func (w *sender[C]) cannotWrite() error {
@@ -122,24 +127,38 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if len(p) > fullPacket || w.entry != nil {
 		w.session.useBBR(w.raw)
 	}
-	if w.queue(p) {
-		return len(p), nil
+	queued := w.queue(p)
+	if queued > 0 && queued == len(p) {
+		return queued, nil
 	}
-	n, err := w.str.Write(p)
-	return n, w.session.translate(err)
+	if w.session.holding.Load() && (w.raw == nil || !takesAtOnce(w.raw, len(p)-queued+headerRoom)) {
+		w.session.Flush()
+	}
+	n, err := w.str.Write(p[queued:])
+	return queued + n, w.session.translate(err)
 }
 
-// queue hands p over without waiting for it to be sent, if little is owed and the library can.
-// Otherwise the last packet leaves before the write returns, and a FIN needs another.
+// queue hands p over without waiting for it to be sent, if little is owed and the library can,
+// and returns how much it took. Otherwise the last packet leaves before the write returns, and a FIN needs another.
 //
 // It goes round WebTransport, which adds only a header, since a relay asks for none of its flow
 // control. The check sends that header.
-func (w *sender[C]) queue(p []byte) bool {
-	if w.entry == nil || len(p) > fewPackets {
-		return false
+func (w *sender[C]) queue(p []byte) (n int) {
+	if w.entry == nil || len(p) == 0 || len(p) > fewPackets {
+		return 0
 	}
-	_, owed := w.session.finisher.behind(w.entry)
-	return owed+len(p) <= fewPackets && w.check() == nil && w.raw.TryWriteAll(p) == nil
+	finisher := &w.session.finisher
+	if _, owed := finisher.behind(w.entry); owed+len(p) > fewPackets || w.check() != nil {
+		return 0
+	}
+	if len(p) > fullPacket && w.raw.TryWriteAll(p[:1]) == nil {
+		n = 1
+		finisher.lend(w.entry)
+	}
+	if w.raw.TryWriteAll(p[n:]) != nil {
+		return n
+	}
+	return len(p)
 }
 
 // check reports a passed deadline, a reset or a stop, which only a write tells.
@@ -193,6 +212,7 @@ func (w *sender[C]) WriteConfirmed(head []byte, frames []media.Frame) error {
 			w.writeErr = w.check()
 			break
 		}
+		w.session.Flush()
 		time.Sleep(finisher.pause(time.Since(began)))
 	}
 	return w.writeErr
@@ -218,14 +238,15 @@ func (w *sender[C]) queueing() time.Duration {
 }
 
 func (w *sender[C]) writeBy() time.Time {
-	if t := w.deadline.Load(); t != nil {
-		return *t
-	}
-	return time.Time{}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.deadline
 }
 
 func (w *sender[C]) SetWriteDeadline(t time.Time) error {
-	w.deadline.Store(&t)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.deadline = t
 	return w.str.SetWriteDeadline(t)
 }
 
@@ -247,16 +268,14 @@ func (w *sender[C]) finish() error {
 	if w.entry == nil {
 		return w.str.Close()
 	}
-	w.session.finisher.close(w.entry)
-	if deadline := w.writeBy(); !deadline.IsZero() {
-		time.AfterFunc(time.Until(deadline), func() {
-			if w.session.finisher.expire(w.entry) {
-				w.str.CancelWrite(C(w.late)) // after a FIN too, this stops what would be sent again
-			}
-		})
-	}
+	w.session.finisher.close(w.entry, w.writeBy())
 	return nil
 }
+
+func (w *sender[C]) sendFin() { _ = w.str.Close() } // it fails only on a stream that has been reset
+
+// expire stops what would be sent again, after a FIN too.
+func (w *sender[C]) expire() { w.str.CancelWrite(C(w.late)) }
 
 func (w *sender[C]) Reset(code mux.Code) {
 	if w.state.CompareAndSwap(open, reset) {

@@ -3,6 +3,7 @@ package socket
 import (
 	"io"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -138,11 +139,27 @@ func (c *Conn) Progress() mux.Progress {
 	}
 }
 
-func (c *Conn) info() (info unix.TCPInfo) {
-	c.kernel.control(func(fd uintptr) {
-		if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = *read
-		}
-	})
-	return info
+// infoReading is the result of one getsockopt, pooled so that it allocates nothing.
+type infoReading struct {
+	unix.TCPInfo
+	size uint32
+	read func(fd uintptr)
+}
+
+var infoReadings = sync.Pool{New: func() any {
+	r := new(infoReading)
+	r.read = func(fd uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&r.TCPInfo)), uintptr(unsafe.Pointer(&r.size)), 0)
+	}
+	return r
+}}
+
+// info is all zero if the socket cannot say.
+func (c *Conn) info() unix.TCPInfo {
+	r := infoReadings.Get().(*infoReading)
+	defer infoReadings.Put(r)
+	r.TCPInfo, r.size = unix.TCPInfo{}, unix.SizeofTCPInfo
+	c.kernel.control(r.read)
+	return r.TCPInfo
 }

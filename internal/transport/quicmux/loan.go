@@ -1,0 +1,46 @@
+package quicmux
+
+import (
+	"reflect"
+	"sync"
+	"unsafe"
+
+	"github.com/quic-go/quic-go"
+)
+
+// loan is room for a stream's unsent bytes. The library's own holds one packet, and for more it
+// allocates, which on thin channels was half of a relay's garbage.
+type loan struct {
+	frame streamFrame
+	room  [fewPackets]byte
+}
+
+var loans = sync.Pool{New: func() any { return new(loan) }}
+
+// lend moves the bytes that str has yet to send into a loan, where TryWriteAll will add to them.
+// It returns nil if there are none, or too many.
+func lend(str *quic.SendStream) *loan {
+	l, mu := lockStream(str)
+	defer mu.Unlock()
+	unsent := l.unsent.in(str)
+	own := *unsent
+	if own == nil || !own.fromPool {
+		return nil
+	}
+	lent := loans.Get().(*loan)
+	lent.frame = *own
+	lent.frame.Data, lent.frame.fromPool = append(lent.room[:0], own.Data...), false
+	*unsent = &lent.frame
+	reflect.NewAt(l.frameType, unsafe.Pointer(own)).Interface().(interface{ PutBack() }).PutBack()
+	return lent
+}
+
+// recall takes back the loan of a stream that is over, if the peer has all of it. Otherwise
+// the library may still hold the frame, or one that was split from it, so it is left to the collector.
+func (lent *loan) recall(str *quic.SendStream) {
+	l, mu := lockStream(str)
+	defer mu.Unlock()
+	if *l.resetErr.in(str) == nil && *l.unsent.in(str) == nil && *l.outstanding.in(str) == 0 && len(*l.lost.in(str)) == 0 {
+		loans.Put(lent)
+	}
+}
