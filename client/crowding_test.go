@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"fmt"
+	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -150,6 +152,30 @@ func TestARelayThatReturnsFromSilenceIsFoundInTimeThoughTheOthersAreFull(t *test
 				}
 			})
 		})
+	}
+}
+
+func TestDialsThatNeverLeftTheMachineDoNotSlowTheNext(t *testing.T) {
+	for _, err := range []error{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.ENETDOWN, &net.DNSError{}} {
+		for back := 20 * time.Second; back < 25*time.Second; back += time.Second {
+			inWorld(t, 2, func(w *world) {
+				setOffline := func(err error) {
+					w.mu.Lock()
+					defer w.mu.Unlock()
+					w.offline = err
+				}
+				setOffline(&net.OpError{Op: "dial", Err: err})
+				v := w.watch()
+				w.until(back)
+				setOffline(nil)
+				w.until(back + 3*time.Second)
+				v.mu.Lock()
+				defer v.mu.Unlock()
+				if !strings.Contains(v.story[len(v.story)-1], "@") {
+					t.Errorf("3 s after %v of %q: %v", back, err, v.story)
+				}
+			})
+		}
 	}
 }
 

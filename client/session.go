@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/url"
 	"sync"
 	"syscall"
@@ -53,7 +54,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 	u.RawQuery = query.Encode()
 
 	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(hurry)}
-	if m.Sockets != nil && (u.Scheme == "moql" || u.Scheme == "moqt" || u.Scheme == "https") {
+	if m.Sockets != nil && overUDP(u.Scheme) {
 		dialer = &m.Sockets.dialer
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -188,6 +189,13 @@ func full(err error) bool {
 	return errors.Is(err, transport.ErrBusy) || codeOf(err) == lite.CodeOverloaded
 }
 
+// reachedNobody reports whether a dial failed before it came to a relay, as when this machine is off the network.
+func reachedNobody(err error) bool {
+	_, unresolved := errors.AsType[*net.DNSError](err)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return unresolved || errno == syscall.ECONNREFUSED || errno == syscall.ENETUNREACH || errno == syscall.EHOSTUNREACH || errno == syscall.ENETDOWN
+}
+
 // causeOf sorts the failure of a connection or a request.
 func causeOf(err error) move.Cause {
 	switch {
@@ -197,7 +205,7 @@ func causeOf(err error) move.Cause {
 		return move.Full
 	case codeOf(err) == lite.CodeLimit:
 		return move.Limit
-	case errors.Is(err, syscall.ECONNREFUSED) || codeOf(err) == lite.CodeDraining:
+	case reachedNobody(err) || codeOf(err) == lite.CodeDraining:
 		return move.Gone
 	}
 	return move.Lost

@@ -43,7 +43,8 @@ type world struct {
 
 	mu       sync.Mutex
 	dials    int
-	lostDial int // this one is never answered
+	lostDial int   // this one is never answered
+	offline  error // what every dial fails with
 }
 
 // inWorld runs test with n relays whose channels flow: group 100 begins at once.
@@ -99,8 +100,11 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	r := w.relays[addr[0]-'a']
 	w.mu.Lock()
 	w.dials++
-	lost := w.dials == w.lostDial
+	lost, offline := w.dials == w.lostDial, w.offline
 	w.mu.Unlock()
+	if offline != nil {
+		return nil, offline
+	}
 	r.with(func() { lost = lost || r.down && r.mute })
 	if lost {
 		<-ctx.Done()
