@@ -43,7 +43,7 @@ func (s *Shard) withdraw(now time.Time, channel, source string, finished bool) {
 	s.ask(func(r *Router, now time.Time) { r.withdraw(now, localSource{channel: channel, name: source}, finished) })
 }
 
-func (s *Shard) tell(_ time.Time, channel, source, record string) {
+func (s *Shard) setHealth(_ time.Time, channel, source, record string) {
 	s.ask(func(r *Router, now time.Time) { r.Routes.SetHealth(now, channel, source, record) })
 }
 

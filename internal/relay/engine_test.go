@@ -88,9 +88,6 @@ func TestStatusCoversEveryShard(t *testing.T) {
 	for _, channel := range channels {
 		receive(t, watch(r, channel, "video"))
 	}
-	if got := r.Sources(); got != len(channels) {
-		t.Errorf("%d sources, want %d", got, len(channels))
-	}
 	routes := r.Routes("")
 	for i, channel := range channels {
 		if i >= len(routes) || routes[i].Channel != channel {

@@ -3,7 +3,25 @@ package relay
 import (
 	"fmt"
 	"net/http"
+	"time"
+
+	"github.com/hitless/hitless/internal/core"
 )
+
+// aloneAfter is how long none of its peers may answer before a relay counts as
+// ready without a link. They may simply not have been started yet.
+const aloneAfter = 3 * time.Second
+
+// Ready reports whether the relay has caught up with the mesh and isn't draining.
+func (r *Relay) Ready() bool {
+	if !r.caughtUp.Load() {
+		alone := r.peers.Load() == 0 || r.links.Unanswered() > aloneAfter
+		if readRouter(r.engine.router, func(c *core.Router) bool { return (alone || c.Routes.Linked()) && c.Routes.Ready(time.Now()) }) {
+			r.caughtUp.Store(true)
+		}
+	}
+	return r.caughtUp.Load() && !r.draining.Load()
+}
 
 // withReadiness answers /readyz on the public port, for load balancers that can't reach the admin port.
 func (r *Relay) withReadiness(rest http.Handler) http.Handler {

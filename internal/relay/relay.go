@@ -9,10 +9,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
@@ -132,41 +130,8 @@ func (r *Relay) SetPeers(peers []link.Peer) {
 // Expel closes the links to unwanted peers.
 func (r *Relay) Expel(unwanted func(peer string) bool) { r.links.Expel(unwanted) }
 
-// aloneAfter is how long none of its peers may answer before a relay counts as
-// ready without a link. They may simply not have been started yet.
-const aloneAfter = 3 * time.Second
-
-// Ready reports whether the relay has caught up with the mesh and isn't draining.
-func (r *Relay) Ready() bool {
-	if !r.caughtUp.Load() {
-		alone := r.peers.Load() == 0 || r.links.Unanswered() > aloneAfter
-		if readRouter(r.engine.router, func(c *core.Router) bool { return (alone || c.Routes.Linked()) && c.Routes.Ready(time.Now()) }) {
-			r.caughtUp.Store(true)
-		}
-	}
-	return r.caughtUp.Load() && !r.draining.Load()
-}
-
-const (
-	// rerouteLimit bounds the wait for transit traffic, some of which may have no other way.
-	rerouteLimit = 8 * time.Second
-	drainPoll    = 20 * time.Millisecond
-)
-
-// Drain moves transit traffic, sources and viewers to other relays. It returns
-// when they have gone, or can't go, or ctx is done.
-func (r *Relay) Drain(ctx context.Context) {
-	r.draining.Store(true)
-	r.engine.router.do(func(c *core.Router, now time.Time) { c.Routes.SetDraining(now) })
-	r.sessions.Drain(ctx)
-
-	ctx, cancel := context.WithTimeout(ctx, rerouteLimit)
-	defer cancel()
-	forwarding := func(s *shard) bool { return readShard(s, func(c *core.Shard) bool { return c.Feeds.Forwarding() }) }
-	for ctx.Err() == nil && slices.ContainsFunc(r.engine.shards, forwarding) {
-		time.Sleep(drainPoll)
-	}
-}
+// CloseRevoked closes the sessions whose tokens a reload of the credentials has taken away.
+func (r *Relay) CloseRevoked() { r.sessions.CloseRevoked() }
 
 // Close stops the relay at once.
 func (r *Relay) Close() error {

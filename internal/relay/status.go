@@ -93,19 +93,8 @@ func (r *Relay) Conflicts() []string {
 	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Conflicts() })
 }
 
-// Sources returns the number of sources that publish here.
-func (r *Relay) Sources() (count int) {
-	for _, s := range r.engine.shards {
-		count += readShard(s, func(c *core.Shard) int { return c.Sources.Len() })
-	}
-	return count
-}
-
 // Viewers returns the viewers' counters and sizes.
 func (r *Relay) Viewers() viewer.Stats { return r.hub.Stats() }
 
 // Sessions returns the sessions' counters.
 func (r *Relay) Sessions() session.Stats { return r.sessions.Stats() }
-
-// Draining reports whether Drain has been called.
-func (r *Relay) Draining() bool { return r.draining.Load() }

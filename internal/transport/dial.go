@@ -142,8 +142,8 @@ func (d *Dialer) dialTCP(ctx context.Context, t *target) (Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	withFile(conn, delayAcks)
-	withFile(conn, socket.PreferBBR)
+	socket.WithFile(conn, delayAcks)
+	socket.WithFile(conn, socket.PreferBBR)
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	cfg, err := t.handshake(ctx, socket.New(conn))
 	if !stop() || err != nil {

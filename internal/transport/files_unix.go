@@ -7,13 +7,15 @@ import (
 	"math"
 	"net"
 	"syscall"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // shortOfFiles reports whether over share of the process's files are open. The last
 // are kept for peers: a relay full of viewers must still be able to mend its links.
 // The kernel gives out the lowest free number, so a high one means that few are left.
 func shortOfFiles(conn net.Conn, share float64) (short bool) {
-	withFile(conn, func(fd uintptr) { short = float64(fd) >= share*fileLimit() })
+	socket.WithFile(conn, func(fd uintptr) { short = float64(fd) >= share*fileLimit() })
 	return short
 }
 
@@ -40,7 +42,7 @@ func hasUnread(conn net.Conn) bool {
 
 func peekByte(conn net.Conn) (n int, err error) {
 	err = errors.ErrUnsupported
-	withFile(conn, func(fd uintptr) {
+	socket.WithFile(conn, func(fd uintptr) {
 		n, _, err = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
 	})
 	return n, err

@@ -3,6 +3,8 @@ package transport
 import (
 	"syscall"
 	"time"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // gatherFor is long enough for a session's opening messages, which half a dozen
@@ -11,15 +13,6 @@ const gatherFor = 2 * time.Millisecond
 
 // gather lets what is written to sock in the next moment share packets.
 func gather(sock syscall.Conn) {
-	withFile(sock, func(fd uintptr) { cork(fd, 1) })
-	time.AfterFunc(gatherFor, func() { withFile(sock, func(fd uintptr) { cork(fd, 0) }) })
-}
-
-// withFile runs f on conn's socket, if it has one to itself that is still open.
-func withFile(conn any, f func(fd uintptr)) {
-	if sock, ok := conn.(syscall.Conn); ok {
-		if raw, err := sock.SyscallConn(); err == nil {
-			_ = raw.Control(f)
-		}
-	}
+	socket.WithFile(sock, func(fd uintptr) { cork(fd, 1) })
+	time.AfterFunc(gatherFor, func() { socket.WithFile(sock, func(fd uintptr) { cork(fd, 0) }) })
 }

@@ -113,8 +113,8 @@ func bind(addr string) (net.Listener, []*net.UDPConn, error) {
 			return nil, nil, err
 		}
 		// The connections that it accepts inherit these.
-		withFile(tcp, delayAcks)
-		withFile(tcp, socket.PreferBBR)
+		socket.WithFile(tcp, delayAcks)
+		socket.WithFile(tcp, socket.PreferBBR)
 		udp, err := socket.ListenSteered(tcp.Addr().String(), udpSockets(), markSize)
 		if err == nil {
 			return tcp, udp, nil

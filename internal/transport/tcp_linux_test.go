@@ -92,7 +92,7 @@ func TestBothEndsAskForBBR(t *testing.T) {
 	}
 	check := func(end string, conn net.Conn) {
 		var name string
-		withFile(conn, func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+		socket.WithFile(conn, func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
 		if name != "bbr" {
 			t.Errorf("the %s uses %q", end, name)
 		}
@@ -108,7 +108,7 @@ func TestBothEndsAskForBBR(t *testing.T) {
 	}
 	defer l.Close()
 	conn := dialTCP(t, l.Addr())
-	withFile(conn, func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
+	socket.WithFile(conn, func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
 	d := Dialer{TLS: &tls.Config{InsecureSkipVerify: true}, NetDial: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}
 	if _, err := d.Dial(t.Context(), "tls://"+l.Addr().String()); err != nil {
 		t.Fatal(err)

@@ -180,7 +180,6 @@ func (t *Table) Receive(now time.Time, name string, data []byte) error {
 		return fmt.Errorf("advert from %q, whose link is not up", name)
 	}
 	if len(data) == 0 || data[0] < kindHasHealth { // health has adverts of its own, which are no route updates
-		t.stats.Received.Adverts++
 		t.stats.Received.Bytes += uint64(len(data))
 	}
 	defer t.maybeFlush()
@@ -363,7 +362,6 @@ func (t *Table) put(p *peer, encoded []byte) {
 
 func (t *Table) transmit(p *peer) {
 	for i, data := range slices.Concat(p.rosters, p.out) {
-		t.stats.Sent.Adverts++
 		t.stats.Sent.Bytes += uint64(len(data))
 		t.cfg.Send(p.name, wire.Advert{Data: data, Rosters: i < len(p.rosters)})
 	}

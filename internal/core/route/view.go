@@ -9,11 +9,10 @@ import (
 
 // Traffic counts routing messages in one direction.
 type Traffic struct {
-	Adverts uint64
 	Bytes   uint64
 	Links   uint64 // updates of one relay's links
 	Records uint64 // updates of one source
-	Health  uint64 // health records, whose adverts and bytes are not counted above
+	Health  uint64 // health records, whose bytes are not counted above
 }
 
 // Stats is a table's counters and sizes.

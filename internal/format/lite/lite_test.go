@@ -51,7 +51,6 @@ var vectors = []struct {
 	{lite.V05, codecOf(1, (*lite.Reader).AnnounceRequest), "03016107", lite.AnnounceRequest{Prefix: "a", ExcludeHop: 7}},
 	{lite.V05, codecOf(0, (*lite.Reader).AnnounceOK), "020702", lite.AnnounceOK{Hop: 7, Active: 2}},
 	{lite.V04, codecOf(0, (*lite.Reader).Announce), "050101620109", lite.Announce{Active: true, Suffix: "b", Hops: []uint64{9}}},
-	{lite.V05, codecOf(0, (*lite.Reader).Probe), "02050a", lite.Probe{Bitrate: 5, RTT: 10 * time.Millisecond}},
 	{lite.V05, codecOf(1, (*lite.Reader).TrackRequest), "0401610176", lite.TrackRequest{Path: "a", Track: "v"}},
 	{lite.V05, codecOf(0, (*lite.Reader).TrackInfo), "0602014fa043e8",
 		lite.TrackInfo{Info: media.Info{Priority: 2, Ordered: true, Timescale: 1000}, MaxLatency: 4 * time.Second}},

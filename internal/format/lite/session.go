@@ -2,7 +2,6 @@ package lite
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
@@ -178,23 +177,5 @@ func (r *Reader) Announce() (Announce, error) {
 	if len(f.b) > 0 {
 		m.Track, m.Declared = f.string(), f.declaration()
 	}
-	return m, f.done()
-}
-
-// Probe is a publisher's report on a probe stream. Zero means unknown.
-type Probe struct {
-	Bitrate uint64
-	RTT     time.Duration
-}
-
-// Append appends the message.
-func (m Probe) Append(b []byte) []byte {
-	return sized(appendDuration(quicvarint.Append(b, m.Bitrate), m.RTT, time.Millisecond), len(b))
-}
-
-// Probe reads a Probe.
-func (r *Reader) Probe() (Probe, error) {
-	f := r.message()
-	m := Probe{Bitrate: f.uint(), RTT: f.duration(time.Millisecond)}
 	return m, f.done()
 }

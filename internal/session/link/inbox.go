@@ -44,8 +44,8 @@ type contents struct {
 }
 
 // plain reports whether the items may all go, and the order in which they came is as good as any.
-func (m *contents) plain(now time.Duration) bool {
-	return !m.burst && m.bytes <= plainBytes && !slices.ContainsFunc(m.items, func(l item) bool { return l.expires.passed(now) })
+func (c *contents) plain(now time.Duration) bool {
+	return !c.burst && c.bytes <= plainBytes && !slices.ContainsFunc(c.items, func(it item) bool { return it.expires.passed(now) })
 }
 
 // An item is a feed's message. A frame is held as it is, which saves an allocation.
@@ -61,21 +61,21 @@ type expiry time.Duration
 
 func (e expiry) passed(now time.Duration) bool { return e != 0 && now > time.Duration(e) }
 
-func (l *item) entry() entry {
-	if l.other != nil {
-		return entry{msg: l.other, at: l.at}
+func (it *item) entry() entry {
+	if it.other != nil {
+		return entry{msg: it.other, at: it.at}
 	}
-	return entry{msg: l.Frame, size: len(l.Data), at: l.at, expires: l.expires}
+	return entry{msg: it.Frame, size: len(it.Data), at: it.at, expires: it.expires}
 }
 
 // put reports false if the item must go to the queue instead.
-func (in *inbox) put(l *item) bool {
+func (in *inbox) put(it *item) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.admit(); in.closed.Load() {
+	if in.noteArrival(); in.closed.Load() {
 		return false
 	}
-	in.add(l)
+	in.add(it)
 	return true
 }
 
@@ -83,14 +83,14 @@ func (in *inbox) put(l *item) bool {
 func (in *inbox) putAll(items []item) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.admit()
+	in.noteArrival()
 	for i := range items {
 		in.add(&items[i])
 	}
 }
 
-// admit notes that something has come, and closes the inbox if it is full.
-func (in *inbox) admit() {
+// noteArrival notes that something has come, and closes the inbox if it is full.
+func (in *inbox) noteArrival() {
 	if !in.dirty.Load() {
 		in.dirty.Store(true)
 		in.now = in.clock.now()
@@ -100,17 +100,17 @@ func (in *inbox) admit() {
 	}
 }
 
-func (in *inbox) add(l *item) {
-	if in.last != l.ID {
-		in.last, in.run = l.ID, 0
+func (in *inbox) add(it *item) {
+	if in.last != it.ID {
+		in.last, in.run = it.ID, 0
 	}
-	if l.other != nil {
-		in.urgency = max(in.urgency, urgencyOf(l.other))
+	if it.other != nil {
+		in.urgency = max(in.urgency, urgencyOf(it.other))
 	} else if in.run++; in.run > liveFrames {
 		in.burst = true
 	}
-	l.at = in.now
-	in.items, in.bytes = append(in.items, *l), in.bytes+len(l.Data)
+	it.at = in.now
+	in.items, in.bytes = append(in.items, *it), in.bytes+len(it.Data)
 }
 
 // empty returns all that it holds, and goes on with the spare slice, which must be cleared.

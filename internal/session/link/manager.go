@@ -4,6 +4,9 @@
 // control, and the rest for media. The Manager dials and accepts them, keeps one link for each
 // peer, judges whether it is alive, and orders what waits to be sent.
 // docs/protocol.md describes what passes on the wire.
+//
+// A feed's message passes an Outbox's buffer, which needs no lock, then its lane's inbox, which needs a short one,
+// and, only if the lane is behind, the queue, which orders and bounds what waits. A mediaSender writes it.
 package link
 
 import (

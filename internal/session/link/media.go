@@ -13,27 +13,27 @@ type mediaLanes struct {
 }
 
 func newMediaLanes(lanes []*lane) *mediaLanes {
-	p := &mediaLanes{}
+	ml := &mediaLanes{}
 	var conns []net.Conn
 	for _, n := range lanes {
 		conns = append(conns, n.conn.NetConn())
 	}
 	g := newGovernor(kernelRoundTrip(conns[0]), func() flight { return kernelFlight(conns) })
 	for i, n := range lanes {
-		p.senders = append(p.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
+		ml.senders = append(ml.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
 	}
-	p.senders[0].spacing = thinSpacing
-	return p
+	ml.senders[0].spacing = thinSpacing
+	return ml
 }
 
 // nextWide returns the index of the sender that the next feed moves to. They take turns.
-func (p *mediaLanes) nextWide() int { return 1 + int((p.moves.Add(1)-1)%uint64(len(p.senders)-1)) }
+func (ml *mediaLanes) nextWide() int { return 1 + int((ml.moves.Add(1)-1)%uint64(len(ml.senders)-1)) }
 
 // wide reports whether the wide lanes are in use.
-func (p *mediaLanes) wide() bool { return p.moves.Load() > 0 }
+func (ml *mediaLanes) wide() bool { return ml.moves.Load() > 0 }
 
-func (p *mediaLanes) tick(beat bool) {
-	for i, s := range p.senders {
-		s.tick(beat && (i == 0 || p.wide()))
+func (ml *mediaLanes) tick(beat bool) {
+	for i, s := range ml.senders {
+		s.tick(beat && (i == 0 || ml.wide()))
 	}
 }

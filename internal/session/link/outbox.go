@@ -7,20 +7,20 @@ import (
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
-// These bound a tray, and with it how far a lane may be filled past its bounds.
-const traySize, trayBytes = 256, 1 << 20
+// These bound a buffer, and with it how far a lane may be filled past its bounds.
+const bufferItems, bufferBytes = 256, 1 << 20
 
 // wideFrame is the size of frame that moves a feed to a wide lane.
 const wideFrame = 4 << 10
 
 // An Outbox sends to peers, for one goroutine at a time that works in batches. It gathers
-// each lane's messages on a tray, which takes no lock, and hands them over together.
+// each lane's messages in a buffer, which takes no lock, and hands them over together.
 // A Manager may have many Outboxes, but all of a feed's messages must go through one.
 type Outbox struct {
 	m       *Manager
 	outlets map[string]*outlet
 	up      *map[string]*link // Manager.up, as of the last Post
-	filled  []*tray           // those that this batch has used
+	filled  []*buffer         // those that this batch has used
 	told    []*controlSender  // likewise
 }
 
@@ -31,12 +31,13 @@ type Outbox struct {
 // frame moves it for good to one of the wide lanes, which are several because one
 // TCP connection can't fill a long path that loses packets.
 type outlet struct {
-	link  *link
-	trays []tray // the thin lane's, then the wide lanes'
-	moved map[wire.FeedID]*tray
+	link    *link
+	buffers []buffer // the thin lane's, then the wide lanes'
+	moved   map[wire.FeedID]*buffer
 }
 
-type tray struct {
+// A buffer holds what an Outbox has for one lane.
+type buffer struct {
 	sender *mediaSender
 	items  []item
 	bytes  int
@@ -53,9 +54,9 @@ func (o *Outbox) outlet(peer string) *outlet {
 		return nil
 	}
 	if out == nil || out.link != l {
-		out = &outlet{link: l, moved: map[wire.FeedID]*tray{}}
+		out = &outlet{link: l, moved: map[wire.FeedID]*buffer{}}
 		for _, s := range l.media.senders {
-			out.trays = append(out.trays, tray{sender: s})
+			out.buffers = append(out.buffers, buffer{sender: s})
 		}
 		o.outlets[peer] = out
 	}
@@ -95,59 +96,60 @@ func (o *Outbox) Send(peer string, msg wire.Message) bool {
 func (o *Outbox) Outlet(peer string) func(f wire.Frame, expires time.Time) bool {
 	out := o.outlet(peer)
 	return func(f wire.Frame, expires time.Time) bool {
-		m := item{Frame: f}
+		it := item{Frame: f}
 		if !expires.IsZero() {
-			m.expires = expiry(max(expires.Sub(o.m.epoch), 1))
+			it.expires = expiry(max(expires.Sub(o.m.epoch), 1))
 		}
-		return o.add(out, &m)
+		return o.add(out, &it)
 	}
 }
 
 // Drop forgets a feed that the peer has closed, and all that it has waiting.
 func (o *Outbox) Drop(peer string, id wire.FeedID) {
 	if out := o.outlet(peer); out != nil {
-		t := out.trayOf(id)
-		t.empty()
-		t.sender.remove(id)
+		b := out.bufferOf(id)
+		b.handOver()
+		b.sender.remove(id)
 		delete(out.moved, id)
 	}
 }
 
-func (out *outlet) trayOf(id wire.FeedID) *tray {
-	if t := out.moved[id]; t != nil {
-		return t
+func (out *outlet) bufferOf(id wire.FeedID) *buffer {
+	if b := out.moved[id]; b != nil {
+		return b
 	}
-	return &out.trays[0]
+	return &out.buffers[0]
 }
 
-func (o *Outbox) add(out *outlet, m *item) bool {
-	t := out.trayOf(m.ID)
-	if thin := &out.trays[0]; t == thin && len(m.Data) >= wideFrame && len(out.trays) > 1 {
-		t = &out.trays[out.link.media.nextWide()]
-		out.moved[m.ID] = t
-		thin.empty()
-		t.sender.adopt(m.ID, thin.sender.remove(m.ID))
+func (o *Outbox) add(out *outlet, it *item) bool {
+	b := out.bufferOf(it.ID)
+	if thin := &out.buffers[0]; b == thin && len(it.Data) >= wideFrame && len(out.buffers) > 1 {
+		b = &out.buffers[out.link.media.nextWide()]
+		out.moved[it.ID] = b
+		thin.handOver()
+		b.sender.adopt(it.ID, thin.sender.remove(it.ID))
 	}
-	if !t.used {
-		t.used, o.filled = true, append(o.filled, t)
+	if !b.used {
+		b.used, o.filled = true, append(o.filled, b)
 	}
-	if len(t.items) < traySize && t.bytes+len(m.Data) <= trayBytes && !t.sender.inbox.closed.Load() {
-		t.items, t.bytes = append(t.items, *m), t.bytes+len(m.Data)
+	if len(b.items) < bufferItems && b.bytes+len(it.Data) <= bufferBytes && !b.sender.inbox.closed.Load() {
+		b.items, b.bytes = append(b.items, *it), b.bytes+len(it.Data)
 		return true
 	}
-	t.empty()
-	taken, err := t.sender.send(m)
+	b.handOver()
+	taken, err := b.sender.send(it)
 	if err != nil {
 		out.link.close(err)
 	}
 	return taken
 }
 
-func (t *tray) empty() {
-	if len(t.items) > 0 {
-		t.sender.inbox.putAll(t.items)
-		clear(t.items)
-		t.items, t.bytes = t.items[:0], 0
+// handOver moves the items to the lane's inbox.
+func (b *buffer) handOver() {
+	if len(b.items) > 0 {
+		b.sender.inbox.putAll(b.items)
+		clear(b.items)
+		b.items, b.bytes = b.items[:0], 0
 	}
 }
 
@@ -160,9 +162,9 @@ func (o *Outbox) Post(posted Posted) Posted {
 	for _, s := range o.told {
 		posted = append(posted, s)
 	}
-	for _, t := range o.filled {
-		t.empty()
-		t.used, posted = false, append(posted, t.sender)
+	for _, b := range o.filled {
+		b.handOver()
+		b.used, posted = false, append(posted, b.sender)
 	}
 	clear(o.told)
 	clear(o.filled)

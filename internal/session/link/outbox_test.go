@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
-// Batches pass by the tray, the inbox and the queue, as the line clogs and clears.
+// Batches pass by the buffer, the inbox and the queue, as the line clogs and clears.
 func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		a, b := n.pair()
@@ -22,7 +22,7 @@ func TestEachFeedKeepsItsOrderWhicheverWayItIsQueued(t *testing.T) {
 			n.locked(func() { n.perByte = time.Duration(round/100%2) * 3 * time.Microsecond })
 			for range random.IntN(4) {
 				id := wire.FeedID(random.IntN(12))
-				for range []int{1, 1, 1, 12, traySize + 1}[random.IntN(5)] {
+				for range []int{1, 1, 1, 12, bufferItems + 1}[random.IntN(5)] {
 					f := frame(id, random.IntN(40))
 					if id < 4 && random.IntN(200) == 0 {
 						f = frame(id, wideFrame)

@@ -10,12 +10,12 @@ import (
 
 // Bounds on a lane's queue. The frames in it are shared with the relay's cache.
 const (
-	maxWait       = media.DefaultBudget // a feed that has waited longer takes no more frames
-	maxFeedBytes  = 2 * media.MaxGroup
-	fullBytes     = 256 << 20 // past this, only feeds with less than an even share take frames
-	maxQueueBytes = 512 << 20
-	maxNotices    = 1 << 20 // messages that can't be refused
-	entryBytes    = 80      // the memory that an entry takes besides its frame
+	maxWait        = media.DefaultBudget // a feed that has waited longer takes no more frames
+	maxFeedBytes   = 2 * media.MaxGroup
+	fullBytes      = 256 << 20 // past this, only feeds with less than an even share take frames
+	maxQueueBytes  = 512 << 20
+	maxUnrefusable = 1 << 20 // messages
+	entryBytes     = 80      // the memory that an entry takes besides its frame
 )
 
 // A feed is in a burst when it has queued more than a live source could have
@@ -34,15 +34,15 @@ const (
 // go one at a time, in the order in which they began, because half of every
 // group is of no use to anybody. The queue does no I/O and reads no clock.
 type queue struct {
-	feeds   map[wire.FeedID]*backlog // those with something to send
-	live    fifo[*backlog]           // may still hold feeds that have moved to bursts
-	bursts  fifo[*backlog]
-	turn    int // bytes that the first burst has sent in its turn
-	cut     int // bytes sent of the first burst's first frame
-	bytes   int // in frames
-	entries int
-	notices int
-	spare   []*backlog
+	feeds       map[wire.FeedID]*backlog // those with something to send
+	live        fifo[*backlog]           // may still hold feeds that have moved to bursts
+	bursts      fifo[*backlog]
+	turn        int // bytes that the first burst has sent in its turn
+	cut         int // bytes sent of the first burst's first frame
+	bytes       int // in frames
+	entries     int
+	unrefusable int // of those entries
+	spare       []*backlog
 }
 
 // A backlog is what one feed has waiting.
@@ -137,7 +137,7 @@ func (q *queue) count(b *backlog, e entry, sign int) {
 		b.bytes += sign * e.size
 		q.bytes += sign * e.size
 	} else if !refusable(e.msg) {
-		q.notices += sign
+		q.unrefusable += sign
 	}
 }
 

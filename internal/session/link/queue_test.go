@@ -107,8 +107,8 @@ func TestFeedsKeepTheirOrder(t *testing.T) {
 		for q.entries > 0 {
 			take()
 		}
-		if q.bytes != 0 || q.notices != 0 || len(q.feeds) != 0 {
-			t.Fatalf("seed %d: an empty queue counts %d bytes, %d notices, %d feeds", seed, q.bytes, q.notices, len(q.feeds))
+		if q.bytes != 0 || q.unrefusable != 0 || len(q.feeds) != 0 {
+			t.Fatalf("seed %d: an empty queue counts %d bytes, %d unrefusable, %d feeds", seed, q.bytes, q.unrefusable, len(q.feeds))
 		}
 		got := map[wire.FeedID][]wire.Message{}
 		r := wire.NewReader(bytes.NewReader(stream), time.Now)

@@ -10,9 +10,9 @@ import (
 
 // receive reads a lane until it fails.
 func (l *link) receive(index int) error {
-	sort := func(m wire.Message) (bool, error) { return l.sortMedia(index, m) }
+	handle := func(m wire.Message) (bool, error) { return l.handleMedia(index, m) }
 	if index == controlLane {
-		sort = l.sortControl
+		handle = l.handleControl
 	}
 	for l.ctx.Err() == nil {
 		batch, err := l.lanes[index].read()
@@ -23,7 +23,7 @@ func (l *link) receive(index int) error {
 		kept := batch[:0]
 		for _, m := range batch {
 			var keep bool
-			if keep, err = sort(m); err != nil {
+			if keep, err = handle(m); err != nil {
 				break
 			} else if keep {
 				kept = append(kept, m)
@@ -54,8 +54,8 @@ func (l *link) broken(index int, err error) error {
 	return err
 }
 
-// sortControl acts on the link's own messages, and reports whether m is for the Handler.
-func (l *link) sortControl(m wire.Message) (bool, error) {
+// handleControl acts on the link's own messages, and reports whether m is for the Handler.
+func (l *link) handleControl(m wire.Message) (bool, error) {
 	switch m := m.(type) {
 	case wire.Advert, wire.Subscribe, wire.Update, wire.Unsubscribe:
 		return true, nil
@@ -82,8 +82,8 @@ func (l *link) sortControl(m wire.Message) (bool, error) {
 	return false, nil
 }
 
-// sortMedia is sortControl for the other lanes.
-func (l *link) sortMedia(index int, m wire.Message) (bool, error) {
+// handleMedia is handleControl for the other lanes.
+func (l *link) handleMedia(index int, m wire.Message) (bool, error) {
 	if _, ok := wire.FeedOf(m); ok {
 		return true, nil
 	}

@@ -51,34 +51,34 @@ func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
 	return s
 }
 
-func (s *mediaSender) send(l *item) (taken bool, err error) {
-	if s.inbox.put(l) {
+func (s *mediaSender) send(it *item) (taken bool, err error) {
+	if s.inbox.put(it) {
 		return true, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sort(); s.queue.notices >= maxNotices {
+	if s.queueInbox(); s.queue.unrefusable >= maxUnrefusable {
 		return true, errOverflow
 	}
-	s.urgency = max(s.urgency, urgencyOf(l.other))
+	s.urgency = max(s.urgency, urgencyOf(it.other))
 	s.inbox.dirty.Store(true) // a flush may have come between
-	l.at = s.lane.clock.now()
-	return s.queue.push(l.ID, l.entry()), nil
+	it.at = s.lane.clock.now()
+	return s.queue.push(it.ID, it.entry()), nil
 }
 
-// sort moves what is in the inbox to the queue. The caller holds s.mu.
-func (s *mediaSender) sort() { s.enqueue(s.inbox.empty(s.spare)) }
+// queueInbox moves what is in the inbox to the queue. The caller holds s.mu.
+func (s *mediaSender) queueInbox() { s.enqueue(s.inbox.empty(s.spare)) }
 
-func (s *mediaSender) enqueue(m contents) {
-	if s.queue.entries == 0 && len(m.items) > 0 {
-		s.backlogAt = m.items[0].at
+func (s *mediaSender) enqueue(c contents) {
+	if s.queue.entries == 0 && len(c.items) > 0 {
+		s.backlogAt = c.items[0].at
 	}
-	for i := range m.items {
-		l := &m.items[i]
-		s.queue.add(l.ID, l.entry())
+	for i := range c.items {
+		it := &c.items[i]
+		s.queue.add(it.ID, it.entry())
 	}
-	clear(m.items)
-	s.spare, s.urgency = m.items, max(s.urgency, m.urgency)
+	clear(c.items)
+	s.spare, s.urgency = c.items, max(s.urgency, c.urgency)
 }
 
 // urgency is how long a message may wait for company.
@@ -162,7 +162,7 @@ func (s *mediaSender) tick(beat bool) {
 func (s *mediaSender) remove(id wire.FeedID) []entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sort()
+	s.queueInbox()
 	entries, fence := s.queue.remove(id), entry{msg: wire.Fence{Count: s.taken}, at: s.lane.clock.now()}
 	if len(entries) > 0 {
 		fence.at = entries[0].at
@@ -174,7 +174,7 @@ func (s *mediaSender) remove(id wire.FeedID) []entry {
 func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sort()
+	s.queueInbox()
 	for _, e := range entries {
 		s.queue.add(id, e)
 	}
@@ -187,14 +187,14 @@ func (s *mediaSender) queued() int {
 	return bytes + s.queue.bytes
 }
 
-// A load is what one write takes: the inbox as it came, or else what the queue picks.
-type load struct {
+// A write is the messages that go to the socket together: the inbox as it came, or else what the queue picks.
+type write struct {
 	plain  []item
 	picked []wire.Message
 }
 
-// take fills an empty load, and reports whether more should follow at once.
-func (s *mediaSender) take(out *load) (more bool) {
+// take fills an empty write, and reports whether more should follow at once.
+func (s *mediaSender) take(out *write) (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.wakeAt != 0 {
@@ -202,10 +202,10 @@ func (s *mediaSender) take(out *load) (more bool) {
 		s.timer.Stop()
 	}
 	now := s.lane.clock.now()
-	if m := s.inbox.empty(s.spare); m.plain(now) && s.queue.entries == 0 {
-		out.plain, s.spare = m.items, out.plain
+	if c := s.inbox.empty(s.spare); c.plain(now) && s.queue.entries == 0 {
+		out.plain, s.spare = c.items, out.plain
 	} else {
-		s.enqueue(m)
+		s.enqueue(c)
 	}
 	held := false
 	if s.queue.bursts.len() > 0 {
@@ -232,34 +232,34 @@ func (s *mediaSender) take(out *load) (more bool) {
 	return q.live.len() > 0 || q.entries > 0 && !held || warming
 }
 
-// unload appends the load's encoding to b, and empties it.
-func (o *load) unload(b []byte, packer *wire.Packer, epoch time.Time) []byte {
-	for i := range o.plain {
-		if l := &o.plain[i]; l.other == nil {
-			b = packer.AppendFrame(b, l.Frame)
+// encode appends the write's encoding to b, and empties it.
+func (w *write) encode(b []byte, packer *wire.Packer, epoch time.Time) []byte {
+	for i := range w.plain {
+		if it := &w.plain[i]; it.other == nil {
+			b = packer.AppendFrame(b, it.Frame)
 		} else {
-			b = packer.Append(b, l.other, epoch)
+			b = packer.Append(b, it.other, epoch)
 		}
 	}
-	for _, m := range o.picked {
+	for _, m := range w.picked {
 		b = packer.Append(b, m, epoch)
 	}
-	clear(o.plain)
-	clear(o.picked)
-	o.plain, o.picked = o.plain[:0], o.picked[:0]
+	clear(w.plain)
+	clear(w.picked)
+	w.plain, w.picked = w.plain[:0], w.picked[:0]
 	return b
 }
 
 func (s *mediaSender) run(ctx context.Context) error {
 	var (
-		next   load
+		next   write
 		buf    []byte
 		more   bool
 		packer wire.Packer
 	)
 	for more && ctx.Err() == nil || s.wake.wait(ctx) {
 		more = s.take(&next)
-		buf = next.unload(buf[:0], &packer, s.lane.clock.epoch)
+		buf = next.encode(buf[:0], &packer, s.lane.clock.epoch)
 		if err := s.lane.write(buf); err != nil {
 			return err
 		}

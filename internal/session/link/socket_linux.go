@@ -2,7 +2,6 @@ package link
 
 import (
 	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,32 +18,18 @@ const busyPackets = 8
 
 // tune prepares a lane's socket. A link works without either option, only less well.
 func tune(conn net.Conn) {
-	control(conn, func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
-		socket.PreferBBR(uintptr(fd))
+	socket.WithFile(conn, func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
+		socket.PreferBBR(fd)
 	})
 }
 
-// renewCongestion restarts BBR on a socket, which keeps its window.
-func renewCongestion(conn net.Conn) {
-	if usesBBR(conn) {
-		control(conn, func(fd int) {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-			socket.PreferBBR(uintptr(fd))
-		})
-	}
-}
-
-func usesBBR(conn net.Conn) bool {
-	var name string
-	control(conn, func(fd int) { name, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
-	return name == "bbr"
-}
+func restartBBR(conn net.Conn) { socket.WithFile(conn, func(fd uintptr) { socket.RestartBBR(fd) }) }
 
 // tcpInfo returns nil unless conn is an open TCP socket.
 func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
-	control(conn, func(fd int) {
-		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+	socket.WithFile(conn, func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			info = got
 		}
 	})
@@ -61,7 +46,7 @@ func repairing(conn net.Conn) bool {
 // kernelSilence returns how long the kernel has had nothing for conn's reader.
 func kernelSilence(conn net.Conn) time.Duration {
 	var unread int
-	control(conn, func(fd int) { unread, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	socket.WithFile(conn, func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
 	if unread > 0 {
 		return 0
 	}
@@ -94,13 +79,4 @@ func kernelFlight(conns []net.Conn) (f flight) {
 		}
 	}
 	return f
-}
-
-// control calls f with conn's descriptor, if it has one and is open.
-func control(conn net.Conn, f func(fd int)) {
-	if sock, ok := conn.(syscall.Conn); ok {
-		if raw, err := sock.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
-		}
-	}
 }

@@ -5,6 +5,10 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 func TestKernelKnowsOfUnreadBytes(t *testing.T) {
@@ -25,8 +29,12 @@ func TestKernelKnowsOfUnreadBytes(t *testing.T) {
 	defer far.Close()
 
 	tune(near)
-	bbr := usesBBR(near)
-	if renewCongestion(near); usesBBR(near) != bbr {
+	algorithm := func() (name string) {
+		socket.WithFile(near, func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+		return name
+	}
+	before := algorithm()
+	if restartBBR(near); algorithm() != before {
 		t.Error("a restart changed the congestion control")
 	}
 	if _, err := near.Write([]byte("ab")); err != nil {

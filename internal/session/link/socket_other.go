@@ -9,11 +9,9 @@ import (
 
 func tune(net.Conn) {}
 
-func renewCongestion(net.Conn) {}
+func restartBBR(net.Conn) {}
 
 func kernelRoundTrip(net.Conn) time.Duration { return 0 }
-
-func usesBBR(net.Conn) bool { return false }
 
 func kernelFlight([]net.Conn) flight { return flight{} }
 

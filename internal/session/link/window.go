@@ -19,25 +19,25 @@ const (
 	// BBR before then. One that is backlogged doesn't, and is drained as usual.
 	// A restart during the repair of a loss costs the window, so it is put off
 	// for as long as it can be.
-	renewInterval, renewDeadline = 6 * time.Second, 9 * time.Second
+	restartInterval, restartDeadline = 6 * time.Second, 9 * time.Second
 
 	// BBR is restarted for a burst too. It may have taken the rate of the live
 	// feeds for the path's, and would need seconds to find out otherwise.
-	burstRenewInterval = time.Second
+	burstRestartInterval = time.Second
 )
 
 // A window keeps a media lane's congestion window ready for a burst. Its times
 // are on the link's clock.
 type window struct {
-	conn      net.Conn
-	warmFrom  time.Duration
-	padding   int // bytes still to send
-	renewedAt time.Duration
-	keptUp    bool // the lane has been without a backlog since the last burst
+	conn        net.Conn
+	warmFrom    time.Duration
+	padding     int // bytes still to send
+	restartedAt time.Duration
+	keptUp      bool // the lane has been without a backlog since the last burst
 }
 
 func newWindow(conn net.Conn, now, delay time.Duration) window {
-	w := window{conn: conn, warmFrom: now + delay, renewedAt: now}
+	w := window{conn: conn, warmFrom: now + delay, restartedAt: now}
 	if kernelRoundTrip(conn) >= longPath {
 		w.padding = warmBytes
 	}
@@ -57,23 +57,23 @@ func (w *window) pad() wire.Message {
 // keep is called at ticks when the lane has no backlog.
 func (w *window) keep(now time.Duration) {
 	w.keptUp = true
-	if age := now - w.renewedAt; age >= renewDeadline || age >= renewInterval && !repairing(w.conn) {
-		w.renew(now)
+	if age := now - w.restartedAt; age >= restartDeadline || age >= restartInterval && !repairing(w.conn) {
+		w.restart(now)
 	}
 }
 
 // burst is called when a burst waits.
 func (w *window) burst(now time.Duration) {
-	if w.keptUp && now-w.renewedAt >= burstRenewInterval {
+	if w.keptUp && now-w.restartedAt >= burstRestartInterval {
 		if repairing(w.conn) {
 			return
 		}
-		w.renew(now)
+		w.restart(now)
 	}
 	w.keptUp = false
 }
 
-func (w *window) renew(now time.Duration) {
-	w.renewedAt = now
-	renewCongestion(w.conn)
+func (w *window) restart(now time.Duration) {
+	w.restartedAt = now
+	restartBBR(w.conn)
 }

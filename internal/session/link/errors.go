@@ -17,11 +17,11 @@ type closeError struct {
 	remote bool // the peer said it
 }
 
-func (p *closeError) Error() string {
-	if p.remote {
-		return fmt.Sprintf("the peer says: %q", p.Text)
+func (e *closeError) Error() string {
+	if e.remote {
+		return fmt.Sprintf("the peer says: %q", e.Text)
 	}
-	return p.Text
+	return e.Text
 }
 
 func closeWith(reason wire.Reason, format string, args ...any) error {
@@ -44,8 +44,8 @@ func errNameTaken(name string) error {
 // goodbye returns the message that tells a peer of err.
 func goodbye(err error) wire.Goodbye {
 	g := wire.Goodbye{Reason: wire.Failed, Text: err.Error()}
-	if p, ok := errors.AsType[*closeError](err); ok {
-		g.Reason = p.Reason
+	if e, ok := errors.AsType[*closeError](err); ok {
+		g.Reason = e.Reason
 	}
 	g.Text = g.Text[:min(len(g.Text), wire.MaxGoodbye)]
 	return g

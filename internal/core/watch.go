@@ -1,0 +1,108 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/splice"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// MaxWatches is the most tracks that one relay splices at once.
+const MaxWatches = 50_000
+
+// maxChannelWatches has room for all a channel's tracks, and for as many names
+// that may turn out not to be tracks. The caller keeps those within their half.
+const maxChannelWatches = 2 * media.MaxTracks
+
+// ErrTooMany refuses a track past a limit.
+var ErrTooMany = errors.New("too many tracks")
+
+// lingerFor is how long an unavailable track is watched with no viewers. Stock
+// clients leave when told, and come back only when the channel is announced.
+const lingerFor = 5 * time.Minute
+
+// Watch is a track being spliced.
+type Watch struct {
+	shard   *Shard
+	channel *channel
+	track   string
+	splicer *splice.Splicer
+	closed  time.Time // when its sink left; zero while it has one
+}
+
+// Watch starts splicing a track into sink.
+func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, sink port.Sink) (*Watch, error) {
+	if len(path) > media.MaxPath || len(track) > media.MaxName {
+		return nil, fmt.Errorf("a channel's path may have %d bytes, and a track's name %d", media.MaxPath, media.MaxName)
+	}
+	ch := s.channel(path)
+	s.reviewLater(ch)
+	var w *Watch
+	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && !w.closed.IsZero() }); {
+	case i >= 0:
+		w = ch.watches[i]
+		w.closed = time.Time{}
+	case len(ch.watches) >= maxChannelWatches && !dropLingering(ch.watches):
+		return nil, fmt.Errorf("%w: a channel may have %d", ErrTooMany, media.MaxTracks)
+	case s.spliced.Load() >= MaxWatches && !dropLingering(s.watches):
+		return nil, fmt.Errorf("%w: a relay serves %d", ErrTooMany, MaxWatches)
+	default:
+		w = &Watch{shard: s, channel: ch, track: track, splicer: splice.New(now, &s.host, &ch.shared, path, track, s.IsState(track))}
+		if len(ch.watches) == 0 {
+			s.ask(func(r *Router, _ time.Time) { r.watch(path, true) })
+		} else if ch.planned {
+			w.splicer.SetPlan(now, ch.listing.Plan)
+		}
+		s.spliced.Add(1)
+		w.splicer.Index = len(s.watches)
+		ch.watches, s.watches, s.due = append(ch.watches, w), append(s.watches, w), append(s.due, now)
+	}
+	w.splicer.SetSink(sink)
+	w.splicer.SetDemand(1, budget)
+	return w, nil
+}
+
+// dropLingering drops a watch that has no viewers, and reports whether there was one.
+func dropLingering(watches []*Watch) bool {
+	i := slices.IndexFunc(watches, func(w *Watch) bool { return !w.closed.IsZero() })
+	if i >= 0 {
+		watches[i].drop()
+	}
+	return i >= 0
+}
+
+// Set gives the number of viewers and their largest budget.
+func (w *Watch) Set(viewers int, budget time.Duration) { w.splicer.SetDemand(viewers, budget) }
+
+// Close takes the sink away.
+func (w *Watch) Close(now time.Time) {
+	w.closed = now
+	w.splicer.SetSink(nil)
+	if !w.lingers(now) {
+		w.drop()
+	}
+	w.shard.reviewLater(w.channel)
+}
+
+func (w *Watch) lingers(now time.Time) bool {
+	c := w.splicer.Condition()
+	return (c == port.Unavailable || c == port.Ended) && w.splicer.Exists() && w.channel.listing.Routed && now.Sub(w.closed) < lingerFor
+}
+
+func (w *Watch) drop() {
+	s, i, last := w.shard, w.splicer.Index, len(w.shard.watches)-1
+	w.splicer.Close()
+	w.channel.watches = slices.DeleteFunc(w.channel.watches, func(other *Watch) bool { return other == w })
+	if ch := w.channel; len(ch.watches) == 0 {
+		ch.planned = false
+		s.ask(func(r *Router, _ time.Time) { r.watch(ch.path, false) })
+	}
+	s.spliced.Add(-1)
+	s.watches[i], s.due[i], s.watches[last].splicer.Index = s.watches[last], s.due[last], i
+	s.watches[last], s.watches, s.due = nil, s.watches[:last], s.due[:last]
+	s.woken = slices.DeleteFunc(s.woken, func(sp *splice.Splicer) bool { return sp == w.splicer })
+}
