@@ -35,6 +35,7 @@ var (
 	first   = flag.Int("first", 0, "the first seed")
 	show    = flag.Int("show", 1, "failing scenarios to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
+	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
 	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
 	trace   = flag.String("trace", "", "trace this scenario file, or this seed, shrunk if it fails")
@@ -173,12 +174,31 @@ func (r *run) play() error {
 	return nil
 }
 
+// nextWanted returns the first seed, from this one on, that -with admits.
+func nextWanted(from int) (int, error) {
+	const tries = 100_000 // the rarest kind comes twice in one seed of a few hundred
+	for seed := from; seed < from+tries; seed++ {
+		if *with == "" {
+			return seed, nil
+		}
+		if len(slices.DeleteFunc(generate(uint64(seed)).Faults, func(f scenario.Fault) bool { return sim.Kind(f) != *with })) >= 2 {
+			return seed, nil
+		}
+	}
+	return 0, fmt.Errorf("no seed has two faults of the kind %q; a sweep's table lists the kinds", *with)
+}
+
 func many() error {
 	runs := make([]run, *seeds)
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
+	from := *first
 	for i := range runs {
-		runs[i].seed = *first + i
+		seed, err := nextWanted(from)
+		if err != nil {
+			return err
+		}
+		runs[i].seed, from = seed, seed+1
 		workers.Go(runs[i].play)
 	}
 	if err := workers.Wait(); err != nil {

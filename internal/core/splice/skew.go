@@ -46,12 +46,8 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	}
 	// Routing knows of no source that left before this relay started.
 	young := now.Sub(s.host.Started) < witnessFor && (alone || now.Sub(e.since) < joinTime)
-	// One that finished long ago is forgotten only once the channel has a pair again.
-	since := now.Add(-witnessFor)
-	if alone {
-		since = time.Time{}
-	}
-	return young || slices.ContainsFunc(s.channel.Absent(since), unsighted)
+	// One that finished counts however long ago that was: those that are left may all have trailed it.
+	return young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
 }
 
 // slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest
@@ -71,7 +67,7 @@ func (s *Splicer) doubt(seq media.Seq, born time.Time, late time.Duration) time.
 			trails := s.trails(c)
 			doubt = max(doubt, min(c.report.Slip-trails, maxSkew))
 			// No source is more than the allowed skew ahead of one that keeps time.
-			if c.clock != nil && c.clock.sighted && c.report.Slip < lagStep && trails <= maxSkew {
+			if c.clock != nil && c.clock.sighted && c.report.Slip < lagStep {
 				spread = max(spread, trails)
 			}
 		}
