@@ -114,6 +114,11 @@ func (c *candidate) sound() bool { return !c.soundFor.IsZero() }
 // pending reports whether the route has yet to answer, with nothing known against its links.
 func (c *candidate) pending() bool { return c.waiting() && !c.report.Doubt }
 
+// meets reports whether two routes have a relay in common, besides this one.
+func (c *candidate) meets(other *candidate) bool {
+	return slices.ContainsFunc(c.route.Hops[1:], func(hop string) bool { return slices.Contains(other.route.Hops, hop) })
+}
+
 // inProgress returns the group that the source should finish next.
 func (c *candidate) inProgress() media.Seq {
 	if c.report.Whole {
@@ -136,7 +141,8 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		old := c.report
 		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, old.State)
-		if c.role == detour && old.Life == 0 && r.Life != 0 {
+		firstWord := c.role == detour && old.Life == 0 && r.Life != 0
+		if firstWord {
 			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
 		}
 		if r.Life != old.Life {
@@ -144,7 +150,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 				c.lateBy = 0 // that was an earlier life's
 			}
 			if c.clock, c.doneAt = nil, (time.Time{}); c.role == planned && c.live() {
-				s.failover.rounds = 0 // detours to it were of no use while it was away
+				s.failover.search.rounds = 0 // detours to it were of no use while it was away
 			}
 		}
 		if c.live() && !s.isState {
@@ -152,6 +158,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			if c.noteDone(now) && r.Steady {
 				c.learnDelay(now)
 				s.verdict.hear(now, c)
+			}
+			if firstWord {
+				s.judgeDetour(now, c)
 			}
 		}
 	}
@@ -264,7 +273,7 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == detour {
 			keep = detourFor
 		}
-		if c.usable() && (c == s.active && c.sound() || c.role == detour && s.failover.stuck()) || c == s.failover.witness {
+		if c.usable() && (c == s.active && c.sound() || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
 			c.needed = now
 		}
 		if c.role == planned || now.Sub(c.needed) < keep {

@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// A round of detours has this long to bring frames before the next, or half of it in a hurry.
 	detourEvery   = 400 * time.Millisecond
 	detourRounds  = 6
 	maxCandidates = 16
@@ -23,12 +24,17 @@ const (
 	witnessExtraHops = 2
 )
 
+// search is the look for other paths, which goes on while no route can be counted on.
+type search struct {
+	on     bool
+	rounds int       // that have found a detour
+	last   time.Time // of the latest round; zero if the next need not wait
+}
+
 // replanned takes note that other paths may now be the right ones to try.
 func (s *Splicer) replanned(now time.Time) {
 	f := &s.failover
-	if f.rounds = 0; f.stuck() {
-		f.detourAt = now
-	}
+	f.search = search{on: f.search.on}
 	if f.witnessAt.IsZero() {
 		f.witnessAt = now.Add(witnessAfter + time.Duration(crc32.ChecksumIEEE([]byte(s.path)))%witnessAfter)
 	}
@@ -83,17 +89,18 @@ func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 // has failed too, or the group is overdue and a standby has failed to bring it.
 func (s *Splicer) hurried(now time.Time) bool {
 	f := &s.failover
-	return f.rounds > 1 || !s.isState && now.Sub(f.since) > answerWithin && s.overdue(now, s.active, s.awaited(s.active))
+	return f.search.rounds > 1 || !s.isState && now.Sub(f.since) > answerWithin && s.overdue(now, s.active, s.awaited(s.active)) ||
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.outstays(now, c) })
 }
 
 // tryDetours adds paths that avoid the failed ones. Their links may well still
 // pass heartbeats, so routing will not do this for us.
 func (s *Splicer) tryDetours(now time.Time) (added bool) {
-	f := &s.failover
-	if f.rounds >= detourRounds || now.Before(f.detourAt) {
+	search := &s.failover.search
+	if waited := now.Sub(search.last); search.rounds >= detourRounds || waited < detourEvery/2 || waited < detourEvery && !s.hurried(now) {
 		return false
 	}
-	f.detourAt = now.Add(detourEvery)
+	search.on, search.last = true, now
 	tried := map[sourceID]bool{}
 	for _, c := range s.candidates {
 		reachable := c.usable() || c.report.State == wire.Broken || c.returned && c.aligned()
@@ -101,32 +108,44 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 			continue
 		}
 		tried[c.source] = true
-		r, found := s.findDetour(c)
+		if s.mayLack(c) && !s.tardy(now, c) {
+			continue // no path will bring the group
+		}
+		r, found := s.channel.Detour(c.route, s.shunned(now, c.source))
 		if found && (s.active != nil && !s.active.usable() || s.host.takeDetour(now)) {
 			s.addDetour(now, r)
 			added = true
 		}
 	}
 	if added {
-		f.rounds++
-	}
-	if s.hurried(now) {
-		f.detourAt = now.Add(detourEvery / 2)
+		search.rounds++
 	}
 	return added
 }
 
-// findDetour returns a path to c's source that has not been tried. Another
-// source's silence is taken to be its own in one round, and its path's in the next.
-func (s *Splicer) findDetour(c *candidate) (route.Route, bool) {
-	var own, all []route.Route
-	for _, failed := range s.candidates {
-		if all = append(all, failed.route); failed.source == c.source {
-			own = append(own, failed.route)
+// judgeDetour takes a detour's first report. If that shows its path to be behind too, the next round need not wait.
+func (s *Splicer) judgeDetour(now time.Time, c *candidate) {
+	if _, finished := s.sourceFinished(c.source); finished && !c.finished(s.output.next) {
+		s.failover.search.last = time.Time{}
+	}
+}
+
+// shunned returns the routes that a detour to a source should keep away from: those to it that have been
+// tried, and those to other sources whose paths may be at fault.
+func (s *Splicer) shunned(now time.Time, source sourceID) (routes []route.Route) {
+	for _, c := range s.candidates {
+		if c.source == source || s.pathSuspect(now, c) {
+			routes = append(routes, c.route)
 		}
 	}
-	if s.failover.rounds%2 == 0 {
-		all = own
+	return routes
+}
+
+// pathSuspect reports whether c's path, and not its source, may be what keeps the next group away.
+func (s *Splicer) pathSuspect(now time.Time, c *candidate) bool {
+	if _, finished := s.sourceFinished(c.source); finished {
+		return c.want.Carry || s.tardy(now, c) || now.Before(c.restUntil)
 	}
-	return s.channel.Detour(c.route, all)
+	// Silence is taken to be the source's in one round, and the path's in the next.
+	return s.failover.search.rounds%2 == 1 && (!s.mayLack(c) || s.tardy(now, c))
 }

@@ -123,11 +123,18 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 func (s *Splicer) slow(now time.Time, c *candidate) bool {
 	deadline := s.reached(c).Add(c.report.Gap + slowAllowance)
 	if c == s.active {
+		// A source that sends in batches shows at the end of each how far it has got.
+		if ended := c.heard.Add(gapAllowance); s.wasBehind(c) && ended.Before(deadline) {
+			deadline = ended
+		}
 		return c.paced() && s.unaffordable(now, c, deadline)
 	}
 	g := c.hold.Copy(s.output.next)
 	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.excused.Sub(g.Born), 0)))
 }
+
+// wasBehind reports whether a carrying route's latest frame was already late when it came.
+func (s *Splicer) wasBehind(c *candidate) bool { return c.heard.Sub(s.reached(c)) > slowAllowance }
 
 // unaffordable reports whether a deadline for c's next frame has passed. It is
 // put off while the group's end is far away.

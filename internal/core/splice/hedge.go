@@ -22,16 +22,13 @@ type failover struct {
 	since     time.Time // when the present trouble began
 	troubleAt time.Time // when the active route was last in trouble
 	helpless  time.Time // since when no standby has been hopeful either
-	rounds    int       // that have found a detour since every route failed
-	detourAt  time.Time // of the next search; zero unless every route has failed
+	search    search
 
 	// witness is a second path to the active source, which is only watched. Its
 	// reports tell a fault of the path from one of the source.
 	witness   *candidate
 	witnessAt time.Time // when to choose it again; zero if there is no need
 }
-
-func (f *failover) stuck() bool { return !f.detourAt.IsZero() }
 
 // hedge asks standbys to carry while the active route is in trouble. The active
 // route keeps its place if it recovers in time.
@@ -43,7 +40,7 @@ func (s *Splicer) hedge(now time.Time) {
 		cause = causeLate
 	}
 	if cause == "" {
-		f.rounds, f.since, f.helpless, f.detourAt = 0, time.Time{}, time.Time{}, time.Time{}
+		f.since, f.helpless, f.search = time.Time{}, time.Time{}, search{}
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {
 			for _, c := range s.candidates {
 				c.rest, c.restUntil = 0, time.Time{}
@@ -106,14 +103,54 @@ func (s *Splicer) repay(c *candidate) {
 // urgent reports whether the next group is nearly due at a time, or may be.
 func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.active).Add(-patience)) }
 
-// tardy reports whether a route's reports are so late that another would be quicker.
-func (s *Splicer) tardy(now time.Time, c *candidate) bool { return s.delay(now, c) > slowAllowance }
+// tardy reports whether a route's reports or frames are so late that another would be quicker.
+func (s *Splicer) tardy(now time.Time, c *candidate) bool {
+	return s.delay(now, c) > slowAllowance || s.outstays(now, c) || s.reportsLast(now, c)
+}
+
+// reportsLast reports whether another path brought word of the next group's end well before c did. That
+// tells more of a new route than its own delay, since what is usual for it is not yet known.
+func (s *Splicer) reportsLast(now time.Time, c *candidate) bool {
+	first, finished := s.sourceFinished(c.source)
+	if c.finished(s.output.next) {
+		now = s.finishedAt(c, s.output.next)
+	}
+	return finished && now.Sub(first) > lateAllowance && now.Sub(c.created) > lateAllowance
+}
+
+// outstays reports whether a hedge has had time to bring a group that its source has finished, and that
+// viewers are waiting for. It has only to send what is there, so its path is slow.
+func (s *Splicer) outstays(now time.Time, c *candidate) bool {
+	if !c.hedged() {
+		return false
+	}
+	at, finished := s.sourceFinished(c.source)
+	if !finished || s.offered(now, c, true) != nil {
+		return false
+	}
+	from := slices.MaxFunc([]time.Time{at, c.askedAt, s.lastFrame(s.active)}, time.Time.Compare)
+	return s.passed(s.readUntil(now, c), from.Add(slowAllowance))
+}
+
+// sourceFinished returns when a source finished the next group, if any route has brought word of that.
+func (s *Splicer) sourceFinished(source sourceID) (at time.Time, finished bool) {
+	for _, c := range s.candidates {
+		if c.source != source || !s.output.started || !c.aligned() || !c.finished(s.output.next) || s.mayLack(c) {
+			continue
+		}
+		if its := s.finishedAt(c, s.output.next); !finished || its.Before(at) {
+			at, finished = its, true
+		}
+	}
+	return at, finished
+}
 
 // mayLack reports whether c's source seems to have gone past the next group without finishing it.
 // The start of a long group is reported only if the end of the last was not.
 func (s *Splicer) mayLack(c *candidate) bool {
 	next := s.output.next
-	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && c.hold.Copy(next) == nil
+	g := c.hold.Copy(next)
+	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && (g == nil || g.Dead)
 }
 
 // othersAreReady reports whether a joiner would wait for c's first group while another standby has one.
@@ -204,9 +241,10 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 }
 
 // resting reports whether c's last hedge still speaks against another. If c was late before
-// it carried, the hedge was not to blame, and it rests only until it is punctual. So does one that has a group which is otherwise lost.
+// it carried, the hedge was not to blame, and it rests only until it is punctual. So does one that can take
+// nothing from the active route, and one that has a group which is otherwise lost.
 func (s *Splicer) resting(now time.Time, c *candidate, cause string) bool {
-	excused := c.wasLate || !mayPass(cause) && c.finished(s.output.next)
+	excused := c.wasLate || !c.meets(s.active) || !mayPass(cause) && c.finished(s.output.next)
 	return now.Before(c.restUntil) && (!excused || s.delay(now, c) > lateAllowance) && !s.active.longSilent(now) && !s.lagsBehind(c)
 }
 
@@ -214,7 +252,8 @@ func (s *Splicer) resting(now time.Time, c *candidate, cause string) bool {
 // route's frames do. When queues build up everywhere, none does.
 func (s *Splicer) promisesBetter(now time.Time, c *candidate) bool {
 	active := s.active
-	if c.source == active.source && !active.report.Doubt && !c.finished(s.output.next) && !active.longSilent(now) && s.output.started {
+	_, finished := s.sourceFinished(c.source)
+	if c.source == active.source && !active.report.Doubt && !finished && !c.finished(s.output.next) && !active.longSilent(now) && s.output.started {
 		return false // the source may be no further on, and would only send the same frames again
 	}
 	return s.lagsBehind(c) || s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)

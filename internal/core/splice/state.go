@@ -30,7 +30,7 @@ func (s *Splicer) stepState(now time.Time) {
 		}
 	}
 	if from != nil && from.latest().Whole {
-		s.failover.rounds, s.failover.detourAt = 0, time.Time{}
+		s.failover.search = search{}
 	} else if now.Sub(s.created) > answerWithin {
 		s.tryDetours(now)
 	}

@@ -103,7 +103,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 // source supplies this group. One lost packet is no reason to leave the best path.
 func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 	c, v := s.active, &s.verdict
-	if rival.source != c.source || cause != causeSilent || c.report.Doubt || c.longSilent(now) || v.borrowed.Equal(s.output.at) {
+	if rival.source != c.source || cause != causeSilent || c.report.Doubt || c.longSilent(now) || s.wasBehind(c) || v.borrowed.Equal(s.output.at) {
 		return false
 	}
 	v.borrowed = now
