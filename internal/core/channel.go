@@ -49,7 +49,7 @@ func (s *Shard) reviewLater(ch *channel) {
 	}
 }
 
-// review looks again at the channels whose announcements were left open.
+// review looks again at the channels whose announcements were left open, or that have a track which lingers.
 func (s *Shard) review(now time.Time) {
 	if now.Sub(s.reviewed) < reviewEvery {
 		return
@@ -57,7 +57,7 @@ func (s *Shard) review(now time.Time) {
 	s.reviewed = now
 	s.toReview = slices.DeleteFunc(s.toReview, func(ch *channel) bool {
 		for _, w := range slices.Clone(ch.watches) {
-			if !w.closed.IsZero() && !w.lingers(now) {
+			if w.unwatched() && !w.lingers(now) {
 				w.drop()
 			}
 		}
@@ -65,7 +65,7 @@ func (s *Shard) review(now time.Time) {
 			delete(s.channels, ch.path)
 			return true
 		}
-		ch.toReview = !s.announce(now, ch)
+		ch.toReview = !s.announce(now, ch) || slices.ContainsFunc(ch.watches, (*Watch).unwatched)
 		return !ch.toReview
 	})
 }

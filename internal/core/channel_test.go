@@ -54,3 +54,41 @@ func TestTracksKeepTheirTimersWhenOthersClose(t *testing.T) {
 		}
 	}
 }
+
+type quietSink struct{ signals }
+
+func (quietSink) Info(media.Info)           {}
+func (quietSink) Open(media.Seq, time.Time) {}
+func (quietSink) Append(media.Frame)        {}
+func (quietSink) Cut()                      {}
+func (quietSink) Deliver(*media.Group)      {}
+
+func TestATrackThatHasEndedIsLetGoSomeMinutesAfterItsViewers(t *testing.T) {
+	for _, track := range []string{"video", "catalog.json"} {
+		n, now := core.New(core.Config{Name: "edge", Directory: noDirectory{}}), time.Unix(1000, 0)
+		run := func(d time.Duration) {
+			for end := now.Add(d); now.Before(end); now = now.Add(5 * core.TickEvery) {
+				n.Tick(now)
+				n.Settle(now)
+			}
+		}
+		source, _ := n.Sources.Attach(now, "news", "main", 0, idlePuller{})
+		var sink quietSink
+		watch, _ := n.Watch(now, "news", track, media.DefaultBudget, &sink)
+		run(time.Second)
+		source.Info(track, media.Info{Timescale: 1000})
+		source.Begin(now, track, 1)
+		source.Frame(now, track, 1, media.AppendFrame(nil, 0, []byte("{}")))
+		source.End(now, track, 1)
+		run(time.Second)
+		source.TrackOver(now, track, true)
+		run(10 * time.Second)
+		watch.Close(now)
+		if run(time.Minute); len(n.Watches()) != 1 {
+			t.Fatalf("%s did not linger in condition %d", track, sink.last)
+		}
+		if run(5 * time.Minute); len(n.Watches()) != 0 {
+			t.Errorf("%s is still being spliced", track)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 	ch := s.channel(path)
 	s.reviewLater(ch)
 	var w *Watch
-	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && !w.closed.IsZero() }); {
+	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && w.unwatched() }); {
 	case i >= 0:
 		w = ch.watches[i]
 		w.closed = time.Time{}
@@ -68,7 +68,7 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 
 // dropLingering drops a watch that has no viewers, and reports whether there was one.
 func dropLingering(watches []*Watch) bool {
-	i := slices.IndexFunc(watches, func(w *Watch) bool { return !w.closed.IsZero() })
+	i := slices.IndexFunc(watches, (*Watch).unwatched)
 	if i >= 0 {
 		watches[i].drop()
 	}
@@ -87,6 +87,8 @@ func (w *Watch) Close(now time.Time) {
 	}
 	w.shard.reviewLater(w.channel)
 }
+
+func (w *Watch) unwatched() bool { return !w.closed.IsZero() }
 
 func (w *Watch) lingers(now time.Time) bool {
 	c := w.splicer.Condition()
