@@ -42,8 +42,8 @@ for (const [fault, inflict] of Object.entries(sourceFaults)) {
 
     // A lost source may return, so only the stalled one, once both finish, makes an ending.
     if (fault === "stalled") {
-      studio.active.encoder.kill("SIGCONT");
-      for (const { encoder } of [studio.active, studio.standby]) encoder.stdin.write("q");
+      studio.active.feed.pipe(studio.active.publisher.stdin);
+      studio.encoder.stdin.write("q");
       await page.waitForFunction(() => document.querySelector("video")?.ended);
       assert.match(await text(studio.mesh.edge, "audio.list.m3u8"), /#EXT-X-ENDLIST\n$/);
     } else {

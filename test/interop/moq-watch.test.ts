@@ -1,10 +1,12 @@
 // The stock player, with its default settings.
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { inPage, sourceOnScreen, startBrowser, transports } from "./harness/browser.ts";
 import { artifact, until } from "./harness/process.ts";
 import { channel, frameRate, sourceFaults, startStudio } from "./harness/studio.ts";
+import type { Observed } from "./pages/watch.ts";
 
 /** The player's own threshold for showing that it has stalled. */
 const freezeMs = 500;
@@ -13,18 +15,28 @@ const inStepMs = 200;
 const audioFrameMs = 1024 / 48;
 
 const steps = (values: number[]): number[] => values.slice(1).map((value, i) => value - (values[i] ?? NaN));
+const worstDrift = (shown: Observed["shown"]): number => Math.max(...shown.map(({ video, audio }) => Math.abs(video - (audio ?? Infinity))));
 const position = (page: Page): Promise<number> => inPage(page, () => observed.shown.at(-1)?.video ?? 0);
 
-async function check(t: TestContext, name: string, page: Page, from: number): Promise<void> {
+/**
+ * Whether the last 60 pictures, a group's worth, had their sound in step. The player's sound is late by the least time that
+ * it has taken to decode a group, and the first groups are slow, since the browser is still starting.
+ */
+async function hasSettled(page: Page): Promise<boolean> {
+  const shown = await inPage(page, () => observed.shown.slice(-60));
+  return shown.length === 60 && worstDrift(shown) < inStepMs;
+}
+
+async function check(t: TestContext, page: Page, from: number): Promise<void> {
   await until("8 s more of pictures", async () => (await position(page)) > from + 8000);
   const all = await inPage(page, () => observed);
-  await page.screenshot({ path: artifact(t, `${name}.png`) });
+  await page.screenshot({ path: artifact(t, "player.png") });
   const [video, audio] = [all.decoded.video.filter((ts) => ts >= from), all.decoded.audio.filter((ts) => ts >= from)];
   const shown = all.shown.filter((picture) => picture.video >= from);
   const longest = Math.max(...steps(shown.map(({ at }) => at)));
-  const drift = Math.max(...shown.map((picture) => Math.abs(picture.video - (picture.audio ?? Infinity))));
+  const drift = worstDrift(shown);
   t.diagnostic(
-    `${name}: decoded ${video.length} pictures and ${audio.length} audio frames, showed ${shown.length}; ` +
+    `decoded ${video.length} pictures and ${audio.length} audio frames, showed ${shown.length}; ` +
       `longest still ${Math.round(longest)} ms, sound at most ${Math.round(drift)} ms off`,
   );
 
@@ -36,18 +48,22 @@ async function check(t: TestContext, name: string, page: Page, from: number): Pr
   assert.equal(await sourceOnScreen(page), "b");
 }
 
+// Each page has a test to itself. Two would decode their groups at the same moment, and on two cores hold up each other's sound.
 for (const [fault, inflict] of Object.entries(sourceFaults)) {
-  test(`moq-watch plays on when the source is ${fault}`, async (t) => {
-    const open = await startBrowser(t, ["test/interop/pages/watch.ts"]);
-    const studio = await startStudio(t);
-    const path = `test/interop/pages/watch.html?url=http://${studio.mesh.edge.listen}/&name=${channel}`;
-    const players = await Promise.all(transports.map(async (name) => ({ name, page: await open(name, path, name) })));
-    for (const { name, page } of players) {
-      await until(`${name} to play`, () => inPage(page, () => observed.shown.length > 15 && !!observed.shown.at(-1)?.audio));
-      await until(`${name} to show source a`, async () => (await sourceOnScreen(page)) === "a");
-    }
-    await studio.midGroup();
-    inflict(studio);
-    await Promise.all(players.map(async ({ name, page }) => check(t, name, page, await position(page))));
-  });
+  for (const transport of transports) {
+    test(`moq-watch plays on over ${transport} when the source is ${fault}`, async (t) => {
+      const open = await startBrowser(t, ["test/interop/pages/watch.ts"]);
+      const studio = await startStudio(t);
+      const page = await open("player", `test/interop/pages/watch.html?url=http://${studio.mesh.edge.listen}/&name=${channel}`, transport);
+      try {
+        await until("it to play in step", () => hasSettled(page));
+        await until("it to show source a", async () => (await sourceOnScreen(page)) === "a");
+        await studio.midGroup();
+        inflict(studio);
+        await check(t, page, await position(page));
+      } finally {
+        await writeFile(artifact(t, "observed.json"), await inPage(page, () => JSON.stringify(observed)));
+      }
+    });
+  }
 }

@@ -19,7 +19,7 @@ interface Play {
 
 /**
  * Has a page on each transport play from the first edge, applies a fault just after a group, and checks that playback resumes
- * within 3 s with nothing skipped, elsewhere if it can. It returns the most that a group came later than a page's earliest.
+ * within 3 s and never stops for longer, with nothing skipped, elsewhere if it can. It returns the most that a group came later than a page's earliest.
  */
 async function playThrough(t: TestContext, { budget = 4000, alone = false }: Play, fault: (mesh: Mesh) => void): Promise<number> {
   const open = await startBrowser(t, ["test/interop/pages/library.ts"]);
@@ -58,6 +58,8 @@ async function playThrough(t: TestContext, { budget = 4000, alone = false }: Pla
     assert.deepEqual(lines.map(({ sequence }) => sequence), lines.map((_, i) => (lines[0]?.sequence ?? 0) + i));
     const resumed = (lines.find(({ sequence }) => sequence >= inFlight)?.at ?? Infinity) - struck;
     assert.ok(resumed <= 3000, `${name} resumed after ${resumed} ms`);
+    const longest = Math.max(...lines.map(({ at }, i) => at - (lines[i - 1]?.at ?? at)));
+    assert.ok(longest <= 3000, `${name} went ${longest} ms without a group`);
     return Math.max(...ages) - Math.min(...ages);
   })));
 }
@@ -79,10 +81,12 @@ test("a page loses nothing when its only relay restarts at once", async (t) => {
   await playThrough(t, { alone: true }, ({ edge }) => void edge.restart());
 });
 
-test("a page leaves a relay that runs 8 ms in every 500", async (t) => {
+// On fast cores 8 ms are enough to send a group, some 300 ms late, and a page that is served so has no reason to leave.
+test("a page loses nothing on a relay that runs 8 ms in every 500 for four groups, and then stops", async (t) => {
   await playThrough(t, {}, ({ edge }) => {
     void (async () => {
-      while (edge.process.kill("SIGSTOP")) {
+      const end = Date.now() + 4.25 * groupMs;
+      while (edge.process.kill("SIGSTOP") && Date.now() < end) {
         await sleep(492);
         edge.process.kill("SIGCONT");
         await sleep(8);

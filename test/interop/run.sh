@@ -19,6 +19,16 @@ if (($# == 0)); then
   set -- "$here"/*.test.ts
 fi
 
-# A browser test plays in real time, and needs about two cores to do so.
+# run gives each test file so many cores, or all that there are.
 # Every wait is bounded, and a test that timed out may leave a browser that must not keep Node alive.
-node --test --test-reporter=spec --test-timeout=180000 --test-force-exit --test-concurrency="$((($(nproc) + 1) / 2))" "$@"
+run() {
+  xargs --no-run-if-empty --delimiter '\n' node --test --test-reporter=spec --test-timeout=180000 --test-force-exit \
+    --test-concurrency="$(($(nproc) > $1 ? $(nproc) / $1 : 1))"
+}
+
+# A test plays in real time, and keeps two cores busy while it starts its mesh and browser. Files
+# that start several tests at once go afterwards, since they would starve the players of the others.
+failed=0
+{ grep -L 'concurrency:' "$@" || true; } | run 3 || failed=1
+{ grep -l 'concurrency:' "$@" || true; } | run 8 || failed=1
+exit "$failed"

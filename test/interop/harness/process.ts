@@ -18,9 +18,10 @@ export function artifact(t: TestContext, name: string): string {
   return join(dir, name);
 }
 
-/** Starts a program. Its standard error goes to NAME.log among the test's artifacts. */
+/** Starts a program, with a pipe on descriptor 3 too. Its standard error goes to NAME.log among the test's artifacts. */
 export function start(t: TestContext, name: string, command: string, args: string[]): Process {
-  const child = spawn(command, args, { signal: t.signal, killSignal: "SIGKILL" }); // An earlier hook that fails skips the one below.
+  // The signal is there because an earlier hook that fails skips the one below.
+  const child = spawn(command, args, { stdio: ["pipe", "pipe", "pipe", "pipe"], signal: t.signal, killSignal: "SIGKILL" });
   child.on("error", (error) => {
     if (!t.signal.aborted) throw error;
   });
