@@ -8,15 +8,20 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// pauseCheckEvery is short beside a connection's timers, so that after a pause this one is among the first to fire.
-const pauseCheckEvery = 100 * time.Millisecond
+const (
+	// pauseCheckEvery is short beside a connection's timers, so that after a pause this one is among the first to fire.
+	pauseCheckEvery = 100 * time.Millisecond
+	// movedAfter is the silence by which our libraries have gone to another relay. One that has none dials again.
+	movedAfter = 3 * time.Second
+)
 
-// WatchPauses closes the viewers' QUIC sessions after each pause of the process that outlasts their
-// idle timeout. It returns when ctx ends.
+// WatchPauses closes the QUIC sessions of viewers that cannot have waited out a pause of this
+// process. It returns when ctx ends.
 //
-// Those viewers have left, and their last packets were lost in the socket's full buffer. On waking, quic-go
-// sends each a keep-alive, which starts the timeout afresh, and then some 15 probes. Meanwhile they
-// would keep their seats and their turns, and a crowded relay would have no time for anybody else.
+// A crowd's last packets are lost in the socket's full buffer. On waking, quic-go sends each of them a
+// keep-alive, which starts the idle timeout afresh, and then some 15 probes. An acknowledgement that waited
+// out the pause stretches that timeout to over three times the pause. Meanwhile those viewers would keep
+// their seats and their turns, and a crowded relay would have no time for anybody else.
 func (srv *Server) WatchPauses(ctx context.Context) {
 	for {
 		before := time.Now()
@@ -31,13 +36,16 @@ func (srv *Server) WatchPauses(ctx context.Context) {
 
 // woke takes a time for which the process did not run.
 func (srv *Server) woke(since time.Time, pause time.Duration) {
-	if pause < transport.QUICIdle {
+	if pause < movedAfter {
 		return
 	}
 	for _, s := range srv.list() {
 		// Sources are few, so those that are still there may as well stay.
-		if s.conn.Kind().OverQUIC() && s.began.Before(since) && !s.publishes() {
-			go s.dismiss(lite.CodeTimeout, "this relay was paused for longer than the idle timeout")
+		if !s.conn.Kind().OverQUIC() || s.began.After(since) || s.publishes() {
+			continue
+		}
+		if pause >= transport.QUICIdle || s.isReady() && s.viewer.LeavesSilence() {
+			go s.dismiss(lite.CodeTimeout, "this relay was paused for too long")
 		}
 	}
 }

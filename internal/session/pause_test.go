@@ -8,7 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-func TestAPausePastTheIdleTimeoutClosesOnlyTheViewersThatItTimedOut(t *testing.T) {
+func TestAPauseClosesOnlyTheQUICViewersThatCannotHaveWaitedItOut(t *testing.T) {
 	r := newRig(t, nil)
 	watch := func(scheme, channel string) (*peer, transport.Stream) {
 		p := r.dial(scheme, "/", lite.V05, lite.RoleSubscriber)
@@ -20,12 +20,21 @@ func TestAPausePastTheIdleTimeoutClosesOnlyTheViewersThatItTimedOut(t *testing.T
 	overTCP, _ := watch("tls", "tcp")
 	raw, control := watch("moqt", "raw")
 	web, _ := watch("https", "web")
+	library, _ := watch("moqt", "library")
+	idle := r.dial("moqt", "/", lite.V05, lite.RoleSubscriber)
+	for _, p := range []*peer{library, idle} {
+		p.subscribe(1, lite.NoticePath, lite.NoticeTrack)
+		receive(t, p.groups)
+	}
 	paused := time.Now()
 	afterwards, _ := watch("moqt", "afterwards")
 
 	r.server.Woke(paused, transport.QUICIdle-time.Millisecond)
-	raw.subscribe(1, "still here", "video")
-	r.expect("watch still here")
+	library.expectClose(lite.CodeTimeout)
+	for name, p := range map[string]*peer{"raw again": raw, "idle again": idle} {
+		p.subscribe(2, name, "video")
+		r.expect("watch " + name)
+	}
 
 	r.server.Woke(paused, transport.QUICIdle)
 	r.expectReset(control, lite.CodeTimeout)

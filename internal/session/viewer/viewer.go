@@ -264,6 +264,9 @@ func (v *Viewer) subscriptions() []*subscription {
 	return slices.Collect(maps.Values(v.subs))
 }
 
+// LeavesSilence reports whether the viewer is watching, and takes the notices by which it tells that a relay has fallen silent.
+func (v *Viewer) LeavesSilence() bool { return v.notices.Load() != nil && len(v.subscriptions()) > 0 }
+
 // Move advises the viewer that the relay is draining. It may block.
 func (v *Viewer) Move() {
 	v.draining.Store(true)
