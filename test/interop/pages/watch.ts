@@ -15,27 +15,51 @@ declare global {
 
 globalThis.observed = { decoded: { video: [], audio: [] }, shown: [] };
 
-function logging<T extends { timestamp: number }>(log: number[], output: (decoded: T) => void): (decoded: T) => void {
-  return (decoded) => {
-    log.push(decoded.timestamp / 1000);
-    output(decoded);
-  };
-}
-
 globalThis.VideoDecoder = class extends VideoDecoder {
   constructor(init: VideoDecoderInit) {
-    super({ ...init, output: logging(observed.decoded.video, init.output) });
+    super({
+      ...init,
+      output: (picture) => {
+        observed.decoded.video.push(picture.timestamp / 1000);
+        init.output(picture);
+      },
+    });
   }
 };
+
+/**
+ * Chromium stamps sound by counting samples from the first, so its stamps hide a gap and are short by it ever after. One gap is
+ * normal: a joiner's first group is reset if it would be stale. The times that went into the decoder are therefore the ones recorded.
+ */
+let uncounted = 0;
+
 globalThis.AudioDecoder = class extends AudioDecoder {
+  readonly #pending: number[];
+
   constructor(init: AudioDecoderInit) {
-    super({ ...init, output: logging(observed.decoded.audio, init.output) });
+    const pending: number[] = [];
+    super({
+      ...init,
+      output: (sound) => {
+        const timestamp = pending.shift() ?? NaN;
+        observed.decoded.audio.push(timestamp);
+        uncounted = timestamp - sound.timestamp / 1000;
+        init.output(sound);
+      },
+    });
+    this.#pending = pending;
+  }
+
+  override decode(chunk: EncodedAudioChunk): void {
+    this.#pending.push(chunk.timestamp / 1000);
+    super.decode(chunk);
   }
 };
 
 for (const player of document.querySelectorAll("moq-watch")) {
   player.video.out.timestamp.subscribe((video) => {
-    if (video !== undefined) observed.shown.push({ at: performance.now(), video, audio: player.audio.out.timestamp.peek() });
+    const audio = player.audio.out.timestamp.peek();
+    if (video !== undefined) observed.shown.push({ at: performance.now(), video, audio: audio && audio + uncounted });
   });
   for (const [name, value] of new URLSearchParams(location.search)) player.setAttribute(name, value);
 }
