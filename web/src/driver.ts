@@ -14,6 +14,8 @@ export interface Settings {
   listedOnly: boolean;
   dial: (url: URL, signal: AbortSignal) => Promise<Moq.Connection.Established>;
   now: Clock;
+  /** Whether the device is known to have no network. */
+  offline: () => boolean;
 }
 
 /** A connection outlives the last watch by this long, so that a change of channel needs no new one. */
@@ -143,7 +145,7 @@ export class Driver {
   }
 
   #dial({ conn, relay, purpose, name }: Action & { kind: "dial" }): void {
-    const { dial, now, relays, listedOnly } = this.#settings;
+    const { dial, now, offline, relays, listedOnly } = this.#settings;
     const url = new URL(relay);
     url.searchParams.set("ahead", "1");
     url.searchParams.set("near", "1");
@@ -155,7 +157,8 @@ export class Driver {
       refer: (text) => this.tell({ ...referral(text, relay, relays, listedOnly), conn }),
       fail: (cause, detail) => {
         for (const track of this.#tracks.values()) track.details.set("unavailable", `${url.host}: ${detail}`);
-        this.tell({ kind: "down", conn, cause });
+        // A dial that never left the device burdened no relay, so it must not slow the next.
+        this.tell({ kind: "down", conn, cause: cause === "lost" && offline() ? "gone" : cause });
       },
     });
     this.#sessions.set(conn, session);

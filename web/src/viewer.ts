@@ -41,7 +41,7 @@ export class Viewer {
     };
     const { inOrder = false, listedOnly = false } = options;
     const order = [...new Set((inOrder ? relays : shuffled(relays)).map(({ href }) => href))];
-    this.#settings = { relays: order, inOrder, listedOnly, dial, now: wakefulClock() };
+    this.#settings = { relays: order, inOrder, listedOnly, dial, now: wakefulClock(), offline };
   }
 
   /** Starts watching a track, from its newest whole group. */
@@ -57,6 +57,11 @@ export class Viewer {
   close(): void {
     for (const driver of this.#drivers) driver.close();
   }
+}
+
+/** Node has no `onLine`, and may have no `navigator`. */
+function offline(): boolean {
+  return (globalThis as { navigator?: { onLine?: boolean } }).navigator?.onLine === false;
 }
 
 function shuffled<T>(items: T[]): T[] {

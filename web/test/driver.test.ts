@@ -12,14 +12,16 @@ import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 
 /** A viewer of news/video that lists some relays, and has been greeted by the first. */
 async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, reads = true) {
-  const state = { now: 10_000, dialled: [] as string[], events: [] as Event[] };
+  const state = { now: 10_000, offline: false, dialled: [] as string[], events: [] as Event[] };
   const relays = new Map<string, FakeRelay>();
   const driver = new Driver({
     relays: names.split(" ").map((name) => `ws://${name}/?jwt=t`),
     inOrder: true,
     listedOnly: false,
     now: () => state.now,
+    offline: () => state.offline,
     dial: (url) => {
+      if (state.offline) return Promise.reject(new Error("no network"));
       const relay = fakeRelay(() => state.now);
       state.dialled.push(url.host + url.search.replace("&ahead=1&near=1", ""));
       relays.set(url.host, relay);
@@ -185,6 +187,19 @@ test("a crowded relay's viewer keeps a spare where it is told, and moves at that
   await send("z:4443", 121);
   assert.match(story(), /120@x 121@z:4443$/);
   assert.equal(state.dialled.length, 2);
+});
+
+test("dials that fail while the device is offline do not slow the first one after", async (t) => {
+  const { state, send, wait, say, notices } = await scene(t);
+  await send("x", 6, { age: 5000 }); // A stale group makes it ask again, and the answer names a crowd.
+  await say({ kind: Kind.clock, path: "", sequence: 2, frames: 30_000 });
+  await send("x", 7);
+  state.offline = true;
+  notices.close();
+  for (let i = 0; i < 300; i++) await wait(100);
+  state.offline = false;
+  for (let i = 0; i < 11; i++) await wait(100);
+  assert.ok(state.dialled.length > 1);
 });
 
 test("a referral uses the listed URL for an address, and passes over what is no address", () => {
