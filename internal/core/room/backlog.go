@@ -46,8 +46,12 @@ func (r *Room) checkBacklog(now time.Time) {
 		}
 	}
 	carried := (b.done - b.then) / span.Seconds()
+	full := moverLimits.mean
+	if p.rate == 0 {
+		full = testedShare // nothing else would stop the newcomers
+	}
 	// Over a long span the process was paused, and the port idle.
-	if span < 4*long && late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/moverLimits.mean {
+	if span < 4*long && late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/full {
 		// A write that is half through counts for nothing, so carried may be too low.
 		p.cut(lowest(p.rate, max(carried, deepestCut*p.rate)), now)
 	}

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,24 +16,42 @@ type outcome struct {
 	at     time.Time
 	needs  float64
 	failed bool
+	first  bool // it may have failed only because it is Probe.First
 }
 
 // outcomes are sorted by what they needed of the port.
 type outcomes []outcome
 
-// symptoms returns whether probes, which are sorted, were late and whether they lost packets.
-func symptoms(probes []Probe) (delays, losses outcomes) {
-	for _, probe := range probes {
-		if probe.Late || probe.Timely {
-			delays = append(delays, outcome{probe.at, probe.needs, probe.Late})
+// sorted holds probes by what they needed of the port. It is reused, since there are ten fits a second.
+type sorted struct {
+	all []Probe
+	// Whether those at the usual pace were late, and whether they lost packets.
+	delays, losses outcomes
+	// Whether those of the latest trial lost packets.
+	tried outcomes
+}
+
+func (s *sorted) sort(probes []Probe, trialAt time.Time) {
+	*s = sorted{append(s.all[:0], probes...), s.delays[:0], s.losses[:0], s.tried[:0]}
+	slices.SortFunc(s.all, func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) })
+	for _, probe := range s.all {
+		if !probe.inTrial && (probe.Late || probe.Timely) {
+			s.delays = append(s.delays, outcome{probe.at, probe.needs, probe.Late, false})
 		}
-		losses = append(losses, outcome{probe.at, probe.needs, probe.Lost})
+		if loss := (outcome{probe.at, probe.needs, probe.Lost, probe.First}); !probe.inTrial {
+			s.losses = append(s.losses, loss)
+		} else if !probe.at.Before(trialAt) {
+			s.tried = append(s.tried, loss)
+		}
 	}
-	return delays, losses
 }
 
 // mostFail tells a queue, which delays nearly every send, by the shares that fail below and above a rate.
 func mostFail(below, above float64) bool { return above >= 0.6+0.4*below }
+
+// someFail tells a pace that is a little too high. Its queue forms only at the end of a long burst,
+// and the pacer then rests, so most sends pass.
+func someFail(below, above float64) bool { return above >= 0.2+2*below }
 
 // moreFail tells a queue that overflows, which drops only the excess.
 func moreFail(below, above float64) bool { return above >= 0.05+2*below || mostFail(below, above) }
@@ -46,11 +65,11 @@ func (o outcomes) failures() (n float64) {
 	return n
 }
 
-// threshold returns the rate that best parts the outcomes into those that fail by chance and
-// those that clearly fail more. It returns 0 if none does, or if one hiccup could be the cause.
-func (o outcomes) threshold(proof float64, clearly func(below, above float64) bool) float64 {
+// beyond returns the outcomes above the rate that best parts those that fail by chance from
+// those that clearly fail more. It returns none if no rate does, or if one hiccup could be the cause.
+func (o outcomes) beyond(proof float64, clearly func(below, above float64) bool) outcomes {
 	all, failed, failedBelow := float64(len(o)), o.failures(), 0.0
-	best := logLikelihood(failed, all) + proof
+	best := o.byChance() + proof
 	var worst outcomes
 	for i, one := range o {
 		if !one.failed {
@@ -65,9 +84,43 @@ func (o outcomes) threshold(proof float64, clearly func(below, above float64) bo
 		failedBelow++
 	}
 	if !worst.lasting() {
+		return nil
+	}
+	return worst
+}
+
+// least returns what the first outcome needed, or 0.
+func (o outcomes) least() float64 {
+	if len(o) == 0 {
 		return 0
 	}
-	return worst[0].needs
+	return o[0].needs
+}
+
+// medianFailure returns what the middle one of the failures needed, or 0.
+func (o outcomes) medianFailure() float64 {
+	left := o.failures() / 2
+	for _, one := range o {
+		if one.failed {
+			if left--; left <= 0 {
+				return one.needs
+			}
+		}
+	}
+	return 0
+}
+
+// byChance is the log likelihood of the outcomes if what they needed of the port is no cause of them.
+func (o outcomes) byChance() float64 {
+	var firsts, failed float64
+	for _, one := range o {
+		if one.first {
+			if firsts++; one.failed {
+				failed++
+			}
+		}
+	}
+	return logLikelihood(failed, firsts) + logLikelihood(o.failures()-failed, float64(len(o))-firsts)
 }
 
 // logLikelihood is that of k failures in n tries, at the chance which explains them best.
@@ -94,27 +147,26 @@ func (o outcomes) lasting() bool {
 
 // passes returns the highest rate up to which probes, which are sorted, fare as well above
 // known as below it. Some get through even a port that holds up most, so each witnesses in a row must.
+// It spoils probes.
 func passes(probes []Probe, known float64) float64 {
-	var failed, below float64
-	for ; len(probes) > 0 && probes[0].needs <= known; probes = probes[1:] {
-		if below++; probes[0].Late || probes[0].Lost {
-			failed++
-		}
-	}
+	below, _ := slices.BinarySearchFunc(probes, known, func(probe Probe, rate float64) int { return cmp.Compare(probe.needs, rate) })
+	// If known is too high, the probes just below it fail for that, and not by chance.
+	usual := failedShare(probes[:below/2])
+	// Large writes that begin together seem to need more than the pace, but their connections spread them out.
+	probes = slices.DeleteFunc(probes[below:], func(probe Probe) bool { return probe.needs > probe.pace })
 	// Chance is allowed two standard deviations, but not a clear majority.
-	usual := failed / max(below, 1)
-	allowed := witnesses*usual + 2*math.Sqrt(witnesses*usual*(1-usual))
-	for ; len(probes) >= witnesses; probes = probes[witnesses:] {
-		failed = 0
-		for _, probe := range probes[:witnesses] {
-			if probe.Late || probe.Lost {
-				failed++
-			}
-		}
-		if failed > min(allowed, witnesses*5/8) {
-			break
-		}
+	allowed := min(usual+2*math.Sqrt(usual*(1-usual)/witnesses), 5.0/8)
+	for ; len(probes) >= witnesses && failedShare(probes[:witnesses]) <= allowed; probes = probes[witnesses:] {
 		known = probes[witnesses/2].needs
 	}
 	return known
+}
+
+func failedShare(probes []Probe) (share float64) {
+	for _, probe := range probes {
+		if probe.Late || probe.Lost {
+			share++
+		}
+	}
+	return share / float64(max(len(probes), 1))
 }

@@ -22,6 +22,7 @@ const (
 // send a little at once overflow the queue that they share, and delay the links and the signs
 // of life with it.
 type pacer struct {
+	pace float64   // the latest, or 0
 	free time.Time // when the port will have carried what was let through
 
 	trialAt     time.Time
@@ -49,19 +50,26 @@ func (r *Room) Wait(now time.Time) time.Duration {
 // number gives time back.
 func (r *Room) Book(bits float64, now time.Time) {
 	p := &r.port
-	pace := r.setRate()
-	if p.rate > 0 {
-		// The rate that was found may be wrong. The viewers who are in get what a full relay gives.
-		least := r.leastPort(moverLimits, 0)
-		pace = lowest(pace, max(p.rate, least)*(1+p.trial(p.rate, p.suspect(least, now), now)))
+	if p.pace = r.usualPace(); p.rate > 0 {
+		gain := p.trial(p.rate, p.suspect(r.leastPort(moverLimits, 0), now), now)
+		p.pace = lowest(r.setRate(), p.pace*(1+gain))
 	}
-	if pace == 0 {
+	if p.pace == 0 {
 		return
 	}
 	if now.Sub(p.free) > 2*timerGrain {
 		p.free = now
 	}
-	p.free = p.free.Add(time.Duration(bits / pace * float64(time.Second)))
+	p.free = p.free.Add(time.Duration(bits / p.pace * float64(time.Second)))
+}
+
+// usualPace is the rate of sends outside a trial, or 0. The rate that was found may be wrong, so
+// the viewers who are in get what a full relay gives.
+func (r *Room) usualPace() float64 {
+	if r.port.rate == 0 {
+		return r.setRate()
+	}
+	return lowest(r.setRate(), max(r.port.rate, r.leastPort(moverLimits, 0)))
 }
 
 // backOff lets a queue at the port drain. It costs at most a ninth of the rate.

@@ -1,7 +1,6 @@
 package room
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,11 +37,15 @@ type Probe struct {
 	// needs is the slowest port at which this send finds no more than unseenQueue of the
 	// earlier ones before it.
 	needs   float64
-	inTrial bool // the pace was above the rate, or had just been
+	pace    float64 // that sends were held to, or 0
+	inTrial bool    // the pace was above the rate, or had just been
 
 	// Late says that its first packets were not acknowledged in time, and Timely that they
 	// were. Neither is set if that cannot be told. Lost says that it lost packets.
 	Late, Timely, Lost bool
+	// First says that it is of a viewer's first group. A new connection loses packets by overshooting
+	// its own line, and newcomers start together, which would pass for a full port.
+	First bool
 }
 
 // port finds the rate of the narrowest place that all viewers share.
@@ -60,15 +63,16 @@ type port struct {
 
 	sampler sampler
 	probes  []Probe
+	sorted  sorted
 	before  float64 // the rate before the latest run of cuts
 	fitAt   time.Time
 	cutAt   time.Time // probes from before this tell of another pace
 
 	backlog backlog
 
-	lateRun, lostRun int
-	lateSince        time.Time
-	jams             recent
+	lateRun, lostRun    int
+	lateSince, jammedAt time.Time
+	jams                recent
 }
 
 // start is a moment at which a queue may have begun: so many seconds in, after so many bits.
@@ -86,7 +90,7 @@ func (r *Room) Send(bits, work float64, offered bool, now time.Time) (Probe, boo
 	if !offered || !p.sampler.pick(now) {
 		return Probe{}, false
 	}
-	probe, last := Probe{at: now, inTrial: now.Sub(p.trialAt) < trialLength*3/2}, p.starts[len(p.starts)-1]
+	probe, last := Probe{at: now, pace: p.pace, inTrial: now.Sub(p.trialAt) < trialLength*3/2}, p.starts[len(p.starts)-1]
 	for _, s := range p.starts {
 		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+unseenQueue.Seconds()))
 	}
@@ -150,7 +154,7 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 	}
 	p.fitAt = now
 	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > probeLife })
-	p.fit(now)
+	p.fit(r.mean.bits, now)
 	r.checkBacklog(now)
 }
 
@@ -171,21 +175,28 @@ func (r *Room) Answered(probe Probe, now time.Time) {
 		if p.rate*8/9 > r.mean.bits/moverLimits.mean { // or resting would leave the viewers too little
 			p.backOff(now)
 		}
+		if p.lateRun >= 4*witnesses { // longer than a trial lets a queue stand
+			p.jammedAt = now
+		}
 		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
 	}
 }
 
 // fit lowers the rate if sends at the usual pace meet a limit, and otherwise raises it as far
 // as sends have fared well.
-func (p *port) fit(now time.Time) {
-	all := slices.SortedFunc(slices.Values(p.probes), func(a, b Probe) int { return cmp.Compare(a.needs, b.needs) })
-	delays, losses := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return probe.inTrial }))
-	p.judgeTrial(all, losses)
+func (p *port) fit(load float64, now time.Time) {
+	s := &p.sorted
+	s.sort(p.probes, p.trialAt)
+	p.judgeTrial(s.tried, s.losses)
 	proof := float64(laterProof)
 	if p.rate == 0 {
 		proof = firstProof
 	}
-	queues, drops := delays.threshold(proof, mostFail), losses.threshold(proof, moreFail)
+	queues, drops := s.delays.beyond(proof, mostFail).least(), s.losses.beyond(proof, moreFail).least()
+	// Under a light load a few poor lines, which are served at the end of each burst, look the same.
+	if queues == 0 && p.rate > 0 && load > p.rate/2 {
+		queues = s.delays.beyond(proof, someFail).medianFailure()
+	}
 	switch limit := lowest(headroom*queues, lossHeadroom*drops); {
 	case limit > 0 && p.rate == 0:
 		// Unpaced bursts are short, which makes this figure rough. Trials soon follow.
@@ -202,17 +213,16 @@ func (p *port) fit(now time.Time) {
 		if p.drops && p.failed {
 			share = lossHeadroom
 		}
-		p.rate = max(p.rate, share*passes(all, p.rate))
+		p.rate = max(p.rate, share*passes(s.all, p.rate))
 	}
 }
 
 // judgeTrial fails the latest trial if it lost more than sends at the usual pace do.
-func (p *port) judgeTrial(all []Probe, usual outcomes) {
-	_, tried := symptoms(slices.DeleteFunc(slices.Clone(all), func(probe Probe) bool { return !probe.inTrial || probe.at.Before(p.trialAt) }))
+func (p *port) judgeTrial(tried, usual outcomes) {
 	lost := tried.failures()
 	share, usualShare := lost/float64(max(len(tried), 1)), usual.failures()/float64(max(len(usual), 1))
 	// Where the port is known to drop, a hint is enough.
-	if lost >= witnesses/2 && moreFail(usualShare, share) || p.drops && share > 4*usualShare && lost > usual.failures()/2 {
+	if lost >= witnesses/2 && moreFail(usualShare, share) || p.drops && share > 4*usualShare && lost > max(1, usual.failures()/2) {
 		if p.failed = true; p.gain == leastGain {
 			p.rest = longestRest
 		}

@@ -51,7 +51,7 @@ var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
 	// rate is found to within a few percent, and gets a little less.
-	newcomerLimits = limits{mean: 0.78, cores: 0.8, unordered: 0.35, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.79, cores: 0.8, unordered: 0.35, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
 	// need not allow for the worst one as well.
@@ -76,6 +76,8 @@ type Price struct {
 	// Unordered says that the work is done after the turn, by the connection, as on QUIC.
 	Unordered bool
 	Weight    float64 // the work of a bit on the viewer's transport
+	// Resumes says that a source has just failed, and that the promise to resume rests on the next group.
+	Resumes bool
 }
 
 // Work returns the work of sending so many bits in one go.
@@ -108,6 +110,7 @@ type Room struct {
 	viewers               int
 	mean                  demand  // a second
 	unordered             float64 // the part of its work that is so
+	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
 	carried               float64 // the most load that has met no queue
@@ -125,6 +128,9 @@ func (r *Room) count(p Price, n float64) {
 	if p.Period > 0 {
 		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
 		r.bursts.add(p, n)
+		if p.Resumes {
+			r.resuming += p.Size * n
+		}
 		if p.Unordered {
 			r.unordered += p.of(p.Size).work * n / p.Period.Seconds()
 		}
@@ -247,6 +253,9 @@ func (r *Room) TooSudden(now time.Time) bool {
 		if p.rate > 0 && r.mean.bits > p.rate*2/3 {
 			growth = 1.05 // only long bursts put those right
 		}
+		if now.Sub(p.jammedAt) < step {
+			growth = 1 // the rate is too high, and nobody knows by how much
+		}
 		r.tried = min(r.tried, max(growth*r.mean.bits, r.carried))
 	}
 	if !queued {
@@ -266,17 +275,18 @@ func (r *Room) Leave(s *Seat) {
 	r.count(s.class.price, -1)
 	s.class.viewers--
 	if r.viewers--; r.viewers == 0 { // drop the rounding errors
-		r.mean, r.unordered, r.bursts, r.schedule = demand{}, 0, bursts{}, schedule{}
+		r.mean, r.unordered, r.resuming, r.bursts, r.schedule = demand{}, 0, 0, bursts{}, schedule{}
 	}
 }
 
-// CopyTime is how long the port needs for a group of 2 s to every viewer, or 0 if it is no limit.
-func (r *Room) CopyTime() time.Duration {
-	rate := r.portRate()
+// ResumeTime is how long the port needs for the writes under way, and then for the groups on which
+// a promise to resume rests. It is 0 if the port is no limit.
+func (r *Room) ResumeTime() time.Duration {
+	rate := r.usualPace()
 	if rate == 0 {
 		return 0
 	}
-	return time.Duration(float64(cycle) * min(r.mean.bits/rate, moverLimits.mean))
+	return time.Duration((r.resuming + r.port.sent - r.port.backlog.done) / rate * float64(time.Second))
 }
 
 // Waited takes how long a whole group waited to be sent, in a burst that began at since.

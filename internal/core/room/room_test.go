@@ -128,7 +128,7 @@ func TestChannelsThatAreNotAlignedMakeNoLongBurst(t *testing.T) {
 	now := time.Now()
 	aligned := fill(room.New(hundredViewers, now), now, 0, 0)
 	staggered := fill(room.New(hundredViewers, now), now, 0, 500*ms, time.Second, 1500*ms)
-	if len(aligned) != 45 || len(staggered) != 78 {
+	if len(aligned) != 45 || len(staggered) != 79 {
 		t.Errorf("%d viewers of aligned channels fit, and %d of staggered ones", len(aligned), len(staggered))
 	}
 }
@@ -140,8 +140,8 @@ func TestAGatewayKeepsRoomForItsSiblingsFeeds(t *testing.T) {
 		now = now.Add(room.ReadEvery)
 		r.Read(room.Reading{Forwarded: 20 * bitrate * room.ReadEvery.Seconds()}, now)
 	}
-	// Its own feeds leave 80, 78% of which may be used, and the sibling's would take 20.
-	if seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms); len(seats) != 42 {
+	// Its own feeds leave 80, 79% of which may be used, and the sibling's would take 20.
+	if seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms); len(seats) != 43 {
 		t.Errorf("%d viewers fit", len(seats))
 	}
 }
@@ -228,5 +228,77 @@ func TestARateFoundUnderALightLoadRefusesNoMovers(t *testing.T) {
 	w.offer(200, viewer{mover: true}, 300*ms)
 	if w.run(period); found == 0 || w.refused > 0 {
 		t.Errorf("with a rate of %.3g, %d were refused", found, w.refused)
+	}
+}
+
+// Newcomers start together, and each overshoots its own line.
+func TestNewcomersOwnLossesAreNoFullPort(t *testing.T) {
+	now := time.Now()
+	r := room.New(room.Config{Cores: 2}, now)
+	send := func(bits float64, first bool) {
+		if probe, ok := r.Send(bits, bits, true, now); ok {
+			probe.Timely, probe.First, probe.Lost = true, first, first
+			r.Observe(probe, now)
+		}
+		r.Done(bits, now)
+	}
+	for range 6 {
+		for range 12 {
+			send(group, true)
+		}
+		for range 60 {
+			now = now.Add(10 * ms)
+			send(group/batches, false)
+		}
+	}
+	if f := r.Figures(now); f.Port != 0 {
+		t.Errorf("%+v", f)
+	}
+}
+
+// pacedRoom has found a port of about 1 Gbit/s, and has 200 viewers.
+func pacedRoom() (*room.Room, time.Time, float64) {
+	w := newWorld(machine{port: 1e9, queue: 20 * ms, cores: 10e9}, 1)
+	w.run(period)
+	w.offer(200, viewer{}, 10*time.Second)
+	w.run(30 * time.Second)
+	now := w.time().Add(7 * time.Second)
+	return w.room, now, w.room.Figures(now).Port
+}
+
+// burst sends at the Room's pace for so long, some writes at a time. late says which probes are.
+func burst(r *room.Room, now time.Time, length time.Duration, together int, bits float64, late func(since time.Duration, n int) bool) time.Time {
+	began := now
+	for n := 0; now.Sub(began) < length; now = now.Add(r.Wait(now)) {
+		for range together {
+			r.Book(bits, now)
+			if probe, ok := r.Send(bits, bits, true, now); ok {
+				n++
+				probe.Late = late(now.Sub(began), n)
+				probe.Timely = !probe.Late
+				r.Observe(probe, now)
+			}
+			r.Done(bits, now)
+		}
+	}
+	return now
+}
+
+func TestAPaceThatQueuesNowAndThenLateInEachBurstIsLowered(t *testing.T) {
+	r, now, before := pacedRoom()
+	for range 15 {
+		now = burst(r, now, 230*ms, 1, group/batches, func(since time.Duration, n int) bool { return since > 150*ms && n%3 == 0 }).Add(100 * ms)
+		if r.Figures(now).Port < before {
+			return
+		}
+	}
+	t.Errorf("the rate is still %.3g", r.Figures(now).Port)
+}
+
+func TestWholeGroupsThatBeginTogetherRaiseTheRateNoHigherThanATrial(t *testing.T) {
+	r, now, before := pacedRoom()
+	now = burst(r, now, 600*ms, 16, group, func(time.Duration, int) bool { return false })
+	if after := r.Figures(now).Port; after > 1.45*before {
+		t.Errorf("a rate of %.3g has become %.3g", before, after)
 	}
 }

@@ -67,3 +67,7 @@ func Turn(slot, line time.Duration, whole bool) time.Duration {
 	}
 	return max(min(slot, lastSlot-line), 0)
 }
+
+// ResumeTurn is when, after a fault, a viewer with some Turn should be served the group on which the promise to resume
+// rests. That is after the last second copy, and before other channels' next groups, which may be a second later.
+func ResumeTurn(turn time.Duration) time.Duration { return (lastSlot+cycle)/2 + turn/16 }

@@ -203,6 +203,7 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 		probe.Late = min(queued, w.queue) > room.QueueAllowance || v.poor && w.random.IntN(2) == 0
 		probe.Timely = !probe.Late
 		probe.Lost = queued > w.queue || v.poor && w.random.IntN(10) == 0
+		probe.First = len(v.late) == 0
 		w.after(room.QueueAllowance, func() { w.room.Answered(probe, w.time()) })
 		w.after(320*ms, func() { w.room.Observe(probe, w.time()) })
 	}

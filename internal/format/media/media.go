@@ -78,6 +78,7 @@ type Group struct {
 	Born   time.Time     // start of the time that it covers at the earlier source, on this process's monotonic clock
 	Doubt  time.Duration // how much earlier than Born it may have begun, at a source that was not seen
 	Source string        // name of the source that supplied it
+	Lag    time.Duration // of that source behind the earlier one
 	Frames []Frame
 	Size   int // sum of the frames' encoded lengths
 }

@@ -25,6 +25,9 @@ type tariff struct {
 func (t tariff) price(v *view, epoch time.Time) room.Price {
 	size := v.rate * v.period.Seconds()
 	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(epoch), Size: size, AtEnd: size, Weight: weight(t.kind), Unordered: isQUIC(t.kind)}
+	if g := v.latest(); g != nil {
+		p.Resumes = v.resumesWith == lite.At(g.Seq+1)
+	}
 	if !t.whole {
 		p.AtEnd = min(size, 8*batchSize)
 	}

@@ -180,14 +180,12 @@ func (s *subscription) lineTakes(b *batch, v *view) bool {
 // A failover may cost a group, but not that promise.
 func (s *subscription) crowdsOutNext(g *media.Group, v *view, now time.Time) bool {
 	const promised = 2900 * time.Millisecond // the port is not kept busy all the while
-	// Copies that start sooner than this are not of most sources, so the rest has gone ahead meanwhile.
-	const mostSources = 1200 * time.Millisecond
 	if v.resumesWith != lite.At(g.Seq+1) || s.joining || g != v.latest() {
 		return false
 	}
-	var copies time.Duration
-	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { copies = r.CopyTime() })
-	return copies > 0 && now.Sub(v.failedAt) > mostSources && now.Add(copies).Sub(v.failedAt) > promised
+	var next time.Duration
+	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { next = r.ResumeTime() })
+	return next > 0 && now.Add(next).Sub(v.failedAt) > promised
 }
 
 // endTime returns when g, which is whole, should end. A time that has passed means at once.

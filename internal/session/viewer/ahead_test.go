@@ -252,7 +252,7 @@ func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 // Every source dies just before the end of group 4. One channel's standby had ended that already.
 func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t *testing.T) {
 	inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
-		const fault, lead = 9950 * ms, 10 * ms
+		const fault, lead = 9950 * ms, 60 * ms
 		var leading []*client
 		var played sync.WaitGroup
 		for i, track := range []string{"video", "other"} {
@@ -288,6 +288,37 @@ func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t
 		for i, c := range leading {
 			if late := c.lateness(5); len(late) != 2 || 6*period+late[0]-fault > 3*time.Second {
 				r.Errorf("viewer %d had groups 5 and 6 late by %v", i, late)
+			}
+		}
+	})
+}
+
+// The source dies 25 ms before the end of group 4, which its standby ends 100 ms later.
+func TestNobodySkipsOnAFullPortWhereTheStandbyLags(t *testing.T) {
+	inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
+		const lag = 100 * ms
+		sink := r.sink("video")
+		var viewers []*client
+		for range 78 {
+			viewers = append(viewers, r.watchAhead(0, lite.Terms{}))
+		}
+		play(sink, 0, 3)
+		born := open(sink, 4, frames-1).Born
+		sleep(period/frames - 25*ms)
+		sink.Append(frame)
+		sink.Cut()
+		for seq := media.Seq(4); seq < 7; seq, born = seq+1, born.Add(period) {
+			g := &media.Group{Seq: seq, Born: born, Source: "standby", Lag: lag}
+			sink.Open(seq, born)
+			for i := range frames {
+				extend(sink, g, 1, time.Until(born.Add(lag+time.Duration(i+1)*period/frames)))
+			}
+			sink.Deliver(g)
+		}
+		sleep(period)
+		for i, v := range viewers {
+			if late := v.lateness(4); len(late) != 3 {
+				r.Errorf("viewer %d got only %v", i, late)
 			}
 		}
 	})

@@ -93,8 +93,8 @@ func (m *meter) read(ctx context.Context, spent time.Duration, cpu func() time.D
 }
 
 // send takes a write of size bytes that is about to begin, of which prepaid are booked already.
-// It may be the one that opens a group.
-func (m *meter) send(session transport.Session, size, prepaid int, opens bool) {
+// It may be the one that opens a group, and may be of the viewer's first.
+func (m *meter) send(session transport.Session, size, prepaid int, opens, first bool) {
 	bits := 8 * float64(size)
 	work := bits * weight(session.Kind())
 	if opens {
@@ -107,6 +107,7 @@ func (m *meter) send(session transport.Session, size, prepaid int, opens bool) {
 		probe, wanted = r.Send(bits, work, size >= leastProbe, now)
 	})
 	if wanted {
+		probe.First = first
 		m.watch(session, probe, size)
 	}
 }

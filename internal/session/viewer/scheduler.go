@@ -84,9 +84,12 @@ func (s *scheduler) enqueue(v *view, subs ...*subscription) {
 
 // urgency returns the deadline of the subscription's next turn, in two parts.
 func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset time.Duration) {
-	latest, offset := v.latest(), s.offset
-	if v.resumesWith == lite.At(s.cursor.next) {
-		offset /= 4 // the promise to resume rests on it: it follows the second copies, before the rest
+	latest := v.latest()
+	turn := func(whole time.Time) (time.Time, time.Duration) {
+		if v.resumesWith == lite.At(s.cursor.next) {
+			return whole, min(s.offset, v.failedAt.Add(room.ResumeTurn(s.offset)).Sub(whole))
+		}
+		return whole, s.offset
 	}
 	switch {
 	case s.joining && s.isMover():
@@ -96,9 +99,9 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 	case latest == nil, s.track.isState:
 		return now, 0
 	case latest.Seq >= s.cursor.next:
-		return v.usuallyWhole, offset
+		return turn(v.usuallyWhole)
 	case s.delivery == ahead && len(v.open.batches) > 0:
-		return v.due, offset
+		return turn(v.due)
 	case s.delivery == early:
 		return now.Add(earlyPatience), 0
 	}

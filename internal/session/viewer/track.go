@@ -81,9 +81,11 @@ type opening struct {
 	unbatched int // bytes after the last of those
 
 	grewAt   time.Time
-	attempts uint64    // so far, open or not
-	lastCut  uint64    // the latest attempt that was cut
-	cutAt    time.Time // when the first to be cut since the last whole group had last grown
+	attempts uint64 // so far, open or not
+	lastCut  uint64 // the latest attempt that was cut
+	// The first to be cut since the last whole group had last grown at cutAt, and was cut at cutBy.
+	// Its source failed between the two.
+	cutAt, cutBy time.Time
 }
 
 func (v *view) latest() *media.Group {
@@ -148,7 +150,7 @@ func (o *opening) close() { o.attempt, o.frames, o.batches, o.unbatched = 0, nil
 func (o *opening) cut() {
 	if o.attempt != 0 {
 		if o.lastCut = o.attempt; o.cutAt.IsZero() {
-			o.cutAt = o.grewAt
+			o.cutAt, o.cutBy = o.grewAt, time.Now()
 		}
 	}
 	o.close()
@@ -208,8 +210,8 @@ func (t *track) Deliver(g *media.Group) {
 
 // noteFailover records how a fault has changed the timing of g, which has just become whole.
 func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
-	// A source may have lived on for this long after its last frame here.
-	const faultDoubt = 50 * time.Millisecond
+	// A standby seems to end its groups later than it does, by its distance from its ingress.
+	const unseenDelay = 40 * time.Millisecond
 	earlierFault := v.failedAt
 	v.usuallyWhole, v.failedAt = now, time.Time{}
 	if previous == nil {
@@ -220,7 +222,9 @@ func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
 	}
 	if cut := v.open.cutAt; !cut.IsZero() {
 		v.failedAt = cut
-		if g.Born.Add(v.period).Before(cut.Add(faultDoubt)) { // the standby leads, and had ended g already
+		// The source failed before it was cut, and before its next frame was due.
+		nextFrame := cut.Add(max(v.period/time.Duration(max(len(g.Frames), 1)), 2*unseenDelay))
+		if g.Born.Add(g.Lag + v.period).Before(earlier(v.open.cutBy.Add(unseenDelay), nextFrame)) { // the standby may have ended g already
 			v.resumesWith = lite.At(g.Seq + 1)
 		}
 	} else if g.Source != previous.Source {

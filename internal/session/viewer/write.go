@@ -72,7 +72,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	}
 	c.wroteAt, c.wrote = time.Now(), size
 	s.bookLine(size)
-	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid, opens)
+	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid, opens, lite.Bound(s.first.Load()) == lite.At(seq))
 	defer s.viewer.hub.meter.done(size)
 	s.prepaid = 0
 	var err error
