@@ -74,6 +74,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge, and what is left |
 | [failing-seeds](failing-seeds.md) | What the last failing seeds showed, and how each kind was mended |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
+| [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md) | The builds that later ones are measured against |
