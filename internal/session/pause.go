@@ -23,14 +23,15 @@ const (
 // out the pause stretches that timeout to over three times the pause. Meanwhile those viewers would keep
 // their seats and their turns, and a crowded relay would have no time for anybody else.
 func (srv *Server) WatchPauses(ctx context.Context) {
-	for {
-		before := time.Now()
+	for before := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(pauseCheckEvery):
 		}
-		srv.woke(before, time.Since(before))
+		now := time.Now()
+		srv.woke(before, now.Sub(before))
+		before = now
 	}
 }
 
@@ -39,6 +40,7 @@ func (srv *Server) woke(since time.Time, pause time.Duration) {
 	if pause < movedAfter {
 		return
 	}
+	srv.log.Warn("the process did not run for a while", "for", pause.Round(pauseCheckEvery).String())
 	for _, s := range srv.list() {
 		// Sources are few, so those that are still there may as well stay.
 		if !s.conn.Kind().OverQUIC() || s.began.After(since) || s.publishes() {

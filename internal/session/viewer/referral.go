@@ -60,8 +60,10 @@ func (h *Hub) Popular() []site.Track {
 	h.mu.Lock()
 	tracks := make([]site.Track, 0, len(h.tracks))
 	for key, t := range h.tracks {
-		viewers, _ := t.holders()
-		tracks = append(tracks, site.Track{Channel: key.channel, Name: key.name, Viewers: viewers})
+		if v := t.look(); v.proven() { // any other name is only a viewer's word
+			viewers, _ := t.holders()
+			tracks = append(tracks, site.Track{Channel: key.channel, Name: key.name, Viewers: viewers})
+		}
 	}
 	h.mu.Unlock()
 	slices.SortFunc(tracks, func(a, b site.Track) int { return cmp.Compare(b.Viewers, a.Viewers) })
