@@ -40,6 +40,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [room](room.md) | One measure admits and paces. It replaced [send-slots](send-slots.md), [poor-lines](poor-lines.md) and much of [overload](overload.md). |
 | [slow-viewers](slow-viewers.md) | A group's end waits until the viewer has the rest |
 | [lossy-lines](lossy-lines.md) | BBR for viewers and sources, on QUIC too |
+| [head-start](head-start.md) | After an early fault, a slow line is sent the standby's group before it is whole |
 | [fanout](fanout.md), [quic-cost](quic-cost.md) | Viewers a core, round by round |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |

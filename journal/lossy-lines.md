@@ -86,7 +86,7 @@ ones had a timeout; some ended in BBR's probe of the round trip. The receiver's 
 | No round trip before the FIN | About 70 ms sooner. But a line that collapses just then delivers a stale group. |
 | **The same, only for a group on which the promise to resume may fail** | Chosen. With 40 viewers and a crash 20 ms into a group, four runs breached P2 3 times, against 10. |
 
-The three are what is left. Sending a stock client bytes ahead would end them, and would let it show part of a group that is then cut.
+A [head start](head-start.md) ended those three.
 
 Two other faults cost a viewer groups with no failover:
 

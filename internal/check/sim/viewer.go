@@ -142,6 +142,8 @@ func (v *viewer) Append(f media.Frame) {
 	v.appended = append(v.appended, f)
 }
 
+func (*viewer) Failover() {}
+
 func (v *viewer) Cut() {
 	v.logf("%v: cut %d after %d frames", v, v.openSeq, len(v.appended))
 	v.open = false

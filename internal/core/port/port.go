@@ -81,6 +81,8 @@ type Sink interface {
 	Open(seq media.Seq, born time.Time)
 	Append(media.Frame)
 	Cut()
+	// Failover reports that the route in use has failed, before any frame of the one that replaces it.
+	Failover()
 	// Deliver finishes the open group. g.Born is final, and may be earlier than Open's.
 	Deliver(g *media.Group)
 	// Signal reports a change of condition; detail is for people.

@@ -269,6 +269,7 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	if cause == causeFailback || cause == causeReroute {
 		s.failback.displaced = false
 	} else if s.output.started {
+		s.sink.Failover()
 		s.failback.displaced = true
 		s.failback.blame(now, old)
 		if c.source != old.source {
@@ -292,5 +293,6 @@ func (discard) Info(media.Info)               {}
 func (discard) Open(media.Seq, time.Time)     {}
 func (discard) Append(media.Frame)            {}
 func (discard) Cut()                          {}
+func (discard) Failover()                     {}
 func (discard) Deliver(*media.Group)          {}
 func (discard) Signal(port.Condition, string) {}

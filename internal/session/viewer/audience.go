@@ -39,12 +39,14 @@ func (a *audience) remove(s *subscription) {
 }
 
 // rouse appends to woken the subscriptions that were idle, and now need a turn. It leaves
-// out those whose delivery is less eager than least.
-func (a *audience) rouse(woken []*subscription, least delivery) []*subscription {
+// out those whose delivery is less eager than least, unless they need a head start.
+func (a *audience) rouse(woken []*subscription, least delivery, v *view) []*subscription {
+	now := time.Now()
+	_, resuming := v.leftToResume(now)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range a.members {
-		if s.delivery >= least && s.rouse() {
+		if (s.delivery >= least || resuming && s.needsHeadStart(v, now)) && s.rouse() {
 			woken = append(woken, s)
 		}
 	}
@@ -84,7 +86,7 @@ func (t *track) run() {
 		default:
 			a.framesDue.Store(false)
 			lastBatch = time.Now()
-			woken = a.rouse(woken[:0], least)
+			woken = a.rouse(woken[:0], least, &v)
 			t.hub.scheduler.enqueue(&v, woken...)
 			clear(woken)
 		}

@@ -119,7 +119,7 @@ func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
 	h.drop(victim)
 	victim.Signal(port.Unavailable, errTooManyGuesses.Error())
 	v := victim.look()
-	h.scheduler.enqueue(&v, victim.audience.rouse(nil, whole)...)
+	h.scheduler.enqueue(&v, victim.audience.rouse(nil, whole, new(view))...)
 	return nil
 }
 

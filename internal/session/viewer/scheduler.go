@@ -204,7 +204,7 @@ func (s *scheduler) pop(now time.Time) (*subscription, time.Duration) {
 func (s *subscription) nextWrite() int {
 	size := int(s.track.size.Load())
 	switch {
-	case s.delivery == early:
+	case s.delivery == early, s.hasHeadStart():
 		return 0
 	case s.sendsAhead():
 		return min(size, batchSize)

@@ -35,6 +35,7 @@ type cursor struct {
 	attempt uint64
 	sent    int           // frames
 	doubt   time.Duration // held back from its budget
+	endAt   time.Time     // if it had a head start
 
 	pace      float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
 	carried   float64       // the most bytes a second, of the whole groups that kept it busy for long
@@ -127,6 +128,9 @@ func (s *subscription) behind(v *view) bool {
 
 // takesOpen reports whether the open group has anything that the viewer is sent yet.
 func (s *subscription) takesOpen(v *view) bool {
+	if s.delivery == whole {
+		return s.needsHeadStart(v, time.Now())
+	}
 	return s.delivery == early && len(v.open.frames) > 0 || len(v.open.batches) > 0 && s.sendsAhead()
 }
 
@@ -180,10 +184,14 @@ func (s *subscription) pick(v *view) *media.Group {
 
 // sendOpen sends more of the open group, and reports whether there is more still.
 func (s *subscription) sendOpen(v *view) (more bool) {
-	if s.delivery == ahead {
+	switch s.delivery {
+	case ahead:
 		return s.sendBatch(v)
+	case early:
+		s.sendEarly(&v.open, v.due)
+	case whole:
+		s.sendHeadStart(v)
 	}
-	s.sendEarly(&v.open, v.due)
 	return false
 }
 
@@ -229,7 +237,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	}
 	confirm := !s.track.isState && !s.trustsLine(g) && !s.hurries(g, v) && !s.spendCredit(g)
 	var end time.Time
-	if !s.joining {
+	if s.hasHeadStart() {
+		end = earlier(c.endAt, s.deadline(g.Born).Add(-endMargin))
+	} else if !s.joining {
 		end = s.endTime(g, v)
 	}
 	hold := time.Until(end) > leastHold
@@ -269,6 +279,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 			c.carried = max(c.carried, float64(g.Size)/took.Seconds())
 		}
 		s.earnCredit()
+	}
+	if fresh && s.delivery == whole {
+		s.noteLineTime(took)
 	}
 	s.pass(g.Seq)
 }

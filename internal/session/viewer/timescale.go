@@ -93,6 +93,8 @@ func (c *converter) Append(f media.Frame) {
 
 func (c *converter) Cut() { c.do(c.next.Cut) }
 
+func (c *converter) Failover() { c.do(c.next.Failover) }
+
 func (c *converter) Deliver(g *media.Group) {
 	c.settled = true
 	c.do(func() {

@@ -65,6 +65,7 @@ type view struct {
 	usuallyWhole time.Time     // and when it would have come without a fault, if that is earlier
 	resumesWith  lite.Bound    // the first group to end after a fault, if that is not the second copy
 	failedAt     time.Time     // about when its first source failed, if one did
+	failoverAt   time.Time     // the last frame before a failover, until a group has ended after that
 	due          time.Time     // when the next group should be whole
 	rate         float64       // bit/s
 	// changed is closed when anything but the open group changes.
@@ -135,12 +136,13 @@ func (t *track) change(edit func(*view)) {
 	t.poke()
 }
 
-// progress applies an edit of the open group, which only viewers of early frames see at once.
+// progress applies an edit of the open group, which only viewers of early frames, or with a head start, see at once.
 func (t *track) progress(edit func(*opening)) {
 	t.mu.Lock()
 	edit(&t.view.open)
+	headStarts := !t.view.failoverAt.IsZero() && t.audience.takers[whole].Load() > 0
 	t.mu.Unlock()
-	if t.audience.takers[early].Load() > 0 && !t.audience.framesDue.Swap(true) {
+	if (headStarts || t.audience.takers[early].Load() > 0) && !t.audience.framesDue.Swap(true) {
 		t.poke()
 	}
 }
@@ -199,6 +201,7 @@ func (t *track) Deliver(g *media.Group) {
 		}
 		previous := v.latest()
 		v.noteFailover(g, previous, now)
+		v.settleFailover(g)
 		t.rhythm.observe(g, previous, t.source.Period, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
 		t.period.Store(int64(v.period))

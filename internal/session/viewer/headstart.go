@@ -1,0 +1,89 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A fault at the start of a 2 s group leaves a second of the promise to resume for the standby's
+// lag and the viewer's line. Where that is too little, a viewer of whole groups is given a head
+// start: the standby's frames go as they come, from the latest moment that leaves the line its time.
+
+const (
+	// leastHeadStart is the shortest time for a group at which a line may need one. A standby lags
+	// by up to 500 ms, so a quicker line has time for the group twice over.
+	leastHeadStart = 250 * time.Millisecond
+	// lossAllowance is the most that is added to a line's time for lost packets. At 80 ms and
+	// 1% loss the slowest of 1,000 groups takes about this much longer than the quickest.
+	lossAllowance = 700 * time.Millisecond
+)
+
+// noteLineTime takes the time that a whole group has just needed. One quick group says little of a lossy line.
+func (s *subscription) noteLineTime(took time.Duration) {
+	need := time.Duration(s.lineNeeds.Load()) * 7 / 8
+	if took >= leastHeadStart {
+		need = max(need, s.waited+took+min(took, lossAllowance))
+	} else if need < 2*leastHeadStart {
+		need = 0
+	}
+	s.lineNeeds.Store(int64(need))
+}
+
+// leftToResume returns how long there is to deliver the open group after a failover. It reports
+// false if none is pending, or if no line could be in time.
+func (v *view) leftToResume(now time.Time) (left time.Duration, ok bool) {
+	promised := v.failoverAt.Add(resumeWithin)
+	return promised.Sub(now), now.Before(promised) && v.open.born.Add(v.period).Before(promised)
+}
+
+// needsHeadStart reports whether the line must be given the open group's frames now. Any goroutine may ask.
+func (s *subscription) needsHeadStart(v *view, now time.Time) bool {
+	left, ok := v.leftToResume(now)
+	return ok && len(v.open.frames) > 0 && left <= time.Duration(s.lineNeeds.Load())
+}
+
+// hasHeadStart reports whether part of a group went before it was whole, though the viewer takes whole groups.
+func (s *subscription) hasHeadStart() bool { return s.delivery == whole && s.cursor.stream != nil }
+
+// sendHeadStart sends the frames of the open group that have not been sent.
+func (s *subscription) sendHeadStart(v *view) {
+	c, o := &s.cursor, &v.open
+	if c.stream == nil {
+		s.checkPacing()
+		c.attempt, c.endAt = o.attempt, s.headStartEnd(v)
+	} else if c.sent == len(o.frames) {
+		return
+	}
+	if err := s.write(o.seq, o.frames, nil, s.deadline(o.born), leaveOpen); err != nil {
+		s.giveUp(o.seq, err)
+	}
+}
+
+// headStartEnd returns when to end a group that has a head start. That is as near to the usual time as
+// the promise allows, since a player that goes by its earliest group would take every later one for late.
+func (s *subscription) headStartEnd(v *view) time.Time {
+	// The end may be lost once. TCP then waits for 200 ms and a round trip, which its queue has swollen.
+	const repairTrips = 3
+	latest := v.failoverAt.Add(room.ResumeWithin - repairTrips*s.viewer.Session.Progress().MinRTT)
+	return earlier(v.due.Add(s.cursor.took), latest)
+}
+
+// Failover implements port.Sink.
+func (t *track) Failover() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if v := &t.view; time.Since(v.failoverAt) > resumeWithin {
+		v.failoverAt = v.open.grewAt
+	}
+}
+
+// settleFailover forgets a failover once g, which has just become whole, is the group that resumes playback.
+func (v *view) settleFailover(g *media.Group) {
+	// The fault may have come a frame after the last that was seen, and g's end is known only roughly.
+	const doubt = 100 * time.Millisecond
+	if g.Born.Add(g.Lag + v.period).After(v.failoverAt.Add(doubt)) {
+		v.failoverAt = time.Time{}
+	}
+}

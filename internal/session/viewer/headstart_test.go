@@ -1,0 +1,109 @@
+package viewer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+// takeOver plays the first n frames of a standby's copy of a group, which lags by skew.
+func takeOver(sink port.Sink, seq media.Seq, born time.Time, skew time.Duration, n int) *media.Group {
+	g := &media.Group{Seq: seq, Born: born, Source: "standby"}
+	sink.Open(seq, born)
+	for i := range n {
+		extend(sink, g, 1, time.Until(born.Add(skew+time.Duration(i+1)*period/frames)))
+	}
+	return g
+}
+
+// inFailover has a stock viewer watch until the source dies, so many frames into group 2. It passes on when that began.
+func inFailover(t *testing.T, line float64, had int, f func(r *rig, c *client, sink port.Sink, born time.Time)) {
+	t.Helper()
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(line, false)
+		c.subscribe("video", lite.Terms{})
+		play(sink, 0, 1)
+		born := time.Now()
+		if had > 0 {
+			open(sink, 2, had)
+		}
+		sink.Failover()
+		sink.Cut()
+		f(r, c, sink, born)
+	})
+}
+
+func TestAStockViewerOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze(t *testing.T) {
+	for _, line := range []float64{1.4, 2, 2.7, 4, 10} {
+		for _, skew := range []time.Duration{0, 250 * ms, 500 * ms} {
+			for had := range frames {
+				inFailover(t, line, had, func(r *rig, c *client, sink port.Sink, born time.Time) {
+					fault := time.Since(born)
+					sink.Deliver(takeOver(sink, 2, born, skew, frames))
+					sleep(period)
+					late := c.lateness(1)
+					if len(late) != 2 || period+late[1]-fault > 3*time.Second || late[0]-late[1] >= time.Second {
+						r.Errorf("line %v, skew %v, %d frames: groups 1 and 2 were late by %v", line, skew, had, late)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The line takes 0.74 s, as one of four times the bitrate does at 80 ms and 1% loss.
+func TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume(t *testing.T) {
+	inFailover(t, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
+		c.setLine(1.45)
+		sink.Deliver(takeOver(sink, 2, born, 0, frames))
+		sleep(period)
+		if late := c.lateness(2); len(late) != 1 || late[0] > time.Second {
+			r.Errorf("the group was late by %v", late)
+		}
+	})
+}
+
+func TestOnlyAViewerWhoNeedsAHeadStartIsSentAnUnfinishedGroup(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		line  float64
+		had   int
+		skew  time.Duration
+		early bool
+	}{
+		{"a slow line and an early fault", 2.7, 0, 0, true},
+		{"a slow line and a later fault", 2.7, 3, 0, false},
+		{"a quick line", 10, 0, 500 * ms, false},
+		{"a standby that is too late for any line", 2.7, 0, 3 * time.Second, false},
+	} {
+		inFailover(t, c.line, c.had, func(r *rig, stock *client, sink port.Sink, born time.Time) {
+			g := takeOver(sink, 2, born, c.skew, frames)
+			if early := len(stock.records(1)) > 2; early != c.early {
+				r.Errorf("%s: sent early: %v", c.name, early)
+			}
+			sink.Deliver(g)
+			takeOver(sink, 3, born.Add(period), c.skew, frames)
+			if slices.ContainsFunc(stock.records(1), func(g record) bool { return g.seq == 3 }) {
+				r.Errorf("%s: the group after was sent early", c.name)
+			}
+		})
+	}
+}
+
+func TestAHeadStartThatIsCutIsResetAndTheGroupSentAgainWhole(t *testing.T) {
+	inFailover(t, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
+		takeOver(sink, 2, born, 0, frames-1)
+		sink.Failover()
+		sink.Cut()
+		sink.Deliver(takeOver(sink, 2, born, 0, frames))
+		sleep(period)
+		if got := c.records(1)[2:]; len(got) != 2 || got[0].end != "cut" || got[1].end != "fin" || len(got[1].frames) != frames {
+			r.Errorf("got %v", got)
+		}
+	})
+}
