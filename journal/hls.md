@@ -94,6 +94,24 @@ A leap changes only the two sequence tags, so segments keep their URLs and stay 
 missed the same restart agree. A bookmark is reused for an hour, which gives a cache 24 copies of a playlist for each day that its players have watched.
 It does not make all relays agree: a player that returns to the relay that counted on sees the numbers fall.
 
+## Players who join after the restart
+
+The relay that counted on gave that count to every later player too, for as long as it had any. So once one relay behind round robin had been restarted, the two disagreed for
+everybody and for good, though most players had never seen the old numbers. The fact that every relay has is the source's own numbering, and only a player from before needs another.
+
+| Option | Verdict |
+|---|---|
+| **A new count for later players, beside the old** | Chosen. It is the same code as a relay that has only now been asked, so the two agree by construction. The old count goes with its last player. |
+| One count, with each playlist and segment shifted for its bookmark | Not built. Segments would be rewritten for each request, where now that is done once. |
+| The relay that counted on leaps too, once the old segments have left | Not built. All relays would then agree for every player, but ffmpeg, which plays on today, would stop at each restart. |
+| The publisher goes on from the count in the mesh's health records | Not built. The two publishers of a pair could round it differently, and would then be misaligned. |
+
+The new count starts 40 s after the discontinuity. Sooner, it could meet the discontinuity again in the 16 s that it fetches, or reuse a number that a cache holds.
+Two counts can differ in timescale, so that is now in the names of initialization segments and of converted segments.
+A file that both counts hold is served by the newer. At first the older served it, which kept that count alive for ever.
+
+What is left is a player that lived through the restart, and alternates between a relay that saw it and one that did not. The second cannot know the first's count.
+
 ## A long group
 
 The target duration may not change, and no segment may outlast it. So a long group is cut at each period, and takes the numbers that its source skipped.

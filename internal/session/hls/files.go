@@ -28,7 +28,7 @@ const (
 )
 
 func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links) (file, error) {
-	e, err := h.table.channel(ctx, n.channel)
+	e, err := h.table.channel(ctx, n, from)
 	if err != nil {
 		return file{}, err
 	}
@@ -52,7 +52,7 @@ func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links) (fi
 	}
 	switch n.kind {
 	case initSuffix:
-		return t.initFile(ctx, n.header)
+		return t.initFile(ctx, n)
 	case listSuffix:
 		h.watchStandIns(e, c, t)
 		return t.listFile(ctx, from, l)
@@ -158,11 +158,11 @@ func (t *track) listFile(ctx context.Context, from *bookmark, l links) (f file, 
 }
 
 // initFile returns the initialization segment with an id or, without one, the latest.
-func (t *track) initFile(ctx context.Context, id string) (f file, err error) {
-	t.read(ctx, func() bool { return id == "" || !t.empty() }, func() {
+func (t *track) initFile(ctx context.Context, n name) (f file, err error) {
+	t.read(ctx, func() bool { return n.header == "" || !t.empty() }, func() {
 		h, lifetime := t.header, time.Second
-		if id != "" {
-			s := t.find(func(s *segment) bool { return s.header.id == id })
+		if n.header != "" {
+			s := t.find(n.matches)
 			if s == nil {
 				err = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
 				return
@@ -191,7 +191,7 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	}
 	var found *segment
 	t.read(ctx, decided, func() {
-		found = t.find(func(s *segment) bool { return s.number == n.number && s.label() == n.label && !s.gap() })
+		found = t.find(n.matches)
 		switch {
 		case found != nil:
 			f = file{contentType: mp4Type, parts: found.parts, lifetime: t.lifetime()}

@@ -57,7 +57,10 @@ func testGroup(seq media.Seq, source string) (*media.Group, []byte) {
 	return g, whole
 }
 
-type key struct{ channel, track string }
+type key struct {
+	channel, track string
+	serial         int
+}
 
 type listener struct {
 	deliver func(*media.Group)
@@ -73,6 +76,7 @@ type relay struct {
 	mu      sync.Mutex
 	history []*media.Group
 	taps    map[key]listener
+	serial  int
 }
 
 func newRelay() *relay {
@@ -96,11 +100,13 @@ func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*m
 			}
 		}
 	}
-	r.taps[key{channel, track}] = listener{deliver, signal}
+	r.serial++
+	k := key{channel, track, r.serial}
+	r.taps[k] = listener{deliver, signal}
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.taps, key{channel, track})
+		delete(r.taps, k)
 	}, nil
 }
 

@@ -47,7 +47,7 @@ type Handler struct {
 func New(edge Edge, authorize Authorize, admit func() bool) *Handler {
 	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
 	limit := cores.Memory() / 4
-	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
+	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]counts{}}}
 }
 
 // file is the answer to a request.

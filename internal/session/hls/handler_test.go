@@ -39,7 +39,7 @@ video.list.m3u8
 		play(104, 104, "b", r)
 		list := r.get("video.list.m3u8")
 		expect(t, list, http.StatusOK, "Cache-Control", "public, max-age=1")
-		init := links{}.init("video", must(newHeader(r.catalog.Video.Renditions["video"])).id)
+		init := links{}.init("video", must(newHeader(r.catalog.Video.Renditions["video"])).label())
 		equal(t, list.Body.String(), preamble+`#EXT-X-TARGETDURATION:2
 #EXT-X-MEDIA-SEQUENCE:100
 #EXT-X-DISCONTINUITY-SEQUENCE:0
@@ -274,7 +274,7 @@ func FuzzNames(f *testing.F) {
 		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, label))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, "", label, media.Seq(seq)})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", label, media.Seq(seq), media.Seq(seq % 3)})
 		}
 	})
 }

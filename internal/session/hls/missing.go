@@ -71,7 +71,7 @@ func (t *track) startWithout(now time.Time) bool {
 // a gap, at which players stop until there is more.
 func (t *track) missing(before *segment, duration time.Duration) *segment {
 	s := &segment{
-		number: before.number + 1, shift: before.shift, retimed: before.retimed, era: before.era, header: before.header,
+		number: before.number + 1, shift: before.shift, retimed: before.retimed, rescaled: before.rescaled, era: before.era, header: before.header,
 		born: before.finished(), start: before.end(), duration: duration,
 	}
 	peer := t.peer(s)

@@ -16,7 +16,7 @@ const (
 	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
 	listSuffix    = ".list.m3u8"
 	initSuffix    = ".mp4" // after TRACK.init-ID, or TRACK.init for the latest
-	segmentSuffix = ".m4s" // after TRACK.NUMBER, or TRACK.NUMBER-GROUP
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, or what segment.label adds to that
 )
 
 // name is what a URL asks for.
@@ -27,6 +27,15 @@ type name struct {
 	header  string
 	label   string // of a segment
 	number  media.Seq
+	shift   media.Seq // how far that is ahead of its group's
+}
+
+// matches reports whether n asks for s, or for its initialization segment.
+func (n name) matches(s *segment) bool {
+	if n.kind == initSuffix {
+		return s.header.label() == n.header
+	}
+	return s.number == n.number && s.label() == n.label && !s.gap()
 }
 
 // parseName reads a URL's escaped path.
@@ -60,6 +69,10 @@ func parseName(path string) (name, bool) {
 		} else {
 			number, err := strconv.ParseUint(first, 10, 63)
 			n.number, n.label, ok = media.Seq(number), last, err == nil
+			second, _, _ = strings.Cut(second, "-")
+			if group, err := strconv.ParseUint(second, 10, 63); err == nil {
+				n.shift = n.number - media.Seq(group)
+			}
 		}
 	}
 	return n, ok && n.track != "" && len(n.track) <= media.MaxName

@@ -28,7 +28,7 @@ func mediaPlaylist(w *window, track string, ended bool, leaps int, l links) []by
 		}
 		if s.header.id != header {
 			header = s.header.id
-			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\"%s\"\n", l.init(track, header))
+			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\"%s\"\n", l.init(track, s.header.label()))
 		}
 		b = s.date().UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 		if s.gap() {

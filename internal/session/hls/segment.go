@@ -20,8 +20,8 @@ type header struct {
 	catalog.Rendition
 	mp4    *fmp4.Track
 	format string
-	// id is in the initialization segment's URL. It comes from what a decoder is set
-	// up with, not from the bytes, so it is the same for both encoders of a like pair.
+	// id comes from what a decoder is set up with, not from the bytes, so it is the same for
+	// both encoders of a like pair.
 	id string
 }
 
@@ -36,6 +36,9 @@ func newHeader(r catalog.Rendition) (*header, error) {
 	return h, nil
 }
 
+// label names the initialization segment in its URL. Each count of a channel keeps the timescale that it began with.
+func (h *header) label() string { return fmt.Sprintf("%s-%d", h.id, h.mp4.Timescale) }
+
 func describe(init []byte) (*header, error) {
 	r, err := catalog.Describe(init)
 	if err != nil {
@@ -46,11 +49,12 @@ func describe(init []byte) (*header, error) {
 
 // segment is one entry of a playlist. Most are a group: its frames' payloads, end to end.
 type segment struct {
-	number  media.Seq // its media sequence number
-	shift   media.Seq // how far that is ahead of the group's, modulo 2^64
-	retimed bool      // its timestamps are not the source's
-	era     *era
-	header  *header
+	number   media.Seq // its media sequence number
+	shift    media.Seq // how far that is ahead of the group's, modulo 2^64
+	retimed  bool      // its timestamps are not the source's
+	rescaled bool      // nor is their timescale, or its track's ID
+	era      *era
+	header   *header
 
 	born            time.Time
 	start, duration time.Duration // by the media's timestamps
@@ -71,7 +75,10 @@ func (s *segment) date() time.Time     { return s.era.origin.Add(s.start) }
 // label names the segment in its URL. A relay that did not see a source restart gives its groups
 // other numbers and timestamps, so a segment that this one has changed also names its group.
 func (s *segment) label() string {
-	if s.shift == 0 && !s.retimed {
+	switch {
+	case s.rescaled:
+		return fmt.Sprintf("%d-%d-%d", s.number, s.number-s.shift, s.header.mp4.Timescale)
+	case s.shift == 0 && !s.retimed:
 		return strconv.FormatUint(uint64(s.number), 10)
 	}
 	return fmt.Sprintf("%d-%d", s.number, s.number-s.shift)
@@ -164,7 +171,7 @@ func (s *segment) retime(track *fmp4.Track) (*segment, error) {
 		return nil, err
 	}
 	out := *s
-	out.start, out.retimed = s.start+s.era.offset, true
+	out.start, out.retimed, out.rescaled = s.start+s.era.offset, true, !alike
 	if !alike {
 		init, err := fmp4.Init(own.As(track.ID, track.Timescale))
 		if err != nil {

@@ -50,11 +50,11 @@ type table struct {
 	early  atomic.Int64 // requests that wait for their channel to appear
 
 	mu       sync.Mutex // taken before a channel's, and never by a tap's calls
-	channels map[string]*entry
+	channels map[string]counts
 	taps     int
 }
 
-// entry is a channel with its taps, by the name of their track. The catalog's outlasts the others.
+// entry is one count of a channel, with its taps, by the name of their track. The catalog's outlasts the others.
 type entry struct {
 	*channel
 	path string
@@ -67,9 +67,9 @@ type tap struct {
 	idle     *time.Timer
 }
 
-// channel returns a channel whose catalog is being watched. A name that leads nowhere takes no place.
-func (t *table) channel(ctx context.Context, path string) (*entry, error) {
-	if e, err := t.enter(path); !errors.Is(err, errUnknown) {
+// channel returns the count that serves a request, with its catalog watched. A name that leads nowhere takes no place.
+func (t *table) channel(ctx context.Context, n name, from *bookmark) (*entry, error) {
+	if e, err := t.enter(n, from); !errors.Is(err, errUnknown) {
 		return e, err
 	}
 	defer t.early.Add(-1)
@@ -78,31 +78,44 @@ func (t *table) channel(ctx context.Context, path string) (*entry, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, earlyWait)
 	defer cancel()
-	for !t.edge.Live(path) {
+	for !t.edge.Live(n.channel) {
 		select {
 		case <-ctx.Done():
 			return nil, errUnknown
 		case <-time.After(earlyPoll):
 		}
 	}
-	return t.enter(path)
+	return t.enter(n, from)
 }
 
-func (t *table) enter(path string) (*entry, error) {
+func (t *table) enter(n name, from *bookmark) (*entry, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e := t.channels[path]
-	if e == nil {
-		if !t.edge.Live(path) {
-			return nil, errUnknown
-		}
-		e = &entry{channel: &channel{memory: &t.memory, changed: make(chan struct{})}, path: path, taps: map[string]*tap{}}
-		if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
+	var e *entry
+	outdated := true
+	if cs := t.channels[n.channel]; len(cs) > 0 {
+		e, outdated = cs.serving(n, from, time.Now())
+	}
+	if outdated {
+		if fresh, err := t.startCount(n.channel); err == nil {
+			e = fresh
+		} else if e == nil {
 			return nil, err
 		}
-		t.channels[path] = e
 	}
 	e.taps[catalog.Track].lastUsed = time.Now()
+	return e, nil
+}
+
+func (t *table) startCount(path string) (*entry, error) {
+	if !t.edge.Live(path) {
+		return nil, errUnknown
+	}
+	e := &entry{channel: &channel{memory: &t.memory, changed: make(chan struct{})}, path: path, taps: map[string]*tap{}}
+	if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
+		return nil, err
+	}
+	t.channels[path] = append(t.channels[path], e)
 	return e, nil
 }
 
@@ -180,7 +193,10 @@ func (t *table) expire(e *entry, name string) {
 	tap.stop()
 	e.forget(name)
 	t.taps--
-	if delete(e.taps, name); len(e.taps) == 0 {
+	if delete(e.taps, name); len(e.taps) > 0 {
+		return
+	}
+	if t.channels[e.path] = slices.DeleteFunc(t.channels[e.path], func(other *entry) bool { return other == e }); len(t.channels[e.path]) == 0 {
 		delete(t.channels, e.path)
 	}
 }

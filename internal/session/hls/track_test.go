@@ -147,7 +147,7 @@ func TestANewHeaderHasANewURLAndADiscontinuityInEveryTrack(t *testing.T) {
 		r.recatalog(soundAt(44100))
 		r.run(103, 104, "audio", "video")
 		equal(t, r.outline(t), "100 101 102 | 103 104")
-		equal(t, r.outlineOf(t, "audio"), "100 101 102 | 103-103 104-104")
+		equal(t, r.outlineOf(t, "audio"), "100 101 102 | 103-103-48000 104-104-48000")
 		maps := strings.Split(r.get("audio.list.m3u8").Body.String(), `#EXT-X-MAP:URI="`)[1:]
 		equal(t, len(maps), 2)
 		for i, want := range []int{48000, 44100} {
@@ -356,7 +356,7 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 				pass(6, "video", "audio")
 				equal(t, strings.ContainsAny(r.outline(t), "g|"), false)
 				equal(t, strings.ContainsAny(r.outlineOf(t, "audio"), "g|"), false)
-				era := func(track string) int { return r.table.channels["news/one"].track(track).newest().era.number }
+				era := func(track string) int { return r.table.channels["news/one"][0].track(track).newest().era.number }
 				equal(t, era("audio"), era("video"))
 				equal(t, auditors["audio"].next, auditors["video"].next)
 			})
@@ -383,7 +383,7 @@ func TestNonsenseFromASource(t *testing.T) {
 					r.send(seq, start, duration, tracks[random.IntN(2)])
 					seq, start = seq+media.Seq(random.IntN(4)), max(0, start+tenths(80)-2*time.Second)
 					for track, a := range auditors {
-						a.target = int(r.table.channels["news/one"].track(track).target / time.Second)
+						a.target = int(r.table.channels["news/one"][0].track(track).target / time.Second)
 						a.check(t, r, track)
 					}
 				}
