@@ -42,6 +42,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [lossy-lines](lossy-lines.md) | BBR for viewers and sources, on QUIC too |
 | [head-start](head-start.md) | After an early fault, a slow line is sent the standby's group before it is whole |
 | [fanout](fanout.md), [quic-cost](quic-cost.md) | Viewers a core, round by round |
+| [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 
@@ -73,7 +74,6 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [ports-and-lines](ports-and-lines.md) | Drills shape real packets, and a late load excuses only what it explains |
 | [simulator](simulator.md), [one-judge](one-judge.md) | The core runs in virtual time, on the drills' scenarios and before their judge |
 | [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge, and what is left |
-| [failing-seeds](failing-seeds.md) | What the last failing seeds showed, and how each kind was mended |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
