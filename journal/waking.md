@@ -38,6 +38,6 @@ late would explain it, and that was not shown. A pause of under 3 s is unchanged
 
 ## Wrong guesses
 
-- That the port's rate was cut in the storm, and took its 30 s rest to recover. The runs on one machine showed the harm with no rate found.
+- That the port's rate was cut in the storm, and took its 30 s rest to recover. The packet counts pointed elsewhere; the rate itself was not recorded after the pause.
 - That the waking relay was why 800 viewers stayed dark for 30 s in that run. They were on TLS, and the other relays were refusing for want of open files.
   That is inferred from the logs, and not shown.

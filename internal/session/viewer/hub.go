@@ -178,11 +178,15 @@ type hold struct {
 
 // acquire holds a track, and starts it if nobody else has. asker is nil for the relay itself.
 func (h *Hub) acquire(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.acquireLocked(asker, channel, name, budget)
+}
+
+func (h *Hub) acquireLocked(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
 	// A short budget is one viewer's problem, and must not make the core give up on the track.
 	budget = min(max(budget, media.DefaultBudget), media.MaxBudget)
 	key := trackKey{channel, name}
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	t := h.tracks[key]
 	switch {
 	case h.closed:

@@ -102,6 +102,9 @@ func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
 			h.settleGuess(t)
 			return nil
 		}
+		if t.taps.Load() > 0 {
+			continue // a viewer that is turned out asks again, but a tap would keep the dead track
+		}
 		blame := t.asker.suspicion(0)
 		if time.Since(t.asked) > fairTrial {
 			blame += maxChannelGuesses / usualGuesses

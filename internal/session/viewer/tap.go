@@ -28,7 +28,9 @@ type Snapshot struct {
 
 // Tap watches a track, and keeps its groups for budget, until Close.
 func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
-	held, err := h.acquire(nil, channel, track, budget)
+	h.mu.Lock()
+	defer h.mu.Unlock() // so that makeRoom never sees the track without its tap
+	held, err := h.acquireLocked(nil, channel, track, budget)
 	if err != nil {
 		return nil, err
 	}
