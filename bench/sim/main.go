@@ -38,6 +38,7 @@ var (
 	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
 	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
+	budget  = flag.Duration("budget", 0, "give every viewer this latency budget")
 	trace   = flag.String("trace", "", "trace this scenario file, or this seed, shrunk if it fails")
 )
 
@@ -70,6 +71,9 @@ var generate = sim.Random
 func chooseGenerator() error {
 	if err := chooseScenarios(); err != nil {
 		return err
+	}
+	if draft := generate; *budget > 0 {
+		generate = func(seed uint64) *scenario.Scenario { return sim.Budgeted(draft(seed), *budget) }
 	}
 	switch draft := generate; *sources {
 	case "declared":

@@ -10,6 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // These are invariants of the relays' insides, which no viewer can see. The promises are the judge's.
@@ -86,14 +87,14 @@ func (v *viewer) checkPlaying(routes []route.Route) {
 
 // checkHoldings fails if failovers have left feeds or groups behind. Each viewer
 // accounts for a feed at each hop of its plan, each source for one of each track at its
-// ingress, and each feed for a budget of groups.
+// ingress, and each feed for a budget of groups. An ingress keeps the default budget's, whoever watches.
 func (w *world) checkHoldings() {
 	feeds, needed, monitored, groups := 0, 0, 0, map[string]int{}
 	for _, r := range w.working() {
 		for _, c := range w.channels {
 			path, s := c.spec.Path, r.seats[c.spec.Index]
 			if s.wanted > 0 {
-				groups[path] = max(groups[path], int(s.first.Audience.Budget/c.period))
+				groups[path] = max(groups[path], int(max(s.first.Audience.Budget, media.DefaultBudget)/c.period))
 			}
 			for _, planned := range r.node.Routes.Plan(path) {
 				needed += len(s.viewers) * len(planned.Hops)

@@ -43,6 +43,15 @@ func Mixed(s *scenario.Scenario, seed uint64) *scenario.Scenario {
 	})
 }
 
+// Budgeted gives every viewer the same latency budget.
+func Budgeted(s *scenario.Scenario, budget time.Duration) *scenario.Scenario {
+	expectNothing(s)
+	for i := range s.Viewers {
+		s.Viewers[i].Budget = budget
+	}
+	return s
+}
+
 // Near moves some of the times. A cause that one seed in 100,000 finds fails many
 // of these, which shows whether a fix is more than luck.
 func Near(s *scenario.Scenario, seed uint64) *scenario.Scenario {

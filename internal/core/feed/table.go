@@ -196,10 +196,11 @@ func (t *Table) subscribe(now time.Time, l *link, m wire.Subscribe) error {
 	r := &requester{feed: f, link: l, id: m.ID}
 	l.down[m.ID] = r
 	f.requesters = append(f.requesters, r)
-	r.set(now, m.Want)
+	// The report goes before the cached groups. Without it the peer can't tell whether they are coming in time.
 	if f.report != (wire.Report{}) {
 		r.send(wire.Progress{ID: r.id, Report: f.report})
 	}
+	r.set(now, m.Want)
 	return nil
 }
 

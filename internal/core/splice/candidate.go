@@ -72,6 +72,9 @@ func (s *Splicer) newCandidate(now time.Time, r route.Route) *candidate {
 		splicer: s, route: r, source: sourceID{r.Hops[len(r.Hops)-1], r.Source},
 		created: now, needed: now, skew: unknownSkew, transit: firstTransit, usualGap: forever,
 	}
+	if a := s.active; a != nil && a.source == c.source {
+		c.transit += min(a.transit, 0) // its groups end as early as they do there
+	}
 	c.hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.track}, r.Hops, c)
 	return c
 }

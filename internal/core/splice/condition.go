@@ -141,25 +141,38 @@ func (s *Splicer) waitLimit() time.Duration {
 func (s *Splicer) starved(now time.Time) bool {
 	limit := s.condition.since.Add(s.waitLimit())
 	last := limit.Add(lastChance)
-	if !s.passed(now, limit) || s.routeIsComing() && !s.passed(now, last) {
+	lastForNewRoute := last
+	if s.waitLimit() == unavailableAfter {
+		lastForNewRoute = last.Add(workingSlack) // it has to open and then bring a group; P4 has room for that
+	}
+	if !s.passed(now, limit) || s.routeIsComing() && !s.passed(now, lastForNewRoute) {
 		return false
 	}
-	return s.isState || !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		if !c.sound() {
+	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		switch {
+		case !c.sound():
 			return false
+		case c.soundFor.After(limit):
+			return (s.isState || s.bringsGroup(now, c, lastForNewRoute)) && !s.passed(now, lastForNewRoute)
+		default:
+			return !s.isState && s.bringsGroup(now, c, last) && !s.passed(now, last)
 		}
-		g, last := s.offered(now, c, false), last
-		if c.soundFor.After(limit) && s.waitLimit() == unavailableAfter {
-			last = last.Add(workingSlack) // having waited for the route, wait for its first group too; P4 has room for that
-		}
-		return g != nil && s.dueBy(c, g.Born).Before(last) && !s.passed(now, last)
 	})
+}
+
+// bringsGroup reports whether a route is carrying a group that is due before a time.
+func (s *Splicer) bringsGroup(now time.Time, c *candidate, by time.Time) bool {
+	if g := s.offered(now, c, false); g != nil {
+		return s.dueBy(c, g.Born).Before(by)
+	}
+	return s.edge.steady && c.want.Carry && s.dueBy(c, s.reported(c, c.inProgress())).Before(by) // its frames follow its report
 }
 
 // routeIsComing reports whether a way to a source is opening, and is two round trips at most from supplying the track.
 func (s *Splicer) routeIsComing() bool {
-	return s.condition.now != port.Unavailable && s.condition.exists && (s.channel.CatchingUp() || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c.role == planned && c.pending() && c.report.Life == 0 && c.created.After(s.condition.since)
+	return s.condition.now != port.Unavailable && (s.channel.CatchingUp() || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		// One that was there from the start has had its time. Its source may have no such track.
+		return c.role == planned && c.pending() && c.report.Life == 0 && c.created.Sub(s.condition.since) > slowAnswer
 	}))
 }
 

@@ -108,7 +108,7 @@ func (s *Splicer) firstCount(now time.Time) *candidate {
 	}
 	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
 	for _, c := range trusted {
-		if c != best && c.report.Whole && s.progressing(now, c) && (best.report.Whole || best.report.Head > best.clock.first || s.offered(now, c, true) != nil) {
+		if c != best && c.report.Whole && s.progressing(now, c) && (best.report.Whole || best.report.Head > best.clock.first.seq || s.offered(now, c, true) != nil) {
 			return c
 		}
 	}
@@ -123,7 +123,7 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
 	}
 	keepsUp := func(c *candidate) bool {
-		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
+		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first.seq || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
 		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
 	}
 	trusted := s.candidates
@@ -169,7 +169,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// A source that trails another is late, not renumbered, unless it has only
 		// just started from nothing.
 		k := c.clock
-		restarted := (k.first <= 1 || periods(0, k.first, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
+		restarted := (k.first.seq <= 1 || periods(0, k.first.seq, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
 		// A first report looks punctual even if a backlog is about to follow it.
 		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
 		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {

@@ -169,14 +169,7 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		return false
 	}
 	if from != s.active {
-		// A standby that is merely ahead doesn't displace a route that is doing well.
-		cause := s.trouble(now, s.active)
-		if own := s.offered(now, s.active, true); cause == "" && own != nil {
-			cause = causeIncomplete
-		}
-		if cause == "" && !s.output.started && s.passed(now, s.created.Add(workingSlack)) && now.Sub(s.bornOf(from, group)) < media.DefaultBudget {
-			cause = causeLate // a joiner who has waited takes the first whole group that is not old
-		}
+		cause := s.causeToLeave(now, from, group)
 		if cause == "" || s.keepsGroup(now, from, group, cause) {
 			return false
 		}
@@ -186,6 +179,22 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 	}
 	s.deliver(now, from, group)
 	return true
+}
+
+// causeToLeave returns why the active route should lose a group that a rival has whole, or "" if
+// it should not. A standby that is merely ahead doesn't displace a route that is doing well.
+func (s *Splicer) causeToLeave(now time.Time, rival *candidate, theirs *feed.Copy) string {
+	switch cause := s.trouble(now, s.active); {
+	case cause != "":
+		return cause
+	case s.offered(now, s.active, true) != nil:
+		return causeIncomplete // it has a later group, or a shorter copy
+	case !s.output.started && s.passed(now, s.created.Add(workingSlack)) && now.Sub(s.bornOf(rival, theirs)) < media.DefaultBudget:
+		return causeLate // a joiner who has waited takes the first whole group that is not old
+	case s.switchFrom != nil && s.active.finished(theirs.Seq) && s.passed(now, s.lastFrame(s.active).Add(slowAllowance)):
+		return causeLate // it has only just taken over, but viewers have waited too long to give it time to answer
+	}
+	return ""
 }
 
 // better orders whole copies: by number, then the longer, then the active route's,
@@ -220,7 +229,7 @@ func (s *Splicer) pressed(now, born time.Time) bool {
 func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool {
 	before, _ := s.date(from, g)
 	now = now.Add(before.Sub(s.bornOf(from, g))) // the margin for doubt would be held against it too
-	if g.Seq == from.clock.first {               // a source that has just come back has no pace yet to go by
+	if g.Seq == from.clock.first.seq {           // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.period)
 	}
 	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= s.ordinary()-sendMargin

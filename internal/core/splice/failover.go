@@ -159,7 +159,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 			// It is late too if it has gone on from a group without finishing it.
 			// Or if that group began so long after the viewers came that they would wait too long for it.
 			inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew
-			if seq = c.inProgress(); !c.live() || seq > other.done && inTime && (c.report.Whole || c.clock == nil || other.done < c.clock.first) {
+			if seq = c.inProgress(); !c.live() || seq > other.done && inTime && (c.report.Whole || c.clock == nil || other.done < c.clock.first.seq) {
 				continue
 			}
 			seq = min(seq, other.done)

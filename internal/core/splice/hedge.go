@@ -71,7 +71,7 @@ func (s *Splicer) hedge(now time.Time) {
 	}
 }
 
-// endHedges withdraws those whose time is up. A route that has fallen behind too may
+// endHedges withdraws those whose time is up. A route that fell behind while it carried may
 // share a full link with the active one, so it rests, for longer each time.
 // While the active route is in trouble, one that is bringing the next group has until that is overdue,
 // or for as long as its frames come if the active route has lost the group.
@@ -85,7 +85,7 @@ func (s *Splicer) endHedges(now time.Time, cause string) {
 			(!s.overdue(now, c, g) || cause == causeIncomplete && !s.silent(now, c)) {
 			continue
 		}
-		if c.askedAt = (time.Time{}); c.answered && s.delay(now, c) > lateAllowance {
+		if c.askedAt = (time.Time{}); c.answered && !c.wasLate && s.delay(now, c) > lateAllowance {
 			c.rest = min(max(2*c.rest, longestHedge), longestRest)
 			c.restUntil = now.Add(c.rest)
 		}
@@ -233,6 +233,9 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 		return false
 	}
 	if !c.finished(s.output.next) {
+		if _, finished := s.sourceFinished(c.source); finished && c.pending() {
+			return s.host.takeHedge(now, informedHedges) // a new path is asked at once, which saves a round trip
+		}
 		return s.host.takeHedge(now, blindHedges)
 	}
 	// No ration stands between a group that is all but lost and a punctual route that has it.
@@ -240,12 +243,14 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
 }
 
-// resting reports whether c's last hedge still speaks against another. If c was late before
-// it carried, the hedge was not to blame, and it rests only until it is punctual. So does one that can take
-// nothing from the active route, and one that has a group which is otherwise lost.
+// resting reports whether c's last hedge still speaks against another. If c shares nothing with
+// the active route, or has a group that is otherwise lost, it rests only until it is punctual.
 func (s *Splicer) resting(now time.Time, c *candidate, cause string) bool {
-	excused := c.wasLate || !c.meets(s.active) || !mayPass(cause) && c.finished(s.output.next)
-	return now.Before(c.restUntil) && (!excused || s.delay(now, c) > lateAllowance) && !s.active.longSilent(now) && !s.lagsBehind(c)
+	if !now.Before(c.restUntil) || s.active.longSilent(now) || s.lagsBehind(c) {
+		return false
+	}
+	excused := !c.meets(s.active) || !mayPass(cause) && c.finished(s.output.next)
+	return !excused || s.delay(now, c) > lateAllowance
 }
 
 // promisesBetter reports whether a route's reports show less delay than the active
@@ -253,7 +258,8 @@ func (s *Splicer) resting(now time.Time, c *candidate, cause string) bool {
 func (s *Splicer) promisesBetter(now time.Time, c *candidate) bool {
 	active := s.active
 	_, finished := s.sourceFinished(c.source)
-	if c.source == active.source && !active.report.Doubt && !finished && !c.finished(s.output.next) && !active.longSilent(now) && s.output.started {
+	givenUp := active.report.Doubt || active.longSilent(now) || s.hopeless(now)
+	if c.source == active.source && s.output.started && !finished && !givenUp {
 		return false // the source may be no further on, and would only send the same frames again
 	}
 	return s.lagsBehind(c) || s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)

@@ -44,7 +44,7 @@ type clock struct {
 	own        cadence // as its ingress reports it
 	source     sourceID
 	life       wire.Life
-	first      media.Seq
+	first      mark
 	appeared   time.Time
 	leeway     time.Duration // see wire.Report
 	progress   time.Time     // when seq last rose, or was finished
@@ -81,7 +81,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}
-		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: r.Head, whole: r.Whole, unstamped: r.Unstamped, appeared: now, progress: now}
+		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: mark{r.Head, r.Born}, whole: r.Whole, unstamped: r.Unstamped, appeared: now, progress: now}
 		if r.Period > 0 && r.Born.Add(r.Period).Before(now) {
 			k.progress = r.Born.Add(r.Period)
 		}
@@ -166,19 +166,39 @@ func periods(from, to media.Seq, period time.Duration) time.Duration {
 // project returns when seq begins, if groups keep their usual length from m on.
 func (e *liveEdge) project(m mark, seq media.Seq) time.Time { return m.born.Add(e.span(m.seq, seq)) }
 
+// projectBy is project for a date, by a given period. One that was guessed from the last few frames of sound can
+// be out by a quarter, which over 20 s would make a live source look stale. So it is taken to be no less than the mean.
+func (e *liveEdge) projectBy(m mark, seq media.Seq, period time.Duration) time.Time {
+	if seq > m.seq && period < longGroup && !e.declared {
+		period = max(period, e.meanPeriod())
+	}
+	return m.born.Add(periods(m.seq, seq, period))
+}
+
+// meanPeriod returns the mean length of groups in the longest run of them that has been watched.
+func (e *liveEdge) meanPeriod() (mean time.Duration) {
+	var most media.Seq
+	for _, k := range e.clocks {
+		if groups := k.seq - k.first.seq; groups > most && !k.misaligned {
+			most, mean = groups, k.born.Sub(k.first.born)/time.Duration(groups)
+		}
+	}
+	return mean
+}
+
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 	switch {
 	case e.keptBy(k):
 		// By its own period: a small error in another's would grow with each group since k stopped.
-		return k.born.Add(periods(k.seq, seq, k.period)), true
+		return e.projectBy(k.mark, seq, k.period), true
 	case e.steady:
 		// How late such a source is is an estimate, which must not make others look late too.
 		m := k.mark
 		if floor := k.progress.Add(-cmp.Or(min(k.own.period, e.period), e.period) - maxSkew); m.born.Before(floor) {
 			m.born = floor
 		}
-		return e.project(m, seq), true
+		return e.projectBy(m, seq, e.period), true
 	case max(k.period, e.period) < longGroup:
 	case seq < k.seq && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.
@@ -187,7 +207,7 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 			seq++
 		}
 		return e.project(k.mark, seq), true
-	case seq > k.seq && k.seq <= k.first+2 && !e.playing && e.supplier != 0:
+	case seq > k.seq && k.seq <= k.first.seq+2 && !e.playing && e.supplier != 0:
 		// An outage came before the track could be steady. What follows it may be a backlog.
 		return k.born.Add(periods(k.seq, seq, max(k.period, guessedPeriod))), true
 	}

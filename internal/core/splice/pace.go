@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -51,16 +52,16 @@ func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c
 
 // learnDelay takes a report that has just arrived, of a group's end or of the next one's start. What is
 // usual is slow to rise, so that a route that slows down can't teach us to wait for
-// it, and falls by halves, since the group may have been a short one.
+// it. It falls by halves, since the group may have been a short one, but at once to within a path's worth.
 func (c *candidate) learnDelay(now time.Time) {
 	r, frame, heldUp := &c.report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
 	if !r.Whole {
 		c.lateBy = max(now.Sub(r.Born)-r.Gap-frame-c.transit-heldUp, 0)
 		return
 	}
-	took := now.Sub(r.Born) - r.Period
-	took = max(took, -frame)
-	c.transit = min(max(took, (took+c.transit)/2), c.transit+r.Period/50, unknownSkew)
+	// The last frame is sent a frame before the period is over. Until a group has been delivered, only the gap tells how long that is.
+	took := max(now.Sub(r.Born)-r.Period, -cmp.Or(frame, r.Gap))
+	c.transit = min(max(took, (took+c.transit)/2), took+firstTransit, c.transit+r.Period/50, unknownSkew)
 	c.lateBy = max(took-c.transit-heldUp, 0)
 	if c.usualGap += r.Period / 200; r.Gap > 0 {
 		c.usualGap = min(c.usualGap, r.Gap)

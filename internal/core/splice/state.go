@@ -54,6 +54,9 @@ func (s *Splicer) stepState(now time.Time) {
 		return
 	}
 	if o.open == nil {
+		if s.condition.now == port.Unavailable {
+			s.condition.since = now // or it would be so again before the group's end came
+		}
 		s.setCondition(now, port.Flowing, "")
 		s.sink.Open(shown.seq, now)
 	}

@@ -80,7 +80,8 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
 		// Both are late, from a backlog or a busy link. Being first once proves little, unless viewers have waited out the grace already.
 		// It proves nothing against a source that trails but keeps its own time, while the rival has fallen behind again.
-		return now.Before(theirs.Grew.Add(longGrace)) && now.Sub(s.output.at) < s.edge.period+longGrace ||
+		lead := max(now.Sub(theirs.Grew), now.Sub(s.reached(c))-c.report.Gap-s.delay(now, rival))
+		return lead < longGrace && now.Sub(s.output.at) < s.edge.period+longGrace ||
 			rival.source != c.source && s.trails(c) > inStep && s.delay(now, c) < lateAllowance
 	}
 	if rival.source == c.source {
@@ -112,8 +113,8 @@ func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 }
 
 // passedOver reports whether a rival's copy is not worth another change of source. It
-// is too late for players, and the source that took over lately has a later group, or
-// both are working through a backlog.
+// is too late for players, and the source that took over lately has a later group or is
+// sending one on time, or both are working through a backlog.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
 	c := s.active
 	own := s.offered(now, c, true)
@@ -133,7 +134,9 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	// Behind a full link a source can be silent for long, since its groups are shed.
 	sameLink := len(c.route.Hops) > 1 && len(rival.route.Hops) > 1 && c.route.Hops[1] == rival.route.Hops[1]
 	backlogged := !c.longSilent(now) || sameLink && s.progressing(now, c)
-	return own != nil || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
+	open := s.offered(now, c, false)
+	goesOn := open != nil && open.Seq > theirs.Seq && s.delay(now, c) < lateAllowance && !s.silent(now, c)
+	return own != nil || goesOn || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
