@@ -78,7 +78,7 @@ func (r *request) send(message lite.Subscribe) {
 		}
 		r.unlessClosed(func(now time.Time) { r.ended(err, now) })
 	}
-	stream, err := sess.request(sess.Context(), message.Append(nil))
+	stream, err := sess.request(sess.Context(), message.Append(nil), false)
 	if err != nil {
 		end(err)
 		return
@@ -105,7 +105,7 @@ func (r *request) askTimescale() {
 	sess := r.conn.sess
 	go func() {
 		var info lite.TrackInfo
-		stream, err := sess.request(sess.Context(), lite.TrackRequest{Path: r.sub.channel, Track: r.sub.track}.Append(nil))
+		stream, err := sess.request(sess.Context(), lite.TrackRequest{Path: r.sub.channel, Track: r.sub.track}.Append(nil), true)
 		if err == nil {
 			defer abandon(stream, lite.CodeCancel)
 			if !r.unlessClosed(func(time.Time) { r.info = stream }) {

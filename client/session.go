@@ -87,17 +87,18 @@ func (s *session) greet(ctx context.Context, setup lite.Setup) error {
 		return err
 	}
 	s.asked = time.Now()
-	s.notices, err = s.request(ctx, lite.Subscribe{ID: noticeID, Path: lite.NoticePath, Track: lite.NoticeTrack}.Append(nil))
+	s.notices, err = s.request(ctx, lite.Subscribe{ID: noticeID, Path: lite.NoticePath, Track: lite.NoticeTrack}.Append(nil), false)
 	return err
 }
 
-// request opens a bidirectional stream with its first message.
-func (s *session) request(ctx context.Context, message []byte) (transport.Stream, error) {
+// request opens a bidirectional stream with its first message. If that is the last too,
+// saying so spares both ends the packets that would otherwise close the stream.
+func (s *session) request(ctx context.Context, message []byte, last bool) (transport.Stream, error) {
 	stream, err := s.OpenBidi(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := send(stream, message, false); err != nil {
+	if err := send(stream, message, last); err != nil {
 		abandon(stream, lite.CodeCancel)
 		return nil, err
 	}

@@ -204,7 +204,11 @@ func (d *Dialer) dialUDP(ctx context.Context, t *target) (Session, error) {
 	}
 	if !web {
 		alpn := conn.ConnectionState().TLS.NegotiatedProtocol
-		return quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn, Request: t.url}), nil
+		var gather time.Duration
+		if t.purpose.watches() { // a source's congestion control must not begin before the handshake is confirmed
+			gather = gatherFor
+		}
+		return quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn, Request: t.url}, gather), nil
 	}
 	s, err := t.connect(ctx, conn)
 	if err != nil {

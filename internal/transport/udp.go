@@ -152,7 +152,7 @@ func (u *udpServer) serve(conn *quic.Conn) {
 	case <-conn.HandshakeComplete():
 		a.handshakeOver()
 		if alpn != http3.NextProtoH3 {
-			u.admit(quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn}))
+			u.admit(quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn}, gatherFor))
 		}
 	}
 }

@@ -32,11 +32,10 @@ type sendAlgorithm interface {
 type controller struct {
 	bbr     *bbr.Sender
 	session *session
-	acked   bool // since CanSend was last asked
+	acked   bool  // since CanSend was last asked
+	opensAt int64 // when the session's opening lets packets go, or 0
 }
 
-func (c *controller) TimeUntilSend() int64               { return int64(c.bbr.NextSend()) }
-func (c *controller) HasPacingBudget(now int64) bool     { return c.bbr.HasBudget(time.Duration(now)) }
 func (c *controller) GetCongestionWindow() int64         { return c.bbr.Window() }
 func (c *controller) OnCongestionEvent(int64)            { c.bbr.OnLost() }
 func (c *controller) OnSpuriousLoss(int64)               { c.bbr.OnFound() }
@@ -44,11 +43,22 @@ func (c *controller) OnECNCongestionEvent(_, _, _ int64) { c.bbr.OnMarked() }
 func (c *controller) MaybeExitSlowStart()                {}
 func (c *controller) SetMaxDatagramSize(int64)           {}
 
+func (c *controller) TimeUntilSend() int64 { return max(int64(c.bbr.NextSend()), c.opensAt) }
+
+func (c *controller) HasPacingBudget(now int64) bool {
+	if left := c.session.opening.left(); left > 0 {
+		c.opensAt = now + int64(left)
+		return false
+	}
+	c.opensAt = 0
+	return c.bbr.HasBudget(time.Duration(now))
+}
+
 // CanSend is asked before each packet is made, with none of the library's locks held.
 func (c *controller) CanSend(inFlight int64) bool {
 	c.session.finisher.betweenPackets(c.acked && inFlight == 0)
 	c.acked = false
-	return !c.session.holdsBack() && c.bbr.CanSend(inFlight)
+	return !c.session.hold.refuses() && c.bbr.CanSend(inFlight)
 }
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {

@@ -103,8 +103,8 @@ func onLine(t *testing.T, seed uint64, f func(*line)) {
 			must(0, path.Probe(t.Context()))
 			must(0, path.Switch())
 		}
-		viewer := quicmux.Raw(conn, mux.Info{Over: mux.QUIC})
-		l.relay = quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC})
+		viewer := quicmux.Raw(conn, mux.Info{Over: mux.QUIC}, 0)
+		l.relay = quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC}, 0)
 		viewer.Accept(func(s mux.RecvStream) {
 			if b, err := io.ReadAll(s); err == nil {
 				l.mu.Lock()

@@ -31,7 +31,8 @@ type session struct {
 
 	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
 
-	holding, heldBack atomic.Bool // see Hold and holdsBack
+	hold    hold
+	opening opening
 }
 
 func (s *session) init(conn *quic.Conn, info mux.Info) {
@@ -46,25 +47,6 @@ func (s *session) Context() context.Context { return s.ctx }
 func (s *session) Progress() mux.Progress {
 	stats := s.conn.ConnectionStats()
 	return mux.Progress{Sent: stats.PacketsSent, Answered: stats.PacketsReceived, Lost: stats.PacketsLost, MinRTT: stats.MinRTT}
-}
-
-// Hold has the controller refuse packets. Otherwise an idle core takes the connection's
-// goroutine at the first write, and sends a notice or a group before its FIN is set.
-func (s *session) Hold() { s.holding.Store(true) }
-
-func (s *session) Flush() {
-	if s.holding.Swap(false) && s.heldBack.Swap(false) {
-		wake(s.conn)
-	}
-}
-
-// holdsBack reports whether a packet must wait for Flush, which will then ask again.
-func (s *session) holdsBack() bool {
-	if !s.holding.Load() {
-		return false
-	}
-	s.heldBack.Store(true)
-	return s.holding.Load() // Flush may have come between
 }
 
 // Mark has nothing to wait for: a reset takes a stream's bytes back.
@@ -113,10 +95,16 @@ func acceptAll[S any](accept func(context.Context) (S, error), handle func(S)) {
 
 type raw struct{ session }
 
-// Raw returns the session on a connection that negotiated moq-lite by ALPN.
-func Raw(conn *quic.Conn, info mux.Info) mux.Session {
+// Raw returns the session on a connection that negotiated moq-lite by ALPN. What a client
+// writes within gather from now shares packets, and so do a server's answers to it.
+func Raw(conn *quic.Conn, info mux.Info, gather time.Duration) mux.Session {
 	s := new(raw)
 	s.init(conn, info)
+	if s.opening.pause = gather; info.Request != nil {
+		s.opening.wait(1)
+	} else {
+		s.opening.wait(3) // for the client's messages, which start the wait again
+	}
 	context.AfterFunc(conn.Context(), func() { _ = s.end(context.Cause(conn.Context())) })
 	return s
 }
@@ -147,6 +135,10 @@ func (c *credit) add(str *quic.ReceiveStream) {
 func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 	var owed credit
 	go acceptAll(s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
+		const firstOfClient = 2
+		if str.StreamID() == firstOfClient {
+			s.opening.wait(1)
+		}
 		owed.add(str)
 		uni(newReceiver(&s.session, str))
 	})

@@ -124,14 +124,14 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
-	if len(p) > fullPacket || w.entry != nil {
+	if len(p) > fullPacket || w.entry != nil || w.session.opening.left() > 0 {
 		w.session.useBBR(w.raw)
 	}
 	queued := w.queue(p)
 	if queued > 0 && queued == len(p) {
 		return queued, nil
 	}
-	if w.session.holding.Load() && (w.raw == nil || !takesAtOnce(w.raw, len(p)-queued+headerRoom)) {
+	if w.session.hold.holding.Load() && (w.raw == nil || !takesAtOnce(w.raw, len(p)-queued+headerRoom)) {
 		w.session.Flush()
 	}
 	n, err := w.str.Write(p[queued:])
