@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/url"
 	"slices"
 	"sync"
 	"testing"
@@ -31,7 +32,8 @@ const (
 type line struct {
 	*testing.T
 	simnet.PerfectRouter
-	relay mux.Session
+	relay, viewer mux.Session
+	accept        func() mux.Session
 	// rebind moves the viewer to another port, as a NAT may.
 	rebind func()
 
@@ -79,6 +81,23 @@ func must[T any](v T, err error) T {
 }
 
 func onLine(t *testing.T, seed uint64, f func(*line)) {
+	dialled(t, seed, 0, func(l *line) {
+		l.viewer.Accept(func(s mux.RecvStream) {
+			if b, err := io.ReadAll(s); err == nil {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				seq := int(binary.BigEndian.Uint16(b))
+				l.finished[seq], l.received[seq] = time.Now(), b
+			}
+		}, nil)
+		l.relay = l.accept()
+		time.Sleep(time.Second)
+		f(l)
+	})
+}
+
+// dialled calls f as soon as the viewer's handshake is complete. It must set the line's relay.
+func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &line{T: t, random: rand.New(rand.NewPCG(seed, 0)), finished: map[int]time.Time{}, received: map[int][]byte{}}
 		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -103,19 +122,12 @@ func onLine(t *testing.T, seed uint64, f func(*line)) {
 			must(0, path.Probe(t.Context()))
 			must(0, path.Switch())
 		}
-		viewer := quicmux.Raw(conn, mux.Info{Over: mux.QUIC}, 0)
-		l.relay = quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC}, 0)
-		viewer.Accept(func(s mux.RecvStream) {
-			if b, err := io.ReadAll(s); err == nil {
-				l.mu.Lock()
-				defer l.mu.Unlock()
-				seq := int(binary.BigEndian.Uint16(b))
-				l.finished[seq], l.received[seq] = time.Now(), b
-			}
-		}, nil)
-		time.Sleep(time.Second)
+		l.viewer = quicmux.Raw(conn, mux.Info{Over: mux.QUIC, Request: new(url.URL)}, gather)
+		l.accept = func() mux.Session {
+			return quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC}, gather)
+		}
 		f(l)
-		viewer.Close(0, "")
+		l.viewer.Close(0, "")
 		l.relay.Close(0, "")
 		time.Sleep(time.Minute)
 	})

@@ -3,10 +3,13 @@ package quicmux_test
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hitless/hitless/internal/transport/mux"
 )
 
 // group returns bytes that no other group has.
@@ -57,6 +60,38 @@ func TestAWriteThatMustWaitEndsAHold(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASessionsFirstMessagesSharePackets(t *testing.T) {
+	// open returns how many packets each end sends for four requests and their answers, and how long those take.
+	open := func(gather time.Duration) (up, down uint64, took time.Duration) {
+		dialled(t, 0, gather, func(l *line) {
+			say := func(s mux.Session, count int) {
+				for range count {
+					must(0, must(s.OpenUni(l.Context())).WriteFrames([]byte("message"), nil, true))
+					time.Sleep(ms / 4)
+				}
+			}
+			began, answers := time.Now(), make(chan error)
+			l.viewer.Accept(func(s mux.RecvStream) {
+				_, err := io.ReadAll(s)
+				answers <- err
+			}, nil)
+			go say(l.viewer, 4)
+			l.relay = l.accept()
+			l.relay.Accept(func(s mux.RecvStream) { say(l.relay, len(must(io.ReadAll(s)))/len("message")) }, nil)
+			for range 4 {
+				must(0, <-answers)
+			}
+			up, down, took = l.viewer.Progress().Sent, l.relay.Progress().Sent, time.Since(began)
+		})
+		return up, down, took
+	}
+	const gather = 2 * ms
+	aloneUp, aloneDown, _ := open(0)
+	if up, down, took := open(gather); up > aloneUp-3 || down > aloneDown-3 || took > rtt+2*gather+ms {
+		t.Errorf("%d packets up and %d down, against %d and %d without gathering, in %v", up, down, aloneUp, aloneDown, took)
+	}
 }
 
 // Groups overlap, and some are reset or go stale, so each way of ending meets the reuse of room.
