@@ -1,6 +1,7 @@
 package quicmux
 
 import (
+	"cmp"
 	"reflect"
 	"time"
 	"unsafe"
@@ -43,7 +44,7 @@ func (c *controller) OnECNCongestionEvent(_, _, _ int64) { c.bbr.OnMarked() }
 func (c *controller) MaybeExitSlowStart()                {}
 func (c *controller) SetMaxDatagramSize(int64)           {}
 
-func (c *controller) TimeUntilSend() int64 { return max(int64(c.bbr.NextSend()), c.opensAt) }
+func (c *controller) TimeUntilSend() int64 { return cmp.Or(c.opensAt, int64(c.bbr.NextSend())) }
 
 func (c *controller) HasPacingBudget(now int64) bool {
 	if left := c.session.opening.left(); left > 0 {

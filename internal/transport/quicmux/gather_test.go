@@ -62,36 +62,39 @@ func TestAWriteThatMustWaitEndsAHold(t *testing.T) {
 	})
 }
 
-func TestASessionsFirstMessagesSharePackets(t *testing.T) {
-	// open returns how many packets each end sends for four requests and their answers, and how long those take.
-	open := func(gather time.Duration) (up, down uint64, took time.Duration) {
-		dialled(t, 0, gather, func(l *line) {
-			say := func(s mux.Session, count int) {
-				for range count {
-					must(0, must(s.OpenUni(l.Context())).WriteFrames([]byte("message"), nil, true))
-					time.Sleep(ms / 4)
-				}
+// The line delivers no two packets at the same time.
+func TestASessionsFirstMessagesShareAPacketEachWay(t *testing.T) {
+	const count, gather = 4, 2 * ms
+	dialled(t, 0, gather, func(l *line) {
+		say := func(s mux.Session) {
+			must(0, must(s.OpenUni(l.Context())).WriteFrames([]byte("message"), nil, true))
+		}
+		began, requests, answers := time.Now(), make(chan time.Time, count), make(chan time.Time, count)
+		l.viewer.Accept(func(s mux.RecvStream) {
+			must(io.ReadAll(s))
+			answers <- time.Now()
+		}, nil)
+		for i := range time.Duration(count) {
+			time.AfterFunc(i*gather/count, func() { say(l.viewer) })
+		}
+		l.relay = l.accept()
+		l.relay.Accept(func(s mux.RecvStream) {
+			must(io.ReadAll(s))
+			requests <- time.Now()
+			time.Sleep(time.Duration(len(requests)) * gather / (count + 1))
+			say(l.relay)
+		}, nil)
+		time.Sleep(time.Second)
+		asked, answered := <-requests, <-answers
+		for range count - 1 {
+			if request, answer := <-requests, <-answers; !request.Equal(asked) || !answer.Equal(answered) {
+				l.Errorf("a request came %v after the first, and an answer %v", request.Sub(asked), answer.Sub(answered))
 			}
-			began, answers := time.Now(), make(chan error)
-			l.viewer.Accept(func(s mux.RecvStream) {
-				_, err := io.ReadAll(s)
-				answers <- err
-			}, nil)
-			go say(l.viewer, 4)
-			l.relay = l.accept()
-			l.relay.Accept(func(s mux.RecvStream) { say(l.relay, len(must(io.ReadAll(s)))/len("message")) }, nil)
-			for range 4 {
-				must(0, <-answers)
-			}
-			up, down, took = l.viewer.Progress().Sent, l.relay.Progress().Sent, time.Since(began)
-		})
-		return up, down, took
-	}
-	const gather = 2 * ms
-	aloneUp, aloneDown, _ := open(0)
-	if up, down, took := open(gather); up > aloneUp-3 || down > aloneDown-3 || took > rtt+2*gather+ms {
-		t.Errorf("%d packets up and %d down, against %d and %d without gathering, in %v", up, down, aloneUp, aloneDown, took)
-	}
+		}
+		if took := answered.Sub(began); took > rtt+2*gather+ms {
+			l.Errorf("the answers took %v", took)
+		}
+	})
 }
 
 // Groups overlap, and some are reset or go stale, so each way of ending meets the reuse of room.

@@ -10,10 +10,7 @@ import (
 
 // loan is room for a stream's unsent bytes. The library's own holds one packet, and for more it
 // allocates, which on thin channels was half of a relay's garbage.
-type loan struct {
-	frame streamFrame
-	room  [fewPackets]byte
-}
+type loan [fewPackets]byte
 
 var loans = sync.Pool{New: func() any { return new(loan) }}
 
@@ -28,15 +25,15 @@ func lend(str *quic.SendStream) *loan {
 		return nil
 	}
 	lent := loans.Get().(*loan)
-	lent.frame = *own
-	lent.frame.Data, lent.frame.fromPool = append(lent.room[:0], own.Data...), false
-	*unsent = &lent.frame
+	frame := *own // not reused: if it is sent, lost and split, the library pools it
+	frame.Data, frame.fromPool = append(lent[:0], own.Data...), false
+	*unsent = &frame
 	reflect.NewAt(l.frameType, unsafe.Pointer(own)).Interface().(interface{ PutBack() }).PutBack()
 	return lent
 }
 
 // recall takes back the loan of a stream that is over, if the peer has all of it. Otherwise
-// the library may still hold the frame, or one that was split from it, so it is left to the collector.
+// the library may still have frames that point into it, so it is left to the collector.
 func (lent *loan) recall(str *quic.SendStream) {
 	l, mu := lockStream(str)
 	defer mu.Unlock()
