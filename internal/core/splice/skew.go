@@ -102,3 +102,19 @@ func (s *Splicer) startInStep() {
 		}
 	}
 }
+
+// startOnBetter has a track that is waiting for its first group move to a better route that has turned up meanwhile, if that
+// is as far on. Encoders that start together connect in any order, and the viewer would be moved a few groups later.
+func (s *Splicer) startOnBetter(now time.Time) {
+	a := s.active
+	if s.output.started || !a.live() || s.offered(now, a, true) != nil {
+		return
+	}
+	for _, c := range s.candidates[:slices.Index(s.candidates, a)] {
+		untried := c.trying.IsZero() && c.created.After(a.created)
+		if untried && c.sound() && c.inProgress() == a.inProgress() && c.report.Born.Sub(a.report.Born).Abs() < lateAllowance {
+			s.active = c
+			return
+		}
+	}
+}

@@ -230,6 +230,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.align(now)
 	s.edge.inDoubt = s.leadUnknown(now)
 	s.learnCover()
+	s.startOnBetter(now)
 	s.startInStep()
 	for s.deliverNext(now) {
 	}
