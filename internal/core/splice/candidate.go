@@ -42,23 +42,23 @@ type candidate struct {
 	// returned: routing has brought it back since this life began, and its reports may be slow to follow.
 	returned bool
 
-	report    wire.Report // as last observed
-	clock     *clock      // of report.Life
-	done      media.Seq   // the highest group finished, if doneAt is set
-	doneAt    time.Time   // when we learnt that
-	alignedAt time.Time   // when its numbers last counted
-	soundFor  time.Time   // working without a break since then; zero if not working
+	report       wire.Report // as last observed
+	clock        *clock      // of report.Life
+	done         media.Seq   // the highest group finished, if doneAt is set
+	doneAt       time.Time   // when we learnt that
+	alignedAt    time.Time   // when its numbers last counted
+	healthySince time.Time   // working without a break since then; zero if not working
 
-	want      wire.Want
-	askedAt   time.Time     // when it was asked to carry as a hedge; zero if it is none
-	rest      time.Duration // after its last hedge that did no good
-	restUntil time.Time
-	wasLate   bool      // already, when it was last asked
-	excused   time.Time // it had no chance to send before then
-	trying    time.Time // since when it has been carrying; fetching a shed group again is no new start
-	refetch   bool      // it has stopped carrying only to do that
-	heard     time.Time // its latest frame, or excused
-	answered  bool      // a frame has come since it was asked to carry
+	want        wire.Want
+	askedAt     time.Time     // when it was asked to carry as a hedge; zero if it is none
+	backoff     time.Duration // after its last hedge, if that fell behind
+	backoffEnds time.Time
+	wasLate     bool      // its reports were, already when it was last asked
+	couldSend   time.Time // since when: it was asked to carry then, or this relay woke
+	trying      time.Time // since when it has been carrying; fetching a shed group again is no new start
+	refetch     bool      // it has stopped carrying only to do that
+	heard       time.Time // its latest frame, or couldSend
+	answered    bool      // a frame has come since it was asked to carry
 
 	jitter   jitter
 	transit  time.Duration // how long after its end a group is usually here
@@ -111,8 +111,8 @@ func (c *candidate) live() bool    { return c.report.State == wire.Live }
 func (c *candidate) waiting() bool { return c.report.State == wire.Waiting }
 func (c *candidate) aligned() bool { return c.clock == nil || !c.clock.misaligned }
 
-// sound reports whether the route was working when it was last observed.
-func (c *candidate) sound() bool { return !c.soundFor.IsZero() }
+// healthy reports whether the route was working when it was last observed.
+func (c *candidate) healthy() bool { return !c.healthySince.IsZero() }
 
 // pending reports whether the route has yet to answer, with nothing known against its links.
 func (c *candidate) pending() bool { return c.waiting() && !c.report.Doubt }
@@ -133,8 +133,8 @@ func (c *candidate) inProgress() media.Seq {
 // usable reports whether asking it for groups could bring any.
 func (c *candidate) usable() bool { return (c.live() || c.waiting()) && c.aligned() }
 
-// left reports whether the source finished a group before it went. Its ingress still has that.
-func (c *candidate) left(seq media.Seq) bool {
+// leftWhole reports whether the source finished a group before it went. Its ingress still has that.
+func (c *candidate) leftWhole(seq media.Seq) bool {
 	return (c.report.State == wire.Away || c.report.State == wire.Ended) && c.aligned() && c.finished(seq)
 }
 
@@ -163,14 +163,14 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 				s.verdict.hear(now, c)
 			}
 			if firstWord {
-				s.judgeDetour(now, c)
+				s.detourAnswered(c)
 			}
 		}
 	}
 	if !s.working(now, c) {
-		c.soundFor = time.Time{}
-	} else if !c.sound() {
-		c.soundFor = now
+		c.healthySince = time.Time{}
+	} else if !c.healthy() {
+		c.healthySince = now
 	}
 }
 
@@ -223,7 +223,7 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 		want = s.mediaWant(now, c)
 	}
 	if want.Carry && !c.want.Carry {
-		if c.excused, c.heard, c.answered = now, now, false; !refetch {
+		if c.couldSend, c.heard, c.answered = now, now, false; !refetch {
 			c.trying = now
 		}
 	}
@@ -262,7 +262,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 // finished, and has room again: the report of its end was punctual.
 func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
 	r := &c.report
-	if !c.want.Carry || !c.live() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.excused) < answerWithin {
+	if !c.want.Carry || !c.live() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin {
 		return false
 	}
 	g := c.hold.Copy(r.Head)
@@ -276,7 +276,7 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == detour {
 			keep = detourFor
 		}
-		if c.usable() && (c == s.active && c.sound() || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
+		if c.usable() && (c == s.active && c.healthy() || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
 			c.needed = now
 		}
 		if c.role == planned || now.Sub(c.needed) < keep {

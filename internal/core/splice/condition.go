@@ -80,8 +80,8 @@ func (s *Splicer) setCondition(now time.Time, c port.Condition, detail string) {
 	s.sink.Signal(c, detail)
 }
 
-// judge decides the track's condition. Only a delivery ends Unavailable.
-func (s *Splicer) judge(now time.Time) {
+// updateCondition decides the track's condition. Only a delivery ends Unavailable.
+func (s *Splicer) updateCondition(now time.Time) {
 	k := &s.condition
 	if s.ended(now) {
 		s.edge.clocks, k.hasEnded = nil, true
@@ -100,13 +100,13 @@ func (s *Splicer) judge(now time.Time) {
 	} else {
 		s.allowRest(now)
 	}
-	starved := s.starved(s.pauses.read(now))
+	waited := s.waitedTooLong(s.pauses.read(now))
 	switch {
-	case (starved || k.hasEnded || s.countIsGone(now)) && s.countsAfresh(now):
+	case (waited || k.hasEnded || s.countIsGone(now)) && s.countsAfresh(now):
 		s.renumber(now)
 	case anyLive && s.tooLong() && !s.edge.unstamped && now.Sub(s.output.at) > s.edge.period:
 		s.setCondition(now, port.TooLong, s.whyTooLong())
-	case starved && k.now != port.Ended && k.now != port.TooLong, starved && !anyLive:
+	case waited && k.now != port.Ended && k.now != port.TooLong, waited && !anyLive:
 		s.setCondition(now, port.Unavailable, s.whyUnavailable())
 	case k.now == port.Unavailable && !s.isState:
 	case s.fallsBehind(now):
@@ -136,9 +136,9 @@ func (s *Splicer) waitLimit() time.Duration {
 	return max(unavailableAfter, s.edge.period+afterDue)
 }
 
-// starved reports whether viewers have waited too long for a group. One that will miss
+// waitedTooLong reports whether viewers have waited too long for a group. One that will miss
 // the last chance is not waited for, or the signal would come just before it.
-func (s *Splicer) starved(now time.Time) bool {
+func (s *Splicer) waitedTooLong(now time.Time) bool {
 	limit := s.condition.since.Add(s.waitLimit())
 	last := limit.Add(lastChance)
 	lastForNewRoute := last
@@ -150,9 +150,9 @@ func (s *Splicer) starved(now time.Time) bool {
 	}
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		switch {
-		case !c.sound():
+		case !c.healthy():
 			return false
-		case c.soundFor.After(limit):
+		case c.healthySince.After(limit):
 			return (s.isState || s.bringsGroup(now, c, lastForNewRoute)) && !s.passed(now, lastForNewRoute)
 		default:
 			return !s.isState && s.bringsGroup(now, c, last) && !s.passed(now, last)

@@ -21,7 +21,7 @@ const (
 	strayLimit = 1500 * time.Millisecond
 )
 
-// align forgets old witnesses, and decides whose numbers count.
+// align forgets old counts, and decides whose numbers count.
 func (s *Splicer) align(now time.Time) {
 	e := &s.edge
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
@@ -120,7 +120,7 @@ func (s *Splicer) firstCount(now time.Time) *candidate {
 // just started again from nothing, as long as some other keeps up. Then it passes over those that don't.
 func (s *Splicer) leastAstray(now time.Time) []*candidate {
 	restarted := func(c *candidate) bool {
-		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < witnessFor
+		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < countLasts
 	}
 	keepsUp := func(c *candidate) bool {
 		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first.seq || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be

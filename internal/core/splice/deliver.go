@@ -215,14 +215,14 @@ func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
 	return g.Short || g.Whole && s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames
 }
 
-// ordinary is the budget that waits go by, from a group's birth. One viewer's long budget doesn't make the rest wait.
-func (s *Splicer) ordinary() time.Duration {
+// usualBudget is the budget that waits go by, from a group's birth. One viewer's long budget doesn't make the rest wait.
+func (s *Splicer) usualBudget() time.Duration {
 	return min(s.budget, max(media.DefaultBudget, 2*s.edge.period)) - s.edge.cover
 }
 
-// pressed reports whether a group has so little of the ordinary budget left that it can wait no longer.
-func (s *Splicer) pressed(now, born time.Time) bool {
-	return now.Sub(born) > s.ordinary()-sendMargin-lastCall
+// nearlyStale reports whether a group has so little of the ordinary budget left that it can wait no longer.
+func (s *Splicer) nearlyStale(now, born time.Time) bool {
+	return now.Sub(born) > s.usualBudget()-sendMargin-lastCall
 }
 
 // skipsFresh reports whether going on with g would pass over a group that could still be in time.
@@ -232,7 +232,7 @@ func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool 
 	if g.Seq == from.clock.first.seq {           // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.period)
 	}
-	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= s.ordinary()-sendMargin
+	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= s.usualBudget()-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.
@@ -240,7 +240,7 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 	o := &s.output
 	if !o.started {
 		// A long budget asks for the past, which may be on its way from further upstream.
-		return s.budget > media.DefaultBudget && now.Sub(from.excused) < answerWithin && now.Sub(s.created) < workingSlack
+		return s.budget > media.DefaultBudget && now.Sub(from.couldSend) < answerWithin && now.Sub(s.created) < workingSlack
 	}
 	if !s.skipsFresh(now, from, g) || s.cannotFill(now, from, g) || now.Sub(s.condition.since) > s.waitLimit() {
 		o.gap = time.Time{}
@@ -272,18 +272,18 @@ func (s *Splicer) cannotFill(now time.Time, from *candidate, g *feed.Copy) bool 
 		}
 	}
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c.source != from.source && (c.usable() || c.left(s.output.next))
+		return c.source != from.source && (c.usable() || c.leftWhole(s.output.next))
 	})
 }
 
 // awaitsLonger reports whether another source may have more of a short group. A
 // source that is stopped mid-group may finish it as if it were whole.
 func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) bool {
-	affordable := now.Sub(g.Grew) < longerWait && !s.pressed(now, s.bornOf(from, g))
+	affordable := now.Sub(g.Grew) < longerWait && !s.nearlyStale(now, s.bornOf(from, g))
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		// A path that has broken, or is new, says nothing against its source. Nor does
 		// one that may be clogged, until a detour has had time to answer.
-		hidden := c.waiting() || c.cutOff() || c.left(g.Seq) || c.live() && now.Sub(g.Grew) < answerWithin
+		hidden := c.waiting() || c.cutOff() || c.leftWhole(g.Seq) || c.live() && now.Sub(g.Grew) < answerWithin
 		if s.cutShortAt(c.source, g.Seq) || !c.aligned() || !s.progressing(now, c) && !hidden {
 			return false
 		}

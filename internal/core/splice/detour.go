@@ -11,7 +11,8 @@ import (
 
 const (
 	// A round of detours has this long to bring frames before the next, or half of it in a hurry.
-	detourEvery   = 400 * time.Millisecond
+	detourEvery = 400 * time.Millisecond
+	// The rounds for each of a pair, and the planned routes, fit in maxCandidates.
 	detourRounds  = 6
 	maxCandidates = 16
 
@@ -42,7 +43,7 @@ func (s *Splicer) replanned(now time.Time) {
 
 // otherPath reports whether c is a working way to the active source, besides the active one.
 func (s *Splicer) otherPath(c *candidate) bool {
-	return c != s.active && c.source == s.active.source && c.sound()
+	return c != s.active && c.source == s.active.source && c.healthy()
 }
 
 // witnessOverdue reports whether another path has no word of the next group's end either.
@@ -86,11 +87,11 @@ func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 }
 
 // hurried reports whether there is no time left to try paths one by one: a round of detours
-// has failed too, or the group is overdue and a standby has failed to bring it.
+// has failed too, or a standby has had its time and viewers are still waiting for the group.
 func (s *Splicer) hurried(now time.Time) bool {
 	f := &s.failover
 	return f.search.rounds > 1 || !s.isState && now.Sub(f.since) > answerWithin && s.overdue(now, s.active, s.awaited(s.active)) ||
-		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.outstays(now, c) })
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.hedgeOverdue(now, c) })
 }
 
 // tryDetours adds paths that avoid the failed ones. Their links may well still
@@ -123,8 +124,8 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	return added
 }
 
-// judgeDetour takes a detour's first report. If that shows its path to be behind too, the next round need not wait.
-func (s *Splicer) judgeDetour(now time.Time, c *candidate) {
+// detourAnswered takes a detour's first report. If that shows its path to be behind too, the next round need not wait.
+func (s *Splicer) detourAnswered(c *candidate) {
 	if _, finished := s.sourceFinished(c.source); finished && !c.finished(s.output.next) {
 		s.failover.search.last = time.Time{}
 	}
@@ -144,7 +145,7 @@ func (s *Splicer) shunned(now time.Time, source sourceID) (routes []route.Route)
 // pathSuspect reports whether c's path, and not its source, may be what keeps the next group away.
 func (s *Splicer) pathSuspect(now time.Time, c *candidate) bool {
 	if _, finished := s.sourceFinished(c.source); finished {
-		return c.want.Carry || s.tardy(now, c) || now.Before(c.restUntil)
+		return c.want.Carry || s.tardy(now, c) || now.Before(c.backoffEnds)
 	}
 	// Silence is taken to be the source's in one round, and the path's in the next.
 	return s.failover.search.rounds%2 == 1 && (!s.mayLack(c) || s.tardy(now, c))

@@ -54,15 +54,15 @@ func (f *failback) blame(now time.Time, c *candidate) {
 	maps.DeleteFunc(f.failures, func(_ string, old failure) bool { return now.Sub(old.at) > forgiveAfter })
 	key := c.key()
 	f.failures[key] = failure{f.failures[key].count + 1, now}
-	c.soundFor = time.Time{}
+	c.healthySince = time.Time{}
 }
 
-func (f *failback) rested(now time.Time, c *candidate) bool {
-	if !c.sound() || now.Sub(c.soundFor) < firstHold {
+func (f *failback) heldLongEnough(now time.Time, c *candidate) bool {
+	if !c.healthy() || now.Sub(c.healthySince) < firstHold {
 		return false
 	}
 	past := f.failures[c.key()]
-	return now.Sub(past.at) > forgiveAfter || now.Sub(c.soundFor) >= min(firstHold<<min(past.count, 10), maxHold)
+	return now.Sub(past.at) > forgiveAfter || now.Sub(c.healthySince) >= min(firstHold<<min(past.count, 10), maxHold)
 }
 
 // complaint is until when the channel's tracks avoid a source for the sake of one of them.
@@ -77,7 +77,7 @@ func (ch *Channel) complain(now time.Time, c *candidate) {
 	}
 	maps.DeleteFunc(ch.unfit, func(_ sourceID, k complaint) bool { return now.After(k.unproved) })
 	k := ch.unfit[c.source]
-	if k.unproved = now.Add(unfitFor); !c.sound() {
+	if k.unproved = now.Add(unfitFor); !c.healthy() {
 		k.failing = k.unproved
 	}
 	ch.unfit[c.source] = k
@@ -97,18 +97,18 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		if s.trails(c) > unknownSkew || c != s.active && s.trails(c) > inStep {
 			continue // viewers are better off on a dearer source that is in step
 		}
-		fit := c == s.active || s.failback.rested(now, c)
+		fit := c == s.active || s.failback.heldLongEnough(now, c)
 		if !fit && c.source != s.active.source && now.Sub(s.output.at) < s.edge.period+workingSlack {
 			s.channel.complain(now, c)
 		}
-		if proving == nil && c.sound() {
+		if proving == nil && c.healthy() {
 			proving = c
 		}
 		if k := s.channel.unfit[c.source]; now.Before(k.failing) || now.Before(k.unproved) && c.source != s.active.source {
 			continue
 		}
 		// Such a move would be followed by another: to the better source, or back when this one's damping ends.
-		interim := proving != nil && c.source != proving.source || s.active.route.Unstable && s.active.sound() && c.route.Cost > s.active.route.Cost
+		interim := proving != nil && c.source != proving.source || s.active.route.Unstable && s.active.healthy() && c.route.Cost > s.active.route.Cost
 		if fit && interim && c.source != s.active.source && s.mayStay(now) {
 			continue
 		}
@@ -149,8 +149,8 @@ func (s *Splicer) planMove(now time.Time) {
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
 	case s.replacesPath(c):
-		behind := s.output.started && s.active.sound() && !c.finished(s.output.next-1) // between two groups, only its reports show that
-		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.sound() && !behind && s.trouble(now, c) == "" &&
+		behind := s.output.started && s.active.healthy() && !c.finished(s.output.next-1) // between two groups, only its reports show that
+		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.healthy() && !behind && s.trouble(now, c) == "" &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
 			s.promote(now, c, causeReroute)
 		}
@@ -208,7 +208,7 @@ func (s *Splicer) behindEdge(g *feed.Copy) time.Duration {
 func (s *Splicer) moveAtBoundary(now time.Time) {
 	f := &s.failback
 	c := f.successor
-	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.sound() || s.silent(s.readUntil(now, c), c) {
+	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.healthy() || s.silent(s.readUntil(now, c), c) {
 		return
 	}
 	if c.jerky() {

@@ -57,7 +57,7 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 		return causeOfLoss(c)
 	}
 	read := s.readUntil(now, c)
-	if !c.want.Carry || !c.answered && !s.passed(read, c.excused.Add(answerWithin)) {
+	if !c.want.Carry || !c.answered && !s.passed(read, c.couldSend.Add(answerWithin)) {
 		return ""
 	}
 	g := s.awaited(c)
@@ -68,7 +68,7 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 		return causeIncomplete
 	case s.silent(read, c):
 		return causeSilent
-	case s.passed(read, c.excused.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
+	case s.passed(read, c.couldSend.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
 		return causeLate
 	}
 	return ""
@@ -100,7 +100,7 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	due := s.dueBy(c, born)
 	if !s.edge.steady && s.output.started {
 		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
-		known, due = known && now.Sub(s.edge.since) < witnessFor, born.Add(max(guessedPeriod, s.output.played+s.frameTime())+c.transit)
+		known, due = known && now.Sub(s.edge.since) < countLasts, born.Add(max(guessedPeriod, s.output.played+s.frameTime())+c.transit)
 	}
 	return known && s.passed(now, due.Add(overdueAfter))
 }
@@ -130,7 +130,7 @@ func (s *Splicer) slow(now time.Time, c *candidate) bool {
 		return c.paced() && s.unaffordable(now, c, deadline)
 	}
 	g := c.hold.Copy(s.output.next)
-	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.excused.Sub(g.Born), 0)))
+	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.couldSend.Sub(g.Born), 0)))
 }
 
 // wasBehind reports whether a carrying route's latest frame was already late when it came.
@@ -171,7 +171,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
-		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.ordinary()-s.lineMargin()-lastCall)) {
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.usualBudget()-s.lineMargin()-lastCall)) {
 			return true
 		}
 	}

@@ -9,9 +9,9 @@ import (
 const (
 	// A hedge lasts until a group is delivered, within these bounds. It is never
 	// withdrawn sooner, since each new request sends the cached groups again.
-	shortestHedge = 100 * time.Millisecond
-	longestHedge  = 2 * time.Second
-	longestRest   = 16 * time.Second
+	shortestHedge  = 100 * time.Millisecond
+	longestHedge   = 2 * time.Second
+	longestBackoff = 16 * time.Second
 	// giveWay is how long a track with time to spare waits after a crash. The groups that
 	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
 	giveWay = 100 * time.Millisecond
@@ -43,7 +43,7 @@ func (s *Splicer) hedge(now time.Time) {
 		f.since, f.helpless, f.search = time.Time{}, time.Time{}, search{}
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {
 			for _, c := range s.candidates {
-				c.rest, c.restUntil = 0, time.Time{}
+				c.backoff, c.backoffEnds = 0, time.Time{}
 			}
 		}
 		return
@@ -72,7 +72,7 @@ func (s *Splicer) hedge(now time.Time) {
 }
 
 // endHedges withdraws those whose time is up. A route that fell behind while it carried may
-// share a full link with the active one, so it rests, for longer each time.
+// share a full link with the active one, so it backs off, for longer each time.
 // While the active route is in trouble, one that is bringing the next group has until that is overdue,
 // or for as long as its frames come if the active route has lost the group.
 func (s *Splicer) endHedges(now time.Time, cause string) {
@@ -86,8 +86,8 @@ func (s *Splicer) endHedges(now time.Time, cause string) {
 			continue
 		}
 		if c.askedAt = (time.Time{}); c.answered && !c.wasLate && s.delay(now, c) > lateAllowance {
-			c.rest = min(max(2*c.rest, longestHedge), longestRest)
-			c.restUntil = now.Add(c.rest)
+			c.backoff = min(max(2*c.backoff, longestHedge), longestBackoff)
+			c.backoffEnds = now.Add(c.backoff)
 		}
 	}
 }
@@ -103,73 +103,16 @@ func (s *Splicer) repay(c *candidate) {
 // urgent reports whether the next group is nearly due at a time, or may be.
 func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.active).Add(-patience)) }
 
-// tardy reports whether a route's reports or frames are so late that another would be quicker.
-func (s *Splicer) tardy(now time.Time, c *candidate) bool {
-	return s.delay(now, c) > slowAllowance || s.outstays(now, c) || s.reportsLast(now, c)
-}
-
-// reportsLast reports whether another path brought word of the next group's end well before c did. That
-// tells more of a new route than its own delay, since what is usual for it is not yet known.
-func (s *Splicer) reportsLast(now time.Time, c *candidate) bool {
-	first, finished := s.sourceFinished(c.source)
-	if c.finished(s.output.next) {
-		now = s.finishedAt(c, s.output.next)
-	}
-	return finished && now.Sub(first) > lateAllowance && now.Sub(c.created) > lateAllowance
-}
-
-// outstays reports whether a hedge has had time to bring a group that its source has finished, and that
-// viewers are waiting for. It has only to send what is there, so its path is slow.
-func (s *Splicer) outstays(now time.Time, c *candidate) bool {
-	if !c.hedged() {
-		return false
-	}
-	at, finished := s.sourceFinished(c.source)
-	if !finished || s.offered(now, c, true) != nil {
-		return false
-	}
-	from := slices.MaxFunc([]time.Time{at, c.askedAt, s.lastFrame(s.active)}, time.Time.Compare)
-	return s.passed(s.readUntil(now, c), from.Add(slowAllowance))
-}
-
-// sourceFinished returns when a source finished the next group, if any route has brought word of that.
-func (s *Splicer) sourceFinished(source sourceID) (at time.Time, finished bool) {
-	for _, c := range s.candidates {
-		if c.source != source || !s.output.started || !c.aligned() || !c.finished(s.output.next) || s.mayLack(c) {
-			continue
-		}
-		if its := s.finishedAt(c, s.output.next); !finished || its.Before(at) {
-			at, finished = its, true
-		}
-	}
-	return at, finished
-}
-
-// mayLack reports whether c's source seems to have gone past the next group without finishing it.
-// The start of a long group is reported only if the end of the last was not.
-func (s *Splicer) mayLack(c *candidate) bool {
-	next := s.output.next
-	g := c.hold.Copy(next)
-	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && (g == nil || g.Dead)
-}
-
-// othersAreReady reports whether a joiner would wait for c's first group while another standby has one.
-func (s *Splicer) othersAreReady(c *candidate) bool {
-	return !s.output.started && !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		return other != s.active && other.sound() && other.report.Whole
-	})
-}
-
-// askStandbys has routes carry until it comes to one that can be counted on, which
-// it returns, or else the first that is tardy or may lack the group. If the path is at fault, other paths to the same source go first, and
-// then the routes that are known to work.
+// askStandbys has routes carry until it comes to one that can be counted on, and returns that. Failing
+// that, it returns the first that may yet bring the group. If the path is at fault, other paths to
+// the same source go first, and then the routes that are known to work.
 func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) {
 	// A path may have broken at the ingress, and near the group's end there is no time to find out.
-	pathAtFault := mayPass(cause) && s.vouchedFor() || s.active.cutOff() && !s.urgent(now)
+	pathAtFault := transient(cause) && s.sourceKeptTime() || s.active.cutOff() && !s.urgent(now)
 	const sameSource, working, sameSourceUnproved, doubtful = 0, 1, 2, 3
 	turn := func(c *candidate) int {
 		switch {
-		case !c.sound():
+		case !c.healthy():
 			return doubtful
 		case c.source != s.active.source:
 			return working
@@ -183,7 +126,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	}
 	for t := sameSource; t <= doubtful; t++ {
 		for _, c := range s.candidates {
-			if c == s.active || !c.usable() && !c.left(s.output.next) || turn(c) != t {
+			if c == s.active || !c.usable() && !c.leftWhole(s.output.next) || turn(c) != t {
 				continue
 			}
 			if !c.hedged() && s.addsNothing(now, c, standby) {
@@ -194,7 +137,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 				s.host.Counters.Hedges++
 			}
 			// A route known to be behind may come good, but is nothing to count on.
-			hopeful := c.sound() || c.pending() || c.answered && s.offered(now, c, false) != nil
+			hopeful := c.healthy() || c.pending() || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
 				if !s.tardy(now, c) && !s.mayLack(c) && !s.othersAreReady(c) {
 					return c
@@ -221,7 +164,7 @@ func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
 }
 
 // worthAsking keeps hedges from feeding the congestion that may have caused the
-// trouble. A route must promise better than the active one, and the ration allow it.
+// trouble. A route must look quicker than the active one, and the ration allow it.
 func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !s.active.usable() || s.offered(now, c, true) != nil {
 		return true
@@ -229,7 +172,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.finished(g.Seq) {
 		return true // no link is to blame for a short group, and viewers are waiting for the other copy
 	}
-	if s.resting(now, c, cause) || mayPass(cause) && !s.promisesBetter(now, c) {
+	if s.backsOff(now, c, cause) || transient(cause) && !s.looksQuicker(now, c) {
 		return false
 	}
 	if !c.finished(s.output.next) {
@@ -239,23 +182,23 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 		return s.host.takeHedge(now, blindHedges)
 	}
 	// No ration stands between a group that is all but lost and a punctual route that has it.
-	lost := !mayPass(cause) || s.overdue(now, s.active, s.awaited(s.active))
+	lost := !transient(cause) || s.overdue(now, s.active, s.awaited(s.active))
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
 }
 
-// resting reports whether c's last hedge still speaks against another. If c shares nothing with
-// the active route, or has a group that is otherwise lost, it rests only until it is punctual.
-func (s *Splicer) resting(now time.Time, c *candidate, cause string) bool {
-	if !now.Before(c.restUntil) || s.active.longSilent(now) || s.lagsBehind(c) {
+// backsOff reports whether c's last hedge still speaks against another. If c shares nothing with
+// the active route, or has a group that is otherwise lost, it waits only until it is punctual.
+func (s *Splicer) backsOff(now time.Time, c *candidate, cause string) bool {
+	if !now.Before(c.backoffEnds) || s.active.longSilent(now) || s.lagsBehind(c) {
 		return false
 	}
-	excused := !c.meets(s.active) || !mayPass(cause) && c.finished(s.output.next)
+	excused := !c.meets(s.active) || !transient(cause) && c.finished(s.output.next)
 	return !excused || s.delay(now, c) > lateAllowance
 }
 
-// promisesBetter reports whether a route's reports show less delay than the active
+// looksQuicker reports whether a route's reports show less delay than the active
 // route's frames do. When queues build up everywhere, none does.
-func (s *Splicer) promisesBetter(now time.Time, c *candidate) bool {
+func (s *Splicer) looksQuicker(now time.Time, c *candidate) bool {
 	active := s.active
 	_, finished := s.sourceFinished(c.source)
 	givenUp := active.report.Doubt || active.longSilent(now) || s.hopeless(now)

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// witnessFor is how long a source's count goes on telling the time after its
+	// countLasts is how long a source's count goes on telling the time after its
 	// last progress. It matches the time for which a late source must keep pace
 	// before its ingress calls it live.
-	witnessFor = 20 * time.Second
+	countLasts = 20 * time.Second
 	// longGroup is more than a frame of sound lasts.
 	longGroup = 250 * time.Millisecond
 	// Until a track has shown its period, it is taken to have the usual one, and no less than the least.
@@ -60,7 +60,7 @@ type clock struct {
 type liveEdge struct {
 	clocks []*clock
 	cadence
-	cover     time.Duration // see learnCover
+	cover     time.Duration // the time that a group's first frame covers
 	unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
 	playing   bool          // viewers have not just joined, or come back
@@ -268,7 +268,7 @@ func (e *liveEdge) likelyPeriod() time.Duration { return cmp.Or(e.period, guesse
 // group after its last progress, so a lead that is only skew counts for that much longer.
 // A greater lead does not, as a source that is late for good would wait the longer.
 func (s *Splicer) expired(now time.Time, k *clock) bool {
-	over := now.Sub(k.progress) - witnessFor
+	over := now.Sub(k.progress) - countLasts
 	return over > 0 && (over > s.edge.period || !s.edge.steady || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		if !s.progressing(now, c) {
 			return false

@@ -36,7 +36,7 @@ func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
 	*p = pauses{first: now, latest: now, length: asleep}
 	for _, c := range s.candidates {
-		c.heard, c.excused, c.trying = now, now, now
+		c.heard, c.couldSend, c.trying = now, now, now
 	}
 }
 
@@ -65,7 +65,7 @@ func (s *Splicer) cannotWaitToRead(now time.Time) bool {
 		return false
 	}
 	g, after := c.hold.Copy(next), now.Add(s.pauses.length)
-	return g != nil && !g.Whole && s.pressed(after, s.bornOf(c, g)) && s.late(after, c)
+	return g != nil && !g.Whole && s.nearlyStale(after, s.bornOf(c, g)) && s.late(after, c)
 }
 
 // fallsBehind reports whether the next group is long overdue at a relay that keeps being

@@ -22,7 +22,7 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	if e.period > 0 && e.period < longGroup {
 		return true // such numbers can't be compared closely, and no joiner waits long for the next group
 	}
-	if !e.steady && now.Sub(e.since) > witnessFor+2*e.likelyPeriod() {
+	if !e.steady && now.Sub(e.since) > countLasts+2*e.likelyPeriod() {
 		return false // its sources never will
 	}
 	for _, k := range e.clocks {
@@ -45,7 +45,7 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		alone = alone && c.source == s.active.source
 	}
 	// Routing knows of no source that left before this relay started.
-	young := now.Sub(s.host.Started) < witnessFor && (alone || now.Sub(e.since) < joinTime)
+	young := now.Sub(s.host.Started) < countLasts && (alone || now.Sub(e.since) < joinTime)
 	// One that finished counts however long ago that was: those that are left may all have trailed it.
 	return young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
 }
@@ -96,7 +96,7 @@ func (s *Splicer) startInStep() {
 		return
 	}
 	for _, c := range s.candidates {
-		if c.sound() && c.report.Steady && s.trails(c) <= inStep {
+		if c.healthy() && c.report.Steady && s.trails(c) <= inStep {
 			s.active = c
 			return
 		}
@@ -112,7 +112,7 @@ func (s *Splicer) startOnBetter(now time.Time) {
 	}
 	for _, c := range s.candidates[:slices.Index(s.candidates, a)] {
 		untried := c.trying.IsZero() && c.created.After(a.created)
-		if untried && c.sound() && c.inProgress() == a.inProgress() && c.report.Born.Sub(a.report.Born).Abs() < lateAllowance {
+		if untried && c.healthy() && c.inProgress() == a.inProgress() && c.report.Born.Sub(a.report.Born).Abs() < lateAllowance {
 			s.active = c
 			return
 		}

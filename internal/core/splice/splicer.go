@@ -6,6 +6,9 @@
 // numbers fall into segments, one route each, and a segment ends only where a
 // group does.
 //
+// A route is healthy while its reports keep up with the live edge, and usable while it could
+// bring groups at all. Trouble is evidence about the next group only.
+//
 // The package is a pure state machine:
 //
 //	splicer.go    the state, and one step
@@ -18,6 +21,7 @@
 //	failover.go   what counts as trouble
 //	pause.go      what this relay's own pauses excuse
 //	hedge.go      which other routes are asked then
+//	standby.go    whether one of them can be counted on
 //	detour.go     paths outside the plan, and the witness
 //	verdict.go    when one of them takes over
 //	ration.go     how many second copies a relay fetches
@@ -216,7 +220,7 @@ func (s *Splicer) Step(now time.Time) {
 	for _, c := range s.candidates {
 		s.request(now, c)
 	}
-	s.judge(now)
+	s.updateCondition(now)
 }
 
 func (s *Splicer) stepMedia(now time.Time) {
@@ -280,7 +284,7 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	s.active, s.failback.successor, old.needed = c, nil, now
 	s.replanned(now)
 	for _, other := range s.candidates {
-		if other.skew = unknownSkew; cause == causeFailback && s.edge.steady && other.sound() && other.report.Steady {
+		if other.skew = unknownSkew; cause == causeFailback && s.edge.steady && other.healthy() && other.report.Steady {
 			// The trial has shown how the two compare.
 			other.skew = min(max(s.trails(c)+c.transit-s.trails(other)-other.transit, 0), unknownSkew)
 		}

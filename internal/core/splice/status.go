@@ -1,7 +1,6 @@
 package splice
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
@@ -32,9 +31,7 @@ func (s *Splicer) Status() status.Track {
 		t.Misaligned = t.Misaligned || !c.aligned() || c.want.Lag > alarmLag
 		if s.active != nil && c.source != s.active.source && s.standing(c) {
 			t.NoStandby = false
-			disjoint = disjoint || !slices.ContainsFunc(c.route.Hops[1:], func(hop string) bool {
-				return slices.Contains(s.active.route.Hops, hop)
-			})
+			disjoint = disjoint || !c.meets(s.active)
 		}
 	}
 	t.SharedPath = !t.NoStandby && !disjoint
@@ -59,5 +56,5 @@ func (s *Splicer) describeRoute(c *candidate) status.Route {
 
 // standing reports whether a route works, or has yet to be heard from.
 func (s *Splicer) standing(c *candidate) bool {
-	return c.sound() || c.pending() && s.due.Sub(c.created) < workingSlack
+	return c.healthy() || c.pending() && s.due.Sub(c.created) < workingSlack
 }

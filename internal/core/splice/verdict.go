@@ -24,45 +24,45 @@ const (
 	longestWait = 900 * time.Millisecond
 	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
 	hopelessAfter = 700 * time.Millisecond
-	// settleFor is how long after a change of source a stale group is no reason for another.
-	settleFor = time.Minute
-	waryFor   = time.Hour
+	// recentChange is how long after a change of source a stale group is no reason for another.
+	recentChange = time.Minute
+	waryFor      = time.Hour
 )
 
 // verdict follows the source that was last dropped, to learn whether that was needed.
 type verdict struct {
 	changed   time.Time // when it was dropped, and then when its successor first supplied a group
-	accused   sourceID  // zero if its case is closed
+	former    sourceID  // zero once it is known whether that was needed
 	awaited   media.Seq // the group that it is to finish next
 	dropped   media.Seq // the group that it lost
 	waryUntil time.Time
 	borrowed  time.Time // when a group last came by another path
 }
 
-// open starts the case of a route that has lost a group to another source.
+// open starts to follow a route that has lost a group to another source.
 func (v *verdict) open(now time.Time, c *candidate, seq media.Seq, cause string) {
 	*v = verdict{changed: now}
-	if mayPass(cause) {
-		v.accused, v.awaited, v.dropped = c.source, seq, seq
+	if transient(cause) {
+		v.former, v.awaited, v.dropped = c.source, seq, seq
 	}
 }
 
 // hear takes the news that c has finished a group, by whichever path is first. The alarm was false if the
-// accused kept within the long grace until it was on time again.
+// former source kept within the long grace until it was on time again.
 func (v *verdict) hear(now time.Time, c *candidate) {
 	switch {
-	case c.source != v.accused || c.done < v.awaited:
+	case c.source != v.former || c.done < v.awaited:
 	case c.lateBy > longGrace || c.done > v.awaited && c.report.Period > lateAllowance:
-		v.accused = sourceID{}
+		v.former = sourceID{}
 	case c.done > v.dropped && c.lateBy < lateAllowance:
-		v.accused, v.waryUntil = sourceID{}, now.Add(waryFor)
+		v.former, v.waryUntil = sourceID{}, now.Add(waryFor)
 	default:
 		v.awaited = c.done + 1
 	}
 }
 
-// mayPass reports whether trouble of this kind can end by itself.
-func mayPass(cause string) bool { return cause == causeSilent || cause == causeLate }
+// transient reports whether trouble of this kind can end by itself.
+func transient(cause string) bool { return cause == causeSilent || cause == causeLate }
 
 // keepsGroup reports whether the active route, though in trouble, still has time
 // to finish the group that a rival has whole.
@@ -74,7 +74,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
 		return true // two backlogs, draining side by side, would take turns with every group
 	}
-	if !mayPass(cause) || !s.output.started || s.pressed(now, earliest) {
+	if !transient(cause) || !s.output.started || s.nearlyStale(now, earliest) {
 		return false
 	}
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
@@ -127,7 +127,7 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if s.switchFrom != nil || own == nil && !s.playing() {
 		return false // the active route has supplied nothing yet, or viewers have nothing at all
 	}
-	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > settleFor ||
+	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > recentChange ||
 		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
 		return false
 	}
@@ -140,16 +140,18 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
-func (s *Splicer) wary(now time.Time) bool { return s.vouchedFor() || now.Before(s.verdict.waryUntil) }
+func (s *Splicer) wary(now time.Time) bool {
+	return s.sourceKeptTime() || now.Before(s.verdict.waryUntil)
+}
 
 // hopeless reports whether the active route is too far behind to be waited for.
 func (s *Splicer) hopeless(now time.Time) bool {
 	return now.Sub(s.reached(s.active)) > s.active.report.Gap+hopelessAfter
 }
 
-// vouchedFor reports whether another path has brought word that the active source
+// sourceKeptTime reports whether another path has brought word that the active source
 // finished the next group in good time. Then only the active path is at fault.
-func (s *Splicer) vouchedFor() bool {
+func (s *Splicer) sourceKeptTime() bool {
 	for _, c := range s.candidates {
 		if s.output.started && s.otherPath(c) && c.finished(s.output.next) && c.lateBy < longGrace {
 			return true

@@ -1,0 +1,63 @@
+package splice
+
+import (
+	"slices"
+	"time"
+)
+
+// tardy reports whether a route's reports or frames are so late that another would be quicker.
+func (s *Splicer) tardy(now time.Time, c *candidate) bool {
+	return s.delay(now, c) > slowAllowance || s.hedgeOverdue(now, c) || s.reportsLast(now, c)
+}
+
+// reportsLast reports whether another path brought word of the next group's end well before c did. That
+// tells more of a new route than its own delay, since what is usual for it is not yet known.
+func (s *Splicer) reportsLast(now time.Time, c *candidate) bool {
+	first, finished := s.sourceFinished(c.source)
+	if c.finished(s.output.next) {
+		now = s.finishedAt(c, s.output.next)
+	}
+	return finished && now.Sub(first) > lateAllowance && now.Sub(c.created) > lateAllowance
+}
+
+// hedgeOverdue reports whether a hedge has had time to bring a group that its source has finished, and that
+// viewers are waiting for. It has only to send what is there, so its path is slow.
+func (s *Splicer) hedgeOverdue(now time.Time, c *candidate) bool {
+	if !c.hedged() {
+		return false
+	}
+	at, finished := s.sourceFinished(c.source)
+	if !finished || s.offered(now, c, true) != nil {
+		return false
+	}
+	from := slices.MaxFunc([]time.Time{at, c.askedAt, s.lastFrame(s.active)}, time.Time.Compare)
+	return s.passed(s.readUntil(now, c), from.Add(slowAllowance))
+}
+
+// sourceFinished returns when a source finished the next group, if any route has brought word of that.
+func (s *Splicer) sourceFinished(source sourceID) (at time.Time, finished bool) {
+	for _, c := range s.candidates {
+		if c.source != source || !s.output.started || !c.aligned() || !c.finished(s.output.next) || s.mayLack(c) {
+			continue
+		}
+		if its := s.finishedAt(c, s.output.next); !finished || its.Before(at) {
+			at, finished = its, true
+		}
+	}
+	return at, finished
+}
+
+// mayLack reports whether c's source seems to have gone past the next group without finishing it.
+// The start of a long group is reported only if the end of the last was not.
+func (s *Splicer) mayLack(c *candidate) bool {
+	next := s.output.next
+	g := c.hold.Copy(next)
+	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && (g == nil || g.Dead)
+}
+
+// othersAreReady reports whether a joiner would wait for c's first group while another standby has one.
+func (s *Splicer) othersAreReady(c *candidate) bool {
+	return !s.output.started && !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other != s.active && other.healthy() && other.report.Whole
+	})
+}
