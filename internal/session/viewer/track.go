@@ -52,7 +52,7 @@ type track struct {
 type view struct {
 	info      media.Info           // Timescale is 0 until it is known
 	groups    []*media.Group       // rising; those within the budget, and always the latest
-	joined    func() []media.Frame // the latest one's frames in one buffer, made when first needed
+	joined    func() []media.Frame // the latest one's frames in one buffer, made when first needed; nil if it is small
 	open      opening
 	condition port.Condition
 	detail    string
@@ -173,6 +173,9 @@ func (t *track) Open(seq media.Seq, born time.Time) {
 		o.cut()
 		o.attempts++
 		o.attempt, o.seq, o.born, o.grewAt = o.attempts, seq, born, time.Now()
+		if last := t.view.latest(); last != nil { // it will likely be as long
+			o.frames = make([]media.Frame, 0, len(last.Frames))
+		}
 	})
 }
 
@@ -194,7 +197,9 @@ func (t *track) Deliver(g *media.Group) {
 	t.size.Store(int64(g.Size))
 	t.change(func(v *view) {
 		v.open.close()
-		v.joined = joinOnce(g.Frames)
+		if v.joined = nil; g.Size > smallGroup { // a smaller one is copied for each viewer anyway
+			v.joined = joinOnce(g.Frames)
+		}
 		if t.isState {
 			v.groups = []*media.Group{g}
 			return
