@@ -36,7 +36,11 @@ func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
 	*p = pauses{first: now, latest: now, length: asleep}
 	for _, c := range s.candidates {
-		c.heard, c.couldSend, c.trying = now, now, now
+		// A source that sends in batches gets time for its next to be read, but not a whole gap more.
+		if heard := now.Add(-max(c.report.Gap-answerWithin, 0)); heard.After(c.heard) {
+			c.heard = heard
+		}
+		c.couldSend, c.trying = now, now
 	}
 }
 
