@@ -21,6 +21,9 @@ const (
 	moverLead = 2 * time.Second
 	// joinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
 	joinPatience = time.Second
+	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
+	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
+	batchGrain = 400 * time.Millisecond
 	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
 	earlyPatience = 800 * time.Millisecond
 )
@@ -100,6 +103,8 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 		return now, 0
 	case latest.Seq >= s.cursor.next:
 		return turn(v.usuallyWhole)
+	case s.delivery == ahead && len(v.open.batches) > 0 && v.due.Sub(now) > batchGrain && v.failedAt.IsZero() && v.open.cutAt.IsZero():
+		return v.due, s.offset.Truncate(batchGrain)
 	case s.delivery == ahead && len(v.open.batches) > 0:
 		return turn(v.due)
 	case s.delivery == early:
