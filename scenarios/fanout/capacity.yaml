@@ -1,5 +1,5 @@
 about: >
-  2,000 viewers a core on aligned channels. The hottest source dies and stalls at the end of a group, and
+  2,000 viewers a core on aligned channels, a tenth of them stock. The hottest source dies and stalls at the end of a group, and
   others die early in one. Then a neighbour dies, and brings a tenth more. Run it with bench/capacity.
 duration: 64s
 metrics: [hitless_send_window_seconds, hitless_viewers, hitless_core_use, hitless_send_pace]
@@ -14,7 +14,7 @@ mesh:
 channels:
   - {name: tv, count: 8, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100, skew: -100ms..100ms}]}
 viewers:
-  - {name: staying, count: 4000, at: [edge], fallback: [edge], spare: false, zipf: 0.8, hot: 40%, join: 3s..21s}
+  - {name: staying, count: 4000, at: [edge], stock: 10%, fallback: [edge], spare: false, zipf: 0.8, hot: 40%, join: 3s..21s}
   - {name: moving, count: 400, at: [edge-b], fallback: [edge], spare: false, zipf: 0.8, hot: 40%, join: 3s..9s}
 faults:
   - {name: hottest killed late, do: kill, sources: {channels: [tv/0]}, at: 24s, position: 97%, for: 2s}

@@ -11,8 +11,9 @@ type backlog struct {
 }
 
 // Done takes a write, given to Send before, that has returned.
-func (r *Room) Done(bits float64, now time.Time) {
-	r.port.backlog.done += bits
+func (r *Room) Done(w Write, now time.Time) {
+	r.cores.sprint.add(w.Work, w.Began, now)
+	r.port.backlog.done += w.Bits
 	r.noteBacklog(now)
 }
 

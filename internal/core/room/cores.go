@@ -29,6 +29,8 @@ type cores struct {
 	busy    float64 // share of the cores
 	covered float64 // the work a second that they did for that
 
+	sprint sprint
+
 	// forwarded is the lower of the last two rates, since a failover's burst is no load either.
 	forwarded, lastForwarded float64
 }
@@ -45,16 +47,49 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.covered += weight * (c.done/span - c.covered)
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	c.readAt, c.done = now, 0
+	c.sprint.best = [2]float64{0, c.sprint.best[0]}
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }
 
-// rate is the work that the cores do in a second. Whatever else keeps them busy makes this
-// too low, which is safe.
+// rate is the work that the cores do in a second. Whatever else keeps them busy makes the
+// readings too low, as a crowd that is joining does.
 func (c *cores) rate() float64 {
 	const leastBusy = 0.02 // below this the clock's grain would decide
-	return max(c.covered/max(c.busy, leastBusy), slowCore*c.count)
+	// Batches cost more for each bit than whole groups, and a burst leaves its acknowledgements for later.
+	const lasting = 0.65
+	return max(c.covered/max(c.busy, leastBusy), lasting*c.sprint.rate(), slowCore*c.count)
 }
+
+// burstRate is that in a burst of whole groups.
+func (c *cores) burstRate() float64 {
+	const luck = 0.9 // the quickest of several spans is quicker than the whole
+	return max(c.rate(), luck*c.sprint.rate())
+}
+
+// behind reports whether the readings have yet to see much of so much work a second.
+func (c *cores) behind(work float64) bool { return c.covered < 0.8*work }
 
 // use is the share of the cores that would be busy with so much work a second.
 func (c *cores) use(work float64) float64 { return max(c.busy+(work-c.covered)/c.rate(), 0) }
+
+// sprint finds how fast the cores are at the least, from the writes that began and returned within
+// one span. Unlike the readings, it needs only one burst.
+type sprint struct {
+	began time.Time
+	work  float64
+	best  [2]float64 // since the latest reading, and before it
+}
+
+func (s *sprint) add(work float64, began, now time.Time) {
+	const span = 200 * time.Millisecond // twice the period in which a container's CPU is rationed
+	if !began.Before(s.began) {
+		s.work += work
+	}
+	if took := now.Sub(s.began); took >= span {
+		s.best[0] = max(s.best[0], s.work/took.Seconds())
+		s.began, s.work = now, 0
+	}
+}
+
+func (s *sprint) rate() float64 { return max(s.best[0], s.best[1]) }

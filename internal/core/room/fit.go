@@ -147,17 +147,17 @@ func (o outcomes) lasting() bool {
 
 // passes returns the highest rate up to which probes, which are sorted, fare as well above
 // known as below it. Some get through even a port that holds up most, so each witnesses in a row must.
-// It spoils probes.
 func passes(probes []Probe, known float64) float64 {
 	below, _ := slices.BinarySearchFunc(probes, known, func(probe Probe, rate float64) int { return cmp.Compare(probe.needs, rate) })
 	// If known is too high, the probes just below it fail for that, and not by chance.
 	usual := failedShare(probes[:below/2])
-	// Large writes that begin together seem to need more than the pace, but their connections spread them out.
-	probes = slices.DeleteFunc(probes[below:], func(probe Probe) bool { return probe.needs > probe.pace })
+	probes = probes[below:]
 	// Chance is allowed two standard deviations, but not a clear majority.
 	allowed := min(usual+2*math.Sqrt(usual*(1-usual)/witnesses), 5.0/8)
 	for ; len(probes) >= witnesses && failedShare(probes[:witnesses]) <= allowed; probes = probes[witnesses:] {
-		known = probes[witnesses/2].needs
+		// Large writes that begin together seem to need more than the pace, but their connections spread them out.
+		middle := probes[witnesses/2]
+		known = max(known, min(middle.needs, middle.pace))
 	}
 	return known
 }

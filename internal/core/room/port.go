@@ -78,15 +78,21 @@ type port struct {
 // start is a moment at which a queue may have begun: so many seconds in, after so many bits.
 type start struct{ at, sent float64 }
 
+// Write is one write to a viewer.
+type Write struct {
+	Bits  float64
+	Work  float64 // only a group's first write has the fixed part of it
+	Began time.Time
+}
+
 // Send takes a write that is about to begin. If it returns true, the caller should watch
 // that write, and give the Probe to Observe. Writes that cannot be watched are not offered.
-// Only a group's first write has the fixed part of Work.
-func (r *Room) Send(bits, work float64, offered bool, now time.Time) (Probe, bool) {
-	p := &r.port
-	r.cores.done += work
+func (r *Room) Send(w Write, offered bool) (Probe, bool) {
+	p, now := &r.port, w.Began
+	r.cores.done += w.Work
 	r.noteBacklog(now)
 	p.noteStart(start{now.Sub(p.began).Seconds(), p.sent})
-	defer func() { p.sent += bits }()
+	defer func() { p.sent += w.Bits }()
 	if !offered || !p.sampler.pick(now) {
 		return Probe{}, false
 	}

@@ -13,10 +13,7 @@
 // bits of payload that they could have sent over TLS instead.
 package room
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// groupWork is the fixed work of sending a group: a system call, a notice and a wake-up.
@@ -113,9 +110,7 @@ type Room struct {
 	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
-	carried               float64 // the most load that has met no queue
-	tried                 float64 // the load that the port may be tried with
-	triedAt               time.Time
+	ramp                  ramp
 }
 
 // New returns the Room of a relay that starts at now.
@@ -174,7 +169,7 @@ func (r *Room) leastPort(l limits, spare float64) float64 {
 // as much again, since it takes over its sibling's feeds when that dies.
 func (r *Room) used(l limits) float64 {
 	sibling := r.cores.forwarded
-	used := max(r.cores.use(r.mean.work+l.unordered*r.unordered+forwardWork*sibling)/l.cores, r.bursts.needs(l.burst).work/r.cores.rate())
+	used := r.coresUsed(l)
 	rate := r.portRate()
 	// A rate that was found under a light load may be far too low, and a mover who is refused skips.
 	if l == moverLimits && r.lastingLoad < testedShare*r.port.rate {
@@ -187,6 +182,11 @@ func (r *Room) used(l limits) float64 {
 		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
 	}
 	return used
+}
+
+func (r *Room) coresUsed(l limits) float64 {
+	c := &r.cores
+	return max(c.use(r.mean.work+l.unordered*r.unordered+forwardWork*c.forwarded)/l.cores, r.bursts.needs(l.burst).work/c.burstRate())
 }
 
 // Left is the share of the room that is free: for a mover, who has come from another relay,
@@ -238,35 +238,6 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	}
 	seat.Slot = r.schedule.book(seat.booked, demand{r.portRate(), r.cores.rate()}, latest)
 	return seat, true
-}
-
-// TooSudden reports whether a newcomer should wait a moment before it asks for a seat. A load that
-// the port has never carried may only grow as in a slow start. A crowd would otherwise be in
-// before the probes had shown that it is too many.
-func (r *Room) TooSudden(now time.Time) bool {
-	// A step is about what the probes take to tell.
-	const firstLoad, step = 100e6, 500 * time.Millisecond
-	p, growth := &r.port, 2.0
-	queued := now.Sub(p.queuedAt) < step
-	if queued || p.rate > 0 && r.mean.bits > p.rate/2 {
-		growth = 1.15 // the limit may be near, and the first figures for it are rough
-		if p.rate > 0 && r.mean.bits > p.rate*2/3 {
-			growth = 1.05 // only long bursts put those right
-		}
-		if now.Sub(p.jammedAt) < step {
-			growth = 1 // the rate is too high, and nobody knows by how much
-		}
-		r.tried = min(r.tried, max(growth*r.mean.bits, r.carried))
-	}
-	if !queued {
-		r.carried = max(r.carried, r.mean.bits)
-	}
-	grown := r.tried * math.Pow(growth, min(now.Sub(r.triedAt), 4*step).Seconds()/step.Seconds())
-	r.tried, r.triedAt = max(r.tried, min(grown, growth*r.mean.bits), firstLoad), now
-	if r.Full(false, now) {
-		return p.rising
-	}
-	return r.cfg.Egress == 0 && r.mean.bits >= r.tried
 }
 
 // Leave frees a seat.

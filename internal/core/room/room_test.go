@@ -176,11 +176,11 @@ func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
 		var probes []room.Probe
 		for range 1000 {
 			now = now.Add(100 * time.Microsecond)
-			if probe, ok := r.Send(size, size, true, now); ok {
+			if probe, ok := r.Send(room.Write{Bits: size, Work: size, Began: now}, true); ok {
 				probe.Late = true
 				probes = append(probes, probe)
 			}
-			r.Done(size, now)
+			r.Done(room.Write{Bits: size}, now)
 		}
 		for _, probe := range probes {
 			now = now.Add(10 * ms)
@@ -236,11 +236,11 @@ func TestNewcomersOwnLossesAreNoFullPort(t *testing.T) {
 	now := time.Now()
 	r := room.New(room.Config{Cores: 2}, now)
 	send := func(bits float64, first bool) {
-		if probe, ok := r.Send(bits, bits, true, now); ok {
+		if probe, ok := r.Send(room.Write{Bits: bits, Work: bits, Began: now}, true); ok {
 			probe.Timely, probe.First, probe.Lost = true, first, first
 			r.Observe(probe, now)
 		}
-		r.Done(bits, now)
+		r.Done(room.Write{Bits: bits}, now)
 	}
 	for range 6 {
 		for range 12 {
@@ -272,13 +272,13 @@ func burst(r *room.Room, now time.Time, length time.Duration, together int, bits
 	for n := 0; now.Sub(began) < length; now = now.Add(r.Wait(now)) {
 		for range together {
 			r.Book(bits, now)
-			if probe, ok := r.Send(bits, bits, true, now); ok {
+			if probe, ok := r.Send(room.Write{Bits: bits, Work: bits, Began: now}, true); ok {
 				n++
 				probe.Late = late(now.Sub(began), n)
 				probe.Timely = !probe.Late
 				r.Observe(probe, now)
 			}
-			r.Done(bits, now)
+			r.Done(room.Write{Bits: bits}, now)
 		}
 	}
 	return now
@@ -300,5 +300,19 @@ func TestWholeGroupsThatBeginTogetherRaiseTheRateNoHigherThanATrial(t *testing.T
 	now = burst(r, now, 600*ms, 16, group, func(time.Duration, int) bool { return false })
 	if after := r.Figures(now).Port; after > 1.45*before {
 		t.Errorf("a rate of %.3g has become %.3g", before, after)
+	}
+}
+
+func TestOneBurstShowsHowManyViewersOfWholeGroupsTheCoresTake(t *testing.T) {
+	w := newWorld(machine{port: 1e12, queue: 20 * ms, cores: 12e9}, 1)
+	w.run(period)
+	w.offer(1500, viewer{whole: true}, time.Second)
+	if w.run(6 * time.Second); w.refused > 0 || len(w.viewers) < 1500 {
+		t.Errorf("%d are in, and %d were refused", len(w.viewers), w.refused)
+	}
+	w.offer(1000, viewer{whole: true}, 10*time.Second)
+	w.run(20 * time.Second)
+	if burst := float64(len(w.viewers)) * room.Work(group, 1) / w.cores; burst > 0.91 {
+		t.Errorf("the burst takes %.2f s", burst)
 	}
 }

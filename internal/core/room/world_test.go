@@ -87,7 +87,7 @@ func (w *world) offer(n int, v viewer, spread time.Duration) {
 
 func (w *world) ask(v *viewer) {
 	// A relay decides in the newcomer's first turn, which comes after those of the newcomers before it.
-	if !v.mover && (w.room.TooSudden(w.time()) || w.joiners > 8) {
+	if !v.mover && (w.room.Patience(w.time()) > 0 || w.joiners > 8) {
 		w.after(time.Duration(w.random.Int64N(int64(100*ms))), func() { w.ask(v) })
 		return
 	}
@@ -195,10 +195,11 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 	w.coresFree, w.cpu = max(w.coresFree, w.now)+took, w.cpu+took
 
 	w.room.Book(bits, w.time())
-	probe, watched := w.room.Send(bits, work, true, w.time())
+	write := room.Write{Bits: bits, Work: work, Began: w.time()}
+	probe, watched := w.room.Send(write, true)
 	queued := max(w.portFree-w.now, 0)
 	w.portFree = w.now + queued + seconds(bits/w.port)
-	w.after(queued, func() { w.room.Done(bits, w.time()) })
+	w.after(queued, func() { w.room.Done(write, w.time()) })
 	if watched {
 		probe.Late = min(queued, w.queue) > room.QueueAllowance || v.poor && w.random.IntN(2) == 0
 		probe.Timely = !probe.Late

@@ -48,20 +48,20 @@ func (t *track) reprice(v *view) {
 func (s *subscription) admit(v *view) bool {
 	// The wait is short beside the time in which the load may double.
 	const suddenWait = 100 * time.Millisecond
-	// After this the group that it is waiting for would be too old, and another relay may have room.
-	const longestWait = 2500 * time.Millisecond
 	if s.admitted || v.period == 0 || v.latest() == nil {
 		return true
 	}
 	if s.firstAsked.IsZero() {
 		s.firstAsked = time.Now()
 	}
-	var sudden bool
-	s.viewer.hub.meter.locked(func(r *room.Room, now time.Time) { sudden = r.TooSudden(now) && !s.isMover() })
+	var patience time.Duration
+	if !s.isMover() {
+		s.viewer.hub.meter.locked(func(r *room.Room, now time.Time) { patience = r.Patience(now) })
+	}
 	switch {
-	case sudden && time.Since(s.firstAsked) < longestWait:
+	case time.Since(s.firstAsked) < patience:
 		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
-	case sudden || s.viewer.hub.lagging(s.isMover()) || !s.takeSeat(v):
+	case patience > 0 || s.viewer.hub.lagging(s.isMover()) || !s.takeSeat(v):
 		s.refuse()
 	}
 	return s.admitted

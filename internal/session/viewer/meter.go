@@ -94,27 +94,31 @@ func (m *meter) read(ctx context.Context, spent time.Duration, cpu func() time.D
 
 // send takes a write of size bytes that is about to begin, of which prepaid are booked already.
 // It may be the one that opens a group, and may be of the viewer's first.
-func (m *meter) send(session transport.Session, size, prepaid int, opens, first bool) {
-	bits := 8 * float64(size)
-	work := bits * weight(session.Kind())
-	if opens {
-		work = room.Work(bits, weight(session.Kind()))
+func (m *meter) send(session transport.Session, size, prepaid int, opens, first bool) room.Write {
+	w := room.Write{Bits: 8 * float64(size)}
+	if w.Work = w.Bits * weight(session.Kind()); opens {
+		w.Work = room.Work(w.Bits, weight(session.Kind()))
 	}
 	var probe room.Probe
 	var wanted bool
 	m.locked(func(r *room.Room, now time.Time) {
+		w.Began = now
 		r.Book(8*float64(size-prepaid), now)
-		probe, wanted = r.Send(bits, work, size >= leastProbe, now)
+		probe, wanted = r.Send(w, size >= leastProbe)
 	})
 	if wanted {
 		probe.First = first
 		m.watch(session, probe, size)
 	}
+	return w
 }
 
-// done takes a write that has returned.
-func (m *meter) done(size int) {
-	m.locked(func(r *room.Room, now time.Time) { r.Done(8*float64(size), now) })
+// done takes a write that has returned. One that failed may have done none of its work.
+func (m *meter) done(w room.Write, err error) {
+	if err != nil {
+		w.Work = 0
+	}
+	m.locked(func(r *room.Room, now time.Time) { r.Done(w, now) })
 }
 
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.

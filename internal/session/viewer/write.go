@@ -72,8 +72,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	}
 	c.wroteAt, c.wrote = time.Now(), size
 	s.bookLine(size)
-	s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid, opens, lite.Bound(s.first.Load()) == lite.At(seq))
-	defer s.viewer.hub.meter.done(size)
+	w := s.viewer.hub.meter.send(s.viewer.Session, size, s.prepaid, opens, lite.Bound(s.first.Load()) == lite.At(seq))
 	s.prepaid = 0
 	var err error
 	switch how {
@@ -84,7 +83,7 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	case leaveOpen, finishAtOnce:
 		err = c.stream.WriteFrames(head, frames, how == finishAtOnce)
 	}
-	if err == nil {
+	if s.viewer.hub.meter.done(w, err); err == nil {
 		s.viewer.hub.bytes.Add(uint64(size))
 	}
 	return err
