@@ -73,7 +73,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [drill](drill.md) | Each viewer is judged where it ran, from the schedule alone |
 | [ports-and-lines](ports-and-lines.md) | Drills shape real packets, and a late load excuses only what it explains |
 | [simulator](simulator.md), [one-judge](one-judge.md) | The core runs in virtual time, on the drills' scenarios and before their judge |
-| [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge, and what is left |
+| [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge |
+| [slow-paths](slow-paths.md) | Finding the one good path among slow ones, and what to do when there is none |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |

@@ -39,6 +39,8 @@ What was tried first:
 
 ## Left open
 
+[slow-paths.md](slow-paths.md) takes these up, and the skipped sound below.
+
 Seed 321013723 has a link that carries 90% of the channel for good. Playback stops for 6 s or more at a time, and the fresh request to the other source is what gets through, so the
 source changes each time. That is no failback, but the judge was left as it is. Asking the same source afresh would be the fix.
 

@@ -349,7 +349,7 @@ The ninth review's author had changed this judge, so those changes were read too
 
 **At ce909aa, with seed 83, all 102 scenarios passed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 8 cores,
 and the rest nine at a time on 18. The older release was 80e6d1b. The recorder ran late in seven crowds, by 154 ms at most, and no crowd had a finding of any kind.
-One run of a scenario proves little about a rare breach, so those below that have no known cause stay open: the skip in `source-flaps`, and the age in `both-stall-long`.
+One run of a scenario proves little about a rare breach, so one below that has no known cause stays open: the age in `both-stall-long`.
 
 | Commit | Seed | Run | Passed | Void | Failed |
 |---|---|---|---|---|---|
@@ -393,7 +393,7 @@ There, starved edges also told stock viewers `overloaded`. Each breach below was
 
 | Breach | Scenario and seed | Now |
 |---|---|---|
-| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | **Open.** Once in four runs of that seed, and not with the relay of 80e6d1b, in one. Seeds 83 and 97 pass at ce909aa. [What the record shows](failing-seeds.md#undeclared-sources). |
+| P2: a switch to the earlier source, with no fault near, skipped 12 groups of lite-04 audio, about the skew. | `source-flaps`, 76 | [Fixed](slow-paths.md#sound-without-timestamps), as far as the simulator shows the same fault: a wavering period carried a dead source's count too far. It was seen once in four runs of that seed. |
 | P2: when an undeclared source that rests stalls, the standby's group is held for 1 s. A viewer 40 ms away resumed after 3.01 s. | `odd-source-stalls`, 74 and 75 | [Fixed](failing-seeds.md#undeclared-sources): the stall came just after a failback. The hold is now 0.3 s, and both seeds pass. |
 | P3: a 3 s viewer got a group 3.15 s old after both sources had stalled for 30 s. The standby trailed by 400 ms. | `both-stall-long`, 72 | **No cause found.** Not seen again in five runs. |
 | P2: the Go library on lossy QUIC resumed 6 s after its only relay woke. | `only-relay-sleeps`, 72 | Seen once. 82c9221 begins a stalled handshake afresh; three runs since prove little. |
