@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -32,8 +33,14 @@ type studio struct {
 	t *testing.T
 }
 
+// studios admits one for each core. Each keeps over half of one busy, and encoders that
+// lack CPU fall behind the clock until their groups are stale.
+var studios = make(chan struct{}, runtime.NumCPU())
+
 func newStudio(t *testing.T) studio {
 	ffmpegtest.Command(t, "")
+	studios <- struct{}{}
+	t.Cleanup(func() { <-studios })
 	return studio{meshtest.Start(t, "edge-mid1 edge-mid2 mid1-main mid2-standby"), t}
 }
 
