@@ -37,7 +37,8 @@ func newHeader(r catalog.Rendition) (*header, error) {
 }
 
 // label names the initialization segment in its URL. Each count of a channel keeps the timescale that it began with.
-func (h *header) label() string { return fmt.Sprintf("%s-%d", h.id, h.mp4.Timescale) }
+// It is one word, which is what a cache set up from packaging/nginx-hls.conf lets through.
+func (h *header) label() string { return fmt.Sprintf("%s_%d", h.id, h.mp4.Timescale) }
 
 func describe(init []byte) (*header, error) {
 	r, err := catalog.Describe(init)
