@@ -5,11 +5,12 @@ a full port: at 70% of one, without `egress`, the relay had learnt a pace of 8 G
 
 **Choice.** Package `room` keeps the schedule of second copies for the worst fault, and learns what the port and the cores do. It replaces admission, strain, the pacers and the loss detector.
 
+QUIC's packing and the rest between handshakes follow the runtime's run queue, which the Room is told of. Packing's floor is the Room's slow core, and no longer a constant of its own.
+
 | Left outside it | Why |
 |---|---|
-| QUIC's packing | It follows the runtime's run queue within a millisecond, which is no question of room. It now has its own queue of turns. |
-| The rest between handshakes | The same. Whether the door refuses is `room`'s answer. |
-| Timing the garbage collector | Thin channels still go in bursts. It was not measured again. |
+| The trials of stream delivery | They time one viewer's line, and are what keeps P2 for it at 1.3 times the bitrate. |
+| Timing the garbage collector | It acts on the runtime, and decides nothing about viewers. Thin channels still go in bursts. |
 
 ## Finding the port
 
@@ -37,6 +38,40 @@ convex hull of the sends matters, so that costs a few comparisons. Behind a toke
 
 A port that drops before it has queued 10 ms is the weak case. Only loss tells of it, 300 ms later, and lossy lines mask that. In simulation with half of the lines poor the relay
 filled as little as 26% of such a port, and never too much. Bolder trials found more, and dropped up to 14% of a test's packets.
+
+## Rates that were too high, and one that was false
+
+A relay once filled 84% of its port. A trace of the rate showed it with half the viewers stock, in two runs of four, and each then broke P2 when every source died.
+
+| Cause | Change |
+|---|---|
+| Whole groups that begin together have figures of over twice the pace, and pass, since their connections spread them out. The rate leapt to 2.3 Gbit/s. | A probe shows no more than the pace at which it was sent. |
+| On a jammed port most probes below the rate fail too, so failures above it passed for chance, and it rose. | Chance is taken from the lower half of those probes. |
+| Newcomers came in at 5% a step while a queue stood for seconds. | The load stops growing for 500 ms after 32 late probes in a row. |
+| A pace 9% too high lasted for 9 s. Its queue formed only at the end of each 220 ms burst, where 29% of probes were late, and a cut needed 60%. | Above half load 20% is enough, and the cut is to the median of those probes. |
+| In simulation, a small port that drops early failed every probe alike, and filled to 93-105%. | While no rate is known, a backlog sets one from 55% full. |
+
+Nine such runs then filled 75-79%, and kept every promise. Dropping the probes above the pace was tried first. That also dropped the failures after a trial, and trials grew too bold in a tenth of a test's runs.
+
+On `lines/lossy.yaml`, with no port at all, a relay found one of 532 Mbit/s. Every newcomer overshoots its own line, and newcomers start together, so loss did go with the figure.
+
+| Rival, 500 seeds | Overfilled | Filled too little |
+|---|---|---|
+| Before | 2 | 11 |
+| A viewer's first group is no evidence of loss | 3 of 300 seeds, to 110% | 10 of those |
+| First groups are fitted by themselves | 0, with the backlog's rule | 17 |
+| **A limit must explain the losses better than being a first group does** | 0 | 8; 12 with the changes above |
+
+Judging trials by their likelihood found short queues' rates sooner, but dropped 14% of a test's groups.
+
+## A crowd on a new relay
+
+The readings of the cores took 10 s to reach the truth, since a joining crowd's own costs are in them, and half of a stock crowd was refused meanwhile. Yet its first burst had gone at 24 Gbit/s, against the 8 that were assumed.
+Work that both begins and ends within 200 ms is a lower bound on the cores' speed, whatever the lines, so one burst now raises the figure. Newcomers wait for it, and for a load that is still doubling, for up to 6 s.
+
+Timing the cipher at the start was built and dropped. It says nothing of the kernel's share, or of a neighbour on the same core.
+
+No figure can follow a machine that slows later. On a shared one a core fell from 9.1 to 6.0 Gbit/s after 1,311 stock viewers were in, and P2 was breached.
 
 ## Refusals that took the port's time
 
@@ -74,7 +109,7 @@ shards, the finishing of QUIC's streams, and wake-ups.
 | Limit | Tried | Outcome |
 |---|---|---|
 | Movers, on the cores | 90% | On a shared machine the measured use drifted from 80% to 90%, and half of a dead neighbour's viewers were refused. It is 97%. |
-| Newcomers, on the port | 80% | With the rate found 6% too high the port filled to 81%, and the death of every source broke P2. It is 78%, and the last of it fills slowly. |
+| Newcomers, on the port | 80% | With the rate found 6% too high the port filled to 81%, and the death of every source broke P2. It is 79%, and the last of it fills slowly. |
 | Newcomers on QUIC | 80% of the cores | 520 a core got in. Its work is done after the turn, in no order, and both runs broke P2 and refused movers. It is 60%. |
 | Movers, on a rate found under a light load | That rate | On a busy machine's loopback a relay at 4% of its cores refused 2,500 dials. They now get four times the rate. |
 

@@ -31,6 +31,37 @@ No hold is the real rival. It is 0.35 s sooner at the median, and as good when o
 | The longest hold | 750 ms | P2 allows 3 s from a fault at the start of a group. At 850 ms a busy QUIC relay resumed after 3.02 s. |
 | The trials of stream delivery | Kept for `delivery=stream` alone | Those viewers have no hold and no timed line, and the trial is what keeps P2 for them at 1.3 times the bitrate. Viewers who are sent ahead use none. |
 
+## When every source dies
+
+At 70% of a port a copy for everybody takes 1.47 s, and at 75% 1.58 s. A second copy is due within 2 s, which is no problem. But where the standby had ended the group before the fault,
+that copy doesn't count as resuming, and the next group must be through within 3 s as well. With a share *a* of such viewers the port needs (1 + *a*) copies, plus the time to notice.
+So nobody need skip while *a* is under about 0.95 at 70%, or 0.8 at 75%. The relay had taken *a* to be 1, because a group bore only the earlier source's time. It now bears its own source's lag too.
+
+| Every source is killed at 97% of a group, standbys within 100 ms either way | Skipped at 70% | At 75% |
+|---|---|---|
+| Every viewer counts as waiting for the next group | 11-16 | 54 |
+| Only tracks whose group may have ended count, by the earlier source's time. That was nearly all of them. | 1, 11 | 33, and one breach of P2 |
+| By the standby's own time, with the writes under way counted. Their next groups go a fixed time after each channel's own group. | 0, 0, 0 | 0, and 2 froze: a leading channel's next group overtook the last copies |
+| **The same, with those groups placed 1.8 s after the fault** | 0 | 0 in five runs |
+
+What is left follows from the arithmetic. With every standby leading, 3 of 233 skipped and 41 of 243. A stall is noticed later, and cannot be dated to within a frame, so more standbys count as leading: 22 of 233 skipped.
+
+| Not built | Why |
+|---|---|
+| Sending the standby's copy beforehand | It doubles the bytes, between relays and on the port. |
+| Sending less ahead, so that less is wasted | The waste is in time that was idle anyway. The second copies are as long. |
+| A margin of less than 100 ms on the 3 s | The breach above was a rate found 2% too high. |
+
+## Viewers a core
+
+A profile at 2,300 viewers a core: the cipher 27%, the kernel 38%, of which a third is loopback's receiving half, and copies 12%.
+
+| Change | Outcome |
+|---|---|
+| Batches of 250 KB | No gain: 5.0 and 5.4 s of CPU against 4.7 and 5.3, side by side. It would also leave 1 Mbit/s channels nothing to send ahead. |
+| **Batches' turns rounded to 400 ms** | Two thirds of the copying was cache misses, since slots of 25 ms change channel every few viewers. Copies fell to 7%. 4.3 and 4.9 s against 5.4 and 4.6, on a noisy machine. |
+| Sealing TLS records ourselves | Not built. The two copies that it saves are 3.6%. |
+
 ## Slow lines
 
 `scenarios/fanout/lines.yaml`, 20 viewers, a crash and a stall at ten positions. The first version held the end for the line's time less 250 ms, and sent every batch at once.

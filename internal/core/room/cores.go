@@ -30,6 +30,7 @@ type cores struct {
 	covered float64 // the work a second that they did for that
 
 	sprint sprint
+	packed time.Time // when slow cores would have packed what Pack has let through
 
 	// forwarded is the lower of the last two rates, since a failover's burst is no load either.
 	forwarded, lastForwarded float64

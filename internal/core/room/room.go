@@ -40,6 +40,8 @@ type limits struct {
 	burst time.Duration
 	// wait bounds what whole groups are seen to wait, burst after burst.
 	wait time.Duration
+	// lag bounds that in the burst under way.
+	lag time.Duration
 	// capacity bounds the share of Config.Capacity.
 	capacity float64
 }
@@ -48,12 +50,22 @@ var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
 	// rate is found to within a few percent, and gets a little less.
-	newcomerLimits = limits{mean: 0.79, cores: 0.8, unordered: 0.35, burst: 900 * time.Millisecond, wait: time.Second, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.79, cores: 0.8, unordered: 0.35, burst: 900 * time.Millisecond, wait: time.Second, lag: 800 * time.Millisecond, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
 	// need not allow for the worst one as well.
-	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, wait: 1800 * time.Millisecond, capacity: 1}
+	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, wait: 1800 * time.Millisecond, lag: lastSlot, capacity: 1}
 )
+
+func limitsFor(mover bool) limits {
+	if mover {
+		return moverLimits
+	}
+	return newcomerLimits
+}
+
+// Lagging reports whether sends that are overdue by lag are too late just now to take another viewer.
+func Lagging(lag time.Duration, mover bool) bool { return lag > limitsFor(mover).lag }
 
 // Config is what is known about a relay before it has sent anything.
 type Config struct {
@@ -192,10 +204,7 @@ func (r *Room) coresUsed(l limits) float64 {
 // Left is the share of the room that is free: for a mover, who has come from another relay,
 // or else for a newcomer. It is negative on a relay that has too many viewers already.
 func (r *Room) Left(mover bool, now time.Time) float64 {
-	l := newcomerLimits
-	if mover {
-		l = moverLimits
-	}
+	l := limitsFor(mover)
 	used := r.used(l)
 	// The sums cannot see a machine that withholds its cores, but the sends' waits do. Under a
 	// light load those are hiccups, which refusing would not cure.

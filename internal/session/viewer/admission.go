@@ -9,12 +9,8 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-const (
-	// While whole groups have been waiting for longer than these, nobody more is let in.
-	newcomerLag, moverLag = 800 * time.Millisecond, 1600 * time.Millisecond
-	// crowd is so many subscriptions that their lag is no hiccup, nor their cut a local matter.
-	crowd = 200
-)
+// crowd is so many subscriptions that their lag is no hiccup, nor their cut a local matter.
+const crowd = 200
 
 // tariff tells apart the viewers of one track who cost differently.
 type tariff struct {
@@ -125,8 +121,7 @@ func (s *subscription) isMover() bool {
 
 // lagging reports whether the sends are too late just now to take another viewer.
 func (h *Hub) lagging(mover bool) bool {
-	lag := h.scheduler.lag(time.Now())
-	return h.subscriptions.Load() >= crowd && (lag > moverLag || !mover && lag > newcomerLag)
+	return h.subscriptions.Load() >= crowd && room.Lagging(h.scheduler.lag(time.Now()), mover)
 }
 
 // Room returns the share of the relay's room that is still open to newcomers.
@@ -160,25 +155,7 @@ func (h *Hub) CountRefusal() {
 	h.meter.arrived(transport.TLS, refusalCost, 0)
 }
 
-// HandshakePause is how long each core should rest between handshakes, so that
-// they give way to sends that are overdue, and leave no queue for the cores in which
-// links and signs of life would wait. They never stop, since sources and a dead
-// neighbour's viewers need them too. A newcomer, who has no picture to lose, gives way
-// to sends almost at once.
+// HandshakePause is how long each core should rest between handshakes.
 func (h *Hub) HandshakePause(newcomer bool) time.Duration {
-	// A rest of 1 ms lets a core take about half of the handshakes that it could.
-	const lagForOne, waitingForOne, longest = 150 * time.Millisecond, 2, 20
-	// A full relay's sends always wait in a burst, and a dead neighbour's viewers come just then. A rest of
-	// 2 ms lets eight cores take one neighbour's share of 25,000 within a second.
-	const moverBehind = 1.4
-	behind := h.scheduler.lag(time.Now()).Seconds() / lagForOne.Seconds()
-	if newcomer {
-		const sooner, atMost = 15, 3
-		behind = max(behind, min(sooner*behind, atMost))
-	}
-	if !newcomer {
-		behind = min(behind, moverBehind)
-	}
-	rest := max(behind*behind, float64(h.scheduler.packing.runnable()/(waitingForOne*h.cores)))
-	return time.Duration(min(rest, longest)) * time.Millisecond
+	return room.HandshakeRest(h.scheduler.lag(time.Now()), h.scheduler.runnable()/h.cores, newcomer)
 }

@@ -4,4 +4,4 @@ package viewer
 func (h *Hub) StopHeartbeat() { h.stop() }
 
 // SetRunnable stands in for the runtime's run queue, which follows no virtual clock.
-func (h *Hub) SetRunnable(n int) { h.scheduler.packing.runnable = func() int { return n } }
+func (h *Hub) SetRunnable(n int) { h.scheduler.runnable = func() int { return n } }

@@ -25,6 +25,8 @@ const (
 	lossGrain = 20 * time.Millisecond
 	// usualLoss is the share of a send's packets that a poor line may lose by itself.
 	usualLoss = 0.05
+
+	quicWeight = 5 // see weight
 )
 
 // weight is the work of a bit on a transport, relative to TLS.
@@ -36,7 +38,7 @@ func weight(kind transport.Kind) float64 {
 		return 1.5
 	case transport.QUIC, transport.WebTransport:
 	}
-	return 5
+	return quicWeight
 }
 
 func isQUIC(kind transport.Kind) bool {

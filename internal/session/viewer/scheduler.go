@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -40,15 +41,15 @@ const (
 type scheduler struct {
 	maxRunners int
 	meter      *meter
-	lull       func() // Options.Lull
+	lull       func()     // Options.Lull
+	runnable   func() int // counts the goroutines that wait for a core
 	started    time.Time
 	rushUntil  atomic.Int64 // since started; see yield
 	longest    atomic.Int64 // of the recent waits of whole groups
 
 	mu sync.Mutex
-	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for packing.
+	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
 	tcp, quic queue
-	packing   packing
 	runners   int
 	resting   []chan bool
 	paused    *time.Timer // of the last runner that had to wait
@@ -57,8 +58,8 @@ type scheduler struct {
 	resumed   time.Time   // when one last came far too late
 }
 
-func newScheduler(cores int, meter *meter, lull func()) *scheduler {
-	return &scheduler{maxRunners: cores, meter: meter, lull: lull, packing: newPacking(cores), started: time.Now()}
+func newScheduler(runners int, meter *meter, lull func()) *scheduler {
+	return &scheduler{maxRunners: runners, meter: meter, lull: lull, runnable: cores.Waiting, started: time.Now()}
 }
 
 func (s *scheduler) waiting() int { return len(s.tcp) + len(s.quic) }
@@ -151,7 +152,7 @@ func (s *scheduler) take() (sub *subscription) {
 		}
 		wait := r.Wait(now)
 		if wait == 0 {
-			sub, wait = s.pop(now)
+			sub, wait = s.pop(r, now)
 		}
 		if s.expected = now.Add(wait); sub == nil {
 			s.paused = time.AfterFunc(wait, s.run)
@@ -179,22 +180,27 @@ func (s *scheduler) take() (sub *subscription) {
 	return sub
 }
 
-// refund gives back the port's time for bytes that were booked and not sent. A runner may be
+// refund gives back the time that was booked for sub's turn, which sent nothing. A runner may be
 // waiting that time out already, and each refusal would then leave the port idle for a whole group.
-func (s *scheduler) refund(size int) {
+func (s *scheduler) refund(sub *subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.meter.locked(func(r *room.Room, now time.Time) { r.Book(-8*float64(size), now) })
+	s.meter.locked(func(r *room.Room, now time.Time) {
+		bits := 8 * float64(sub.prepaid)
+		if r.Book(-bits, now); sub.overQUIC() {
+			r.Unpack(bits * quicWeight)
+		}
+	})
 	if s.paused != nil && s.paused.Stop() {
 		s.startRunner()
 	}
 }
 
 // pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
-func (s *scheduler) pop(now time.Time) (*subscription, time.Duration) {
+func (s *scheduler) pop(r *room.Room, now time.Time) (*subscription, time.Duration) {
 	q := &s.tcp
 	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
-		wait := s.packing.admit(s.quic[0].sub.nextWrite(), now)
+		wait := r.Pack(8*float64(s.quic[0].sub.nextWrite())*quicWeight, s.runnable, now)
 		if wait == 0 {
 			q = &s.quic
 		} else if len(s.tcp) == 0 {

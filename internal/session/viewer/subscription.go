@@ -191,7 +191,7 @@ func (s *subscription) run() {
 // refund gives back what was booked for a turn that wrote nothing.
 func (s *subscription) refund() {
 	if s.prepaid > 0 {
-		s.viewer.hub.scheduler.refund(s.prepaid)
+		s.viewer.hub.scheduler.refund(s)
 		s.prepaid = 0
 	}
 }
