@@ -118,9 +118,6 @@ func New(now time.Time, host *Host, channel *Channel, path, track string, isStat
 	}
 }
 
-// Name returns the channel and the track.
-func (s *Splicer) Name() (channel, track string) { return s.path, s.track }
-
 // SetSink directs the output to sink, or nowhere if it is nil.
 func (s *Splicer) SetSink(sink port.Sink) {
 	if sink == nil {

@@ -95,7 +95,7 @@ func (t *track) run() {
 			if !proven && v.proven() {
 				proven = true
 				t.hub.mu.Lock()
-				t.hub.settleGuess(t)
+				t.hub.removeUnproven(t)
 				t.hub.mu.Unlock()
 			}
 		}

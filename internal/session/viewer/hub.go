@@ -17,7 +17,6 @@ package viewer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -27,17 +26,10 @@ import (
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
-	"github.com/hitless/hitless/internal/format/media"
 )
 
 // MaxSubscriptions limits the subscriptions, track requests and announce streams of one session.
 const MaxSubscriptions = 256
-
-// linger keeps a track after its last viewer, for one who is changing back, or
-// who has asked for its info and is about to subscribe.
-const linger = 3 * time.Second
-
-var errHubClosed = errors.New("this relay is shutting down")
 
 // Options size a Hub. With the zero value it finds out for itself.
 type Options struct {
@@ -107,10 +99,10 @@ type Hub struct {
 	skipped                            atomic.Uint64
 	outages                            outages
 
-	mu      sync.Mutex
-	tracks  map[trackKey]*track
-	guesses guesses
-	closed  bool
+	mu       sync.Mutex
+	tracks   map[trackKey]*track
+	unproven unproven
+	closed   bool
 }
 
 // NewHub returns a Hub that takes tracks from edge, and announces what directory lists.
@@ -131,7 +123,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		hop:       1 + rand.Uint64N(1<<52),
 		started:   time.Now(),
 		tracks:    make(map[trackKey]*track),
-		guesses:   guesses{byChannel: map[string][]*track{}, known: map[string]struct{}{}},
+		unproven:  unproven{byChannel: map[string][]*track{}, known: map[string]struct{}{}},
 	}
 	if opts.CPU != nil {
 		h.pauses.cpu, h.pauses.used, h.pauses.at = opts.CPU, opts.CPU(), time.Now()
@@ -143,6 +135,9 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 
 // Hop is this relay's id in moq-lite announcements.
 func (h *Hub) Hop() uint64 { return h.hop }
+
+// Epoch returns the zero of the clock in notices.
+func (h *Hub) Epoch() time.Time { return h.started }
 
 // Stats returns the Hub's present figures.
 func (h *Hub) Stats() Stats {
@@ -168,111 +163,6 @@ func (h *Hub) Close() {
 	for _, t := range h.tracks {
 		h.drop(t)
 	}
-}
-
-// hold is one user's claim on a track.
-type hold struct {
-	*track
-	budget time.Duration
-}
-
-// acquire holds a track, and starts it if nobody else has. asker is nil for the relay itself.
-func (h *Hub) acquire(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.acquireLocked(asker, channel, name, budget)
-}
-
-func (h *Hub) acquireLocked(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
-	// A short budget is one viewer's problem, and must not make the core give up on the track.
-	budget = min(max(budget, media.DefaultBudget), media.MaxBudget)
-	key := trackKey{channel, name}
-	t := h.tracks[key]
-	switch {
-	case h.closed:
-		return hold{}, errHubClosed
-	case t == nil:
-		if err := h.makeRoom(asker, key); err != nil {
-			return hold{}, err
-		}
-		t = newTrack(h, key, budget)
-		demand, err := h.edge.Watch(channel, name, budget, &converter{next: t})
-		if err != nil {
-			return hold{}, err
-		}
-		t.demand = demand
-		h.tracks[key] = t
-		h.addGuess(t, asker)
-		go t.run()
-	}
-	t.holds[budget]++
-	t.audience.demandChanged.Store(true)
-	t.poke()
-	return hold{t, budget}, nil
-}
-
-func (c hold) release() {
-	h, t := c.hub, c.track
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if t.holds[c.budget]--; t.holds[c.budget] == 0 {
-		delete(t.holds, c.budget)
-	}
-	t.audience.demandChanged.Store(true)
-	t.poke()
-	if len(t.holds) > 0 {
-		return
-	}
-	if t.look().info.Timescale == 0 {
-		h.drop(t) // nothing has come, so there is nothing to keep
-		return
-	}
-	if t.lingering != nil {
-		t.lingering.Reset(linger)
-		return
-	}
-	t.lingering = time.AfterFunc(linger, func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if len(t.holds) == 0 {
-			h.drop(t)
-		}
-	})
-}
-
-// drop ends a track. It runs under h.mu, so that the core never has two sinks for one.
-func (h *Hub) drop(t *track) {
-	if h.tracks[t.key] == t {
-		delete(h.tracks, t.key)
-		h.settleGuess(t)
-		t.demand.Close()
-		close(t.dropped)
-	}
-}
-
-// holders counts a track's holds, and finds their largest budget. It needs Hub.mu.
-func (t *track) holders() (count int, budget time.Duration) {
-	for b, n := range t.holds {
-		count, budget = count+n, max(budget, b)
-	}
-	return count, budget
-}
-
-// reportDemand tells the core who holds t.
-func (h *Hub) reportDemand(t *track) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.tracks[t.key] != t {
-		return
-	}
-	holders, budget := t.holders()
-	t.mu.Lock()
-	if holders > 0 {
-		t.budget = budget
-	}
-	budget = t.budget
-	t.mu.Unlock()
-	t.demand.Set(holders, budget)
 }
 
 // batchInterval is how long stream delivery gathers frames. A write costs about

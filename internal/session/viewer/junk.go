@@ -12,38 +12,37 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// A guess is a track that has been asked for and has brought nothing yet. Only a
-// source knows its tracks' names, so junk looks like any other guess. Guesses
-// have room of their own, and when it is full, the most suspect gives way.
+// An unproven track has been asked for and has brought nothing yet. Only a source knows its tracks'
+// names, so junk looks like any other. They have room of their own, and when it is full, the most suspect gives way.
 const (
-	maxGuesses        = 20_000
-	maxChannelGuesses = media.MaxTracks
-	maxKnownNames     = 4096
+	maxUnproven        = 20_000
+	maxChannelUnproven = media.MaxTracks
+	maxKnownNames      = 4096
 
 	// A player asks for about this many tracks at once, and is no more suspect for it.
-	usualGuesses = 4
+	usualUnproven = 4
 	// A track that exists has normally brought something by then.
 	fairTrial = 2500 * time.Millisecond
 
-	// A session may have so many guesses at live channels come to nothing, since
+	// A session may have so many tracks of live channels come to nothing, since
 	// each cost the sources a request.
 	missBurst       = media.MaxTracks
 	missesPerSecond = 2
 )
 
 var (
-	errTooManyGuesses = errors.New("too many tracks have been asked for that no source supplies")
-	errTooManyMisses  = errors.New("this session asks too often for tracks that no source supplies")
+	errTooManyUnproven = errors.New("too many tracks have been asked for that no source supplies")
+	errTooManyMisses   = errors.New("this session asks too often for tracks that no source supplies")
 )
 
-// guesses holds a Hub's guesses. Like the rest of this file, it needs Hub.mu.
-type guesses struct {
+// unproven holds a Hub's unproven tracks. Like the rest of this file, it needs Hub.mu.
+type unproven struct {
 	byChannel map[string][]*track // oldest first
 	count     int
 	known     map[string]struct{} // names that have brought a group, on any channel
 }
 
-// guesser is a session's record.
+// guesser is a session's record of asking for unproven tracks.
 type guesser struct {
 	open, missed int
 	misses       *rate.Limiter // nil until it has had one
@@ -54,29 +53,29 @@ func (g *guesser) suspicion(more int) float64 {
 	if g == nil {
 		return 0
 	}
-	return float64((g.open+more-1)/usualGuesses + min(g.missed, missBurst))
+	return float64((g.open+more-1)/usualUnproven + min(g.missed, missBurst))
 }
 
 func (v *view) proven() bool { return v.open.attempts > 0 || len(v.groups) > 0 }
 
 // unlikely is 0 for a name that is probably a track, and 1 for any other. That comes before suspicion.
 func (h *Hub) unlikely(key trackKey) int {
-	if _, known := h.guesses.known[key.name]; (known || h.edge.IsState(key.name)) && h.directory.has(key.channel) {
+	if _, known := h.unproven.known[key.name]; (known || h.edge.IsState(key.name)) && h.directory.has(key.channel) {
 		return 0
 	}
 	return 1
 }
 
-// rivals returns the guesses of which one must go for another on a channel, or nil if there is room.
+// rivals returns the unproven tracks of which one must go for another on a channel, or nil if there is room.
 func (h *Hub) rivals(channel string) []*track {
 	const sample = 256
-	own := h.guesses.byChannel[channel]
-	if len(own) >= maxChannelGuesses {
+	own := h.unproven.byChannel[channel]
+	if len(own) >= maxChannelUnproven {
 		return slices.Clone(own)
 	}
 	var some []*track
-	if h.guesses.count >= maxGuesses {
-		for _, others := range h.guesses.byChannel { // from a random place
+	if h.unproven.count >= maxUnproven {
+		for _, others := range h.unproven.byChannel { // from a random place
 			if some = append(some, others...); len(some) >= sample {
 				break
 			}
@@ -99,7 +98,7 @@ func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
 	worstName, worstBlame := 0, -1.0
 	for _, t := range rivals {
 		if v := t.look(); v.proven() {
-			h.settleGuess(t)
+			h.removeUnproven(t)
 			return nil
 		}
 		if t.taps.Load() > 0 {
@@ -107,7 +106,7 @@ func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
 		}
 		blame := t.asker.suspicion(0)
 		if time.Since(t.asked) > fairTrial {
-			blame += maxChannelGuesses / usualGuesses
+			blame += maxChannelUnproven / usualUnproven
 		}
 		holders, _ := t.holders()
 		blame /= float64(max(holders, 1)) // a track that others wait for too is less the asker's
@@ -117,30 +116,30 @@ func (h *Hub) makeRoom(asker *guesser, key trackKey) error {
 	}
 	own := asker.suspicion(1)
 	if order := cmp.Or(cmp.Compare(worstName, h.unlikely(key)), cmp.Compare(worstBlame, own)); order < 0 || order == 0 && own > 0 {
-		return errTooManyGuesses
+		return errTooManyUnproven
 	}
 	h.drop(victim)
-	victim.Signal(port.Unavailable, errTooManyGuesses.Error())
+	victim.Signal(port.Unavailable, errTooManyUnproven.Error())
 	v := victim.look()
 	h.scheduler.enqueue(&v, victim.audience.rouse(nil, whole, new(view))...)
 	return nil
 }
 
-func (h *Hub) addGuess(t *track, asker *guesser) {
+func (h *Hub) addUnproven(t *track, asker *guesser) {
 	t.asked, t.asker = time.Now(), asker
-	h.guesses.byChannel[t.key.channel] = append(h.guesses.byChannel[t.key.channel], t)
-	h.guesses.count++
+	h.unproven.byChannel[t.key.channel] = append(h.unproven.byChannel[t.key.channel], t)
+	h.unproven.count++
 	if asker != nil {
 		asker.open++
 	}
 }
 
-// settleGuess is for a track that has brought something, or is being dropped.
-func (h *Hub) settleGuess(t *track) {
+// removeUnproven is for a track that has brought something, or is being dropped.
+func (h *Hub) removeUnproven(t *track) {
 	if t.asked.IsZero() {
 		return
 	}
-	g, channel, asker, v := &h.guesses, t.key.channel, t.asker, t.look()
+	g, channel, asker, v := &h.unproven, t.key.channel, t.asker, t.look()
 	t.asked, t.asker = time.Time{}, nil
 	g.count--
 	if g.byChannel[channel] = slices.DeleteFunc(g.byChannel[channel], func(other *track) bool { return other == t }); len(g.byChannel[channel]) == 0 {
@@ -160,7 +159,7 @@ func (h *Hub) settleGuess(t *track) {
 	}
 }
 
-func (g *guesses) learn(name string) {
+func (g *unproven) learn(name string) {
 	for other := range g.known {
 		if len(g.known) < maxKnownNames {
 			break

@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,6 @@ type track struct {
 	hub     *Hub
 	key     trackKey
 	isState bool
-	number  uint16 // arbitrary, and seldom shared
 	poked   chan struct{}
 	dropped chan struct{}
 
@@ -27,7 +25,7 @@ type track struct {
 	demand    port.Demand
 	holds     map[time.Duration]int // by budget
 	lingering *time.Timer
-	asked     time.Time // when it was started, while it is a guess
+	asked     time.Time // when it was started, while it is unproven
 	asker     *guesser  // and by whom
 
 	audience audience
@@ -104,7 +102,7 @@ func (v *view) from(seq media.Seq) []*media.Group {
 
 func newTrack(h *Hub, key trackKey, budget time.Duration) *track {
 	return &track{
-		hub: h, key: key, number: uint16(rand.Uint32()), isState: h.edge.IsState(key.name),
+		hub: h, key: key, isState: h.edge.IsState(key.name),
 		poked: make(chan struct{}, 1), dropped: make(chan struct{}),
 		holds: make(map[time.Duration]int), budget: budget, gaps: gaps{}, classes: map[tariff]*room.Class{},
 		rhythm: rhythm{started: time.Now()},
