@@ -27,3 +27,8 @@ grows to match. It then has no reason to move, but the test demanded that it did
 with ages such as 2255, 2278, 2269, 2267 and 2274 ms, and left at the first group that missed its slot.
 
 The test now starves the relay for four groups and then stops it. The page must have left by the end, as before, and no two groups may be more than 3 s apart, which only the first pair was held to.
+
+## The same kind in the Go tests
+
+On two cores the end-to-end test of the contribution recipes failed in 2 of 2 runs: both sources fell seconds behind the clock, and their groups were dropped as stale. Each mesh with
+ffmpeg keeps over half a core busy, and the RTMP one up to 1.5 under the race detector. One such mesh for each core still failed under the race detector. One for every two cores passed, in 178 s against 172.

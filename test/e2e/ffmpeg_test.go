@@ -33,9 +33,9 @@ type studio struct {
 	t *testing.T
 }
 
-// studios admits one for each core. Each keeps over half of one busy, and encoders that
+// studios admits one for every two cores. Each keeps up to one and a half busy under the race detector, and encoders that
 // lack CPU fall behind the clock until their groups are stale.
-var studios = make(chan struct{}, runtime.NumCPU())
+var studios = make(chan struct{}, max(runtime.NumCPU()/2, 1))
 
 func newStudio(t *testing.T) studio {
 	ffmpegtest.Command(t, "")
