@@ -345,6 +345,15 @@ The ninth review's author had changed this judge, so those changes were read too
 | Only a source that has been on time sets the live edge | **Looser** than its first form, and still stricter than 80e6d1b's judge. No relay can know a schedule that was never kept. |
 | A source's health is judged from 11 s after it starts, not 8 | **Looser**, and a little wide: deployment.md gives 10 s only to a source that has had no input. |
 
+## An eleventh review
+
+The tenth review's two rules without a planted breach were read against the promises by somebody who had written neither. `judge/limits_test.go` now has a case on each side of each limit.
+
+| Rule | Against the promise | Now |
+|---|---|---|
+| P2's 3 s apply only if a path lasts for 1 s after the group is due, or to the end of the 3 s | **No looser.** A relay may use all of the 3 s, so the promise binds only if a path lasts that long. The rule asks for less, and even counts a path to the dead source's ingress. | Unchanged |
+| A change of source is no oscillation if the source in use had spoilt that group before the last fault | **Too wide.** Any fault at the source counted as spoiling, such as a lag of 100 ms. With short groups and both sources a little late, any number of changes passed. | A group that came whole, and no more than 1 s late, is not spoilt. |
+
 ## Open findings
 
 **At ce909aa, with seed 83, all 102 scenarios passed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 8 cores,

@@ -289,7 +289,7 @@ func (t *trial) checkSwitches() {
 			}
 		}
 		// A group that an earlier fault spoilt at one source must come from another, however late.
-		if s, group := t.Channel.Sources[from.Source], int(to.Group); cause != nil && end(s, group) < cause.At && !t.world.healthy(s, t.track, s.Nominal(group, 0), end(s, group)) {
+		if s, group := t.Channel.Sources[from.Source], int(to.Group); cause != nil && end(s, group) < cause.At && t.spoiltAt(s, group) {
 			continue
 		}
 		if switches == 0 {
@@ -301,4 +301,17 @@ func (t *trial) checkSwitches() {
 			t.breach(5, to.At, switches <= 3+2*t.channelLate.Count(since-aftermath, to.At), "the source changed %d times with no fault in between", switches)
 		}
 	}
+}
+
+// spoiltAt reports whether a source's copy of a group is of no use. One that players can wait for is not spoilt.
+func (t *trial) spoiltAt(s *plan.Source, group int) bool {
+	from, to := s.Nominal(group, 0), end(s, group)
+	delays := []scenario.Action{scenario.Slow, scenario.Lag, scenario.Pause, scenario.Stall}
+	delayed := slices.ContainsFunc(s.Faults, func(f *plan.Fault) bool {
+		return slices.Contains(delays, f.Do) && f.At <= to && f.Undo > from && f.Covers(t.track)
+	})
+	if at, whole := s.Emit(t.track, group, t.Channel.Frames-1); delayed && whole && at <= to+playerMargin {
+		return false
+	}
+	return !t.world.healthy(s, t.track, from, to)
 }
