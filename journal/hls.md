@@ -110,6 +110,9 @@ The new count starts 40 s after the discontinuity. Sooner, it could meet the dis
 Two counts can differ in timescale, so that is now in the names of initialization segments and of converted segments.
 A file that both counts hold is served by the newer. At first the older served it, which kept that count alive for ever.
 
+A relay was added 50 s after a restart from 0, and three ffmpeg players then asked the two at random for 25 s. Before, 70 of 360 requests failed, and the players decoded 0, 354 and 444 pictures.
+After, none failed, and each decoded 804. The player from before the restart played on in both.
+
 What is left is a player that lived through the restart, and alternates between a relay that saw it and one that did not. The second cannot know the first's count.
 
 ## A long group

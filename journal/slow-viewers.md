@@ -44,6 +44,26 @@ QUIC has acknowledgements in place of the ping; see below. They show a slow line
 - **Doubt about ages took 500 ms from every group** in an edge's first seconds, where that line has 400 to spare: 3-10 joiners of 40 skipped. It now
   applies only to a group that starts out late.
 
+## On a starved relay
+
+Stock viewers of a crowded relay that hardly ran were told `unavailable`, then `overloaded`, and had nothing for 9 s or more. A log of each signal's reason showed that about half blamed
+the viewer's line, on loopback. Every trial and every confirmation waited out the relay's own pauses, and a lost group brought on more trials. The relay knew that it was starved, and how quick the line had been.
+
+The edge ran 3% of the time for 14 s, under 450 library viewers who could leave and 400 stock ones, each with two tracks, on three cores. Each option adds to the second row.
+
+| Option | Stock viewers' groups, % | Signals | Longest gap, s |
+|---|---|---|---|
+| Before, six runs | 90, 80, 81, 80, 88, 89 | 0, 64, 176, 4, 1, 16 | 7.1 to 11.1 |
+| The seat is kept, a quick line is not timed, and the signal waits 2 s longer | 85, 92, 64 | 5, 0, 23 | 5.5 to 11.1 |
+| And no group is confirmed | 99, 95, 100 | 0, 0, 0 | 3.5 to 5.5 |
+| And that, with stock viewers' turns first ([patch](stock-first.patch)) | 94, 89, 62 | 0, 0, 155 | 4.8 to 14.6, the last while the load ran late |
+| **And only a group that is 300 ms late goes unconfirmed** | 90, 91, 97 | 0, 0, 0 | 5.3 to 5.7 |
+
+The third row delivers most, but a relay that runs a quarter of the time also counts as starved, owes every promise, and could keep none of P3 for a line that slowed. The chosen one
+takes that risk only where the group would probably be lost. It also counts a line as quick if either of its last two groups was, since the last may have met the first pauses.
+
+The refusals were rare in these runs: 2 in one before, and none after. The seat is kept and handed over, where waiving the limits would have let a crowd back into a relay that had filled meanwhile.
+
 ## Order and age on QUIC
 
 **Problem.** Streams are repaired independently, so one lost packet lets a group finish before the last. And a write returns when the bytes are in packets,

@@ -55,7 +55,7 @@ func (s *subscription) judgeLateness(v *view) {
 	// Old groups may be the start of a backlog, with a fresh one just behind.
 	const backlog = 500 * time.Millisecond
 	c, now := &s.cursor, time.Now()
-	if wait := starvation - now.Sub(s.served); wait > 0 {
+	if wait := s.longestWait() - now.Sub(s.served); wait > 0 {
 		c.recheck(wait, s)
 		return
 	}
@@ -75,6 +75,16 @@ func (s *subscription) judgeLateness(v *view) {
 	default:
 		s.fail(lite.CodeTooLong, s.tooLong(v))
 	}
+}
+
+// longestWait returns how long the viewer may get nothing from a track that flows. On a starved relay that says
+// nothing of the viewer's line, and asking again would only cost both more time, so it waits as long as it may.
+func (s *subscription) longestWait() time.Duration {
+	const leftForSignal = 1500 * time.Millisecond // which has to wait for a turn
+	if s.relayStarved() {
+		return signalLimit - leftForSignal
+	}
+	return starvation
 }
 
 func (s *subscription) tooLong(v *view) string {

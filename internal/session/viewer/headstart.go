@@ -29,6 +29,7 @@ func (s *subscription) noteLineTime(took time.Duration) {
 		need = 0
 	}
 	s.lineNeeds.Store(int64(need))
+	s.cursor.quick = [2]bool{took < leastHeadStart, s.cursor.quick[0]}
 }
 
 // leftToResume returns how long there is to deliver the open group after a failover. It reports

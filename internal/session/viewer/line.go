@@ -85,7 +85,7 @@ func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, bo
 func (s *subscription) tryLine(g *media.Group) error {
 	const margin = time.Second
 	c, deadline := &s.cursor, s.deadline(g.Born)
-	if c.stream != nil || s.track.isState {
+	if c.stream != nil || s.track.isState || s.lineIsBlameless() {
 		return nil
 	}
 	if s.delivery == early && !s.joining && (c.pace == 0 || s.secondCopyInDoubt(g.Born)) {

@@ -49,6 +49,7 @@ type cursor struct {
 	stalled   time.Time     // when that group was last added to
 	cleared   func() bool   // if a group was given up: whether its bytes have left the line
 	unfit     time.Time     // since when groups have been too old to send, with none finished since
+	quick     [2]bool       // whether the last two whole groups took less than leastHeadStart, while the relay was not starved
 	timer     *time.Timer
 	head      [20]byte
 }
@@ -235,7 +236,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	if !nextDue.IsZero() {
 		nextDue = nextDue.Add(s.waited + s.waited/8) // a turn far into the burst varies more
 	}
-	confirm := !s.track.isState && !s.trustsLine(g) && !s.hurries(g, v) && !s.spendCredit(g)
+	confirm := !s.track.isState && !s.trustsLine(g) && !s.hurries(g, v) && !s.starvedOfTime(v) && !s.spendCredit(g)
 	var end time.Time
 	if s.hasHeadStart() {
 		end = earlier(c.endAt, s.deadline(g.Born).Add(-endMargin))
@@ -280,7 +281,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		}
 		s.earnCredit()
 	}
-	if fresh && s.delivery == whole {
+	if fresh && s.delivery == whole && !s.relayStarved() {
 		s.noteLineTime(took)
 	}
 	s.pass(g.Seq)
@@ -307,7 +308,7 @@ func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.cursor.failures++
 	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
 	s.cursor.again, s.cursor.stalled = s.delivery == early, time.Now()
-	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > starvation-time.Second {
+	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > s.longestWait()-time.Second {
 		s.failAlone(errTooSlow.Error())
 	}
 }

@@ -43,6 +43,21 @@ func (p *pauses) note(took time.Duration, share float64) bool {
 	return false
 }
 
+func (s *subscription) relayStarved() bool { return s.viewer.hub.pauses.starved.Load() }
+
+// lineIsBlameless reports whether delays are the relay's own: it is starved, and the line was quick until then.
+// Timing the line would measure the relay's pauses, and cost it more of them.
+func (s *subscription) lineIsBlameless() bool {
+	quick := s.cursor.quick // the last group may have met the first pauses
+	return (quick[0] || quick[1]) && s.relayStarved()
+}
+
+// starvedOfTime reports whether a group is to end without the round trip that confirms it, since that would
+// double the work of a starved relay that is behind already. One that keeps up takes no such risk with the budget.
+func (s *subscription) starvedOfTime(v *view) bool {
+	return s.lineIsBlameless() && time.Since(v.usuallyWhole) > starvedWrite
+}
+
 func (h *Hub) watchPauses(ctx context.Context) {
 	for {
 		select {

@@ -124,3 +124,71 @@ func TestAStarvedRelaySendsAwayAViewerWhoseGroupOnlyTrickles(t *testing.T) {
 		}
 	})
 }
+
+// A starved relay reads answers late, which looks like a slow line.
+func TestOnlyAStarvedRelayThatIsBehindTakesAQuickLineOnTrust(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		line      float64
+		pauses    int64
+		behind    time.Duration
+		confirmed bool
+	}{
+		{"starved and behind", 0, 70, 400 * ms, false},
+		{"starved and on time", 0, 70, 0, true},
+		{"only behind", 0, 0, 400 * ms, true},
+		{"a slow line", 4, 70, 400 * ms, true},
+	} {
+		h := &hindrance{length: 180 * ms}
+		inRig(t, viewer.Options{CPU: h.cpu}, func(r *rig) {
+			sink, stock := r.sink("video"), r.connect(c.line, false)
+			stock.subscribe("video", lite.Terms{})
+			play(sink, 0, 2)
+			h.pauses.Store(c.pauses)
+			g := open(sink, 3, frames)
+			stock.sluggish = 700 * ms
+			sleep(c.behind)
+			sink.Deliver(g)
+			sleep(period)
+			if late := stock.lateness(3); len(late) != 1 || late[0] >= c.behind+stock.sluggish != c.confirmed {
+				r.Errorf("%s: the group was late by %v", c.name, late)
+			}
+		})
+	}
+}
+
+func TestAStarvedRelayDoesNotTimeAQuickLineAfterALostGroup(t *testing.T) {
+	h := &hindrance{length: 180 * ms}
+	inRig(t, viewer.Options{CPU: h.cpu}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		control := c.subscribe("video", lite.Terms{})
+		play(sink, 0, 2)
+		h.pauses.Store(70)
+		c.setLine(0.9) // as the relay sees it, for one group
+		play(sink, 3, 3)
+		c.setLine(0)
+		c.sluggish = 1200 * ms
+		play(sink, 4, 6)
+		sleep(period)
+		if got := c.finished(3); control.end != "" || !slices.Equal(got, []media.Seq{4, 5, 6}) {
+			r.Errorf("it got %v, and its subscription's end is %q", got, control.end)
+		}
+	})
+}
+
+func TestAStarvedRelayPutsOffItsSignalForAsLongAsItMay(t *testing.T) {
+	for pauses, want := range map[int64]time.Duration{0: 12 * time.Second, 70: 14 * time.Second} {
+		h := &hindrance{length: 180 * ms}
+		inRig(t, viewer.Options{CPU: h.cpu}, func(r *rig) {
+			sink, c := r.sink("video"), r.connect(0, false)
+			control := c.subscribe("video", lite.Terms{})
+			play(sink, 0, 2)
+			h.pauses.Store(pauses)
+			for seq := media.Seq(3); seq < 8; seq++ {
+				sleep(period)
+				sink.Deliver(&media.Group{Seq: seq, Born: time.Now().Add(-media.DefaultBudget), Frames: []media.Frame{frame}, Size: len(frame)})
+			}
+			control.expectEnd("unavailable", want)
+		})
+	}
+}

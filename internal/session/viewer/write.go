@@ -112,7 +112,7 @@ func (s *subscription) open(deadline time.Time) (transport.SendStream, error) {
 func (s *subscription) unclog(head []byte, size int) error {
 	c := &s.cursor
 	// Only the mark tells a line that is still busy from an answer that is merely slow.
-	began, clogged := time.Now(), !c.cleared()
+	began, clogged := time.Now(), !c.cleared() && !s.lineIsBlameless()
 	var err error
 	if clogged {
 		err = c.stream.WriteConfirmed(head, nil)
@@ -127,7 +127,7 @@ func (s *subscription) unclog(head []byte, size int) error {
 		// The line was busy until now. It is this slow, or it stalled: only a trial tells which.
 		c.pace = time.Since(c.wroteAt).Seconds() / float64(c.wrote)
 	}
-	if s.owedSignal() && c.pace*float64(size) > (signalLimit-time.Since(s.served)).Seconds() {
+	if s.owedSignal() && !s.lineIsBlameless() && c.pace*float64(size) > (signalLimit-time.Since(s.served)).Seconds() {
 		return errTooSlow
 	}
 	return nil
