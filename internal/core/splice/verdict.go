@@ -71,7 +71,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if s.switchFrom != nil && s.switchFrom.source == rival.source {
 		return false // it has supplied nothing yet, so viewers see no change of source
 	}
-	if rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
+	if s.switchFrom == nil && rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
 		return true // two backlogs, draining side by side, would take turns with every group
 	}
 	if !transient(cause) || !s.output.started || s.nearlyStale(now, earliest) {
