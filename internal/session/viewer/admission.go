@@ -77,7 +77,9 @@ func (s *subscription) takeSeat(v *view) bool {
 		s.viewer.admitted.Store(true)
 		s.admittedAt = time.Now()
 		s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
-		s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds)
+		if s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds); !s.holdsEnds {
+			s.offset = s.viewer.takePlace(s.offset)
+		}
 	}
 	return s.admitted
 }

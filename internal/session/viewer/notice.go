@@ -16,7 +16,7 @@ const (
 	dueGrace = 40 * time.Millisecond
 	// maxBurstGrace bounds what is added to that for the length of the burst. The longer
 	// it is, the more a turn varies, and the less room there is for signs of life.
-	maxBurstGrace = 250 * time.Millisecond
+	maxBurstGrace = 125 * time.Millisecond
 	// While a group is overdue the relay speaks this often, and half as often
 	// once the failover has plainly not been quick.
 	overdueInterval = 200 * time.Millisecond
@@ -173,7 +173,10 @@ func (s *subscription) signOfLife() {
 func (s *subscription) vouch(g *media.Group, due time.Time) bool {
 	s.overdue.Store(false)
 	s.sentAway.Store(false)
-	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.viewer.hub.spareAdvice()}, g.Born, due)
+	return s.notify(&lite.Notice{
+		Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source,
+		Code: s.viewer.hub.spareAdvice(), Place: s.viewer.place.Load(),
+	}, g.Born, due)
 }
 
 // vouchForPast covers what may have been sent before the viewer's request for
