@@ -16,7 +16,7 @@ const (
 	dueGrace = 40 * time.Millisecond
 	// maxBurstGrace bounds what is added to that for the length of the burst. The longer
 	// it is, the more a turn varies, and the less room there is for signs of life.
-	maxBurstGrace = 125 * time.Millisecond
+	maxBurstGrace = 250 * time.Millisecond
 	// While a group is overdue the relay speaks this often, and half as often
 	// once the failover has plainly not been quick.
 	overdueInterval = 200 * time.Millisecond
