@@ -42,6 +42,18 @@ The relay is no cheaper than it was. Wrong guess: one early pair on a busy machi
 | Runs of 64 KB for `sendmsg` | Not built. quic-go hands over 20 KB, joining them costs a copy, and the calls' fixed cost is under 5%. |
 | A QUIC stack of our own, which sends from the shared group | Not built. By the profile it is the only way to twice as many a busy core. It is also a second implementation of a security protocol to maintain. |
 
+## Sending from the shared bytes
+
+A fifth of the profile was quic-go copying each packet's part of a group into a frame of its own, which is cold by the time it is used again. `quic/shared-bytes.patch` has the sender
+put a frame that points into the group in the stream before each packet. Relay's CPU for a 750 KB group, in µs, with 400 viewers on one core of a busy machine:
+
+| | One after the other | Both at once, twice |
+|---|---|---|
+| **Copied** | 2,809 | 2,625; 2,569 |
+| Shared | 2,416 | 2,738; 2,606 |
+
+The first pair was noise: the load's own CPU, with the same program, fell by as much. The copy's misses largely move to the packer, which now reads the cold bytes, and the frames add two fifths to the garbage. Not kept.
+
 ## Several sockets
 
 One goroutine read every connection's acknowledgements. Now there is a socket for every four cores, and a seven-instruction filter has the kernel pick one by a byte of the connection ID,
@@ -91,5 +103,5 @@ Short groups on a long line must end several to a packet, or a round trip passes
 the library's order of locks made it a deadlock. Sending ahead doesn't remove the need, since stock clients still get whole groups in order. But our [sender](lossy-lines.md#quic) is asked
 before each packet, with no lock held, so the FINs are now set there. The lock and the timer are gone.
 
-`peek` still reads five of a stream's fields under the stream's own lock, which it holds over no call. The sender learns which packets were acknowledged but not what was in them,
+[thin-viewers.md](thin-viewers.md) has two later uses. `peek` still reads five of a stream's fields under the stream's own lock, which it holds over no call. The sender learns which packets were acknowledged but not what was in them,
 and the only exported way, a tracer, cost a fifth of the capacity.

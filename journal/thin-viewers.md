@@ -1,0 +1,72 @@
+# What a thin viewer costs
+
+## The problem
+
+At full size a relay has 25,000 viewers of 5 KB groups, a third on QUIC. There a collection cost about 2.5 CPU-seconds and came every 6 s, and the load's own collections
+coincided with its stalls. The machines carry about 50,000 packets a second, and a dead neighbour brings 2,300 handshakes at once. Thin viewers also cost 6-12% more CPU than in the last release.
+
+`bench/thin` is one such edge at a quarter of the size. Its figures are in [docs/performance.md](../docs/performance.md#capacity).
+
+## Garbage
+
+Shares are from allocation profiles of 6,000 viewers on 20 channels, except the last row of the relay's, which needs 800 channels to show.
+
+| Where | Share | Cause | Change |
+|---|---|---|---|
+| Relay | 44% | quic-go's write that doesn't wait has room for one packet, and allocates for more. | It is lent a pooled buffer, which comes back when the peer has the whole stream. |
+| | 21% | The port's probes were copied and sorted ten times a second. | The slices are kept. |
+| | 5% | Each reading of `TCP_INFO` escaped to the heap twice. | A pooled reading. |
+| | 5% | Opening a stream with a cancelled context, meant as "only if there is no wait", always failed on QUIC. So each group paid for a context and a timer, and had another timer for its deadline. | The stream is tried first. One timer serves a connection, and is stopped when all is acknowledged. |
+| | 18% | Each group was joined into one buffer that small ones never needed, and its list of frames grew by doubling. | Not for small groups; the list starts at the last group's length. |
+| Go viewer | 85% | An allocation for each frame, and the same doubling: 14 KB for a 5 KB group. | Payloads share blocks, and `Group.Release` hands those back. The load makes a sixth of the garbage. |
+
+What is left for each group is mostly its stream: about 0.5 KB on TLS, and 1 KB in quic-go.
+
+| Other ways to queue a small group on QUIC | Why not |
+|---|---|
+| The write that waits | The last packet leaves before it returns, so the FIN takes another, and an acknowledgement for that. |
+| Feed a packet's worth at a time from the sender's `CanSend` | It uses no private field. But a change of address takes our sender away, and would strand the rest. Not built. |
+
+The first version pooled the frame that points into the buffer too. A review found that quic-go, when it splits a lost frame, can put that frame in its own pool, so two connections
+could have shared it. The frame is now allocated. No test had met this.
+
+## What a connection keeps
+
+A viewer has about 27 KB of heap in 200 objects and 8 KB of stacks, and that hasn't changed. No item is over 8%: the largest are the cipher's tables.
+A QUIC viewer has six goroutines: two of quic-go's, two that accept streams and two that wait on idle ones. Four could be one that selects on the library's private channels.
+Scanning stacks was under a quarter of a collection, so that would save about a tenth of something that is now rare. Not built.
+
+## Packets
+
+A thin group was already one run of packets and one acknowledgement, on both transports, when the relay's cores were busy. An idle core would take a QUIC connection's goroutine at the
+first write, and send the notice alone. `Hold` now makes the sender refuse packets until the group and its FIN are queued. On two busy cores that saved 6% of QUIC's sends.
+
+The rest is about a fifth of the packets, and was left: a question for the clock every 30 s, a ping on TCP about every 20 s, and stream credit on QUIC every 16 groups.
+QUIC needs four packets for such a group, since quic-go makes none over 1,452 bytes.
+
+A join had more to give. Packets both ways, from the dial until just after the first group, by `bench/moves`:
+
+| QUIC | Packets |
+|---|---|
+| Before | 22-24 |
+| Each end keeps its first messages back for 2 ms, as TCP's cork does, and the request for a track's info ends its own stream | 15 |
+
+That line has 100 ms of round trip, so the count stops before the search for a larger packet size. That is three probes and their acknowledgements at each end. The viewer's had been turned off,
+and came back by accident with another change; they are off again. The relay's stay, since at 1,280 bytes each group would take a fifth packet.
+
+Gathering costs a move up to 4 ms. It is the sender's pacing that waits, so nothing has to wake the connection, and a client needs no further private field.
+A source does not gather: its sender would then begin before the handshake is confirmed, and could take a handshake packet's acknowledgement for a short round trip.
+
+The handshake's CPU is as flat as [moves.md](moves.md) found: on QUIC 13% is TLS, 5% the token, 7% growing stacks, and 14% the collector in a fresh process. Resumption was not tried again.
+
+## Left alone
+
+| Cost | Share of a relay's CPU | Why |
+|---|---|---|
+| The runtime rescans its timers whenever one is set earlier, as QUIC's are for each group | 3-7% | A wheel of our own for signs of life and idle checks would shrink what it scans. The target was met without. |
+| Growing the stacks of short goroutines | 3%, and 9% of the load's | The remedy is a dummy frame at the top of each. |
+
+## Wrong guesses
+
+- **That the heap was the problem.** It was the rate of garbage, and two thirds of that came from two places.
+- **That the load's garbage was the payloads.** They were a third of it.
