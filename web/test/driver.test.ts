@@ -59,9 +59,9 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
 
 test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover, for the same place", async (t) => {
   const { state, story, send, welcome, video, notices, say, begin } = await scene(t);
-  await send("x", 7, { place: 38 });
+  await send("x", 7);
   begin(8, 2);
-  await say({ kind: Kind.group, sequence: 8, frames: 3 });
+  await say({ kind: Kind.group, sequence: 8, frames: 3, place: 38 });
   video.close();
   notices.close();
   await welcome("y");
