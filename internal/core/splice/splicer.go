@@ -282,8 +282,10 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	s.replanned(now)
 	for _, other := range s.candidates {
 		if other.skew = unknownSkew; cause == causeFailback && s.edge.steady && other.healthy() && other.report.Steady {
-			// The trial has shown how the two compare.
-			other.skew = min(max(s.trails(c)+c.transit-s.trails(other)-other.transit, 0), unknownSkew)
+			// The trial has shown how the two compare. Without timestamps, only the ends of their groups do.
+			byStarts := s.trails(c) + c.transit - s.trails(other) - other.transit
+			byEnds := c.doneAt.Add(s.edge.span(c.done, other.done)).Sub(other.doneAt)
+			other.skew = min(max(byStarts, byEnds, 0), unknownSkew)
 		}
 	}
 	s.lookAgain(now)

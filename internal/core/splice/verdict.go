@@ -74,6 +74,9 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if s.switchFrom == nil && rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
 		return true // two backlogs, draining side by side, would take turns with every group
 	}
+	if cause == causeLate && s.onlyShortOfBudget(now, theirs.Seq, earliest) {
+		return true
+	}
 	if !transient(cause) || !s.output.started || s.nearlyStale(now, earliest) {
 		return false
 	}
@@ -98,6 +101,18 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	born, known := s.began(c, s.awaited(c))
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait)) &&
 		now.Before(s.finishedAt(rival, theirs.Seq).Add(longestWait))
+}
+
+// onlyShortOfBudget reports whether the active route counts as late merely because the budget is short:
+// its source is in step, its copy of the group is not yet due, and that will still be fresh then.
+func (s *Splicer) onlyShortOfBudget(now time.Time, seq media.Seq, earliest time.Time) bool {
+	c := s.active
+	own := s.offered(now, c, false)
+	if own == nil || own.Seq != seq || !s.edge.steady || s.trails(c) > inStep {
+		return false
+	}
+	due := own.Born.Add(s.edge.period + firstTransit - s.edge.cover)
+	return now.Before(due) && s.fresh(due, earliest) && s.nearlyStale(now.Add(s.lineMargin()), earliest)
 }
 
 // borrows reports whether the active route keeps its place though another path to its
