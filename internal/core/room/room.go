@@ -259,10 +259,11 @@ func (r *Room) Leave(s *Seat) {
 	}
 }
 
-// ResumeTime is how long the port needs for the writes under way, and then for the groups on which
-// a promise to resume rests. It is 0 if the port is no limit.
-func (r *Room) ResumeTime() time.Duration {
-	rate := r.usualPace()
+// ResumeTime is how long the writes under way will take, and then the groups on which a promise to resume
+// rests. seen, unless 0, is the rate at which a backlog has just been sent. That shows what the cores
+// do when they get no rest, which is less than any reading. The time is 0 if no limit is known.
+func (r *Room) ResumeTime(seen float64) time.Duration {
+	rate := lowest(r.usualPace(), seen)
 	if rate == 0 {
 		return 0
 	}

@@ -175,16 +175,21 @@ func (s *subscription) lineTakes(b *batch, v *view) bool {
 	return true
 }
 
-// crowdsOutNext reports whether g is a second copy that has waited so long that the port could no
+// crowdsOutNext reports whether g is a second copy that has waited so long that the relay could no
 // longer bring everybody the next group in time, where the promise to resume rests on that one.
 // A failover may cost a group, but not that promise.
 func (s *subscription) crowdsOutNext(g *media.Group, v *view, now time.Time) bool {
 	const promised = 2900 * time.Millisecond // the port is not kept busy all the while
+	const telling = 500 * time.Millisecond   // a wait so long shows the speed of the sends
 	if v.resumesWith != lite.At(g.Seq+1) || s.joining || g != v.latest() {
 		return false
 	}
+	meter, seen := s.viewer.hub.meter, 0.0
+	if s.waited > telling {
+		seen = 8 * float64(meter.begun.Load()-s.begunBefore) / now.Sub(s.queuedAt).Seconds()
+	}
 	var next time.Duration
-	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { next = r.ResumeTime() })
+	meter.locked(func(r *room.Room, _ time.Time) { next = r.ResumeTime(seen) })
 	return next > 0 && now.Add(next).Sub(v.failedAt) > promised
 }
 

@@ -48,6 +48,7 @@ func isQUIC(kind transport.Kind) bool {
 // meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type meter struct {
 	arrivals atomic.Int64 // the CPU time that they are taken to have cost
+	begun    atomic.Int64 // bytes of writes
 
 	mu   sync.Mutex
 	room *room.Room
@@ -97,6 +98,7 @@ func (m *meter) read(ctx context.Context, spent time.Duration, cpu func() time.D
 // send takes a write of size bytes that is about to begin, of which prepaid are booked already.
 // It may be the one that opens a group, and may be of the viewer's first.
 func (m *meter) send(session transport.Session, size, prepaid int, opens, first bool) room.Write {
+	m.begun.Add(int64(size))
 	w := room.Write{Bits: 8 * float64(size)}
 	if w.Work = w.Bits * weight(session.Kind()); opens {
 		w.Work = room.Work(w.Bits, weight(session.Kind()))

@@ -74,7 +74,7 @@ func (s *scheduler) enqueue(v *view, subs ...*subscription) {
 	}
 	for _, sub := range subs {
 		from, offset := sub.urgency(v, now)
-		sub.queuedAt, sub.owedFrom = now, later(from, now)
+		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.begun.Load()
 		q := &s.tcp
 		if sub.overQUIC() {
 			q = &s.quic

@@ -41,20 +41,21 @@ type subscription struct {
 	overdue, sentAway atomic.Bool
 
 	// These belong to whoever moved turn from idle.
-	queuedAt time.Time
-	owedFrom time.Time     // that, or when its group will be whole, if that is later
-	waited   time.Duration // from then for the latest turn
-	prepaid  int           // bytes booked on the port for this turn
-	joining  bool          // it has not been sent a group yet
-	hold     hold
-	terms    lite.Terms
-	epoch    uint64
-	since    time.Time // it subscribed, or last had a group to send
-	served   time.Time // it subscribed, or last had a group finished
-	rtt      time.Duration
-	rttAt    time.Time
-	advice   advice
-	cursor   cursor
+	queuedAt    time.Time
+	owedFrom    time.Time     // that, or when its group will be whole, if that is later
+	begunBefore int64         // meter.begun, at queuedAt
+	waited      time.Duration // from then for the latest turn
+	prepaid     int           // bytes booked on the port for this turn
+	joining     bool          // it has not been sent a group yet
+	hold        hold
+	terms       lite.Terms
+	epoch       uint64
+	since       time.Time // it subscribed, or last had a group to send
+	served      time.Time // it subscribed, or last had a group finished
+	rtt         time.Duration
+	rttAt       time.Time
+	advice      advice
+	cursor      cursor
 
 	admitted   bool
 	firstAsked time.Time // for a seat
