@@ -43,6 +43,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [head-start](head-start.md) | After an early fault, a slow line is sent the standby's group before it is whole |
 | [fanout](fanout.md), [quic-cost](quic-cost.md) | Viewers a core, round by round |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
+| [thin-viewers](thin-viewers.md) | The garbage and packets of a crowd on thin channels, and of its handshakes |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 

@@ -39,9 +39,9 @@ type opening struct {
 }
 
 // wait keeps packets back for so many pauses from now.
-func (o *opening) wait(pauses time.Duration) {
+func (o *opening) wait(pauses int) {
 	if o.pause > 0 {
-		o.until.Store(new(time.Now().Add(pauses * o.pause)))
+		o.until.Store(new(time.Now().Add(time.Duration(pauses) * o.pause)))
 	}
 }
 

@@ -74,8 +74,8 @@ func TestASessionsFirstMessagesShareAPacketEachWay(t *testing.T) {
 			must(io.ReadAll(s))
 			answers <- time.Now()
 		}, nil)
-		for i := range time.Duration(count) {
-			time.AfterFunc(i*gather/count, func() { say(l.viewer) })
+		for i := range count {
+			time.AfterFunc(time.Duration(i)*gather/count, func() { say(l.viewer) })
 		}
 		l.relay = l.accept()
 		l.relay.Accept(func(s mux.RecvStream) {

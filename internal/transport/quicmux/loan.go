@@ -26,7 +26,7 @@ func lend(str *quic.SendStream) *loan {
 	}
 	lent := loans.Get().(*loan)
 	frame := *own // not reused: if it is sent, lost and split, the library pools it
-	frame.Data, frame.fromPool = append(lent[:0], own.Data...), false
+	frame.Data, frame.fromPool = lent[:copy(lent[:], own.Data)], false
 	*unsent = &frame
 	reflect.NewAt(l.frameType, unsafe.Pointer(own)).Interface().(interface{ PutBack() }).PutBack()
 	return lent
