@@ -40,3 +40,7 @@ Forty stock viewers at 12 Mbit/s, 80 ms and 1% loss, with the source killed 20 m
 
 One run each held with the source stalled, the source killed between two groups, a transit killed, a transit paused, and our library asking for whole groups. So did one with the released library.
 In `early-fault.yaml`, one viewer froze in half of the runs, before and after: the lag and a slow group together are over its second of margin.
+
+On a line of 1.3 times the bitrate, which the promises don't cover, the group before is still on the line for 1.5 s. Stock viewers there resume after 3.05 to 3.2 s, where they took 3.4 to 3.6.
+With `fanout/lines.yaml` made all stock, 3 of 299 groups were skipped with no fault, and 2 before. The one that was read came 10 s after the viewer had connected, in both runs, which fits
+BBR's probe of the round trip. That was not confirmed.

@@ -47,6 +47,10 @@ func (s *subscription) admit(v *view) bool {
 	if s.admitted || v.period == 0 || v.latest() == nil {
 		return true
 	}
+	if s.returnToSeat() {
+		s.sitDown(v)
+		return true
+	}
 	if s.firstAsked.IsZero() {
 		s.firstAsked = time.Now()
 	}
@@ -65,7 +69,7 @@ func (s *subscription) admit(v *view) bool {
 
 func (s *subscription) takeSeat(v *view) bool {
 	hub := s.viewer.hub
-	t := tariff{s.viewer.Session.Kind(), s.delivery == whole}
+	t := s.tariff()
 	price := t.price(v, hub.started)
 	hub.meter.locked(func(r *room.Room, now time.Time) {
 		if s.track.classes[t] == nil {
@@ -74,14 +78,22 @@ func (s *subscription) takeSeat(v *view) bool {
 		s.seat, s.admitted = r.Admit(s.track.classes[t], price, s.isMover(), now)
 	})
 	if s.admitted {
-		s.viewer.admitted.Store(true)
-		s.admittedAt = time.Now()
-		s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
-		if s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds); !s.holdsEnds {
-			s.offset = s.viewer.takePlace(s.offset)
-		}
+		s.sitDown(v)
 	}
 	return s.admitted
+}
+
+func (s *subscription) tariff() tariff { return tariff{s.viewer.Session.Kind(), s.delivery == whole} }
+
+// sitDown follows the subscription's admission.
+func (s *subscription) sitDown(v *view) {
+	price := s.tariff().price(v, s.viewer.hub.started)
+	s.viewer.admitted.Store(true)
+	s.admittedAt = time.Now()
+	s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
+	if s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds); !s.holdsEnds {
+		s.offset = s.viewer.takePlace(s.offset)
+	}
 }
 
 // leave frees the subscription's seat. A session that comes and goes draws a group from the cache
@@ -90,7 +102,7 @@ func (s *subscription) leave() {
 	if !s.admitted {
 		return
 	}
-	free := func() { s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { r.Leave(&s.seat) }) }
+	free := func() { s.viewer.hub.freeSeat(&s.seat) }
 	if paidUntil := s.admittedAt.Add(s.track.look().period); !s.joining && time.Now().Before(paidUntil) {
 		if last := s.viewer.paidUntil.Swap(&paidUntil); last != nil && time.Now().Before(*last) {
 			time.AfterFunc(time.Until(paidUntil), free)

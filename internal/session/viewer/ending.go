@@ -107,6 +107,9 @@ func (s *subscription) signal(code lite.Code, detail string) {
 
 func (s *subscription) fail(code lite.Code, detail string) {
 	s.releaseEnd()
+	if code == lite.CodeUnavailable && s.owedSignal() {
+		s.keepSeat()
+	}
 	s.signal(code, detail)
 	s.stop(code)
 }

@@ -64,6 +64,8 @@ type Viewer struct {
 	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
 	paidUntil  atomic.Pointer[time.Time] // see subscription.leave
 
+	keptSeats sync.Map // of *keptSeat, by trackKey
+
 	guesser   guesser       // guarded by Hub.mu
 	listeners []*listener   // guarded by Directory.mu
 	idleAt    *list.Element // this and the next by spares.mu
