@@ -278,6 +278,13 @@ var scenarios = []struct {
 		}
 		w.at(28).strike(stall, "main")
 	}},
+	// On waking from 3 s, a relay closes our library's QUIC sessions, though it has nowhere else to go.
+	{"only-edge-pauses-for-seconds", chain, func(w *world) {
+		for _, pause := range [][2]float64{{10, 12.5}, {20, 23.3}, {31, 35.4}} {
+			w.at(pause[0]).pause("e1")
+			w.at(pause[1]).wake("e1")
+		}
+	}},
 }
 
 // resend kills a source, which is back after a while with the groups of some time before.
@@ -349,6 +356,9 @@ func TestPromises(t *testing.T) {
 		}
 	}
 	if *faults {
+		for i, s := range slowScenarios {
+			play(t, s.name, ladder, cast{channels: slowChannels, viewers: slowViewers}, i, s.script)
+		}
 		// Only a declaration tells a track that has failed everywhere from one that rests.
 		declared := channelsWhere(func(c channel) bool { return c.declares })
 		play(t, "declared-video-stalls-everywhere", ladder, cast{channels: declared}, len(scenarios), func(w *world) {
@@ -358,11 +368,13 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-// play runs and judges a script with every kind of viewer. Each index draws other phases from the seed.
+// play runs and judges a script with every kind of viewer, unless the cast has its own. Each index draws other phases from the seed.
 func play(t *testing.T, name string, l layout, c cast, index int, script func(*world)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		c.viewers = viewers
+		if c.viewers == nil {
+			c.viewers = viewers
+		}
 		r := record(t, l, c, *seed<<8+uint64(index), func(w *world) { script(w); sleep(w.ctx, 12*sec) })
 		report(t, name, r, Judge(r))
 	})

@@ -11,6 +11,7 @@ import (
 const (
 	resume        = 3 * time.Second // also how long after healing something counts
 	defaultBudget = 4 * time.Second
+	period        = 2 * time.Second // of the longest groups here
 	patience      = 10 * time.Second
 	lateForGood   = 20 * time.Second
 	coldJoin      = 2200 * time.Millisecond
@@ -22,7 +23,9 @@ const (
 const (
 	margin   = time.Second            // from a group's end to its delivery
 	crossing = 550 * time.Millisecond // a group with less of its budget left is not owed
+	ownIdle  = 3 * time.Second        // after which a stock viewer on QUIC gives its connection up
 	nextPing = 2 * time.Second        // a stock viewer on QUIC sends a packet every 1.5 s
+	maxSkew  = 500 * time.Millisecond // by which a standby may lag
 	handOver = 30 * time.Millisecond  // from the library's last look at an age to the recorder's
 )
 
@@ -47,11 +50,13 @@ func Judge(r *Record) []Finding {
 		} else {
 			c.gather()
 			c.playback()
+			c.resumptions()
 			c.ages()
 			c.silences()
 			c.signals()
 			c.oscillation()
 			c.resets()
+			c.drops()
 			c.strays()
 		}
 		findings = append(findings, c.findings...)
@@ -238,6 +243,28 @@ func (c *hearing) playback() {
 	}
 }
 
+// resumptions checks P2's clock where it is tighter than the margin: a standby that lags may end
+// the group over 2 s after the fault, and the viewer must still have it within the 3 s.
+func (c *hearing) resumptions() {
+	faults := slices.DeleteFunc(slices.Clone(c.r.Faults), func(f Fault) bool { return f.Planned || !c.touches(f) })
+	for _, f := range faults {
+		clock := Span{f.At, f.At + resume}
+		again := slices.ContainsFunc(faults, func(o Fault) bool { return o.At > f.At && clock.has(o.At) })
+		if again || c.groupsBefore(f.At) == 0 || clock.To > c.w.To || c.w.Budget < defaultBudget {
+			continue
+		}
+		for slot, end := range c.owed {
+			if !clock.has(c.born[slot]+period) || end <= clock.To-margin || end > f.At+period+maxSkew {
+				continue
+			}
+			if !slices.ContainsFunc(c.groups, func(e Event) bool { s, _ := c.sent(e); return s.To > f.At && e.At <= clock.To }) {
+				c.findTimed("P2", clock.To, "slot %d ended at %.2f, but nothing that ended after the fault had come", slot, end.Seconds())
+				break
+			}
+		}
+	}
+}
+
 // ages checks P3.
 func (c *hearing) ages() {
 	for _, e := range c.groups {
@@ -348,6 +375,24 @@ func (c *hearing) resets() {
 			slices.ContainsFunc(c.r.Down[f.Struck[0]], func(s Span) bool { return c.w.Dialled < s.From && s.To-s.From < margin && s.has(f.At) }) {
 			c.findTimed("P4", f.At+nextPing, "the connection outlived its relay's restart at %.2f, until %.2f", f.At.Seconds(), c.w.To.Seconds())
 		}
+	}
+}
+
+// drops checks that a stock viewer loses its connection only to a relay that is full,
+// has stopped, or was away for an idle timeout. A bare disconnect is no signal.
+func (c *hearing) drops() {
+	relay, open := c.w.Relays[0], Span{c.w.Dialled, c.w.To}
+	if !c.w.Dropped || anyOverlaps(c.r.Full[relay], open) {
+		return
+	}
+	idle := quicIdle
+	if slices.Contains(udpSchemes, c.w.Scheme) {
+		idle = ownIdle
+	}
+	if !slices.ContainsFunc(c.r.Down[relay], func(s Span) bool {
+		return s.overlaps(open) && (s.To-s.From >= idle || anyOverlaps(c.r.Running[relay], s))
+	}) {
+		c.findTimed("P4", c.w.To, "the connection was lost, though its relay lived")
 	}
 }
 

@@ -75,6 +75,24 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		r.Lives[1].Declared = true
 		r.Routes = []Route{{At: 20 * sec, Channel: "c", Source: "backup", Health: health, Hops: []string{"edge", "backup"}}}
 	}
+	laggingStandby := func(late Time) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Faults, r.Lives[0].To = []Fault{{At: 10*sec + sec/50, Struck: []string{"main"}}}, 10*sec+sec/50
+			sent := slices.Clone(r.Lives[1].Sent["video"])
+			for i := range sent {
+				if sent[i].To += sec * 45 / 100; i >= 5 {
+					w.Events[i].Life, w.Events[i].At = 1, sent[i].To+late
+				}
+			}
+			r.Lives[0].Sent, r.Lives[1].Sent = map[string][]Sent{"video": r.Lives[0].Sent["video"][:5]}, map[string][]Sent{"video": sent}
+		}
+	}
+	droppedAfter := func(pause Time) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Down["edge"] = []Span{{11 * sec, 11*sec + pause}}
+			w.Stock, w.Dropped, w.To, w.Events = true, true, 11*sec+pause, w.Events[:5]
+		}
+	}
 	stray := func(r *Record) { r.Lives[1].Renumbered, r.Lives[1].Counts = true, Forever }
 	for _, c := range []struct {
 		name, want string
@@ -90,6 +108,10 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			r.Faults = []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			w.Events[5].At = 13*sec + sec*6/10
 		}},
+		{"a lagging standby's group, within the 3 s", "", laggingStandby(sec * 55 / 100)},
+		{"one within the margin, but after the 3 s", "P2", laggingStandby(sec * 60 / 100)},
+		{"a connection closed after a long pause", "", droppedAfter(5 * sec)},
+		{"one closed after a shorter pause", "P4", droppedAfter(4 * sec)},
 		{"a slow start under a starved edge", "P2", lateWhileStarved(5)},
 		{"a later group that it delays", "target", lateWhileStarved(6)},
 		{"a short budget that the group in flight could meet", "P2", func(r *Record, w *Watch) {

@@ -14,20 +14,22 @@ import (
 const (
 	farDelay = 40 * time.Millisecond
 	farLoss  = 0.01
+	slowByte = frameGap / heavyFrame / 4
 )
 
 // newLossyLine passes datagrams to and from a target over such a line, and returns its address.
-func (w *world) newLossyLine(target string, seed uint64) string {
+func (w *world) newLossyLine(target string, seed uint64, perByte time.Duration) string {
 	near, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	w.must(err)
 	context.AfterFunc(w.ctx, func() { near.Close() })
 	var mu sync.Mutex
 	random := rand.New(rand.NewPCG(seed, 2))
-	carry := func(packet []byte, deliver func([]byte)) {
+	up, down := &wire{delay: farDelay, perByte: perByte}, &wire{delay: farDelay, perByte: perByte}
+	carry := func(line *wire, packet []byte, deliver func([]byte)) {
 		mu.Lock()
 		defer mu.Unlock()
 		if packet = bytes.Clone(packet); random.Float64() >= farLoss {
-			time.AfterFunc(farDelay, func() { deliver(packet) })
+			time.AfterFunc(time.Until(line.arrival(len(packet))), func() { deliver(packet) })
 		}
 	}
 	// A write that fails is one more lost packet, and a read fails while the target is down.
@@ -35,7 +37,7 @@ func (w *world) newLossyLine(target string, seed uint64) string {
 		context.AfterFunc(w.ctx, func() { far.Close() })
 		for buf := make([]byte, 2048); w.ctx.Err() == nil; {
 			if n, err := far.Read(buf); err == nil {
-				carry(buf[:n], func(p []byte) { _, _ = near.WriteToUDPAddrPort(p, viewer) })
+				carry(down, buf[:n], func(p []byte) { _, _ = near.WriteToUDPAddrPort(p, viewer) })
 			}
 		}
 	}
@@ -54,7 +56,7 @@ func (w *world) newLossyLine(target string, seed uint64) string {
 				flows[viewer] = far
 				go answer(far, viewer)
 			}
-			carry(buf[:n], func(p []byte) { _, _ = far.Write(p) })
+			carry(up, buf[:n], func(p []byte) { _, _ = far.Write(p) })
 		}
 	}()
 	return near.LocalAddr().String()

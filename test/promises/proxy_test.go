@@ -7,14 +7,26 @@ import (
 	"time"
 )
 
-// proxy is a TCP line with a delay. A frozen direction keeps its bytes, as TCP
+// wire is one direction of a line.
+type wire struct {
+	delay, perByte time.Duration
+	free           time.Time
+}
+
+// arrival returns when some bytes that are sent now reach the other end.
+func (l *wire) arrival(size int) time.Time {
+	l.free = time.Now().Add(max(time.Until(l.free), 0) + time.Duration(size)*l.perByte)
+	return l.free.Add(l.delay)
+}
+
+// proxy is a TCP line with a delay and a rate. A frozen direction keeps its bytes, as TCP
 // does through a partition, and passes them on when it thaws.
 type proxy struct {
 	addr   string
 	frozen [2]atomic.Bool // towards the target, and back
 }
 
-func (w *world) newProxy(target string, delay time.Duration) *proxy {
+func (w *world) newProxy(target string, delay, perByte time.Duration) *proxy {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	w.must(err)
 	context.AfterFunc(w.ctx, func() { l.Close() })
@@ -30,8 +42,8 @@ func (w *world) newProxy(target string, delay time.Duration) *proxy {
 				near.Close()
 				continue
 			}
-			go pipe(w.ctx, near, far, delay, &p.frozen[0])
-			go pipe(w.ctx, far, near, delay, &p.frozen[1])
+			go pipe(w.ctx, near, far, wire{delay: delay, perByte: perByte}, &p.frozen[0])
+			go pipe(w.ctx, far, near, wire{delay: delay, perByte: perByte}, &p.frozen[1])
 		}
 	}()
 	return p
@@ -42,7 +54,7 @@ func (p *proxy) freeze(out, back bool) {
 	p.frozen[1].Store(back)
 }
 
-func pipe(ctx context.Context, from, to net.Conn, delay time.Duration, frozen *atomic.Bool) {
+func pipe(ctx context.Context, from, to net.Conn, line wire, frozen *atomic.Bool) {
 	type chunk struct {
 		due  time.Time
 		data []byte // empty at the end
@@ -51,9 +63,12 @@ func pipe(ctx context.Context, from, to net.Conn, delay time.Duration, frozen *a
 	go func() {
 		defer close(chunks)
 		buf := make([]byte, 32<<10)
+		if line.perByte > 0 {
+			buf = buf[:4<<10] // a chunk arrives all at once
+		}
 		for {
 			n, err := from.Read(buf)
-			chunks <- chunk{time.Now().Add(delay), append([]byte(nil), buf[:n]...)}
+			chunks <- chunk{line.arrival(n), append([]byte(nil), buf[:n]...)}
 			if err != nil {
 				return
 			}

@@ -83,6 +83,7 @@ type Watch struct {
 	Relays                 []string
 	Stock                  bool
 	Dialled                Time // when a stock viewer's connection opened
+	Dropped                bool // it ended with that connection
 	Budget                 Time
 	Span
 	Away   []Span // the viewer was not reading, or its line was frozen

@@ -8,7 +8,10 @@ import (
 	"github.com/hitless/hitless/client"
 )
 
-const frameGap = 40 * time.Millisecond
+const (
+	frameGap   = 40 * time.Millisecond
+	heavyFrame = 2500 // 500 kbit/s
+)
 
 // afresh, as a source's first number, makes it count from 0 whenever it starts.
 const afresh = 1 << 63
@@ -25,6 +28,8 @@ type channel struct {
 	audio    int    // frames in an audio group; 0 for no audio
 	patient  bool   // a viewer with a long budget shares its tracks
 	small    bool   // its frames are tiny, so that a crowd is cheap to serve
+	heavy    bool   // its frames are all of heavyFrame bytes
+	fixed    bool   // its phase and skew are given, and not drawn by the seed
 	scheme   string // of its sources
 	skew     Time   // of the backup
 	phase    Time   // when slot 0 begins
@@ -165,6 +170,9 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 				}
 				sent.Seq, sent.From, size = first+uint64(slot), now, 200*frames
 				_ = out.Begin(sent.Seq)
+			}
+			if s.ch.heavy {
+				size = heavyFrame
 			}
 			stamp := Time(sent.Seq)*Time(frames)*frameGap + Time(i)*gap
 			if s.ch.stamp != nil {

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ type viewer struct {
 	scheme        string // drawn by the seed, if empty
 	budget        Time
 	far           bool // its line has a long round trip, and on QUIC loses packets
+	slow          bool // its line is far too, and carries only four times a heavy channel's bitrate
+	place         int  // in the relay's bursts, which a stock viewer claims though no relay gave it
 	contrary      bool // prefers the last edge
 	spare         bool // keeps a second connection
 	zaps          bool // changes channel every few seconds
@@ -107,6 +110,7 @@ func (w *world) watchLibrary(v viewer, relays, urls []string, next visit) {
 			return
 		}
 		defer sub.Close()
+		var kept keeper
 		for {
 			for _, nap := range naps {
 				if v.naps && nap.has(w.now()) {
@@ -124,6 +128,9 @@ func (w *world) watchLibrary(v viewer, relays, urls []string, next visit) {
 				e := inspect(track, frames)
 				e.Seq, e.Relay = event.Seq, relays[slices.Index(urls, event.Relay)]
 				w.note(watch, at, e)
+				for _, seq := range kept.add(event) {
+					w.note(watch, at, Event{Seq: seq, Flaw: "its bytes changed while the application kept it"})
+				}
 			case client.Signal:
 				w.note(watch, at, Event{Signal: signalNames[event.Kind], Detail: event.Detail})
 			default:
@@ -147,6 +154,8 @@ type stockViewer struct {
 func (w *world) watchStock(v viewer, relay, url string, next visit) {
 	if v.stream {
 		url += "?delivery=stream"
+	} else if v.place > 0 {
+		url += fmt.Sprint("?place=", v.place)
 	}
 	dialStock(w.ctx, url, v.legacy, func(session transport.Session, version lite.Version) {
 		s, dialled := &stockViewer{world: w, session: session, version: version}, w.now()
@@ -156,6 +165,7 @@ func (w *world) watchStock(v viewer, relay, url string, next visit) {
 			watch.Dialled = dialled
 			defer w.leave(watch)
 			s.follow(ctx, watch, v.budget)
+			w.locked(func() { watch.Dropped = session.Context().Err() != nil && w.ctx.Err() == nil })
 		})
 	})
 }

@@ -96,7 +96,7 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 	for _, link := range strings.Fields(l.links) {
 		from, to, _ := strings.Cut(link, "-")
 		w.must(w.mesh.AddTopology(from + " " + to))
-		w.links[link] = w.newProxy(w.mesh.Relay(to).Addr, delay)
+		w.links[link] = w.newProxy(w.mesh.Relay(to).Addr, delay, 0)
 		w.mesh.Relay(from).AddPeer(w.links[link].addr, 1)
 		w.rec.Links = append(w.rec.Links, [2]string{from, to})
 	}
@@ -123,8 +123,10 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 	w.random = random
 	for _, ch := range c.channels {
 		ch.scheme = pickScheme(random, ch.legacy, false)
-		ch.phase = sec/2 + Time(random.Int64N(int64(2*sec)))
-		ch.skew = Time(random.IntN(3)-1) * 400 * time.Millisecond
+		if !ch.fixed {
+			ch.phase = sec/2 + Time(random.Int64N(int64(2*sec)))
+			ch.skew = Time(random.IntN(3)-1) * 400 * time.Millisecond
+		}
 		w.channels = append(w.channels, &ch)
 	}
 	w.start("main")
@@ -186,12 +188,16 @@ func (w *world) admit(v viewer, home *channel, within Time) {
 	for _, edge := range edges {
 		addr := w.mesh.Relay(edge).Addr
 		switch {
+		case v.slow && slices.Contains(udpSchemes, v.scheme):
+			addr = w.newLossyLine(addr, random.Uint64(), slowByte)
+		case v.slow:
+			addr = w.newProxy(addr, farDelay, slowByte).addr
 		case v.far && slices.Contains(udpSchemes, v.scheme):
-			addr = w.newLossyLine(addr, random.Uint64())
+			addr = w.newLossyLine(addr, random.Uint64(), 0)
 		case v.far:
-			addr = w.newProxy(addr, farDelay).addr
+			addr = w.newProxy(addr, farDelay, 0).addr
 		case v.lineFreezes:
-			line := w.newProxy(addr, 0)
+			line := w.newProxy(addr, 0, 0)
 			addr = line.addr
 			for _, nap := range naps {
 				time.AfterFunc(nap.From-w.now(), func() { line.freeze(true, true) })
