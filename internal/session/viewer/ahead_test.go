@@ -249,10 +249,16 @@ func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 	})
 }
 
-// Every source dies just before the end of group 4. One channel's standby had ended that already.
-func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t *testing.T) {
+// Every source dies 50 ms before the end of group 4. One channel's standby leads, by less than that or by more.
+func TestWhereTheStandbyLeadsAGroupThatEndedAfterTheFaultComesWithinThreeSeconds(t *testing.T) {
+	for lead := 10 * ms; lead <= 100*ms; lead += 10 * ms {
+		failOverToALeadingStandby(t, lead)
+	}
+}
+
+func failOverToALeadingStandby(t *testing.T, lead time.Duration) {
 	inRig(t, viewer.Options{Egress: egressFor(100 * bitrate)}, func(r *rig) {
-		const fault, lead = 9950 * ms, 60 * ms
+		const fault = 9950 * ms
 		var leading []*client
 		var played sync.WaitGroup
 		for i, track := range []string{"video", "other"} {
@@ -286,8 +292,11 @@ func TestWhereTheStandbyLeadsTheGroupAfterTheSecondCopyComesWithinThreeSeconds(t
 		played.Wait()
 		sleep(period)
 		for i, c := range leading {
-			if late := c.lateness(5); len(late) != 2 || 6*period+late[0]-fault > 3*time.Second {
-				r.Errorf("viewer %d had groups 5 and 6 late by %v", i, late)
+			resumed := slices.ContainsFunc(c.records(1), func(g record) bool {
+				return g.end == "fin" && time.Duration(g.seq+1)*period-lead > fault && g.at-fault <= 3*time.Second
+			})
+			if late := c.lateness(5); len(late) != 2 || !resumed {
+				r.Errorf("with a lead of %v, viewer %d had groups 5 and 6 late by %v", lead, i, late)
 			}
 		}
 	})
