@@ -8,8 +8,9 @@ import (
 )
 
 // A fault at the start of a 2 s group leaves a second of the promise to resume for the standby's
-// lag and the viewer's line. Where that is too little, a viewer of whole groups is given a head
-// start: the standby's frames go as they come, from the latest moment that leaves the line its time.
+// lag and the viewer's line. Where that is too little for what the viewer is usually sent at a group's
+// end, be that all of it or a last batch, it is given a head start: the standby's frames go as they
+// come, from the latest moment that leaves the line its time.
 
 const (
 	// leastHeadStart is the shortest time for a group at which a line may need one. A standby lags
@@ -20,7 +21,7 @@ const (
 	lossAllowance = 700 * time.Millisecond
 )
 
-// noteLineTime takes the time that a whole group has just needed. One quick group says little of a lossy line.
+// noteLineTime takes the time that a group has just needed once it was whole. One quick group says little of a lossy line.
 func (s *subscription) noteLineTime(took time.Duration) {
 	need := time.Duration(s.lineNeeds.Load()) * 7 / 8
 	if took >= leastHeadStart {
@@ -29,7 +30,7 @@ func (s *subscription) noteLineTime(took time.Duration) {
 		need = 0
 	}
 	s.lineNeeds.Store(int64(need))
-	s.cursor.quick = [2]bool{took < leastHeadStart, s.cursor.quick[0]}
+	s.cursor.quick = [2]bool{took < leastHeadStart && s.delivery == whole, s.cursor.quick[0]}
 }
 
 // leftToResume returns how long there is to deliver the open group after a failover. It reports
@@ -45,13 +46,13 @@ func (s *subscription) needsHeadStart(v *view, now time.Time) bool {
 	return ok && len(v.open.frames) > 0 && left <= time.Duration(s.lineNeeds.Load())
 }
 
-// hasHeadStart reports whether part of a group went before it was whole, though the viewer takes whole groups.
-func (s *subscription) hasHeadStart() bool { return s.delivery == whole && s.cursor.stream != nil }
+// hasHeadStart reports whether the group under way has had one.
+func (s *subscription) hasHeadStart() bool { return s.cursor.stream != nil && !s.cursor.endAt.IsZero() }
 
 // sendHeadStart sends the frames of the open group that have not been sent.
 func (s *subscription) sendHeadStart(v *view) {
 	c, o := &s.cursor, &v.open
-	if c.stream == nil {
+	if !s.hasHeadStart() {
 		s.checkPacing()
 		c.attempt, c.endAt = o.attempt, s.headStartEnd(v)
 	} else if c.sent == len(o.frames) {

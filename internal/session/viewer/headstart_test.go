@@ -56,6 +56,43 @@ func TestAStockViewerOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze(t *tes
 	}
 }
 
+// A group of up to a batch has nothing that goes ahead, and one of two batches only half.
+func TestOurLibraryResumesWithinThreeSecondsWhateverTheGroupsSize(t *testing.T) {
+	for _, size := range []int{20 << 10, 120 << 10, 240 << 10, 750 << 10} {
+		for _, skew := range []time.Duration{0, 500 * ms} {
+			inRig(t, viewer.Options{}, func(r *rig) {
+				const slowness = 2.7 // as below
+				sink, c := r.sink("video"), r.connectAs(slowness*float64(size)/(frames*frameSize), viewer.Config{Ahead: true})
+				c.watchWithNotices(lite.Terms{})
+				part := media.AppendFrame(nil, 0, make([]byte, size/50))
+				play := func(seq media.Seq, born time.Time, lag time.Duration) {
+					g := &media.Group{Seq: seq, Born: born}
+					sink.Open(seq, born)
+					for i := range 50 {
+						sleep(time.Until(born.Add(lag + time.Duration(i+1)*period/50)))
+						g.Frames, g.Size = append(g.Frames, part), g.Size+len(part)
+						sink.Append(part)
+					}
+					sink.Deliver(g)
+				}
+				for seq := range media.Seq(4) {
+					play(seq, time.Now(), 0)
+				}
+				fault := time.Now()
+				sink.Open(4, fault)
+				sink.Failover()
+				sink.Cut()
+				play(4, fault, skew)
+				sleep(period)
+				last := c.records(1)[len(c.records(1))-1]
+				if took := last.at - fault.Sub(r.start); last.seq != 4 || last.end != "fin" || len(last.frames) != 50 || took > 2900*ms {
+					r.Errorf("%d bytes, skew %v: group %d ended with %q and %d frames, %v after the fault", size, skew, last.seq, last.end, len(last.frames), took)
+				}
+			})
+		}
+	}
+}
+
 // The line takes 0.74 s, as one of four times the bitrate does at 80 ms and 1% loss.
 func TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume(t *testing.T) {
 	inFailover(t, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {

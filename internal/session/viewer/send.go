@@ -129,10 +129,7 @@ func (s *subscription) behind(v *view) bool {
 
 // takesOpen reports whether the open group has anything that the viewer is sent yet.
 func (s *subscription) takesOpen(v *view) bool {
-	if s.delivery == whole {
-		return s.needsHeadStart(v, time.Now())
-	}
-	return s.delivery == early && len(v.open.frames) > 0 || len(v.open.batches) > 0 && s.sendsAhead()
+	return s.delivery == early && len(v.open.frames) > 0 || len(v.open.batches) > 0 && s.sendsAhead() || s.needsHeadStart(v, time.Now())
 }
 
 // pick returns the next whole group that can arrive in time, and skips those that cannot.
@@ -185,13 +182,13 @@ func (s *subscription) pick(v *view) *media.Group {
 
 // sendOpen sends more of the open group, and reports whether there is more still.
 func (s *subscription) sendOpen(v *view) (more bool) {
-	switch s.delivery {
-	case ahead:
-		return s.sendBatch(v)
-	case early:
+	switch {
+	case s.delivery == early:
 		s.sendEarly(&v.open, v.due)
-	case whole:
+	case s.hasHeadStart() || s.needsHeadStart(v, time.Now()):
 		s.sendHeadStart(v)
+	case s.delivery == ahead:
+		return s.sendBatch(v)
 	}
 	return false
 }
@@ -227,7 +224,7 @@ func (s *subscription) sendEarly(o *opening, due time.Time) {
 func (s *subscription) sendWhole(g *media.Group, v *view) {
 	c := &s.cursor
 	s.releaseEnd()
-	fresh, began := c.stream == nil, time.Now()
+	fresh, headStart, began := c.stream == nil, s.hasHeadStart(), time.Now()
 	s.viewer.Session.Hold() // the notice rides in the group's first write
 	defer s.viewer.Session.Flush()
 	defer s.watchWrite()()
@@ -238,7 +235,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	}
 	confirm := !s.track.isState && !s.trustsLine(g) && !s.hurries(g, v) && !s.starvedOfTime(v) && !s.spendCredit(g)
 	var end time.Time
-	if s.hasHeadStart() {
+	if headStart && !s.holdsEnds {
 		end = earlier(c.endAt, s.deadline(g.Born).Add(-endMargin))
 	} else if !s.joining {
 		end = s.endTime(g, v)
@@ -281,7 +278,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		}
 		s.earnCredit()
 	}
-	if fresh && s.delivery == whole && !s.relayStarved() {
+	if s.delivery != early && !headStart && !s.relayStarved() {
 		s.noteLineTime(took)
 	}
 	s.pass(g.Seq)
@@ -324,6 +321,9 @@ func (s *subscription) abandon(code lite.Code) {
 
 func (s *subscription) setStream(stream transport.SendStream) {
 	s.cursor.stream, s.cursor.sent = stream, 0
+	if stream == nil {
+		s.cursor.endAt = time.Time{}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.group = stream

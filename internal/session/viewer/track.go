@@ -138,7 +138,7 @@ func (t *track) change(edit func(*view)) {
 func (t *track) progress(edit func(*opening)) {
 	t.mu.Lock()
 	edit(&t.view.open)
-	headStarts := !t.view.failoverAt.IsZero() && t.audience.takers[whole].Load() > 0
+	headStarts := !t.view.failoverAt.IsZero()
 	t.mu.Unlock()
 	if (headStarts || t.audience.takers[early].Load() > 0) && !t.audience.framesDue.Swap(true) {
 		t.poke()
