@@ -119,6 +119,7 @@ type Room struct {
 	viewers               int
 	mean                  demand  // a second
 	unordered             float64 // the part of its work that is so
+	filled                float64 // its work when the last newcomer was let in
 	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
@@ -198,6 +199,12 @@ func (r *Room) used(l limits) float64 {
 
 func (r *Room) coresUsed(l limits) float64 {
 	c := &r.cores
+	// The room that was kept for movers is not taken back because the readings have drifted since, for a mover
+	// who is refused skips. Full cores have a little to give: batches that wait go together, which is cheaper.
+	const kept, stretched = 1.125, 1.08
+	if l == moverLimits && r.mean.work <= kept*r.filled {
+		l.cores = stretched
+	}
 	return max(c.use(r.mean.work+l.unordered*r.unordered+forwardWork*c.forwarded)/l.cores, r.bursts.needs(l.burst).work/c.burstRate())
 }
 
@@ -237,6 +244,9 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	if r.count(p, 1); r.Left(mover, now) < 0 {
 		r.count(p, -1)
 		return Seat{}, false
+	}
+	if !mover {
+		r.filled = r.mean.work
 	}
 	c.viewers++
 	r.viewers++

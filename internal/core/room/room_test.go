@@ -316,3 +316,31 @@ func TestOneBurstShowsHowManyViewersOfWholeGroupsTheCoresTake(t *testing.T) {
 		t.Errorf("the burst takes %.2f s", burst)
 	}
 }
+
+func TestCoresThatHaveSlowedStillTakeADeadNeighboursViewersAndNoMore(t *testing.T) {
+	w := newWorld(machine{port: 1e12, queue: 20 * ms, cores: 5e9}, 1)
+	w.run(period)
+	w.offer(w.carries(), viewer{}, 10*time.Second)
+	w.run(14 * time.Second)
+	w.cores *= 0.88
+	w.run(10 * time.Second)
+	filled := len(w.viewers)
+	w.offer(filled/4, viewer{mover: true}, 300*ms)
+	if w.run(period); len(w.viewers) < filled*11/10 || len(w.viewers) > filled*8/7 {
+		t.Errorf("%d viewers became %d", filled, len(w.viewers))
+	}
+}
+
+func TestTheTimeToResumeFollowsThePortOrTheSpeedThatWasSeen(t *testing.T) {
+	now := time.Now()
+	r := room.New(hundredViewers, now)
+	var classes [2]room.Class
+	for i := range 50 {
+		r.Admit(&classes[i%2], room.Price{Period: period, Size: group, Weight: 1, Resumes: i%2 == 0}, false, now)
+	}
+	for seen, want := range map[float64]time.Duration{0: 500 * ms, 200 * bitrate: 500 * ms, 50 * bitrate: time.Second} {
+		if got := r.ResumeTime(seen); (got - want).Abs() > ms {
+			t.Errorf("with %.3g seen it is %v, want %v", seen, got, want)
+		}
+	}
+}

@@ -228,11 +228,11 @@ func (v *view) noteFailover(g, previous *media.Group, now time.Time) {
 	}
 	if cut := v.open.cutAt; !cut.IsZero() {
 		v.failedAt = cut
-		// The source failed before it was cut, and before its next frame was due, less its frames' time on the way here.
+		// The source had failed by the time it was cut, and before its next frame was due. Both are later here by its frames' way.
 		nextFrame := cut.Add(max(v.period/time.Duration(max(len(g.Frames), 1)), 2*unseenDelay))
 		way := min(max(v.due.Sub(previous.Born)-previous.Lag-2*v.period, 0), unseenDelay)
-		failedBy := earlier(v.open.cutBy.Add(unseenDelay), nextFrame).Add(-way)
-		if g.Born.Add(g.Lag + v.period).Before(failedBy) { // the standby may have ended g already
+		ended := g.Born.Add(g.Lag + v.period + way)
+		if ended.Sub(v.open.cutBy) <= unseenDelay && ended.Before(nextFrame) { // the standby may have ended g already
 			v.resumesWith = lite.At(g.Seq + 1)
 		}
 	} else if g.Source != previous.Source {
