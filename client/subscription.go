@@ -52,6 +52,7 @@ type queued struct {
 func (s *Subscription) Next(ctx context.Context) (Event, error) {
 	for {
 		s.w.mu.Lock()
+		_, hadGroup := s.newest().(*Group)
 		event, err := s.pop(time.Now()), s.err
 		s.w.mu.Unlock()
 		if event != nil {
@@ -60,11 +61,29 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 		if err != nil {
 			return nil, err
 		}
+		if hadGroup {
+			s.w.update(func(time.Time) { s.dropped() })
+		}
 		select {
 		case <-s.ready:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+	}
+}
+
+// newest returns the last event in the queue, or nil.
+func (s *Subscription) newest() Event {
+	if len(s.queue) == 0 {
+		return nil
+	}
+	return s.queue[len(s.queue)-1].event
+}
+
+// dropped keeps a group that the application never got from putting off its Unavailable signal.
+func (s *Subscription) dropped() {
+	if len(s.queue) == 0 {
+		s.w.tell(move.Event{Kind: move.Dropped, Sub: s.id})
 	}
 }
 

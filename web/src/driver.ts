@@ -47,7 +47,7 @@ export class Driver {
 
   watch(channel: string, name: string, options: WatchOptions): Watch {
     const [sub, { relays, inOrder, now }] = [++this.#lastTrack, this.#settings];
-    const track = new Track(channel, name, options, now, () => this.#unwatch(sub));
+    const track = new Track(channel, name, options, now, () => this.#unwatch(sub), () => this.tell({ kind: "dropped", sub }));
     this.#tracks.set(sub, track);
     this.#idleSince = Infinity;
     if (!this.#policy) {

@@ -9,11 +9,14 @@ export class Inbox {
   readonly #now: Clock;
   /** Undefined for a state track, whose latest group is all that matters and is never stale. */
   readonly #budget: number | undefined;
+  readonly #onDrop: () => void;
   #entries: Entry[] = [];
   #closed = false;
   #changed = Promise.withResolvers<undefined>();
 
-  constructor(now: Clock, budget: number | undefined) {
+  /** `onDrop` is called when the newest group goes stale before the application takes it. */
+  constructor(now: Clock, budget: number | undefined, onDrop: () => void) {
+    this.#onDrop = onDrop;
     this.#now = now;
     this.#budget = budget;
   }
@@ -44,6 +47,8 @@ export class Inbox {
       } else if (this.#isFresh(entry)) {
         const { born, ...group } = entry;
         return { ...group, age: this.#budget === undefined ? 0 : this.#now() - born };
+      } else if (this.#entries.length === 0) {
+        this.#onDrop();
       }
     }
   }

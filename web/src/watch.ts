@@ -43,13 +43,13 @@ export class Track implements Watch {
   readonly #onClose: () => void;
   #last: Frame[] | undefined;
 
-  constructor(channel: string, name: string, options: WatchOptions, now: Clock, onClose: () => void) {
+  constructor(channel: string, name: string, options: WatchOptions, now: Clock, onClose: () => void, onDrop: () => void) {
     const { budget = defaultBudget, kind = name === "catalog.json" ? "state" : "media" } = options;
     if (!Number.isInteger(budget) || budget <= 0 || budget > maxBudget) {
       throw new RangeError(`budget must be a whole number of milliseconds from 1 to ${maxBudget}, not ${budget}`);
     }
     [this.channel, this.name, this.budget, this.kind, this.#onClose] = [channel, name, budget, kind, onClose];
-    this.#inbox = new Inbox(now, kind === "state" ? undefined : budget);
+    this.#inbox = new Inbox(now, kind === "state" ? undefined : budget, onDrop);
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Event, void> {

@@ -37,6 +37,8 @@ const (
 	Watch EventKind = "watch"
 	// Unwatch ends one: Sub.
 	Unwatch EventKind = "unwatch"
+	// Dropped says that the last group that was delivered went stale before the application took it: Sub.
+	Dropped EventKind = "dropped"
 	// Quit ends every subscription and connection.
 	Quit EventKind = "quit"
 

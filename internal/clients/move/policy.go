@@ -72,6 +72,8 @@ func (p *Policy) Handle(now Time, e Event) []Action {
 		p.quit()
 	case e.Kind == Unwatch && s != nil:
 		s.end()
+	case e.Kind == Dropped && s != nil:
+		s.deadline = min(s.deadline, s.lastDeadline)
 	case c != nil && e.Sub == 0:
 		c.handle(e)
 	case c != nil && s != nil:

@@ -503,3 +503,14 @@ func TestRandomFaultsEverywhere(t *testing.T) {
 		w.share(fmt.Sprint("everywhere-", seed))
 	}
 }
+
+func TestAGroupThatTheApplicationNeverGotDoesNotPutOffTheSignal(t *testing.T) {
+	w := newWorld(t, "a", "a", inOrder)
+	w.watch()
+	w.until(3100)
+	w.tell(move.Event{Kind: move.Dropped, Sub: 1})
+	w.pause("a", forever)
+	w.until(9900) // the first group came at once
+	w.expect("events", w.story, "1@a 2@a unavailable")
+	w.share("dropped")
+}

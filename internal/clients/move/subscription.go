@@ -27,17 +27,18 @@ type subscription struct {
 	early, sparse bool
 	spread        Time // this viewer's share of each delay, in thousandths, so that viewers don't move in step
 
-	next       uint64 // the lowest number that may be delivered
-	lastBorn   Time   // of the last group delivered
-	period     Time
-	periodTold bool
-	ages       []Time // at which the last few groups arrived
-	state      bool   // it has had a state track's group
-	between    bool   // a group has been delivered since the last step
-	signalled  Cause
-	deadline   Time // of the Unavailable signal
-	due        Time // of the next group, by the last relay's promise
-	over       bool
+	next         uint64 // the lowest number that may be delivered
+	lastBorn     Time   // of the last group delivered
+	period       Time
+	periodTold   bool
+	ages         []Time // at which the last few groups arrived
+	state        bool   // it has had a state track's group
+	between      bool   // a group has been delivered since the last step
+	signalled    Cause
+	deadline     Time // of the Unavailable signal
+	lastDeadline Time // as it was before the last group
+	due          Time // of the next group, by the last relay's promise
+	over         bool
 
 	legs []*leg
 	search
@@ -120,6 +121,7 @@ func (s *subscription) periodOr(guess Time) Time {
 
 func (s *subscription) deliver(seq uint64) {
 	s.next, s.signalled, s.between = seq+1, "", true
+	s.lastDeadline, s.deadline = s.deadline, s.p.now+unavailableAfter
 	s.p.act(Action{Kind: Deliver, Sub: s.id, Seq: seq})
 }
 
@@ -129,7 +131,7 @@ func (s *subscription) flowing(l *leg, born Time) {
 	p.crowding = newCrowding(p.now)
 	p.budget.played(p.now, l.conn.crowd)
 	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
-	s.deadline, s.due, s.renumbered = p.now+unavailableAfter, longAgo, Never
+	s.due, s.renumbered = longAgo, Never
 	if l.promise != Never {
 		s.due = l.promise
 	}

@@ -31,7 +31,7 @@ export type NoticeKind = "alive" | "opened" | "vouched" | "cut-off" | "stay";
 
 export interface Event {
   kind:
-    | ("tick" | "connect" | "watch" | "unwatch" | "quit")
+    | ("tick" | "connect" | "watch" | "unwatch" | "dropped" | "quit")
     | ("up" | "down" | "heard" | "clock" | "draining" | "referral" | "alarm")
     | (NoticeKind | "bytes" | "reset" | "group" | "closing" | "over");
   sub?: number;

@@ -66,6 +66,8 @@ export class Policy {
       this.#quit();
     } else if (event.kind === "unwatch") {
       sub?.end();
+    } else if (event.kind === "dropped") {
+      if (sub) sub.deadline = Math.min(sub.deadline, sub.lastDeadline);
     } else if (conn && !event.sub) {
       conn.handle(event);
     } else if (conn) {

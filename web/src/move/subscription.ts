@@ -35,6 +35,8 @@ export class Subscription {
   signalled: Signal | undefined;
   /** Of the unavailable signal. */
   deadline: Time;
+  /** As it was before the last group. */
+  lastDeadline: Time = 0;
   /** Of the next group, by the last relay's promise. */
   due: Time = longAgo;
   legs: Leg[] = [];
@@ -156,6 +158,7 @@ export class Subscription {
 
   #deliver(seq: number): void {
     [this.next, this.signalled, this.between] = [seq + 1, undefined, true];
+    [this.lastDeadline, this.deadline] = [this.deadline, this.p.now + unavailableAfter];
     this.p.act({ kind: "deliver", sub: this.id, seq });
   }
 
@@ -165,7 +168,7 @@ export class Subscription {
     p.crowding = new Crowding(p.now);
     p.budget.played(p.now, leg.conn.crowd);
     p.roster.backoff.clear();
-    this.deadline = this.restful ? never : p.now + unavailableAfter;
+    if (this.restful) this.deadline = never;
     this.due = leg.request.promise === never ? longAgo : leg.request.promise;
     [this.search.renumbered, leg.proven, leg.overdue, leg.verdict] = [never, true, false, undefined];
     for (const other of leg.conn.legs) {
