@@ -1,12 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
 	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -42,9 +40,6 @@ func (w *Watcher) dial(a move.Action) {
 	params := url.Values{"near": {"1"}}
 	if a.Name != "" {
 		params.Set("standby", a.Name)
-	}
-	if w.place > 0 {
-		params.Set("place", strconv.FormatUint(w.place, 10))
 	}
 	switch w.cfg.Delivery {
 	case DeliveryAhead:
@@ -163,7 +158,6 @@ func (c *conn) acceptBidi(stream transport.Stream) {
 func (c *conn) notice(n lite.Notice) {
 	c.w.update(func(now time.Time) {
 		c.clock.read(n.Now, now)
-		c.w.place = cmp.Or(n.Place, c.w.place)
 		c.tell(move.Event{Kind: move.Heard})
 		switch r := find(c.requests, func(r *request) bool { return r.sub.channel == n.Path && r.sub.track == n.Track }); {
 		case r != nil:

@@ -70,7 +70,6 @@ type Watcher struct {
 	subs    []*Subscription
 	conns   []*conn
 	lastSub int
-	place   uint64 // in its last relay's bursts
 	closed  bool
 
 	timer *time.Timer

@@ -24,7 +24,6 @@ type request struct {
 	purpose  string
 	standby  string
 	near     bool
-	place    uint64
 	declared source.Declarations
 }
 
@@ -50,11 +49,6 @@ func parseRequest(target string) (request, error) {
 			return request{}, errors.New("cost= must be a whole number from 0 to 4294967295")
 		}
 		r.cost = uint32(cost)
-	}
-	if query.Has("place") {
-		if r.place, err = strconv.ParseUint(query.Get("place"), 10, 16); err != nil {
-			return request{}, errors.New("place= must be the number that a relay gave")
-		}
 	}
 	if r.declared, err = source.ParseDeclarations(query); err != nil {
 		return request{}, err

@@ -29,8 +29,6 @@ export class Driver {
   /** There is none while nothing is watched. */
   #policy: Policy | undefined;
   #lastTrack = 0;
-  /** In the last relay's bursts. */
-  #place = 0;
   #idleSince = Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** Events that came while actions were being done wait their turn. */
@@ -154,11 +152,9 @@ export class Driver {
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
     if (name) url.searchParams.set("standby", name);
-    if (this.#place > 0) url.searchParams.set("place", String(this.#place));
     const session = new Session(url.host, (signal) => dial(url, signal), now, {
       tell: (event) => this.tell({ ...event, conn }),
       refer: (text) => this.tell({ ...referral(text, relay, relays, listedOnly), conn }),
-      place: (place) => (this.#place = place),
       fail: (cause, detail) => {
         for (const track of this.#tracks.values()) track.details.set("unavailable", `${url.host}: ${detail}`);
         // A dial that never left the device burdened no relay, so it must not slow the next.

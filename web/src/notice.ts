@@ -34,8 +34,6 @@ export interface Notice {
   text: string;
   /** Of the track's groups; 0 if the relay does not say. */
   period: number;
-  /** The viewer's place in a burst, for it to tell its next relay; 0 if it has none. */
-  place: number;
 }
 
 /** Throws if the payload is cut short. Bytes after the known fields are for later versions. */
@@ -67,6 +65,5 @@ export function parseNotice(payload: Uint8Array): Notice {
     code: integer(),
     text: string(),
     period: rest.length > 0 ? time() : 0,
-    place: rest.length > 0 ? integer() : 0,
   };
 }

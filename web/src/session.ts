@@ -10,7 +10,6 @@ type Connect = (signal: AbortSignal) => Promise<Moq.Connection.Established>;
 interface Listener {
   tell: (event: Event) => void;
   refer: (text: string) => void;
-  place: (place: number) => void;
   fail: (cause: Verdict | Failure, detail: string) => void;
 }
 
@@ -87,7 +86,6 @@ export class Session {
     if (notice.kind === Kind.move && notice.path === "") tell({ kind: "draining" });
     if (notice.kind === Kind.silent) tell({ kind: "alarm" });
     if (notice.kind === Kind.near) refer(notice.text);
-    if (notice.place > 0) this.#listener.place(notice.place);
     this.#requests.find(({ closed, track }) => !closed && track.channel === notice.path && track.name === notice.track)?.notice(notice);
   }
 }

@@ -57,17 +57,17 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
   return { state, driver, watch, relay, send, wait, read, story, ...relay("x"), welcome: greet };
 }
 
-test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover, for the same place", async (t) => {
+test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover", async (t) => {
   const { state, story, send, welcome, video, notices, say, begin } = await scene(t);
   await send("x", 7);
   begin(8, 2);
-  await say({ kind: Kind.group, sequence: 8, frames: 3, place: 38 });
+  await say({ kind: Kind.group, sequence: 8, frames: 3 });
   video.close();
   notices.close();
   await welcome("y");
   await send("y", 8);
   assert.equal(story(), "7@x 8@y");
-  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move&place=38"]);
+  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move"]);
 });
 
 test("groups come in order, once vouched for, and a reset one is passed over", async (t) => {
@@ -215,12 +215,11 @@ test("a budget out of range is refused by name", async (t) => {
   assert.throws(() => driver.watch("news", "audio", { budget: 31_000 }), /budget/);
 });
 
-test("a notice survives extra bytes and an older relay's lack of a period or a place, and no other truncation of it parses", () => {
+test("a notice survives extra bytes and an older relay's lack of a period, and no other truncation of it parses", () => {
   const notice = { ...blank, kind: Kind.group, now: 5e9, path: "né/ws", sequence: 9e8, frames: 60, text: "a" };
-  const bytes = encode({ ...notice, period: 2000, place: 70 });
-  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 1, 2])), { ...notice, period: 2000, place: 70 });
-  assert.deepEqual(parseNotice(encode(notice).subarray(0, -1)), notice);
-  const older = encode(notice).subarray(0, -2);
+  const bytes = encode({ ...notice, period: 2000 });
+  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 1, 2])), { ...notice, period: 2000 });
+  const older = encode(notice).subarray(0, -1);
   assert.deepEqual(parseNotice(older), notice);
   for (let length = 0; length < older.length; length++) assert.throws(() => parseNotice(older.subarray(0, length)));
 });

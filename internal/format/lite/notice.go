@@ -23,7 +23,7 @@ const (
 	// NoticeClock is the first notice, and the answer to each update of the notice
 	// subscription; Seq is that update's start group, and Frames the number of viewers.
 	NoticeClock NoticeKind = iota
-	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code, Place.
+	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
 	// With Frames, it says that a group which was sent ahead is whole, and that its end is held.
@@ -57,7 +57,6 @@ type Notice struct {
 	Code   Code
 	Text   string
 	Period time.Duration // of the track's groups; 0 if it is unknown, or the relay is too old to say
-	Place  uint64        // the viewer's place in a burst, from 1, for it to tell its next relay; 0 if it has none
 }
 
 // AppendFrame appends the notice as a frame of the notice track.
@@ -71,8 +70,7 @@ func (m *Notice) AppendFrame(b []byte, v Version) []byte {
 	b = appendDuration(b, m.Next, time.Microsecond)
 	b = appendDuration(quicvarint.Append(b, uint64(m.Seq)), m.Age, time.Microsecond)
 	b = quicvarint.Append(quicvarint.Append(b, m.Frames), uint64(m.Code))
-	b = appendDuration(appendString(b, m.Text), m.Period, time.Microsecond)
-	return sized(quicvarint.Append(b, m.Place), start)
+	return sized(appendDuration(appendString(b, m.Text), m.Period, time.Microsecond), start)
 }
 
 // ParseNotice decodes the payload of a frame of the notice track. Bytes after
@@ -87,9 +85,6 @@ func ParseNotice(payload []byte) (Notice, error) {
 	}
 	if len(f.b) > 0 {
 		m.Period = f.duration(time.Microsecond)
-	}
-	if len(f.b) > 0 {
-		m.Place = f.uint()
 	}
 	return m, f.err
 }

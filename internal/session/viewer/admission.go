@@ -91,9 +91,7 @@ func (s *subscription) sitDown(v *view) {
 	s.viewer.admitted.Store(true)
 	s.admittedAt = time.Now()
 	s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
-	if s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds); !s.holdsEnds {
-		s.offset = s.viewer.takePlace(s.offset)
-	}
+	s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds)
 }
 
 // leave frees the subscription's seat. A session that comes and goes draws a group from the cache

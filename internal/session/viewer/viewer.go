@@ -42,7 +42,6 @@ type Config struct {
 	Spare   bool   // and that it keeps this session in case that one fails
 	Standby string // the name of that relay, if it wants to be told when it falls silent
 	Near    bool   // it wants to be told of the relays near this one
-	Place   uint64 // in the bursts of its last relay; see takePlace
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
@@ -58,7 +57,6 @@ type Viewer struct {
 	requests atomic.Int32 // streams being served
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
-	place    atomic.Uint64 // as Config.Place, at this relay
 
 	pace       *rate.Limiter             // of its requests
 	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
