@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,5 +188,23 @@ func (c *crossings) see(from, to *simnet.Host, m wire.Message) {
 		}
 		at.next++
 		*at.sent = max(*at.sent, at.next)
+	}
+}
+
+// Channels whose sources both fail are hedged in vain, which spends the relay's ration. Another's standby must still be asked.
+func TestAStallAfterTheRationIsSpent(t *testing.T) {
+	r := pass(t, `
+mesh: {links: [{between: [a, edge, b], rtt: 80ms}, {between: [a, b], cost: 3, rtt: 20ms}]}
+channels:
+  - {name: slowed, count: 100, frames: 20, stagger: true, sources: [{at: [a], skew: 400ms}, {at: [b], cost: 9}]}
+  - {name: stalled, count: 1, sources: [{at: [a]}, {at: [b], cost: 9}]}
+viewers: [{count: 101, at: [edge], join: 1s}]
+faults:
+  - {do: slow, sources: {channels: [slowed], role: both}, at: 6s, for: 12s, then: jump}
+  - {name: stall, do: stall, sources: {channels: [stalled]}, at: 15.2s, for: 4s}`)
+	hits := judge.Verdict(r.Plan, r.Record).Hits
+	i := slices.IndexFunc(hits, func(h judge.Hit) bool { return h.Fault == "stall" && h.Class == "silent" })
+	if i < 0 || hits[i].Max > hits[i].TargetP99 {
+		t.Errorf("%+v", hits)
 	}
 }

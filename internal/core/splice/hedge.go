@@ -187,7 +187,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 		return s.host.takeHedge(now, blindHedges)
 	}
 	// No ration stands between a group that is all but lost and a punctual route that has it.
-	lost := !transient(cause) || s.overdue(now, s.active, s.awaited(s.active))
+	lost := !transient(cause) || s.active.longSilent(now) || s.overdue(now, s.active, s.awaited(s.active))
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
 }
 
