@@ -46,6 +46,8 @@ Each shrunk scenario is a test. The last column counts failures among 200 neighb
 | 412243366 | At a frame a second, a group was taken to be due up to a second late, for several groups. | What is usual falls at once to within 150 ms. | 125, then 0 |
 | 412372930 | After a full link, each source had other holes, and each hole changed the source. Dropping the backoff above made that four times as likely. | A hole that is too late for players is passed over. | 34, then 1 |
 | 412321424 | A route that had just taken over got 350 ms to answer, while another had the group. | Not once the group is 220 ms late. | 1 after |
+| 402043637 | A group waited 450 ms after a change of source that viewers had never seen. | Only after one that they saw. | 17 after, with a round trip of 1.3 s |
+| 500018122 | Two sources took turns on one link at 90%. The changes above had made that 30 times as likely, and undoing one of them moved it to 321013723. | After two such changes the path is taken to be full. | 31 of 60, then 1 of 100 |
 
 These still fail. They came from 60,000 seeds with two or more slow links, which stand for about 500,000 crowded and over a million plain ones.
 
@@ -57,9 +59,20 @@ These still fail. They came from 60,000 seeds with two or more slow links, which
 | 413023407 | The edge leaves a link that lags for one that carries 90%. That shows only as the group ends, and the way back takes 500 ms. |
 | 413375290 | Both paths carry half the channel for good. With a 10 s budget, groups get through from each source in turn, which the judge calls oscillation. |
 
+## Beyond the default sweeps
+
+| Run | Failed | Cause | Change |
+|---|---|---|---|
+| `-sources mixed`, 30,000 seeds | 22, then 8 | In 14, a failback took the skew from when groups began. A standby that sends batches without timestamps seems to begin late, so the source that had just been taken back looked late and was dropped. | The ends of groups count too. |
+| `-budget 3s`, 10,000 crowded | 15, then 2 | The allowances left 500 ms, and "nearly stale" began 630 ms before the end. A group that was on time lost to any that came a moment sooner. | It is waited for until it is due, if it will be fresh then. |
+| `-budget 3500ms`, 10,000 crowded | 0 | | |
+| `source-pairs.yaml` on processes | A silent hit of 496-545 ms in most runs, against 236 for the last release | Channels whose sources both fail had spent the ration, so a standby that had the group was asked only when it was overdue. | A route that is long silent counts as lost: 198 and 206 ms. |
+
+"Then" counts only the seeds that had failed, run again. The two at 3 s lose groups to the allowance for an unseen source, behind links that lag by half a second. The eight mixed ones were not examined; seven failed before any of this work.
+
 ## When no path is fast enough
 
-Seed 321013723, with an only link at 90%, passes since these changes, and so do its neighbours, of which 93 in 200 failed. That is because nothing gets through. The queue grows to the budget, and from then on each group
+Seed 321013723, with an only link at 90%, passes since these changes, and so do its neighbours, of which 93 in 200 failed. That is mostly because nothing gets through. The queue grows to the budget, and from then on each group
 expires before its end. On real processes, a link at 90% for 65 s delivered 10 groups of 34 from one source, and 4 from two.
 
 [The patch](slow-paths-backlog.patch) has the edge stop carrying until the backlog has cleared, and go on with a group that has yet to begin. Shares of groups delivered over two minutes, in the simulator:
