@@ -79,6 +79,14 @@ They save no CPU. They are kept because a dropped acknowledgement looks like a l
 
 Nobody froze or skipped. In one QUIC run 21 viewers resumed just after P2's 3 s, behind an end that was held for 860 ms.
 
+Later, by `bench/capacity 1 quic`, with 45 movers and in turn with the last release, which admitted 205 each time. Nothing above made a video viewer cheaper; the earlier figure of 360 was one run on a busy machine.
+
+| Machine | Admitted before the movers | |
+|---|---|---|
+| Idle | 511, 547, 499 | Promises held. |
+| Busy | 657, all 700, 484 | In the first, 9 movers were refused for 4 s, which breached P2. The cores' use read as full, at a mean of 62% of the core. The core had probably slowed since the viewers were let in. |
+| Its host withheld the cores; 60 movers | 261, 459, 239 | Promises held. On two cores beside it, 120 movers were a fifth of those admitted in two runs of three; some were not served, and P2 and P4 were breached. |
+
 ## Thin channels
 
 Packets for each 5 KB group, as the relay's writes and the packets that it receives, on a line of 20 ms:

@@ -48,8 +48,8 @@ A join had more to give. Packets both ways, from the dial until just after the f
 
 | QUIC | Packets |
 |---|---|
-| Before | 22-24 |
-| Each end keeps its first messages back for 2 ms, as TCP's cork does, and the request for a track's info ends its own stream | 15 |
+| Before | 20-24 |
+| Each end keeps its first messages back for 2 ms, as TCP's cork does, and the request for a track's info ends its own stream | 15-17 |
 
 That line has 100 ms of round trip, so the count stops before the search for a larger packet size. That is three probes and their acknowledgements at each end. The viewer's had been turned off,
 and came back by accident with another change; they are off again. The relay's stay, since at 1,280 bytes each group would take a fifth packet.
@@ -57,7 +57,19 @@ and came back by accident with another change; they are off again. The relay's s
 Gathering costs a move up to 4 ms. It is the sender's pacing that waits, so nothing has to wake the connection, and a client needs no further private field.
 A source does not gather: its sender would then begin before the handshake is confirmed, and could take a handshake packet's acknowledgement for a short round trip.
 
-The handshake's CPU is as flat as [moves.md](moves.md) found: on QUIC 13% is TLS, 5% the token, 7% growing stacks, and 14% the collector in a fresh process. Resumption was not tried again.
+The handshake's CPU did not change: 1.5-1.9 ms at the relay before and 1.5-1.8 after, in three pairs. It is as flat as [moves.md](moves.md) found: on QUIC 13% is TLS, 5% the token, 7% growing stacks, and 14% the collector in a fresh process. Resumption was not tried again.
+
+## Runs
+
+CPU for a viewer and a group, in µs, by `bench/thin`, in turn:
+
+| Machine | Last release | After |
+|---|---|---|
+| Idle | 135, 135, 143 | 123, 120, 127 |
+| Busy | 158, 175, 161 | 122, 140, 131 |
+| Its host withheld the cores; not comparable | 938 and 440, admitting a third and three fifths; 143 in a quiet minute | 253, with P4 breached; 202; 242 |
+
+Other changes to the relay lie between the two, so not all of the gain is from these. Sends came out the same as the last release's.
 
 ## Left alone
 
