@@ -69,7 +69,7 @@ Judging trials by their likelihood found short queues' rates sooner, but dropped
 The readings of the cores took 10 s to reach the truth, since a joining crowd's own costs are in them, and half of a stock crowd was refused meanwhile. Yet its first burst had gone at 24 Gbit/s, against the 8 that were assumed.
 Work that both begins and ends within 200 ms is a lower bound on the cores' speed, whatever the lines, so one burst now raises the figure. Newcomers wait for it, and for a load that is still doubling, for up to 6 s.
 
-Timing the cipher at the start was built and dropped. It says nothing of the kernel's share, or of a neighbour on the same core.
+Timing the cipher at the start was begun and dropped. It says nothing of the kernel's share, or of a neighbour on the same core.
 
 No figure can follow a machine that slows later. On a shared one a core fell from 9.1 to 6.0 Gbit/s after 1,311 stock viewers were in, and P2 was breached.
 
@@ -109,8 +109,11 @@ shards, the finishing of QUIC's streams, and wake-ups.
 | Limit | Tried | Outcome |
 |---|---|---|
 | Movers, on the cores | 90% | On a shared machine the measured use drifted from 80% to 90%, and half of a dead neighbour's viewers were refused. It is 97%. |
+| Movers, on the cores, again | 97% | A relay fills at its quickest moment, and then drifts. In two runs of three it refused 45-63 of 400 movers, who skipped. The first eighth more may now go to 108%. |
 | Newcomers, on the port | 80% | With the rate found 6% too high the port filled to 81%, and the death of every source broke P2. It is 79%, and the last of it fills slowly. |
 | Newcomers on QUIC | 80% of the cores | 520 a core got in. Its work is done after the turn, in no order, and both runs broke P2 and refused movers. It is 60%. |
 | Movers, on a rate found under a light load | That rate | On a busy machine's loopback a relay at 4% of its cores refused 2,500 dials. They now get four times the rate. |
 
 Not built: reading the interface's speed, which virtual ones misreport and which says nothing of a cloud's policer; and a confirmation of every batch, which would cost a read for each write.
+
+Open: `Pack` books one batch for a library viewer's whole second copy, so those are paced too loosely on QUIC.

@@ -42,9 +42,13 @@ So nobody need skip while *a* is under about 0.95 at 70%, or 0.8 at 75%. The rel
 | Every viewer counts as waiting for the next group | 11-16 | 54 |
 | Only tracks whose group may have ended count, by the earlier source's time. That was nearly all of them. | 1, 11 | 33, and one breach of P2 |
 | By the standby's own time, with the writes under way counted. Their next groups go a fixed time after each channel's own group. | 0, 0, 0 | 0, and 2 froze: a leading channel's next group overtook the last copies |
-| **The same, with those groups placed 1.8 s after the fault** | 0 | 0 in five runs |
+| **The same, with those groups placed 1.8 s after the fault** | 0 | 0 in five runs, which admitted 72-75% |
 
-What is left follows from the arithmetic. With every standby leading, 3 of 233 skipped and 41 of 243. A stall is noticed later, and cannot be dated to within a frame, so more standbys count as leading: 22 of 233 skipped.
+What is left follows from the arithmetic. With every standby leading, 3-24 of 233 skipped, and 41 on a full port. A stall is noticed later, and cannot be dated to within a frame, so more standbys count as leading: 22-38 of 233 skipped.
+Behind links of 80 ms the fault seemed 40 ms later than it was, and 31 skipped. Its date now allows for that, and none did.
+
+The rule knew only the port. On one full core, with every standby leading, P2 broke for 380-1,020 of about 2,700 viewers in five runs of seven. The cores' measured speed was tried in the port's place, and
+breached in three of four: cores that get no rest are slower than any reading. The speed of the sends during the viewer's own wait held in five of five, at the price of 7-82% skipping.
 
 | Not built | Why |
 |---|---|
@@ -61,6 +65,9 @@ A profile at 2,300 viewers a core: the cipher 27%, the kernel 38%, of which a th
 | Batches of 250 KB | No gain: 5.0 and 5.4 s of CPU against 4.7 and 5.3, side by side. It would also leave 1 Mbit/s channels nothing to send ahead. |
 | **Batches' turns rounded to 400 ms** | Two thirds of the copying was cache misses, since slots of 25 ms change channel every few viewers. Copies fell to 7%. 4.3 and 4.9 s against 5.4 and 4.6, on a noisy machine. |
 | Sealing TLS records ourselves | Not built. The two copies that it saves are 3.6%. |
+
+On an idle machine, in turn, 2 cores admitted 2,210-2,280, 2,500 and 2,120-2,180 a core with the rounding, and 1,880-2,060, 2,320 and 2,500 without; 2,500 was all that was offered. That is within the noise.
+The earlier figure of 1,865 was a slower machine's. Eight cores admit a quarter less each, and the cause is not established.
 
 ## Slow lines
 

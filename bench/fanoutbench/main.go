@@ -64,7 +64,7 @@ func run() error {
 	pflag.IntVar(&o.Frames, "frames", 60, "frames in each 2 s group")
 	pflag.IntVar(&o.rounds, "rounds", 3, "runs of each subject")
 	pflag.Uint64Var(&o.groups, "groups", 4, "groups measured in each run")
-	pflag.Uint64Var(&o.warmup, "warmup", 4, "groups between the last join and the first measured; a new relay lets a crowd in over 6 s")
+	pflag.Uint64Var(&o.warmup, "warmup", 6, "groups between the last join and the first measured; a new relay lets a crowd in over 6 s, and the rest ask again")
 	pflag.StringVar(&o.during, "during", "", "shell `command` to start with each measurement; it has $PID, $ADMIN, $LOGS and $SUBJECT")
 	pflag.StringVar(&o.hitless, "hitless", "hitless", "the relay's binary")
 	spec := pflag.String("job", "", "")
