@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { inPage, sourceOnScreen, startBrowser, transports } from "./harness/browser.ts";
 import { artifact, until } from "./harness/process.ts";
-import { channel, frameRate, sourceFaults, startStudio } from "./harness/studio.ts";
+import { channel, frameRate, groupSeconds, sourceFaults, startStudio, type Studio } from "./harness/studio.ts";
 import type { Observed } from "./pages/watch.ts";
 
 /** The player's own threshold for showing that it has stalled. */
@@ -27,14 +27,15 @@ async function hasSettled(page: Page): Promise<boolean> {
   return shown.length === 60 && worstDrift(shown) < inStepMs;
 }
 
-async function check(t: TestContext, page: Page, from: number): Promise<void> {
+async function check(t: TestContext, page: Page, from: number, standbyLeads: boolean): Promise<void> {
   await until("8 s more of pictures", async () => (await position(page)) > from + 8000);
   const all = await inPage(page, () => observed);
   await page.screenshot({ path: artifact(t, "player.png") });
   const [video, audio] = [all.decoded.video.filter((ts) => ts >= from), all.decoded.audio.filter((ts) => ts >= from)];
   const shown = all.shown.filter((picture) => picture.video >= from);
   const longest = Math.max(...steps(shown.map(({ at }) => at)));
-  const drift = worstDrift(shown);
+  // A standby's lead moves the picture at once, and the sound only when its group is decoded. That group is the first or second.
+  const drift = worstDrift(standbyLeads ? shown.slice(2 * groupSeconds * frameRate) : shown);
   t.diagnostic(
     `decoded ${video.length} pictures and ${audio.length} audio frames, showed ${shown.length}; ` +
       `longest still ${Math.round(longest)} ms, sound at most ${Math.round(drift)} ms off`,
@@ -48,22 +49,28 @@ async function check(t: TestContext, page: Page, from: number): Promise<void> {
   assert.equal(await sourceOnScreen(page), "b");
 }
 
+async function playThrough(t: TestContext, transport: (typeof transports)[number], inflict: (studio: Studio) => unknown, skewMs = 0): Promise<void> {
+  const open = await startBrowser(t, ["test/interop/pages/watch.ts"]);
+  const studio = await startStudio(t, skewMs);
+  const page = await open("player", `test/interop/pages/watch.html?url=http://${studio.mesh.edge.listen}/&name=${channel}`, transport);
+  try {
+    await until("it to play in step", () => hasSettled(page));
+    await until("it to show source a", async () => (await sourceOnScreen(page)) === "a");
+    await studio.midGroup();
+    inflict(studio);
+    await check(t, page, await position(page), skewMs < 0);
+  } finally {
+    await writeFile(artifact(t, "observed.json"), await inPage(page, () => JSON.stringify(observed)));
+  }
+}
+
 // Each page has a test to itself. Two would decode their groups at the same moment, and on two cores hold up each other's sound.
 for (const [fault, inflict] of Object.entries(sourceFaults)) {
   for (const transport of transports) {
-    test(`moq-watch plays on over ${transport} when the source is ${fault}`, async (t) => {
-      const open = await startBrowser(t, ["test/interop/pages/watch.ts"]);
-      const studio = await startStudio(t);
-      const page = await open("player", `test/interop/pages/watch.html?url=http://${studio.mesh.edge.listen}/&name=${channel}`, transport);
-      try {
-        await until("it to play in step", () => hasSettled(page));
-        await until("it to show source a", async () => (await sourceOnScreen(page)) === "a");
-        await studio.midGroup();
-        inflict(studio);
-        await check(t, page, await position(page));
-      } finally {
-        await writeFile(artifact(t, "observed.json"), await inPage(page, () => JSON.stringify(observed)));
-      }
-    });
+    test(`moq-watch plays on over ${transport} when the source is ${fault}`, (t) => playThrough(t, transport, inflict));
   }
 }
+
+// Two encoders are never quite in step.
+test("moq-watch plays on when a standby that lags takes over", (t) => playThrough(t, transports[0], sourceFaults.killed, 150));
+test("moq-watch plays on when a standby that leads takes over", (t) => playThrough(t, transports[1], sourceFaults.stalled, -150));

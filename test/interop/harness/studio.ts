@@ -34,20 +34,25 @@ export const sourceFaults = {
 /** More than a test's worth of one source, so that a stalled one never holds up the other. */
 const backlogBytes = 64 << 20;
 
-/** One ffmpeg encodes both sources, which keeps them in step as a shared signal does. Two would be as far apart as their start-up times. */
-export async function startStudio(t: TestContext): Promise<Studio> {
+/**
+ * One ffmpeg encodes both sources, since two would be as far apart as their start-up times happened to be.
+ * The standby runs `skewMs` behind the active source, or ahead of it if that is negative.
+ */
+export async function startStudio(t: TestContext, skewMs = 0): Promise<Studio> {
   const mesh = await startMesh(t);
   const offset = Math.floor(Date.now() / 1000 / groupSeconds) * groupSeconds;
   const encoder = start(t, "ffmpeg-sources", "ffmpeg", [...signal, ...encoding("a", "red", offset), "pipe:1", ...encoding("b", "blue", offset), "pipe:3"]);
-  const source = (name: string, output: Readable, relay: Relay, cost: number): Source => {
+  const source = (name: string, output: Readable, relay: Relay, cost: number, delayMs: number): Source => {
     const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", String(cost), channel];
     const publisher = start(t, `publish-${name}`, hitless, args);
-    const feed = output.pipe(new PassThrough({ highWaterMark: backlogBytes }));
+    const feed = new PassThrough({ highWaterMark: backlogBytes });
+    output.on("data", (chunk) => setTimeout(() => feed.write(chunk), delayMs));
+    output.on("end", () => setTimeout(() => feed.end(), delayMs));
     feed.pipe(publisher.stdin);
     return { publisher, feed };
   };
-  const active = source("a", encoder.stdout, mesh.ingressA, 0);
-  source("b", encoder.stdio[3] as Readable, mesh.ingressB, 10);
+  const active = source("a", encoder.stdout, mesh.ingressA, 0, Math.max(-skewMs, 0));
+  source("b", encoder.stdio[3] as Readable, mesh.ingressB, 10, Math.max(skewMs, 0));
   await within("the encoder to start", once(encoder.stdout, "data"));
   const started = Date.now();
   await untilRoutes(mesh.edge, channel, 2);
