@@ -7,7 +7,7 @@ transport and the process launcher with the product, so it cannot see a mistake 
 
     go test ./test/promises -faults -parallel 8 -v -timeout 60m [-seed N] [-keep DIR] [-older RELEASE]
 
-`TestPromises` is 50 scenarios, and 16 of them again with odd sources. Each takes about 45 s and most of a core. Each has nine kinds of channel (library and stock
+`TestPromises` is 51 scenarios, and 16 of them again with odd sources. Each takes about 45 s and most of a core. Each has nine kinds of channel (library and stock
 sources, declared and not; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and twelve kinds of
 viewer (library and stock; ahead, whole and stream; budgets of 3, 4 and 20 s; changing channel; napping; behind a line that
 freezes; 80 ms away, with 1% loss on QUIC), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls
@@ -16,7 +16,9 @@ at nine places in a group. It also gives each source and viewer one of `ws`, `ws
 The runs named `odd-` have eleven other channels. Their frames fill a quarter of the period or come all at once, with timestamps and without;
 their frame rate halves; or their timestamps are all 0, start over, count frames, jump or wrap.
 
-`TestCrowds` is 22 scenarios in 16 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
+Three more, named `slow-lines-`, put viewers on lines of 80 ms and four times the bitrate, and fail a source 50 to 400 ms into a group, with the standby 450 ms behind.
+
+`TestCrowds` is 23 scenarios in 17 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
 Each has 1,200 or more viewers of small groups, all judged, on relays limited to two cores. Edges crash, pause, starve, drain, are cut off
 and are too small, and the relay that holds the spares fails first. In the `site-` runs a viewer lists one edge, and must be told of the others. The record keeps the edges' load gauges, which explain a refusal.
 
@@ -31,16 +33,16 @@ breaches of each promise, and five flawed groups.
 
 | | Promise | Check |
 |---|---|---|
-| P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. |
-| P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. No owed group may come from a misaligned source. |
+| P1 | Numbers rise; a group is whole and from one source | Every frame names its life, group, index and count, and all bytes are compared. The source must have finished that group under that number. The library's viewers overwrite and release two groups in three, and the bytes of those that they keep must not change. |
+| P2 | Resumes within 3 s; one skip a failover; none for planned changes; returns after healing | A group is owed if a source that had kept pace for 3 s sent it in time, and a path had worked for 3 s. It or a later one must come within 1 s, or within 3 s of a fault near it that touches the viewer: one of its source, its relay or a shortest path between them. If a standby ends it 2 to 2.5 s after the fault, only the 3 s count. Each such fault excuses one skip, unless it was planned. A full relay owes groups only to those whom it was serving. No owed group may come from a misaligned source. |
 | P3 | Nothing older than the budget | From the start of the time that the first frame covers, on the schedule of the earliest source that has been on time, with 30 ms for the hand-over. Exempt: the catalog, and a last source after 20 s at pace. |
-| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a relay that is full or hardly runs says it to a stock viewer whose connection has brought no group. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. |
+| P4 | A group or a true signal within 10 s | Gaps between events. `ended` needs every source to have finished, `unavailable` that no group was owed, `renumbered` a source that has changed the channel's count. `too long` is always false here, and so is `overloaded`, unless a relay that is full or hardly runs says it to a stock viewer whose connection has brought no group. Whoever gets media gets a catalog. A relay that restarts at once ends a stock viewer's old connection within 2 s. No other relay that has room ends one, unless it was away for an idle timeout. |
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 | | Every relay knows a declared source's health | In those samples, one with a track that has been silent for 8 s is not `working`, and one that has been on time for 8 s is neither `stalled` nor `contradicted`. |
 
 A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
 
-Not checked: HLS, the browser library, tokens, narrow lines, loss on TCP, a full network, real bitrates under a crowd, wrong wall clocks, loops
+Not checked: HLS, the browser library, tokens, lines under four times the bitrate, loss on TCP, a full network, real bitrates under a crowd, wrong wall clocks, loops
 briefer than a sample, the order of groups that a stock viewer on QUIC finishes within 100 ms, and the targets. A skip or a freeze that P2
 allows is printed, as `target`. A stock viewer on QUIC whose relay was down for over 5 s is owed nothing on that connection for 6 s more.
 
@@ -81,6 +83,10 @@ The documents promise more than those five. This says where each claim is tested
 | A starved edge leaves a failed source, and signals in time | architecture | The two `-at-a-starved-edge`, at 40 ms in 160 |
 | An edge with no history avoids a stray count | protocol | `best-source-strays-and-edges-restart` |
 | A mover who changes channel is admitted as a mover | moq-lite | `client`'s tests. The crowds change channel, but don't aim at this. |
+| A slow line gets a head start on the group that resumes playback, which is cut if the standby fails too | capacity | The three `slow-lines-` runs. The released relay fails the first. |
+| A relay that wakes closes our libraries' QUIC sessions after 3 s, and stock ones after 5 s | moq-lite | `only-edge-pauses-for-seconds`, for its effect on viewers. The stock viewers here give up after 3 s themselves, so only `internal/session`'s tests hold the 5 s. |
+| A mover keeps its place in the burst | moves | `newcomers-claim-places` shows that false places harm nobody in a crowd of small groups. The order itself, only in `internal/session/viewer`'s tests. |
+| A QUIC session's first messages share packets | | The `far-zaps` viewers join on a lossy line. The packets are counted only in `quicmux`'s tests. |
 | A blocked or closed log stops no relay; a renewed certificate keeps its hosts | configuration, deployment | `test/e2e`, and the packages' tests |
 
 ## What it found
@@ -353,6 +359,33 @@ The tenth review's two rules without a planted breach were read against the prom
 |---|---|---|
 | P2's 3 s apply only if a path lasts for 1 s after the group is due, or to the end of the 3 s | **No looser.** A relay may use all of the 3 s, so the promise binds only if a path lasts that long. The rule asks for less, and even counts a path to the dead source's ingress. | Unchanged |
 | A change of source is no oscillation if the source in use had spoilt that group before the last fault | **Too wide.** Any fault at the source counted as spoiling, such as a lag of 100 ms. With short groups and both sources a little late, any number of changes passed. | A group that came whole, and no more than 1 s late, is not spoilt. |
+
+## A twelfth review
+
+Every change to an existing test, scenario or judge from 0790cae to e675b70 was read by somebody who had made none of them.
+
+| Change | As strict as before? | Now |
+|---|---|---|
+| `harness/studio.ts`: one ffmpeg encodes both sources | **Narrower.** The sources lost their skew, in the tests of HLS, the example page and the Rust player too. | The skew is a parameter. Two more tests of `<moq-watch>` have a standby 150 ms behind and ahead. With the latter the sound may be out of step for two groups, and must still be all there. `hls-trouble` and `formats` kept their two encoders. |
+| `moq-watch.test.ts` waits for the sound to be in step before the fault, and has one page at a time | Every limit is as it was. A player that never settles still fails. | Kept |
+| `pages/watch.ts` records the times that go into the decoder | Stricter for gaps. A gap before the fault no longer counts as drift, and none after it can pass. | Kept |
+| `own-relay.test.ts` starves the relay for four groups, and then stops it | **Looser** in that the page need not leave a relay that serves it, which no promise asks. Stricter in every test of the file, since no two groups may be 3 s apart. `edge-hardly-runs` still shows Go viewers through 8 s of the same. | Kept |
+| `ahead_test.go`: the standby leads by 60 ms, not 10 | **Narrower.** With 10 ms the old assertion fails, by up to 59 ms for 2 of 39 viewers. But that standby ended its group after the fault, so the assertion asked more than P2. The case had been dropped with it. | Leads of 10 to 100 ms, each against P2's own words |
+| `core/room`: 79 and 43 viewers fit, not 78 and 42 | As exact, for a limit that went from 78% to 79%. | Kept |
+| `packing_test.go` is gone | Both tests moved, with the same figures and tolerance. | Kept |
+| Drill: a group that came whole and under 1 s late is not spoilt | Stricter. | Kept |
+| Simulator: an ingress may hold the default budget's groups | **Looser** for memory, and only under a shorter budget, which was not swept before. | Kept |
+| `fanout/capacity.yaml` has a tenth of stock viewers | Stricter. | Kept |
+| `test/e2e` runs one ffmpeg mesh for every two cores; `run.sh` gives a file three | The same assertions, on a quieter machine. | Kept |
+| The vector of `Probe`, and the count of `Sources`, are gone | With their subjects. | |
+| The rest | Renames, or additions. | |
+
+This judge was **too loose** itself. It allowed a second from a group's end, even where a lagging standby put that past P2's 3 s, so it could not have seen the breach that the head start
+fixes. It also let a relay drop a stock viewer's connection for no reason. Both now have a rule, and a planted breach on each side of its limit.
+Of 80 records kept from aa7bdc4, one breaks the first: the far viewer on a starved edge resumed after 3.04 s.
+
+The released `hitless watch` and `publish` were run against this relay, and this tree's against the released relay, on WebSocket, through a pause and a crash of the viewer's relay.
+This relay lost them nothing. A released relay that nobody had watched cost a mover one group, with either client, which P2 allows.
 
 ## Open findings
 
