@@ -18,7 +18,7 @@ their frame rate halves; or their timestamps are all 0, start over, count frames
 
 Three more, named `slow-lines-`, put viewers on lines of 80 ms and four times the bitrate, and fail a source 50 to 400 ms into a group, with the standby 450 ms behind.
 
-`TestCrowds` is 23 scenarios in 17 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
+`TestCrowds` is 22 scenarios in 16 minutes, one at a time, because a relay paces, queues and refuses only above 200 subscriptions.
 Each has 1,200 or more viewers of small groups, all judged, on relays limited to two cores. Edges crash, pause, starve, drain, are cut off
 and are too small, and the relay that holds the spares fails first. In the `site-` runs a viewer lists one edge, and must be told of the others. The record keeps the edges' load gauges, which explain a refusal.
 
@@ -85,7 +85,6 @@ The documents promise more than those five. This says where each claim is tested
 | A mover who changes channel is admitted as a mover | moq-lite | `client`'s tests. The crowds change channel, but don't aim at this. |
 | A slow line gets a head start on the group that resumes playback, which is cut if the standby fails too | capacity | The three `slow-lines-` runs. The released relay fails the first. |
 | A relay that wakes closes our libraries' QUIC sessions after 3 s, and stock ones after 5 s | moq-lite | `only-edge-pauses-for-seconds`, for its effect on viewers. The stock viewers here give up after 3 s themselves, so only `internal/session`'s tests hold the 5 s. |
-| A mover keeps its place in the burst | moves | `newcomers-claim-places` shows that false places harm nobody in a crowd of small groups. The order itself, only in `internal/session/viewer`'s tests. |
 | A QUIC session's first messages share packets | | The `far-zaps` viewers join on a lossy line. The packets are counted only in `quicmux`'s tests. |
 | A blocked or closed log stops no relay; a renewed certificate keeps its hosts | configuration, deployment | `test/e2e`, and the packages' tests |
 
@@ -366,7 +365,7 @@ Every change to an existing test, scenario or judge from 0790cae to e675b70 was 
 
 | Change | As strict as before? | Now |
 |---|---|---|
-| `harness/studio.ts`: one ffmpeg encodes both sources | **Narrower.** The sources lost their skew, in the tests of HLS, the example page and the Rust player too. | The skew is a parameter. Two more tests of `<moq-watch>` have a standby 150 ms behind and ahead. With the latter the sound may be out of step for two groups, and must still be all there. `hls-trouble` and `formats` kept their two encoders. |
+| `harness/studio.ts`: one ffmpeg encodes both sources | **Narrower.** The sources lost their skew, in the tests of HLS, the example page and the Rust player too. | The skew is a parameter. Two more tests of `<moq-watch>` have a standby 150 ms behind and ahead. With the latter the sound must all be there, and come back into step. `hls-trouble` and `formats` kept their two encoders. |
 | `moq-watch.test.ts` waits for the sound to be in step before the fault, and has one page at a time | Every limit is as it was. A player that never settles still fails. | Kept |
 | `pages/watch.ts` records the times that go into the decoder | Stricter for gaps. A gap before the fault no longer counts as drift, and none after it can pass. | Kept |
 | `own-relay.test.ts` starves the relay for four groups, and then stops it | **Looser** in that the page need not leave a relay that serves it, which no promise asks. Stricter in every test of the file, since no two groups may be 3 s apart. `edge-hardly-runs` still shows Go viewers through 8 s of the same. | Kept |

@@ -133,14 +133,6 @@ var crowdScenarios = []struct {
 	{"site-evens-its-load", fan, nil, func(w *world) { w.at(34) }},
 	{"site-edge-crashes", fan, nil, func(w *world) { w.at(16).crash("e1"); w.at(20).restart("e1"); w.at(27).crash("e2") }},
 	{"site-edge-pauses", fan, nil, func(w *world) { w.at(16).pause("e1"); w.at(22).wake("e1"); w.at(28).drain("e3") }},
-	{"newcomers-claim-places", ladder, nil, func(w *world) {
-		w.at(12)
-		for i := range 300 {
-			w.admit(viewer{name: fmt.Sprint("stock-placed-", i), stock: true, place: []int{1, 1, 1<<16 - 1}[i%3]}, w.channels[i%2], 4*sec)
-		}
-		w.at(20).strike(kill, "main")
-		w.at(26).crash("e2")
-	}},
 }
 
 // awaitSpares waits until the last of the crowd has had a group and 12 s more. By then

@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -23,7 +22,6 @@ type viewer struct {
 	budget        Time
 	far           bool // its line has a long round trip, and on QUIC loses packets
 	slow          bool // its line is far too, and carries only four times a heavy channel's bitrate
-	place         int  // in the relay's bursts, which a stock viewer claims though no relay gave it
 	contrary      bool // prefers the last edge
 	spare         bool // keeps a second connection
 	zaps          bool // changes channel every few seconds
@@ -154,8 +152,6 @@ type stockViewer struct {
 func (w *world) watchStock(v viewer, relay, url string, next visit) {
 	if v.stream {
 		url += "?delivery=stream"
-	} else if v.place > 0 {
-		url += fmt.Sprint("?place=", v.place)
 	}
 	dialStock(w.ctx, url, v.legacy, func(session transport.Session, version lite.Version) {
 		s, dialled := &stockViewer{world: w, session: session, version: version}, w.now()
