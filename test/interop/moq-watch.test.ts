@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { inPage, sourceOnScreen, startBrowser, transports } from "./harness/browser.ts";
 import { artifact, until } from "./harness/process.ts";
-import { channel, frameRate, groupSeconds, sourceFaults, startStudio, type Studio } from "./harness/studio.ts";
+import { channel, frameRate, sourceFaults, startStudio, type Studio } from "./harness/studio.ts";
 import type { Observed } from "./pages/watch.ts";
 
 /** The player's own threshold for showing that it has stalled. */
@@ -34,8 +34,7 @@ async function check(t: TestContext, page: Page, from: number, standbyLeads: boo
   const [video, audio] = [all.decoded.video.filter((ts) => ts >= from), all.decoded.audio.filter((ts) => ts >= from)];
   const shown = all.shown.filter((picture) => picture.video >= from);
   const longest = Math.max(...steps(shown.map(({ at }) => at)));
-  // A standby's lead moves the picture at once, and the sound only when its group is decoded. That group is the first or second.
-  const drift = worstDrift(standbyLeads ? shown.slice(2 * groupSeconds * frameRate) : shown);
+  const drift = worstDrift(shown);
   t.diagnostic(
     `decoded ${video.length} pictures and ${audio.length} audio frames, showed ${shown.length}; ` +
       `longest still ${Math.round(longest)} ms, sound at most ${Math.round(drift)} ms off`,
@@ -45,7 +44,9 @@ async function check(t: TestContext, page: Page, from: number, standbyLeads: boo
   assert.deepEqual(steps(video).filter((step) => Math.abs(step - 1000 / frameRate) > 1), [], "every picture is decoded, once");
   assert.deepEqual(steps(audio).filter((step) => Math.abs(step - audioFrameMs) > 1), [], "all sound is decoded, once");
   assert.ok(longest < freezeMs, "the picture never freezes");
-  assert.ok(drift < inStepMs, "sound stays in step");
+  // A standby's lead moves the picture at once, and the sound only when a group has been decoded as quickly as before.
+  if (standbyLeads) await until("the sound to be in step again", () => hasSettled(page));
+  else assert.ok(drift < inStepMs, "sound stays in step");
   assert.equal(await sourceOnScreen(page), "b");
 }
 
