@@ -60,8 +60,9 @@ On `lines/lossy.yaml`, with no port at all, a relay found one of 532 Mbit/s. Eve
 | Before | 2 | 11 |
 | A viewer's first group is no evidence of loss | 3 of 300 seeds, to 110% | 10 of those |
 | First groups are fitted by themselves | 0, with the backlog's rule | 17 |
-| **A limit must explain the losses better than being a first group does** | 0 | 8; 12 with the changes above |
+| **A limit must explain the losses better than being a first group does** | 0 | 8 |
 
+With all the changes, 14 of 500 seeds fill too little, all with poor lines. Two fill to 80% and 86%, and refuse two movers each.
 Judging trials by their likelihood found short queues' rates sooner, but dropped 14% of a test's groups.
 
 ## A crowd on a new relay
