@@ -7,7 +7,7 @@ transport and the process launcher with the product, so it cannot see a mistake 
 
     go test ./test/promises -faults -parallel 8 -v -timeout 60m [-seed N] [-keep DIR] [-older RELEASE]
 
-`TestPromises` is 51 scenarios, and 16 of them again with odd sources. Each takes about 45 s and most of a core. Each has nine kinds of channel (library and stock
+`TestPromises` is 52 scenarios, and 16 of them again with odd sources. Each takes about 45 s and most of a core. Each has nine kinds of channel (library and stock
 sources, declared and not; lite-04; frames stamped when sent; numbers from 0; audio with a group a frame; a catalog) and twelve kinds of
 viewer (library and stock; ahead, whole and stream; budgets of 3, 4 and 20 s; changing channel; napping; behind a line that
 freezes; 80 ms away, with 1% loss on QUIC), who also ask for a channel that doesn't exist. The seed sets each channel's phase and skew, so one fault falls

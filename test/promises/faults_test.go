@@ -285,6 +285,16 @@ var scenarios = []struct {
 			w.at(pause[1]).wake("e1")
 		}
 	}},
+	// Each falls far behind in turn, as they would on a full path, but this path has room.
+	{"sources-stall-in-turn-on-one-path", layout{chain.links, "i1", "i1", chain.edges}, func(w *world) {
+		w.at(12).strike(stall, "main", "backup")
+		for i, name := range []string{"backup", "main"} {
+			w.at(15.5+5*float64(i)).ease(backlog, name)
+			w.at(17+5*float64(i)).strike(stall, name)
+		}
+		w.at(25.5).ease(backlog, "backup")
+		w.at(30)
+	}},
 }
 
 // resend kills a source, which is back after a while with the groups of some time before.
