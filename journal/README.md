@@ -55,6 +55,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [move-policy](move-policy.md) | One pure policy in two languages, held to the same traces |
 | [moves](moves.md) | What a move costs, in round trips and CPU |
 | [spares](spares.md) | Spare connections, and the density at which they lose |
+| [crowded-pause](crowded-pause.md) | Why a crowded relay's pause still freezes some of its viewers |
 | [site](site.md) | Near relays refer viewers, warn them and even their load |
 
 ## Sources and operators

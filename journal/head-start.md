@@ -44,3 +44,8 @@ In `early-fault.yaml`, one viewer froze in half of the runs, before and after: t
 On a line of 1.3 times the bitrate, which the promises don't cover, the group before is still on the line for 1.5 s. Stock viewers there resume after 3.05 to 3.2 s, where they took 3.4 to 3.6.
 With `fanout/lines.yaml` made all stock, 3 of 299 groups were skipped with no fault, and 2 before. The one that was read came 10 s after the viewer had connected, in both runs, which fits
 BBR's probe of the round trip. That was not confirmed.
+
+## Our libraries needed it too
+
+It was first built for whole delivery only, on the guess that sending ahead leaves little for a group's end. The independent check then resumed a library viewer after 3.01-3.07 s: its groups were 125 KB,
+which is one batch, so nothing went ahead. Smaller batches during a failover would multiply the packets of every thin viewer. So the head start now goes by the time that a viewer's last write takes, whatever its delivery.

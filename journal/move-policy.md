@@ -61,3 +61,9 @@ hottest channel is really off the air, so relays that the viewer knows to be [it
 |---|---|---|
 | A quarter of the runs of one test dialled once too often | A new spare was sought in the list's order, so first at the relay that had just crashed. Sorting by the roster's back-off did nothing, since a healthy group clears that. | The relay that the viewer had to leave goes last. |
 | 18 of 3,000 runs cut early frames with no fault | A group's notice overtook its last bytes after a pause of 0.5 s, which read as a relay frozen in mid-group. A held end is such a pause, so on a busy relay this would have dialled for nothing. | The half second runs from the notice too. None of 1,500 runs then failed. |
+
+## A group that the application never got
+
+In `starved-gateway.yaml` one viewer had neither a group nor a signal for 10.8 s. A group had come 3.9 s old, the policy had delivered it, and the last check of age dropped it 100 ms later.
+The policy counted its 8 s from that group. Not counting groups that are nearly stale would say `unavailable` to a viewer whose groups are all like that, so the libraries now tell the policy of the drop.
+A second copy of a group from another relay had put the signal off in the same way, and no longer does.

@@ -53,7 +53,7 @@ with such viewers, had a raw lateness of 1.3 s at p99, froze 5,119 of them and r
 | With spares, at 511f6b6 | **Collapse at 230,000 viewers, before any fault, and no recovery in 150 s.** Spares had doubled the handshakes and sessions, to over 5 cores at 17,000 viewers. One relay hiccuped, its viewers left, and within 6 s every relay was dropping packets. Dark viewers dialled 2.7 times a second each. | A crowd spaces its dials, and a crowded relay advises no spares: [site.md](site.md). |
 | The same without spares | All 300,000 got in. Killing all 800 active sources froze nobody. A crash froze 276 of its 25,000, and a pause 11,672, with 3,599 skips. Void, as the load ran late in one row of hits. Faults came 18 s apart, so later ones met relays of 32,000 that were out of open files. | Movers get through the handshake queue and use more of the files; load evens out in about 35 s; the scenario waits for that. |
 
-The changes in that last column, and the load's below, have not been run at this size: no machines could be had for it.
+The changes in that last column, and the load's below, have not been run at this size: no machines could be had for it. [crowded-pause.md](crowded-pause.md) has what one machine shows.
 
 **Why the load stalled.** A late process now records what it did meanwhile. In the stalls of the second run it was busy, with 22-58% of the cores of a machine that two shared,
 and read nothing from disk. In half of those listed a garbage collection ended within the stall. So the collector is the likely cause, and not hosts that withhold the CPU, as had been guessed. A process has a goroutine for each

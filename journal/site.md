@@ -51,7 +51,7 @@ In the policy's model a viewer of a swamped site of 25,000 a relay dials at most
 | Open files | The survivors of the earlier crash still had 27,000 viewers, 17,500 on TCP, and movers were refused at 19,000 | Movers may use 97.5%, and files count in a relay's load. |
 | The restarted relay refilled at 400 a second | Viewers were shed only when they asked for the clock | The relay now picks them itself, up to 1,000 a second for one neighbour. |
 
-These changes and the spacing of dials were made after both runs, and have been tried only in the model and with crowds of 1,200 on one machine.
+These changes and the spacing of dials were made after both runs, and have been tried only on one machine: [crowded-pause.md](crowded-pause.md).
 
 ## Evening out
 
