@@ -122,12 +122,6 @@ func (c *candidate) meets(other *candidate) bool {
 	return slices.ContainsFunc(c.route.Hops[1:], func(hop string) bool { return slices.Contains(other.route.Hops, hop) })
 }
 
-// samePath reports whether one of two routes crosses links, and the other crosses all of those too.
-func (c *candidate) samePath(other *candidate) bool {
-	shared := min(len(c.route.Hops), len(other.route.Hops))
-	return shared > 1 && slices.Equal(c.route.Hops[:shared], other.route.Hops[:shared])
-}
-
 // inProgress returns the group that the source should finish next.
 func (c *candidate) inProgress() media.Seq {
 	if c.report.Whole {

@@ -348,9 +348,6 @@ func (s *Splicer) reportSwitch(now time.Time, to *candidate, seq media.Seq) {
 	if from.source != to.source && !s.verdict.changed.Before(s.output.at) {
 		s.verdict.changed = now
 	}
-	if from.source != to.source && from.samePath(to) && from.usable() && s.delay(now, from) > workingSlack {
-		s.failover.futile++
-	}
 	s.host.OnSwitch(status.Switch{
 		At: now, Channel: s.path, Track: s.track, From: s.describeRoute(from), To: s.describeRoute(to),
 		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers,

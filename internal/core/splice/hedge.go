@@ -23,8 +23,6 @@ type failover struct {
 	troubleAt time.Time // when the active route was last in trouble
 	helpless  time.Time // since when no standby has been hopeful either
 	search    search
-	// futile counts the changes of source along one path, off a route that was far behind, since the last time without trouble.
-	futile int
 
 	// witness is a second path to the active source, which is only watched. Its
 	// reports tell a fault of the path from one of the source.
@@ -43,9 +41,6 @@ func (s *Splicer) hedge(now time.Time) {
 	}
 	if cause == "" {
 		f.since, f.helpless, f.search = time.Time{}, time.Time{}, search{}
-		if s.output.at.Sub(f.troubleAt) > trialTime {
-			f.futile = 0
-		}
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {
 			for _, c := range s.candidates {
 				c.backoff, c.backoffEnds = 0, time.Time{}
@@ -131,7 +126,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	}
 	for t := sameSource; t <= doubtful; t++ {
 		for _, c := range s.candidates {
-			if c == s.active || !c.usable() && !c.leftWhole(s.output.next) || turn(c) != t || s.pathIsFull(now, c) {
+			if c == s.active || !c.usable() && !c.leftWhole(s.output.next) || turn(c) != t {
 				continue
 			}
 			if !c.hedged() && s.addsNothing(now, c, standby) {

@@ -139,9 +139,6 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if own != nil && !s.output.started {
 		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
 	}
-	if s.pathIsFull(now, rival) {
-		return true
-	}
 	if s.switchFrom != nil || own == nil && !s.playing() {
 		return false // the active route has supplied nothing yet, or viewers have nothing at all
 	}
@@ -155,13 +152,6 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	open := s.offered(now, c, false)
 	goesOn := open != nil && open.Seq > theirs.Seq && s.delay(now, c) < lateAllowance && !s.silent(now, c)
 	return own != nil || goesOn || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
-}
-
-// pathIsFull reports whether a rival is behind the same links as the active route, and each source has
-// fallen behind there in turn. The path is then too slow for either, and one more change would not help.
-func (s *Splicer) pathIsFull(now time.Time, rival *candidate) bool {
-	c := s.active
-	return s.failover.futile >= 2 && now.Sub(s.verdict.changed) < recentChange && rival.source != c.source && rival.samePath(c) && c.usable()
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
