@@ -47,7 +47,6 @@ Each shrunk scenario is a test. The last column counts failures among 200 neighb
 | 412372930 | After a full link, each source had other holes, and each hole changed the source. Dropping the backoff above made that four times as likely. | A hole that is too late for players is passed over. | 34, then 1 |
 | 412321424 | A route that had just taken over got 350 ms to answer, while another had the group. | Not once the group is 220 ms late. | 1 after |
 | 402043637 | A group waited 450 ms after a change of source that viewers had never seen. | Only after one that they saw. | 17 after, with a round trip of 1.3 s |
-| 500018122 | Two sources took turns on one link at 90%. The changes above had made that 30 times as likely, and undoing one of them moved it to 321013723. | After two such changes the path is taken to be full. | 31 of 60, then 1 of 100 |
 
 These still fail. They came from 60,000 seeds with two or more slow links, which stand for about 500,000 crowded and over a million plain ones.
 
@@ -83,7 +82,11 @@ expires before its end. On real processes, a link at 90% for 65 s delivered 10 g
 | 90% | 16% | 70% | 6% | 6% |
 | 70% | 4% | 21% | 4% | 4% |
 
-It was left out, since it does nothing for a pair. A hedge puts 2 to 4 s of the standby into the same queue, and withdrawing it takes nothing back out. A fix needs a link to drop what a withdrawn request has queued,
+These changes made sources take turns more often on other such links: 31 of 60 neighbours of 500018122 fail where 1 did, and 33 of 40 of 511060235 where 7 did. Restoring the backoff for a route that
+was late already only moved the failures to 321013723. Commit aa6aac5 held the source for a minute once each had fallen a second behind on one path, which left 1 in 100. **It was wrong, and was reverted.** Sources that lag or stall in turn
+look just the same, and viewers then stayed on the bad one. Seed 510093355 and the independent check each showed that within 20 minutes, after 9,000 seeds aimed at it had passed.
+
+The patch was left out, since it does nothing for a pair. A hedge puts 2 to 4 s of the standby into the same queue, and withdrawing it takes nothing back out. A fix needs a link to drop what a withdrawn request has queued,
 and the simulator's link to drop expired frames as the real one does. Shedding whole groups at the sender after a shorter wait would be simpler, but it would also shed the bursts of a mass failover.
 
 ## Sound without timestamps
@@ -94,3 +97,18 @@ as the reading lasted. The earlier guess, a slow drift, had been rejected becaus
 
 For undeclared groups under 250 ms, a count is now carried on by no less than the mean over the longest run seen. Failures among 300 neighbours fell from 12 to 1, and that one passes since. Not carrying such
 counts on at all would be simpler, but a late survivor would then pass for live. The run on real processes was not reproduced, so this is its likely cause and no more.
+
+## The sweeps
+
+Every sweep of 100,000 declared seeds, each on a new range. The aim of no failure is missed.
+
+| First seed | Build | Failed |
+|---|---|---|
+| 400,000,000, crowded | Before | 3, all since fixed |
+| 401,000,000, crowded | 8aa7484 | 0 |
+| 402,000,000, crowded, stopped about halfway | With the fixes for batches and reports | 2, both since fixed |
+| 500,000,000, crowded, stopped early | 8b86571 | 1 |
+| 510,000,000, crowded | aa6aac5 | 3, one by that commit's own fault |
+| 511,000,000 | fb9555d | 2 |
+| 530,000,000, crowded | 76d01ec | 1 |
+| 531,000,000 | 76d01ec | 1 |
