@@ -77,6 +77,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [simulator](simulator.md), [one-judge](one-judge.md) | The core runs in virtual time, on the drills' scenarios and before their judge |
 | [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge |
 | [slow-paths](slow-paths.md) | Finding the one good path among slow ones, and what to do when there is none |
+| [long-shots](long-shots.md) | Detours that all cross one slow gateway drowned it, so they have a small ration of their own |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |

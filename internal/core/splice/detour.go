@@ -113,7 +113,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 			continue // no path will bring the group
 		}
 		r, found := s.channel.Detour(c.route, s.shunned(now, c.source))
-		if found && (s.active != nil && !s.active.usable() || s.host.takeDetour(now)) {
+		if found && s.mayOpen(now, r) {
 			s.addDetour(now, r)
 			added = true
 		}
@@ -122,6 +122,44 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 		search.rounds++
 	}
 	return added
+}
+
+// mayOpen reports whether the rations allow a detour, and books it. A track that has lost its route needs none.
+func (s *Splicer) mayOpen(now time.Time, r route.Route) bool {
+	switch {
+	case s.active != nil && !s.active.usable():
+		return true
+	case !s.keepsSharedLinks(r):
+		return s.host.takeDetour(now)
+	case s.host.takeLongShot(now):
+		s.failover.longShots++
+		return true
+	}
+	return false
+}
+
+// keepsSharedLinks reports whether r begins with the links that the plan's usable routes all begin with. One fault
+// there, such as a busy gateway, would explain all their trouble, and r would only add to it.
+func (s *Splicer) keepsSharedLinks(r route.Route) bool {
+	var shared []string
+	for _, c := range s.candidates {
+		switch {
+		case c.role != planned || !c.usable():
+		case shared == nil:
+			shared = c.route.Hops
+		default:
+			shared = commonStart(shared, c.route.Hops)
+		}
+	}
+	return len(shared) > 1 && len(commonStart(shared, r.Hops)) == len(shared)
+}
+
+func commonStart(a, b []string) []string {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
 }
 
 // detourAnswered takes a detour's first report. If that shows its path to be behind too, the next round need not wait.

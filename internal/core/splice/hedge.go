@@ -23,6 +23,8 @@ type failover struct {
 	troubleAt time.Time // when the active route was last in trouble
 	helpless  time.Time // since when no standby has been hopeful either
 	search    search
+	// longShots counts those that the present trouble has taken from the ration.
+	longShots int
 
 	// witness is a second path to the active source, which is only watched. Its
 	// reports tell a fault of the path from one of the source.
@@ -40,7 +42,7 @@ func (s *Splicer) hedge(now time.Time) {
 		cause = causeLate
 	}
 	if cause == "" {
-		f.since, f.helpless, f.search = time.Time{}, time.Time{}, search{}
+		f.since, f.helpless, f.search, f.longShots = time.Time{}, time.Time{}, search{}, 0
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {
 			for _, c := range s.candidates {
 				c.backoff, c.backoffEnds = 0, time.Time{}
@@ -92,11 +94,15 @@ func (s *Splicer) endHedges(now time.Time, cause string) {
 	}
 }
 
-// repay ends a hedge that has done good.
+// repay ends a hedge that has done good. If that was on a detour, so has the search.
 func (s *Splicer) repay(c *candidate) {
 	if c.hedged() {
 		c.askedAt = time.Time{}
 		s.host.giveBackHedge()
+		if f := &s.failover; c.role == detour {
+			s.host.giveBackLongShots(f.longShots)
+			f.longShots = 0
+		}
 	}
 }
 

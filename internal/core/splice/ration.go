@@ -21,6 +21,11 @@ const (
 	// A detour is only watched at first. A pair needs two a round, and when links are slow or flap, several rounds.
 	detoursAtOnce  = 8
 	detoursASecond = 0.5
+	// A long shot is a detour that keeps the links which the planned routes share. It helps only if each
+	// has a fault of its own, and otherwise loads what is at fault. So a track gets about one, and is
+	// paid back if a detour takes over.
+	longShotsAtOnce  = 1
+	longShotsASecond = 0.02
 
 	trialsAtOnce  = 1.0 / 16
 	trialsASecond = trialsAtOnce / float64(trialTime/time.Second)
@@ -44,9 +49,9 @@ func (r *ration) take(now time.Time, limit, perSecond float64) bool {
 
 // Rations are a relay's. They are safe for concurrent use, and the zero value is ready.
 type Rations struct {
-	mu                      sync.Mutex
-	tracks                  int
-	hedges, detours, trials ration
+	mu                                 sync.Mutex
+	tracks                             int
+	hedges, detours, longShots, trials ration
 }
 
 func (r *Rations) addTracks(count int) {
@@ -76,6 +81,16 @@ func (r *Rations) giveBackHedge() {
 // takeDetour has a ration of its own, since a detour is needed most when hedges have been doing no good.
 func (r *Rations) takeDetour(now time.Time) bool {
 	return r.take(&r.detours, now, detoursAtOnce, detoursASecond)
+}
+
+func (r *Rations) takeLongShot(now time.Time) bool {
+	return r.take(&r.longShots, now, longShotsAtOnce, longShotsASecond)
+}
+
+func (r *Rations) giveBackLongShots(count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.longShots.owed -= float64(count)
 }
 
 func (r *Rations) takeTrial(now time.Time) bool {
