@@ -8,7 +8,7 @@ three and a half hours were refused, the last for three machines. So the region 
 | `scale/region-small.yaml`: 8 relays of 2 cores, 50,000 viewers | Viewers a core, and so the queue of handshakes | The network is loopback, and the load saturates its 16 cores in each burst. |
 | `scale/region-ports.yaml`: 12 relays behind ports of 19 Mbit/s, 6,000 viewers | A burst of 0.8 s through a real queue | Cores are idle, and a crowd of 500 spaces its dials less. |
 
-Neither has the limit on open files, which caused most of the skips at full density.
+Neither has the limit on open files, which had many movers refused at full density.
 
 ## Did the changes help?
 
@@ -43,7 +43,7 @@ A death just before a viewer's turn can't show sooner than the turn, so more sig
 | | Before | With it |
 |---|---|---|
 | Viewers who froze | 178, 1,891, 760 | 4,264, 2,983, 107 |
-| Dials in the 2 s after the move | under 700 | 6,458 and 4,463 in two runs of three |
+| Dials in the 2 s after the move | 619 in the one run with freezes then | 6,458 and 4,463 in two runs of three |
 
 The movers made their new relays' bursts later. Those then owed thousands of signs of life in mid-burst, sent them late, and lost their own viewers. That is how the collapse began, so the allowance stays.
 Of the three runs before, one skipped 15 groups and was void. Another **breached P2** with nothing skipped, and its record was not kept. The likely case is a viewer that heard from its relay just before the pause,
