@@ -108,7 +108,7 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 			continue
 		}
 		// Such a move would be followed by another: to the better source, or back when this one's damping ends.
-		interim := proving != nil && c.source != proving.source || s.active.route.Unstable && s.active.healthy() && c.route.Cost > s.active.route.Cost
+		interim := proving != nil && c.source != proving.source || s.active.route.Unstable && s.active.healthy() && s.mayOutrank(c)
 		if fit && interim && c.source != s.active.source && s.mayStay(now) {
 			continue
 		}
@@ -120,6 +120,14 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		}
 	}
 	return s.active
+}
+
+// mayOutrank reports whether the active source could rank before c if it were not damped. The path
+// in use can't tell: a source that ranks second is given the path that shares the least, not its cheapest.
+func (s *Splicer) mayOutrank(c *candidate) bool {
+	return slices.ContainsFunc(s.candidates, func(own *candidate) bool {
+		return own.source == s.active.source && own.route.Cost <= c.route.Cost
+	})
 }
 
 // mayStay reports whether nothing but its rank speaks against the active route.
