@@ -112,3 +112,8 @@ Every sweep of 100,000 declared seeds, each on a new range. The aim of no failur
 | 511,000,000 | fb9555d | 2 |
 | 530,000,000, crowded | 76d01ec | 1 |
 | 531,000,000 | 76d01ec | 1 |
+| 540,000,000, crowded | 8af092d | 5, which all fail at 76d01ec too |
+| 541,000,000 | 8af092d | 0 |
+
+The crowded failure at 76d01ec was a needless move away from a damped source, and back when its damping ended. The rule against that compared the cost of the path in use, which had been planned
+for a standby and was not the source's cheapest. It now compares the cheapest that the edge holds.
