@@ -388,7 +388,43 @@ This relay lost them nothing. A released relay that nobody had watched cost a mo
 
 ## Open findings
 
-**At ce909aa, with seed 83, all 102 scenarios passed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 8 cores,
+**At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
+and the rest ten at a time on 19. That took under 8 minutes, for 187,517 subscriptions and 2,971,628 events. The older release was 80e6d1b. The recorder never ran late.
+
+| Run | Passed | Failed |
+|---|---|---|
+| `TestPromises`, 71 | 70 | `lagging-standby-takes-over` |
+| `TestUpgrades`, 14 | 14 | |
+| `TestCrowds`, 22 | 22 | |
+
+**The breach is of P3, and is not fixed.** A lite-04 standby led by 400 ms, and fell 500 ms behind at 8 s. The main source stalled at 18 s, and at 24 s the viewers moved to an edge
+that nobody had watched. There one viewer with a 3 s budget got a video group 3.17 s old. One with the default budget, whose application had been napping, got nine groups of sound 4.04 to 4.36 s old.
+Those ages go by the standby's first schedule, and all are within the budget by the main source's. The channels with timestamps had no finding.
+
+The scenario was run once more, to learn whether that is new: the relay of 0790cae gives the same ten findings with that seed. The cause is not confirmed. An ingress reports a slip
+only between two steady groups, and against the period that it has measured. Without timestamps, the pause itself probably upsets one or the other.
+
+P2 allows 12 more findings, though those players would freeze.
+
+| Scenario | Finding |
+|---|---|
+| `lagging-standby-takes-over` | When their edge paused, six viewers got lite-04 audio 1.00 to 1.05 s late. |
+| `sources-fail-at-a-starved-edge` | Viewers who are 80 ms away got two groups 1.01 and 1.25 s late. |
+| `brief-pauses` | A viewer with a 3 s budget skipped a group. |
+| `old-e1-i2-relays-pause` | A viewer who is 80 ms away got a group of each track 1.02 and 1.08 s late. |
+
+### What the newest scenarios found
+
+| Breach | Scenario and seed | Cause | Now |
+|---|---|---|---|
+| P2: our library, on a line of four times the bitrate, resumed after 3.01 to 3.02 s. | `slow-lines-source-crashes` and `-stalls`, 101 | A group of about one batch has nothing that goes ahead, and only whole delivery had a head start. | Fixed by 6b86ba8. Both passed with seeds 103 and 131. |
+| P2, P4: nearly every channel was dark for the last 16 s of the run, with a healthy source. | `sources-stall-in-turn-on-one-path`, 103 | aa6aac5 stopped changing source on a path where each had fallen behind in turn. A source's own stall counted as that too. The commit before it passed. | Undone by 76d01ec. Seeds 103 and 131 pass. |
+
+The rule on dropped connections was wrong at first. It allowed QUIC's 5 s, but the stock viewers here give up after 3 s themselves, so its first run had 31 false findings.
+
+### Seeds 83 and 97
+
+At ce909aa, with seed 83, all 102 scenarios that then existed passed, and none was void. Each was run once, in a process of its own: the crowds three at a time on 8 cores,
 and the rest nine at a time on 18. The older release was 80e6d1b. The recorder ran late in seven crowds, by 154 ms at most, and no crowd had a finding of any kind.
 One run of a scenario proves little about a rare breach, so one below that has no known cause stays open: the age in `both-stall-long`.
 
