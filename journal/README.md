@@ -81,5 +81,6 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
+| [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md) | The builds that later ones are measured against |
