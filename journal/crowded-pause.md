@@ -62,6 +62,23 @@ the middle of such a burst.
 
 **Not built: a second opinion by datagram.** A late viewer would ask a neighbour whether it still hears the relay, which needs no grace and no handshake. Browsers can't send one.
 
+## Every fault, on the last build
+
+The whole of `region-small.yaml` at 8983c34, three times, on a slower machine: the relays used 34% of their cores where they had used 26%. **All three were void**, since the load ran up to 470 ms late.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| P2's 3 s breached, for viewers | 101 | 6 | 4 |
+| Groups skipped, of 3.8 million | 0 | 6 | 0 |
+| Froze: all sources die; an edge crashes | 0; 1 | 0; 0 | 0; 0 |
+| An edge pauses; drains | 2,770; 3,255 | 1,087; 0 | 404; 0 |
+| A gateway crashes; pauses; drains | 243; 1,326; 41 | 290; 2,692; 1,075 | 400; 2,650; 0 |
+
+The first breach after each fault was a viewer on QUIC. In the third run it was the case guessed above: it had a group 108 ms before the pause, and asked a neighbour 3.13 s after that group.
+
+A drain moves 2,000 viewers a second whatever the site. For seven neighbours of two cores that is six times the load that it is in the real region, and in the first run it made one of them late enough to lose its own
+viewers. Pacing a drain by the site's cores is the obvious next step, and was not tried.
+
 ## Also seen
 
 - A port of 15 Mbit/s that is two thirds full, and whose rate the relay is not told, froze 10 to 50 of 6,000 viewers in each group with no fault, and breached P2 and P3 at the pause (743fb2c). Told the rate, the relays refused a tenth of
