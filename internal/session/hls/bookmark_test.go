@@ -40,19 +40,21 @@ func (r *relay) successor(seq media.Seq) *relay {
 	return next
 }
 
+// discontinuities break a relay's timeline, and return the number of the next group.
+var discontinuities = map[string]func(*relay) media.Seq{
+	"a restart": func(r *relay) media.Seq {
+		r.signal(port.Renumbered)
+		r.signal(port.Flowing)
+		return 0
+	},
+	"another sound format": func(r *relay) media.Seq {
+		r.recatalog(soundAt(44100))
+		return 103
+	},
+}
+
 func TestARelayThatMissedADiscontinuityNeverShowsAPlayerLowerNumbers(t *testing.T) {
-	changes := map[string]func(*relay) media.Seq{
-		"a restart": func(r *relay) media.Seq {
-			r.signal(port.Renumbered)
-			r.signal(port.Flowing)
-			return 0
-		},
-		"another sound format": func(r *relay) media.Seq {
-			r.recatalog(soundAt(44100))
-			return 103
-		},
-	}
-	for name, change := range changes {
+	for name, change := range discontinuities {
 		t.Run(name, func(t *testing.T) {
 			watched(t, func(t *testing.T, r *relay) {
 				before := r.join(t)

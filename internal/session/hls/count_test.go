@@ -44,18 +44,7 @@ func (p player) reload(t *testing.T, r *relay) (playlists string) {
 }
 
 func TestPlayersWhoJoinAfterADiscontinuityGetTheSamePlaylistsFromEveryRelay(t *testing.T) {
-	changes := map[string]func(*relay) media.Seq{
-		"a restart": func(r *relay) media.Seq {
-			r.signal(port.Renumbered)
-			r.signal(port.Flowing)
-			return 0
-		},
-		"another sound format": func(r *relay) media.Seq {
-			r.recatalog(soundAt(44100))
-			return 103
-		},
-	}
-	for name, change := range changes {
+	for name, change := range discontinuities {
 		t.Run(name, func(t *testing.T) {
 			watched(t, func(t *testing.T, witness *relay) {
 				seen, cold := map[string]string{}, newRelay()
