@@ -233,9 +233,12 @@ func (f *Feed) begin(now time.Time, m wire.Begin) {
 		f.abort(other)
 	}
 	switch {
-	case c == nil && m.Skip > 0, c != nil && m.Skip > len(c.Frames):
+	case c == nil && m.Skip > 0:
 		return // it answers a request that we have since withdrawn
-	case f.stale(now, m.Born, f.keep):
+	case c != nil && m.Skip > len(c.Frames), f.stale(now, m.Born, f.keep):
+		if c != nil {
+			f.abort(c) // the frames that follow don't go on from its last
+		}
 		return
 	case c == nil:
 		c = &Copy{Seq: m.Seq, Life: m.Life, Born: m.Born}
