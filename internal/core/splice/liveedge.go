@@ -108,6 +108,9 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 // keptBy reports whether k keeps the track's cadence. A period far shorter than
 // timestamps show was learnt from groups that were cut short.
 func (e *liveEdge) keptBy(k *clock) bool {
+	if e.steady && !e.unstamped && !k.unstamped && e.period >= longGroup && (k.period-e.period).Abs() > e.period/25 {
+		return false // sources cut their groups alike, so its timestamps run at another rate, and so do its dates
+	}
 	return k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped)
 }
 
