@@ -10,6 +10,9 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
+// highestState leaves room to number a state track upwards, within moq-lite's 62 bits.
+const highestState = 1 << 61
+
 // stateGroup is the group of a state track that the sink has, and the number
 // that it was given. Sources count such groups independently, so a changed one
 // is numbered upwards.
@@ -46,7 +49,7 @@ func (s *Splicer) stepState(now time.Time) {
 		if otherAuthor && shown.delivered && samePayloads(shown.copy, g) {
 			return // another source says the same, as far as it has got
 		}
-		shown = &stateGroup{seq: max(g.Seq, o.next), merged: merged}
+		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), merged: merged}
 		s.latestOfState, o.next = shown, shown.seq+1
 		o.cut(s.sink)
 	}

@@ -152,7 +152,7 @@ func (m Reply) Append(b []byte, v Version) []byte {
 			return m.Terms.Append(b)
 		}
 		start := len(b)
-		b = quicvarint.Append(b, uint64(m.Group))
+		b = quicvarint.Append(b, min(uint64(m.Group), quicvarint.Max)) // an older ingress lets any number in
 		if kind == ReplyDrop {
 			b = quicvarint.Append(quicvarint.Append(b, uint64(m.Last)), uint64(m.Code))
 		}
@@ -203,5 +203,8 @@ func (m GroupHeader) Append(b []byte) []byte {
 func (r *Reader) GroupHeader() (GroupHeader, error) {
 	f := r.message()
 	m := GroupHeader{Subscription: f.uint(), Seq: media.Seq(f.uint()), Birth: f.birth()}
+	if m.Seq >= quicvarint.Max { // the end reply names the number after it
+		f.fail("group number %d is too large", m.Seq)
+	}
 	return m, f.done()
 }
