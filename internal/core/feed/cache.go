@@ -99,17 +99,35 @@ func (f *Feed) add(now time.Time, c *Copy) {
 		f.forget(f.copies[i])
 		f.copies = slices.Delete(f.copies, i, i+1)
 	}
-	for len(f.copies) > 0 && (f.keep == 0 || f.expired(now, f.copies[0]) || len(f.copies) > MaxCacheGroups) {
+	for len(f.copies) > 0 && (f.expired(now, f.copies[0]) || len(f.copies) > MaxCacheGroups) {
 		f.forget(f.copies[0])
 		f.copies[0], f.copies = nil, f.copies[1:]
 	}
 	i, _ := f.search(c.Seq)
 	f.copies = slices.Insert(f.copies, i, c)
 	f.size += c.Size
+	f.keepLatest(c.Life)
 	for _, r := range f.requesters {
 		r.offer(now, c)
 	}
 	f.changed()
+}
+
+// keepLatest leaves a state track its highest group, and its highest whole one in case that is never finished.
+func (f *Feed) keepLatest(life wire.Life) {
+	if f.keep != 0 {
+		return
+	}
+	var highest, whole *Copy
+	for _, c := range f.copies {
+		if c.Life != life || c.Dead {
+			continue
+		}
+		if highest = c; c.Whole {
+			whole = c
+		}
+	}
+	f.drop(func(c *Copy) bool { return c != highest && c != whole })
 }
 
 // expired reports whether c must go. It is asked of the lowest numbers first.

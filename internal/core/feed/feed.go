@@ -291,6 +291,7 @@ func (f *Feed) end(c *Copy, m wire.End) {
 		c.Born = m.Born
 	}
 	f.settle(c)
+	f.keepLatest(c.Life)
 }
 
 // abort gives up on an unfinished copy. Its frames stay, for a resumption.

@@ -97,7 +97,7 @@ func (s *Splicer) stateRank(c *candidate) int {
 
 // latest returns a state track's group, unless an earlier life left it.
 func (c *candidate) latest() *feed.Copy {
-	for _, g := range c.hold.Copies() {
+	for _, g := range slices.Backward(c.hold.Copies()) {
 		if !g.Dead && g.Life == c.report.Life && (g.Whole || len(g.Frames) > 0) {
 			return g
 		}
