@@ -279,10 +279,10 @@ func (s *Source) Leave(now time.Time, clean bool) {
 // still running. Some clients do only that before they hang up.
 func (s *Source) finishedItsTracks() (finished bool) {
 	for _, k := range s.table.tracks[s.key] {
-		if k.report.State == wire.Live && k.report.Steady {
+		if k.report.State != wire.Ended && k.report.Steady { // a broken session has ended its pulls by now
 			return false
 		}
-		finished = finished || k.report.State == wire.Ended
+		finished = finished || k.report.State == wire.Ended && !k.feed.HoldsState()
 	}
 	return finished
 }
