@@ -334,7 +334,7 @@ func (s *Splicer) describe(c *candidate) {
 	if s.edge.period > 0 {
 		info.Period, info.Steady = s.edge.period, s.edge.steady
 	}
-	if c.live() && info != s.output.info || s.output.info.Timescale == 0 && info.Timescale != 0 {
+	if c.live() && info != s.output.info || c.report.Life != 0 && info.Timescale != s.output.info.Timescale {
 		s.output.info = info
 		s.sink.Info(info)
 	}
