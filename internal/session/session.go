@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
@@ -36,6 +37,7 @@ type session struct {
 
 	first       chan struct{} // closed once subscription 0 has been served
 	servedFirst sync.Once
+	handlers    atomic.Int32 // of streams, running or waiting
 
 	mu       sync.Mutex
 	hasSetup bool

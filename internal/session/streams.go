@@ -9,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/source"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -33,8 +34,27 @@ func (s *session) refusal(err error) lite.Code {
 	return lite.CodeCancel
 }
 
+// A stream that its client has cancelled no longer counts against the transport's limit, though its handler
+// may still wait for the setup or for its turn. So handlers have limits of their own. The larger is above
+// what the transport lets a client keep open.
+const maxHandlers, maxBeforeSetup = 9000, 600
+
+// enter counts a stream's handler, which must take itself off again. Past the limit it closes the session.
+func (s *session) enter() bool {
+	limit := int32(maxHandlers)
+	if !s.isReady() {
+		limit = maxBeforeSetup
+	}
+	n := s.handlers.Add(1)
+	if n > limit && s.conn.Context().Err() == nil {
+		s.fail(fmt.Errorf("%w: over %d streams wait to be served", source.ErrLimit, limit))
+	}
+	return n <= limit
+}
+
 func (s *session) serveBidi(stream transport.Stream) {
-	if !s.awaitReady() {
+	defer s.handlers.Add(-1)
+	if !s.enter() || !s.awaitReady() {
 		return
 	}
 	if err := s.dispatchBidi(stream); err != nil {
@@ -87,7 +107,10 @@ func (s *session) subscribe(stream transport.Stream, m lite.Subscribe) {
 }
 
 func (s *session) serveUni(stream transport.RecvStream) {
-	stream.Stop(transport.Code(s.refusal(s.dispatchUni(stream))))
+	defer s.handlers.Add(-1)
+	if s.enter() {
+		stream.Stop(transport.Code(s.refusal(s.dispatchUni(stream))))
+	}
 }
 
 func (s *session) dispatchUni(stream transport.RecvStream) error {
