@@ -97,11 +97,11 @@ func Refuse(s transport.Stream, code lite.Code) {
 
 // begin counts a request, which must be followed by end, or refuses it.
 func (v *Viewer) begin(s transport.Stream) bool {
-	_ = v.pace.Wait(v.Session.Context()) // if the session has ended, so does the request
-	if v.requests.Add(1) > MaxSubscriptions {
+	if v.requests.Add(1) > MaxSubscriptions { // those that wait count too, even if they have been cancelled
 		v.end(s, lite.CodeLimit)
 		return false
 	}
+	_ = v.pace.Wait(v.Session.Context()) // if the session has ended, so does the request
 	return true
 }
 
