@@ -97,7 +97,7 @@ func (s *source) review(now time.Time) {
 // isNews reports whether a record says anything that relays can't work out from the last.
 func (s *source) isNews(now time.Time, record health.Record) bool {
 	if s.told.IsZero() {
-		return len(record.Tracks) > 0 || now.Sub(s.connected) >= startTime
+		return len(record.Tracks) > 0 || record.Waiting || now.Sub(s.connected) >= startTime
 	}
 	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
 		expected := was.Count.After(now.Sub(s.told))
