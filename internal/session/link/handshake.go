@@ -103,6 +103,8 @@ func (m *Manager) install(l *link, decides bool) error {
 	switch {
 	case m.ctx.Err() != nil:
 		return errStopping
+	case m.expelled != nil && m.expelled(l.peer):
+		return closeWith(wire.Leaving, "%q is no longer in the mesh of %q", l.peer, m.cfg.Name)
 	case !ours.Named && !l.theirs.Named:
 		return errUnlisted
 	case old == nil || old.failing():

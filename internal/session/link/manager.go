@@ -94,6 +94,7 @@ type Manager struct {
 	complaints map[string]time.Time // when each recent problem was logged
 	settingUp  int                  // connections to listed peers that are open, and not yet part of a link
 	answered   time.Time            // when a listed peer last did
+	expelled   func(string) bool    // from the last Expel
 }
 
 // New returns a running Manager with no peers.
@@ -149,10 +150,10 @@ func (m *Manager) SetPeers(peers []Peer) {
 	}
 }
 
-// Expel closes the links of the peers that match. It is for peers whose next
-// TLS handshake will be refused; any other simply links again.
+// Expel closes the links of the peers that match, and refuses their new ones until the next call.
 func (m *Manager) Expel(match func(peer string) bool) {
 	m.mu.Lock()
+	m.expelled = match // for those whose TLS handshake is over already
 	links := maps.Clone(m.links)
 	m.mu.Unlock()
 	for peer, l := range links {
