@@ -10,6 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	batchGrain = 400 * time.Millisecond
 	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
 	earlyPatience = 800 * time.Millisecond
+	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
+	catchUpPatience = 4 * time.Second
 )
 
 // scheduler decides when each waiting subscription has its turn to send.
@@ -95,7 +98,9 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 		}
 		return whole, s.offset
 	}
-	switch {
+	switch rest := v.from(s.cursor.next); {
+	case s.cursor.placed && s.terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
+		return now.Add(catchUpPatience), 0
 	case s.joining && s.isMover():
 		return now, -moverLead
 	case s.joining && !s.track.isState:
