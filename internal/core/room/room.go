@@ -87,6 +87,8 @@ type Price struct {
 	Weight    float64 // the work of a bit on the viewer's transport
 	// Resumes says that a source has just failed, and that the promise to resume rests on the next group.
 	Resumes bool
+	// Untimed says that the viewer's player has no timing for this track yet, so even a mover may have any slot.
+	Untimed bool
 }
 
 // Work returns the work of sending so many bits in one go.
@@ -252,7 +254,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	r.viewers++
 	seat := Seat{class: c, booked: p.of(p.Size)}
 	latest := lastSlot
-	if mover {
+	if mover && !p.Untimed {
 		latest = lastMoverSlot
 	}
 	seat.Slot = r.schedule.book(seat.booked, demand{r.portRate(), r.cores.rate()}, latest)

@@ -71,6 +71,7 @@ func (s *subscription) takeSeat(v *view) bool {
 	hub := s.viewer.hub
 	t := s.tariff()
 	price := t.price(v, hub.started)
+	price.Untimed = s.terms.Start == 0 && s.viewer.admitted.Load()
 	hub.meter.locked(func(r *room.Room, now time.Time) {
 		if s.track.classes[t] == nil {
 			s.track.classes[t] = new(room.Class)
