@@ -49,6 +49,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
+	r.port.relax(now)
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }

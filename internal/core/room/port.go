@@ -241,6 +241,21 @@ func (p *port) suspect(least float64, now time.Time) bool {
 	return p.rate < 1.05*least || p.rate < deepestCut*p.before && now.Sub(p.cutAt) < longestRest
 }
 
+// relax raises a low rate that has long met no queue. So few viewers fit in it that their probes could not.
+func (p *port) relax(now time.Time) {
+	const low, gain = 150e6, 1.05
+	if p.rate < low && now.Sub(later(p.queuedAt, p.cutAt)) > longestRest {
+		p.rate *= gain
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
 func (p *port) cut(rate float64, now time.Time) {
 	if now.Sub(p.cutAt) > longestRest {
 		p.before = 0
