@@ -170,7 +170,8 @@ func (s *subscription) pick(v *view) *media.Group {
 			c.pace = 0 // so that it is measured again
 		}
 		c.next, s.failedAt = g.Seq+1, v.failedAt
-		if now.After(s.deadline(g.Born)) {
+		// A group from before the subscription says nothing: the track may be resting.
+		if now.After(s.deadline(g.Born)) && (!s.joining || !v.wholeAt.Before(s.since)) {
 			c.noteUnfit(now)
 		}
 		if !s.joining {
