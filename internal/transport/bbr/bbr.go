@@ -109,7 +109,8 @@ func (s *Sender) OnAcked(now time.Duration, number, size int64) {
 	if f == nil {
 		return
 	}
-	if rtt := now - f.sentAt; rtt > 0 && (rtt <= s.minRTT || f.quiet && now-s.minRTTAt > minRTTLife) {
+	// The window covers two round trips. If an empty path takes longer, the rate would fall with each round.
+	if rtt := now - f.sentAt; rtt > 0 && (rtt <= s.minRTT || f.quiet && (now-s.minRTTAt > minRTTLife || rtt > 2*s.minRTT+ackDelay)) {
 		s.minRTT, s.minRTTAt = rtt, now
 	}
 	s.round.best = max(s.round.best, rate)
