@@ -34,7 +34,12 @@ func (s *subscription) judge(v *view) {
 			return
 		}
 		s.fail(lite.CodeUnavailable, v.detail)
-	case v.condition == port.TooLong && budget <= v.tooLongAt:
+	case v.condition == port.TooLong:
+		// The core says nothing more if a larger budget is still too short.
+		if wait := holdUnavailable - time.Since(s.since); budget > v.tooLongAt && wait > 0 {
+			s.cursor.recheck(wait, s)
+			return
+		}
 		s.fail(lite.CodeTooLong, v.detail)
 	case s.track.isState:
 	case latest == nil:
