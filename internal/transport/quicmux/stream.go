@@ -292,6 +292,7 @@ type receiver[C code] struct {
 	err     error // follows ahead; never a timeout
 	stopped atomic.Pointer[mux.StreamError]
 	buf     [64]byte
+	reading sync.Mutex // a Read may come while WhenReadable still waits
 }
 
 func newReceiver[C code](s *session, str recvSide[C]) *receiver[C] {
@@ -328,6 +329,8 @@ func (r *receiver[C]) Read(p []byte) (int, error) {
 	if err := r.stopped.Load(); err != nil {
 		return 0, err
 	}
+	r.reading.Lock()
+	defer r.reading.Unlock()
 	if len(r.ahead) == 0 && len(p) >= len(r.buf) {
 		return r.read(p)
 	}
@@ -341,6 +344,8 @@ func (r *receiver[C]) ReadByte() (byte, error) {
 	if err := r.stopped.Load(); err != nil {
 		return 0, err
 	}
+	r.reading.Lock()
+	defer r.reading.Unlock()
 	if err := r.fill(); err != nil {
 		return 0, err
 	}
@@ -351,7 +356,9 @@ func (r *receiver[C]) ReadByte() (byte, error) {
 
 func (r *receiver[C]) WhenReadable(f func()) {
 	go func() {
+		r.reading.Lock()
 		_ = r.fill() // the next Read reports it
+		r.reading.Unlock()
 		f()
 	}()
 }
