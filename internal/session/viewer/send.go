@@ -104,7 +104,7 @@ func (s *subscription) send(v *view) (more bool) {
 			return s.sendOpen(v)
 		}
 		// The attempt is over. Unless it is known to have become the whole group, it is reset.
-		if rest := v.from(c.seq); c.attempt > v.open.lastCut && len(rest) > 0 && rest[0].Seq == c.seq && c.sent <= len(rest[0].Frames) {
+		if rest := v.from(c.seq); (c.attempt > v.open.lastCut || c.attempt == v.open.lastWhole) && len(rest) > 0 && rest[0].Seq == c.seq && c.sent <= len(rest[0].Frames) {
 			s.sendWhole(rest[0], v)
 			return s.behind(v)
 		}

@@ -79,9 +79,10 @@ type opening struct {
 	batches   []batch
 	unbatched int // bytes after the last of those
 
-	grewAt   time.Time
-	attempts uint64 // so far, open or not
-	lastCut  uint64 // the latest attempt that was cut
+	grewAt    time.Time
+	attempts  uint64 // so far, open or not
+	lastCut   uint64 // the latest attempt that was cut
+	lastWhole uint64 // and the latest that became whole
 	// The first to be cut since the last whole group had last grown at cutAt, and was cut at cutBy.
 	// Its source failed between the two.
 	cutAt, cutBy time.Time
@@ -194,6 +195,7 @@ func (t *track) Deliver(g *media.Group) {
 	now := time.Now()
 	t.size.Store(int64(g.Size))
 	t.change(func(v *view) {
+		v.open.lastWhole = v.open.attempt
 		v.open.close()
 		if v.joined = nil; g.Size > smallGroup { // a smaller one is copied for each viewer anyway
 			v.joined = joinOnce(g.Frames)
