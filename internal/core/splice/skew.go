@@ -59,17 +59,24 @@ func (s *Splicer) slipAt(seq media.Seq, born time.Time) time.Duration {
 	return min(timetable.Slip(s.output.slip, born.Sub(s.edge.project(s.output.last, seq))), maxSkew)
 }
 
-// doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
-func (s *Splicer) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
-	doubt, spread := s.slipAt(seq, born), late
+// slipped returns how much earlier than born a group began, as far as this edge or an ingress has seen dates slip.
+func (s *Splicer) slipped(seq media.Seq, born time.Time) time.Duration {
+	slip := s.slipAt(seq, born)
 	for _, c := range s.candidates {
 		if c.live() && c.aligned() {
-			trails := s.trails(c)
-			doubt = max(doubt, min(c.report.Slip-trails, maxSkew))
-			// No source is more than the allowed skew ahead of one that keeps time.
-			if c.clock != nil && c.clock.sighted && c.report.Slip < lagStep {
-				spread = max(spread, trails)
-			}
+			slip = max(slip, min(c.report.Slip-s.trails(c), maxSkew))
+		}
+	}
+	return slip
+}
+
+// doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
+func (s *Splicer) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
+	doubt, spread := s.slipped(seq, born), late
+	for _, c := range s.candidates {
+		// No source is more than the allowed skew ahead of one that keeps time.
+		if c.live() && c.aligned() && c.clock != nil && c.clock.sighted && c.report.Slip < lagStep {
+			spread = max(spread, s.trails(c))
 		}
 	}
 	switch {

@@ -77,6 +77,7 @@ type Group struct {
 	Seq    Seq
 	Born   time.Time     // start of the time that it covers at the earlier source, on this process's monotonic clock
 	Doubt  time.Duration // how much earlier than Born it may have begun, at a source that was not seen
+	Slip   time.Duration // the part of Doubt by which dates have been seen to slip
 	Source string        // name of the source that supplied it
 	Lag    time.Duration // of that source behind the earlier one
 	Frames []Frame

@@ -173,7 +173,7 @@ func (s *subscription) signOfLife() {
 func (s *subscription) vouch(g *media.Group, due time.Time) bool {
 	s.overdue.Store(false)
 	s.sentAway.Store(false)
-	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.viewer.hub.spareAdvice()}, g.Born, due)
+	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.viewer.hub.spareAdvice()}, g.Born.Add(-time.Duration(s.toldDoubt.Load())), due)
 }
 
 // vouchForPast covers what may have been sent before the viewer's request for

@@ -14,6 +14,9 @@ import (
 // lastMile is allowed for a group's end to reach the application, beyond the round trip.
 const lastMile = 50 * time.Millisecond
 
+// usualPeriod stands in for a period that is not yet known.
+const usualPeriod = 2 * time.Second
+
 // joinSlack is the least of its budget that a joiner's first group must have
 // left. The line is still unknown, and with less the next group is as close.
 const joinSlack = 150 * time.Millisecond
@@ -77,17 +80,27 @@ func (s *subscription) deadline(born time.Time) time.Time {
 }
 
 // doubtAbout is what to hold back of the budget for a group that may be older than is known.
-// One that starts out on time keeps all of it, or a tight line would carry none.
+// One that starts out on time loses only the slip that has been seen, or a tight line would carry none.
 func (s *subscription) doubtAbout(g *media.Group, period time.Duration, now time.Time) time.Duration {
-	const usualPeriod, onTime = 2 * time.Second, 500 * time.Millisecond
+	const onTime = 500 * time.Millisecond
 	period = cmp.Or(period, usualPeriod)
+	slip := media.Margin(g.Slip, s.terms.MaxLatency, period)
 	if now.Sub(g.Born) < period+onTime {
-		return 0
+		return slip
 	}
 	if s.cursor.placed {
 		period += onTime // a joiner only waits, but this viewer would skip: leave it room for a failover
 	}
-	return media.Margin(g.Doubt, s.terms.MaxLatency, period)
+	return max(slip, media.Margin(g.Doubt, s.terms.MaxLatency, period))
+}
+
+// doubtToTell is what a group's notice adds to its age. A library's check of age is the last one, and an
+// application may take its time, so that check needs as much of the doubt as still lets this viewer keep up.
+func (s *subscription) doubtToTell(g *media.Group, period time.Duration) time.Duration {
+	const move = 500 * time.Millisecond // what a group needs after a move, beyond being on time
+	period = cmp.Or(period, usualPeriod)
+	needs := period + move + max(s.line, s.cursor.took)
+	return max(media.Margin(g.Slip, s.terms.MaxLatency, period), media.Margin(g.Doubt, s.terms.MaxLatency, needs))
 }
 
 func (s *subscription) wants(seq media.Seq) bool {
@@ -226,6 +239,10 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	c := &s.cursor
 	s.releaseEnd()
 	fresh, headStart, began := c.stream == nil, s.hasHeadStart(), time.Now()
+	if !fresh { // it was opened before its dates were known
+		c.doubt = media.Margin(g.Slip, s.terms.MaxLatency, cmp.Or(v.period, usualPeriod))
+	}
+	s.toldDoubt.Store(int64(s.doubtToTell(g, v.period)))
 	s.viewer.Session.Hold() // the notice rides in the group's first write
 	defer s.viewer.Session.Flush()
 	defer s.watchWrite()()

@@ -36,6 +36,8 @@ type subscription struct {
 	first atomic.Uint64 // the lite.Bound of the first group sent
 	// The time.Duration to allow for a whole group, if a failover may call for a head start.
 	lineNeeds atomic.Int64
+	// toldDoubt is added to the age in a group's notice.
+	toldDoubt atomic.Int64
 
 	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
 	overdue, sentAway atomic.Bool
