@@ -240,6 +240,11 @@ func (k *track) finish(now time.Time, g *group) {
 		k.abort(now, g)
 		return
 	}
+	if d := &k.declared; d.believed() && g.frames < d.Frames && d.frames > 0 {
+		d.end(g) // the source has said what a whole group is, and this is not one
+		k.abort(now, g)
+		return
+	}
 	k.close(g)
 	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > pausedAfter {
 		k.guess.Paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
