@@ -118,7 +118,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	const sameSource, working, sameSourceUnproved, doubtful = 0, 1, 2, 3
 	turn := func(c *candidate) int {
 		switch {
-		case !c.healthy():
+		case !c.healthy() || s.trails(c) > unknownSkew: // a source that is seconds late looks healthy just after each group
 			return doubtful
 		case c.source != s.active.source:
 			return working
