@@ -83,7 +83,7 @@ func (s *Splicer) endHedges(now time.Time, cause string) {
 		if !c.hedged() || age <= longestHedge && (age <= shortestHedge || !s.output.at.After(c.askedAt)) {
 			continue
 		}
-		if g := s.offered(now, c, false); cause != "" && g != nil && g.Seq == s.output.next &&
+		if g := s.offered(now, c, false); (cause != "" || s.switchFrom != nil) && g != nil && g.Seq == s.output.next &&
 			(!s.overdue(now, c, g) || cause == causeIncomplete && !s.silent(now, c)) {
 			continue
 		}

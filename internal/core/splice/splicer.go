@@ -267,6 +267,9 @@ func (s *Splicer) endSegment(from *candidate, cause string) {
 func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	old := s.active
 	s.repay(c)
+	if s.switchFrom != nil && transient(cause) && old.usable() {
+		old.askedAt = now // neither has supplied a group yet, so both carry until one does
+	}
 	s.endSegment(old, cause)
 	if cause == causeFailback || cause == causeReroute {
 		s.failback.displaced = false
