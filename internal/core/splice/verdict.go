@@ -112,7 +112,7 @@ func (s *Splicer) onlyShortOfBudget(now time.Time, seq media.Seq, earliest time.
 		return false
 	}
 	due := own.Born.Add(s.edge.period + firstTransit - s.edge.cover)
-	return now.Before(due) && s.fresh(due, earliest) && s.nearlyStale(now.Add(s.lineMargin()), earliest)
+	return now.Before(due) && s.fresh(due.Add(sendMargin), earliest) && s.nearlyStale(now.Add(s.lineMargin()), earliest)
 }
 
 // borrows reports whether the active route keeps its place though another path to its
