@@ -127,6 +127,8 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups:
 		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
 			// An earlier life left it unfinished, or counted differently.
+		case g.Life != c.clock.life && g.Seq > c.clock.seq:
+			// That count stays disowned once the latest life has died too.
 		case s.fresh(now, s.bornOf(c, g)):
 			return g
 		case g.Whole && s.output.started && g.Seq >= s.output.stale:
