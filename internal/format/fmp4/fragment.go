@@ -43,6 +43,7 @@ type fragmentParser struct {
 	position int64
 	tracks   []*Track
 	samples  []Sample
+	claimed  int64 // bytes in all samples so far
 
 	moof   int64 // offset of the current moof in data
 	base   int64 // what the current traf's offsets count from
@@ -115,6 +116,9 @@ func (p *fragmentParser) run(trun *mp4.Trun) error {
 		end := p.cursor + int64(pick(trun.CheckFlag(trunSize), e.SampleSize, size))
 		if p.cursor < 0 || end < p.cursor || end > int64(len(p.data)) {
 			return errors.New("a sample lies outside its fragment")
+		}
+		if p.claimed += end - p.cursor; p.claimed > int64(len(p.data)) {
+			return errors.New("its samples share their bytes")
 		}
 		own := pick(trun.CheckFlag(trunFlags), e.SampleFlags, flags)
 		s := Sample{
