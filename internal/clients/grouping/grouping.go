@@ -67,6 +67,7 @@ type track struct {
 
 	last     time.Duration // the length of the latest sample
 	changes  [2]int        // of that length, in this group and in the one before
+	frames   [2]int        // pictures in this group, and in the one before
 	reorders bool          // it has B-frames
 
 	open     bool
@@ -131,8 +132,9 @@ func (t *track) measure(s fmp4.Sample) {
 	if !t.seen {
 		t.frame, t.last = length, length
 	}
-	if length > t.frame*7/4 {
-		t.lossy = true // ffmpeg stretches a sample over those that its input lost
+	// ffmpeg stretches a sample over those that its input lost, or leaves a hole if it has written that one already.
+	if length > t.frame*7/4 || t.seen && s.Track.Time(s.DTS)-t.dts > t.frame*7/4 && t.last <= t.frame*7/4 {
+		t.lossy = true
 	}
 	if (length - t.last).Abs() > t.last/4 {
 		t.changes[0]++
@@ -219,7 +221,8 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		c.grid, off = grid{seq, pts, step.Round(time.Millisecond)}, 0
 	}
 	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
-	sceneCut := t.open && off < -slack && c.grid.start%c.grid.length == 0
+	// One that comes after as many frames as the last did is no accident, though.
+	sceneCut := t.open && off < -slack && c.grid.start%c.grid.length == 0 && t.frames[0] != t.frames[1]
 	switch {
 	case s.Key && seq > t.seq && off.Abs() <= tol && !sceneCut:
 		if err := t.begin(seq, s); err != nil {
@@ -246,6 +249,7 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	if err := t.out.Write(s); err != nil {
 		return err
 	}
+	t.frames[0]++
 	if end := s.Track.Time(s.DTS + int64(s.Duration)); !t.openEnded() && end-t.startDTS >= c.grid.length-rounding &&
 		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
 		return t.finish()
@@ -309,6 +313,7 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 		}
 	}
 	t.open, t.adjacent, t.lossy, t.changes = true, false, false, [2]int{0, t.changes[0]}
+	t.frames = [2]int{0, t.frames[0]}
 	t.seq, t.start, t.startDTS = seq, s.PTS(), s.Track.Time(s.DTS)
 	return t.out.Begin(uint64(seq))
 }
