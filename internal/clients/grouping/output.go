@@ -51,7 +51,7 @@ func (o *cmafOutput) Write(s fmp4.Sample) (err error) {
 			o.Abort() // a group has one format
 		}
 	}
-	if !o.open {
+	if o.mp4 = o.mp4.WithLatestSets(s); !o.open {
 		return nil
 	}
 	o.fragment++

@@ -1,6 +1,7 @@
 package fmp4
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -41,4 +42,34 @@ func (s Sample) SelfContained() Sample {
 	data = append(data, s.Data[at:]...)
 	s.Data = data
 	return s
+}
+
+// WithLatestSets returns t, or a copy with the parameter sets that s has, if s is a keyframe with an SPS.
+// An encoder may send new ones only once, and later keyframes must not be given the header's.
+func (t *Track) WithLatestSets(s Sample) *Track {
+	if !s.Key || len(t.sets) == 0 {
+		return t
+	}
+	typeOf, lowest, sps, highest := h264Type, byte(h264.NALUTypeSPS), byte(h264.NALUTypeSPS), byte(h264.NALUTypePPS)
+	if _, ok := t.Codec.(*codecs.H265); ok {
+		typeOf, lowest, sps, highest = h265Type, byte(h265.NALUType_VPS_NUT), byte(h265.NALUType_SPS_NUT), byte(h265.NALUType_PPS_NUT)
+	}
+	var sets [][]byte
+	found := false
+	for data := s.Data; len(data) > 4; {
+		end := 4 + int(binary.BigEndian.Uint32(data))
+		if end > len(data) {
+			return t
+		}
+		if kind := typeOf(data[4]); end > 4 && kind >= lowest && kind <= highest {
+			sets, found = append(sets, bytes.Clone(data[4:end])), found || kind == sps
+		}
+		data = data[end:]
+	}
+	if !found {
+		return t
+	}
+	out := *t
+	out.sets = sets
+	return &out
 }
