@@ -96,3 +96,6 @@ func Fragment(number uint32, samples ...Sample) ([]byte, error) {
 	}
 	return out.Bytes(), nil
 }
+
+// Shape says how a picture is shown: its display size and its rotation.
+func (t *Track) Shape() string { return fmt.Sprint(t.tkhd.Width, t.tkhd.Height, t.tkhd.Matrix) }

@@ -31,7 +31,7 @@ func newHeader(r catalog.Rendition) (*header, error) {
 		return nil, err
 	}
 	h := &header{Rendition: r, mp4: mp4, format: r.Format()}
-	sum := sha256.Sum256(fmt.Append(nil, h.format, r.Codec, r.Width, r.Height, mp4.ID))
+	sum := sha256.Sum256(fmt.Append(nil, h.format, r.Codec, r.Width, r.Height, mp4.ID, mp4.Shape()))
 	h.id = fmt.Sprintf("%x", sum[:4])
 	return h, nil
 }
