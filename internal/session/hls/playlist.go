@@ -56,7 +56,12 @@ func indexPlaylist(video, audio []rendition, l links) []byte {
 	variants, audioCodecs, audioGroup := video, []string(nil), ""
 	var audioPeak, audioAverage int64
 	if len(video) == 0 {
-		variants, audio = audio, nil
+		if slices.ContainsFunc(audio, func(a rendition) bool { return a.Language != audio[0].Language }) {
+			// Languages are no ladder. The one variant stands for whichever is chosen.
+			variants = []rendition{{Rendition: catalog.Rendition{Codec: audio[0].Codec}, track: audio[0].track}}
+		} else {
+			variants, audio = audio, nil
+		}
 	}
 	for i, a := range audio {
 		isDefault := "NO"
@@ -79,7 +84,7 @@ func indexPlaylist(video, audio []rendition, l links) []byte {
 		}
 	}
 	for _, v := range variants {
-		codecs := append([]string{url.PathEscape(v.Codec)}, audioCodecs...)
+		codecs := slices.Compact(append([]string{url.PathEscape(v.Codec)}, audioCodecs...))
 		b = fmt.Appendf(b, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS="%s"`,
 			v.peak+audioPeak, v.average+audioAverage, strings.Join(codecs, ","))
 		if v.Width > 0 && v.Height > 0 {
