@@ -8,6 +8,8 @@ import type { Track } from "./watch.ts";
 /** More groups than the largest budget holds, even if each is one frame of audio. */
 const maxPending = 2048;
 const explanationWait = 500;
+/** How long a group's stream may trail the next group's, as it does when its first packet is lost. */
+const streamWait = 1000;
 
 /** A group that the relay has vouched for, and all of whose frames are here. */
 export interface Whole {
@@ -64,13 +66,14 @@ export class Request {
   readonly #session: Session;
   readonly #listener: (event: Event, group?: Whole) => void;
   #subscriber: Moq.Track.Subscriber | undefined;
-  /** In the order sent. A group waits for those before it, which QUIC may finish later. */
+  /** In rising order. A group waits for those before it, which QUIC may finish later. */
   #arrivals: Arrival[] = [];
   readonly #vouched = new Map<number, { frames: number; source: string; born: number }>();
   /** A group whose source failed, until the next stream comes. */
   #cut: number | undefined;
   #askedAgain: number | undefined;
   #fedAt = 0;
+  #streamTimer: ReturnType<typeof setTimeout> | undefined;
   #reported = { bytes: 0, at: 0 };
   #signal: Notice | undefined;
   readonly #explained = Promise.withResolvers<undefined>();
@@ -134,6 +137,7 @@ export class Request {
 
   close(): void {
     this.closed = true;
+    clearTimeout(this.#streamTimer);
     this.#subscriber?.close();
     this.#explained.resolve(undefined);
   }
@@ -179,6 +183,7 @@ export class Request {
     const { now } = this.#session;
     const arrival: Arrival = { sequence: group.sequence, frames: [], finished: false, bytes: 1, at: now(), pause: 0 };
     this.#arrivals.push(arrival);
+    this.#arrivals.sort((a, b) => a.sequence - b.sequence);
     this.#fedAt = arrival.at;
     this.#tell({ kind: "tick" }); // It may have to share the line with another relay's copy.
     try {
@@ -193,6 +198,7 @@ export class Request {
       // The relay reset it, so it is skipped whole, unless it comes again from another source.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
       if (error instanceof Moq.RemoteError && error.code === Code.cut) this.#cut = arrival.sequence;
+      else this.#vouched.delete(arrival.sequence);
       this.#tell({ kind: "reset" });
     }
     this.#release();
@@ -202,8 +208,17 @@ export class Request {
     for (let head; (head = this.#arrivals[0])?.finished; ) {
       const { sequence, frames } = head;
       const vouched = this.#vouched.get(sequence);
-      if (!vouched) break;
+      const others = [...this.#vouched.keys()];
+      // Notices keep their order, so once a later group has one, this group's will hardly come.
+      if (!vouched && !others.some((other) => other > sequence)) break;
+      const wait = head.at + streamWait - this.#session.now();
+      if (wait > 0 && (!vouched || others.some((other) => other < sequence))) {
+        clearTimeout(this.#streamTimer);
+        if (!this.closed) this.#streamTimer = setTimeout(() => this.#release(), wait);
+        break;
+      }
       this.#arrivals.shift();
+      if (!vouched) continue;
       for (const older of this.#vouched.keys()) if (older <= sequence) this.#vouched.delete(older);
       if (frames.length !== vouched.frames) continue;
       const group = { sequence, frames, source: vouched.source, born: this.#session.clock.earliest(vouched.born) };

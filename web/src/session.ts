@@ -6,6 +6,8 @@ import { causeOf, type Request } from "./request.ts";
 
 type Connect = (signal: AbortSignal) => Promise<Moq.Connection.Established>;
 
+const lettingGo = 1000;
+
 /** No call reaches it after close. */
 interface Listener {
   tell: (event: Event) => void;
@@ -26,6 +28,7 @@ export class Session {
   #connection: Moq.Connection.Established | undefined;
   #notices: Moq.Track.Subscriber | undefined;
   #question = { id: 0, at: 0 };
+  #forgotAt = -Infinity;
 
   constructor(host: string, connect: Connect, now: Clock, listener: Listener) {
     [this.host, this.now, this.#listener] = [host, now, listener];
@@ -34,8 +37,11 @@ export class Session {
 
   open(request: Request): void {
     const again = this.#requests.some(({ track }) => track.channel === request.track.channel && track.name === request.track.name);
+    const forgets = this.#requests.some(({ closed }) => closed);
     this.#requests = [...this.#requests.filter(({ closed }) => !closed), request];
-    if (this.#connection) void request.run(this.#connection, again);
+    // Others that were given up are forgotten here, so their tracks count as watched for as long as @moq/net takes to let go.
+    if (forgets) this.#forgotAt = this.now();
+    if (this.#connection) void request.run(this.#connection, again || this.now() - this.#forgotAt < lettingGo);
   }
 
   /** Asks for the relay's clock. */
