@@ -175,6 +175,9 @@ type Estimate struct {
 func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	g.gridded = g.onGrid(k.Info)
 	short := k.cadence.finish(g, k.unstamped())
+	if k.events() {
+		k.clock.early.owed = 0 // the silences were rests
+	}
 	born := k.clock.finish(now, g, &k.cadence)
 	k.clock.lag = lag
 	k.publishCadence()
@@ -194,4 +197,12 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 
 func (k *Track) publishCadence() {
 	k.timing = media.Timing{Period: k.cadence.period.Truncate(time.Microsecond), Steady: k.cadence.steady}
+	if k.events() {
+		k.timing = media.Timing{}
+	}
 }
+
+// events reports whether groups are single frames so far apart that the time between them is no length of theirs.
+func (k *Track) events() bool { return k.cadence.frames == 1 && k.cadence.period > longestFrame }
+
+const longestFrame = 3 * time.Second
