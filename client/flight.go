@@ -79,7 +79,7 @@ func (r *request) settle(now time.Time) time.Time {
 			continue
 		}
 		if f.finished && f.vouched {
-			if s.timescale == 0 {
+			if r.timescale == 0 {
 				if !r.asking {
 					r.askTimescale()
 				}

@@ -31,6 +31,8 @@ type request struct {
 	over    time.Time        // when the relay finished the stream; groups may trail that
 	detail  string           // the relay's words for why it ends the request
 
+	timescale uint64 // 0 until the relay has said
+
 	bytes int // this and fed as the policy last heard them
 	fed   move.Time
 }
@@ -46,9 +48,7 @@ func (s *Subscription) subscribe(c *conn, start uint64) {
 		message.Start = lite.At(media.Seq(start))
 	}
 	r.trace(Trace{Kind: TraceSubscribed, Seq: start})
-	if s.timescale == 0 || s.signalled {
-		r.askTimescale()
-	}
+	r.askTimescale() // each relay converts timestamps to a timescale of its own choice
 	go r.send(message)
 }
 
@@ -120,7 +120,7 @@ func (r *request) askTimescale() {
 		r.unlessClosed(func(time.Time) {
 			r.asking, r.info = false, nil
 			if err == nil {
-				r.sub.timescale = info.Timescale
+				r.timescale = info.Timescale
 			}
 		})
 	}()

@@ -23,14 +23,12 @@ type Subscription struct {
 	ready          chan struct{} // holds a token when Next may have something new
 
 	// The rest belongs to the Watcher's lock.
-	id        int
-	requests  []*request
-	timescale uint64
-	next      uint64  // above the last number delivered
-	state     []Frame // the last group of a state track; nil on other tracks
-	extent    extent  // of the last group that was finished
-	signalled bool    // since the last group
-	offered   *flight // the group that the policy is being asked about
+	id       int
+	requests []*request
+	next     uint64  // above the last number delivered
+	state    []Frame // the last group of a state track; nil on other tracks
+	extent   extent  // of the last group that was finished
+	offered  *flight // the group that the policy is being asked about
 	// details are the latest words for each signal.
 	details map[move.Cause]error
 
@@ -210,9 +208,9 @@ func (s *Subscription) deliver(seq uint64) {
 	if s.previewing != f || f.state {
 		s.withdraw(s.previewing)
 	}
-	s.previewing, s.next, s.signalled = nil, seq+1, false
+	s.previewing, s.next = nil, seq+1
 	clear(s.details)
-	s.push(&Group{Seq: seq, Frames: f.frames, Timescale: s.timescale, Source: f.source, Relay: f.request.conn.relay, storage: f.storage}, born)
+	s.push(&Group{Seq: seq, Frames: f.frames, Timescale: f.request.timescale, Source: f.source, Relay: f.request.conn.relay, storage: f.storage}, born)
 }
 
 // preview queues the frames that an unfinished group has so far, if the
@@ -273,7 +271,6 @@ func (s *Subscription) signal(cause move.Cause) {
 		signal.Detail = fmt.Sprintf("no group has arrived within its budget of %v", s.budget)
 	}
 	s.withdraw(s.previewing)
-	s.signalled = true
 	s.push(signal, time.Time{})
 	if cause == move.Renumbered {
 		s.end(ErrRenumbered)
