@@ -109,7 +109,12 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 
 func (k *keeper) down(u *uplink, err error, now time.Time) {
 	k.remove(u)
-	if codeOf(err) == lite.CodeReplaced {
+	// Two URLs may lead to one relay, and then it may be another of these that took the name.
+	ours := slices.ContainsFunc(k.uplinks, func(other *uplink) bool {
+		at := other.announcedAt()
+		return !at.IsZero() && at.After(u.announcedAt().Add(-time.Second))
+	})
+	if codeOf(err) == lite.CodeReplaced && !ours {
 		k.p.stop(fmt.Errorf("source %q of %q at %s: %w", k.p.cfg.Source, k.p.cfg.Channel, withoutQuery(u.relay), ErrReplaced))
 		return
 	}

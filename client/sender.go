@@ -60,6 +60,9 @@ func (u *uplink) announce(stream transport.Stream, r *lite.Reader) error {
 		return send(stream, lite.AnnounceOK{Hop: u.hop}.Append(nil), false)
 	}
 	reply := lite.Announce{Active: true, Suffix: suffix}.Append(lite.AnnounceOK{Hop: u.hop, Active: 1}.Append(nil))
+	u.mu.Lock()
+	u.announced = time.Now()
+	u.mu.Unlock()
 	if err := send(stream, reply, false); err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ type uplink struct {
 
 	mu        sync.Mutex
 	withdraw  func() error    // announces the end; nil until the channel is announced
+	announced time.Time       // just before it was
 	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
@@ -115,6 +116,12 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.report(uplinkDraining, nil)
 		}
 	}, func(error) {}) // without notices the relay counts as silent
+}
+
+func (u *uplink) announcedAt() time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.announced
 }
 
 func (u *uplink) supplying(delta int) {
