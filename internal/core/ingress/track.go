@@ -240,8 +240,8 @@ func (k *track) finish(now time.Time, g *group) {
 		k.abort(now, g)
 		return
 	}
-	if d := &k.declared; d.believed() && g.frames < d.Frames && d.frames > 0 {
-		d.end(g) // the source has said what a whole group is, and this is not one
+	if d := &k.declared; d.believed() && g.frames+1 < d.Frames && d.frames > 0 {
+		d.end(g) // this is no whole group, as one that lacks a single frame may be
 		k.abort(now, g)
 		return
 	}
