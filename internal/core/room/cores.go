@@ -49,7 +49,10 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
-	r.port.relax(now)
+	if r.refused { // only viewers who come in can show whether the port takes more
+		r.port.relax(now)
+	}
+	r.refused = false
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }

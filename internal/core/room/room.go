@@ -119,6 +119,7 @@ type Room struct {
 	waits    recent
 
 	viewers               int
+	refused               bool    // somebody, since the last reading
 	mean                  demand  // a second
 	unordered             float64 // the part of its work that is so
 	filled                float64 // its work when the last newcomer was let in
@@ -245,6 +246,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	r.Reprice(c, p)
 	if r.count(p, 1); r.Left(mover, now) < 0 {
 		r.count(p, -1)
+		r.refused = true
 		return Seat{}, false
 	}
 	if !mover {
