@@ -10,9 +10,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -22,6 +24,11 @@ const (
 	maxHandshakes = 4096 // of each kind that is pending on TCP; udpFactor scales it for UDP
 	acceptPause   = 20 * time.Millisecond
 	tlsHandshake  = 0x16 // the first byte from a TLS client
+
+	// requestCost is the most that an HTTP request in progress holds: its headers, a stack and a buffer.
+	requestCost = 128 << 10
+	// tailTimeout is how long a client has to take what a handler left in the buffer, such as a refusal.
+	tailTimeout = 5 * time.Second
 )
 
 // tcpServer sorts TCP connections into sessions, peers and HTTP.
@@ -31,6 +38,7 @@ type tcpServer struct {
 	tls      *tls.Config
 	http     *http.Server
 	forHTTP  chan net.Conn
+	requests atomic.Int64 // how many more may be in progress
 
 	// Those who have sent no hello are apart from would-be peers, and cannot push them out.
 	silent, peers pending
@@ -45,6 +53,7 @@ type callerKey struct{}
 
 func serveTCP(l *Listener, listener net.Listener) *tcpServer {
 	t := &tcpServer{Listener: l, listener: listener, forHTTP: make(chan net.Conn)}
+	t.requests.Store(cores.Memory() / 4 / requestCost)
 	t.tls = l.cfg.TLS.Clone()
 	t.tls.NextProtos = append(slices.Clone(served), "h2", "http/1.1")
 	t.tls.DynamicRecordSizingDisabled = true
@@ -55,6 +64,7 @@ func serveTCP(l *Listener, listener net.Listener) *tcpServer {
 		WriteTimeout:   2 * time.Minute,
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: 32 << 10,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: 16, MaxReceiveBufferPerConnection: 64 << 10},
 		ErrorLog:       slog.NewLogLogger(l.cfg.Log.Handler(), slog.LevelDebug),
 	}
 	go t.acceptLoop()
@@ -178,7 +188,21 @@ func (t *tcpServer) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	case t.cfg.Dev && r.URL.Path == "/certificate.sha256":
 		serveFingerprint(w, t.cfg.TLS)
 	default:
-		t.cfg.Handler.ServeHTTP(w, r)
+		t.serveRequest(w, r)
+	}
+}
+
+// serveRequest counts a request until its answer has left, since a client may take none of it.
+func (t *tcpServer) serveRequest(w http.ResponseWriter, r *http.Request) {
+	defer t.requests.Add(1)
+	if t.requests.Add(-1) < 0 {
+		panic(http.ErrAbortHandler) // any answer could be left waiting too
+	}
+	t.cfg.Handler.ServeHTTP(w, r)
+	if r.ProtoMajor == 2 {
+		answer := http.NewResponseController(w)
+		_ = answer.SetWriteDeadline(time.Now().Add(tailTimeout))
+		_ = answer.Flush()
 	}
 }
 

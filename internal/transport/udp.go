@@ -36,6 +36,8 @@ const (
 	// udpFactor scales the limits on handshakes, which on UDP count those that the
 	// client has given up as well, until they time out.
 	udpFactor = 2
+	// maxRequests is how many bidirectional streams a client may have open: a session's 256, and some to refuse.
+	maxRequests = 320
 )
 
 func quicConfig(limits qmux.Limits) *quic.Config {
@@ -97,7 +99,7 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 		})
 	}
 	u.web = &webtransport.Server{
-		H3:                   &http3.Server{Handler: http.HandlerFunc(u.upgrade), MaxHeaderBytes: 32 << 10},
+		H3:                   &http3.Server{Handler: http.HandlerFunc(u.upgrade), MaxHeaderBytes: 8 << 10, ReadHeaderTimeout: handshakeTimeout / 5},
 		ApplicationProtocols: served,
 		CheckOrigin:          func(*http.Request) bool { return true }, // as for WebSocket
 	}
@@ -106,10 +108,12 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, l.screen(hello, u.handshakes.Load() > udpFactor*policies[purposeOf(hello.SupportedProtos)].maxWaiting)
 	}
+	limits := quicConfig(relayLimits)
+	limits.MaxIncomingStreams = maxRequests
 	for _, t := range u.transports {
 		// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
 		// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.
-		listener, err := t.ListenEarly(conf, quicConfig(relayLimits))
+		listener, err := t.ListenEarly(conf, limits)
 		if err != nil {
 			return u, err
 		}
