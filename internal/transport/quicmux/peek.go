@@ -122,6 +122,13 @@ func peek(str *quic.SendStream) (owed int, over bool) {
 	return owed, false
 }
 
+// repairing reports whether a stream has lost frames that wait to be sent again.
+func repairing(str *quic.SendStream) bool {
+	l, mu := lockStream(str)
+	defer mu.Unlock()
+	return len(*l.lost.in(str)) > 0
+}
+
 // takesAtOnce reports whether a write of size bytes will return without waiting for them to be sent.
 func takesAtOnce(str *quic.SendStream, size int) bool {
 	l, mu := lockStream(str)

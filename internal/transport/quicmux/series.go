@@ -157,6 +157,10 @@ func (f *finisher) betweenPackets(allAcked bool) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	// Repairs go first, whatever their urgency, and may leave room for only part of a batch.
+	if slices.ContainsFunc(f.entries, func(e *entry) bool { return repairing(e.str) }) {
+		return
+	}
 	f.batchDue.Store(false)
 	f.entries = slices.DeleteFunc(f.entries, f.update)
 	f.settle(true)
