@@ -108,8 +108,12 @@ func (t *tcpServer) acceptLoop() {
 		}
 		if err != nil { // out of files, most likely
 			if !t.silent.evict() && !t.peers.evict() {
-				t.cfg.Log.Warn("cannot accept connections", "error", err)
-				time.Sleep(10 * acceptPause)
+				// Those just accepted give their files back as soon as their hellos are read. A longer
+				// pause leaves peers and sources in the kernel's queue, behind a crowd that keeps asking.
+				if t.complaints.Allow() {
+					t.cfg.Log.Warn("cannot accept connections", "error", err)
+				}
+				time.Sleep(time.Millisecond)
 			}
 			continue
 		}
