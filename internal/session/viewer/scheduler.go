@@ -91,12 +91,16 @@ func (s *scheduler) enqueue(v *view, subs ...*subscription) {
 
 // urgency returns the deadline of the subscription's next turn, in two parts.
 func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset time.Duration) {
-	latest := v.latest()
+	latest, own := v.latest(), s.offset
+	if s.holdsEnds && v.failedAt.IsZero() && v.open.cutAt.IsZero() {
+		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
+		own = min(own, max(room.ResumeWithin-v.period, 0))
+	}
 	turn := func(whole time.Time) (time.Time, time.Duration) {
 		if v.resumesWith == lite.At(s.cursor.next) {
 			return whole, min(s.offset, v.failedAt.Add(room.ResumeTurn(s.offset)).Sub(whole))
 		}
-		return whole, s.offset
+		return whole, own
 	}
 	switch rest := v.from(s.cursor.next); {
 	case s.cursor.placed && s.terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
@@ -110,7 +114,7 @@ func (s *subscription) urgency(v *view, now time.Time) (from time.Time, offset t
 	case latest.Seq >= s.cursor.next:
 		return turn(v.usuallyWhole)
 	case s.delivery == ahead && len(v.open.batches) > 0 && v.due.Sub(now) > batchGrain && v.failedAt.IsZero() && v.open.cutAt.IsZero():
-		return v.due, s.offset.Truncate(batchGrain)
+		return v.due, own.Truncate(batchGrain)
 	case s.delivery == ahead && len(v.open.batches) > 0:
 		return turn(v.due)
 	case s.delivery == early:
