@@ -133,6 +133,8 @@ func (s *subscription) patience(l *leg, pending int) Time {
 	switch {
 	case s.sweep && s.tries < urgentTries:
 		wait = max(sweepPatience, p.handshake*5/4)
+	case s.urgent && s.tries < urgentTries && l.answered == Never && p.budget.crowd < leastCrowd:
+		wait = max(urgentPatience, p.handshake*5/4) // without a crowd, relays that say nothing are not busy
 	case s.urgent:
 		wait = doubled(max(urgentPatience, p.handshake*5/4), pending-1, maxPatience)
 	}

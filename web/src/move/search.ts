@@ -5,7 +5,7 @@ import { Leg } from "./leg.ts";
 import { candidates, isNear, tried } from "./near.ts";
 import { settle } from "./plan.ts";
 import { doubled, share } from "./roster.ts";
-import { type Subscription, unavailableAfter } from "./subscription.ts";
+import { leastCrowd, type Subscription, unavailableAfter } from "./subscription.ts";
 
 export const calmPatience = 700;
 const [urgentPatience, maxPatience, joinPatience] = [200, 5000, 3000];
@@ -93,6 +93,7 @@ function patience({ p, search, legs, due }: Subscription, leg: Leg, pending: num
   if (leg.proven || leg.verdict || request.bytes > 0 || (leg.conn.answers > 0 && !request.asking)) return never;
   let wait = doubled(calmPatience, pending - 1, maxPatience);
   if (search.sweep && search.tries < urgentTries) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && search.tries < urgentTries && leg.answered === never && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
