@@ -47,27 +47,41 @@ func (s *subscription) admit(v *view) bool {
 	if s.admitted || v.period == 0 || v.latest() == nil {
 		return true
 	}
-	if s.returnToSeat() {
-		s.sitDown(v)
-		return true
-	}
 	if s.firstAsked.IsZero() {
 		s.firstAsked = time.Now()
 	}
+	// Sound is no ticket for a picture. A session that has just come is still a newcomer for that, and any waits for the slow start.
+	const newFor = 10 * time.Second
+	hub, grows := s.viewer.hub, s.grows(v)
+	mover := s.isMover() && (!grows || s.firstAsked.Sub(s.viewer.began) > newFor)
 	var patience time.Duration
-	if !s.isMover() {
-		s.viewer.hub.meter.locked(func(r *room.Room, now time.Time) { patience = r.Patience(now) })
+	switch {
+	case !s.mayAskForSeat(v.rate):
+		patience = unreadPatience
+	case s.returnToSeat():
+		s.sitDown(v)
+		return true
+	case !mover || grows:
+		hub.meter.locked(func(r *room.Room, now time.Time) { patience = r.Patience(now) })
 	}
 	switch {
 	case time.Since(s.firstAsked) < patience:
 		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
-	case patience > 0 || s.viewer.hub.lagging(s.isMover()) || !s.takeSeat(v):
+	case patience > 0 || hub.lagging(mover) || !s.viewer.admitted.Load() && hub.memory.left(mover) < 0 || !s.takeSeat(v, mover):
 		s.refuse()
+	}
+	if !s.admitted {
+		s.countUnread(0)
 	}
 	return s.admitted
 }
 
-func (s *subscription) takeSeat(v *view) bool {
+// grows reports whether the subscription is far larger than any that the session has had, here or on another relay.
+func (s *subscription) grows(v *view) bool {
+	return s.terms.Start == 0 && !s.viewer.Mover && v.rate > 2*float64(s.viewer.largest.Load())
+}
+
+func (s *subscription) takeSeat(v *view, mover bool) bool {
 	hub := s.viewer.hub
 	t := s.tariff()
 	price := t.price(v, hub.started)
@@ -76,7 +90,7 @@ func (s *subscription) takeSeat(v *view) bool {
 		if s.track.classes[t] == nil {
 			s.track.classes[t] = new(room.Class)
 		}
-		s.seat, s.admitted = r.Admit(s.track.classes[t], price, s.isMover(), now)
+		s.seat, s.admitted = r.Admit(s.track.classes[t], price, mover, now)
 	})
 	if s.admitted {
 		s.sitDown(v)
@@ -90,6 +104,7 @@ func (s *subscription) tariff() tariff { return tariff{s.viewer.Session.Kind(), 
 func (s *subscription) sitDown(v *view) {
 	price := s.tariff().price(v, s.viewer.hub.started)
 	s.viewer.admitted.Store(true)
+	s.viewer.largest.Store(max(s.viewer.largest.Load(), int64(v.rate)))
 	s.admittedAt = time.Now()
 	s.holdsEnds = s.delivery == ahead && price.AtEnd < price.Size
 	s.offset = room.Turn(s.seat.Slot, 0, !s.holdsEnds)
@@ -101,7 +116,9 @@ func (s *subscription) leave() {
 	if !s.admitted {
 		return
 	}
-	free := func() { s.viewer.hub.freeSeat(&s.seat) }
+	seat := s.seat
+	s.admitted = false
+	free := func() { s.viewer.hub.freeSeat(&seat) }
 	if paidUntil := s.admittedAt.Add(s.track.look().period); !s.joining && time.Now().Before(paidUntil) {
 		if last := s.viewer.paidUntil.Swap(&paidUntil); last != nil && time.Now().Before(*last) {
 			time.AfterFunc(time.Until(paidUntil), free)
@@ -138,7 +155,11 @@ func (h *Hub) lagging(mover bool) bool {
 }
 
 // Room returns the share of the relay's room that is still open to newcomers.
-func (h *Hub) Room() float64 { return min(max(h.meter.left(false), 0), 1) }
+func (h *Hub) Room() float64 { return h.left(false) }
+
+func (h *Hub) left(mover bool) float64 {
+	return min(max(min(h.meter.left(mover), h.memory.left(mover)), 0), 1)
+}
 
 // Busy reports whether a viewer would be refused, whatever it asked for. A mover
 // comes from another relay, and may use the room that is kept from newcomers.
@@ -149,7 +170,7 @@ func (h *Hub) Busy(mover bool) bool {
 	}
 	var full bool
 	h.meter.locked(func(r *room.Room, now time.Time) { full = r.Full(mover, now) })
-	return full || h.lagging(mover)
+	return full || h.lagging(mover) || h.memory.left(mover) < memorySliver
 }
 
 // AdmitPlayer reports whether there is room for a new HLS player. Those hold no

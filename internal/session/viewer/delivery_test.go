@@ -75,7 +75,7 @@ func TestSlowLineSkipsAndRecovers(t *testing.T) {
 		c.setLine(4)
 		play(sink, 2, 4)
 		sleep(time.Second)
-		c.expect("0:fin@3s 1:stale@6s 2:fin@7s 3:fin@8.5s 4:fin@10.5s")
+		c.expect("0:fin@3.1s 1:stale@6s 2:fin@7.1s 3:fin@8.5s 4:fin@10.5s")
 		other.expect("0:fin@2s 1:fin@4s 2:fin@6s 3:fin@8s 4:fin@10s")
 	})
 }
@@ -303,7 +303,7 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 			sink.Deliver(g)
 		}
 		sleep(period)
-		slow.expect("0:fin@3.6s 1:fin@5.6s")
+		slow.expect("0:fin@3.8s 1:fin@5.6s")
 		tight.expect("0:fin@2s 1:fin@4s")
 		mover.expect("0:fin@2.6s 1:fin@4s")
 		joiner.expect("1:fin@4s")

@@ -82,11 +82,17 @@ func (s *subscription) judgeLateness(v *view) {
 	}
 }
 
-// longestWait returns how long the viewer may get nothing from a track that flows. On a starved relay that says
+// untilSignal returns how long the viewer's line may yet be kept busy before it must be given its signal.
+func (s *subscription) untilSignal() time.Duration {
+	const margin = time.Second
+	return signalLimit - margin - time.Since(s.served)
+}
+
+// longestWait returns how long the viewer may get nothing from a track that flows. On a relay that is starved, or was paused, that says
 // nothing of the viewer's line, and asking again would only cost both more time, so it waits as long as it may.
 func (s *subscription) longestWait() time.Duration {
 	const leftForSignal = 1500 * time.Millisecond // which has to wait for a turn
-	if s.relayStarved() {
+	if s.relayStarved() || s.viewer.hub.pauses.since(s.served) {
 		return signalLimit - leftForSignal
 	}
 	return starvation

@@ -162,6 +162,10 @@ type client struct {
 
 	kind transport.Kind
 	rtt  time.Duration
+	// swollen, if longer, is the round trip that the connection reports.
+	swollen atomic.Int64
+	// stopped says that the client has stopped reading, and its buffers are full.
+	stopped atomic.Bool
 	// sluggish is how long the client takes to answer a ping that it has been sent.
 	sluggish time.Duration
 	// repair, if set, is how much later the viewer has a group that loses a packet.
@@ -191,7 +195,7 @@ var devAuth = sync.OnceValue(func() *auth.Store { return auth.Dev("test") })
 func (c *client) Kind() transport.Kind         { return c.kind }
 func (*client) Hold()                          {}
 func (*client) Flush()                         {}
-func (c *client) RTT() time.Duration           { return c.rtt }
+func (c *client) RTT() time.Duration           { return max(c.rtt, time.Duration(c.swollen.Load())) }
 func (c *client) Context() context.Context     { return c.ctx }
 func (c *client) Close(transport.Code, string) { c.cancel() }
 
@@ -200,6 +204,11 @@ func (c *client) Mark() func() bool {
 	defer c.mu.Unlock()
 	answered := time.Now().Add(max(time.Until(c.drained), 0) + c.rtt + c.sluggish)
 	return func() bool { return c.kind == transport.QUIC || !time.Now().Before(answered) }
+}
+
+// Pad takes the line as a stream does, but is no record.
+func (c *client) Pad(size int, by time.Time) error {
+	return (&stream{client: c, deadline: by}).WriteConfirmed(nil, []media.Frame{make(media.Frame, size)})
 }
 
 func (c *client) OpenUni(context.Context) (transport.SendStream, error) {
@@ -307,6 +316,10 @@ func (s *stream) Write(p []byte) (int, error) { return len(p), s.WriteFrames(p, 
 
 func (s *stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error {
 	c := s.client
+	if len(frames) > 0 && c.stopped.Load() {
+		time.Sleep(time.Until(s.deadline))
+		return os.ErrDeadlineExceeded
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.end != "" {

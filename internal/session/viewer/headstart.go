@@ -10,7 +10,8 @@ import (
 // A fault at the start of a 2 s group leaves a second of the promise to resume for the standby's
 // lag and the viewer's line. Where that is too little for what the viewer is usually sent at a group's
 // end, be that all of it or a last batch, it is given a head start: the standby's frames go as they
-// come, from the latest moment that leaves the line its time.
+// come, from the latest moment that leaves the line its time. The standby may fail too, so that is
+// only for a viewer who can take frames back.
 
 const (
 	// leastHeadStart is the shortest time for a group at which a line may need one. A standby lags
@@ -43,7 +44,7 @@ func (v *view) leftToResume(now time.Time) (left time.Duration, ok bool) {
 // needsHeadStart reports whether the line must be given the open group's frames now. Any goroutine may ask.
 func (s *subscription) needsHeadStart(v *view, now time.Time) bool {
 	left, ok := v.leftToResume(now)
-	return ok && len(v.open.frames) > 0 && left <= time.Duration(s.lineNeeds.Load())
+	return ok && s.takesFramesBack() && len(v.open.frames) > 0 && left <= time.Duration(s.lineNeeds.Load())
 }
 
 // hasHeadStart reports whether the group under way has had one.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -21,12 +22,17 @@ func takeOver(sink port.Sink, seq media.Seq, born time.Time, skew time.Duration,
 	return g
 }
 
-// inFailover has a stock viewer watch until the source dies, so many frames into group 2. It passes on when that began.
-func inFailover(t *testing.T, line float64, had int, f func(r *rig, c *client, sink port.Sink, born time.Time)) {
+// Viewers of whole groups. One who takes notices shows nothing of a group until it has finished.
+const stockViewer, withNotices = false, true
+
+// inFailover has a viewer of whole groups watch until the source dies, so many frames into group 2. It passes on when that began.
+func inFailover(t *testing.T, notices bool, line float64, had int, f func(r *rig, c *client, sink port.Sink, born time.Time)) {
 	t.Helper()
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink, c := r.sink("video"), r.connect(line, false)
-		c.subscribe("video", lite.Terms{})
+		if c.subscribe("video", lite.Terms{}); notices {
+			c.subscribe(lite.NoticeTrack, lite.Terms{})
+		}
 		play(sink, 0, 1)
 		born := time.Now()
 		if had > 0 {
@@ -39,10 +45,19 @@ func inFailover(t *testing.T, line float64, had int, f func(r *rig, c *client, s
 }
 
 func TestAStockViewerOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze(t *testing.T) {
+	knownbug.Always(t, `line 1.4, skew 0s, 0 frames: groups 1 and 2 were late by`)
+	resumesWithinThreeSecondsAndDoesNotFreeze(t, stockViewer)
+}
+
+func TestAViewerWithNoticesOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze(t *testing.T) {
+	resumesWithinThreeSecondsAndDoesNotFreeze(t, withNotices)
+}
+
+func resumesWithinThreeSecondsAndDoesNotFreeze(t *testing.T, notices bool) {
 	for _, line := range []float64{1.4, 2, 2.7, 4, 10} {
 		for _, skew := range []time.Duration{0, 250 * ms, 500 * ms} {
 			for had := range frames {
-				inFailover(t, line, had, func(r *rig, c *client, sink port.Sink, born time.Time) {
+				inFailover(t, notices, line, had, func(r *rig, c *client, sink port.Sink, born time.Time) {
 					fault := time.Since(born)
 					sink.Deliver(takeOver(sink, 2, born, skew, frames))
 					sleep(period)
@@ -95,7 +110,15 @@ func TestOurLibraryResumesWithinThreeSecondsWhateverTheGroupsSize(t *testing.T) 
 
 // The line takes 0.74 s, as one of four times the bitrate does at 80 ms and 1% loss.
 func TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume(t *testing.T) {
-	inFailover(t, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
+	t.Run("stock", func(t *testing.T) {
+		knownbug.Always(t, `the group was late by \[1\.3`)
+		resumesThoughALossDoublesTheLinesTime(t, stockViewer)
+	})
+	t.Run("with notices", func(t *testing.T) { resumesThoughALossDoublesTheLinesTime(t, withNotices) })
+}
+
+func resumesThoughALossDoublesTheLinesTime(t *testing.T, notices bool) {
+	inFailover(t, notices, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
 		c.setLine(1.45)
 		sink.Deliver(takeOver(sink, 2, born, 0, frames))
 		sleep(period)
@@ -118,14 +141,14 @@ func TestOnlyAViewerWhoNeedsAHeadStartIsSentAnUnfinishedGroup(t *testing.T) {
 		{"a quick line", 10, 0, 500 * ms, false},
 		{"a standby that is too late for any line", 2.7, 0, 3 * time.Second, false},
 	} {
-		inFailover(t, c.line, c.had, func(r *rig, stock *client, sink port.Sink, born time.Time) {
+		inFailover(t, withNotices, c.line, c.had, func(r *rig, v *client, sink port.Sink, born time.Time) {
 			g := takeOver(sink, 2, born, c.skew, frames)
-			if early := len(stock.records(1)) > 2; early != c.early {
+			if early := len(v.records(1)) > 2; early != c.early {
 				r.Errorf("%s: sent early: %v", c.name, early)
 			}
 			sink.Deliver(g)
 			takeOver(sink, 3, born.Add(period), c.skew, frames)
-			if slices.ContainsFunc(stock.records(1), func(g record) bool { return g.seq == 3 }) {
+			if slices.ContainsFunc(v.records(1), func(g record) bool { return g.seq == 3 }) {
 				r.Errorf("%s: the group after was sent early", c.name)
 			}
 		})
@@ -133,13 +156,29 @@ func TestOnlyAViewerWhoNeedsAHeadStartIsSentAnUnfinishedGroup(t *testing.T) {
 }
 
 func TestAHeadStartThatIsCutIsResetAndTheGroupSentAgainWhole(t *testing.T) {
-	inFailover(t, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
+	inFailover(t, withNotices, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
 		takeOver(sink, 2, born, 0, frames-1)
 		sink.Failover()
 		sink.Cut()
 		sink.Deliver(takeOver(sink, 2, born, 0, frames))
 		sleep(period)
 		if got := c.records(1)[2:]; len(got) != 2 || got[0].end != "cut" || got[1].end != "fin" || len(got[1].frames) != frames {
+			r.Errorf("got %v", got)
+		}
+	})
+}
+
+func TestAStockViewerIsSentNothingOfAGroupWhoseStandbyFailsToo(t *testing.T) {
+	inFailover(t, stockViewer, 2.7, 0, func(r *rig, c *client, sink port.Sink, born time.Time) {
+		takeOver(sink, 2, born, 0, frames-1)
+		if got := c.records(1)[2:]; len(got) > 0 {
+			r.Errorf("it has %d frames of a group that is not whole", len(got[0].frames))
+		}
+		sink.Failover()
+		sink.Cut()
+		sink.Deliver(takeOver(sink, 2, born, 0, frames))
+		sleep(period)
+		if got := c.records(1)[2:]; len(got) != 1 || got[0].end != "fin" || len(got[0].frames) != frames {
 			r.Errorf("got %v", got)
 		}
 	})

@@ -48,6 +48,10 @@ type Options struct {
 	Forwarded func() uint64
 	// Horizon, if set, returns the age past which the relay has no memory for groups.
 	Horizon func() time.Duration
+	// Memory, if set with Held, is the bytes that the process may use.
+	Memory int64
+	// Held returns those that it held at the end of its last collection, and the number of that.
+	Held func() (bytes, collection uint64)
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
 	Crowded int
 	// Refer, if set, names the relays near this one. See site.Site.Refer.
@@ -63,6 +67,7 @@ type Stats struct {
 	Headroom      float64       // share of the room that is free, that for movers included
 	Window        time.Duration // the longest that a whole group has lately waited for its turn
 	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
+	MemoryUse     float64       // share of Options.Memory that is held
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
@@ -82,6 +87,7 @@ type Hub struct {
 	directory *Directory
 	scheduler *scheduler
 	meter     *meter
+	memory    memory
 	pauses    pauses
 	spares    spares
 	horizon   func() time.Duration
@@ -116,6 +122,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		directory: directory,
 		scheduler: newScheduler(cores, meter, opts.Lull),
 		meter:     meter,
+		memory:    memory{limit: float64(opts.Memory), held: opts.Held},
 		cores:     cores,
 		horizon:   opts.Horizon,
 		refer:     opts.Refer,
@@ -148,7 +155,7 @@ func (h *Hub) Stats() Stats {
 	h.meter.locked(func(r *room.Room, now time.Time) { f = r.Figures(now) })
 	return Stats{
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks, Spares: h.spares.count(),
-		Headroom: min(max(h.meter.left(true), 0), 1), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
+		Headroom: h.left(true), MemoryUse: h.memory.used(), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
 	}

@@ -81,9 +81,8 @@ func (s *subscription) tryResend(seq media.Seq, part []media.Frame, size int, bo
 
 // tryLine fails if a whole group would be late and would hold up what matters more: the
 // next group of a joiner, of a streaming viewer or of one who has just lost a group, or the
-// signal that a stock viewer will be owed.
+// signal that a stock viewer will be owed. It tries a part of the group, which the viewer must be able to take back.
 func (s *subscription) tryLine(g *media.Group) error {
-	const margin = time.Second
 	c, deadline := &s.cursor, s.deadline(g.Born)
 	if c.stream != nil || s.track.isState || s.lineIsBlameless() {
 		return nil
@@ -94,17 +93,16 @@ func (s *subscription) tryLine(g *media.Group) error {
 	if c.took > 0 || g.Size <= smallGroup || s.overQUIC() { // there a reset takes the bytes back
 		return nil
 	}
-	lateJoiner := !c.placed && time.Until(deadline) < s.untriedJoin()
+	lateJoiner := s.joinsLate(deadline)
 	behind := c.cleared != nil && s.delivery != early && !c.cleared()
 	part := framesFor(g.Frames[:len(g.Frames)-1], g.Size/firstTrial)
 	if part == 0 || !lateJoiner && !behind && !s.owedSignal() {
 		return nil
 	}
-	untilSignal := func() time.Duration { return signalLimit - margin - time.Since(s.served) }
 	judge := func(rest time.Duration) error {
 		switch left := time.Until(deadline); {
 		case rest <= left:
-		case s.owedSignal() && rest > untilSignal():
+		case s.owedSignal() && rest > s.untilSignal():
 			return errTooSlow
 		case lateJoiner, behind && rest > left*9/8:
 			return context.DeadlineExceeded
@@ -119,7 +117,7 @@ func (s *subscription) tryLine(g *media.Group) error {
 	// viewer loses what it is owed, the next part is tried too, if that holds up nothing.
 	spare := time.Until(deadline)
 	if errors.Is(verdict, errTooSlow) {
-		spare = untilSignal()
+		spare = s.untilSignal()
 	}
 	more := framesFor(g.Frames[part:len(g.Frames)-1], g.Size/firstTrial)
 	if more == 0 || lateJoiner || time.Since(c.wroteAt) > spare {
@@ -131,19 +129,23 @@ func (s *subscription) tryLine(g *media.Group) error {
 	return verdict
 }
 
-// untriedJoin is how much of its budget a joiner's first group must have left to go without a trial.
+// joinsLate reports whether a joiner's first group has too little of its budget left to go without a trial.
 // A stream suits lines that take nearly a period for a group, where one that fails costs the next too.
-func (s *subscription) untriedJoin() time.Duration {
-	period := s.track.look().period
+func (s *subscription) joinsLate(deadline time.Time) bool {
+	eighths := time.Duration(5)
 	if s.delivery == early {
-		return period * 7 / 8
+		eighths = 7
 	}
-	return period * 5 / 8
+	return !s.cursor.placed && time.Until(deadline) < s.track.look().period*eighths/8
 }
 
 // judgeTrial sends g up to a frame, and returns what judge makes of the time that the rest of size will take.
 func (s *subscription) judgeTrial(g *media.Group, end, size int, judge func(rest time.Duration) error) (verdict, err error) {
 	rest, err := s.trial(g.Seq, g.Frames[:end], size, s.deadline(g.Born))
+	if s.viewer.hub.pauses.since(s.cursor.wroteAt) {
+		s.cursor.pace = 0
+		return nil, err
+	}
 	if err == nil && judge(rest) != nil {
 		rest, err = s.discountAnswer(size)
 	}

@@ -41,6 +41,7 @@ type cursor struct {
 	endAt   time.Time     // if it had a head start
 
 	pace      float64       // seconds a byte on the viewer's line, at the least, going by the last whole group
+	padded    float64       // that, going by padding which no group has followed yet
 	carried   float64       // the most bytes a second, of the whole groups that kept it busy for long
 	took      time.Duration // to finish the last group; 0 if that says nothing about the next
 	confirmed time.Duration // to confirm the last small one: the round trip, through any proxy
@@ -238,6 +239,13 @@ func (s *subscription) sendEarly(o *opening, due time.Time) {
 func (s *subscription) sendWhole(g *media.Group, v *view) {
 	c := &s.cursor
 	s.releaseEnd()
+	takesBack := s.takesFramesBack()
+	if !takesBack && c.stream == nil {
+		if err := s.tryPadding(g); err != nil {
+			s.giveUp(g.Seq, err)
+			return
+		}
+	}
 	fresh, headStart, began := c.stream == nil, s.hasHeadStart(), time.Now()
 	if !fresh { // it was opened before its dates were known
 		c.doubt = media.Margin(g.Slip, s.terms.MaxLatency, cmp.Or(v.period, usualPeriod))
@@ -265,7 +273,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	}
 	err := context.DeadlineExceeded
 	if hold && s.announceHold(g, end) || !hold && s.vouch(g, nextDue) {
-		err = s.tryLine(g)
+		if err = nil; takesBack {
+			err = s.tryLine(g)
+		}
 	}
 	c.again = false
 	if err == nil {
@@ -276,7 +286,8 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		err = s.write(g.Seq, g.Frames, joined, s.deadline(g.Born), endingFor(hold, confirm))
 	}
 	took := max(time.Since(began), 1)
-	if pace := took.Seconds() / float64(max(g.Size, 1)); fresh && (err == nil || pace > c.pace) {
+	paused := took > pausedAfter && s.viewer.hub.pauses.since(began)
+	if pace := took.Seconds() / float64(max(g.Size, 1)); fresh && !paused && (err == nil || pace > c.pace) {
 		c.pace = pace
 	}
 	if err != nil {
@@ -296,7 +307,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		}
 		s.earnCredit()
 	}
-	if s.delivery != early && !headStart && !s.relayStarved() {
+	if s.delivery != early && !headStart && !paused && !s.relayStarved() {
 		s.noteLineTime(took)
 	}
 	s.pass(g.Seq)
@@ -310,6 +321,7 @@ func (s *subscription) pass(seq media.Seq) {
 	}
 	c.awaited, s.failedAt = lite.At(seq+1), time.Time{}
 	s.setStream(nil)
+	s.countUnread(0)
 	c.next, c.failures, c.unfit, s.served = seq+1, 0, time.Time{}, time.Now()
 }
 
@@ -318,14 +330,17 @@ func (s *subscription) overQUIC() bool { return isQUIC(s.viewer.Session.Kind()) 
 func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.viewer.hub.stale.Add(1)
 	s.abandon(lite.CodeStale)
-	s.failedAt = s.track.look().failedAt
+	v := s.track.look()
+	s.failedAt = v.failedAt
 	s.cursor.next, s.cursor.cleared = seq+1, s.viewer.Session.Mark()
 	s.cursor.failures++
 	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
 	s.cursor.again, s.cursor.stalled = s.delivery == early, time.Now()
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > s.longestWait()-time.Second {
 		s.failAlone(errTooSlow.Error())
+		return
 	}
+	s.noteUnread(&v)
 }
 
 // abandon resets the group under way, if there is one.

@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 func (c *client) watchWithNotices(terms lite.Terms) *stream {
@@ -230,8 +231,8 @@ func TestStockViewerOnTooSlowALineIsToldAndInvitedBack(t *testing.T) {
 		c.Announcements(announcements, lite.AnnounceRequest{})
 		control := c.subscribe("video", lite.Terms{})
 		play(sink, 0, 3)
-		c.expect("0:stale@4s 1:stale@6s")
-		control.expectEnd("unavailable", 6*time.Second)
+		c.expect("")
+		control.expectEnd("unavailable", 5300*ms)
 		want := lite.Announce{Suffix: "news", Active: true}.Append(lite.Announce{Suffix: "news"}.Append(nil))
 		if !bytes.HasSuffix(announcements.data, want) {
 			r.Errorf("the announcements are %x", announcements.data)
@@ -274,4 +275,54 @@ func TestStalledGroupIsUnavailableInTimeAndSilenceIsNot(t *testing.T) {
 		streaming.expectEnd("unavailable", 8500*time.Millisecond)
 		quiet.expectEnd("", 0)
 	})
+}
+
+// Captions have rested for longer than the budget, and another viewer keeps the track.
+func TestAJoinerOfARestingTrackIsNotToldUnavailable(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sparse := r.sink("subtitles")
+		before := r.connect(0, false).subscribe("subtitles", lite.Terms{})
+		sparse.Deliver(&media.Group{Born: time.Now(), Frames: []media.Frame{frame}})
+		sleep(5 * time.Second)
+		after := r.connect(0, false).subscribe("subtitles", lite.Terms{})
+		sleep(time.Minute)
+		before.expectEnd("", 0)
+		after.expectEnd("", 0)
+	})
+}
+
+func TestALargerBudgetThatIsStillTooShortIsToldSo(t *testing.T) {
+	for _, enough := range []bool{false, true} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, c := r.sink("video"), r.connect(0, false)
+			sink.Signal(port.TooLong, "groups last 10s")
+			c.subscribe("video", lite.Terms{}).expectEnd("too long", 0)
+			raised := c.subscribe("video", lite.Terms{MaxLatency: 6 * time.Second})
+			if sleep(time.Second); enough {
+				sink.Signal(port.Flowing, "")
+			}
+			if sleep(9 * time.Second); enough {
+				raised.expectEnd("", 0)
+			} else {
+				raised.expectEnd("too long", 3*time.Second)
+			}
+		})
+	}
+}
+
+func TestALongBudgetDoesNotPutOffTheSignalForALineThatCollapses(t *testing.T) {
+	for line, want := range map[float64]string{0.1: "unavailable", 0.6: ""} {
+		for _, kind := range []transport.Kind{transport.TLS, transport.QUIC} {
+			inRig(t, viewer.Options{}, func(r *rig) {
+				sink, c := r.sink("video"), r.connect(0, false)
+				c.kind = kind
+				control := c.subscribe("video", lite.Terms{MaxLatency: 20 * time.Second})
+				play(sink, 0, 1)
+				c.setLine(line)
+				if play(sink, 2, 6); control.ending() != want {
+					r.Errorf("line %v on %v: 10 s after it fell, the subscription had ended with %q", line, kind, control.ending())
+				}
+			})
+		}
+	}
 }

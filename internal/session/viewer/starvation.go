@@ -21,6 +21,8 @@ const (
 type pauses struct {
 	cpu     func() time.Duration // nil if nothing measures
 	starved atomic.Bool
+	// The last heartbeat, and the last that ended a pause of pausedAfter or more.
+	beatAt, wokeAt atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
 	at   time.Time     // of the last heartbeat
@@ -41,6 +43,15 @@ func (p *pauses) note(took time.Duration, share float64) bool {
 		return !p.starved.Swap(true)
 	}
 	return false
+}
+
+// since reports whether the process has been paused at any time since t. What was timed across that says nothing of a line.
+func (p *pauses) since(t time.Time) bool {
+	if beat := p.beatAt.Load(); beat != nil && time.Since(*beat) > pausedAfter {
+		return true // it has only just woken
+	}
+	woke := p.wokeAt.Load()
+	return woke != nil && woke.After(t)
 }
 
 func (s *subscription) relayStarved() bool { return s.viewer.hub.pauses.starved.Load() }
@@ -82,7 +93,11 @@ func (h *Hub) beat() {
 	}
 	usedBefore, before := p.used, p.at
 	p.used, p.at = p.cpu(), time.Now()
-	took := p.at.Sub(before)
+	now, took := p.at, p.at.Sub(before)
+	if took > pausedAfter {
+		p.wokeAt.Store(&now)
+	}
+	p.beatAt.Store(&now)
 	if p.note(took, (p.used-usedBefore).Seconds()/took.Seconds()/float64(h.cores)) {
 		h.hastenPulses()
 	}

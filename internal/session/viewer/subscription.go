@@ -64,6 +64,7 @@ type subscription struct {
 	admittedAt time.Time
 	roomBy     time.Time // see refuse
 	seat       room.Seat
+	unread     int64         // its part of Viewer.unread
 	offset     time.Duration // of its turns; see room.Turn
 	holdsEnds  bool          // its groups are large enough to go ahead
 	timings    uint8         // how often its line has been timed
@@ -214,6 +215,7 @@ func (s *subscription) cleanUp() {
 	}
 	s.track.audience.remove(s)
 	s.leave()
+	s.countUnread(0)
 	s.forgetAdvice()
 	s.count(-1)
 	s.hold.release()
@@ -241,7 +243,7 @@ func (s *subscription) setTerms(terms lite.Terms) {
 // step does the next thing that the track calls for, and reports whether there is more.
 func (s *subscription) step() (more bool) {
 	if s.queuedAt.Sub(s.rttAt) > rttLifetime {
-		s.rtt, s.rttAt = s.viewer.Session.RTT(), s.queuedAt
+		s.rtt, s.rttAt = s.readRTT(), s.queuedAt
 	}
 	v := s.track.look()
 	switch {
@@ -254,4 +256,13 @@ func (s *subscription) step() (more bool) {
 		}
 	}
 	return more
+}
+
+// readRTT returns the round trip. Acknowledgements that waited out a pause of the relay swell the connection's figure for a while.
+func (s *subscription) readRTT() time.Duration {
+	rtt := s.viewer.Session.RTT()
+	if s.viewer.hub.pauses.since(time.Now().Add(-2 * rttLifetime)) {
+		return min(rtt, max(s.rtt, 2*s.viewer.Session.Progress().MinRTT))
+	}
+	return rtt
 }

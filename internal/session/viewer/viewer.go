@@ -58,6 +58,10 @@ type Viewer struct {
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
+	unread  atomic.Int64 // bit/s; see maxUnread
+	largest atomic.Int64 // bit/s, of any seat that it has had
+	began   time.Time
+
 	pace       *rate.Limiter             // of its requests
 	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
 	paidUntil  atomic.Pointer[time.Time] // see subscription.leave
@@ -78,7 +82,8 @@ type Viewer struct {
 // NewViewer returns the Viewer for a session.
 func (h *Hub) NewViewer(cfg Config) *Viewer {
 	h.meter.arrived(cfg.Session.Kind(), joinCost, quicJoinCost)
-	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1)}
+	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1), began: time.Now()}
+	h.memory.count(cfg.Session)
 	v.pace, v.updatePace = rate.NewLimiter(requestsPerSecond, requestBurst), rate.NewLimiter(requestsPerSecond, requestBurst)
 	if v.Spare {
 		h.spares.note(v, true)

@@ -63,12 +63,15 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	for _, f := range frames {
 		size += len(f)
 	}
-	_ = c.stream.SetWriteDeadline(deadline)
+	_ = c.stream.SetWriteDeadline(s.writeBy(deadline))
 	if c.cleared != nil {
-		if err := s.unclog(head, size); err != nil {
-			return err
+		err := s.unclog(func() error {
+			defer func() { head = nil }()
+			return c.stream.WriteConfirmed(head, nil)
+		}, size)
+		if err != nil {
+			return s.blame(err, deadline)
 		}
-		head = nil
 	}
 	c.wroteAt, c.wrote = time.Now(), size
 	s.bookLine(size)
@@ -85,6 +88,24 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	}
 	if s.viewer.hub.meter.done(w, err); err == nil {
 		s.viewer.hub.bytes.Add(uint64(size))
+	}
+	return s.blame(err, deadline)
+}
+
+// writeBy returns when a write that begins now must end. Only a turn can give a signal, so a long
+// budget must not keep one waiting. A line that takes no more than a period for a group is never cut short.
+func (s *subscription) writeBy(deadline time.Time) time.Time {
+	if s.terms.MaxLatency <= media.DefaultBudget || !s.owedSignal() {
+		return deadline
+	}
+	period := time.Duration(s.track.period.Load())
+	return earlier(deadline, time.Now().Add(max(s.untilSignal(), media.DefaultBudget, period)))
+}
+
+// blame returns errTooSlow for a write that writeBy has ended before its deadline, and otherwise err.
+func (s *subscription) blame(err error, deadline time.Time) error {
+	if isTimeout(err) && s.terms.MaxLatency > media.DefaultBudget && time.Now().Before(deadline) && !s.viewer.hub.pauses.since(s.served) {
+		return errTooSlow
 	}
 	return err
 }
@@ -107,23 +128,19 @@ func (s *subscription) open(deadline time.Time) (transport.SendStream, error) {
 	return s.viewer.Session.OpenUni(ctx)
 }
 
-// unclog opens a group once the viewer has read what was written of one that was
-// given up. Bytes added behind those would be late too, and the next later still.
-func (s *subscription) unclog(head []byte, size int) error {
+// unclog lets a group of size bytes begin once the viewer has read what was written of one that was given
+// up, which await waits for. Bytes added behind those would be late too, and the next later still.
+func (s *subscription) unclog(await func() error, size int) error {
 	c := &s.cursor
 	// Only the mark tells a line that is still busy from an answer that is merely slow.
 	began, clogged := time.Now(), !c.cleared() && !s.lineIsBlameless()
-	var err error
 	if clogged {
-		err = c.stream.WriteConfirmed(head, nil)
-	} else {
-		_, err = c.stream.Write(head)
-	}
-	if err != nil {
-		return err
+		if err := await(); err != nil {
+			return err
+		}
 	}
 	c.cleared = nil
-	if clogged && time.Since(began) > s.rtt+lastMile && c.wrote > 0 {
+	if clogged && time.Since(began) > s.rtt+lastMile && c.wrote > 0 && !s.viewer.hub.pauses.since(c.wroteAt) {
 		// The line was busy until now. It is this slow, or it stalled: only a trial tells which.
 		c.pace = time.Since(c.wroteAt).Seconds() / float64(c.wrote)
 	}

@@ -1,0 +1,57 @@
+package viewer_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestAdmissionCountsMemory(t *testing.T) {
+	const limit = 10 << 20
+	var held, collections atomic.Uint64
+	opts := viewer.Options{Memory: limit, Held: func() (uint64, uint64) { return held.Load(), collections.Load() }}
+	inRig(t, opts, func(r *rig) {
+		sink := r.sink("video")
+		collect := func(share float64) {
+			held.Store(uint64(share * limit))
+			collections.Add(1)
+			sleep(100 * ms)
+		}
+		gets := func(cfg viewer.Config) string {
+			c := r.connectAs(0, cfg)
+			defer c.Close(0, "")
+			return c.subscribe("video", lite.Terms{}).ending()
+		}
+		first := r.connect(0, false)
+		first.subscribe("video", lite.Terms{})
+		play(sink, 0, 0)
+
+		collect(0.6)
+		if newcomer, mover := gets(viewer.Config{}), gets(viewer.Config{Mover: true}); newcomer != "overloaded" || mover != "" || !r.hub.Busy(false) || r.hub.Busy(true) {
+			r.Errorf("at 60%% a newcomer got %q and a mover %q", newcomer, mover)
+		}
+		collect(0.8)
+		if mover, zap := gets(viewer.Config{Mover: true}), first.subscribe("video", lite.Terms{}).ending(); mover != "overloaded" || zap != "" || r.hub.Stats().Headroom != 0 {
+			r.Errorf("at 80%% a mover got %q, and a change of channel %q: %+v", mover, zap, r.hub.Stats())
+		}
+
+		collect(0.1) // and no collection follows
+		var crowd []*client
+		for len(crowd) < 200 && !r.hub.Busy(false) {
+			crowd = append(crowd, r.connect(0, false))
+		}
+		if len(crowd) < 50 || len(crowd) > 100 {
+			r.Errorf("%d sessions came before the relay was full", len(crowd))
+		}
+		for _, c := range crowd {
+			c.Close(0, "")
+		}
+		if sleep(0); r.hub.Busy(false) {
+			r.Error("it is still full after they have left")
+		}
+		first.Close(0, "")
+		collect(0)
+	})
+}

@@ -1,0 +1,43 @@
+package viewer
+
+import "time"
+
+// A seat costs a client nothing until it reads. So a session is given many only as it shows that it
+// takes their groups, and loses those whose groups it has stopped taking.
+
+const (
+	// maxUnread is the bitrate of a session's unread seats from which it waits for more: eight usual
+	// tracks. A seat is unread until a group has been finished, and again when one has been given up.
+	maxUnread = 24e6
+	// ampleRoom is the share of the room above which nobody waits for that.
+	ampleRoom = 0.75
+	// unreadPatience is how long it waits, which leaves time for a signal.
+	unreadPatience = 6 * time.Second
+)
+
+// countUnread sets the bitrate for which the subscription counts, and returns that of the session's others.
+func (s *subscription) countUnread(rate float64) (others int64) {
+	if rate == 0 && s.unread == 0 {
+		return 0
+	}
+	change := int64(rate) - s.unread
+	s.unread = int64(rate)
+	return s.viewer.unread.Add(change) - s.unread
+}
+
+// mayAskForSeat reports whether the session reads enough of what it has to be given a seat of so many bit/s.
+func (s *subscription) mayAskForSeat(rate float64) bool {
+	return s.countUnread(rate) < maxUnread || s.viewer.hub.Room() > ampleRoom
+}
+
+// noteUnread follows a group that was given up. One who has long taken none must ask for its seat again.
+func (s *subscription) noteUnread(v *view) {
+	if !s.admitted {
+		return
+	}
+	s.countUnread(v.rate)
+	if s.cursor.failures > 2 && time.Since(s.served) > signalLimit && !s.relayStarved() {
+		s.leave()
+		s.firstAsked = time.Time{}
+	}
+}
