@@ -14,6 +14,8 @@ const (
 	newcomerMemory, moverMemory = 0.55, 0.68
 	// memorySliver is the room below which handshakes are refused, so that few are made in vain.
 	memorySliver = 0.01
+	// usualRequests is how many a session may have open however short memory is: a player's, while it changes channel.
+	usualRequests = 16
 
 	// What a session that watches holds, in bytes.
 	tcpSession, quicSession = 50 << 10, 110 << 10

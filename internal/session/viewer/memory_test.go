@@ -36,6 +36,9 @@ func TestAdmissionCountsMemory(t *testing.T) {
 		if mover, zap := gets(viewer.Config{Mover: true}), first.subscribe("video", lite.Terms{}).ending(); mover != "overloaded" || zap != "" || r.hub.Stats().Headroom != 0 {
 			r.Errorf("at 80%% a mover got %q, and a change of channel %q: %+v", mover, zap, r.hub.Stats())
 		}
+		if more := first.ask(100, 20, lite.Terms{}); more[10].ending() != "" || more[19].ending() != "overloaded" {
+			r.Errorf("at 80%% a session's further requests got %q and %q", more[10].ending(), more[19].ending())
+		}
 
 		collect(0.1) // and no collection follows
 		var crowd []*client

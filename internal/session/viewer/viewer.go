@@ -102,8 +102,12 @@ func Refuse(s transport.Stream, code lite.Code) {
 
 // begin counts a request, which must be followed by end, or refuses it.
 func (v *Viewer) begin(s transport.Stream) bool {
-	if v.requests.Add(1) > MaxSubscriptions { // those that wait count too, even if they have been cancelled
+	switch open := v.requests.Add(1); { // those that wait count too, even if they have been cancelled
+	case open > MaxSubscriptions:
 		v.end(s, lite.CodeLimit)
+		return false
+	case open > usualRequests && v.hub.memory.left(true) < 0:
+		v.end(s, lite.CodeOverloaded)
 		return false
 	}
 	_ = v.pace.Wait(v.Session.Context()) // if the session has ended, so does the request
