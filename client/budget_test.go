@@ -47,3 +47,26 @@ func TestATightBudgetLeavesNoRelayThatIsMerelyLate(t *testing.T) {
 		}
 	})
 }
+
+func TestTooLongNamesTheBudget(t *testing.T) {
+	for _, delivery := range []client.Delivery{client.DeliveryAhead, client.DeliveryWhole} {
+		for range 10 { // the reset and the notice race
+			inWorld(t, 1, func(w *world) {
+				watcher, err := client.NewWatcher(client.WatcherConfig{Mesh: w.mesh(), Delivery: delivery})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer watcher.Close()
+				w.until(5 * time.Second)
+				sub, err := watcher.Subscribe("news", "video", client.SubscribeOptions{Budget: time.Second})
+				if err != nil {
+					t.Fatal(err)
+				}
+				event, err := sub.Next(w.ctx)
+				if s, _ := event.(client.Signal); s.Kind != client.TooLong || !strings.Contains(s.Detail, "1s") || !strings.Contains(s.Detail, "2s") {
+					t.Errorf("got %+v, %v", event, err)
+				}
+			})
+		}
+	}
+}

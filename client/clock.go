@@ -8,6 +8,8 @@ const (
 	clockDrift = 2000
 	// clockDoubt is the uncertainty above which a relay is soon asked again.
 	clockDoubt = 100 * time.Millisecond
+	// leastSleep is more than the wall clock gains on the monotonic one between two readings of them.
+	leastSleep = 100 * time.Millisecond
 )
 
 // relayClock maps a relay's monotonic clock onto ours. It keeps bounds on our

@@ -78,6 +78,9 @@ func (c *conn) start(sess *session) {
 	c.sess, c.clock.asked = sess, sess.asked
 	c.trace(Trace{Kind: TraceConnected})
 	c.tell(move.Event{Kind: move.Up})
+	if !sess.asked.After(c.w.woke) {
+		c.ask() // the first answer may date from before the sleep
+	}
 	sess.Accept(c.acceptUni, c.acceptBidi)
 	context.AfterFunc(sess.Context(), func() { c.broke(context.Cause(sess.Context())) })
 }

@@ -17,7 +17,7 @@ type Frame struct {
 type Group struct {
 	Seq       uint64
 	Frames    []Frame
-	Timescale uint64        // timestamp units a second
+	Timescale uint64        // timestamp units a second; it can change with the relay
 	Source    string        // name of the source that sent it
 	Relay     string        // URL of the relay that delivered it, as listed or as the mesh named it
 	Age       time.Duration // from its first frame, at the earlier source, to hand-over

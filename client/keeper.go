@@ -18,7 +18,9 @@ const (
 	// mesh can change over at a group boundary.
 	linger = 6 * time.Second
 	// closeWait is how long Close goes on looking for a relay to tell.
-	closeWait = time.Second
+	closeWait = 10 * time.Second
+	// inTransit is how long an announcement may be on its way after its connection was given up.
+	inTransit = 30 * time.Second
 )
 
 // keeper keeps a Publisher connected: it dials the next relay before it leaves
@@ -31,8 +33,9 @@ type keeper struct {
 	workers sync.WaitGroup
 
 	uplinks   []*uplink
-	current   *uplink // the last to come up, while it lasts
-	connected bool    // one has been up
+	past      []*uplink // those given up within inTransit
+	current   *uplink   // the last to come up, while it lasts
+	connected bool      // one has been up
 	nextDial  time.Time
 	closed    time.Time // when Close was called
 	rejecters []string
@@ -78,8 +81,11 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	u.state, u.since = e.state, now
 	switch e.state {
 	case uplinkUp:
+		if u.confirmed.IsZero() {
+			u.confirmed = now
+		}
 		if k.current != u && k.current != nil && k.current.state == uplinkUp {
-			k.remove(u) // it lost the race, or has been left already
+			k.remove(u, now) // it lost the race, or has been left already
 			return
 		}
 		if k.current != u {
@@ -92,7 +98,7 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		k.connected, k.rejecters, k.nextDial = true, nil, now
 		for _, other := range slices.Clone(k.uplinks) {
 			if other.state == uplinkDialling {
-				k.remove(other)
+				k.remove(other, now)
 			}
 		}
 	case uplinkSilent:
@@ -103,18 +109,13 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		k.down(u, e.err, now)
 	case uplinkFinished:
 		k.p.flushed = true
-		k.remove(u)
+		k.remove(u, now)
 	}
 }
 
 func (k *keeper) down(u *uplink, err error, now time.Time) {
-	k.remove(u)
-	// Two URLs may lead to one relay, and then it may be another of these that took the name.
-	ours := slices.ContainsFunc(k.uplinks, func(other *uplink) bool {
-		at := other.announcedAt()
-		return !at.IsZero() && at.After(u.announcedAt().Add(-time.Second))
-	})
-	if codeOf(err) == lite.CodeReplaced && !ours {
+	k.remove(u, now)
+	if codeOf(err) == lite.CodeReplaced && !k.replacedItself(u) {
 		k.p.stop(fmt.Errorf("source %q of %q at %s: %w", k.p.cfg.Source, k.p.cfg.Channel, withoutQuery(u.relay), ErrReplaced))
 		return
 	}
@@ -127,16 +128,32 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 	if !refused {
 		return
 	}
-	// A second rejection by one relay means that the others have had their turn.
+	// A second rejection by one relay means that the others have had their turn. But a token
+	// that a relay has taken is sound, unless several say otherwise.
 	again := slices.Contains(k.rejecters, u.relay)
-	if k.rejecters = append(k.rejecters, u.relay); again || len(k.rejecters) >= move.Quorum(k.roster.Len()) {
+	if !again {
+		k.rejecters = append(k.rejecters, u.relay)
+	}
+	if again && !k.connected || len(k.rejecters) >= move.Quorum(k.roster.Len()) {
 		k.p.stop(fmt.Errorf("%w by %s: %w", ErrRefused, withoutQuery(u.relay), err))
 	}
 }
 
-func (k *keeper) remove(u *uplink) {
+// replacedItself reports whether another of the Publisher's connections may have taken the name from
+// u. Two URLs can lead to one relay, and an announcement can arrive after its connection was given up.
+func (k *keeper) replacedItself(u *uplink) bool {
+	k.past = without(k.past, u)
+	other := find(slices.Concat(k.uplinks, k.past), func(other *uplink) bool {
+		return !other.announcedAt().IsZero() && (other.confirmed.IsZero() || other.confirmed.After(u.announcedAt()))
+	})
+	k.past = without(k.past, other) // it can do so only once
+	return other != nil
+}
+
+func (k *keeper) remove(u *uplink, now time.Time) {
 	u.close()
-	k.uplinks = without(k.uplinks, u)
+	u.since, k.uplinks, k.past = now, without(k.uplinks, u), append(k.past, u)
+	k.past = slices.DeleteFunc(k.past, func(old *uplink) bool { return now.Sub(old.since) > inTransit })
 	if k.current == u {
 		k.use(nil)
 	}
@@ -157,7 +174,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 		}
 		if !limit.IsZero() && !now.Before(limit) {
 			if u.state == uplinkDraining {
-				k.remove(u)
+				k.remove(u, now)
 			} else {
 				k.down(u, errSilent, now)
 			}

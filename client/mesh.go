@@ -31,6 +31,8 @@ type Mesh struct {
 	Sockets *Sockets
 	// Logger is told of moves between relays and why. Nil means silence.
 	Logger *slog.Logger
+
+	clocks clocks
 }
 
 // Sockets is a few UDP sockets for many clients of one process to share.
@@ -52,7 +54,8 @@ func (s *Sockets) Close() error { return s.dialer.Close() }
 var (
 	// ErrClosed follows Close or Abort.
 	ErrClosed = errors.New("closed")
-	// ErrRefused means that every relay rejects the token or the request.
+	// ErrRefused means that three listed relays reject the token or the request, or all if there are
+	// fewer. Until a relay has taken the token, those that cannot be reached do not count.
 	ErrRefused = errors.New("refused")
 	// ErrReplaced means that a newer publisher took this source's name.
 	ErrReplaced = errors.New("replaced by a newer source of the same name")

@@ -58,7 +58,7 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	}
 	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
-	go (&keeper{p: p, roster: move.NewRoster(relays, seed()), epoch: newEpoch(), events: make(chan uplinkEvent)}).run()
+	go (&keeper{p: p, roster: move.NewRoster(relays, seed()), epoch: newEpoch(nil), events: make(chan uplinkEvent)}).run()
 	return p, nil
 }
 
@@ -108,7 +108,7 @@ func (p *Publisher) writable() error {
 
 // Close finishes cleanly: it aborts unfinished groups, waits until the finished
 // ones are sent or ctx is done, and tells the mesh that this source has ended.
-// It returns an error if no relay could be told.
+// It returns an error if no relay could be told, and looks for one for 10 s at most.
 func (p *Publisher) Close(ctx context.Context) error {
 	p.mu.Lock()
 	if !isClosed(p.closing) {

@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +13,11 @@ import (
 )
 
 func (w *world) publisher() (*client.Publisher, *client.Track) {
-	p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv", Source: "main"})
+	return w.publisherThrough(w.mesh())
+}
+
+func (w *world) publisherThrough(mesh client.Mesh) (*client.Publisher, *client.Track) {
+	p, err := client.NewPublisher(client.PublisherConfig{Mesh: mesh, Channel: "tv", Source: "main"})
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -181,6 +187,127 @@ func TestMisuseOfATrackIsAnError(t *testing.T) {
 		}
 		if _, err := p.AddTrack(client.TrackConfig{Name: "video"}); err == nil {
 			t.Error("added a track twice")
+		}
+	})
+}
+
+func TestCloseWaitsOutAnOutageOfTheLine(t *testing.T) {
+	for _, outage := range []time.Duration{300 * time.Millisecond, 1300 * time.Millisecond, 3 * time.Second, 7 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			inWorld(t, 1, func(w *world) {
+				p, track := w.publisher()
+				go w.encode(track, 10)
+				w.until(3400 * time.Millisecond)
+				w.relays[0].freeze(outage)
+				w.until(3600 * time.Millisecond)
+				err := p.Close(w.ctx)
+				if got := w.relays[0].received(); err != nil || !strings.Contains(got, "1:4") || !strings.Contains(got, "finished") {
+					t.Errorf("Close gave %v, and the relay had received %q", err, got)
+				}
+			})
+		})
+	}
+}
+
+func TestCloseGivesTheNextRelayTimeToAskForTheLastGroup(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		b := w.relays[1]
+		b.with(func() { b.stalled = true }) // its viewers are far away
+		p, track := w.publisher()
+		go w.encode(track, 10)
+		w.until(3500*time.Millisecond + oneWay/2)
+		w.relays[0].crash()
+		time.AfterFunc(400*time.Millisecond, func() { b.with(func() { b.lives[0].puller.Pull("video") }) })
+		if err := p.Close(w.ctx); err != nil {
+			t.Error(err)
+		}
+		w.expectReceived(1, "1:4 finished")
+	})
+}
+
+// heldLine is a connection whose writes can be held up. They arrive even if it is closed meanwhile.
+type heldLine struct {
+	net.Conn
+	writes chan []byte
+}
+
+func holdLine(c net.Conn, from, until time.Time) net.Conn {
+	line := heldLine{c, make(chan []byte, 1024)}
+	go func() {
+		defer c.Close()
+		for b := <-line.writes; b != nil; b = <-line.writes {
+			if time.Now().After(from) {
+				time.Sleep(time.Until(until))
+			}
+			_, _ = c.Write(b)
+		}
+		time.Sleep(time.Second)
+	}()
+	return line
+}
+
+func (l heldLine) Write(b []byte) (int, error) {
+	l.writes <- append([]byte{}, b...)
+	return len(b), nil
+}
+
+func (l heldLine) Close() error {
+	l.writes <- nil
+	return nil
+}
+
+func TestAPublisherWithTwoURLsForOneRelayDoesNotReplaceItself(t *testing.T) {
+	holds := []time.Duration{2 * time.Second}
+	for at := time.Duration(0); at < 10*oneWay; at += oneWay / 2 { // through the handshake and the announcement
+		holds = append(holds, at)
+	}
+	for _, from := range holds {
+		for _, hold := range []time.Duration{330 * time.Millisecond, 350 * time.Millisecond, 1500 * time.Millisecond} {
+			inWorld(t, 1, func(w *world) {
+				var dialled atomic.Bool
+				mesh := w.mesh()
+				mesh.Relays = append(mesh.Relays, "tls://also-a:1")
+				mesh.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+					c, err := w.dial(ctx, network, addr)
+					if err == nil && !dialled.Swap(true) {
+						c = holdLine(c, w.start.Add(from), w.start.Add(from+hold))
+					}
+					return c, err
+				}
+				p, track := w.publisherThrough(mesh)
+				go w.encode(track, 10)
+				w.until(9900 * time.Millisecond)
+				if got := w.relays[0].received(); p.Err() != nil || !strings.Contains(got, "3:4 4:4") {
+					t.Errorf("held for %v from %v: the publisher says %v, and the relay received %q", hold, from, p.Err(), got)
+				}
+				w.until(35 * time.Second)
+				w.publisher()
+				if w.until(36 * time.Second); !errors.Is(p.Err(), client.ErrReplaced) {
+					t.Errorf("held for %v from %v: after a real rival the publisher says %v", hold, from, p.Err())
+				}
+			})
+		}
+	}
+}
+
+func TestOneRelayWithOldKeysDoesNotStopAPublisherWhoseRelayRestarts(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.relays[0], w.relays[1]
+		b.with(func() { b.rejects = true })
+		p, _ := w.publisher()
+		w.until(3 * time.Second)
+		a.crash()
+		w.until(23 * time.Second)
+		a.restart()
+		w.until(25 * time.Second)
+		if p.Err() != nil || p.Relay() != a.url() {
+			t.Fatalf("the publisher is at %q, and says %v", p.Relay(), p.Err())
+		}
+		a.with(func() { a.rejects = true })
+		a.crash()
+		a.restart()
+		if w.until(40 * time.Second); !errors.Is(p.Err(), client.ErrRefused) {
+			t.Errorf("with both against it, the publisher says %v", p.Err())
 		}
 	})
 }

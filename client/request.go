@@ -28,8 +28,9 @@ type request struct {
 	asking  bool             // that question is under way
 	flights []*flight        // in rising order
 	floor   uint64           // the relay is done with the groups below
-	over    time.Time        // when the relay finished the stream; groups may trail that
-	detail  string           // the relay's words for why it ends the request
+	over    time.Time        // when the relay ended the stream; groups and notices may trail that
+	verdict move.Cause       // why it did
+	detail  string           // the relay's words for that
 
 	timescale uint64 // 0 until the relay has said
 
@@ -197,8 +198,8 @@ var verdicts = map[lite.Code]move.Cause{
 func (r *request) ended(err error, now time.Time) {
 	code := codeOf(err)
 	switch verdict, ok := verdicts[code]; {
-	case verdict == move.Ended:
-		r.over = now
+	case verdict == move.Ended, verdict == move.TooLong && r.detail == "": // the notice has the figures
+		r.over, r.verdict = now, verdict
 		r.tell(move.Event{Kind: move.Closing})
 	case ok:
 		r.conclude(verdict)
@@ -214,6 +215,9 @@ func (r *request) ended(err error, now time.Time) {
 // conclude passes on the relay's reason for having no groups.
 func (r *request) conclude(verdict move.Cause) {
 	r.trace(Trace{Kind: TraceSignal, Signal: Signal{signalKinds[verdict], r.detail}})
+	if verdict == move.TooLong && r.detail == "" {
+		r.detail = fmt.Sprintf("groups last longer than the budget of %v allows", r.sub.budget)
+	}
 	if verdict == move.Unavailable {
 		r.sub.failed(r.conn.relay, errors.New(cmp.Or(r.detail, "no usable source")))
 	} else {
@@ -232,10 +236,10 @@ func (r *request) step(now time.Time) time.Time {
 	if landed := r.over.Add(afterword); now.Before(landed) {
 		return earlier(again, landed)
 	}
-	if limit := r.over.Add(r.sub.budget); len(r.flights) > 0 && now.Before(limit) {
+	if limit := r.over.Add(r.sub.budget); r.verdict == move.Ended && len(r.flights) > 0 && now.Before(limit) {
 		return earlier(again, limit)
 	}
-	r.conclude(move.Ended)
+	r.conclude(r.verdict)
 	return time.Time{}
 }
 

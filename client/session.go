@@ -71,14 +71,14 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 	if kind := conn.Kind(); kind == transport.TLS || kind == transport.QUIC {
 		setup.Path = u.RequestURI()
 	}
-	if err := s.greet(ctx, setup); err != nil {
+	if err := s.greet(ctx, setup, m.clocks); err != nil {
 		s.close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *session) greet(ctx context.Context, setup lite.Setup) error {
+func (s *session) greet(ctx context.Context, setup lite.Setup, c clocks) error {
 	stream, err := s.OpenUni(ctx)
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func (s *session) greet(ctx context.Context, setup lite.Setup) error {
 	if err := send(stream, setup.Append(nil), true); err != nil {
 		return err
 	}
-	s.asked = time.Now()
+	s.asked = c.steady()
 	s.notices, err = s.request(ctx, lite.Subscribe{ID: noticeID, Path: lite.NoticePath, Track: lite.NoticeTrack}.Append(nil), false)
 	return err
 }

@@ -34,3 +34,24 @@ func TestAGroupThatGoesStaleInTheQueueDoesNotPutOffTheSignal(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupIsHandedOverWithAMarginOrNotAtAll(t *testing.T) {
+	for at := 3900 * time.Millisecond; at < 4010*time.Millisecond; at += 5 * time.Millisecond {
+		inWorld(t, 1, func(w *world) {
+			watcher, err := client.NewWatcher(client.WatcherConfig{Mesh: w.mesh()})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer watcher.Close()
+			sub, err := watcher.Subscribe("news", "video", client.SubscribeOptions{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.until(at)
+			event, _ := sub.Next(w.ctx)
+			if g := event.(*client.Group); g.Age > 3960*time.Millisecond || at == 3900*time.Millisecond && g.Seq != 100 {
+				t.Errorf("at %v came group %d, %v old", at, g.Seq, g.Age)
+			}
+		})
+	}
+}

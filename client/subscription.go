@@ -14,6 +14,10 @@ import (
 // them too, except for signals and state tracks.
 const maxQueue = 1 << 15
 
+// A group is handed over with one part in marginShare of its budget to spare, up to maxMargin. That
+// covers the hand-over itself, and a date that is a little out because a source's pace has changed.
+const marginShare, maxMargin = 100, 40 * time.Millisecond
+
 // Subscription is one track, as one unbroken sequence across relays.
 type Subscription struct {
 	w              *Watcher
@@ -42,7 +46,7 @@ type Subscription struct {
 
 type queued struct {
 	event Event
-	born  time.Time // zero for what never goes stale
+	born  time.Time // on the wakeful clock; zero for what never goes stale
 }
 
 // Next waits for the next event. Groups that went stale while the application
@@ -51,7 +55,8 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 	for {
 		s.w.mu.Lock()
 		_, hadGroup := s.newest().(*Group)
-		event, err := s.pop(time.Now()), s.err
+		s.w.readClocks()
+		event, err := s.pop(s.w.wakeful(s.w.now)), s.err
 		s.w.mu.Unlock()
 		if event != nil {
 			return event, nil
@@ -116,13 +121,13 @@ func (s *Subscription) wake() {
 }
 
 func (s *Subscription) stale(born, now time.Time) bool {
-	return !born.IsZero() && now.Sub(born) > s.budget
+	return !born.IsZero() && now.Sub(born) > s.budget-min(s.budget/marginShare, maxMargin)
 }
 
 func (s *Subscription) push(event Event, born time.Time) {
 	// What pop would drop is dropped here too, for an application that never reads.
 	if len(s.queue) > 0 {
-		now := time.Now()
+		now := s.w.wakeful(s.w.now)
 		s.queue = slices.DeleteFunc(s.queue, func(q queued) bool {
 			_, whole := q.event.(*Group)
 			return s.stale(q.born, now) || whole && s.state != nil
@@ -130,6 +135,9 @@ func (s *Subscription) push(event Event, born time.Time) {
 	}
 	if len(s.queue) >= maxQueue {
 		s.queue = slices.Delete(s.queue, 0, maxQueue/2)
+	}
+	if !born.IsZero() {
+		born = s.w.wakeful(born)
 	}
 	s.queue = append(s.queue, queued{event, born})
 	s.wake()

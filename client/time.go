@@ -7,15 +7,35 @@ import (
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
+// clocks reads the monotonic clock, which stands still while the machine sleeps, and the
+// wall clock, which does not. Nil means the system's.
+type clocks func() (steady, wall time.Time)
+
+func (c clocks) read() (steady, wall time.Time) {
+	if c != nil {
+		return c()
+	}
+	now := time.Now()
+	return now, now.Round(0)
+}
+
+func (c clocks) steady() time.Time {
+	now, _ := c.read()
+	return now
+}
+
 // epoch is the zero of a move.Policy's clock.
-type epoch struct{ zero time.Time }
+type epoch struct {
+	zero   time.Time
+	clocks clocks
+}
 
 // newEpoch lies a moment back, since a time of 0 in an event means none.
-func newEpoch() epoch { return epoch{time.Now().Add(-time.Second)} }
+func newEpoch(c clocks) epoch { return epoch{c.steady().Add(-time.Second), c} }
 
 func (e epoch) millis(t time.Time) move.Time { return millis(t.Sub(e.zero)) }
 
-func (e epoch) now() move.Time { return millis(time.Since(e.zero)) }
+func (e epoch) now() move.Time { return e.millis(e.clocks.steady()) }
 
 // time returns the zero time for move.Never, and for what is before the epoch.
 func (e epoch) time(t move.Time) time.Time {

@@ -33,7 +33,8 @@ type TrackConfig struct {
 	// is called only for whole groups. Relays then know each group's age, and need not guess it.
 	Period time.Duration
 	// State marks a track whose latest group never goes stale, and is sent to any
-	// relay that asks, however late. A track named "catalog.json" always is one.
+	// relay that asks, however late. A track named "catalog.json" always is one. Any other
+	// name must also be in the relays' state-tracks setting, or they treat it as media.
 	State bool
 }
 

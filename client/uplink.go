@@ -22,6 +22,8 @@ const (
 	silentProbes = 3
 	// announceWait is how long a relay that answers probes may take to ask for the channel.
 	announceWait = 3 * time.Second
+	// subscribeWait is how long the mesh gets to ask a new connection for the last groups.
+	subscribeWait = 600 * time.Millisecond
 )
 
 // uplink is a Publisher's connection to one relay. To the mesh each is a source of
@@ -50,8 +52,9 @@ type uplink struct {
 	announcing sync.Mutex
 
 	// These belong to the keeper.
-	state uplinkState
-	since time.Time
+	state     uplinkState
+	since     time.Time
+	confirmed time.Time // when the relay was first known to have the announcement
 }
 
 type uplinkState uint8
@@ -165,7 +168,7 @@ func (u *uplink) watch() error {
 			}
 		case !announced:
 			announced, ask = true, true
-		case closing == nil && supplies == 0:
+		case closing == nil && supplies == 0 && (!u.moved || time.Since(u.announcedAt()) > subscribeWait):
 			if err := withdraw(); err != nil {
 				return err
 			}

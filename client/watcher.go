@@ -65,7 +65,10 @@ type Watcher struct {
 	listed map[string]string // their URLs, by HOST:PORT
 
 	mu      sync.Mutex
-	now     time.Time // of the update under way
+	now     time.Time     // of the update under way
+	wall    time.Time     // the wall clock at that moment
+	woke    time.Time     // when the machine was last seen to have slept
+	slept   time.Duration // in all
 	policy  *move.Policy
 	subs    []*Subscription
 	conns   []*conn
@@ -91,7 +94,8 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 	case cfg.NoSpare:
 		rules.Spare = move.SpareNever
 	}
-	w := &Watcher{cfg: cfg, epoch: newEpoch(), first: relays[0], listed: byAddress(relays), policy: move.New(rules)}
+	w := &Watcher{cfg: cfg, epoch: newEpoch(cfg.clocks), first: relays[0], listed: byAddress(relays), policy: move.New(rules)}
+	w.now, w.wall = w.clocks.read()
 	w.timer = time.AfterFunc(time.Hour, func() { w.update(func(time.Time) { w.alarm = time.Time{} }) })
 	w.update(func(time.Time) { w.tell(move.Event{Kind: move.Connect}) })
 	return w, nil
@@ -148,7 +152,7 @@ func (w *Watcher) Close() {
 func (w *Watcher) update(change func(now time.Time)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.now = time.Now()
+	w.readClocks()
 	w.reportBytes()
 	change(w.now)
 	var again time.Time
@@ -167,6 +171,28 @@ func (w *Watcher) update(change func(now time.Time)) {
 	}
 	w.alarm = again
 }
+
+// readClocks sets w.now. If the wall clock has run ahead, the machine has slept or the clock
+// was set, and only a relay can say which. Groups that are on their way wait for its answer.
+// Those that are queued are taken to be that much older.
+func (w *Watcher) readClocks() {
+	now, wall := w.clocks.read()
+	slept := wall.Sub(w.wall) - now.Sub(w.now)
+	if w.now, w.wall = now, wall; slept < leastSleep {
+		return
+	}
+	w.woke = now
+	w.slept += slept
+	for _, c := range w.conns {
+		if c.sess != nil {
+			c.clock.earliest = time.Time{}
+			c.ask()
+		}
+	}
+}
+
+// wakeful puts a time of the monotonic clock on one that counts sleep too.
+func (w *Watcher) wakeful(t time.Time) time.Time { return t.Add(w.slept) }
 
 // reportBytes tells the policy of what has been read, which takes no lock as it comes.
 func (w *Watcher) reportBytes() {

@@ -33,6 +33,11 @@ func (w *world) view(cfg client.WatcherConfig, track string, opts client.Subscri
 	if cfg.Mesh = w.mesh(); listed != nil {
 		cfg.Relays = listed
 	}
+	return w.viewThrough(cfg, track, opts)
+}
+
+// viewThrough is view with cfg's own Mesh.
+func (w *world) viewThrough(cfg client.WatcherConfig, track string, opts client.SubscribeOptions) *viewing {
 	watcher, err := client.NewWatcher(cfg)
 	if err != nil {
 		w.t.Fatal(err)

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -160,6 +161,7 @@ type relay struct {
 	lag       time.Duration // by which a whole group reaches the relay late
 	first     media.Seq
 	catalog   string
+	timescale uint64 // 0 means 1,000
 	whole     []*media.Group
 	open      *media.Group
 	lives     []*life
@@ -250,7 +252,7 @@ func (r *relay) Watch(_, track string, _ time.Duration, sink port.Sink) (port.De
 	defer r.mu.Unlock()
 	d := &demand{r, sink, r.IsState(track)}
 	r.sinks[d] = true
-	sink.Info(media.Info{Timescale: 1000})
+	sink.Info(media.Info{Timescale: cmp.Or(r.timescale, 1000)})
 	groups := r.whole
 	if d.state {
 		groups = []*media.Group{{Born: time.Now(), Frames: []media.Frame{media.AppendFrame(nil, 0, []byte(r.catalog))}}}
