@@ -17,7 +17,8 @@ func newStatus() *cobra.Command {
 		Use:   "status [MATCH]",
 		Short: "Show a running relay's links, channels at risk and recent switches",
 		Long: `Show a running relay's links, its channels with those at risk first, and its recent
-switches. With MATCH, show only channels whose names contain it, in any case.`,
+switches. With MATCH, show only channels whose names contain it, in any case,
+and fail if there is none.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	relay, asJSON := adminFlags(cmd)
@@ -30,6 +31,9 @@ switches. With MATCH, show only channels whose names contain it, in any case.`,
 		r.Switches = r.Switches[:min(int(*limit), len(r.Switches))]
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(r)
+		}
+		if len(args) > 0 && r.Matching == 0 { // an empty list would read as no risk
+			return fmt.Errorf("no channel at %s matches %q", inert(r.Name), args[0])
 		}
 		return printStatus(cmd.OutOrStdout(), r)
 	}

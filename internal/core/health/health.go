@@ -24,6 +24,8 @@ type Track struct {
 	Format string `json:"format,omitempty"`
 	// Stalled: it has lately finished no group that a viewer could still be given.
 	Stalled bool `json:"stalled,omitempty"`
+	// Starting: it has yet to finish its first group, and has not had long enough to have stalled.
+	Starting bool `json:"starting,omitempty"`
 	// Guessed: the ingress estimates the track's timing, for want of a declaration that it believes.
 	Guessed bool `json:"guessed,omitempty"`
 	// Contradiction says how the frames differ from what the source declared.

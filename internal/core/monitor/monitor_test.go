@@ -105,11 +105,11 @@ func TestAHealthySourceIsToldOfOnlyAsItStartsOrIsRenumbered(t *testing.T) {
 		b.seq--
 		b.send(catalog.Track, b.now, twoKinds)
 	}
-	if b.expect("audio video"); len(b.records) != 2 || !strings.Contains(b.records[1], `"video":true,"format":"H.264`) {
+	if b.expect("audio video"); len(b.records) != 3 || !strings.Contains(b.records[2], `"video":true,"format":"H.264`) {
 		t.Errorf("told %q", b.records)
 	}
 	b.seq += 100
-	if b.play(50, 0, "video", "audio"); len(b.records) != 3 {
+	if b.play(50, 0, "video", "audio"); len(b.records) != 4 {
 		t.Errorf("told %q", b.records)
 	}
 }
@@ -180,11 +180,28 @@ func TestASourceWithNoCatalogIsAskedSeldomButFoundOnceItHasOne(t *testing.T) {
 func TestASourceThatDeclaresACatalogAndSendsNoneIsWaiting(t *testing.T) {
 	b := newBench(t)
 	b.declared = []string{catalog.Track}
-	b.wait(startTime + reviewEvery)
-	if len(b.records) != 1 || !strings.Contains(b.records[0], `"waiting":true`) {
+	b.wait(reviewEvery)
+	if len(b.records) != 2 || !strings.Contains(b.records[1], `"waiting":true`) {
 		t.Fatalf("told %q", b.records)
 	}
-	if b.describe(twoKinds); strings.Contains(b.records[1], "waiting") {
+	if b.describe(twoKinds); strings.Contains(b.records[2], "waiting") {
 		t.Errorf("told %q", b.records)
+	}
+}
+
+func TestASourceIsToldOfAtOnceAndIsStartingUntilItsFirstGroup(t *testing.T) {
+	b := newBench(t)
+	if len(b.records) != 1 {
+		t.Fatalf("of a source that has sent nothing, told %q", b.records)
+	}
+	starting := func() int { return strings.Count(b.records[len(b.records)-1], `"starting":true`) }
+	if b.describe(twoKinds); starting() != 2 {
+		t.Errorf("after its catalog, told %q", b.records)
+	}
+	for i, track := range []string{"audio", "video"} {
+		b.play(1, 0, track)
+		if b.wait(reviewEvery); starting() != 1-i {
+			t.Errorf("after a group of %s, told %q", track, b.records)
+		}
 	}
 }

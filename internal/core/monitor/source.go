@@ -17,9 +17,6 @@ const (
 	maxCatalog = 256 << 10
 	// longestRest is the most time between requests to a source that has refused its catalog.
 	longestRest = 5 * time.Minute
-	// startTime is how long a source may be connected before it is said to have no tracks.
-	// A receiver has to wait for a keyframe, and then for its encoder's header.
-	startTime = 10 * time.Second
 )
 
 // source is one source, and the listener of its catalog's feed.
@@ -84,7 +81,7 @@ func (s *source) review(now time.Time) {
 		}
 		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Stalled: k.stalled(now)}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
-			t.Count = k.count(now, t.Guessed)
+			t.Count, t.Starting = k.count(now, t.Guessed), !k.begun
 		}
 		record.Tracks = append(record.Tracks, t)
 	}
@@ -97,7 +94,7 @@ func (s *source) review(now time.Time) {
 // isNews reports whether a record says anything that relays can't work out from the last.
 func (s *source) isNews(now time.Time, record health.Record) bool {
 	if s.told.IsZero() {
-		return len(record.Tracks) > 0 || record.Waiting || now.Sub(s.connected) >= startTime
+		return true // a source with no record passes for a standby
 	}
 	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
 		expected := was.Count.After(now.Sub(s.told))

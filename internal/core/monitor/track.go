@@ -23,24 +23,29 @@ const (
 
 // track follows one media track of a source.
 type track struct {
-	name string
-	hold feed.Hold
-	born time.Time // of the latest whole group, or when the track was first asked for
+	name  string
+	hold  feed.Hold
+	born  time.Time // of the latest whole group, or when the track was first asked for
+	begun bool      // it has had a whole group
 }
 
 // Changed notes the latest whole group. The report misses one that ends after the next
 // has begun, and the cache one that is longer than it keeps, so both are read.
 func (k *track) Changed() {
-	if r := k.hold.Report(); r.Whole && r.Born.After(k.born) {
-		k.born = r.Born
+	if r := k.hold.Report(); r.Whole {
+		k.noteWhole(r.Born)
 	}
 	for _, c := range slices.Backward(k.hold.Copies()) {
 		if c.Whole {
-			if c.Born.After(k.born) {
-				k.born = c.Born
-			}
+			k.noteWhole(c.Born)
 			break
 		}
+	}
+}
+
+func (k *track) noteWhole(born time.Time) {
+	if k.begun = true; born.After(k.born) {
+		k.born = born
 	}
 }
 

@@ -55,6 +55,8 @@ type Switch struct {
 	Cause   string        `json:"cause"`
 	Hit     time.Duration `json:"hit_ns"` // how much later than usual that group was whole
 	Viewers int           `json:"viewers"`
+	// Since is when the old route supplied its last group, which in an outage is long before At.
+	Since time.Time `json:"-"`
 	// Failed names the relay or link of the old route that went down at that time, if any did.
 	Failed string `json:"failed,omitempty"`
 }

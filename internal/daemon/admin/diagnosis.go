@@ -58,6 +58,8 @@ func (s source) describe() {
 	for _, t := range s.tracks {
 		if t.Stalled {
 			r.Health = "stalled"
+		} else if t.Starting && r.Health == "working" {
+			r.Health = "unknown"
 		}
 		if t.Contradiction != "" {
 			r.Timing = "contradicted"
@@ -142,15 +144,19 @@ func (d diagnosis) checkSilence() (dark bool) {
 func (d diagnosis) checkStandby() {
 	var faults []string
 	for _, s := range d.sources {
-		var stalled []string
+		var stalled, starting []string
 		for _, t := range s.tracks {
 			if t.Stalled && (d.flows[t.Name] || d.anyUnknown) {
 				stalled = append(stalled, t.Name)
+			} else if t.Starting {
+				starting = append(starting, t.Name)
 			}
 		}
 		switch {
 		case len(stalled) > 0:
 			faults = append(faults, fmt.Sprintf("%s has stalled on %s", s.name, strings.Join(stalled, ", ")))
+		case len(starting) > 0 && len(d.sources) > 1:
+			faults = append(faults, fmt.Sprintf("%s has yet to send a whole group of %s", s.name, strings.Join(starting, ", ")))
 		case len(s.tracks) > 0 || d.unknown(s):
 		case s.waiting:
 			faults = append(faults, s.name+" is connected, but has had no input")

@@ -58,6 +58,7 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		"neither has had input":    {[]status.Route{waiting, waiting}, "off_air", "No source is sending."},
 		"a standby with no input":  {[]status.Route{well, waiting}, "no_standby", "s1 is connected, but has had no input"},
 		"a standby with no tracks": {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
+		"a standby with no group":  {[]status.Route{well, has(audio, health.Track{Name: "video", Starting: true})}, "no_standby", "s1 has yet to send"},
 		"a standby that flaps":     {[]status.Route{well, {State: "unstable"}}, "no_standby", "s1 keeps disconnecting"},
 		"both hung":                {[]status.Route{has(stalled(video)), has(stalled(video))}, "off_air", "No source is sending."},
 		"sound alone":              {[]status.Route{has(audio, stalled(video))}, "off_air silent_track no_standby", "a picture"},
@@ -110,6 +111,14 @@ func TestTheFilterIgnoresCaseAndTheChosenChannelIgnoresTheFilter(t *testing.T) {
 	r := getStatus(t, troubled(), "match=LON&limit=1&channel=idle")
 	if r.Matching != 1 || r.Channels[0].Name != "lone" || r.Chosen == nil || r.Chosen.Name != "idle" {
 		t.Errorf("%+v, %+v", r.Channels, r.Chosen)
+	}
+}
+
+func TestTheFilterTakesAPathWithItsSlashes(t *testing.T) {
+	for _, match := range []string{"/lone", "lone/"} {
+		if r := getStatus(t, troubled(), "match="+match); r.Matching != 1 {
+			t.Errorf("%s matches %d channels", match, r.Matching)
+		}
 	}
 }
 

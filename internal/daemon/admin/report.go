@@ -30,7 +30,7 @@ type query struct {
 }
 
 func (q query) excludes(channel string) bool {
-	return !strings.Contains(strings.ToLower(channel), strings.ToLower(q.match))
+	return !strings.Contains(strings.ToLower("/"+channel+"/"), strings.ToLower(q.match))
 }
 
 func (s *server) report(q query) report.Report {
