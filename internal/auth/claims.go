@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -54,16 +56,23 @@ func parseRights(data []byte, alsoKnown []string) (rights, error) {
 			return rights{}, fmt.Errorf("the claim %.40q is not known", name)
 		}
 	}
-	if string(fields["root"]) == "null" {
-		return rights{}, errors.New(`the claim "root" is null`)
+	// Each of these narrows a token, and null would pass for its absence. JavaScript writes NaN as null.
+	for _, name := range []string{"root", "exp", "nbf", "aud"} {
+		if string(fields[name]) == "null" {
+			return rights{}, fmt.Errorf("the claim %q is null", name)
+		}
 	}
 	var wire struct {
 		Scope
-		PublishPatterns patterns `json:"publish"`
-		WatchPatterns   patterns `json:"subscribe"`
+		Audience        jwt.ClaimStrings `json:"aud"`
+		PublishPatterns patterns         `json:"publish"`
+		WatchPatterns   patterns         `json:"subscribe"`
 	}
 	if err := json.Unmarshal(data, &wire); err != nil {
 		return rights{}, err
+	}
+	if fields["aud"] != nil && len(wire.Audience) == 0 {
+		return rights{}, errors.New(`the claim "aud" names nobody`)
 	}
 	r := wire.rights()
 	for _, p := range wire.PublishPatterns {
@@ -97,19 +106,43 @@ func (p *payload) id(token string) string {
 	return "sha256-" + hex.EncodeToString(sum[:10])
 }
 
-// revokedIDs reads a list whose entries are ids, or whole tokens. An entry's words count
-// too, since "A, B" without its brackets, or a pasted "Bearer TOKEN", must not leave a token good.
-func revokedIDs(entries []string) map[string]bool {
+// RevokedIDs reads a list whose entries are ids, or whole tokens. Those within an entry count too: "A, B"
+// without its brackets, or a pasted header, URL or line of the log, must not leave a token good.
+func RevokedIDs(entries []string) map[string]bool {
 	ids := make(map[string]bool, len(entries))
 	for _, entry := range entries {
-		ids[strings.TrimSpace(entry)] = true
-		for word := range strings.FieldsSeq(strings.ReplaceAll(entry, ",", " ")) {
-			var p payload
-			if _, _, err := jwt.NewParser().ParseUnverified(word, &p); err == nil {
-				word = p.id(word)
+		for _, match := range tokenText.FindAllStringSubmatch(entry, -1) {
+			if id, ok := idOf(match[1]); ok {
+				ids[id], entry = true, strings.Replace(entry, match[0], " ", 1)
 			}
+		}
+		ids[strings.TrimSpace(entry)] = true
+		for word := range strings.FieldsFuncSeq(entry, func(r rune) bool { return unicode.In(r, unicode.White_Space, unicode.Quotation_Mark) || r == ',' }) {
 			ids[word] = true
+			word = strings.Trim(word, "`.;()<>[]{}")
+			ids[word], ids[idLabel.ReplaceAllString(word, "")] = true, true
 		}
 	}
+	delete(ids, "")
 	return ids
+}
+
+// idLabel is what may stand before an id, as "token=" does in the log.
+var idLabel = regexp.MustCompile(`^(?i:\w+=|(token|id|jti):)`)
+
+// idOf takes a token without its signature.
+func idOf(signed string) (string, bool) {
+	var p payload
+	if _, _, err := jwt.NewParser().ParseUnverified(signed+".", &p); err != nil {
+		return "", false
+	}
+	return p.id(signed + "."), true
+}
+
+// HoldsBrokenToken reports whether text has the start of a token, but too little of it to tell which.
+func HoldsBrokenToken(text string) bool {
+	return slices.ContainsFunc(tokenText.FindAllStringSubmatch(text, -1), func(match []string) bool {
+		_, ok := idOf(match[1])
+		return !ok
+	})
 }

@@ -48,6 +48,10 @@ func TestWhatClaimsAllow(t *testing.T) {
 		{`{"get": "sport", "aud": "mail"}`, "/", "token-audience"},
 		{`{"rooot": "news", "get": ""}`, "/", `"rooot" is not known`},
 		{`{"root": null, "get": ""}`, "/", "is null"},
+		{`{"exp": null, "get": ""}`, "/", "is null"},
+		{`{"nbf": null, "get": ""}`, "/", "is null"},
+		{`{"aud": null, "get": ""}`, "/", "is null"},
+		{`{"aud": [], "get": ""}`, "/", "names nobody"},
 	} {
 		g, err := s.Authorize(c.path, signAny(m, c.claims))
 		var watch []string
@@ -147,6 +151,30 @@ func TestATokenInThePathIsNeverQuoted(t *testing.T) {
 		for _, path := range []string{"/" + tok, "/news&jwt=" + tok} {
 			if _, err := s.Authorize(path, tok); err == nil || strings.Contains(err.Error(), tok[:20]) {
 				t.Errorf("got %v", err)
+			}
+		}
+	}
+}
+
+func TestATokenIsRevokedHoweverItIsPasted(t *testing.T) {
+	m := newMesh(t, "a")
+	o := options(m, "a")
+	named, unnamed, other := signAny(m, `{"put": "", "jti": "van:7=="}`), signAny(m, `{"put": ""}`), signAny(m, `{"put": "", "jti": "7"}`)
+	for _, form := range []string{
+		"%", "token=%", "HITLESS_TOKEN=%", "tls://lon.example.com:4443/?cost=1&jwt=%", "“%”", `"token":"%",`, "id:%", "(%);",
+		`msg="source announced" token=% subject=main`,
+	} {
+		for listed, tok := range map[string]string{"van:7==": named, named: named, unnamed: unnamed, unnamed[:len(unnamed)-20]: unnamed} {
+			if strings.Contains(form, "jwt=") && !HoldsToken(listed) {
+				continue
+			}
+			o.Revoked = []string{strings.Replace(form, "%", listed, 1)}
+			s := must(Load(o))
+			if _, err := s.Authorize("/", tok); !errors.Is(err, errRevoked) {
+				t.Errorf("%s: got %v", o.Revoked, err)
+			}
+			if _, err := s.Authorize("/", other); err != nil {
+				t.Errorf("%s: another token got %v", o.Revoked, err)
 			}
 		}
 	}

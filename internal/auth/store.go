@@ -115,7 +115,7 @@ func (s *Store) Reload(o Options) error {
 		return fmt.Errorf("%s: %w", certPath, err)
 	}
 	c := &credentials{mesh: mesh, public: mesh, roots: roots, relays: o.Relays}
-	c.open, c.audience, c.revoked = subtrees("", o.Public), o.Audience, revokedIDs(o.Revoked)
+	c.open, c.audience, c.revoked = subtrees("", o.Public), o.Audience, RevokedIDs(o.Revoked)
 	if o.PublicCert != "" {
 		if c.public, err = loadPair(o.PublicCert, o.PublicKey); err != nil {
 			return err

@@ -21,6 +21,12 @@ var tokenShape = regexp.MustCompile(`ey[\w-]{10,}\.ey[\w-]{6,}\.`)
 // HoldsToken reports whether text has what looks like a JWT in it, and so must not be logged.
 func HoldsToken(text string) bool { return tokenShape.MatchString(text) }
 
+// tokenText matches a token, and as much of one as there is. Its group is the part that is signed.
+var tokenText = regexp.MustCompile(`(eyJ[\w-]{9,}(?:\.[\w-]*)?)(?:\.[\w-]*)?`)
+
+// Redact returns text without the tokens in it.
+func Redact(text string) string { return tokenText.ReplaceAllString(text, "TOKEN") }
+
 // tokenKey is a JSON Web Key. It is used with its own algorithm only, whatever
 // a token's header says.
 type tokenKey struct {
