@@ -159,6 +159,23 @@ func TestAWebPageCannotReadLoopbackUnderItsOwnName(t *testing.T) {
 	}
 }
 
+func TestAWebPageGainsNothingByAnotherUserAgentAndStartsNoProfile(t *testing.T) {
+	for request, want := range map[string]int{
+		"/status Host evil.example User-Agent curl":                        403,
+		"/metrics Host proxy.example User-Agent Prometheus":                200,
+		"/debug/pprof/trace Sec-Fetch-Site cross-site":                     403,
+		"/debug/pprof/ Sec-Fetch-Site same-site Sec-Fetch-Mode navigate":   403,
+		"/debug/pprof/ Sec-Fetch-Site same-origin Sec-Fetch-Mode navigate": 200,
+		"/status Sec-Fetch-Site cross-site Sec-Fetch-Mode no-cors":         403,
+		"/ Sec-Fetch-Site cross-site Sec-Fetch-Mode navigate":              200,
+	} {
+		words := strings.Fields(request)
+		if code, _ := get(t, fakeRelay{}, words[0], words[1:]...); code != want {
+			t.Errorf("%s: %d", request, code)
+		}
+	}
+}
+
 func TestAStormOfSwitchesIsSummarised(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var out bytes.Buffer

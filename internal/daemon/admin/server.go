@@ -10,6 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -81,18 +84,16 @@ func Handler(relay Relay, process func() Process, switches *Switches) http.Handl
 	return guard(mux)
 }
 
-// guard keeps web pages that an operator visits out of the admin port. Such a
-// page could point its own DNS name at loopback, but can't change its Host.
+// guard keeps web pages that an operator visits out of the admin port.
 func guard(next http.Handler) http.Handler {
+	machine, _ := os.Hostname()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-		host, _, err := net.SplitHostPort(r.Host)
-		if err != nil {
-			host = strings.Trim(r.Host, "[]")
-		}
-		fromBrowser := strings.HasPrefix(r.UserAgent(), "Mozilla/")
-		if fromBrowser && local != nil && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
+		if underForeignName(r, machine) {
 			http.Error(w, "on loopback, open the admin port as localhost or by IP address", http.StatusForbidden)
+			return
+		}
+		if fromForeignPage(r) {
+			http.Error(w, "another site may only link to the admin port, and not to its profiles", http.StatusForbidden)
 			return
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
@@ -100,6 +101,23 @@ func guard(next http.Handler) http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	})
+}
+
+// underForeignName reports whether a request came to loopback under a name that a page could have pointed there. Such
+// a page can't change its Host, but may change its User-Agent. Probes and scrapes come through proxies, and name no channel.
+func underForeignName(r *http.Request, machine string) bool {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if local == nil || !local.IP.IsLoopback() || host == "localhost" || strings.EqualFold(host, machine) || net.ParseIP(host) != nil {
+		return false
+	}
+	return strings.HasPrefix(r.UserAgent(), "Mozilla/") || !slices.Contains([]string{"/healthz", "/readyz", "/metrics"}, r.URL.Path)
+}
+
+// fromForeignPage reports whether a browser says that another site made the request, unless by a harmless link.
+func fromForeignPage(r *http.Request) bool {
+	return strings.HasSuffix(r.Header.Get("Sec-Fetch-Site"), "-site") &&
+		(r.Header.Get("Sec-Fetch-Mode") != "navigate" || strings.HasPrefix(r.URL.Path, "/debug/"))
 }
 
 func (s *server) state() string {

@@ -1,0 +1,13 @@
+# A web page can get past the admin port's guard
+
+**How it showed.** The check of `Host` was skipped unless `User-Agent` began with `Mozilla/`, and a request from another site could start `/debug/pprof/trace`.
+
+**Cause.** The guard trusted a header that a page may set, and ignored where a request came from.
+
+**Fix.** On loopback, `Host` must be `localhost`, the machine's name or an address, for every client. A request that the browser marks as another site's is refused, unless it follows a link to something other than a profile.
+
+**Test.** `TestAWebPageGainsNothingByAnotherUserAgentAndStartsNoProfile` (internal/daemon/admin).
+
+**Cost.** A proxy in front of `/status` or `/routes` must send `Host: localhost`.
+
+**Tried, and left.** `/healthz`, `/readyz` and `/metrics` keep the test of `User-Agent`, so that probes and scrapes through a proxy go on working. They name no channel. `Sec-Fetch-Site` alone would not do: browsers don't send it to a plain HTTP name.
