@@ -37,6 +37,7 @@ type daemon struct {
 
 	// Only Run's goroutine uses these.
 	started, settings config.Settings // at the start, and in force
+	mesh              *config.Mesh    // the file in force, if there is one
 	watched           []string        // the files of the latest attempt to load
 
 	mu      sync.Mutex
@@ -49,7 +50,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	signal.Notify(hangup, syscall.SIGHUP)
 	defer signal.Stop(hangup)
 
-	s, err := input.Resolve()
+	s, mesh, err := input.Resolve()
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	} else if d.auth, err = auth.Load(s.Auth()); err != nil {
 		return fmt.Errorf("credentials: %w\nRun 'hitless certs' where the mesh was created, and copy relays/%s to %s", err, s.Name, s.Credentials)
 	}
-	d.adopt(s)
+	d.adopt(s, mesh)
 	d.watch(s)
 
 	adminPort, err := net.Listen("tcp", s.Admin)

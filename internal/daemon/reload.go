@@ -24,19 +24,24 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 		case <-ctx.Done():
 			return
 		case <-hangup:
-			d.reload(false)
+			d.reload(false, true)
+			// The watcher has not seen what was loaded, and would take its undoing for no change.
+			watcher, first = config.Watcher{}, true
 		case <-poll.C:
 			if watcher.Changed(d.watched) {
-				d.reload(first)
+				d.reload(first, false)
 				first = false
 			}
 		}
 	}
 }
 
-// reload applies all of the new settings or none.
-func (d *daemon) reload(first bool) {
-	s, err := d.input.Resolve()
+// reload applies all of the new settings or none. An operator who asks for it vouches that the file is whole.
+func (d *daemon) reload(first, asked bool) {
+	s, mesh, err := d.input.Resolve()
+	if err == nil && mesh != nil && !asked {
+		err = mesh.CheckWhole(d.mesh, s.Name)
+	}
 	if err == nil {
 		d.watch(s)
 		if !s.Dev {
@@ -49,15 +54,15 @@ func (d *daemon) reload(first bool) {
 		return
 	}
 	d.relay.CloseRevoked()
-	d.relay.SetPeers(peers(s))
 	d.relay.Expel(func(peer string) bool {
 		_, listed := s.Sites[peer]
 		return s.Sites != nil && !s.Dev && !listed
 	})
+	d.relay.SetPeers(peers(s))
 	if !first || !reflect.DeepEqual(s, d.settings) {
 		d.log.Info("reloaded", "peers", len(s.Peers))
 	}
-	d.adopt(s)
+	d.adopt(s, mesh)
 	for key, same := range map[string]bool{
 		"listen":         s.Listen == d.started.Listen,
 		"public-address": s.PublicAddress == d.started.PublicAddress,
@@ -83,8 +88,8 @@ func (d *daemon) watch(s config.Settings) {
 	}
 }
 
-func (d *daemon) adopt(s config.Settings) {
-	d.settings = s
+func (d *daemon) adopt(s config.Settings, mesh *config.Mesh) {
+	d.settings, d.mesh = s, mesh
 	d.level.Set(s.LogLevel)
 	d.update(func(p *admin.Process) {
 		p.Sites = s.Sites

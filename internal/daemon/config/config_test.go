@@ -17,7 +17,8 @@ func resolve(t *testing.T, args string, env map[string]string) (Settings, error)
 	if err := flags.Parse(strings.Fields(args)); err != nil {
 		t.Fatal(err)
 	}
-	return in.Resolve()
+	s, _, err := in.Resolve()
+	return s, err
 }
 
 func TestOneFileDescribesEachRelay(t *testing.T) {

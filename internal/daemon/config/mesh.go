@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/hitless/hitless/internal/auth"
 )
 
@@ -16,6 +18,8 @@ type Mesh struct {
 	Relays []*Relay
 	Links  []Link
 
+	text     []byte
+	root     *yaml.Node
 	defaults []entry
 	byName   map[string]*Relay
 	doubts   Problems // values that may not be what was meant
@@ -61,8 +65,8 @@ func (m *Mesh) Dir() auth.Mesh { return auth.Mesh(filepath.Dir(m.Path)) }
 // Relay returns the relay with a name, or nil.
 func (m *Mesh) Relay(name string) *Relay { return m.byName[name] }
 
-// Warnings returns the values that may be slips, and the mesh's Weaknesses.
-func (m *Mesh) Warnings() Problems { return slices.Concat(m.doubts, m.Weaknesses()) }
+// Warnings returns the values that may be slips, the mesh's Weaknesses, and the limits that it passes.
+func (m *Mesh) Warnings() Problems { return slices.Concat(m.doubts, m.Weaknesses(), m.excesses()) }
 
 // Names returns the relays' names, in the file's order.
 func (m *Mesh) Names() []string { return names(m.Relays) }
@@ -94,11 +98,12 @@ type Problem struct {
 	Text string
 }
 
+// String leaves out any token that the problem quotes, since that may still be good.
 func (p Problem) String() string {
-	if p.Key == "" {
-		return fmt.Sprintf("%s:%d: %s", p.Path, p.Line, p.Text)
+	if p.Key != "" {
+		p.Text = p.Key + ": " + p.Text
 	}
-	return fmt.Sprintf("%s:%d: %s: %s", p.Path, p.Line, p.Key, p.Text)
+	return fmt.Sprintf("%s:%d: %s", p.Path, p.Line, auth.Redact(p.Text))
 }
 
 // Problems is an error with a line for each problem.

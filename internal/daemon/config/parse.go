@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/yamlfile"
 )
 
@@ -56,6 +57,7 @@ func parse(path string, data []byte) (*Mesh, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 
+	p.mesh.text, p.mesh.root = data, doc.Content[0]
 	var links []field
 	for _, f := range p.fields(field{Node: doc.Content[0], line: 1}) {
 		switch f.name {
@@ -146,6 +148,9 @@ func (p *parser) setting(f field, into *[]entry, otherKeys ...string) {
 		}
 		if doubt := Doubt(v.Value); e.setting.setList != nil && v.Style == 0 && doubt != "" {
 			p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, v.line, v.key, doubt + "; if that is meant, put it in plain quotes"})
+		}
+		if f.name == revokedKey && auth.HoldsBrokenToken(v.Value) {
+			p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, v.line, v.key, "this is only a part of a token, which revokes nothing"})
 		}
 		e.values = append(e.values, v.Value)
 	}

@@ -67,19 +67,25 @@ func (in Input) Path() string {
 	return ""
 }
 
-// Resolve reads the mesh file, if any, and returns the relay's settings. A flag
+// Resolve reads the mesh file, if any, and returns it with the relay's settings. A flag
 // beats a variable, then the relay's entry in the file, then the file's defaults.
-func (in Input) Resolve() (Settings, error) {
+func (in Input) Resolve() (s Settings, mesh *Mesh, err error) {
+	if path := in.Path(); path != "" {
+		if mesh, err = Load(path); err != nil {
+			return s, nil, err
+		}
+	}
+	s, err = in.settings(mesh)
+	return s, mesh, err
+}
+
+func (in Input) settings(mesh *Mesh) (Settings, error) {
 	name, err := in.name()
 	if err != nil {
 		return Settings{}, err
 	}
 	s := defaultSettings()
-	if path := in.Path(); path != "" {
-		mesh, err := Load(path)
-		if err != nil {
-			return s, err
-		}
+	if mesh != nil {
 		if s, err = mesh.Settings(name); err != nil {
 			return s, err
 		}

@@ -25,6 +25,8 @@ const (
 	MaxCost      = 1_000_000
 )
 
+const revokedKey = "revoked-tokens"
+
 // Settings are everything that one relay is told.
 type Settings struct {
 	Name string
@@ -95,7 +97,7 @@ var settings = []setting{
 	{key: "token-audience", usage: "the `NAME` that a token's aud claim must hold, if it has one (default: such tokens are refused)",
 		set: func(s *Settings, v string) error { s.TokenAudience = v; return nil }},
 	// This list adds to the one that it overrides, so that a relay's own cannot bring a token back.
-	{key: "revoked-tokens", usage: "refuse the token with this `ID`, and close its sessions; repeatable",
+	{key: revokedKey, usage: "refuse the token with this `ID`, and close its sessions; repeatable",
 		setList: func(s *Settings, v []string) error {
 			s.RevokedTokens = append(slices.Clip(s.RevokedTokens), v...)
 			return nil

@@ -15,10 +15,7 @@ func (m *Mesh) Weaknesses() Problems {
 			found = append(found, Problem{m.Path, line, key, fmt.Sprintf(format, strings.Join(names(cut), ", "))})
 		}
 	}
-	g := graph{m.Relays, map[*Relay][]*Relay{}}
-	for _, l := range m.Links {
-		g.next[l.A], g.next[l.B] = append(g.next[l.A], l.B), append(g.next[l.B], l.A)
-	}
+	g := m.graph()
 	if cut := g.cutOff(nil, Link{}); len(cut) > 0 {
 		warn(cut[0].line, "relays."+cut[0].Name, "no links join %s to the rest of the mesh", cut)
 		return found
@@ -46,6 +43,14 @@ func (m *Mesh) Weaknesses() Problems {
 type graph struct {
 	relays []*Relay
 	next   map[*Relay][]*Relay
+}
+
+func (m *Mesh) graph() graph {
+	g := graph{m.Relays, map[*Relay][]*Relay{}}
+	for _, l := range m.Links {
+		g.next[l.A], g.next[l.B] = append(g.next[l.A], l.B), append(g.next[l.B], l.A)
+	}
+	return g
 }
 
 // cutOff returns the relays outside the largest part that is left when some

@@ -166,3 +166,19 @@ func TestExpelClosesOnlyThatLink(t *testing.T) {
 		a.expectLog("no longer in the mesh", 1)
 	})
 }
+
+// The network's certificates are always accepted, as one is whose handshake was over before the relay was dropped.
+func TestAnExpelledPeerThatHasPassedTLSGetsNoLinkUntilItIsListedAgain(t *testing.T) {
+	for _, name := range []string{"a", "z"} { // either end may be the one that decides
+		simulate(t, func(_ *testing.T, n *network) {
+			hub := n.start("m", "m:1")
+			hub.Expel(func(peer string) bool { return peer == name })
+			n.start(name, "x:1", Peer{Addr: "m:1"})
+			time.Sleep(10 * time.Second)
+			hub.expect()
+			hub.Expel(func(string) bool { return false })
+			time.Sleep(10 * time.Second)
+			hub.expect("up " + name + " 0")
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/hitless/hitless/internal/auth"
+)
+
+// endMarker is YAML's, with nothing but comments after it.
+var endMarker = regexp.MustCompile(`\n\.\.\.(\s+(#.*)?)*$`)
+
+// CheckWhole returns an error if m may be only the first part of a file, and a relay that
+// took it in place of the one in force would lose a peer, or let in somebody whom it keeps out.
+// Most of the ways to cut YAML short leave a valid file.
+func (m *Mesh) CheckWhole(inForce *Mesh, relay string) error {
+	if endMarker.Match(m.text) {
+		return nil
+	}
+	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostPrivacy} {
+		if what := loss(inForce, relay); what != "" {
+			return fmt.Errorf("%s may have been cut short, since it %s; if it is whole, end it with a line of three dots (...), or send SIGHUP", m.Path, what)
+		}
+	}
+	return nil
+}
+
+// open reports whether more text at the file's end could add to the value at a path of keys.
+func (m *Mesh) open(path ...string) bool {
+	node := m.root
+	for _, key := range path {
+		if node.Kind != yaml.MappingNode || node.Style&yaml.FlowStyle != 0 {
+			break
+		}
+		i := keyIndex(node, key)
+		if i < 0 {
+			break
+		}
+		if i+2 < len(node.Content) {
+			return false
+		}
+		node = node.Content[i+1]
+	}
+	return node.Style&(yaml.FlowStyle|yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
+}
+
+func keyIndex(mapping *yaml.Node, key string) int {
+	for i := 0; i < len(mapping.Content); i += 2 {
+		if mapping.Content[i].Value == key {
+			return i
+		}
+	}
+	return -1
+}
+
+func (m *Mesh) lostRelay(old *Mesh, _ string) string {
+	if !m.open("relays") {
+		return ""
+	}
+	for _, r := range old.Relays {
+		if is := m.Relay(r.Name); is != nil && is.Address != r.Address && strings.HasPrefix(r.Address, is.Address) && m.open("relays", r.Name, "address") {
+			return "ends without the address of " + r.Name
+		}
+		// Links that come before the relays would still name one that was cut off, which is a mistake.
+		unlinked := len(m.Links) > 0 && slices.ContainsFunc(old.Links, func(l Link) bool { return l.other(r) != nil })
+		if m.Relay(r.Name) == nil && !unlinked {
+			return "ends without the relay " + r.Name
+		}
+	}
+	return ""
+}
+
+// lostLink looks for a link that came after all that are left. Links come last in most files, so
+// any that is dropped might be in a missing part, and the order has to tell.
+func (m *Mesh) lostLink(old *Mesh, relay string) string {
+	if !m.open("links") {
+		return ""
+	}
+	kept := map[[2]string]bool{}
+	for _, l := range m.Links {
+		kept[l.ends()] = true
+	}
+	lastItem, lost := "", Link{}
+	for _, l := range old.Links {
+		switch {
+		case kept[l.ends()]:
+			lastItem, lost = l.key, Link{}
+		case l.key != lastItem && l.other(old.Relay(relay)) != nil && m.Relay(l.A.Name) != nil && m.Relay(l.B.Name) != nil:
+			lost = l
+		}
+	}
+	if lost.A == nil {
+		return ""
+	}
+	return "ends without the link between " + lost.A.Name + " and " + lost.B.Name
+}
+
+func (l Link) ends() [2]string { return [2]string{min(l.A.Name, l.B.Name), max(l.A.Name, l.B.Name)} }
+
+func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
+	s, _ := m.Settings(relay)
+	revoked := auth.RevokedIDs(s.RevokedTokens)
+	lifts := func(entries []entry) bool {
+		for id := range auth.RevokedIDs(valuesOf(entries, revokedKey)) {
+			if !revoked[id] {
+				return true
+			}
+		}
+		return false
+	}
+	if m.open("defaults", revokedKey) && lifts(old.defaults) || m.open("relays", relay, revokedKey) && lifts(old.Relay(relay).entries) {
+		return "ends without a token that is revoked"
+	}
+	return ""
+}
+
+// lostPrivacy looks for a prefix that is public because its end is missing, or because the relay's own list is.
+func (m *Mesh) lostPrivacy(old *Mesh, relay string) string {
+	const key = "public"
+	was, _ := old.Settings(relay)
+	is, _ := m.Settings(relay)
+	ownOpen := m.open("relays", relay, key)
+	inLastLine := !bytes.HasSuffix(m.text, []byte("\n")) && (ownOpen || m.open("defaults", key))
+	ownLost := ownOpen && valuesOf(old.Relay(relay).entries, key) != nil && valuesOf(m.Relay(relay).entries, key) == nil
+	for _, prefix := range is.Public {
+		if !slices.Contains(was.Public, prefix) && (ownLost || inLastLine && bytes.HasSuffix(m.text, []byte(prefix))) {
+			return fmt.Sprintf("makes %q public", prefix)
+		}
+	}
+	return ""
+}
+
+func valuesOf(entries []entry, key string) []string {
+	for _, e := range entries {
+		if e.setting.key == key {
+			return e.values
+		}
+	}
+	return nil
+}

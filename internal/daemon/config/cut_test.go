@@ -1,0 +1,86 @@
+package config
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+const (
+	defaultsPart = "defaults:\n  public:\n    - news/one\n  revoked-tokens:\n    - FIRST\n    - SECOND\n"
+	relaysPart   = "relays:\n  a:\n    address: a:1\n    revoked-tokens: [OWN]\n  b: {address: 'b:1'}\n  c: {address: 'c:1'}\n"
+	linksPart    = "links:\n  - between: [a, b]\n  - between: [b, c]\n  - between: [a, c]\n"
+)
+
+var orders = []string{
+	defaultsPart + relaysPart + linksPart, defaultsPart + linksPart + relaysPart, relaysPart + defaultsPart + linksPart,
+	relaysPart + linksPart + defaultsPart, linksPart + defaultsPart + relaysPart, linksPart + relaysPart + defaultsPart,
+}
+
+func mustParse(t *testing.T, text string) *Mesh {
+	t.Helper()
+	m, err := Parse("mesh.yaml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// The file that is being copied differs from the one in force, as it does whenever there is a reason to copy it.
+func TestNoFirstPartOfAFileCostsAPeerOrARevocation(t *testing.T) {
+	for _, old := range orders {
+		inForce := mustParse(t, old)
+		want, _ := inForce.Settings("a")
+		for _, whole := range orders {
+			whole = "# edited\n" + whole
+			for n := range len(whole) + 1 {
+				m, err := Parse("mesh.yaml", []byte(whole[:n]))
+				if err != nil || m.Relay("a") == nil {
+					continue
+				}
+				if err := m.CheckWhole(inForce, "a"); err != nil {
+					if n == len(whole) {
+						t.Errorf("%v:\n%s", err, whole)
+					}
+					continue
+				}
+				got, _ := m.Settings("a")
+				widened := slices.ContainsFunc(got.Public, func(p string) bool { return p != "news/one" })
+				if widened || len(got.Sites) < 3 || !cmp.Equal(got.Peers, want.Peers) || !cmp.Equal(got.RevokedTokens, want.RevokedTokens) {
+					t.Fatalf("this was taken:\n%s", whole[:n])
+				}
+			}
+		}
+	}
+}
+
+func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
+	dropC := []string{"  c: {address: 'c:1'}\n", "", "  - between: [b, c]\n  - between: [a, c]\n", ""}
+	for name, c := range map[string]struct {
+		old    string
+		edit   []string
+		atOnce bool
+	}{
+		"the last relay":                     {orders[0], dropC, true},
+		"the last relay, after the links":    {orders[1], dropC, true},
+		"the first link":                     {orders[0], []string{"  - between: [a, b]\n", ""}, true},
+		"one end of the last link":           {relaysPart + "links:\n  - between: [a, b, c]\n", []string{"b, c]", "b]"}, true},
+		"the last revocation":                {orders[0], []string{"    - SECOND\n", ""}, true},
+		"the revocations, for an empty list": {orders[3], []string{"\n    - FIRST\n    - SECOND", " []"}, true},
+		"a revocation added with no newline": {orders[3], []string{"SECOND\n", "SECOND\n    - THIRD"}, true},
+		"a revocation that ends the file":    {orders[3], []string{"    - SECOND\n", ""}, false},
+		"a relay that ends the file":         {relaysPart, dropC, false},
+		"a link that ends the file":          {orders[0], []string{"  - between: [a, c]\n", ""}, false},
+		"the relay's own public list":        {"defaults: {public: [/]}\nrelays:\n  a:\n    public: []\n", []string{"    public: []\n", ""}, false},
+	} {
+		inForce, edited := mustParse(t, c.old), strings.NewReplacer(c.edit...).Replace(c.old)
+		if err := mustParse(t, edited).CheckWhole(inForce, "a"); (err == nil) != c.atOnce {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if err := mustParse(t, edited+"\n... # the end\n\n").CheckWhole(inForce, "a"); err != nil {
+			t.Errorf("%s, with an end marker: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package config
+
+import (
+	"fmt"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// excesses returns a warning if two relays are further apart than a route may be long.
+func (m *Mesh) excesses() Problems {
+	g := m.graph()
+	for _, start := range m.Relays {
+		onRoute := map[*Relay]int{start: 1}
+		for queue := []*Relay{start}; len(queue) > 0; queue = queue[1:] {
+			for _, r := range g.next[queue[0]] {
+				if onRoute[r] > 0 {
+					continue
+				}
+				if onRoute[r], queue = onRoute[queue[0]]+1, append(queue, r); onRoute[r] > wire.MaxHops {
+					text := fmt.Sprintf("there is no route to %s, since a route may have only %d relays", r.Name, wire.MaxHops)
+					return Problems{{m.Path, start.line, "relays." + start.Name, text}}
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func (o *operated) rewrite(text string) { o.check(os.WriteFile(o.file, []byte(text), 0o600)) }
+
+func (o *operated) hangUp(relay string) { o.check(syscall.Kill(o.Relay(relay).Pid(), syscall.SIGHUP)) }
+
+func TestHalfAMeshFileExpelsNobodyUnlessTheOperatorConfirmsIt(t *testing.T) {
+	o := operate(t, "", "a,b")
+	o.awaitText("a", "/metrics", `hitless_relays{state="up"} 2`)
+	whole, err := os.ReadFile(o.file)
+	o.check(err)
+	half, _, _ := strings.Cut(string(whole), "  b: ")
+	o.rewrite("# edited\n" + half)
+	o.awaitText("a", "/status", "may have been cut short")
+	o.awaitText("a", "/metrics", `hitless_relays{state="up"} 2`)
+
+	o.hangUp("a")
+	o.awaitText("a", "/metrics", `hitless_relays{state="up"} 1`)
+	o.awaitText("a", "/metrics", "hitless_reload_failed 0")
+}
+
+func TestAnEditThatIsUndoneAfterSIGHUPDoesNotStayInForce(t *testing.T) {
+	o := operate(t, "", "a,b")
+	// Once the relay has noticed this edit by itself, it knows the file as one that it has applied.
+	o.describe("", "a,b:7")
+	o.awaitText("a", "/metrics", `hitless_link_cost{peer="b"} 7`)
+	o.awaitLog("a", "msg=reloaded")
+	o.describe("", "a,b:9")
+	o.hangUp("a")
+	o.awaitText("a", "/metrics", `hitless_link_cost{peer="b"} 9`)
+	o.describe("", "a,b:7")
+	o.awaitText("a", "/metrics", `hitless_link_cost{peer="b"} 7`)
+}
