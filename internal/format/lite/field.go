@@ -11,8 +11,11 @@ import (
 	"github.com/quic-go/quic-go/quicvarint"
 )
 
+// appendUint saturates. Many values come from clients and peers, or are one more than those, and none may cause a panic.
+func appendUint(b []byte, v uint64) []byte { return quicvarint.Append(b, min(v, quicvarint.Max)) }
+
 func appendString(b []byte, s string) []byte {
-	return append(quicvarint.Append(b, uint64(len(s))), s...)
+	return append(appendUint(b, uint64(len(s))), s...)
 }
 
 func appendBool(b []byte, v bool) []byte {
@@ -23,13 +26,13 @@ func appendBool(b []byte, v bool) []byte {
 }
 
 func appendDuration(b []byte, d, unit time.Duration) []byte {
-	return quicvarint.Append(b, uint64(max(d, 0)/unit))
+	return appendUint(b, uint64(max(d, 0)/unit))
 }
 
 // sized puts the length of b[start:] in front of it.
 func sized(b []byte, start int) []byte {
 	var size [8]byte
-	return slices.Insert(b, start, quicvarint.Append(size[:0], uint64(len(b)-start))...)
+	return slices.Insert(b, start, appendUint(size[:0], uint64(len(b)-start))...)
 }
 
 // fields takes one message apart. After the first error every field reads as

@@ -3,8 +3,6 @@ package lite
 import (
 	"time"
 
-	"github.com/quic-go/quic-go/quicvarint"
-
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -68,8 +66,8 @@ func (m *Notice) AppendFrame(b []byte, v Version) []byte {
 	b = appendDuration(append(b, byte(m.Kind)), m.Now, time.Microsecond)
 	b = appendString(appendString(b, m.Path), m.Track)
 	b = appendDuration(b, m.Next, time.Microsecond)
-	b = appendDuration(quicvarint.Append(b, uint64(m.Seq)), m.Age, time.Microsecond)
-	b = quicvarint.Append(quicvarint.Append(b, m.Frames), uint64(m.Code))
+	b = appendDuration(appendUint(b, uint64(m.Seq)), m.Age, time.Microsecond)
+	b = appendUint(appendUint(b, m.Frames), uint64(m.Code))
 	return sized(appendDuration(appendString(b, m.Text), m.Period, time.Microsecond), start)
 }
 

@@ -97,8 +97,8 @@ func (r *Reader) FrameBody(delta int64, size int) (media.Frame, error) {
 	// A peer must send what it claims before it is given much memory for it.
 	const trusted = 256 << 10
 	f := make([]byte, 0, 12+min(size, trusted))
-	f = quicvarint.Append(f, uint64(delta<<1^delta>>63))
-	f = quicvarint.Append(f, uint64(size))
+	f = appendUint(f, uint64(delta<<1^delta>>63))
+	f = appendUint(f, uint64(size))
 	for size > 0 {
 		n := min(size, max(len(f), trusted))
 		f = slices.Grow(f, n)[:len(f)+n]

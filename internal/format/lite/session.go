@@ -3,8 +3,6 @@ package lite
 import (
 	"slices"
 
-	"github.com/quic-go/quic-go/quicvarint"
-
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -107,7 +105,7 @@ type AnnounceRequest struct {
 // Append appends the stream's type and the message.
 func (m AnnounceRequest) Append(b []byte) []byte {
 	b = append(b, StreamAnnounce)
-	return sized(quicvarint.Append(appendString(b, m.Prefix), m.ExcludeHop), len(b))
+	return sized(appendUint(appendString(b, m.Prefix), m.ExcludeHop), len(b))
 }
 
 // AnnounceRequest reads an AnnounceRequest.
@@ -125,7 +123,7 @@ type AnnounceOK struct {
 
 // Append appends the message.
 func (m AnnounceOK) Append(b []byte) []byte {
-	return sized(quicvarint.Append(quicvarint.Append(b, m.Hop), m.Active), len(b))
+	return sized(appendUint(appendUint(b, m.Hop), m.Active), len(b))
 }
 
 // AnnounceOK reads an AnnounceOK.
@@ -149,9 +147,9 @@ type Announce struct {
 func (m Announce) Append(b []byte) []byte {
 	start := len(b)
 	b = appendString(appendBool(b, m.Active), m.Suffix)
-	b = quicvarint.Append(b, uint64(len(m.Hops)))
+	b = appendUint(b, uint64(len(m.Hops)))
 	for _, hop := range m.Hops {
-		b = quicvarint.Append(b, hop)
+		b = appendUint(b, hop)
 	}
 	if m.Track != "" {
 		b = appendDeclaration(appendString(b, m.Track), m.Declared)

@@ -3,8 +3,6 @@ package lite
 import (
 	"time"
 
-	"github.com/quic-go/quic-go/quicvarint"
-
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -33,7 +31,7 @@ func appendDeclaration(b []byte, d media.Declaration) []byte {
 	if d == (media.Declaration{}) {
 		return b
 	}
-	return appendBool(quicvarint.Append(appendDuration(b, d.Period, time.Microsecond), uint64(d.Frames)), d.Whole)
+	return appendBool(appendUint(appendDuration(b, d.Period, time.Microsecond), uint64(d.Frames)), d.Whole)
 }
 
 func (f *fields) declaration() media.Declaration {

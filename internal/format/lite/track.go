@@ -38,7 +38,7 @@ type TrackInfo struct {
 func (m TrackInfo) Append(b []byte) []byte {
 	start := len(b)
 	b = appendDuration(appendBool(append(b, m.Priority), m.Ordered), m.MaxLatency, time.Millisecond)
-	return sized(appendDeclaration(quicvarint.Append(b, m.Timescale), m.Declared), start)
+	return sized(appendDeclaration(appendUint(b, m.Timescale), m.Declared), start)
 }
 
 // TrackInfo reads a TrackInfo.
@@ -73,7 +73,7 @@ type Terms struct {
 
 func (m Terms) appendFields(b []byte) []byte {
 	b = appendDuration(appendBool(append(b, m.Priority), m.Ordered), m.MaxLatency, time.Millisecond)
-	return quicvarint.Append(quicvarint.Append(b, uint64(m.Start)), uint64(m.End))
+	return appendUint(appendUint(b, uint64(m.Start)), uint64(m.End))
 }
 
 func (f *fields) terms() Terms {
@@ -102,7 +102,7 @@ type Subscribe struct {
 func (m Subscribe) Append(b []byte) []byte {
 	b = append(b, StreamSubscribe)
 	start := len(b)
-	b = appendString(appendString(quicvarint.Append(b, m.ID), m.Path), m.Track)
+	b = appendString(appendString(appendUint(b, m.ID), m.Path), m.Track)
 	return sized(m.appendFields(b), start)
 }
 
@@ -147,14 +147,14 @@ func (m Reply) Append(b []byte, v Version) []byte {
 		if kind != m.Kind {
 			continue
 		}
-		b = quicvarint.Append(b, uint64(typ))
+		b = appendUint(b, uint64(typ))
 		if kind == ReplyOK {
 			return m.Terms.Append(b)
 		}
 		start := len(b)
-		b = quicvarint.Append(b, min(uint64(m.Group), quicvarint.Max)) // an older ingress lets any number in
+		b = appendUint(b, uint64(m.Group))
 		if kind == ReplyDrop {
-			b = quicvarint.Append(quicvarint.Append(b, uint64(m.Last)), uint64(m.Code))
+			b = appendUint(appendUint(b, uint64(m.Last)), uint64(m.Code))
 		}
 		return sized(b, start)
 	}
@@ -196,7 +196,7 @@ type GroupHeader struct {
 // Append appends the stream's type and the message.
 func (m GroupHeader) Append(b []byte) []byte {
 	b = append(b, StreamGroup)
-	return sized(appendBirth(quicvarint.Append(quicvarint.Append(b, m.Subscription), uint64(m.Seq)), m.Birth), len(b))
+	return sized(appendBirth(appendUint(appendUint(b, m.Subscription), uint64(m.Seq)), m.Birth), len(b))
 }
 
 // GroupHeader reads a GroupHeader.
