@@ -15,6 +15,9 @@ const (
 	MaxCacheGroups = 4096
 )
 
+// maxOpenStates is how many unfinished groups of a state track are kept.
+const maxOpenStates = 4
+
 // maxCopyBytes is the largest group as it is cached. The limit on a group counts only its
 // frames' payloads, and each frame has a header of two varints besides.
 const maxCopyBytes = media.MaxGroup + media.MaxGroupFrames*2*8
@@ -113,21 +116,32 @@ func (f *Feed) add(now time.Time, c *Copy) {
 	f.changed()
 }
 
-// keepLatest leaves a state track its highest group, and its highest whole one in case that is never finished.
+// keepLatest leaves a state track its highest whole group, and the highest few above that: any of those may yet
+// be aborted, and a source may leave them all open.
 func (f *Feed) keepLatest(life wire.Life) {
 	if f.keep != 0 {
 		return
 	}
-	var highest, whole *Copy
-	for _, c := range f.copies {
-		if c.Life != life || c.Dead {
+	var kept []*Copy
+	for _, c := range slices.Backward(f.copies) {
+		if c.Life != life || c.Dead || !c.Whole && len(kept) == maxOpenStates {
 			continue
 		}
-		if highest = c; c.Whole {
-			whole = c
+		if kept = append(kept, c); c.Whole {
+			break
 		}
 	}
-	f.drop(func(c *Copy) bool { return c != highest && c != whole })
+	f.drop(func(c *Copy) bool { return !slices.Contains(kept, c) })
+}
+
+// Latest returns the group that is in force on a state track, or nil if the source's present life has sent none.
+func (h Hold) Latest() *Copy {
+	for _, c := range slices.Backward(h.copies) {
+		if !c.Dead && c.Life == h.report.Life && (c.Whole || len(c.Frames) > 0) {
+			return c
+		}
+	}
+	return nil
 }
 
 // expired reports whether c must go. It is asked of the lowest numbers first.

@@ -11,7 +11,7 @@ import (
 
 // When memory is short, cached groups go in the order of their ranks, the highest first.
 // A feed's past groups rank by age, above every current group: one that is being received,
-// or is the feed's latest. Current groups rank by size, so that a hog loses its own first.
+// is the feed's latest, or holds state. Current groups rank by size, so that a hog loses its own first.
 const (
 	sizeRanks = 32 // one for each power of two
 	ageStep   = sweepEvery
@@ -92,7 +92,7 @@ func (m *Memory) fit(t *Table, byRank *[ranks]int64) cutoff {
 }
 
 func (f *Feed) rank(now time.Time, c *Copy) int {
-	if c == f.copies[len(f.copies)-1] || !c.Whole && !c.Dead {
+	if c == f.copies[len(f.copies)-1] || f.HoldsState() || !c.Whole && !c.Dead {
 		return bits.Len32(uint32(c.Size))
 	}
 	return sizeRanks + int(min(max(now.Sub(c.Born), 0), media.MaxBudget)/ageStep)

@@ -96,14 +96,7 @@ func (s *Splicer) stateRank(c *candidate) int {
 }
 
 // latest returns a state track's group, unless an earlier life left it.
-func (c *candidate) latest() *feed.Copy {
-	for _, g := range slices.Backward(c.hold.Copies()) {
-		if !g.Dead && g.Life == c.report.Life && (g.Whole || len(g.Frames) > 0) {
-			return g
-		}
-	}
-	return nil
-}
+func (c *candidate) latest() *feed.Copy { return c.hold.Latest() }
 
 // samePayloads reports whether g, so far, says what the whole group did.
 func samePayloads(whole, g *feed.Copy) bool {
