@@ -227,7 +227,8 @@ func (s *subscription) sendEarly(o *opening, due time.Time) {
 	}
 	err := s.tryResend(o.seq, o.frames[:part], int(s.track.size.Load()), o.born)
 	if err == nil {
-		err = s.write(o.seq, o.frames, nil, s.deadline(o.born), leaveOpen)
+		deadline := s.deadline(o.born)
+		err = s.blame(s.write(o.seq, o.frames, nil, s.writeBy(deadline), leaveOpen), deadline)
 	}
 	if err != nil {
 		s.giveUp(o.seq, err)
@@ -279,11 +280,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	}
 	c.again = false
 	if err == nil {
-		var joined func() []media.Frame
-		if c.stream == nil && g == v.latest() {
-			joined = v.joined
-		}
-		err = s.write(g.Seq, g.Frames, joined, s.deadline(g.Born), endingFor(hold, confirm))
+		err = s.writeRest(g, v, endingFor(hold, confirm))
 	}
 	took := max(time.Since(began), 1)
 	paused := took > pausedAfter && s.viewer.hub.pauses.since(began)

@@ -322,7 +322,27 @@ func TestALongBudgetDoesNotPutOffTheSignalForALineThatCollapses(t *testing.T) {
 				if play(sink, 2, 6); control.ending() != want {
 					r.Errorf("line %v on %v: 10 s after it fell, the subscription had ended with %q", line, kind, control.ending())
 				}
+				// On TCP the signal is behind everything that was written.
+				if seen := c.drained.Sub(r.start) - 2*period; want != "" && kind == transport.TLS && seen > 10*time.Second {
+					r.Errorf("the line was busy until %v after the last group", seen)
+				}
 			})
 		}
 	}
+}
+
+func TestALongBudgetCarriesAStockViewerOverAStallOfItsLine(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(4, false)
+		c.rtt = 80 * ms
+		control := c.subscribe("video", lite.Terms{MaxLatency: 20 * time.Second})
+		play(sink, 0, 1)
+		g := open(sink, 2, frames)
+		c.drained = time.Now().Add(5 * time.Second)
+		sink.Deliver(g)
+		play(sink, 3, 7)
+		if sleep(time.Second); len(c.finished(0)) != 8 || control.ending() != "" {
+			r.Errorf("groups %v came, and then %q", c.finished(0), control.ending())
+		}
+	})
 }

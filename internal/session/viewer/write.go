@@ -63,14 +63,14 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	for _, f := range frames {
 		size += len(f)
 	}
-	_ = c.stream.SetWriteDeadline(s.writeBy(deadline))
+	_ = c.stream.SetWriteDeadline(deadline)
 	if c.cleared != nil {
 		err := s.unclog(func() error {
 			defer func() { head = nil }()
 			return c.stream.WriteConfirmed(head, nil)
 		}, size)
 		if err != nil {
-			return s.blame(err, deadline)
+			return err
 		}
 	}
 	c.wroteAt, c.wrote = time.Now(), size
@@ -89,25 +89,23 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	if s.viewer.hub.meter.done(w, err); err == nil {
 		s.viewer.hub.bytes.Add(uint64(size))
 	}
-	return s.blame(err, deadline)
-}
-
-// writeBy returns when a write that begins now must end. Only a turn can give a signal, so a long
-// budget must not keep one waiting. A line that takes no more than a period for a group is never cut short.
-func (s *subscription) writeBy(deadline time.Time) time.Time {
-	if s.terms.MaxLatency <= media.DefaultBudget || !s.owedSignal() {
-		return deadline
-	}
-	period := time.Duration(s.track.period.Load())
-	return earlier(deadline, time.Now().Add(max(s.untilSignal(), media.DefaultBudget, period)))
-}
-
-// blame returns errTooSlow for a write that writeBy has ended before its deadline, and otherwise err.
-func (s *subscription) blame(err error, deadline time.Time) error {
-	if isTimeout(err) && s.terms.MaxLatency > media.DefaultBudget && time.Now().Before(deadline) && !s.viewer.hub.pauses.since(s.served) {
-		return errTooSlow
-	}
 	return err
+}
+
+// writeRest sends what has not been sent of a whole group.
+func (s *subscription) writeRest(g *media.Group, v *view, how ending) error {
+	deadline := s.deadline(g.Born)
+	by := s.writeBy(deadline)
+	if by.Before(deadline) && !s.overQUIC() {
+		if err := s.writeParts(g, by); err != nil {
+			return s.blame(err, deadline)
+		}
+	}
+	var joined func() []media.Frame
+	if s.cursor.stream == nil && g == v.latest() {
+		joined = v.joined
+	}
+	return s.blame(s.write(g.Seq, g.Frames, joined, by, how), deadline)
 }
 
 // expired makes OpenUni fail rather than wait.
