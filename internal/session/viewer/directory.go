@@ -19,6 +19,8 @@ type Directory struct {
 	inbox    []announcement
 	draining bool
 
+	outages outages // which end, for viewers who wait, with an announcement
+
 	mu        sync.Mutex
 	active    map[string]struct{}
 	listeners map[string]map[*listener]struct{} // by the full prefix
@@ -79,6 +81,7 @@ func (d *Directory) apply(a announcement, unflushed []*listener) []*listener {
 	}
 	if a.active {
 		d.active[a.channel] = struct{}{}
+		d.outages.announced(a.channel)
 	} else {
 		delete(d.active, a.channel)
 	}

@@ -33,6 +33,7 @@ func (s *subscription) judge(v *view) {
 			s.cursor.recheck(wait, s)
 			return
 		}
+		s.track.hub.skipped.Add(s.track.hub.directory.outages.tell(s.track.key, budget, time.Now()))
 		s.fail(lite.CodeUnavailable, v.detail)
 	case v.condition == port.TooLong:
 		// The core says nothing more if a larger budget is still too short.

@@ -19,7 +19,7 @@ func (t *track) noteGap(groups []*media.Group, previous *media.Group) {
 	latest := groups[len(groups)-1]
 	if previous == nil || t.interrupted {
 		t.interrupted = false
-		if missed, ended := t.hub.outages.end(t.key, latest, time.Now()); ended {
+		if missed, ended := t.hub.directory.outages.end(t.key, latest, time.Now()); ended {
 			t.hub.skipped.Add(missed)
 			return
 		}

@@ -103,7 +103,6 @@ type Hub struct {
 	cutOff                             atomic.Int64 // subscriptions that had groups, and whose track is now cut off
 	groups, bytes, stale, cut, refused atomic.Uint64
 	skipped                            atomic.Uint64
-	outages                            outages
 
 	mu       sync.Mutex
 	tracks   map[trackKey]*track

@@ -8,23 +8,49 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// outageKept is how long an outage is remembered after viewers were last told of it.
-// Stock clients come back when the channel is announced again, which a relay does for as long.
-const outageKept = 5 * time.Minute
+const (
+	// outageKept is how long an outage is remembered after viewers were last told of it.
+	// Stock clients come back when the channel is announced again, which a relay does for as long.
+	outageKept = 5 * time.Minute
+	// returnTime is how soon after that announcement a viewer who waited for it has a group or a signal.
+	returnTime = 10 * time.Second
+)
 
 // outages remembers where each unavailable track stopped. That ends its subscriptions, and
 // soon the track itself, so nothing else can count the groups that its viewers go without.
 type outages struct {
-	mu     sync.Mutex
-	tracks map[trackKey]outage
-	swept  time.Time
+	mu       sync.Mutex
+	channels map[string]map[string]*outage // by channel and track
+	swept    time.Time
 }
 
 type outage struct {
-	last   media.Seq
-	born   time.Time // of that group
-	period time.Duration
-	told   time.Time
+	last    media.Seq
+	born    time.Time // of that group
+	period  time.Duration
+	told    time.Time
+	back    time.Time // when the channel was announced again, if that was after told
+	counted uint64
+}
+
+// abandoned reports whether its viewers have gone.
+func (out *outage) abandoned(now time.Time) bool {
+	return now.Sub(out.told) > outageKept || !out.back.IsZero() && now.Sub(out.back) > returnTime
+}
+
+// count returns how many groups that began before some time are missing, and have not been counted yet.
+func (out *outage) count(before time.Time) uint64 {
+	earlier, missing := out.counted, uint64(max(before.Sub(out.born)/out.period, 0))
+	out.counted = max(earlier, missing)
+	return out.counted - earlier
+}
+
+// find returns a track's outage, if somebody may still be waiting for its end. The caller holds o.mu.
+func (o *outages) find(key trackKey, now time.Time) *outage {
+	if out := o.channels[key.channel][key.name]; out != nil && !out.abandoned(now) {
+		return out
+	}
+	return nil
 }
 
 // note takes the view of a track that has become unavailable. It may be one that returning viewers started, with no groups.
@@ -33,32 +59,56 @@ func (o *outages) note(key trackKey, v *view, now time.Time) {
 	defer o.mu.Unlock()
 	if now.Sub(o.swept) > outageKept {
 		o.swept = now
-		maps.DeleteFunc(o.tracks, func(_ trackKey, out outage) bool { return now.Sub(out.told) > outageKept })
+		maps.DeleteFunc(o.channels, func(_ string, tracks map[string]*outage) bool {
+			maps.DeleteFunc(tracks, func(_ string, out *outage) bool { return out.abandoned(now) })
+			return len(tracks) == 0
+		})
 	}
-	out, known := o.tracks[key]
-	if g := v.latest(); g != nil && v.period > 0 {
-		out, known = outage{last: g.Seq, born: g.Born, period: v.period}, true
+	g, known := v.latest(), o.channels[key.channel][key.name]
+	if g == nil || v.period <= 0 || known != nil && known.born.Equal(g.Born) {
+		return
 	}
-	if out.told = now; known {
-		if o.tracks == nil {
-			o.tracks = map[trackKey]outage{}
+	if o.channels == nil {
+		o.channels = map[string]map[string]*outage{}
+	}
+	if o.channels[key.channel] == nil {
+		o.channels[key.channel] = map[string]*outage{}
+	}
+	o.channels[key.channel][key.name] = &outage{last: g.Seq, born: g.Born, period: v.period, told: now}
+}
+
+// tell is for a viewer who is told that a track is unavailable. It returns how many more groups are past its budget.
+func (o *outages) tell(key trackKey, budget time.Duration, now time.Time) (missed uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	out := o.find(key, now)
+	if out == nil {
+		return 0
+	}
+	out.told, out.back = now, time.Time{}
+	return out.count(now.Add(-max(budget, media.DefaultBudget)))
+}
+
+// announced is for a channel that is announced as active.
+func (o *outages) announced(channel string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, out := range o.channels[channel] {
+		if out.back.IsZero() {
+			out.back = time.Now()
 		}
-		o.tracks[key] = out
 	}
 }
 
-// end returns how many groups were missed, if g is the first after an outage. It goes by
+// end returns how many more groups were missed, if g is the first after an outage. It goes by
 // time and not by numbers, since the sources may have come back with another count.
 func (o *outages) end(key trackKey, g *media.Group, now time.Time) (missed uint64, ended bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	out, known := o.tracks[key]
-	delete(o.tracks, key)
-	if !known || now.Sub(out.told) > outageKept {
-		return 0, false
+	out := o.find(key, now)
+	delete(o.channels[key.channel], key.name)
+	if out == nil || g.Seq == out.last+1 { // the latter if the source was only held up
+		return 0, out != nil
 	}
-	if g.Seq == out.last+1 { // the source was only held up
-		return 0, true
-	}
-	return uint64(max((g.Born.Sub(out.born)+out.period/2)/out.period-1, 0)), true
+	return out.count(g.Born.Add(-out.period / 2)), true
 }

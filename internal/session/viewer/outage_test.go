@@ -35,3 +35,43 @@ func TestTheGroupsOfAnOutageCountAsSkippedOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageIsCountedWhileViewersWaitAndNoLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		asks  int           // every 3 s of the outage
+		after time.Duration // from the sources' return until somebody watches
+		want  [2]uint64     // at the outage's end, and once somebody has watched
+	}{
+		"a viewer keeps asking":         {6, 0, [2]uint64{11, 12}},
+		"one waits to be told":          {0, 0, [2]uint64{2, 12}},
+		"one leaves, and a later comes": {3, 3 * time.Minute, [2]uint64{6, 6}},
+	} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			watch := func() port.Sink {
+				r.connect(0, false).subscribe("video", lite.Terms{})
+				r.sinks["video"].Info(media.Info{Timescale: 1000})
+				return r.sinks["video"]
+			}
+			sink := watch()
+			play(sink, 0, 3)
+			sleep(6 * time.Second)
+			sink.Signal(port.Unavailable, "")
+			r.directory.Announce("news", false)
+			for i := range 6 {
+				if i < c.asks {
+					watch().Signal(port.Unavailable, "")
+				}
+				sleep(3 * time.Second)
+			}
+			during := r.hub.Stats().Skipped
+			r.directory.Announce("news", true)
+			sleep(c.after)
+			sink = watch()
+			sink.Signal(port.Flowing, "")
+			play(sink, 200, 202)
+			if got := [2]uint64{during, r.hub.Stats().Skipped}; got != c.want {
+				r.Errorf("%s: got %v, want %v", name, got, c.want)
+			}
+		})
+	}
+}

@@ -269,7 +269,7 @@ func (t *track) Signal(c port.Condition, detail string) {
 		v.condition, v.detail, v.tooLongAt = c, detail, t.budget
 		if c == port.Unavailable && !t.isState {
 			t.interrupted = true
-			t.hub.outages.note(t.key, v, time.Now())
+			t.hub.directory.outages.note(t.key, v, time.Now())
 		}
 		if c == port.Renumbered {
 			v.epoch++
