@@ -390,8 +390,9 @@ func play(t *testing.T, name string, l layout, c cast, index int, script func(*w
 	})
 }
 
-// report fails a run with a breach, and skips one whose only breaches are void.
-func report(t *testing.T, name string, r *Record, findings []Finding) {
+// report fails a run with a breach. One whose only breaches are void has shown nothing, and so fails
+// a full check. The short set shares its machine with other tests, so there it is skipped.
+func report(t testing.TB, name string, r *Record, findings []Finding) {
 	if *keep != "" {
 		data, err := json.Marshal(map[string]any{"Record": r, "Findings": findings})
 		if err == nil {
@@ -407,7 +408,7 @@ func report(t *testing.T, name string, r *Record, findings []Finding) {
 	}
 	for _, f := range findings {
 		kind, say := f.Promise, t.Errorf
-		if f.Void {
+		if f.Void && kind != "target" {
 			kind = "void"
 		}
 		if kind == "void" || kind == "target" {
@@ -418,7 +419,11 @@ func report(t *testing.T, name string, r *Record, findings []Finding) {
 		}
 	}
 	t.Logf("%d subscriptions, %d events, %d hiccups, findings %v", len(r.Watches), events, len(r.Hiccups), counts)
-	if counts["void"] > 0 {
+	switch {
+	case counts["void"] == 0:
+	case *faults:
+		t.Errorf("void: the recorder's timers ran late, so this run shows nothing; use a quieter machine")
+	default:
 		t.Skip("void: the recorder's timers ran late")
 	}
 }

@@ -35,8 +35,9 @@ func judgeHealth(r *Record) (findings []Finding) {
 		}
 		who := fmt.Sprintf("source %s %s at %s", route.Channel, route.Source, route.Hops[0])
 		if what != "" && !told[who] {
-			told[who] = true
-			findings = append(findings, Finding{Promise: "health", At: route.At, Who: who, What: what, Void: anyOverlaps(r.Hiccups, recently)})
+			void := anyOverlaps(r.Hiccups, recently)
+			told[who] = !void
+			findings = append(findings, Finding{Promise: "health", At: route.At, Who: who, What: what, Void: void})
 		}
 	}
 	return findings

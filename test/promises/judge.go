@@ -85,7 +85,12 @@ func (c *hearing) find(promise string, at Time, format string, args ...any) {
 // findTimed is find for what a starved machine could cause.
 func (c *hearing) findTimed(promise string, at Time, format string, args ...any) {
 	c.find(promise, at, format, args...)
-	c.findings[len(c.findings)-1].Void = anyOverlaps(c.r.Hiccups, Span{at - defaultBudget, at + margin})
+	c.findings[len(c.findings)-1].Void = c.excused(at)
+}
+
+// excused reports whether the recorder ran late near some time.
+func (c *hearing) excused(at Time) bool {
+	return anyOverlaps(c.r.Hiccups, Span{at - defaultBudget, at + margin})
 }
 
 func (c *hearing) lives() []*Life {
@@ -197,7 +202,7 @@ func (c *hearing) state() {
 // fault excuses one skip.
 func (c *hearing) playback() {
 	excused := map[Time]bool{}
-	var quiet Time // one outage is one finding
+	var quiet Time // one outage is one finding, but one that is void must not hide the rest of it
 	for _, slot := range slices.Sorted(maps.Keys(c.owed)) {
 		end := c.owed[slot]
 		near := slices.DeleteFunc(slices.Clone(c.r.Faults), func(f Fault) bool {
@@ -226,10 +231,14 @@ func (c *hearing) playback() {
 		switch {
 		case i < 0:
 			c.findTimed("P2", deadline, "slot %d ended at %.2f, and nothing came until the viewer left at %.2f", slot, end.Seconds(), c.w.To.Seconds())
-			return
+			if !c.excused(deadline) {
+				return
+			}
 		case c.groups[i].At > deadline:
-			quiet = c.groups[i].At
-			c.findTimed("P2", deadline, "slot %d ended at %.2f, but slot %d came at %.2f", slot, end.Seconds(), c.groups[i].Slot, quiet.Seconds())
+			if !c.excused(deadline) {
+				quiet = c.groups[i].At
+			}
+			c.findTimed("P2", deadline, "slot %d ended at %.2f, but slot %d came at %.2f", slot, end.Seconds(), c.groups[i].Slot, c.groups[i].At.Seconds())
 		case c.groups[i].Slot == slot && c.groups[i].At > end+margin:
 			c.findTimed("target", end, "slot %d came %.2f s after its end", slot, (c.groups[i].At - end).Seconds())
 		case c.groups[i].Slot == slot || i == 0:
@@ -237,7 +246,9 @@ func (c *hearing) playback() {
 			excused[excuse] = true
 			c.findTimed("target", end, "skipped slot %d", slot)
 		default:
-			quiet = c.groups[i].At
+			if !c.excused(end) {
+				quiet = c.groups[i].At
+			}
 			c.findTimed("P2", end, "skipped from slot %d to %d", c.groups[i-1].Slot, c.groups[i].Slot)
 		}
 	}
@@ -286,7 +297,11 @@ func (c *hearing) silences() {
 		gap := Span{last.At, e.At}
 		excused := anyOverlaps(c.w.Away, gap) || c.w.Stock && anyOverlaps(c.r.Down[c.w.Relays[0]], gap)
 		if last.Signal == "" && e.At-last.At > patience && !excused {
-			c.findTimed("P4", last.At+patience, "no group or signal from %.2f to %.2f", last.At.Seconds(), e.At.Seconds())
+			at := last.At + patience
+			if c.excused(at) && !anyOverlaps(c.r.Hiccups, Span{e.At - patience, e.At}) {
+				at = e.At - margin // it has had all that time again
+			}
+			c.findTimed("P4", at, "no group or signal from %.2f to %.2f", last.At.Seconds(), e.At.Seconds())
 		}
 		last = e
 	}

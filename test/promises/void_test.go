@@ -1,0 +1,52 @@
+package promises
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestAHiccupExcusesOnlyWhatHappensNearIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to int // the slots that the viewer misses
+		breached []string
+	}{
+		"one group":       {5, 6, nil},
+		"dark for a time": {5, 12, []string{"P2"}},
+		"dark for good":   {5, 20, []string{"P2", "P4"}},
+	} {
+		r, w := healthy()
+		w.Events = slices.Delete(w.Events, c.from, c.to)
+		r.Hiccups = []Span{{12 * sec, 12*sec + sec/5}, {20*sec + sec/2, 21 * sec}}
+		var breached []string
+		for _, f := range Judge(r) {
+			if !f.Void {
+				breached = append(breached, f.Promise)
+			}
+		}
+		if slices.Sort(breached); !slices.Equal(slices.Compact(breached), c.breached) {
+			t.Errorf("%s: %v", name, Judge(r))
+		}
+	}
+}
+
+// verdict stands in for the test of a run.
+type verdict struct {
+	testing.TB
+	failed bool
+}
+
+func (v *verdict) Errorf(string, ...any) { v.failed = true }
+func (*verdict) Logf(string, ...any)     {}
+func (*verdict) Skip(...any)             {}
+
+// It is not parallel, and so is over or yet to start whenever a run reads the flag.
+func TestAVoidRunFailsAFullCheck(t *testing.T) {
+	defer func(was bool, dir string) { *faults, *keep = was, dir }(*faults, *keep)
+	for _, full := range []bool{false, true} {
+		*faults, *keep = full, ""
+		v := &verdict{TB: t}
+		if report(v, "planted", &Record{}, []Finding{{Promise: "P2", Void: true}}); v.failed != full {
+			t.Errorf("with -faults=%v, failed is %v", full, v.failed)
+		}
+	}
+}
