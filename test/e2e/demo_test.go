@@ -31,6 +31,9 @@ func TestDemoServesVideoAndCleansUpOnInterrupt(t *testing.T) {
 		}
 		return nil
 	})
+	if before, _, _ := strings.Cut(demo.Log(), "The active source crashes"); strings.Contains(before, "from backup") {
+		t.Errorf("the demo began on the backup:\n%s", demo.Log())
+	}
 	video := regexp.MustCompile(`HLS: +http://([^/]+)(\S+)`).FindStringSubmatch(demo.Log())
 	if playlist, err := (adminclient.Client{Addr: video[1]}).Get(t.Context(), video[2]); err != nil || !strings.Contains(string(playlist), "avc1") {
 		t.Errorf("the video's playlist: %s, %v", playlist, err)

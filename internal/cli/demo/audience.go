@@ -56,6 +56,7 @@ type audience struct {
 	last    [viewerCount]uint64 // each viewer's latest group; 0 before the first
 	pending map[uint64]*line
 	printed int
+	from    string // the sources of the latest line
 	usual   time.Duration
 	settled bool
 	tally   tally
@@ -171,8 +172,9 @@ func (a *audience) print(seq uint64, l *line) {
 	hit := max(0, l.late-a.usual)
 	a.tally.hit = max(a.tally.hit, hit)
 	a.printed++
+	a.from = strings.Join(slices.Sorted(maps.Keys(l.sources)), "+")
 	fmt.Fprintf(a.out, "  group %d  from %-6s  %2d of %d viewers (edge1 %d, edge2 %2d)  hit %6s\n",
-		seq, strings.Join(slices.Sorted(maps.Keys(l.sources)), "+"), l.viewers, viewerCount, l.edges["edge1"], l.edges["edge2"], millis(hit))
+		seq, a.from, l.viewers, viewerCount, l.edges["edge1"], l.edges["edge2"], millis(hit))
 }
 
 // settle watches a few groups, to learn the usual lateness.
@@ -202,6 +204,13 @@ func (a *audience) await(ctx context.Context, n int) error {
 			return fmt.Errorf("the viewers of %s have stopped getting groups", a.channel)
 		}
 	}
+}
+
+// watches reports whether every viewer's latest group came from a source.
+func (a *audience) watches(source string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.from == source
 }
 
 // takeTally returns the tally since the last call.

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 const (
@@ -155,8 +157,8 @@ func (d *demo) startMesh(ctx context.Context) error {
 	return nil
 }
 
-// awaitPair waits until both edges know both sources. A viewer who came sooner
-// could start on the backup.
+// awaitPair waits until both edges know that both sources have finished a group. A viewer
+// who came sooner would start on whichever did that first.
 func (d *demo) awaitPair(ctx context.Context, channel string) error {
 	for _, edge := range []string{"edge1", "edge2"} {
 		for ; ; time.Sleep(20 * time.Millisecond) {
@@ -164,7 +166,7 @@ func (d *demo) awaitPair(ctx context.Context, channel string) error {
 			if err != nil {
 				return fmt.Errorf("waiting for the sources at %s: %w", edge, err)
 			}
-			if len(routes) >= len(d.sources) {
+			if len(routes) >= len(d.sources) && !slices.ContainsFunc(routes, func(r status.Route) bool { return r.Health != "working" }) {
 				break
 			}
 		}

@@ -76,7 +76,7 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 }
 
 // awaitHealth returns the synthetic channel's active route once every relay is ready,
-// both sources work, and the same one is active on every channel.
+// both sources work, and the same one is active on every channel and for every viewer.
 func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -91,10 +91,11 @@ func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 		if err == nil && d.FFmpeg != "" {
 			video, err = d.awaitStandby(ctx, videoChannel)
 		}
-		if err != nil || video.Source == active.Source {
+		elsewhere := slices.ContainsFunc(d.audiences, func(a *audience) bool { return !a.watches(active.Source) })
+		if err != nil || video.Source == active.Source && !elsewhere {
 			return active, err
 		}
-		time.Sleep(100 * time.Millisecond) // for a failback, or the fault would miss the video
+		time.Sleep(100 * time.Millisecond) // for a failback, or the fault would miss some viewers
 	}
 }
 
