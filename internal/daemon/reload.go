@@ -92,7 +92,9 @@ func (d *daemon) adopt(s config.Settings, mesh *config.Mesh) {
 	d.settings, d.mesh = s, mesh
 	d.level.Set(s.LogLevel)
 	d.update(func(p *admin.Process) {
-		p.Sites = s.Sites
+		if p.Sites = s.Sites; mesh != nil {
+			p.Callers = mesh.Callers(s.Name)
+		}
 		if !s.Dev {
 			p.MeshExpiry, p.PublicExpiry = d.auth.Expiry()
 		}

@@ -104,7 +104,7 @@ func Start(cfg Config) (*Relay, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	r.running.Go(func() { r.engine.run(ctx) })
-	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch) })
+	r.running.Go(func() { r.switches.run(ctx, cfg.OnSwitch, r.Topology) })
 	r.running.Go(func() { r.reportToSite(ctx, near, cfg) })
 	r.running.Go(func() { r.sessions.WatchPauses(ctx) })
 	r.SetPeers(cfg.Peers)

@@ -83,6 +83,11 @@ func (r *Relay) LostChannels() []string {
 	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.LostChannels() })
 }
 
+// LostSources returns how many sources have lately vanished without finishing.
+func (r *Relay) LostSources() int {
+	return readRouter(r.engine.router, func(c *core.Router) int { return c.Routes.LostSources() })
+}
+
 // RouteStats returns the route table's counters and sizes.
 func (r *Relay) RouteStats() route.Stats {
 	return readRouter(r.engine.router, func(c *core.Router) route.Stats { return c.Routes.Stats() })
@@ -90,7 +95,10 @@ func (r *Relay) RouteStats() route.Stats {
 
 // Conflicts returns the names that two live relays share.
 func (r *Relay) Conflicts() []string {
-	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Conflicts() })
+	names := readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Conflicts() })
+	names = append(names, r.links.Conflicts()...)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Viewers returns the viewers' counters and sizes.

@@ -44,6 +44,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await sees("#switches tr", "main → backup");
   await sees("#map .source.active", "backup");
   await sees(".channel:has(.no_standby)", "news/one");
+  await sees("#tiles .warn", "Sources working2 of 3");
   mesh.transitA.process.kill("SIGKILL");
   await sees("#map .relay.unreachable", "transitA");
   await sees("#peers tr:has(.down)", "transitA");
@@ -53,6 +54,12 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   // A channel whose only source has died is still at risk.
   lone.kill("SIGKILL");
   await sees(".channel:has(.off_air)", hostile);
+  await sees("#tiles .warn", "Sources working1 of 3");
+  // A relay that has drained is not missed by the mesh, but it is on the map.
+  mesh.ingressA.process.kill("SIGTERM");
+  await sees("#map .relay.unreachable", "ingressA");
+  await sees("#tiles .warn", "Relays up4 of 6");
+  await sees("#tiles", "Viewers, HLS aside");
   await page.getByLabel("Filter channels").fill("NEWS");
   await page.locator(".channel", { hasText: hostile }).waitFor({ state: "detached" });
   await sees(".channel", "news/one");
@@ -70,7 +77,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
 test("the live page lists every channel at risk, finds one that a link names, and fits a phone", async (t) => {
   const mesh = await startMesh(t);
   const long = "long".repeat(30);
-  const route = { source: long, cost: 1, hops: ["edge", "transitA", "ingressA"], state: "idle", health: "stalled" };
+  const route = { source: long, cost: 1, hops: ["edge", "transitA", "ingressA"], state: "failed", health: "stalled" };
   const channels = Array.from({ length: 300 }, (_, i) => ({ name: `${long}/${i}`, viewers: 0, risks: i < 120 ? ["no_standby", "mismatched"] : null, routes: [route] }));
   const change = { at: new Date().toISOString(), channel: long, track: long, from: route, to: route, cause: "path_broken", failed: "relay transitB", hit_ns: 1, viewers: 1 };
 
@@ -94,5 +101,11 @@ test("the live page lists every channel at risk, finds one that a link names, an
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 360);
   assert.ok(Number((await page.locator("#map .relay text").first().boundingBox())?.height) >= 13, "the map's text is full size");
   assert.ok(Number((await page.locator(".channel").first().boundingBox())?.height) < 130, "a long name doesn't swell its row");
+  const [whole, end] = await Promise.all([".name", ".name .end"].map((part) => page.locator(`.channel[aria-current] ${part}`).first().boundingBox()));
+  assert.ok(whole && end && end.width > 0 && end.x + end.width <= whole.x + whole.width + 1, "the end of a long name shows");
+  await page.locator(".channel[aria-current] .name .end", { hasText: "/299" }).waitFor();
+  await page.locator(".channel .route > .stalled").first().waitFor();
+  assert.equal(await page.locator("#map .route.failed").count(), 0, "a stalled source is not its links' fault");
+  await page.screenshot({ path: artifact(t, "phone.png"), fullPage: true });
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

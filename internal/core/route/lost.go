@@ -99,6 +99,9 @@ func (t *Table) forgetDepartures() {
 		expired := t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)
 		if expired && len(d.lost) > 0 {
 			t.lostChannels.add(channel, d.at)
+			for _, source := range d.lost {
+				t.lostSources.add([2]string{channel, source}, d.at)
+			}
 		}
 		if expired {
 			t.changed = append(t.changed, channel)

@@ -36,6 +36,21 @@ func (t *Table) LostChannels() []string {
 	return slices.Compact(names)
 }
 
+// LostSources returns how many sources have lately vanished without finishing, and have not been replaced.
+func (t *Table) LostSources() (n int) {
+	for _, d := range t.departed {
+		if t.now.Sub(d.at) < missedFor {
+			n += len(d.lost)
+		}
+	}
+	for key, at := range t.lostSources {
+		if t.lostChannels[key[0]].Equal(at) { // or else the channel has been back since
+			n++
+		}
+	}
+	return n
+}
+
 // Part is the link between two relays, of which A sorts first, or relay A if B is empty.
 type Part struct{ A, B string }
 

@@ -72,6 +72,7 @@ type Table struct {
 	local    map[sourceKey]*history
 
 	lostChannels missing[string]
+	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
 
 	// Work for the next flush.
@@ -115,6 +116,7 @@ func New(cfg Config) *Table {
 		local:    map[sourceKey]*history{},
 
 		lostChannels: missing[string]{},
+		lostSources:  missing[[2]string]{},
 		failures:     missing[Part]{},
 	}
 	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
@@ -273,6 +275,7 @@ func (t *Table) Tick(now time.Time) {
 		t.forgetUnreachable()
 		t.forgetDepartures()
 		t.lostChannels.expire(now)
+		t.lostSources.expire(now)
 		t.failures.expire(now)
 	}
 	t.maybeFlush()

@@ -31,6 +31,7 @@ type fakeRelay struct {
 	routes          []status.Route
 	tracks          []status.Track
 	lost            []string
+	lostSources     int
 	topology        route.Topology
 	switches        []status.Switch
 }
@@ -40,6 +41,7 @@ func (f fakeRelay) Draining() bool            { return f.draining }
 func (f fakeRelay) Tracks() []status.Track    { return f.tracks }
 func (f fakeRelay) Switches() []status.Switch { return f.switches }
 func (f fakeRelay) LostChannels() []string    { return f.lost }
+func (f fakeRelay) LostSources() int          { return f.lostSources }
 func (fakeRelay) Counters() status.Counters   { return status.Counters{} }
 func (f fakeRelay) Topology() route.Topology  { return f.topology }
 func (fakeRelay) RouteStats() route.Stats     { return route.Stats{} }

@@ -25,7 +25,7 @@ func (s *server) channels() ([]report.Channel, report.Totals) {
 	}
 
 	list, now := make([]report.Channel, 0, len(routes)), time.Now()
-	totals := report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{}}
+	totals := report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
 	for name, all := range routes {
 		c := report.Channel{Name: name, Sources: len(all), Routes: all}
 		if len(all) > 0 {
@@ -66,7 +66,14 @@ func describeFeeds(feeds, routes []status.Route) []status.Route {
 			}
 		}
 	}
-	return feeds
+	// The search for a way round tries many paths, and none of them is to blame for a source that has stalled.
+	shown := map[[2]string]bool{}
+	return slices.DeleteFunc(feeds, func(f status.Route) bool {
+		source := [2]string{f.Source, f.Ingress()}
+		again := shown[source]
+		shown[source] = true
+		return again && f.State == "failed" && f.Health == "stalled"
+	})
 }
 
 func trackRisks(t status.Track) []report.Risk {

@@ -11,6 +11,7 @@ import (
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
+	"github.com/hitless/hitless/internal/session/link"
 )
 
 func getStatus(t *testing.T, relay Relay, query string) (r report.Report) {
@@ -124,25 +125,52 @@ func TestTheFilterTakesAPathWithItsSlashes(t *testing.T) {
 
 func TestARelayThatVanishedIsMissedUnlessTheMeshFileDroppedIt(t *testing.T) {
 	topology := route.Topology{Relays: []route.Relay{{Name: "a"}}, Lost: []string{"b"}}
-	if got := relays(topology, Process{}); len(got) != 2 || got[1].State != "unreachable" {
+	if got := relays(topology, nil, Process{}); len(got) != 2 || got[1].State != "unreachable" {
 		t.Errorf("with no mesh file: %+v", got)
 	}
-	if got := relays(topology, Process{Sites: map[string]string{"a": ""}}); len(got) != 1 {
+	if got := relays(topology, nil, Process{Sites: map[string]string{"a": ""}}); len(got) != 1 {
 		t.Errorf("with one: %+v", got)
 	}
 }
 
-func TestASwitchNamesWhatFailed(t *testing.T) {
-	now := time.Now()
-	relay := fakeRelay{switches: []status.Switch{{At: now, Cause: "silent", From: status.Route{Hops: []string{"edge", "transit", "ingress"}}}}}
-	for want, failures := range map[string]map[route.Part]time.Time{
-		"relay transit":           {{A: "edge", B: "transit"}: now, {A: "transit"}: now.Add(2 * time.Second), {A: "ingress"}: now},
-		"link ingress to transit": {{A: "ingress", B: "transit"}: now, {A: "transit"}: now.Add(-time.Minute)},
-		"":                        {{A: "elsewhere"}: now},
+func TestADeadPeerIsCountedWhicheverEndDialled(t *testing.T) {
+	topology := route.Topology{
+		Relays: []route.Relay{{Name: "a"}, {Name: "back"}}, Lost: []string{"caller"},
+		Failures: map[route.Part]time.Time{{A: "a", B: "back"}: {}, {A: "a", B: "caller"}: {}, {A: "a", B: "drained"}: {}},
+	}
+	links := []link.Status{{Peer: "back", Up: true}, {Peer: "dialled"}}
+	for want, p := range map[string]Process{
+		"back up, caller down, dialled down, ": {Name: "a"},
+		"back up, dialled down, van down, ":    {Name: "a", Sites: map[string]string{"a": ""}, Callers: []string{"back", "van"}},
 	} {
-		relay.topology.Failures = failures
-		if got := getStatus(t, relay, "").Switches[0].Failed; got != want {
+		got := ""
+		for _, peer := range peers(topology, links, p) {
+			got += peer.Name + " " + peer.State + ", "
+		}
+		if got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	if got := relays(topology, links, Process{}); len(got) != 4 || got[3].Name != "dialled" || got[3].State != "unreachable" {
+		t.Errorf("the relays are %+v", got)
+	}
+}
+
+func TestSourcesThatVanishedAreCounted(t *testing.T) {
+	if _, body := get(t, fakeRelay{lostSources: 2}, "/metrics"); !strings.Contains(body, `hitless_sources{health="lost"} 2`) {
+		t.Error("they are not in the metrics")
+	}
+}
+
+func TestThePathsThatWereTriedToAStalledSourceAreListedAsOne(t *testing.T) {
+	for stalled, want := range map[bool]int{true: 1, false: 3} {
+		record := health.Record{Tracks: []health.Track{{Stalled: stalled}}}.Encode()
+		relay := fakeRelay{routes: []status.Route{{Channel: "c", Source: "s", Hops: []string{"a", "in"}, Record: record}}, tracks: []status.Track{{Channel: "c"}}}
+		for _, via := range []string{"x", "y", "z"} {
+			relay.tracks[0].Feeds = append(relay.tracks[0].Feeds, status.Route{Source: "s", State: "failed", Hops: []string{"a", via, "in"}})
+		}
+		if got := getStatus(t, relay, "").Channels[0].Routes; len(got) != want {
+			t.Errorf("stalled %v: %+v", stalled, got)
 		}
 	}
 }

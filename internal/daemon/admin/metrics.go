@@ -71,8 +71,8 @@ func (c collector) collectChannels(out samples) {
 	} {
 		out.gauge("channels_"+string(risk), help, float64(t.Risks[risk]))
 	}
-	for _, health := range []string{"working", "stalled", "unknown"} {
-		out.gauge("sources", "Sources in the mesh, by what their ingresses say of them.", float64(t.Sources[health]), "health", health)
+	for _, health := range []string{"working", "stalled", "unknown", "lost"} {
+		out.gauge("sources", "Sources in the mesh, by what their ingresses say of them, and those that vanished lately.", float64(t.Sources[health]), "health", health)
 	}
 	out.gauge("sources_guessed", "Sources in the mesh whose timing is estimated.", float64(t.Guessed))
 	n := c.relay.Counters()
@@ -93,6 +93,7 @@ func (c collector) collectViewers(out samples) {
 	out.gauge("headroom_ratio", "Share of the room for viewers that is free, that for movers included.", v.Headroom)
 	out.gauge("send_window_seconds", "The longest that a whole group has lately waited to be sent.", v.Window.Seconds())
 	out.gauge("core_use_ratio", "Share of the cores that was lately busy, handshakes aside.", v.CoreUse)
+	out.gauge("memory_use_ratio", "Share of the process's memory that is held.", v.MemoryUse)
 	out.gauge("send_pace_bits_per_second", "The rate that sends are held to, as set or as learnt from the network; 0 if none.", v.Pace)
 	out.gauge("network_jam_seconds", "The longest that the network has lately delayed every viewer.", v.Jam.Seconds())
 	out.counter("viewer_bytes_total", "Bytes sent to viewers.", v.Bytes)
@@ -110,7 +111,7 @@ func (c collector) collectViewers(out samples) {
 
 func (c collector) collectMesh(out samples, p Process) {
 	states := map[string]float64{"up": 0, "draining": 0, "unreachable": 0}
-	for _, r := range relays(c.relay.Topology(), p) {
+	for _, r := range relays(c.relay.Topology(), c.relay.Links(), p) {
 		states[r.State]++
 	}
 	for state, n := range states {

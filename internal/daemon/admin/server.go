@@ -33,6 +33,7 @@ type Relay interface {
 	Routes(channel string) []status.Route
 	// LostChannels is sorted.
 	LostChannels() []string
+	LostSources() int
 	Tracks() []status.Track
 	Switches() []status.Switch
 	Counters() status.Counters
@@ -50,6 +51,8 @@ type Process struct {
 	Started       time.Time
 	// Sites has every relay of the mesh file.
 	Sites map[string]string
+	// Callers are the relays that the mesh file links to this one, and gives no address.
+	Callers []string
 	// ReloadError is why the latest reload failed, if it did.
 	ReloadError error
 	// The certificates' expiry, zero for a --dev relay.

@@ -71,6 +71,16 @@ func (m *Mesh) Warnings() Problems { return slices.Concat(m.doubts, m.Weaknesses
 // Names returns the relays' names, in the file's order.
 func (m *Mesh) Names() []string { return names(m.Relays) }
 
+// Callers returns the names of the relays that are linked to one, and that it can't dial.
+func (m *Mesh) Callers(name string) (callers []string) {
+	for _, l := range m.Links {
+		if other := l.other(m.Relay(name)); other != nil && other.Address == "" {
+			callers = append(callers, other.Name)
+		}
+	}
+	return callers
+}
+
 func names(relays []*Relay) []string {
 	list := make([]string, len(relays))
 	for i, r := range relays {

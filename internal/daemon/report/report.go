@@ -22,6 +22,8 @@ type Report struct {
 	Viewers  int             `json:"viewers"`
 	Counters status.Counters `json:"counters"`
 
+	// Listed: a mesh file says which relays there should be, so one that is not among Relays is not missed.
+	Listed bool    `json:"listed"`
 	Relays []Relay `json:"relays"`
 	Links  []Link  `json:"links"`
 	Peers  []Peer  `json:"peers"`
@@ -81,7 +83,7 @@ type Totals struct {
 	Watched  int            `json:"watched"`
 	AtRisk   int            `json:"at_risk"`
 	Risks    map[Risk]int   `json:"risks"`
-	Sources  map[string]int `json:"sources"` // by their routes' Health
+	Sources  map[string]int `json:"sources"` // by their routes' Health, and "lost"
 	Guessed  int            `json:"guessed"` // sources whose timing is estimated
 }
 

@@ -14,7 +14,8 @@ import (
 // A closeError is a reason to refuse or close a link that both ends get to know.
 type closeError struct {
 	wire.Goodbye
-	remote bool // the peer said it
+	remote bool   // the peer said it
+	taken  string // the name that two relays have, if this end found that
 }
 
 func (e *closeError) Error() string {
@@ -38,7 +39,8 @@ var (
 )
 
 func errNameTaken(name string) error {
-	return closeWith(wire.NameTaken, "two live relays are named %q; rename one", name)
+	text := fmt.Sprintf("two live relays are named %q; rename one", name)
+	return &closeError{Goodbye: wire.Goodbye{Reason: wire.NameTaken, Text: text}, taken: name}
 }
 
 // goodbye returns the message that tells a peer of err.
@@ -75,6 +77,7 @@ const (
 func (m *Manager) complain(what, who string, err error) {
 	key := fmt.Sprint(what, who, goodbye(err).Reason)
 	m.mu.Lock()
+	m.noteConflict(err)
 	maps.DeleteFunc(m.complaints, func(_ string, at time.Time) bool { return time.Since(at) >= complaintInterval })
 	_, skip := m.complaints[key]
 	skip = skip || len(m.complaints) >= maxComplaints || m.ctx.Err() != nil

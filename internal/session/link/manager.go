@@ -92,6 +92,7 @@ type Manager struct {
 	dialers    map[Peer]*dialer // keyed with Cost left 0
 	pending    map[pendingKey]*pendingLink
 	complaints map[string]time.Time // when each recent problem was logged
+	conflicts  map[string]time.Time // when a link was last refused because two relays have the name
 	settingUp  int                  // connections to listed peers that are open, and not yet part of a link
 	answered   time.Time            // when a listed peer last did
 	expelled   func(string) bool    // from the last Expel
@@ -114,6 +115,7 @@ func New(cfg Config) *Manager {
 		dialers:    map[Peer]*dialer{},
 		pending:    map[pendingKey]*pendingLink{},
 		complaints: map[string]time.Time{},
+		conflicts:  map[string]time.Time{},
 	}
 	m.up.Store(&map[string]*link{})
 	m.ctx, m.stop = context.WithCancel(context.Background())

@@ -2,6 +2,14 @@
 
 /** @typedef {Record<string, string | number>} Attributes */
 
+/** How many letters are kept at the end of a name that is cut short. Names tend to differ there. */
+export const keptEnd = 8;
+
+const segmenter = new Intl.Segmenter();
+
+/** @type {(text: string) => string[]} */
+export const lettersOf = (text) => Array.from(segmenter.segment(text), (letter) => letter.segment);
+
 /** @type {(element: Element, attributes: Attributes, children: (Node | string)[]) => Element} */
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));

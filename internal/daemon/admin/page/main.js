@@ -1,6 +1,6 @@
 /** @import { Channel, Peer, Report, Route, Switch } from "./report.js" */
-import { html, show } from "./dom.js";
-import { drawMap } from "./map.js";
+import { html, keptEnd, lettersOf, show } from "./dom.js";
+import { drawMap, drawnRelays, stateOf } from "./map.js";
 
 const filter = /** @type {HTMLInputElement} */ (document.getElementById("match"));
 const more = /** @type {HTMLButtonElement} */ (document.getElementById("more"));
@@ -18,8 +18,12 @@ const badge = (word) => html("span", { class: `badge ${word}` }, spaced(word));
 /** @type {(text: string) => Element} */
 const dim = (text) => html("span", { class: "dim" }, text);
 
-/** @type {(text: string, tag?: string) => Element} a name, which is cut short rather than break its row */
-const name = (text, tag = "span") => html(tag, { class: "name", title: text }, text);
+/** @type {(text: string, tag?: string) => Element} a name, which loses its middle rather than break its row */
+function name(text, tag = "span") {
+  const end = text.length > 2 * keptEnd ? lettersOf(text.slice(-8 * keptEnd)).slice(-keptEnd).join("") : "";
+  const start = html("span", { class: "start" }, text.slice(0, text.length - end.length));
+  return html(tag, { class: "name", title: text }, start, html("span", { class: "end" }, end));
+}
 
 /** @type {(...cells: (Node | string)[]) => Element} */
 const row = (...cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
@@ -57,6 +61,7 @@ function render(report) {
   show("state", badge(report.state));
   show("about", `up ${since(report.started, report.now)} · ${report.version}`);
   show("problems", ...(report.problems ?? []).map((text) => html("li", {}, text)));
+  drawMap(report, chosen?.routes ?? []);
   show("tiles", ...tiles(report));
   show("shown", ...(chosen ? ["routes of ", name(chosen.name)] : named() ? ["no channel is named ", name(named())] : []));
   show("matching", report.matching > listed.length ? `${listed.length} most urgent of ${report.matching}` : "");
@@ -64,7 +69,6 @@ function render(report) {
   show("channels", ...(channels.length ? channels.map((c) => channelItem(c, c.name === chosen?.name)) : [dim("No channel to show.")]));
   show("switches", ...(switches.length ? switches : [row(dim("None"))]));
   show("peers", ...(report.peers ?? []).map(peerRow));
-  drawMap(report, chosen?.routes ?? []);
   if (listed.length >= Math.min(report.matching, report.totals.at_risk)) reveal(); // or else the list is about to grow
 }
 
@@ -88,14 +92,14 @@ function tiles(report) {
     const up = items.filter((item) => item.state === "up").length;
     return tile(label, `${up} of ${items.length}`, up < items.length);
   };
-  const { working = 0, stalled = 0, unknown = 0 } = report.totals.sources;
+  const { working = 0, stalled = 0, unknown = 0, lost = 0 } = report.totals.sources;
   return [
-    tile("Viewers", report.viewers.toLocaleString()),
+    tile("Viewers, HLS aside", report.viewers.toLocaleString()),
     tile("Channels", report.totals.channels.toLocaleString()),
     tile("Channels at risk", report.totals.at_risk.toLocaleString(), report.totals.at_risk > 0),
-    tile("Sources working", `${working} of ${working + stalled + unknown}`, stalled > 0),
+    tile("Sources working", `${working} of ${working + stalled + unknown + lost}`, stalled + lost > 0),
     tile("Groups skipped", report.counters.skipped.toLocaleString(), report.counters.skipped > 0),
-    share("Relays up", report.relays ?? []),
+    share("Relays up", drawnRelays()),
     share("Links up", report.peers ?? []),
   ];
 }
@@ -115,7 +119,7 @@ function channelItem(channel, chosen) {
 /** @type {(route: Route) => Element} */
 function routeLine(route) {
   // Where nobody watches, the source's health is all that there is to say.
-  const state = route.state === "idle" ? (route.health ?? "unknown") : route.state;
+  const state = route.state === "idle" ? (route.health ?? "unknown") : stateOf(route);
   const timing = route.timing && route.timing !== "declared" ? [badge(route.timing)] : [];
   return html("div", { class: "route" }, badge(state), html("span", {}, name(route.source), " ", ...timing, " ", dim(path(route))));
 }
@@ -132,7 +136,7 @@ const switchRow = (s, now) =>
 
 /** @type {(peer: Peer) => Element} */
 const peerRow = (peer) =>
-  row(name(peer.name), String(peer.cost), peer.state === "down" ? "" : `${(peer.rtt_ns / 1e6).toFixed(1)} ms`, html("span", {}, badge(peer.state), " ", dim(peer.error)));
+  row(name(peer.name), peer.state === "down" && !peer.cost ? "" : String(peer.cost), peer.state === "down" ? "" : `${(peer.rtt_ns / 1e6).toFixed(1)} ms`, html("span", {}, badge(peer.state), " ", dim(peer.error)));
 
 /** @type {() => string} */
 const query = () => String(new URLSearchParams({ match: filter.value, channel: named(), limit: String(atRisk + others) }));

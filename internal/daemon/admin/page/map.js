@@ -1,5 +1,5 @@
 /** @import { Link, Point, Relay, Report, Route } from "./report.js" */
-import { show, svg } from "./dom.js";
+import { keptEnd, lettersOf, show, svg } from "./dom.js";
 import { layout } from "./layout.js";
 
 const margin = { x: 70, y: 58 };
@@ -11,8 +11,8 @@ const longestLabel = 18;
 
 /** @type {(name: string) => string} */
 function label(name) {
-  const letters = Array.from(new Intl.Segmenter().segment(name), (letter) => letter.segment);
-  return letters.length > longestLabel ? `${letters.slice(0, longestLabel - 1).join("")}…` : name;
+  const letters = lettersOf(name);
+  return letters.length > longestLabel ? [...letters.slice(0, longestLabel - keptEnd - 1), "…", ...letters.slice(-keptEnd)].join("") : name;
 }
 
 /** @type {(frameWidth: number) => {width: number, height: number, upright: boolean}} */
@@ -25,7 +25,7 @@ function size(frameWidth) {
 }
 
 // Whatever has been seen stays on the map, so a fault shows as a fault and
-// moves nothing. Reloading the page forgets it.
+// moves nothing. Reloading the page forgets it, and so does dropping a relay from the mesh file.
 /** @type {Map<string, Relay>} */
 const relays = new Map();
 /** @type {Map<string, Link & {up: boolean}>} */
@@ -41,7 +41,17 @@ function remember(report) {
   for (const relay of report.relays ?? []) relays.set(relay.name, { ...relay });
   for (const link of report.links ?? []) links.set(`${link.a} ${link.b}`, { ...link, up: true });
   if (relays.size + links.size > before) places = layout([...relays.values()], [...links.values()]);
+  if (!report.listed) return;
+  const listed = new Set(report.relays?.map((relay) => relay.name));
+  for (const name of relays.keys()) if (!listed.has(name)) relays.delete(name);
+  for (const [key, link] of links) if (!listed.has(link.a) || !listed.has(link.b)) links.delete(key);
 }
+
+/** @type {() => Relay[]} those on the map */
+export const drawnRelays = () => [...relays.values()];
+
+/** @type {(route: Route) => string} a route's state, unless its source is to blame for that */
+export const stateOf = (route) => (route.state === "failed" && route.health === "stalled" ? "stalled" : route.state);
 
 /** @type {(report: Report, routes: Route[]) => void} */
 export function drawMap(report, routes) {
@@ -89,7 +99,7 @@ function drawLink(link, a, b) {
 /** @type {(route: Route, rank: number, points: Point[]) => Element} */
 function drawRoute(route, rank, points) {
   const shift = Math.min(rank, 2) * 4; // keeps routes that share a link apart
-  return svg("polyline", { class: `route ${route.state}`, points: points.map((p) => `${p.x + shift},${p.y + shift}`).join(" ") });
+  return svg("polyline", { class: `route ${stateOf(route)}`, points: points.map((p) => `${p.x + shift},${p.y + shift}`).join(" ") });
 }
 
 /** @type {(relay: Relay, at: Point, self: boolean, sources: Route[]) => Element} */

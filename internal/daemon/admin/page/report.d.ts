@@ -9,6 +9,7 @@ export interface Report {
   problems: string[] | null;
   viewers: number;
   counters: { skipped: number };
+  listed: boolean;
   relays: Relay[] | null;
   links: Link[] | null;
   peers: Peer[] | null;
