@@ -53,6 +53,7 @@ type common struct {
 	rations          splice.Rations
 	snapshot         atomic.Pointer[route.Snapshot] // the router's latest
 	catchingUp       atomic.Bool                    // see route.Table.CatchingUp
+	meshSources      atomic.Int64                   // as the router last counted them
 	sources, spliced atomic.Int64                   // sources and tracks, in all shards
 }
 
@@ -71,6 +72,9 @@ func Split(cfg Config, outputs []Output) (*Router, []*Shard) {
 
 // IsState reports whether a track is a state track. Any goroutine may call it.
 func (c *common) IsState(track string) bool { return slices.Contains(c.cfg.StateTracks, track) }
+
+// MeshUse returns the share of the mesh's limit on sources that is in use. Any goroutine may call it.
+func (c *common) MeshUse() float64 { return float64(c.meshSources.Load()) / route.MaxMeshSources }
 
 // ShardOf returns which of so many shards has a channel.
 func ShardOf(channel string, shards int) int {

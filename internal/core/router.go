@@ -68,6 +68,7 @@ func (r *Router) Updates() []Update {
 		r.snapshot.Store(now)
 	}
 	r.catchingUp.Store(r.Routes.CatchingUp())
+	r.meshSources.Store(int64(r.Routes.Stats().Sources))
 	count := min(len(r.owed), owedAtOnce)
 	channels := append(r.Routes.Changed(), r.owed[:count]...)
 	r.owed = r.owed[count:]

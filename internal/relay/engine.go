@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/quota"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/session/link"
 )
 
@@ -15,11 +17,15 @@ import (
 // viewers (port.Edge). Each shard has a lock of its own, and nobody holds two. The
 // router has a goroutine of its own, and is never waited for under a shard's lock.
 type engine struct {
+	*quota.Quotas
 	shards        []*shard
 	router        *router
 	dispatchers   sync.Map // each linked peer's *core.Dispatcher
 	sortedBatches sync.Pool
 }
+
+// frameShare is the part of the process's memory that sources' unfinished frames may take: a tenth.
+const frameShare = 10
 
 // init makes the core's parts, which send by links. cfg.Send is set here.
 func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
@@ -32,6 +38,7 @@ func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
 	}
 	router, parts := core.Split(cfg, outputs)
 	e.router.core, e.router.shards = router, e.shards
+	e.Quotas = quota.New(cores.Memory()/frameShare, router.MeshUse)
 	for i, s := range e.shards {
 		s.core = parts[i]
 	}

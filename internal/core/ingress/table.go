@@ -22,7 +22,7 @@ import (
 
 // Limits on the sources at one relay.
 const (
-	MaxSources           = 20_000
+	MaxSources           = 30_000
 	MaxSourcesPerChannel = 8
 )
 
@@ -261,30 +261,18 @@ func (s *Source) TrackOver(now time.Time, track string, clean bool) {
 	}
 }
 
-// Leave ends this life and withdraws the source.
+// Leave ends this life and withdraws the source. Its session alone judges whether that is clean.
 func (s *Source) Leave(now time.Time, clean bool) {
 	if s.gone {
 		return
 	}
 	cfg := &s.table.cfg
 	withdraw := cfg.Withdraw
-	if clean || s.finishedItsTracks() {
+	if clean {
 		withdraw = cfg.Finish
 	}
 	s.detach(now, clean && !cfg.Lost(s.key.channel))
 	withdraw(now, s.key.channel, s.key.name)
-}
-
-// finishedItsTracks reports whether the source has ended a track and has no media
-// still running. Some clients do only that before they hang up.
-func (s *Source) finishedItsTracks() (finished bool) {
-	for _, k := range s.table.tracks[s.key] {
-		if k.report.State != wire.Ended && k.report.Steady { // a broken session has ended its pulls by now
-			return false
-		}
-		finished = finished || k.report.State == wire.Ended && !k.feed.HoldsState()
-	}
-	return finished
 }
 
 func (s *Source) detach(now time.Time, clean bool) {

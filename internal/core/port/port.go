@@ -20,6 +20,18 @@ type Origin interface {
 	// Attach starts one life of a source. An earlier one with the same channel
 	// and name is told Replaced. An empty name gets a unique one.
 	Attach(channel, name string, cost uint32, p Puller) (Ingest, error)
+	// IsState is Edge's.
+	IsState(track string) bool
+	Quotas
+}
+
+// Quotas keep one publisher from taking what others need. An owner is a token, or a session that has none.
+type Quotas interface {
+	// Enrol counts a source that is about to be attached, until release is called.
+	Enrol(owner string) (release func(), err error)
+	// Reserve counts a frame that is about to be read, until release is called. If its memory
+	// is needed before then, stop is called, and must end the reading.
+	Reserve(owner string, size int, stop func()) (release func())
 }
 
 // Puller is how the core asks a source for tracks.

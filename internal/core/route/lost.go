@@ -54,7 +54,7 @@ func (t *Table) depart(c *channel, source string, finished bool) {
 func (t *Table) remember(channel, source string, finished bool, at time.Time) bool {
 	d := t.departed[channel]
 	if d == nil {
-		if len(t.departed) >= maxMeshSources {
+		if len(t.departed) >= MaxMeshSources {
 			return false
 		}
 		d = &departures{}

@@ -14,7 +14,7 @@ const missedFor = time.Hour
 type missing[K comparable] map[K]time.Time
 
 func (m missing[K]) add(name K, now time.Time) {
-	if len(m) < maxMeshSources {
+	if len(m) < MaxMeshSources {
 		m[name] = now
 	}
 }

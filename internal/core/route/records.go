@@ -169,7 +169,7 @@ func (t *Table) applyRecords(n *node, it *recordsItem) error {
 	if len(s.all)+growth > MaxSources {
 		return fmt.Errorf("relay %q has more than %d sources", n.name, MaxSources)
 	}
-	if growth > 0 && t.stats.Sources+growth > maxMeshSources {
+	if growth > 0 && t.stats.Sources+growth > MaxMeshSources {
 		t.stats.Refused++
 		return nil
 	}

@@ -28,8 +28,8 @@ const (
 	MaxLinks   = 1024    // links of one relay
 	MaxSources = 1 << 15 // sources at one ingress
 
-	maxMeshLinks   = 1 << 18 // link ends in the whole mesh
-	maxMeshSources = 1 << 18 // sources in the whole mesh
+	MaxMeshSources = 1 << 18 // sources in the whole mesh
+	maxMeshLinks   = 1 << 18 // link ends, likewise
 )
 
 const (

@@ -19,8 +19,8 @@ const (
 	// trailing is how long what a publisher sent before an ending may arrive after
 	// it: streams are not ordered with one another.
 	trailing = time.Second
-	// farewell is how soon after finishing its tracks a publisher must disconnect
-	// for that to count as a clean exit.
+	// farewell is how soon after finishing its tracks a publisher must disconnect for that to
+	// count as a clean exit, if it has others that nobody was asking for.
 	farewell = 3 * time.Second
 	// retriesPerSecond limits asking again for tracks that a channel's source has
 	// refused, however many such names viewers want.
@@ -46,17 +46,22 @@ type life struct {
 	retries *rate.Limiter
 
 	// gate orders the calls to ingest. The core never waits for it.
-	gate     sync.Mutex
-	ingest   port.Ingest         // nil once the life is over
-	broken   map[string]struct{} // tracks that had groups and then were reset
-	refused  map[string]struct{} // tracks whose last pull failed before any group
-	severed  bool                // the session ended under a track that had groups
-	finished time.Time           // when a track last finished
+	gate    sync.Mutex
+	ingest  port.Ingest         // nil once the life is over
+	broken  map[string]struct{} // tracks that had groups and then were reset
+	refused map[string]struct{} // tracks whose last pull failed before any group
+	// running has the media tracks that have had a group since they last finished, and whether each is still being asked for.
+	running  map[string]bool
+	hasMedia bool      // it has been asked for a media track
+	finished time.Time // when a media track last finished
+	stated   bool      // a state track has finished
+	unenrol  func()
 }
 
 func newLife(s *Session, path, channel string) *life {
 	l := &life{session: s, path: path, channel: channel, latest: make(map[string]*pull), broken: make(map[string]struct{})}
 	l.refused, l.retries = make(map[string]struct{}), rate.NewLimiter(retriesPerSecond, retriesPerSecond)
+	l.running = make(map[string]bool)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	return l
 }
@@ -65,11 +70,16 @@ func (l *life) attach() error {
 	s := l.session
 	l.gate.Lock()
 	defer l.gate.Unlock()
-	ingest, err := s.Origin.Attach(l.channel, s.Name, s.Cost, l)
+	unenrol, err := s.Origin.Enrol(s.owner)
 	if err != nil {
 		return err
 	}
-	l.ingest = ingest
+	ingest, err := s.Origin.Attach(l.channel, s.Name, s.Cost, l)
+	if err != nil {
+		unenrol()
+		return err
+	}
+	l.ingest, l.unenrol = ingest, unenrol
 	s.Log.Info("source announced", "channel", l.channel, "source", s.Name, "cost", s.Cost)
 	for track, d := range s.Declared {
 		if track != "" && d.Period > 0 {
@@ -164,18 +174,30 @@ func (l *life) leave(ended, connected bool) {
 	}
 	timeout := time.AfterFunc(wait, func() { l.cancel(errReleased) })
 	defer timeout.Stop()
-	unfinished := false
 	for _, p := range pulls {
 		<-p.done
-		unfinished = unfinished || p.interrupted
 	}
 	l.cancel(errReleased)
 
 	l.tell(func(ingest port.Ingest) {
-		saidSo := ended || !unfinished && !l.severed && !l.finished.IsZero() && time.Since(l.finished) < farewell
-		clean := saidSo && len(l.broken) == 0
+		clean := (ended || l.finishedItsTracks()) && len(l.broken) == 0
 		ingest.Leave(clean)
+		l.unenrol()
 		l.ingest = nil
 		l.session.Log.Debug("source left", "channel", l.channel, "source", l.session.Name, "clean", clean)
 	})
+}
+
+// finishedItsTracks reports whether a publisher that has hung up had finished. Some say it in no other way.
+// State tracks tell nothing beside media: one publisher finishes its catalog at the start, and another never does.
+func (l *life) finishedItsTracks() bool {
+	if !l.hasMedia {
+		return l.stated
+	}
+	for _, asked := range l.running {
+		if asked || time.Since(l.finished) >= farewell {
+			return false
+		}
+	}
+	return !l.finished.IsZero()
 }

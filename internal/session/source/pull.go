@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
@@ -17,6 +19,8 @@ import (
 const (
 	// maxOpenGroups is how many unfinished groups a track may have at once.
 	maxOpenGroups = 128
+	// smallFrame is less than its stream costs anyway.
+	smallFrame = 4 << 10
 	// A stock publisher never answers a request that came before the track existed, so one that has brought nothing
 	// is made again. The first wait is under the 3 s in which a source must count. Later ones grow to a quarter of
 	// the time so far, since such a publisher may keep every request in memory.
@@ -38,9 +42,8 @@ type pull struct {
 	informed chan struct{} // closed when the core has the track's info
 	settled  chan struct{} // poked when a group ends
 	done     chan struct{}
-	// interrupted: it had groups, and was let go before it ended. Read it after done.
-	interrupted bool
-	repeated    bool // the source refused the track last time
+	isState  bool
+	repeated bool // the source refused the track last time
 
 	inVain time.Time // since when it has been asked for and has brought nothing; guarded by Session.mu
 
@@ -52,7 +55,7 @@ type pull struct {
 
 func newPull(l *life, track string, id uint64, wanted time.Time) *pull {
 	p := &pull{
-		life: l, track: track, id: id, wanted: wanted, open: make(map[media.Seq]transport.RecvStream),
+		life: l, track: track, id: id, isState: l.session.Origin.IsState(track), wanted: wanted, open: make(map[media.Seq]transport.RecvStream),
 		informed: make(chan struct{}), settled: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	p.ctx, p.cancel = context.WithCancelCause(l.ctx)
@@ -79,13 +82,17 @@ func (p *pull) run() {
 	clear(p.open)
 	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut); {
 	case released || l.ingest == nil:
-		p.interrupted = p.next > 0
+		if l.running[p.track] && l.ctx.Err() == nil {
+			l.running[p.track] = false // the core let it go
+		}
 		return
 	case err == nil:
 		delete(l.broken, p.track)
-		l.finished = time.Now()
+		delete(l.running, p.track)
+		if l.stated = l.stated || p.isState; !p.isState {
+			l.finished = time.Now()
+		}
 	case l.session.Session.Context().Err() != nil || errors.As(err, new(*transport.SessionError)):
-		l.severed = l.severed || p.next > 0
 	case p.next > 0 && len(l.broken) < media.MaxTracks:
 		l.broken[p.track] = struct{}{}
 	case p.next == 0:
@@ -118,6 +125,7 @@ func (p *pull) subscribe() error {
 	p.life.tell(func(port.Ingest) {
 		_, p.repeated = p.life.refused[p.track]
 		delete(p.life.refused, p.track)
+		p.life.hasMedia = p.life.hasMedia || !p.isState
 	})
 	if p.repeated {
 		if err := p.life.retries.Wait(p.ctx); err != nil {
@@ -253,7 +261,11 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 	}
 	began := false
 	p.life.tell(func(ingest port.Ingest) {
-		if began = !p.over && p.open[seq] == nil && len(p.open) < maxOpenGroups; began {
+		if began = !p.over && p.open[seq] == nil; began {
+			p.makeRoom(ingest)
+			if _, known := p.life.running[p.track]; !p.isState && (known || len(p.life.running) < maxRefused) {
+				p.life.running[p.track] = true
+			}
 			p.open[seq], p.next = stream, max(p.next, seq+1)
 			ingest.Begin(p.track, seq)
 			if b := header.Birth; b.Now > 0 {
@@ -268,7 +280,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 	}
 	err := p.readFrames(stream, seq)
 	p.life.tell(func(ingest port.Ingest) {
-		if p.over {
+		if p.open[seq] != stream {
 			return
 		}
 		delete(p.open, seq)
@@ -287,6 +299,17 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 		return lite.CodeLimit
 	}
 	return lite.CodeCancel
+}
+
+// makeRoom gives up the lowest open group if there are too many. It needs life.gate.
+func (p *pull) makeRoom(ingest port.Ingest) {
+	if len(p.open) < maxOpenGroups {
+		return
+	}
+	lowest := slices.Min(slices.Collect(maps.Keys(p.open)))
+	p.open[lowest].Stop(transport.Code(lite.CodeLimit))
+	delete(p.open, lowest)
+	ingest.Abort(p.track, lowest)
 }
 
 // readFrames returns nil only if the stream finished between two frames.
@@ -309,14 +332,23 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 			delta = time.Since(s.started).Microseconds() - stamp
 			stamp += delta
 		}
-		frame, err := r.FrameBody(delta, size)
+		frame, err := s.readFrame(stream, r, delta, size)
 		if err != nil {
 			return err
 		}
 		p.life.tell(func(ingest port.Ingest) {
-			if !p.over {
+			if p.open[seq] == stream {
 				ingest.Frame(p.track, seq, frame)
 			}
 		})
 	}
+}
+
+// readFrame reads a frame's payload. Until that is whole no cache counts it, so the relay does.
+func (s *Session) readFrame(stream transport.RecvStream, r *lite.Reader, delta int64, size int) (media.Frame, error) {
+	if size > smallFrame {
+		release := s.Origin.Reserve(s.owner, size, func() { stream.Stop(transport.Code(lite.CodeLimit)) })
+		defer release()
+	}
+	return r.FrameBody(delta, size)
 }

@@ -50,6 +50,7 @@ type Config struct {
 // Session is the publishing half of a session.
 type Session struct {
 	Config
+	owner   string    // what it takes of the relay is counted against this
 	started time.Time // zero of the timestamps given to lite-04 frames
 
 	opening chan struct{} // full while a pull opens a stream
@@ -65,7 +66,11 @@ type Session struct {
 
 // New returns a Session that does nothing until Discover.
 func New(cfg Config) *Session {
-	return &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
+	s := &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
+	if s.owner = fmt.Sprint(cfg.Grant.Identity()...); s.owner == "" {
+		s.owner = fmt.Sprintf("session %p", s)
+	}
+	return s
 }
 
 // MarkLibrary says that the publisher is our library, which subscribes to notices.
@@ -167,7 +172,7 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 func (s *Session) attach(path string) error {
 	channel := s.Grant.Channel(path)
 	switch {
-	case len(channel) > media.MaxPath || channel == "" || path == lite.NoticePath:
+	case len(channel) > media.MaxPath || channel == "" || path == lite.NoticePath || channel == lite.NoticePath:
 		return fmt.Errorf("%w: a channel's path has 1 to %d bytes, and is not %q", ErrLimit, media.MaxPath, lite.NoticePath)
 	case !s.Grant.CanPublish(channel):
 		return fmt.Errorf("%w: the token does not allow publishing %q", auth.ErrUnauthorized, channel)

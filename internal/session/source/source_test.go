@@ -97,3 +97,7 @@ func TestGroupAheadOfItsTracksInfoIsPostponed(t *testing.T) {
 		t.Error("the group was not postponed, or never came")
 	}
 }
+
+func (*core) IsState(string) bool                { return false }
+func (*core) Enrol(string) (func(), error)       { return func() {}, nil }
+func (*core) Reserve(string, int, func()) func() { return func() {} }
