@@ -14,10 +14,51 @@ const maxDepartures = 32
 type departures struct {
 	lost, finished []string  // sorted
 	at             time.Time // of the latest
+	// stranded has those of lost that went with their ingress, and may still be live there.
+	stranded map[string]stranded
+}
+
+type stranded struct {
+	ingress  string // empty if it is not known
+	replaced bool   // a newcomer takes its place once the ingress is back without it
+}
+
+func (d *departures) strand(source, ingress string) {
+	if slices.Contains(d.lost, source) {
+		if d.stranded == nil {
+			d.stranded = map[string]stranded{}
+		}
+		d.stranded[source] = stranded{ingress: ingress}
+	}
+}
+
+func (d *departures) forgetLoss(source string) {
+	d.lost = slices.DeleteFunc(d.lost, func(name string) bool { return name == source })
+	delete(d.stranded, source)
+}
+
+// replace lets a newcomer take a place. It may be a finished source under a new name, so those go first.
+func (d *departures) replace() {
+	if len(d.finished) > 0 {
+		d.finished = d.finished[1:]
+		return
+	}
+	for _, source := range d.lost {
+		if _, maybeLive := d.stranded[source]; !maybeLive {
+			d.forgetLoss(source)
+			return
+		}
+	}
+	for _, source := range d.lost {
+		if s := d.stranded[source]; !s.replaced {
+			d.stranded[source] = stranded{s.ingress, true}
+			return
+		}
+	}
 }
 
 // Lost reports whether one of a channel's sources has vanished without finishing,
-// and nothing has taken its place: its own name anywhere, or else a newcomer. Such a
+// and nothing has taken its place: its own name anywhere, or else a newcomer, once it is known to be gone. Such a
 // channel has not ended. In doubt the answer is yes, as for a flapping source, or a
 // finish that this relay learnt of only from a snapshot.
 func (t *Table) Lost(channel string) bool {
@@ -44,9 +85,17 @@ func (c *channel) has(source string) bool {
 }
 
 // depart notes that a source has just left c.
-func (t *Table) depart(c *channel, source string, finished bool) {
-	if !c.has(source) {
-		t.remember(c.name, source, finished, t.now)
+func (t *Table) depart(c *channel, r *record, finished bool) {
+	if c.has(r.source) {
+		return
+	}
+	t.remember(c.name, r.source, finished, t.now)
+	if d := t.departed[c.name]; d != nil && !r.ingress.reachable {
+		if t.Reachable(r.ingress.name) { // another relay has its name
+			d.strand(r.source, "")
+		} else {
+			d.strand(r.source, r.ingress.name)
+		}
 	}
 }
 
@@ -73,6 +122,7 @@ func (t *Table) remember(channel, source string, finished bool, at time.Time) bo
 	}
 	room := len(*names) < maxDepartures
 	*names = slices.Insert(*names, i, source)[:min(len(*names)+1, maxDepartures)]
+	maps.DeleteFunc(d.stranded, func(name string, _ stranded) bool { return !slices.Contains(d.lost, name) })
 	return room
 }
 
@@ -84,18 +134,33 @@ func (t *Table) arrive(c *channel, source string) {
 	}
 	if i, ok := slices.BinarySearch(d.finished, source); ok {
 		d.finished = slices.Delete(d.finished, i, i+1)
-	} else if len(d.lost) > 0 {
-		i = max(slices.Index(d.lost, source), 0)
-		d.lost = slices.Delete(d.lost, i, i+1)
+	} else if slices.Contains(d.lost, source) {
+		d.forgetLoss(source)
+	} else {
+		d.replace()
 	}
 	if len(d.lost)+len(d.finished) == 0 {
 		delete(t.departed, c.name)
 	}
 }
 
+// settleStranded looks for ingresses that are back without their sources.
+func (t *Table) settleStranded(channel string, d *departures) {
+	for source, s := range d.stranded {
+		if !slices.ContainsFunc(t.byName[s.ingress], func(n *node) bool { return n.reachable && n.records.held }) {
+			continue
+		}
+		if delete(d.stranded, source); s.replaced {
+			d.forgetLoss(source)
+			t.changed = append(t.changed, channel)
+		}
+	}
+}
+
 // forgetDepartures drops what is known of channels that have long had no source.
 func (t *Table) forgetDepartures() {
 	maps.DeleteFunc(t.departed, func(channel string, d *departures) bool {
+		t.settleStranded(channel, d)
 		expired := t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)
 		if expired && len(d.lost) > 0 {
 			t.lostChannels.add(channel, d.at)
@@ -106,6 +171,6 @@ func (t *Table) forgetDepartures() {
 		if expired {
 			t.changed = append(t.changed, channel)
 		}
-		return expired
+		return expired || len(d.lost)+len(d.finished) == 0
 	})
 }

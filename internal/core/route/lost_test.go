@@ -1,9 +1,12 @@
 package route_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/sim/routing"
 )
 
 func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
@@ -20,6 +23,13 @@ func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
 		"lose main@a, wait spare@b":                    true,
 		"lose main@a, finish spare@b, wait spare@b":    false,
 		"lose main@a, publish main@a, finish main@a":   false,
+		// A newcomer may be the finished source again, and a source that is out of reach may be live.
+		"lose main@a, finish spare@b, publish new@b": true,
+		"crash main@a, publish new@b":                true,
+		"crash main@a, publish main@b":               false,
+		"crash main@a, publish new@b, start main@a":  false,
+		"crash main@a, start main@a":                 true,
+		"crash main@a, start main@a, publish new@a":  false,
 	} {
 		m := play(t, events)
 		for _, relay := range []string{"e", "b"} {
@@ -40,6 +50,10 @@ func TestARelayThatRestartsLearnsOfEarlierLosses(t *testing.T) {
 		"lose main@a, restart main@e, publish new@b":                   false,
 		"lose main@a, finish spare@b, restart main@e, publish spare@b": true,
 		"finish main@a, restart main@e, lose spare@b, publish main@a":  true,
+		"crash main@a, restart main@e, publish new@b":                  true,
+		"crash main@a, publish new@b, restart main@e":                  true,
+		"crash main@a, publish new@b, start main@a, restart main@e":    false,
+		"crash main@a, reborn new@a":                                   false,
 		"lose main@a, reborn new@e":                                    false,
 	} {
 		m := play(t, events)
@@ -83,12 +97,17 @@ func play(t *testing.T, events string) mesh {
 		case "finish":
 			m.at(s.Host.Name).Finish(m.Now(), s.Channel, s.Name)
 		case "crash":
+			m.Sources = slices.DeleteFunc(m.Sources, func(other routing.Source) bool { return other == s }) // or it would return with its relay
 			s.Host.Crash()
+		case "start":
+			s.Host.Start()
+			m.Run(3 * time.Second)
 		case "restart", "reborn": // the latter with a source, before any link is up
 			s.Host.Crash()
 			m.Run(time.Second)
 			if s.Host.Start(); verb == "reborn" {
 				m.Publish(s)
+				m.Run(3 * time.Second)
 			}
 		case "wait":
 			m.Run(2 * time.Minute)

@@ -49,7 +49,7 @@ func (t *Table) unlist(r *record, finished bool) {
 	c := t.channels[r.channel]
 	c.records = slices.DeleteFunc(c.records, func(o *record) bool { return o == r })
 	t.stats.Sources--
-	t.depart(c, r.source, finished)
+	t.depart(c, r, finished)
 	t.touch(c)
 	if len(c.records) == 0 {
 		delete(t.channels, c.name)

@@ -45,27 +45,48 @@ func (t *Table) putRoster(p *peer, channel string) {
 			return
 		}
 	}
+	d := t.departed[channel]
+	for _, source := range slices.Sorted(maps.Keys(d.stranded)) {
+		switch s := d.stranded[source]; {
+		case s.ingress != p.name && !t.Reachable(s.ingress):
+			it.unfinished = append(it.unfinished, source) // named twice, it may still be live
+		case s.replaced: // its ingress is back, and has a record of it if it lives
+			it.unfinished = slices.DeleteFunc(it.unfinished, func(name string) bool { return name == source })
+		}
+	}
 	it.unfinished = it.unfinished[:min(len(it.unfinished), maxDepartures)]
 	t.pending = true
 	p.rosters.add(it.append(nil))
 }
 
 // receiveRoster counts each unfinished source that we don't know of as lost, until its record
-// comes. One that only we know of is a newcomer to the peer, and takes the place of such a source.
+// comes. One that only we know of is a newcomer to the peer, and takes the place of such a source
+// unless that is named twice.
 // Finished ones are remembered so that their return is not taken for a newcomer.
 func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	ours := t.roster(theirs.channel)
 	unknown := slices.DeleteFunc(slices.Clone(theirs.unfinished), ours.names)
 	newcomers := len(slices.DeleteFunc(slices.Concat(ours.unfinished, ours.finished), theirs.names))
 	learnt, at := false, t.now.Add(-theirs.idle)
-	for _, source := range unknown[min(newcomers, len(unknown)):] {
+	var maybeLive []string
+	for i, source := range unknown {
+		if slices.Contains(unknown[:i], source) {
+			maybeLive = append(maybeLive, source)
+		}
+	}
+	unknown = slices.DeleteFunc(unknown, func(source string) bool { return slices.Contains(maybeLive, source) })
+	lost := slices.Concat(maybeLive, unknown[min(newcomers, len(unknown)):])
+	for i, source := range lost {
 		learnt = t.remember(theirs.channel, source, false, at) || learnt
+		if d := t.departed[theirs.channel]; d != nil && i < len(maybeLive) {
+			d.strand(source, "")
+		}
 	}
 	finished := slices.DeleteFunc(theirs.finished, ours.names)
 	for _, source := range finished {
 		t.remember(theirs.channel, source, true, at)
 	}
-	if len(unknown) > newcomers || len(finished) > 0 {
+	if len(lost) > 0 || len(finished) > 0 {
 		t.changed = append(t.changed, theirs.channel)
 	}
 	for _, p := range t.peers {
