@@ -161,7 +161,8 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 		return forgotten
 	})
 	for i, name := range nearest {
-		if s.peers[name] == nil {
+		// A link that has only just closed may still be in the list. Any other has returned.
+		if p := s.peers[name]; p == nil || !p.down.IsZero() && now.Sub(p.down) >= TickEvery {
 			s.peers[name] = new(peer)
 		}
 		if p := s.peers[name]; p.down.IsZero() {

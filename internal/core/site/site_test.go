@@ -220,3 +220,16 @@ func TestABadReportIsAnError(t *testing.T) {
 		}
 	}
 }
+
+// Edge a's links close at both ends, and are back before the next tick.
+func TestRelayWhoseLinksReturnIsNamedAgain(t *testing.T) {
+	m := newMesh(t, "ab")
+	for _, gateway := range []string{"g", "h"} {
+		m.sites[gateway].Down(m.now, "a")
+		m.sites["a"].Down(m.now, gateway)
+	}
+	m.post = nil // what was sent to a closed link
+	m.run(time.Second)
+	m.expectNear("g", "abh")
+	m.expectNear("a", "bgh")
+}
