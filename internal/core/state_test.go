@@ -80,3 +80,29 @@ func TestStateNumbersStayWithin62Bits(t *testing.T) {
 		t.Errorf("%d catalogs came, the last numbered %d", len(s.groups), s.groups[len(s.groups)-1].Seq)
 	}
 }
+
+// The standby is paused, and misses a change of catalog. The main source then crashes, and the standby wakes.
+func TestStateDoesNotGoBackToAPausedSources(t *testing.T) {
+	for woken, want := range map[string]string{"+2 .2": "version 2", "": "version 1"} {
+		t.Run(want, func(t *testing.T) {
+			m := pair(t)
+			main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {declared: true}})
+			backup := m.encode("in2", "news", "backup", 100, map[string]*encoded{"video": {declared: true}})
+			video, s := m.watch("edge", "news", "video"), m.watch("edge", "news", catalog.Track)
+			m.run(time.Second)
+			main.state("+1 .1")
+			backup.state("+1 .1 _ _ _ _ _")
+			backup.gone = true
+			main.state("+2 .2 _ _")
+			main.leave(false)
+			if m.run(2 * time.Second); s.text() != "version 2" {
+				t.Errorf("while the standby is paused the viewer has %q", s.text())
+			}
+			backup.gone, backup.tracks["video"].open = false, false
+			backup.state(woken)
+			if m.run(4200 * time.Millisecond); s.text() != want || video.groups[len(video.groups)-1].Source != "backup" {
+				t.Errorf("once the standby supplies video the viewer has %q; signals: %v", s.text(), video.signals)
+			}
+		})
+	}
+}

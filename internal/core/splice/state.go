@@ -18,6 +18,8 @@ const highestState = 1 << 61
 // is numbered upwards.
 type stateGroup struct {
 	copy      *feed.Copy
+	source    sourceID
+	changed   bool // it follows another of the same source
 	merged    bool // copy is the edge's own work
 	seq       media.Seq
 	delivered bool
@@ -37,7 +39,7 @@ func (s *Splicer) stepState(now time.Time) {
 	} else if now.Sub(s.created) > answerWithin {
 		s.tryDetours(now)
 	}
-	if from == nil || !s.settled(now) {
+	if from == nil || !s.settled(now) || s.wouldGoBack(now, from) {
 		return
 	}
 	s.active = from
@@ -47,9 +49,11 @@ func (s *Splicer) stepState(now time.Time) {
 	otherAuthor := shown != nil && (shown.copy.Life != g.Life || (merged || shown.merged) && shown.copy != g)
 	if shown == nil || otherAuthor || shown.copy.Seq != g.Seq {
 		if otherAuthor && shown.delivered && samePayloads(shown.copy, g) {
+			shown.source = from.source
 			return // another source says the same, as far as it has got
 		}
-		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), merged: merged}
+		changed := shown != nil && shown.source == from.source && (shown.changed || shown.copy.Life == g.Life && shown.copy.Seq != g.Seq)
+		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), source: from.source, changed: changed, merged: merged}
 		s.latestOfState, o.next = shown, shown.seq+1
 		o.cut(s.sink)
 	}
@@ -70,6 +74,14 @@ func (s *Splicer) stepState(now time.Time) {
 		shown.delivered = true
 		o.forgetOpen()
 	}
+}
+
+// wouldGoBack reports whether a source may have missed the last change of state, as one that is paused or out of reach does.
+// Its state then waits until it supplies media, or until the media is unavailable and it is simply the best that is left.
+func (s *Splicer) wouldGoBack(now time.Time, from *candidate) bool {
+	shown, supply := s.latestOfState, &s.channel.suppliers
+	return shown != nil && shown.changed && shown.delivered && shown.source != from.source && from.latest().Grew.Before(shown.copy.Grew.Add(-time.Second)) &&
+		len(supply.of) > 0 && !supply.has(from.source) && now.Sub(s.channel.flowing) < unavailableAfter+lastChance
 }
 
 // stateServed reports whether the sink has the state. A source may leave its group open for

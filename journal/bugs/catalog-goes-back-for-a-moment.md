@@ -1,0 +1,11 @@
+# A catalog goes back to an older version for a moment
+
+**How it showed.** When the supplier was lost, viewers got the older catalog of a source that was paused or out of reach, for 0.1 to 2 s.
+
+**Cause.** A source that supplied no media ranked above none.
+
+**Fix.** A source whose catalog came over a second before the supplier's last change may have missed that change. Its catalog waits until it supplies media, or until the media is unavailable.
+
+**Test.** `TestStateDoesNotGoBackToAPausedSources` in `internal/core`.
+
+**Cost.** If a standby's catalog really is different, and older, it follows that standby's first group. An edge where nobody watches media cannot tell a paused source, and changes at once.
