@@ -55,6 +55,7 @@ type Table struct {
 	sources  map[sourceKey]*Source
 	channels map[string]int // sources for each
 	tracks   map[sourceKey]map[string]*track
+	vacant   map[place]vacancy
 	timed    []*track // those with something to do later
 	ticked   time.Time
 	serial   uint64
@@ -66,7 +67,9 @@ func NewTable(cfg Config) *Table {
 	if cfg.Elsewhere == nil {
 		cfg.Elsewhere = func() int { return 0 }
 	}
-	return &Table{cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string]int{}, tracks: map[sourceKey]map[string]*track{}}
+	return &Table{
+		cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string]int{}, tracks: map[sourceKey]map[string]*track{}, vacant: map[place]vacancy{},
+	}
 }
 
 // Pulls counts the subscriptions made to sources.
@@ -82,13 +85,14 @@ func (t *Table) newLife() wire.Life {
 
 // Attach starts one life of a source, in place of any other with its name.
 func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.Puller) (*Source, error) {
-	if name == "" {
-		name = fmt.Sprintf("%.100s-%x", t.cfg.Name, uint64(t.newLife()))
+	unnamed := name == ""
+	if unnamed {
+		name = t.nameFor(channel, cost)
 	}
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path must have 1 to %d bytes, and a source's name at most %d", media.MaxPath, media.MaxName)
 	}
-	s := &Source{table: t, key: sourceKey{channel, name}, puller: p, declared: map[string]media.Declaration{}}
+	s := &Source{table: t, key: sourceKey{channel, name}, cost: cost, unnamed: unnamed, puller: p, declared: map[string]media.Declaration{}}
 	old := t.sources[s.key]
 	if old == nil && len(t.sources)+t.cfg.Elsewhere() >= MaxSources {
 		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
@@ -152,6 +156,9 @@ func (t *Table) Close(f *feed.Feed) {
 
 // Tick does what tracks have put off.
 func (t *Table) Tick(now time.Time) {
+	if now.Unix() != t.ticked.Unix() {
+		t.forgetVacancies(now)
+	}
 	t.ticked = now
 	t.timed = slices.DeleteFunc(t.timed, func(k *track) bool {
 		k.timed = k.tick(now)
@@ -175,6 +182,8 @@ func (t *Table) Woke(now time.Time, asleep time.Duration) {
 type Source struct {
 	table    *Table
 	key      sourceKey
+	cost     uint32
+	unnamed  bool // its name is this relay's choice
 	puller   port.Puller
 	gone     bool
 	declared map[string]media.Declaration // by track
@@ -270,6 +279,8 @@ func (s *Source) Leave(now time.Time, clean bool) {
 	withdraw := cfg.Withdraw
 	if clean {
 		withdraw = cfg.Finish
+	} else if s.unnamed {
+		s.table.vacate(now, s)
 	}
 	s.detach(now, clean && !cfg.Lost(s.key.channel))
 	withdraw(now, s.key.channel, s.key.name)

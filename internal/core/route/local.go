@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -43,8 +44,33 @@ func (t *Table) Publish(now time.Time, channel, source string, cost uint32) erro
 	case r == nil && len(t.self.records.all) >= MaxSources:
 		return fmt.Errorf("this relay has %d sources already", MaxSources)
 	}
+	if r == nil && t.local[key] == nil {
+		t.inherit(key, cost)
+	}
 	t.report(recordEntry{key, stateLive, cost}, r != nil && r.cost != cost)
 	return nil
+}
+
+// place is a channel and a cost. A source that takes a new name for each run keeps those.
+type place struct {
+	channel string
+	cost    uint32
+}
+
+// inherit gives a newcomer the history of the source that was last lost in its place, if that is still away.
+func (t *Table) inherit(key sourceKey, cost uint32) {
+	at := place{key.channel, cost}
+	name, vacant := t.vacant[at]
+	old := sourceKey{key.channel, name}
+	h := t.local[old]
+	if delete(t.vacant, at); !vacant || h == nil || h.damped && h.up || !h.damped && t.self.records.all[old] != nil {
+		return
+	}
+	delete(t.local, old)
+	if t.local[key] = h; h.damped {
+		t.advertise(recordEntry{sourceKey: old, state: h.left})
+		t.advertise(recordEntry{key, stateUnstable, cost})
+	}
 }
 
 // Withdraw says that a local source is lost.
@@ -58,7 +84,12 @@ func (t *Table) Finish(now time.Time, channel, source string) {
 }
 
 func (t *Table) leave(now time.Time, key sourceKey, how recordState) {
-	if t.now = now; t.self.records.all[key] != nil {
+	t.now = now
+	if r := t.self.records.all[key]; r != nil {
+		at := place{key.channel, r.cost}
+		if delete(t.vacant, at); how == stateGone {
+			t.vacant[at] = key.source
+		}
 		t.report(recordEntry{sourceKey: key, state: how}, true)
 	}
 }
@@ -98,6 +129,7 @@ func (t *Table) advertise(e recordEntry) {
 
 // reviewLocal ends the damping of sources that have settled, and forgets old flaps.
 func (t *Table) reviewLocal() {
+	maps.DeleteFunc(t.vacant, func(at place, name string) bool { return t.local[sourceKey{at.channel, name}] == nil })
 	for key, h := range t.local {
 		switch settled := t.now.Sub(h.since); {
 		case !h.damped:

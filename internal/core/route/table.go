@@ -69,6 +69,7 @@ type Table struct {
 	changed  []string
 	inOrder  int // how many of changed are in their final order
 	departed map[string]*departures
+	vacant   map[place]string // the local source that was last lost there
 	local    map[sourceKey]*history
 
 	lostChannels missing[string]
@@ -113,6 +114,7 @@ func New(cfg Config) *Table {
 		mesh:     mesh{byID: map[lifeID]*node{}, byName: map[string][]*node{}},
 		channels: map[string]*channel{},
 		departed: map[string]*departures{},
+		vacant:   map[place]string{},
 		local:    map[sourceKey]*history{},
 
 		lostChannels: missing[string]{},

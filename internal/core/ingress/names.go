@@ -1,0 +1,42 @@
+package ingress
+
+import (
+	"fmt"
+	"maps"
+	"time"
+)
+
+// vacantFor is longer than routing remembers a flap.
+const vacantFor = time.Minute
+
+// place is all that tells one source without a name from another.
+type place struct {
+	channel string
+	cost    uint32
+}
+
+// vacancy is the name that a lost source had been given.
+type vacancy struct {
+	name  string
+	since time.Time
+}
+
+// nameFor names a source that gives none. It gets the name of one that was lately lost in its place, so that flapping is seen for what it is.
+func (t *Table) nameFor(channel string, cost uint32) string {
+	at := place{channel, cost}
+	v, vacant := t.vacant[at]
+	if delete(t.vacant, at); vacant && t.sources[sourceKey{channel, v.name}] == nil {
+		return v.name
+	}
+	return fmt.Sprintf("%.100s-%x", t.cfg.Name, uint64(t.newLife()))
+}
+
+func (t *Table) vacate(now time.Time, s *Source) {
+	if len(t.vacant) < MaxSources {
+		t.vacant[place{s.key.channel, s.cost}] = vacancy{s.key.name, now}
+	}
+}
+
+func (t *Table) forgetVacancies(now time.Time) {
+	maps.DeleteFunc(t.vacant, func(_ place, v vacancy) bool { return now.Sub(v.since) > vacantFor })
+}
