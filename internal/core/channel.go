@@ -14,6 +14,9 @@ const (
 	routelessFor = 6 * time.Second
 	// renumberedFor withdraws a channel for long enough that players start again.
 	renumberedFor = 500 * time.Millisecond
+	// A channel whose watched tracks have all stopped is withdrawn. After stoppedFor, by when its sources' health shows
+	// whether the rest have stopped too, that is looked at every pollEvery.
+	stoppedFor, pollEvery = 5 * time.Second, time.Second
 	// reviewEvery is the grain of those times, and of lingerFor.
 	reviewEvery = 100 * time.Millisecond
 )
@@ -30,6 +33,39 @@ type channel struct {
 	losses    int           // of local sources, that the listing doesn't reflect yet
 	unrouted  time.Time     // when it lost its last route
 	toReview  bool          // listed in Shard.toReview
+	outage    outage
+	recovered time.Time // when a track came back that had stopped beside others that flowed
+}
+
+// outage is a time in which all of a channel's watched tracks are stopped.
+type outage struct {
+	tracks  []string
+	pollAt  time.Time
+	flowing []string // the tracks that some source is sending, by the router's last answer
+}
+
+// partial reports whether it is only those tracks that the sources have stopped sending.
+func (o *outage) partial() bool {
+	return len(o.flowing) > 0 && !slices.ContainsFunc(o.tracks, func(track string) bool { return slices.Contains(o.flowing, track) })
+}
+
+// noteStopped keeps the channel's outage up to date.
+func (s *Shard) noteStopped(now time.Time, ch *channel, stopped []string, playing bool) {
+	o := &ch.outage
+	if len(stopped) < len(o.tracks) && o.partial() {
+		ch.recovered = now // stock viewers of that track wait for a new announcement
+	}
+	if playing || len(stopped) == 0 || !ch.listing.Routed {
+		*o = outage{}
+		return
+	}
+	if o.tracks = stopped; o.pollAt.IsZero() {
+		o.pollAt = now.Add(stoppedFor)
+	}
+	if !now.Before(o.pollAt) {
+		o.pollAt = now.Add(pollEvery)
+		s.ask(func(r *Router, _ time.Time) { r.poll(ch.path) })
+	}
 }
 
 func (s *Shard) channel(path string) *channel {
@@ -73,20 +109,25 @@ func (s *Shard) review(now time.Time) {
 // announce tells the directory whether the channel can be watched, and reports
 // whether that will stand until something else happens.
 func (s *Shard) announce(now time.Time, ch *channel) (final bool) {
-	playing, stopped := false, false
+	var stopped []string
+	playing := false
 	for _, w := range ch.watches {
-		if c := w.splicer.Condition(); w.onAir() {
-			over := c == port.Unavailable || c == port.Ended
-			playing, stopped = playing || !over, stopped || over
+		switch c := w.splicer.Condition(); {
+		case !w.onAir():
+		case c == port.Unavailable || c == port.Ended:
+			stopped = append(stopped, w.track)
+		default:
+			playing = true
 		}
 	}
-	active := playing || !stopped && (ch.listing.Routed || ch.announced && now.Sub(ch.unrouted) < routelessFor)
-	if now.Sub(ch.shared.Renumbered()) < renumberedFor {
+	s.noteStopped(now, ch, stopped, playing)
+	active := playing || ch.outage.partial() || stopped == nil && (ch.listing.Routed || ch.announced && now.Sub(ch.unrouted) < routelessFor)
+	if now.Sub(ch.shared.Renumbered()) < renumberedFor || now.Sub(ch.recovered) < renumberedFor {
 		active = false
 	}
 	if active != ch.announced {
 		ch.announced = active
 		s.cfg.Directory.Announce(ch.path, active)
 	}
-	return active && ch.listing.Routed && !stopped
+	return active && ch.listing.Routed && stopped == nil
 }

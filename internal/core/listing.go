@@ -17,6 +17,9 @@ func (s *Shard) Apply(now time.Time, updates []Update) {
 		if ch.listing.Routed && !u.listing.Routed {
 			ch.unrouted = now
 		}
+		if u.polled && !ch.outage.pollAt.IsZero() {
+			ch.outage.flowing = u.flowing
+		}
 		ch.listing, ch.planned = u.listing, u.planned && len(ch.watches) > 0
 		if ch.losses -= u.losses; ch.planned {
 			for _, w := range ch.watches {

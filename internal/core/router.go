@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -16,8 +17,10 @@ type Update struct {
 	Channel string
 
 	listing route.Listing
-	planned bool // the listing has a plan, if the channel has a source
-	losses  int  // how many of the shard's reports of a lost source it is the first to reflect
+	planned bool     // the listing has a plan, if the channel has a source
+	losses  int      // how many of the shard's reports of a lost source it is the first to reflect
+	polled  bool     // the shard has asked for flowing:
+	flowing []string // the tracks that its sources' health shows to be sent
 }
 
 // Router is a relay's route table, and what its shards have asked of it. Its owner gives
@@ -27,6 +30,7 @@ type Router struct {
 	Routes *route.Table
 
 	watched map[string]bool // the channels whose shards want plans
+	polled  map[string]bool // those whose next update is to say what flows
 	owed    []string        // the channels that are owed an update, whether or not they have changed
 	losses  map[string]int  // by channel, since its last update
 	refused []localSource   // that the table had no room for
@@ -38,7 +42,7 @@ type localSource struct {
 }
 
 func newRouter(c *common) *Router {
-	r := &Router{common: c, watched: map[string]bool{}, losses: map[string]int{}}
+	r := &Router{common: c, watched: map[string]bool{}, polled: map[string]bool{}, losses: map[string]int{}}
 	r.Routes = route.New(route.Config{
 		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
 		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) },
@@ -76,7 +80,12 @@ func (r *Router) Updates() []Update {
 	channels = slices.Compact(channels)
 	updates := make([]Update, len(channels))
 	for i, path := range channels {
-		updates[i] = Update{path, r.Routes.Listing(path, r.watched[path]), r.watched[path], r.losses[path]}
+		u := Update{Channel: path, listing: r.Routes.Listing(path, r.watched[path]), planned: r.watched[path], losses: r.losses[path], polled: r.polled[path]}
+		if u.polled {
+			u.flowing = r.flowing(u.listing.Plan)
+		}
+		updates[i] = u
+		delete(r.polled, path)
 		delete(r.losses, path)
 	}
 	return updates
@@ -87,6 +96,21 @@ func (r *Router) watch(channel string, on bool) {
 	if delete(r.watched, channel); on {
 		r.watched[channel], r.owed = true, append(r.owed, channel)
 	}
+}
+
+// poll has a channel's next update say which of its tracks flow.
+func (r *Router) poll(channel string) { r.polled[channel], r.owed = true, append(r.owed, channel) }
+
+func (r *Router) flowing(routes []route.Route) (tracks []string) {
+	for _, by := range routes {
+		record, _ := health.Decode(r.Routes.Health(by).Record)
+		for _, k := range record.Tracks {
+			if !k.Stalled {
+				tracks = append(tracks, k.Name)
+			}
+		}
+	}
+	return tracks
 }
 
 // publish advertises a source. The table has room for more than a relay admits, but sources
