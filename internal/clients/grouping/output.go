@@ -51,11 +51,11 @@ func (o *cmafOutput) Write(s fmp4.Sample) (err error) {
 			o.Abort() // a group has one format
 		}
 	}
-	if o.mp4 = o.mp4.WithLatestSets(s); !o.open {
+	if !o.open {
 		return nil
 	}
 	o.fragment++
-	frame, err := fmp4.Fragment(o.fragment, s.On(o.mp4).SelfContained())
+	frame, err := fmp4.Fragment(o.fragment, s.On(o.mp4))
 	if err != nil {
 		return err
 	}

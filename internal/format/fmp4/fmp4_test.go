@@ -41,7 +41,9 @@ func TestSamplesSurviveTheRoundTrip(t *testing.T) {
 	for i := range got {
 		got[i] = got[i].On(testVideo)
 	}
-	if err != nil || !reflect.DeepEqual(got, testSamples) {
+	want := slices.Clone(testSamples)
+	want[0] = want[0].On(r.Tracks[0]).SelfContained().On(testVideo)
+	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	if _, err := r.Next(); !errors.Is(err, ErrCutOff) {

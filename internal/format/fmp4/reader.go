@@ -35,7 +35,8 @@ type Reader struct {
 
 	in       *bufio.Reader
 	position int64
-	timings  map[uint32]*timing // by track ID
+	timings  map[uint32]*timing  // by track ID
+	sets     map[uint32][][]byte // the parameter sets in force, likewise
 }
 
 // NewReader reads the stream's header.
@@ -80,7 +81,9 @@ func (r *Reader) readHeader(size int64) error {
 		return errors.New("a second MP4 header has other streams than the first; start hitless publish anew")
 	}
 	timings := map[uint32]*timing{}
+	r.sets = map[uint32][][]byte{}
 	for i, t := range tracks {
+		r.sets[t.ID] = t.sets
 		if timings[t.ID] = new(timing); r.Tracks != nil && reflect.DeepEqual(t, r.Tracks[i]) {
 			tracks[i], timings[t.ID] = r.Tracks[i], r.timings[t.ID]
 		}
@@ -89,8 +92,8 @@ func (r *Reader) readHeader(size int64) error {
 	return nil
 }
 
-// Next returns the samples of the next fragment. It returns io.EOF at the trailer
-// that an encoder writes when it finishes, and ErrCutOff if there is none.
+// Next returns the samples of the next fragment, each keyframe with the parameter sets in force.
+// It returns io.EOF at the trailer that an encoder writes when it finishes, and ErrCutOff if there is none.
 func (r *Reader) Next() ([]Sample, error) {
 	var fragment []byte // from the moof on
 	var start int64
@@ -114,7 +117,9 @@ func (r *Reader) Next() ([]Sample, error) {
 			if fragment, err = r.read(fragment, size, maxFragment); err == nil && kind == "mdat" {
 				samples, err := parseFragments(fragment, start, r.Tracks)
 				for i := 0; err == nil && i < len(samples); i++ {
-					err = r.timings[samples[i].Track.ID].repair(&samples[i])
+					id := samples[i].Track.ID
+					samples[i], r.sets[id] = samples[i].withSets(r.sets[id])
+					err = r.timings[id].repair(&samples[i])
 				}
 				return samples, err
 			}
