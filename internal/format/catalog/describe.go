@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -81,8 +83,12 @@ func Describe(segment []byte) (Rendition, error) {
 	case *codecs.AV1:
 		r.Codec, r.Description = t.Entry+av1Profile(t.Config), "" // its keyframes have their own
 	case *codecs.MPEG4Audio:
-		r.Codec = fmt.Sprintf("mp4a.40.%d", c.Config.Type)
-		r.SampleRate, r.Channels = c.Config.SampleRate, int(c.Config.ChannelConfig)
+		// HE-AAC is a core at half the rate, and its second version makes stereo of a mono core.
+		r.Codec = fmt.Sprintf("mp4a.40.%d", cmp.Or(c.Config.ExtensionType, c.Config.Type))
+		r.SampleRate, r.Channels = cmp.Or(c.Config.ExtensionSampleRate, c.Config.SampleRate), int(c.Config.ChannelConfig)
+		if c.Config.ExtensionType == mpeg4audio.ObjectTypePS && r.Channels == 1 {
+			r.Channels = 2
+		}
 		switch r.Channels {
 		case 0:
 			return r, errors.New("audio in AAC with a layout of its own, such as 5.1(side) or quad, is not supported by browsers; " +
