@@ -1,6 +1,7 @@
 package fmp4
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ func (t *Track) readEntry(entry box, video bool) ([]byte, error) {
 	fields, boxes := entry.body[:size], entry.body[size:]
 	if t.Entry = entry.kind; video {
 		t.Width, t.Height = int(binary.BigEndian.Uint16(fields[widthAt:])), int(binary.BigEndian.Uint16(fields[heightAt:]))
+		t.Display = t.display(boxes)
 	}
 	var err error
 	switch t.Entry {
@@ -74,6 +76,29 @@ func (t *Track) readEntry(entry box, video bool) ([]byte, error) {
 		t.Bitrate = int64(rates.MaxBitrate)
 	}
 	return makeBox(t.Entry, fields, rewriteBoxes(boxes, removeBox, "btrt")), nil
+}
+
+// display spells out what a visual sample entry's boxes and the track's header say beyond square
+// pixels, upright, in the colours of BT.709. Players assume those, so encoders may leave them unsaid.
+func (t *Track) display(boxes []byte) (text string) {
+	const one = 1 << 16 // in the header's fixed point
+	if w, h := int(t.tkhd.Width/one), int(t.tkhd.Height/one); w != 0 && (w != t.Width || h != t.Height) {
+		text += fmt.Sprintf(" size %dx%d", w, h)
+	}
+	if pixel := findBox(boxes, "pasp"); len(pixel) == 8 && !bytes.Equal(pixel[:4], pixel[4:]) {
+		text += fmt.Sprintf(" pixels %.3f", float64(binary.BigEndian.Uint32(pixel))/float64(binary.BigEndian.Uint32(pixel[4:])))
+	}
+	if m := t.tkhd.Matrix; m != [9]int32{} && [4]int32{m[0], m[1], m[3], m[4]} != [4]int32{one, 0, 0, one} {
+		text += fmt.Sprint(" matrix ", m)
+	}
+	const bt709, unspecified = 1, 2
+	if c := new(mp4.Colr); decodeBox(findBox(boxes, "colr"), c) == nil {
+		codes := []uint16{c.ColourPrimaries, c.TransferCharacteristics, c.MatrixCoefficients}
+		if c.FullRangeFlag || slices.ContainsFunc(codes, func(code uint16) bool { return code != bt709 && code != unspecified }) {
+			text += fmt.Sprint(" colours ", codes, c.FullRangeFlag)
+		}
+	}
+	return text
 }
 
 func (t *Track) readH264(body []byte) error {

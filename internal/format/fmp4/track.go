@@ -21,6 +21,7 @@ type Track struct {
 	Entry         string // the type of the sample entry, such as "avc3"
 	Config        []byte // the decoder configuration: an avcC, hvcC, av1C or dOps box's body, or AAC's own
 	Width, Height int
+	Display       string // what is unusual about how the picture is shown: its shape, rotation or colours
 	Language      string // as in ISO 639-2, or ""
 	Bitrate       int64  // that the encoder declares, or 0
 
@@ -96,6 +97,3 @@ func Fragment(number uint32, samples ...Sample) ([]byte, error) {
 	}
 	return out.Bytes(), nil
 }
-
-// Shape says how a picture is shown: its display size and its rotation.
-func (t *Track) Shape() string { return fmt.Sprint(t.tkhd.Width, t.tkhd.Height, t.tkhd.Matrix) }

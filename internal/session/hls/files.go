@@ -108,10 +108,12 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 		}
 	}
 	anyPicture := slices.ContainsFunc(tracks, func(t *track) bool { return t.video && t.playable() > 0 })
+	// Long groups take longer to come than one request may wait. The player's next one waits for the rest.
+	starting := !slices.ContainsFunc(tracks, func(t *track) bool { return !t.empty() })
 	var video, audio []rendition
 	for _, t := range tracks {
 		switch {
-		case t.empty():
+		case t.empty() && (!starting || t.stopped()):
 			failure = t.why()
 		case anyPicture && t.playable() == 0: // it would stop a player that chose it
 		case t.video:

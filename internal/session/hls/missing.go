@@ -13,6 +13,8 @@ const (
 	gapWait = media.DefaultBudget
 	// A stand-in must come before a player that is three segments behind runs dry.
 	standInWait = 2 * time.Second
+	// When a whole source is late, its tracks still come within this of each other.
+	peerWait = time.Second
 )
 
 // keepPace lists what is overdue, so that the playlist moves at the channel's pace
@@ -21,6 +23,7 @@ func (t *track) keepPace(now time.Time) {
 	if t.channel.ended() || t.empty() && !t.startWithout(now) {
 		return
 	}
+	settled := now.Add(-peerWait)
 	now = now.Add(-t.lag)
 	if t.rest != nil && now.Sub(t.rest.finished()) > t.period+standInWait {
 		t.listRest()
@@ -33,7 +36,7 @@ func (t *track) keepPace(now time.Time) {
 			before.born, before.start = before.born.Add(unseen), before.start+unseen
 		}
 		s := t.missing(&before, t.period)
-		if s.gap() && !t.overdue(now, gapWait) {
+		if s.gap() && !t.overdue(now, gapWait) || s.came.After(settled) {
 			return
 		}
 		t.append(s)
@@ -80,7 +83,7 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 		s.start += before.era.origin.Sub(s.era.origin)
 		return s
 	}
-	s.born = s.bornBy(peer)
+	s.born, s.came = s.bornBy(peer), peer.came
 	inStep := s.born.Sub(peer.born).Abs() < duration/2 && (peer.duration-duration).Abs() < duration/4
 	if inStep {
 		s.born, s.duration = peer.born, min(peer.duration, t.longest())

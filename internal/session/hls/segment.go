@@ -20,8 +20,8 @@ type header struct {
 	catalog.Rendition
 	mp4    *fmp4.Track
 	format string
-	// id comes from what a decoder is set up with, not from the bytes, so it is the same for
-	// both encoders of a like pair.
+	// id comes from what a decoder is set up with and how its picture is shown, not from the bytes,
+	// so it is the same for both encoders of a like pair.
 	id string
 }
 
@@ -31,7 +31,7 @@ func newHeader(r catalog.Rendition) (*header, error) {
 		return nil, err
 	}
 	h := &header{Rendition: r, mp4: mp4, format: r.Format()}
-	sum := sha256.Sum256(fmt.Append(nil, h.format, r.Codec, r.Width, r.Height, mp4.ID, mp4.Shape()))
+	sum := sha256.Sum256(append(fmt.Append(nil, h.format, r.Codec, r.Width, r.Height, mp4.ID), mp4.Display...))
 	h.id = fmt.Sprintf("%x", sum[:4])
 	return h, nil
 }
@@ -57,6 +57,7 @@ type segment struct {
 	era      *era
 	header   *header
 
+	came            time.Time // when its group, or the one that it keeps in step with, reached this relay
 	born            time.Time
 	start, duration time.Duration // by the media's timestamps
 	standIn         bool          // it is not this track's own media

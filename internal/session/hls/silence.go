@@ -3,10 +3,6 @@ package hls
 import (
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
-
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -14,7 +10,7 @@ import (
 // It returns nil if no frame fits, or the codec is neither AAC nor Opus.
 func (s *segment) silence(from, to time.Duration) *segment {
 	track := s.header.mp4
-	frame, length := silentFrame(track)
+	frame, length := track.SilentFrame()
 	if length == 0 || from < 0 {
 		return nil
 	}
@@ -30,64 +26,4 @@ func (s *segment) silence(from, to time.Duration) *segment {
 		return nil
 	}
 	return quiet
-}
-
-// silentFrame returns a frame and its length in the track's timescale, which is 0 if there is none.
-func silentFrame(track *fmp4.Track) (frame []byte, length int64) {
-	scale := int64(track.Timescale)
-	switch c := track.Codec.(type) {
-	case *codecs.Opus:
-		if c.ChannelCount <= 2 {
-			return []byte{0xf8, 0xff, 0xfe}, scale / 50 // 20 ms of CELT with the silence flag set
-		}
-	case *codecs.MPEG4Audio:
-		const maxRate = 96_000 // AAC's highest
-		if c := c.Config; int(c.ChannelConfig) < len(aacLayouts) && c.ChannelConfig > 0 && c.SampleRate > 0 && c.SampleRate <= maxRate {
-			return silentAAC(aacLayouts[c.ChannelConfig]), aacFrameLength(c) * scale / int64(c.SampleRate)
-		}
-	}
-	return nil, 0
-}
-
-func aacFrameLength(c mpeg4audio.AudioSpecificConfig) int64 {
-	if c.FrameLengthFlag {
-		return 960
-	}
-	return 1024
-}
-
-// The elements of an AAC frame (ISO/IEC 14496-3, table 4.85).
-const (
-	aacSingle = 0
-	aacPair   = 1
-	aacLFE    = 3
-	aacEnd    = 7
-)
-
-// aacLayouts has the elements of each channel configuration.
-var aacLayouts = [][]uint64{
-	1: {aacSingle},
-	2: {aacPair},
-	3: {aacSingle, aacPair},
-	4: {aacSingle, aacPair, aacSingle},
-	5: {aacSingle, aacPair, aacPair},
-	6: {aacSingle, aacPair, aacPair, aacLFE},
-	7: {aacSingle, aacPair, aacPair, aacPair, aacLFE},
-}
-
-// silentAAC returns a frame in which no channel has any band.
-func silentAAC(elements []uint64) []byte {
-	// A channel's gain, its window, a count of bands and three flags, all of them zero.
-	const channelBits = 8 + 11 + 3
-	frame, at := make([]byte, 32), 0
-	var instances [aacEnd]uint64
-	for _, element := range elements {
-		bits.WriteBitsUnsafe(frame, &at, element<<4|instances[element], 7)
-		instances[element]++
-		if at += channelBits; element == aacPair {
-			at += 1 + channelBits // the two share no window
-		}
-	}
-	bits.WriteBitsUnsafe(frame, &at, aacEnd, 3)
-	return frame[:(at+7)/8]
 }

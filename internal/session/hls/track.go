@@ -15,6 +15,10 @@ const maxSlip = media.DefaultBudget
 // which wrap, so it takes a leap of over 13 hours for a step back.
 const maxJump = 12 * time.Hour
 
+// maxNumber is the highest that the media sequence leaps to. From there it rises by one for each
+// segment, so a source that leaps and restarts over and over cannot make it wrap.
+const maxNumber = 1 << 62
+
 // track turns one spliced track's groups into a playlist that keeps pace and never
 // goes back. Its channel's lock guards it.
 type track struct {
@@ -60,6 +64,7 @@ func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
 	if t.empty() {
 		t.filled = now
 	}
+	s.came = now
 	continues := t.place(seq, s)
 	t.pace(s, continues)
 	t.meter.add(s, t.period)
@@ -74,12 +79,12 @@ func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
 		s.prepend(rest)
 	}
 	t.listRest()
-	if !t.empty() && s.number <= t.newest().number {
+	if !t.empty() && (s.number <= t.newest().number || s.number > maxNumber) {
 		newest := t.newest()
 		if s.era == newest.era && s.middle().Before(newest.finished()) {
 			return nil // its place went to a gap or a stand-in, which cannot be taken back
 		}
-		// The source counts its groups, and not the time that a long one or a pause took.
+		// The source counts its groups, and not the time that a long one or a pause took. Or it has leapt too often.
 		s.shift, s.number = s.shift+newest.number+1-s.number, newest.number+1
 		t.last.shift, t.last.number, t.anchor = s.shift, s.number, t.last
 	}
@@ -104,7 +109,9 @@ func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	switch {
 	case last == nil || t.empty():
 		s.era = c.eraOf(s, nil)
-		s.shift = s.era.shift
+		if s.shift = s.era.shift; seq+s.shift > maxNumber {
+			s.shift = 0
+		}
 	case s.start <= last.start || (s.start-last.start-s.born.Sub(last.born)).Abs() > maxSlip:
 		s.era = c.eraAfter(last.era, t.eraFrom(seq, s))
 		s.shift = s.era.shift

@@ -205,6 +205,47 @@ func TestSilenceStandsInForMissingSound(t *testing.T) {
 	})
 }
 
+func TestATrackThatComesJustAfterAnotherIsNotReplaced(t *testing.T) {
+	for _, order := range [][]string{{"video", "audio"}, {"audio", "video"}} {
+		for _, stall := range []time.Duration{3 * time.Second, 5 * time.Second} {
+			watched(t, func(t *testing.T, r *relay) {
+				time.Sleep(period + stall)
+				late, whole := testGroup(103, "a")
+				late.Born = late.Born.Add(-stall)
+				for _, name := range order {
+					r.each(func(k key, l listener) {
+						if k.track == name {
+							l.deliver(late)
+						}
+					})
+					r.outlineOf(t, order[1])
+					time.Sleep(100 * time.Millisecond)
+				}
+				equal(t, r.get(order[1]+".103.m4s").Body.String() == string(whole), true)
+			})
+		}
+	}
+}
+
+func TestLeapsAndRestartsDoNotWrapTheMediaSequence(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		last := 0
+		for range 6 {
+			for i, seq := range []media.Seq{0, 1, 1<<62 - 10, 1<<62 - 9} {
+				time.Sleep(period)
+				r.send(seq, time.Duration(i)*period, period, "video")
+				words := strings.Fields(r.outline(t))
+				expect(t, r.get("video."+words[len(words)-1]+segmentSuffix), http.StatusOK)
+				number := must(strconv.Atoi(strings.Split(words[len(words)-1], "-")[0]))
+				if number <= last {
+					t.Fatalf("the media sequence went from %d to %d", last, number)
+				}
+				last = number
+			}
+		}
+	})
+}
+
 func TestANewPlayerGetsSilenceWhileTheSoundIsAway(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		r.history = nil
