@@ -5,6 +5,8 @@ import "time"
 const (
 	// slack lets a keyframe whose time was rounded down still open its group.
 	slack = 15 * time.Millisecond
+	// jitter is slack for pictures that are stamped by a clock as they come, as a phone's are.
+	jitter = 40 * time.Millisecond
 	// rounding is what two timestamps that passed through milliseconds can be off by.
 	rounding = 1500 * time.Microsecond
 )
@@ -41,14 +43,14 @@ func tolerance(frame, length time.Duration) time.Duration {
 // fit finds the grid of a track whose keyframes so far are keys, if the last one
 // ends a group of about the given length. It depends on timestamps alone, and not
 // on where the input began, so two publishers of one feed find the same.
-func fit(keys []time.Duration, frame, length time.Duration) (grid, bool) {
+func fit(keys []time.Duration, frame, early, length time.Duration) (grid, bool) {
 	last := keys[len(keys)-1]
 	for i, key := range keys[:len(keys)-1] {
 		if (last - key - length).Abs() > tolerance(frame, length) {
 			continue
 		}
 		g := grid{length: length}
-		phase := func() time.Duration { return key - g.boundary(g.at(key+slack)) }
+		phase := func() time.Duration { return key - g.boundary(g.at(key+early)) }
 		// At 29.97 frames a second, keyframes that are forced on the clock stay within
 		// a frame of it. Those that come every so many frames are 0.1% further apart.
 		if ntsc := length * 1001 / 1000; (last-key-ntsc).Abs() < min(rounding, (last-key-length).Abs()) && phase() > frame {
@@ -60,7 +62,7 @@ func fit(keys []time.Duration, frame, length time.Duration) (grid, bool) {
 			previous = keys[i-1]
 		}
 		seq := g.at(key + slack)
-		if g.at(previous+slack) == seq && len(keys) > 2 {
+		if g.at(previous+early) == seq && len(keys) > 2 {
 			continue
 		}
 		if phase() > frame || g.length != length {

@@ -25,6 +25,8 @@ const (
 	maxReorder = 250 * time.Millisecond
 	// A lost packet changes the length of samples twice. This often is a variable frame rate.
 	variableChanges = 4
+	// A splice may make the time between samples wobble twice. This often, they are stamped by a clock.
+	clockWobbles = 3
 )
 
 // Output takes one track's groups.
@@ -54,6 +56,7 @@ type Cutter struct {
 type track struct {
 	name  string
 	out   Output
+	log   *slog.Logger
 	video bool
 
 	dts   time.Duration
@@ -67,8 +70,12 @@ type track struct {
 
 	last     time.Duration // the length of the latest sample
 	changes  [2]int        // of that length, in this group and in the one before
-	frames   [2]int        // pictures in this group, and in the one before
+	wobbles  [2]int        // changes by less than a frame in the time between samples, likewise
+	step     time.Duration // that time, before the latest sample
 	reorders bool          // it has B-frames
+
+	rate   rate   // of pictures
+	filler filler // of sound
 
 	open     bool
 	adjacent bool  // the last sample finished a group
@@ -85,7 +92,7 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
-	t := &track{name: name, out: out, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	t := &track{name: name, out: out, log: c.log, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
 		c.lead, c.locked = t, false
@@ -128,19 +135,31 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 
 // measure learns the track's frame rate.
 func (t *track) measure(s fmp4.Sample) {
-	length := s.Length()
+	length, dts := s.Length(), s.Track.Time(s.DTS)
 	if !t.seen {
-		t.frame, t.last = length, length
+		t.frame, t.last, t.step, t.dts = length, length, length, dts-length
 	}
+	step, long := dts-t.dts, t.frame*7/4
 	// ffmpeg stretches a sample over those that its input lost, or leaves a hole if it has written that one already.
-	if length > t.frame*7/4 || t.seen && s.Track.Time(s.DTS)-t.dts > t.frame*7/4 && t.last <= t.frame*7/4 {
+	if length > long || step > long && t.last <= long {
 		t.lossy = true
 	}
 	if (length - t.last).Abs() > t.last/4 {
 		t.changes[0]++
 	}
-	t.seen, t.dts, t.last, t.reorders = true, s.Track.Time(s.DTS), length, t.reorders || s.Offset != 0
+	if change := (step - t.step).Abs(); change > rounding && change < t.frame*3/4 {
+		t.wobbles[0]++
+	}
+	t.seen, t.dts, t.step, t.last, t.reorders = true, dts, step, length, t.reorders || s.Offset != 0
 	t.frame += (min(length, 2*t.frame+time.Millisecond) - t.frame) / 8
+}
+
+// early is how long before a boundary the keyframe that belongs to it may come.
+func (t *track) early() time.Duration {
+	if t.wobbles[0]+t.wobbles[1] >= clockWobbles {
+		return jitter
+	}
+	return slack
 }
 
 // gap is how long after a boundary the track's first frame may come.
@@ -183,31 +202,52 @@ func (c *Cutter) sample(t *track, s fmp4.Sample) error {
 	case t.video:
 		return c.video(t, s)
 	}
-	return c.audio(t, s)
+	blocks, whole := t.filler.fill(s, c.length)
+	if !whole {
+		t.abort() // players would play what follows too soon
+	}
+	for _, s := range blocks {
+		if err := c.audio(t, s); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // probe holds samples until the lead track's keyframes show the grid.
 func (c *Cutter) probe(t *track, s fmp4.Sample) error {
+	if len(c.held) > 0 && t.step > c.length*3/2 && (t == c.lead || s.Track.ID == c.held[0].Track.ID) {
+		c.held, c.heldSize, c.keys = nil, 0, nil // no group spans an outage, and the search has as long again
+	}
 	c.held, c.heldSize = append(c.held, s), c.heldSize+len(s.Data)+64
 	if t == c.lead && s.Key {
 		c.keys = append(c.keys, s.PTS())
-		if g, ok := fit(c.keys, t.gap(c.length), c.length); ok {
+		off := s.PTS() - c.grid.boundary(c.grid.nearest(s.PTS()))
+		if t.seq >= 0 && len(c.keys) == 1 && off >= -t.early() && off <= tolerance(t.frame, c.length) {
+			return c.lock(c.grid) // they have not moved, and the other tracks' groups are still in time
+		}
+		if g, ok := fit(c.keys, t.gap(c.length), t.early(), c.length); ok {
 			// After a break in the input, numbers carry on from those before it.
 			if old := c.grid.nearest(g.start); t.seq >= 0 && (g.seq < old-1 || g.seq > old+1) {
 				g.seq = old
 			}
-			held := c.held
-			c.grid, c.locked, c.held, c.heldSize, c.keys = g, true, nil, 0, nil
-			for _, s := range held {
-				if err := c.sample(c.tracks[s.Track.ID], s); err != nil {
-					return err
-				}
-			}
-			return nil
+			return c.lock(g)
 		}
 	}
 	if first := c.held[0]; s.Track.ID == first.Track.ID && s.PTS()-first.PTS() > probeGroups*c.length || c.heldSize > probeBytes {
 		return c.offBoundary(c.lead)
+	}
+	return nil
+}
+
+// lock ends the search, and cuts what was held by g.
+func (c *Cutter) lock(g grid) error {
+	held := c.held
+	c.grid, c.locked, c.held, c.heldSize, c.keys = g, true, nil, 0, nil
+	for _, s := range held {
+		if err := c.sample(c.tracks[s.Track.ID], s); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -221,17 +261,20 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		c.grid, off = grid{seq, pts, step.Round(time.Millisecond)}, 0
 	}
 	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
-	// One that comes after as many frames as the last did is no accident, though.
-	sceneCut := t.open && off < -slack && c.grid.start%c.grid.length == 0 && t.frames[0] != t.frames[1]
+	sceneCut := t.open && off < -t.early() && c.grid.start%c.grid.length == 0
+	t.rate.add(s.Track.Time(s.DTS), c.length)
 	switch {
 	case s.Key && seq > t.seq && off.Abs() <= tol && !sceneCut:
+		if t.open && seq > t.seq+1 {
+			t.abort() // its end was lost with the groups between
+		}
 		if err := t.begin(seq, s); err != nil {
 			return err
 		}
 	case t.adjacent, t.open && pts > c.grid.boundary(t.seq+1)+tol:
 		return c.missed(t, s)
 	case !t.open:
-		if seq > c.grid.seq+probeGroups && t.seq < 0 || t.seq >= 0 && seq > t.seq+probeGroups && !t.lossy {
+		if (seq > c.grid.seq+probeGroups && t.seq < 0 || t.seq >= 0 && seq > t.seq+probeGroups) && !t.lossy {
 			return c.offBoundary(t)
 		}
 		return nil
@@ -249,9 +292,9 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	if err := t.out.Write(s); err != nil {
 		return err
 	}
-	t.frames[0]++
 	if end := s.Track.Time(s.DTS + int64(s.Duration)); !t.openEnded() && end-t.startDTS >= c.grid.length-rounding &&
 		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
+		t.rate.add(min(end, t.startDTS+c.grid.length), c.length) // the last picture may be stretched over lost ones
 		return t.finish()
 	}
 	return nil
@@ -313,12 +356,20 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 		}
 	}
 	t.open, t.adjacent, t.lossy, t.changes = true, false, false, [2]int{0, t.changes[0]}
-	t.frames = [2]int{0, t.frames[0]}
+	t.wobbles, t.rate.gap = [2]int{0, t.wobbles[0]}, false
 	t.seq, t.start, t.startDTS = seq, s.PTS(), s.Track.Time(s.DTS)
 	return t.out.Begin(uint64(seq))
 }
 
+// finish ends the open group, unless the input has lost some of its pictures.
 func (t *track) finish() error {
+	if t.rate.spoilt() {
+		t.log.Warn("dropping a group that has lost pictures", "track", t.name, "group", t.seq,
+			"advice", "if the picture pauses by itself, have ffmpeg repeat frames with -r")
+		t.abort()
+		t.lossy, t.adjacent = true, true
+		return nil
+	}
 	t.open, t.adjacent, t.idle = false, true, 0
 	return t.out.Finish()
 }

@@ -1,0 +1,61 @@
+package grouping
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// maxAhead bounds how much of a later hole is put down to timestamps that have run slow.
+const maxAhead = 100 * time.Millisecond
+
+// filler fills the holes in a track with silence. Browsers play decoded sound end to end,
+// whatever its times, so each hole would put it further ahead of the picture.
+type filler struct {
+	track *fmp4.Track
+	end   int64 // of the latest block
+	owed  int64 // time that has passed and that no block accounts for
+}
+
+// fill returns s with the silence that belongs before it, and after it if ffmpeg has stretched it
+// over a hole. It is not whole if a hole is left: one of over longest, or in a codec with no silent frame.
+func (f *filler) fill(s fmp4.Sample, longest time.Duration) (blocks []fmp4.Sample, whole bool) {
+	if s.Track != f.track {
+		*f = filler{track: s.Track, end: s.DTS}
+	}
+	own := s.Decoded()
+	if own == 0 {
+		own = int64(s.Duration)
+	}
+	before, wholeBefore := f.silence(f.end, s.DTS, own, longest)
+	f.end = s.DTS + int64(s.Duration)
+	after, wholeAfter := f.silence(s.DTS+own, f.end, own, longest)
+	if !wholeAfter {
+		return nil, false
+	}
+	if len(after) > 0 {
+		s.Duration = uint32(own)
+	}
+	return append(append(before, s), after...), wholeBefore
+}
+
+// silence returns the frames that share out the time from one timestamp to another, if a block is missing there.
+func (f *filler) silence(from, to, block int64, longest time.Duration) (frames []fmp4.Sample, whole bool) {
+	hole := to - from
+	f.owed = max(f.owed+hole, -int64(f.track.Timescale)/int64(time.Second/maxAhead))
+	if min(hole, f.owed) < block*3/4 {
+		return nil, true // timestamps jitter
+	}
+	frame, length := f.track.SilentFrame()
+	if length == 0 || f.track.Time(hole) > longest {
+		f.owed = 0
+		return nil, false
+	}
+	n := min((f.owed+length/2)/length, hole/length+1)
+	f.owed -= n * length
+	for i := range n {
+		start, end := from+hole*i/n, from+hole*(i+1)/n
+		frames = append(frames, fmp4.Sample{Track: f.track, DTS: start, Duration: uint32(end - start), Key: true, Data: frame})
+	}
+	return frames, true
+}
