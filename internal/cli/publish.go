@@ -123,7 +123,7 @@ func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherCo
 	if err != nil {
 		return err
 	}
-	reader, err := fmp4.NewReader(in)
+	reader, err := grouping.AwaitHeader(in, cfg.Logger)
 	if err != nil {
 		return err
 	}

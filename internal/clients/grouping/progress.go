@@ -3,6 +3,7 @@ package grouping
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -17,6 +18,8 @@ const (
 	// maxIdleGroups is how many groups' worth of a track may come without one being finished.
 	// It allows for the search for the grid, and for the group on each side of that.
 	maxIdleGroups = probeGroups + 3
+	// headerWait is more than ffmpeg takes to analyse a feed.
+	headerWait = 10 * time.Second
 
 	restartAdvice = "run the pipeline under a supervisor that starts it again"
 )
@@ -43,6 +46,16 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 		return fmt.Errorf("%v of %s has come and made no group; %s", t.idle.Round(time.Second), t.name, restartAdvice)
 	}
 	return nil
+}
+
+// AwaitHeader reads the input's header, and says so if it is long in coming.
+func AwaitHeader(in io.Reader, log *slog.Logger) (*fmp4.Reader, error) {
+	warning := time.AfterFunc(headerWait, func() {
+		log.Warn("the input has not begun: the feed is away, or ffmpeg is waiting for a stream that the feed lists and does not send",
+			"advice", "map only the streams that flow, as with -map 0:a:u?")
+	})
+	defer warning.Stop()
+	return fmp4.NewReader(in)
 }
 
 // FailWhenSilent returns a reader of in that fails once in has begun, and then brought nothing for limit.

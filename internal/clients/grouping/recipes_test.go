@@ -1,0 +1,101 @@
+package grouping
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// receiveTS is the manual's receiver of MPEG-TS.
+func receiveTS(t *testing.T, input []byte, recipe string) []*recorder {
+	t.Helper()
+	movie, _ := ffmpegtest.Filter(t, input, "-loglevel fatal"+ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, recipe)+"-")
+	tracks, _, err := cut(movie, 2*time.Second)
+	if !errors.Is(err, fmp4.ErrCutOff) {
+		t.Fatal(err)
+	}
+	return tracks
+}
+
+func TestTheRecipesPassOverSoundThatIsIdle(t *testing.T) {
+	t.Parallel()
+	const packetSize, secondSound = 188, 258
+	var input []byte
+	for packet := range slices.Chunk(feed(t, "96x64", 7, 1000, "-map 0 -map 1 -map 1 -c:a mp2 -f mpegts"), packetSize) {
+		if int(packet[1]&0x1f)<<8|int(packet[2]) != secondSound {
+			input = append(input, packet...)
+		}
+	}
+	for _, recipe := range []string{"COPY", "RECODE"} {
+		if tracks := receiveTS(t, input, recipe); len(tracks) != 2 || len(tracks[0].lacks(3))+len(tracks[1].lacks(3)) > 0 {
+			t.Errorf("$%s: %d tracks, and the last lacks groups %v", recipe, len(tracks), tracks[len(tracks)-1].lacks(3))
+		}
+	}
+}
+
+func TestTheRecipesFollowSoundToAnotherPID(t *testing.T) {
+	t.Parallel()
+	input := append(feed(t, "96x64", 6, 1000, "-c:a mp2 -f mpegts"), feed(t, "96x64", 7, 1006, "-c:a mp2 -streamid 1:300 -tables_version 1 -f mpegts")...)
+	if audio := receiveTS(t, input, "COPY")[1]; len(audio.lacks(6)) > 0 {
+		t.Errorf("the sound lacks groups %v", audio.lacks(6))
+	}
+}
+
+func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
+	settings, err := os.ReadFile("../../../packaging/publish.env")
+	if err != nil {
+		t.Fatal(err)
+	}
+	words := func(text string) string { return strings.Join(strings.Fields(strings.ReplaceAll(text, `\`, "")), " ") }
+	if want := words(ffmpegtest.Recipe(t, "TS") + "-i udp://0.0.0.0:5000" + ffmpegtest.Recipe(t, "COPY")); !strings.Contains(words(string(settings)), want) {
+		t.Errorf("publish.env lacks %s", want)
+	}
+}
+
+func TestAnEncoderStartsOnTheSecondThatItsRecipeNames(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../../docs/publishing.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	asked := time.Now()
+	out, err := exec.Command("sh", "-c", string(regexp.MustCompile(`(?m)^START=.*`).Find(page))+"\necho $START").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	seconds, _ := strconv.ParseInt(strings.TrimSpace(string(out)), 10, 64)
+	if start := time.Unix(seconds, 0); seconds%2 != 0 || start.Before(asked) || start.After(time.Now()) {
+		t.Errorf("the line ran from %v to %v, and gave %v", asked, time.Now(), start)
+	}
+}
+
+// lines passes on what is logged.
+type lines chan string
+
+func (l lines) Write(p []byte) (int, error) {
+	l <- string(p)
+	return len(p), nil
+}
+
+func TestInputThatDoesNotBeginIsLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, encoder := io.Pipe()
+		time.AfterFunc(time.Minute, func() { encoder.Close() })
+		log := make(lines, 10)
+		if _, err := AwaitHeader(in, slog.New(slog.NewTextHandler(log, nil))); err == nil || len(log) != 1 || !strings.Contains(<-log, "has not begun") {
+			t.Errorf("got %v, and not one warning", err)
+		}
+	})
+}
