@@ -185,9 +185,9 @@ func TestTheRecipesForContributionFeedsMakeAPair(t *testing.T) {
 				outputs = append(outputs, fmt.Sprintf("[f=fifo:fifo_format=%s:attempt_recovery=1:recover_any_error=1:"+
 					"recovery_wait_time=0.2:drop_pkts_on_overflow=1:queue_size=600:onfail=ignore]"+c.send, c.format, addr))
 				url, listen := strings.CutSuffix(fmt.Sprintf(c.listen, addr), " -listen")
-				input := "-analyzeduration 2500000 -copyts -i " + url
+				input := ffmpegtest.Recipe(t, "TS") + "-i " + url
 				if listen {
-					input = "-listen 1 " + input
+					input = "-listen 1 -analyzeduration 2500000 -copyts -i " + url
 				}
 				return func() *localmesh.Process {
 					ffmpeg, _ := s.source(name, cost, input+ffmpegtest.Recipe(t, c.recipe)+"-threads 1 -")
