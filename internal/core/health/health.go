@@ -22,6 +22,8 @@ type Track struct {
 	// Format is what a player's decoder is set up for, such as "AAC 48000 Hz 2 ch".
 	// It is empty for a track that is not in the catalog.
 	Format string `json:"format,omitempty"`
+	// Language is as the catalog gives it, such as "deu".
+	Language string `json:"language,omitempty"`
 	// Stalled: it has lately finished no group that a viewer could still be given.
 	Stalled bool `json:"stalled,omitempty"`
 	// Starting: it has yet to finish its first group, and has not had long enough to have stalled.

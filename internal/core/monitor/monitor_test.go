@@ -114,6 +114,14 @@ func TestAHealthySourceIsToldOfOnlyAsItStartsOrIsRenumbered(t *testing.T) {
 	}
 }
 
+func TestARecordNamesTheLanguages(t *testing.T) {
+	b := newBench(t)
+	b.describe(`{"audio":{"renditions":{"audio":{"codec":"opus","language":"deu"}}}}`)
+	if record := b.records[len(b.records)-1]; !strings.Contains(record, `"language":"deu"`) {
+		t.Errorf("told %s", record)
+	}
+}
+
 func TestATrackThatStopsOrFallsBehindHasStalledUntilItKeepsUp(t *testing.T) {
 	b := newBench(t)
 	b.describe(twoKinds)

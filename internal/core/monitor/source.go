@@ -33,6 +33,7 @@ type source struct {
 	copy    *feed.Copy        // that it came from,
 	frames  int               // and how many frames that had
 	formats map[string]string // by track, from the last catalog that could be read,
+	spoken  map[string]string // the languages of its sound,
 	videos  []string          // and which of those tracks are video
 
 	tracks []*track      // sorted by name
@@ -79,7 +80,7 @@ func (s *source) review(now time.Time) {
 		if k.hold.Report().State == wire.Ended {
 			continue
 		}
-		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Stalled: k.stalled(now)}
+		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Language: s.spoken[k.name], Stalled: k.stalled(now)}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
 			t.Count, t.Starting = k.count(now, t.Guessed), !k.begun
 		}
@@ -123,7 +124,7 @@ func (s *source) readCatalog() {
 	s.Changed() // a publisher may leave the catalog's group open
 	if _, payload, ok := s.latest.Split(); ok && len(payload) <= maxCatalog {
 		if c, err := catalog.Parse(payload); err == nil {
-			s.formats, s.videos = c.Formats(), c.Video.Names()
+			s.formats, s.spoken, s.videos = c.Formats(), c.Languages(), c.Video.Names()
 		}
 	}
 	s.latest = nil

@@ -197,6 +197,8 @@ func (d diagnosis) compare(a, b source) {
 			d.found(report.Mismatched, "%s lacks the track %s, which %s has", a.name, name, b.name)
 		case ta.Format != tb.Format && ta.Format != "" && tb.Format != "":
 			d.found(report.Mismatched, "The track %s is %s from %s, but %s from %s", name, ta.Format, a.name, tb.Format, b.name)
+		case ta.Language != tb.Language && ta.Language != "" && tb.Language != "":
+			d.found(report.Mismatched, "The track %s is in %q from %s, but in %q from %s", name, ta.Language, a.name, tb.Language, b.name)
 		}
 		apart = max(apart, d.misalignment(ta.Count, tb.Count, a.route.Recorded, b.route.Recorded))
 	}

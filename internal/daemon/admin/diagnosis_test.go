@@ -33,6 +33,7 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		untrue = health.Track{Name: "video", Video: true, Format: "H.264", Guessed: true, Contradiction: "its groups last 1s"}
 	)
 	stalled := func(k health.Track) health.Track { k.Stalled = true; return k }
+	in := func(language string) health.Track { k := audio; k.Language = language; return k }
 	has := func(tracks ...health.Track) status.Route {
 		return status.Route{Record: health.Record{Tracks: tracks}.Encode(), Recorded: time.Now()}
 	}
@@ -66,6 +67,8 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		"no sound":                 {[]status.Route{has(stalled(audio), video), has(stalled(audio), video)}, "silent_track", "sending audio"},
 		"one rendition":            {[]status.Route{has(video, stalled(small)), has(video, stalled(small))}, "silent_track", "sending video1"},
 		"another sample rate":      {[]status.Route{well, has(cd, video)}, "mismatched", "48000 Hz 2 ch from s0, but AAC 44100"},
+		"another language":         {[]status.Route{has(in("eng")), has(in("deu"))}, "mismatched", `"eng" from s0, but in "deu" from s1`},
+		"one names its language":   {[]status.Route{has(in("eng")), has(audio)}, "", ""},
 		"a missing track":          {[]status.Route{has(video), well}, "mismatched", "s0 lacks the track audio"},
 		"a false declaration":      {[]status.Route{well, has(audio, untrue)}, "contradicted", "s1, track video: its groups last 1s."},
 		"counts of two ages":       {[]status.Route{counts(1000, time.Hour), counts(2800.3, 0)}, "", ""},
