@@ -14,10 +14,11 @@ const (
 
 // path is a bottleneck with a queue, in virtual time, and a sender on it.
 type path struct {
-	rate        float64
-	rtt, buffer time.Duration
-	loss        float64
-	marks       bool // it marks packets that have queued for 5 ms
+	rate          float64
+	rtt, buffer   time.Duration
+	rise, risesAt time.Duration // of the round trip
+	loss          float64
+	marks         bool // it marks packets that have queued for 5 ms
 
 	sender     *Sender
 	dice       *rand.Rand
@@ -64,6 +65,9 @@ func (p *path) send(size int, period time.Duration) time.Duration {
 }
 
 func (p *path) transmit() {
+	if p.now >= p.risesAt {
+		p.rtt, p.rise = p.rtt+p.rise, 0
+	}
 	p.number++
 	p.sent++
 	p.sender.OnSent(p.now, p.number, packet)
@@ -127,5 +131,33 @@ func TestTheSenderFollowsAPathThatChanges(t *testing.T) {
 	p.rtt = 200 * ms
 	if p.use(); p.use() < 0.7 {
 		t.Error("a longer route starves the sender")
+	}
+}
+
+func TestGroupsKeepTheirPaceWhenTheRoundTripRises(t *testing.T) {
+	for _, first := range []time.Duration{ms, 4 * ms, 10 * ms, 20 * ms, 30 * ms} {
+		for before := 1; before <= 8; before++ {
+			p := path{rate: 12.5 * mbit, rtt: first, buffer: 100 * ms}
+			for range before {
+				p.send(group, 2*time.Second)
+			}
+			p.rtt = 80 * ms
+			for i := range 10 {
+				if took := p.send(group, 2*time.Second); took > 1500*ms {
+					t.Errorf("after %d groups at %v, group %d at 80 ms took %v", before, first, i, took)
+				}
+			}
+		}
+	}
+}
+
+func TestARoundTripThatRisesInMidGroupStarvesNothing(t *testing.T) {
+	for _, first := range []time.Duration{ms, 4 * ms, 10 * ms, 20 * ms} {
+		p := path{rate: 12.5 * mbit, rtt: first, buffer: 100 * ms}
+		p.send(group, 2*time.Second)
+		p.rise, p.risesAt = 80*ms-first, p.now+50*ms
+		if took := p.send(group, 2*time.Second); took > 1500*ms {
+			t.Errorf("from %v, the group took %v", first, took)
+		}
 	}
 }
