@@ -247,18 +247,24 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 		conf.MaxIdleTimeout, conf.KeepAlivePeriod = stockIdle, stockIdle/2
 		conf.RequireStreamCreditRelease = t.url.Scheme == "https"
 	}
-	addr, err := net.ResolveUDPAddr("udp", t.addr)
+	addrs, err := resolve(ctx, t.addr)
 	if err != nil {
 		return nil, err
 	}
+	return dialFirst(ctx, addrs, func(ctx context.Context, addr net.Addr) (*quic.Conn, error) {
+		return d.dialAddr(ctx, addr, t.tls, conf)
+	})
+}
+
+func (d *Dialer) dialAddr(ctx context.Context, addr net.Addr, secure *tls.Config, conf *quic.Config) (*quic.Conn, error) {
 	if d.SharedSockets <= 0 {
-		return dialAlone(ctx, addr, t.tls, conf)
+		return dialAlone(ctx, addr, secure, conf)
 	}
 	shared, err := d.sharedSocket()
 	if err != nil {
 		return nil, err
 	}
-	return shared.Dial(ctx, addr, t.tls, conf)
+	return shared.Dial(ctx, addr, secure, conf)
 }
 
 // dialAlone gives a connection a socket of its own, which ends with it.
