@@ -22,6 +22,7 @@ import (
 	"github.com/hitless/hitless/internal/session/link"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
 // Config describes a relay.
@@ -52,6 +53,7 @@ type Relay struct {
 	hub      *viewer.Hub
 	sessions *session.Server
 	listener *transport.Listener
+	ledger   *ledger.Ledger
 	switches *switchLog
 
 	peers    atomic.Int64 // how many are listed
@@ -71,7 +73,7 @@ const maxShards = 16
 
 // Start binds the relay's port and begins dialling its peers.
 func Start(cfg Config) (*Relay, error) {
-	r := &Relay{engine: &engine{}, switches: newSwitchLog()}
+	r := &Relay{engine: &engine{}, switches: newSwitchLog(), ledger: ledger.New(cores.Memory())}
 	directory := viewer.NewDirectory()
 	near := r.newSite(cfg.Name)
 	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Site: near, Log: cfg.Log})
@@ -94,6 +96,7 @@ func Start(cfg Config) (*Relay, error) {
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
 		Handler: r.withReadiness(hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)),
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
+		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal,
 	})
 	if err != nil {
 		r.links.Close()

@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/session/link"
 	"github.com/hitless/hitless/internal/session/viewer"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // listedAtOnce keeps a long listing from holding up frames or adverts: each part takes about 0.2 ms.
@@ -102,7 +103,17 @@ func (r *Relay) Conflicts() []string {
 }
 
 // Viewers returns the viewers' counters and sizes.
-func (r *Relay) Viewers() viewer.Stats { return r.hub.Stats() }
+func (r *Relay) Viewers() viewer.Stats {
+	stats := r.hub.Stats()
+	files, _ := r.sessions.FileUse()
+	files += transport.FileUse(r.listener.Answering(), transport.Move)
+	stats.Headroom = min(stats.Headroom, max(1-files, 0))
+	return stats
+}
 
 // Sessions returns the sessions' counters.
-func (r *Relay) Sessions() session.Stats { return r.sessions.Stats() }
+func (r *Relay) Sessions() session.Stats {
+	stats := r.sessions.Stats()
+	stats.Evicted = r.ledger.Evicted()
+	return stats
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
 // rig is a Server on real sockets, with a fake core that lists the calls it gets.
@@ -42,7 +43,7 @@ func newRig(t *testing.T, authorizer session.Authorizer, setUp ...func(*session.
 	for _, f := range setUp {
 		f(r.server)
 	}
-	listener := must(transport.Listen("127.0.0.1:0", transport.Config{Dev: true, OnSession: r.server.Serve}))
+	listener := must(transport.Listen("127.0.0.1:0", transport.Config{Dev: true, OnSession: r.server.Serve, Ledger: ledger.New(1 << 30)}))
 	r.addr = listener.Addr().String()
 	t.Cleanup(func() {
 		_ = listener.Close()

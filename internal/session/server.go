@@ -34,6 +34,7 @@ type Stats struct {
 	Sessions     int
 	Unauthorized uint64 // sessions closed for their token
 	Malformed    uint64 // sessions closed for a bad message, a bad request or a limit
+	Evicted      uint64 // connections of any kind closed to free memory or files; the ledger's owner sets it
 }
 
 // Server serves sources and viewers.
@@ -140,7 +141,7 @@ func (srv *Server) Serve(conn transport.Session) {
 		conn.Close(transport.Code(lite.CodeUnsupported.Closing()), "this relay speaks moq-lite-05 and moq-lite-04")
 		return
 	}
-	s := &session{server: srv, conn: conn, version: version, began: time.Now(), ready: make(chan struct{}), first: make(chan struct{})}
+	s := &session{server: srv, conn: conn, version: version, began: time.Now(), account: transport.AccountOf(conn), ready: make(chan struct{}), first: make(chan struct{})}
 	srv.mu.Lock()
 	draining, full := srv.emptied != nil, len(srv.sessions) >= MaxSessions
 	if !draining && !full {

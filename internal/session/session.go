@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/session/source"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
 // requestTimeout bounds the wait for the setup message, and for the message that opens a stream.
@@ -28,6 +29,7 @@ type session struct {
 	conn    transport.Session
 	version lite.Version
 	began   time.Time
+	account *ledger.Account
 
 	// ready is closed once the session is authorised, and the fields after it are set.
 	ready  chan struct{}
@@ -38,6 +40,8 @@ type session struct {
 	first       chan struct{} // closed once subscription 0 has been served
 	servedFirst sync.Once
 	handlers    atomic.Int32 // of streams, running or waiting
+	groups      atomic.Int32 // those of them that receive a source's group
+	asked       atomic.Bool  // for its channels
 
 	mu       sync.Mutex
 	hasSetup bool
@@ -45,6 +49,7 @@ type session struct {
 }
 
 func (s *session) start() {
+	s.account.HeldBy(s)
 	context.AfterFunc(s.conn.Context(), func() {
 		s.after(0, nil)
 		s.server.forget(s)
@@ -65,8 +70,16 @@ func (s *session) start() {
 	if s.version >= lite.V05 {
 		s.sendSetup()
 	} else if s.source != nil {
-		s.source.Discover()
+		s.discover()
 	}
+}
+
+// discover asks a session that may publish for its channels.
+func (s *session) discover() {
+	if !s.asked.Swap(true) {
+		transport.Trust(s.conn, ledger.Source)
+	}
+	s.source.Discover()
 }
 
 // after replaces the session's timer; a nil f only stops it.
@@ -131,6 +144,7 @@ func (s *session) authorize(target string) bool {
 		})
 	}
 	s.grant = grant
+	transport.Trust(s.conn, ledger.Viewer)
 	close(s.ready)
 	s.closeIfRevoked() // by a reload since it was authorised
 	if grant.Expires.IsZero() {

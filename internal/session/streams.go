@@ -9,7 +9,6 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/lite"
-	"github.com/hitless/hitless/internal/session/source"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -34,27 +33,9 @@ func (s *session) refusal(err error) lite.Code {
 	return lite.CodeCancel
 }
 
-// A stream that its client has cancelled no longer counts against the transport's limit, though its handler
-// may still wait for the setup or for its turn. So handlers have limits of their own. The larger is above
-// what the transport lets a client keep open.
-const maxHandlers, maxBeforeSetup = 9000, 600
-
-// enter counts a stream's handler, which must take itself off again. Past the limit it closes the session.
-func (s *session) enter() bool {
-	limit := int32(maxHandlers)
-	if !s.isReady() {
-		limit = maxBeforeSetup
-	}
-	n := s.handlers.Add(1)
-	if n > limit && s.conn.Context().Err() == nil {
-		s.fail(fmt.Errorf("%w: over %d streams wait to be served", source.ErrLimit, limit))
-	}
-	return n <= limit
-}
-
 func (s *session) serveBidi(stream transport.Stream) {
-	defer s.handlers.Add(-1)
-	if !s.enter() || !s.awaitReady() {
+	defer s.leave(bidiHandlerCost)
+	if !s.enter(bidiHandlerCost) {
 		return
 	}
 	if err := s.dispatchBidi(stream); err != nil {
@@ -62,11 +43,12 @@ func (s *session) serveBidi(stream transport.Stream) {
 	}
 }
 
-// dispatch reads the message that opens a stream, and hands both to serve.
-func dispatch[S, M any](stream S, read func() (M, error), serve func(S, M)) error {
+// dispatch reads the message that opens a stream, and hands both to serve once the session is authorised.
+// Left unread until then, requests could fill the window that the setup needs.
+func dispatch[M any](s *session, stream transport.Stream, read func() (M, error), serve func(*viewer.Viewer, transport.Stream, M)) error {
 	m, err := read()
-	if err == nil {
-		serve(stream, m)
+	if err == nil && s.awaitReady() {
+		serve(s.viewer, stream, m)
 	}
 	return err
 }
@@ -78,11 +60,11 @@ func (s *session) dispatchBidi(stream transport.Stream) error {
 	case err != nil:
 		return err
 	case typ == lite.StreamAnnounce:
-		return dispatch(stream, r.AnnounceRequest, s.viewer.Announcements)
+		return dispatch(s, stream, r.AnnounceRequest, (*viewer.Viewer).Announcements)
 	case typ == lite.StreamSubscribe:
-		return dispatch(stream, r.Subscribe, s.subscribe)
+		return dispatch(s, stream, r.Subscribe, s.subscribe)
 	case typ == lite.StreamTrack && s.version >= lite.V05:
-		return dispatch(stream, r.TrackRequest, s.viewer.TrackInfo)
+		return dispatch(s, stream, r.TrackRequest, (*viewer.Viewer).TrackInfo)
 	}
 	return errors.ErrUnsupported
 }
@@ -90,7 +72,7 @@ func (s *session) dispatchBidi(stream transport.Stream) error {
 // subscribe keeps the first two subscriptions in order. Our libraries ask for notices
 // and for a track in one packet, and a first group that overtook the notices would
 // be sent as to a stock client, a round trip later.
-func (s *session) subscribe(stream transport.Stream, m lite.Subscribe) {
+func (s *session) subscribe(v *viewer.Viewer, stream transport.Stream, m lite.Subscribe) {
 	switch m.ID {
 	case 0:
 		defer s.servedFirst.Do(func() { close(s.first) })
@@ -103,12 +85,12 @@ func (s *session) subscribe(stream transport.Stream, m lite.Subscribe) {
 	if m.Path == lite.NoticePath && s.source != nil {
 		s.source.MarkLibrary()
 	}
-	s.viewer.Subscribe(stream, m)
+	v.Subscribe(stream, m)
 }
 
 func (s *session) serveUni(stream transport.RecvStream) {
-	defer s.handlers.Add(-1)
-	if s.enter() {
+	defer s.leave(uniHandlerCost)
+	if s.enter(uniHandlerCost) {
 		stream.Stop(transport.Code(s.refusal(s.dispatchUni(stream))))
 	}
 }
@@ -120,31 +102,37 @@ func (s *session) dispatchUni(stream transport.RecvStream) error {
 	case err != nil:
 		return err
 	case typ == lite.StreamSetup && s.version >= lite.V05:
-		return dispatch(stream, r.Setup, s.setup)
+		return s.setup(r)
 	case typ == lite.StreamGroup && s.awaitReady() && s.source != nil:
 		header, err := r.GroupHeader()
 		if err != nil {
 			return err
 		}
 		_ = stream.SetReadDeadline(time.Time{})
+		s.groups.Add(1)
+		defer s.groups.Add(-1)
 		s.source.Group(stream, header)
 		return nil
 	}
 	return errors.ErrUnsupported
 }
 
-func (s *session) setup(_ transport.RecvStream, m lite.Setup) {
+func (s *session) setup(r *lite.Reader) error {
 	s.mu.Lock()
 	again := s.hasSetup
 	s.hasSetup = true
 	s.mu.Unlock()
-	switch {
-	case again:
-		s.fail(fmt.Errorf("%w: a second setup", lite.ErrMalformed))
+	if again {
+		return fmt.Errorf("%w: a second setup", lite.ErrMalformed)
+	}
+	switch m, err := r.Setup(); {
+	case err != nil:
+		return err
 	case s.conn.URL() == nil && !s.authorize(m.Path):
 	case m.Role == lite.RolePublisher && s.source == nil:
 		s.fail(fmt.Errorf("%w: the token does not allow publishing", auth.ErrUnauthorized))
 	case m.Role != lite.RoleSubscriber && s.source != nil:
-		s.source.Discover()
+		s.discover()
 	}
+	return nil
 }

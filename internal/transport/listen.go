@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
@@ -50,6 +51,11 @@ type Config struct {
 	// connection's NetConn is a syscall.Conn.
 	MeshTLS *tls.Config
 	OnMesh  func(*tls.Conn)
+	// Ledger, if set, bounds what connections hold together. OnSession must then call
+	// Trust for each session that it lets in, and Handler must call Allow.
+	Ledger *ledger.Ledger
+	// OnRefusal, if set, is called for each client, spares aside, that is refused for want of files or of room for its handshake.
+	OnRefusal func()
 	// Log receives the reasons for refused handshakes, and a warning if BBR is missing. Nil discards them.
 	Log *slog.Logger
 }
@@ -78,6 +84,9 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	}
 	if cfg.Handler == nil {
 		cfg.Handler = http.NotFoundHandler()
+	}
+	if cfg.OnRefusal == nil {
+		cfg.OnRefusal = func() {}
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -130,6 +139,26 @@ func bind(addr string) (net.Listener, []*net.UDPConn, error) {
 // Addr is the bound TCP address; UDP has the same port.
 func (l *Listener) Addr() net.Addr { return l.tcp.listener.Addr() }
 
+// Answering returns how many connections have an HTTP request in progress that has been allowed.
+func (l *Listener) Answering() int { return int(l.tcp.http.answering.Load()) }
+
+// AccountOf returns the account of a Listener's session, or else nil.
+func AccountOf(s Session) *ledger.Account {
+	if counted, ok := s.(interface{ Account() *ledger.Account }); ok {
+		return counted.Account()
+	}
+	return nil
+}
+
+// Trust says what a Listener's session has shown itself to be. On QUIC only a source gets room to send media.
+func Trust(s Session, class ledger.Class) {
+	account := AccountOf(s)
+	account.Move(class)
+	if narrow, ok := s.(interface{ Widen(bytes, streams uint64) }); ok && account != nil && class == ledger.Source {
+		narrow.Widen(relayLimits.Session, relayLimits.Streams)
+	}
+}
+
 func (l *Listener) complain(what, remote string, err error) {
 	if l.complaints.Allow() {
 		l.cfg.Log.Info(what, "remote", remote, "error", err)
@@ -140,6 +169,9 @@ func (l *Listener) complain(what, remote string, err error) {
 // short of room for its purpose.
 func (l *Listener) screen(hello *tls.ClientHelloInfo, short bool) (err error) {
 	if short {
+		if purposeOf(hello.SupportedProtos) != Spare {
+			l.cfg.OnRefusal()
+		}
 		return errors.New("the relay keeps its last open files and handshakes for peers and sources")
 	}
 	if ask := l.cfg.TLS.GetConfigForClient; ask != nil {

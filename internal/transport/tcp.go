@@ -5,16 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -24,11 +22,10 @@ const (
 	maxHandshakes = 4096 // of each kind that is pending on TCP; udpFactor scales it for UDP
 	acceptPause   = 20 * time.Millisecond
 	tlsHandshake  = 0x16 // the first byte from a TLS client
-
-	// requestCost is the most that an HTTP request in progress holds: its headers, a stack and a buffer.
-	requestCost = 128 << 10
-	// tailTimeout is how long a client has to take what a handler left in the buffer, such as a refusal.
-	tailTimeout = 5 * time.Second
+	// tcpCost is what a connection holds with its TLS, its goroutines and a session or an HTTP server's buffers.
+	tcpCost = 48 << 10
+	// From idleShare of the open files, which is short of what any purpose may use, idle connections give way.
+	idleShare = 0.85
 )
 
 // tcpServer sorts TCP connections into sessions, peers and HTTP.
@@ -36,39 +33,28 @@ type tcpServer struct {
 	*Listener
 	listener net.Listener
 	tls      *tls.Config
-	http     *http.Server
-	forHTTP  chan net.Conn
-	requests atomic.Int64 // how many more may be in progress
+	http     *httpServer
 
 	// Those who have sent no hello are apart from would-be peers, and cannot push them out.
 	silent, peers pending
+	waiting       atomic.Int64 // between their hellos and the key exchange
 }
 
 // caller follows a TCP connection, in its context, through its handshake.
 type caller struct {
-	leave func() // takes it out of the pending that it is in
+	account *ledger.Account
+	leave   func() // takes it out of the pending that it is in
 }
 
 type callerKey struct{}
 
 func serveTCP(l *Listener, listener net.Listener) *tcpServer {
-	t := &tcpServer{Listener: l, listener: listener, forHTTP: make(chan net.Conn)}
-	t.requests.Store(cores.Memory() / 4 / requestCost)
+	t := &tcpServer{Listener: l, listener: listener, http: serveHTTP(l, listener.Addr())}
 	t.tls = l.cfg.TLS.Clone()
 	t.tls.NextProtos = append(slices.Clone(served), "h2", "http/1.1")
 	t.tls.DynamicRecordSizingDisabled = true
 	t.tls.GetConfigForClient = t.configFor
-	t.http = &http.Server{
-		Handler:        http.HandlerFunc(t.serveHTTP),
-		ReadTimeout:    handshakeTimeout,
-		WriteTimeout:   2 * time.Minute,
-		IdleTimeout:    time.Minute,
-		MaxHeaderBytes: 32 << 10,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: 16, MaxReceiveBufferPerConnection: 64 << 10},
-		ErrorLog:       slog.NewLogLogger(l.cfg.Log.Handler(), slog.LevelDebug),
-	}
 	go t.acceptLoop()
-	go func() { _ = t.http.Serve(httpListener{t}) }()
 	return t
 }
 
@@ -81,13 +67,20 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c.leave()
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
-		// From here the files and the HandshakeQueue bound it, and both can say why they refuse.
-		return t.tls, t.screen(hello, shortOfFiles(hello.Conn, policies[purposeOf(hello.SupportedProtos)].files))
+		// Here the files and the HandshakeQueue bound it, and both can say why they refuse.
+		policy := &policies[purposeOf(hello.SupportedProtos)]
+		crowded := t.waiting.Add(1) > t.cfg.Ledger.Fit(1.0/8, tcpCost, maxHandshakes)*policy.maxWaiting/maxHandshakes
+		defer t.waiting.Add(-1)
+		defer c.account.Idle()
+		var err error
+		c.account.Aside(func() { err = t.screen(hello, crowded || shortOfFiles(hello.Conn, policy.files)) })
+		return t.tls, err
 	}
 	if !t.peers.makeRoom() {
 		return nil, errors.New("too many peers' handshakes are in progress")
 	}
 	c.leave = t.peers.add(hello.Conn)
+	c.account.Move(ledger.Peer)
 	if mesh.GetConfigForClient != nil {
 		if conf, err := mesh.GetConfigForClient(hello); conf != nil || err != nil {
 			return conf, err
@@ -113,13 +106,22 @@ func (t *tcpServer) acceptLoop() {
 				if t.complaints.Allow() {
 					t.cfg.Log.Warn("cannot accept connections", "error", err)
 				}
+				t.freeFile()
 				time.Sleep(time.Millisecond)
 			}
 			continue
 		}
-		go t.serve(socket.New(conn), &caller{t.silent.add(conn)})
+		if shortOfFiles(conn, idleShare) { // two for one, so that the number falls
+			t.freeFile()
+			t.freeFile()
+		}
+		sock := socket.New(conn)
+		sock.Account = t.cfg.Ledger.Open(tcpCost, func() { _ = conn.Close() })
+		go t.serve(sock, &caller{sock.Account, t.silent.add(conn)})
 	}
 }
+
+func (t *tcpServer) freeFile() { t.cfg.Ledger.FreeFile(int(min(fileLimit()/4, maxHandshakes))) }
 
 func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 	stop := context.AfterFunc(t.ctx, func() { _ = sock.Close() })
@@ -134,18 +136,22 @@ func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 		return
 	}
 	if secure == nil {
-		t.passToHTTP(sock)
+		c.account.Idle()
+		t.http.serve(sock)
 		return
 	}
 	switch alpn := secure.ConnectionState().NegotiatedProtocol; {
 	case isMesh(alpn):
+		c.account.Close()
 		t.cfg.OnMesh(secure)
 	case slices.Contains(served, alpn):
 		info := mux.Info{Over: TLS, Speaks: alpn}
 		gather(sock)
 		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits}))
+	case alpn == "h2":
+		t.http.serveHTTP2(secure)
 	default:
-		t.passToHTTP(secure)
+		t.http.serve(secure)
 	}
 }
 
@@ -172,59 +178,6 @@ func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn
 	return conn, conn.HandshakeContext(ctx) // the deadline bounds it without a goroutine
 }
 
-func (t *tcpServer) passToHTTP(conn net.Conn) {
-	select {
-	case t.forHTTP <- conn:
-	case <-t.ctx.Done():
-		_ = conn.Close()
-	}
-}
-
-func (t *tcpServer) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		s, err := acceptWebSocket(w, r)
-		if err != nil {
-			t.complain("WebSocket refused", r.RemoteAddr, err)
-			return
-		}
-		t.admit(s)
-	case t.cfg.Dev && r.URL.Path == "/certificate.sha256":
-		serveFingerprint(w, t.cfg.TLS)
-	default:
-		t.serveRequest(w, r)
-	}
-}
-
-// serveRequest counts a request until its answer has left, since a client may take none of it.
-func (t *tcpServer) serveRequest(w http.ResponseWriter, r *http.Request) {
-	defer t.requests.Add(1)
-	if t.requests.Add(-1) < 0 {
-		panic(http.ErrAbortHandler) // any answer could be left waiting too
-	}
-	t.cfg.Handler.ServeHTTP(w, r)
-	if r.ProtoMajor == 2 {
-		answer := http.NewResponseController(w)
-		_ = answer.SetWriteDeadline(time.Now().Add(tailTimeout))
-		_ = answer.Flush()
-	}
-}
-
 func (t *tcpServer) close() error {
-	return errors.Join(t.listener.Close(), t.http.Close())
+	return errors.Join(t.listener.Close(), t.http.server.Close())
 }
-
-// httpListener feeds the HTTP server the connections that are meant for it.
-type httpListener struct{ t *tcpServer }
-
-func (h httpListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-h.t.forHTTP:
-		return conn, nil
-	case <-h.t.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (h httpListener) Close() error   { return nil }
-func (h httpListener) Addr() net.Addr { return h.t.listener.Addr() }

@@ -55,7 +55,7 @@ func TestTheLastQUICHandshakesAreKeptForSources(t *testing.T) {
 		t.Fatal("an unknown certificate was trusted")
 	}
 	d := Dialer{TLS: &tls.Config{InsecureSkipVerify: true}}
-	l.udp.handshakes.Add(udpFactor * policies[Move].maxWaiting)
+	l.udp.unheard.Add(udpFactor * policies[Move].maxWaiting)
 	if _, err := d.DialFor(t.Context(), url, Move); !errors.Is(err, ErrBusy) {
 		t.Errorf("a viewer got %v", err)
 	}
@@ -65,7 +65,7 @@ func TestTheLastQUICHandshakesAreKeptForSources(t *testing.T) {
 	if <-sessions; len(sessions) > 0 {
 		t.Error("a handshake that failed made a session")
 	}
-	l.udp.handshakes.Add(udpFactor * maxHandshakes)
+	l.udp.unheard.Add(udpFactor * maxHandshakes)
 	if _, err := d.DialFor(t.Context(), url, Publish); !errors.Is(err, ErrBusy) {
 		t.Errorf("past the limit: %v", err)
 	}

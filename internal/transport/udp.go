@@ -18,6 +18,7 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
 
+	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/quicmux"
@@ -36,8 +37,12 @@ const (
 	// udpFactor scales the limits on handshakes, which on UDP count those that the
 	// client has given up as well, until they time out.
 	udpFactor = 2
-	// maxRequests is how many bidirectional streams a client may have open: a session's 256, and some to refuse.
-	maxRequests = 320
+	// maxRequests is how many bidirectional streams a client may have open: a session's 256, a track request for each, and some to refuse.
+	maxRequests = 576
+	// Until it is trusted as a source, a client may have only so many unread bytes and unidirectional streams.
+	narrowWindow, narrowStreams = 64 << 10, 32
+	// quicCost is what a connection holds with its TLS, its goroutines and a session.
+	quicCost = 100 << 10
 )
 
 func quicConfig(limits qmux.Limits) *quic.Config {
@@ -65,13 +70,17 @@ type udpServer struct {
 	transports []*quic.Transport // one for each socket
 	web        *webtransport.Server
 	handshakes atomic.Int64
+	// unheard is those of the handshakes that the library has not handed over. They can't be closed, so the newest is refused.
+	unheard    atomic.Int64
+	maxUnheard int64
 }
 
 // arrival follows a QUIC connection, in its context, until it has a session.
 type arrival struct {
-	handshakeOver func()
-	conn          *quic.Conn
-	hasSession    atomic.Bool
+	heard, handshakeOver func()
+	account              *ledger.Account
+	conn                 *quic.Conn
+	hasSession           atomic.Bool
 }
 
 type arrivalKey struct{}
@@ -85,7 +94,7 @@ func udpSockets() int { return min(1<<bits.Len(uint(runtime.GOMAXPROCS(0)-1)/4),
 
 // serveUDP returns a server to close even if it fails.
 func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
-	u := &udpServer{Listener: l}
+	u := &udpServer{Listener: l, maxUnheard: l.cfg.Ledger.Fit(1.0/4, quicCost, udpFactor*maxHandshakes)}
 	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
 	_, _ = rand.Read(tokenKey[:])
 	for _, resets := range newResetters(conns, l.cfg.RestartSecret) {
@@ -95,21 +104,24 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 			ConnContext:           u.arrive,
 			// Under load a client proves its address first, so that forged packets
 			// cannot use up the handshakes.
-			VerifySourceAddress: func(net.Addr) bool { return u.handshakes.Load() > maxHandshakes/2 },
+			VerifySourceAddress: func(net.Addr) bool { return u.handshakes.Load() > u.maxUnheard/4 },
 		})
 	}
 	u.web = &webtransport.Server{
-		H3:                   &http3.Server{Handler: http.HandlerFunc(u.upgrade), MaxHeaderBytes: 8 << 10, ReadHeaderTimeout: handshakeTimeout / 5},
+		H3:                   &http3.Server{Handler: http.HandlerFunc(u.upgrade), MaxHeaderBytes: 16 << 10},
 		ApplicationProtocols: served,
 		CheckOrigin:          func(*http.Request) bool { return true }, // as for WebSocket
 	}
 	conf := l.cfg.TLS.Clone()
 	conf.NextProtos = append(slices.Clone(served), http3.NextProtoH3)
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, l.screen(hello, u.handshakes.Load() > udpFactor*policies[purposeOf(hello.SupportedProtos)].maxWaiting)
+		return nil, l.screen(hello, u.unheard.Load() > u.maxUnheard*policies[purposeOf(hello.SupportedProtos)].maxWaiting/maxHandshakes)
 	}
 	limits := quicConfig(relayLimits)
 	limits.MaxIncomingStreams = maxRequests
+	if l.cfg.Ledger != nil {
+		limits.InitialConnectionReceiveWindow, limits.MaxConnectionReceiveWindow, limits.MaxIncomingUniStreams = narrowWindow, narrowWindow, narrowStreams
+	}
 	for _, t := range u.transports {
 		// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
 		// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.
@@ -135,17 +147,23 @@ func (u *udpServer) accept(listener *quic.EarlyListener) {
 }
 
 func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-	if u.handshakes.Load() >= udpFactor*maxHandshakes {
+	if u.unheard.Load() >= u.maxUnheard {
+		u.cfg.OnRefusal()
 		return nil, errors.New("too many handshakes in progress")
 	}
 	u.handshakes.Add(1)
-	a := &arrival{handshakeOver: sync.OnceFunc(func() { u.handshakes.Add(-1) })}
-	context.AfterFunc(ctx, a.handshakeOver)
+	u.unheard.Add(1)
+	a := &arrival{heard: sync.OnceFunc(func() { u.unheard.Add(-1) }), handshakeOver: sync.OnceFunc(func() { u.handshakes.Add(-1) })}
+	context.AfterFunc(ctx, func() { a.heard(); a.handshakeOver() })
 	return context.WithValue(ctx, arrivalKey{}, a), nil
 }
 
 func (u *udpServer) serve(conn *quic.Conn) {
 	a := arrivalOf(conn.Context())
+	a.account = u.cfg.Ledger.Open(quicCost, func() { _ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") })
+	context.AfterFunc(conn.Context(), a.account.Close)
+	quicmux.Count(conn, a.account)
+	a.heard()
 	alpn := conn.ConnectionState().TLS.NegotiatedProtocol
 	if alpn == http3.NextProtoH3 {
 		a.conn = conn
@@ -156,7 +174,7 @@ func (u *udpServer) serve(conn *quic.Conn) {
 	case <-conn.HandshakeComplete():
 		a.handshakeOver()
 		if alpn != http3.NextProtoH3 {
-			u.admit(quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn}, gatherFor))
+			u.admit(quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn, Held: a.account}, gatherFor))
 		}
 	}
 }
@@ -164,11 +182,12 @@ func (u *udpServer) serve(conn *quic.Conn) {
 func (u *udpServer) serveWeb(a *arrival) {
 	conn := a.conn
 	// Keep-alives would hold a connection that never asks for a session for ever.
-	time.AfterFunc(handshakeTimeout, func() {
+	limit := time.AfterFunc(handshakeTimeout, func() {
 		if !a.hasSession.Load() {
 			_ = conn.CloseWithError(quicmux.H3NoError, "no WebTransport session")
 		}
 	})
+	defer limit.Stop()
 	_ = u.web.ServeQUICConn(conn)
 }
 
@@ -187,7 +206,7 @@ func (u *udpServer) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.hasSession.Store(true)
-	u.admit(quicmux.Web(a.conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: r.URL}))
+	u.admit(quicmux.Web(a.conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: r.URL, Held: a.account}))
 }
 
 func (u *udpServer) close() error {

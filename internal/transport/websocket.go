@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
-	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const draft00 = "qmux-00."
@@ -48,10 +46,7 @@ func webSocketConfig(conn net.Conn, buffered *bufio.Reader, subprotocol string) 
 			io.Writer
 		}{io.MultiReader(bytes.NewReader(bytes.Clone(early)), conn), conn}
 	}
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	cfg.Socket = conn.(*socket.Conn)
+	cfg.Socket = socketOf(conn)
 	return cfg
 }
 

@@ -104,6 +104,7 @@ func (c collector) collectViewers(out samples) {
 	out.counter("viewers_refused_total", "Subscriptions and handshakes refused because the relay was full.", v.Refused)
 	sessions := c.relay.Sessions()
 	out.gauge("sessions", "Connections of sources and viewers, spares included.", float64(sessions.Sessions))
+	out.counter("connections_evicted_total", "Connections closed because those of their class held too much memory, or for their files.", sessions.Evicted)
 	const closed = "Sessions closed for their token, or for a bad message or a limit."
 	out.counter("sessions_rejected_total", closed, sessions.Unauthorized, "reason", "unauthorized")
 	out.counter("sessions_rejected_total", closed, sessions.Malformed, "reason", "malformed")

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // Prefix starts every path that the handler serves.
@@ -95,6 +96,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	transport.Allow(r)
 	if n.kind == accessFile {
 		w.Header().Set("Cache-Control", p.cacheControl(file{lifetime: accessLifetime}))
 		w.WriteHeader(http.StatusNoContent)

@@ -151,6 +151,7 @@ func (l *life) Replaced() {
 		current := s.channels[l.path] == l
 		if current {
 			delete(s.channels, l.path)
+			s.published.Store(int32(len(s.channels)))
 		}
 		last := current && len(s.channels) == 0
 		s.mu.Unlock()

@@ -57,6 +57,8 @@ type Session struct {
 	starved atomic.Bool   // and that has to wait
 	library atomic.Bool
 
+	published atomic.Int32 // the length of channels
+
 	// The core takes mu with its own lock held, so it is never held in a call to the core.
 	mu       sync.Mutex
 	channels map[string]*life // by the path on the wire
@@ -76,12 +78,8 @@ func New(cfg Config) *Session {
 // MarkLibrary says that the publisher is our library, which subscribes to notices.
 func (s *Session) MarkLibrary() { s.library.Store(true) }
 
-// Channels returns how many channels the session publishes.
-func (s *Session) Channels() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.channels)
-}
+// Channels returns how many channels the session publishes. It takes no lock.
+func (s *Session) Channels() int { return int(s.published.Load()) }
 
 // ask writes the message that opens a stream.
 func ask(stream transport.Stream, message []byte) error {
@@ -131,6 +129,7 @@ func (s *Session) await(stream transport.Stream, expectOK bool) {
 		s.mu.Lock()
 		channels := s.channels
 		s.channels = nil
+		s.published.Store(0)
 		s.mu.Unlock()
 		for _, l := range channels {
 			go l.leave(false, errors.Is(err, io.EOF))
@@ -151,6 +150,7 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 	l, count := s.channels[m.Suffix], len(s.channels)
 	if !m.Active {
 		delete(s.channels, m.Suffix)
+		s.published.Store(int32(len(s.channels)))
 	}
 	s.mu.Unlock()
 	switch {
@@ -183,6 +183,7 @@ func (s *Session) attach(path string) error {
 		s.channels = make(map[string]*life)
 	}
 	s.channels[path] = l
+	s.published.Store(int32(len(s.channels)))
 	s.mu.Unlock()
 	if err := l.attach(); err != nil {
 		return fmt.Errorf("%w: channel %q: %w", ErrLimit, channel, err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
 // Kind names what a session runs over.
@@ -41,7 +42,11 @@ type Info struct {
 	Over    Kind
 	Speaks  string
 	Request *url.URL
+	Held    *ledger.Account // nil at a client
 }
+
+// Account returns what counts the memory that the session holds.
+func (i *Info) Account() *ledger.Account { return i.Held }
 
 // Kind implements Session.
 func (i *Info) Kind() Kind { return i.Over }

@@ -62,7 +62,7 @@ func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 		s.flush()
 		st.writeErr = st.awaitPong()
 		s.finsWaiting--
-		s.writable.Broadcast()
+		s.wakeWriters()
 	}
 	if st.writeErr == nil {
 		st.emit(new(mux.Gather), 0, finish)
@@ -71,7 +71,7 @@ func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 }
 
 func (st *stream) awaitPong() error {
-	for s := st.session; ; st.writeBy.wait(&s.writable) {
+	for s := st.session; ; st.await() {
 		if err := st.cannotWriteNow(); err != nil || s.pongs >= st.pings {
 			return err
 		}

@@ -17,14 +17,14 @@ func (s *Session) Pad(size int, by time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st := &stream{session: s} // only for its deadline
-	st.writeBy.at = by
+	st.writeBy.at, st.writable.L = by, &s.mu
 	for size > 0 {
 		if err := st.cannotWriteNow(); err != nil {
 			return err
 		}
 		switch {
 		case s.congested:
-			st.writeBy.wait(&s.writable)
+			st.await()
 		case s.sock.Unsent() > socket.MaxUnsent/2:
 			s.congest(socket.MaxUnsent / 2)
 		default:

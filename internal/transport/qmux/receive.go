@@ -128,7 +128,7 @@ func (s *Session) handleFrame(kind uint64, r *record) error {
 		r.varint()
 	case framePong:
 		s.pongs = max(s.pongs, min(r.varint()+1, s.pings))
-		s.writable.Broadcast()
+		s.wakeWriters()
 	case framePing:
 		s.queue(framePong, r.varint())
 	case frameCloseTransport, frameCloseApplication:
@@ -144,7 +144,7 @@ const maxStreams = 1 << 60
 
 func (s *Session) raise(w *window, limit uint64) {
 	w.limit = max(w.limit, limit)
-	s.writable.Broadcast()
+	s.wakeWriters()
 }
 
 // allow takes in what the peer lets this end send.
@@ -209,6 +209,9 @@ func (s *Session) lookup(id uint64, peerSends bool) (*stream, error) {
 		return nil, fmt.Errorf("more than %d streams are open", s.limits.Streams)
 	}
 	for ; w.used <= index; w.used++ {
+		if !s.Held.Add(streamCosts[dir]) {
+			return nil, nil // whoever closed the account is about to end the session
+		}
 		s.newStream(w.used<<2 | id&3)
 	}
 	st := s.streams[id]
@@ -310,13 +313,15 @@ func (s *Session) handleSendControl(kind uint64, r *record) error {
 	if r.err != nil {
 		return r.err
 	}
+	s.leak.possible = s.leak.possible || kind == frameStopSending
 	st, err := s.lookup(id, false)
 	switch {
 	case st == nil || st.sendErr != nil:
 	case kind == frameStopSending:
 		st.reset(&mux.StreamError{Code: mux.CodeOf(value), Remote: true})
 	default:
-		s.raise(&st.send, value)
+		st.send.limit = max(st.send.limit, value)
+		st.writable.Broadcast()
 	}
 	return err
 }

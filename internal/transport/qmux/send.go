@@ -92,7 +92,7 @@ func (s *Session) drain(unsent int) {
 	defer s.mu.Unlock()
 	s.congested = false
 	s.flush()
-	s.writable.Broadcast()
+	s.wakeWriters()
 }
 
 // hasTurn puts st in the queue of writers, and reports whether it is first.
@@ -110,8 +110,39 @@ func (s *Session) leaveQueue(st *stream) {
 		st.queued = false
 		i := slices.Index(s.writers, st)
 		s.writers = slices.Delete(s.writers, i, i+1)
-		s.writable.Broadcast()
+		if i == 0 {
+			s.wakeFirst()
+		}
 	}
+}
+
+// await waits until st's writer may be able to go on, or for its deadline. One in the queue is woken
+// only for its own turn: with a thousand there, waking them all for each would take longer than the writes.
+func (st *stream) await() {
+	s := st.session
+	if !st.queued {
+		s.waiting = append(s.waiting, st)
+	}
+	st.writeBy.wait(&st.writable)
+	if i := slices.Index(s.waiting, st); i >= 0 {
+		s.waiting = slices.Delete(s.waiting, i, i+1)
+	}
+}
+
+func (s *Session) wakeFirst() {
+	if len(s.writers) > 0 {
+		s.writers[0].writable.Broadcast()
+	}
+}
+
+// wakeWriters follows a change to the whole session. It wakes all but those who wait for their turn.
+func (s *Session) wakeWriters() {
+	for _, st := range s.waiting {
+		st.writable.Broadcast()
+	}
+	s.waiting = slices.Delete(s.waiting, 0, len(s.waiting))
+	s.wakeFirst()
+	s.writable.Broadcast()
 }
 
 // sequel is what follows a write's last byte, in the same system call.
@@ -157,13 +188,15 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 		credit := min(st.send.room(), s.send.room(), uint64(left))
 		if left > 0 && (credit == 0 || bulk && s.finsWaiting > 0) {
 			s.leaveQueue(st)
-			s.release()
-			st.writeBy.wait(&s.writable)
+			if s.release(); s.send.room() == 0 {
+				s.outOfRoom()
+			}
+			st.await()
 			continue
 		}
 		if !s.hasTurn(st) || s.congested {
 			slow = slow || s.congested && !st.writeBy.at.IsZero() && left > 0
-			st.writeBy.wait(&s.writable)
+			st.await()
 			continue
 		}
 		unsent := s.sock.Unsent()
@@ -248,7 +281,7 @@ func (st *stream) SetWriteDeadline(t time.Time) error {
 	st.session.mu.Lock()
 	defer st.session.mu.Unlock()
 	st.writeBy.at = t
-	st.session.writable.Broadcast()
+	st.writable.Broadcast()
 	return nil
 }
 
@@ -281,6 +314,6 @@ func (st *stream) reset(why *mux.StreamError) {
 
 func (st *stream) endSend(why error) {
 	st.sendErr = why
-	st.session.writable.Broadcast()
+	st.writable.Broadcast()
 	st.retire()
 }

@@ -83,13 +83,14 @@ type Session struct {
 
 	// mu guards the rest, and every stream. It is never held while waiting.
 	mu       sync.Mutex
-	writable sync.Cond // a writer or opener may be able to go on
+	writable sync.Cond // whoever waits without a stream may be able to go on
 	err      *mux.SessionError
 	greeted  bool // the peer's parameters have arrived
 	peer     parameters
 	streams  map[uint64]*stream // those with a side that has not ended
 
 	send     window
+	leak     leak
 	recv     intake
 	opened   [2]window // by direction
 	accepted [2]intake
@@ -103,6 +104,7 @@ type Session struct {
 	holding   bool      // see Hold
 	congested bool      // a drain goroutine is waiting for the socket
 	writers   []*stream // those with credit, in the order of their turns
+	waiting   []*stream // those that wait for anything else
 
 	ticker       *time.Timer
 	tick         time.Duration
@@ -123,7 +125,7 @@ func Start(cfg Config) *Session {
 		onGreet: cfg.Greeted,
 		streams: map[uint64]*stream{},
 	}
-	if !cfg.Client {
+	if s.Held = cfg.Socket.Account; !cfg.Client {
 		s.side = 1
 	}
 	if cfg.Draft00 {
@@ -200,7 +202,7 @@ func (s *Session) open(ctx context.Context, dir uint64) (mux.Stream, error) {
 	defer s.mu.Unlock()
 	w := &s.opened[dir]
 	if w.room() == 0 {
-		defer context.AfterFunc(ctx, s.wakeWriters)()
+		defer context.AfterFunc(ctx, s.wakeOpeners)()
 	}
 	for s.err == nil && w.room() == 0 {
 		if err := ctx.Err(); err != nil {
@@ -216,7 +218,7 @@ func (s *Session) open(ctx context.Context, dir uint64) (mux.Stream, error) {
 	return s.newStream((w.used-1)<<2 | dir<<1 | s.side), nil
 }
 
-func (s *Session) wakeWriters() {
+func (s *Session) wakeOpeners() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writable.Broadcast()
@@ -256,5 +258,5 @@ func (s *Session) end(err *mux.SessionError, closeFrame ...uint64) {
 	for _, st := range s.streams {
 		st.wakeReader()
 	}
-	s.writable.Broadcast()
+	s.wakeWriters()
 }

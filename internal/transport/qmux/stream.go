@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
@@ -20,6 +21,7 @@ const keepSize = 1 << 10
 type chunk struct {
 	data  []byte
 	owner *buffer // nil if data is not in a pooled buffer
+	cost  int64   // as counted in the session's account
 }
 
 // stream implements mux.Stream. The session's lock guards it.
@@ -33,6 +35,7 @@ type stream struct {
 	writeErr error // why WriteFrames failed; owned by the writer
 	queued   bool
 	pings    uint64 // how many must be answered to confirm the last write
+	writable sync.Cond
 	writeBy  deadline
 
 	recv       intake
@@ -49,7 +52,7 @@ type stream struct {
 
 func (s *Session) newStream(id uint64) *stream {
 	st := &stream{session: s, id: id, known: id&1 == s.side}
-	st.readable.L = &s.mu
+	st.readable.L, st.writable.L = &s.mu, &s.mu
 	st.recv.limit = s.limits.Stream
 	switch {
 	case direction(id) == uni && st.known:
@@ -65,6 +68,9 @@ func (s *Session) newStream(id uint64) *stream {
 	return st
 }
 
+// streamCosts are what a stream that the peer has opened counts for, by direction.
+var streamCosts = [...]int64{bidi: ledger.BidiCost, uni: ledger.UniCost}
+
 // retire forgets the stream if both sides have ended and nothing is unread. That
 // lets the peer open another, unless this one still waits for Accept.
 func (st *stream) retire() {
@@ -76,6 +82,7 @@ func (st *stream) retire() {
 	if st.id&1 == s.side {
 		return
 	}
+	s.Held.Add(-streamCosts[direction(st.id)])
 	if s.onUni != nil {
 		s.freeStream(direction(st.id))
 	}
@@ -92,7 +99,8 @@ func (s *Session) freeStream(dir uint64) {
 // store keeps data, which lies in record, and reports whether it took the record.
 func (st *stream) store(data []byte, record *buffer) bool {
 	if record != nil && len(data) >= adoptSize {
-		st.chunks = append(st.chunks, chunk{data, record})
+		st.chunks = append(st.chunks, chunk{data, record, int64(len(record))})
+		st.session.Held.Add(int64(len(record)))
 		return true
 	}
 	if len(st.chunks) == 0 && len(data) <= keepSize {
@@ -104,13 +112,17 @@ func (st *stream) store(data []byte, record *buffer) bool {
 		st.chunks = append(st.chunks, chunk{})
 	}
 	last := &st.chunks[len(st.chunks)-1]
-	last.data = append(last.data, data...)
+	last.data, last.cost = append(last.data, data...), last.cost+int64(len(data))
+	st.session.Held.Add(int64(len(data)))
 	return false
 }
 
 func (st *stream) dropChunk() {
 	if owner := st.chunks[0].owner; owner != nil {
 		buffers.Put(owner)
+	}
+	if cost := st.chunks[0].cost; cost > 0 {
+		st.session.Held.Add(-cost)
 	}
 	st.chunks[0] = chunk{}
 	if len(st.chunks) == 1 {

@@ -34,6 +34,7 @@ type controller struct {
 	bbr     *bbr.Sender
 	session *session
 	acked   bool  // since CanSend was last asked
+	sent    bool  // since HasPacingBudget was last asked
 	opensAt int64 // when the session's opening lets packets go, or 0
 }
 
@@ -47,23 +48,31 @@ func (c *controller) SetMaxDatagramSize(int64)           {}
 func (c *controller) TimeUntilSend() int64 { return cmp.Or(c.opensAt, int64(c.bbr.NextSend())) }
 
 func (c *controller) HasPacingBudget(now int64) bool {
+	afterPacket := c.sent
+	c.sent = false
 	if left := c.session.opening.left(); left > 0 {
 		c.opensAt = now + int64(left)
 		return false
 	}
 	c.opensAt = 0
-	return c.bbr.HasBudget(time.Duration(now))
+	if !c.bbr.HasBudget(time.Duration(now)) {
+		return false
+	}
+	c.session.finisher.beforePacket(afterPacket) // this is the library's last question before it makes one
+	return true
 }
 
 // CanSend is asked before each packet is made, with none of the library's locks held.
 func (c *controller) CanSend(inFlight int64) bool {
-	c.session.finisher.betweenPackets(c.acked && inFlight == 0)
+	if c.acked && inFlight == 0 {
+		c.session.finisher.allAcked()
+	}
 	c.acked = false
 	return !c.session.hold.refuses() && c.bbr.CanSend(inFlight)
 }
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
-	if ackEliciting {
+	if c.sent = true; ackEliciting {
 		c.bbr.OnSent(time.Duration(now), number, size)
 	}
 }

@@ -122,11 +122,18 @@ func peek(str *quic.SendStream) (owed int, over bool) {
 	return owed, false
 }
 
-// repairing reports whether a stream has lost frames that wait to be sent again.
-func repairing(str *quic.SendStream) bool {
-	l, mu := lockStream(str)
-	defer mu.Unlock()
-	return len(*l.lost.in(str)) > 0
+// crowded reports whether a connection's next packet may have little room for new frames.
+// Repairs and streams' control frames go first, whatever their urgency.
+func crowded(conn *quic.Conn) bool {
+	const fewControls = 8
+	framer := expose(field(conn, "framer")).Interface()
+	count := func(lock, table string) int {
+		mu := at[sync.Mutex](framer, lock)
+		mu.Lock()
+		defer mu.Unlock()
+		return field(framer, table).Len()
+	}
+	return count("mutex", "retransmissionStreams") > 0 || count("controlFrameMutex", "streamsWithControlFrames") > fewControls
 }
 
 // takesAtOnce reports whether a write of size bytes will return without waiting for them to be sent.

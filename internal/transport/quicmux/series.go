@@ -15,12 +15,16 @@ const slowestLine = 8 << 10
 // finUrgency is just ahead of the default for a stream, which is 3.
 const finUrgency = 2
 
+// maxBatch is how many FINs may be on their way in batches. They fit one packet beside its
+// acknowledgement, and do so again as repairs, where their urgency puts them first.
+const maxBatch = 48
+
 // finisher follows the streams of one connection that are in a series, until the peer has
 // all of each or it is reset, and sends their FINs in turn. Nothing announces which stream an
 // acknowledgement was for, so whoever waits for one looks again every so often.
 type finisher struct {
 	session  *session
-	batchDue atomic.Bool // several FINs wait for betweenPackets
+	batchDue atomic.Bool // several FINs wait for beforePacket
 
 	mu      sync.Mutex
 	entries []*entry // by series, and then oldest first
@@ -39,6 +43,7 @@ type entry struct {
 	owed     int       // at most this many bytes are not acknowledged
 	deadline time.Time // for that, once it is no longer being written
 	stage    stage
+	batched  bool
 }
 
 // ender ends a stream in the way of the library that opened it.
@@ -130,7 +135,7 @@ func (f *finisher) close(e *entry, deadline time.Time) {
 	e.stage, e.deadline = waiting, deadline
 	f.look()
 	f.update(e)
-	f.settle(false)
+	f.settle(0)
 }
 
 func (f *finisher) poll() {
@@ -145,29 +150,46 @@ func (f *finisher) poll() {
 		return f.update(e)
 	})
 	if f.session.conn.Context().Err() == nil {
-		f.settle(false)
+		f.settle(0)
 	}
 }
 
-// betweenPackets runs on the connection's goroutine, so the FINs that it sets share the next packet.
-// Once the peer has all that was sent, it also lets go of the streams, and of their timer.
-func (f *finisher) betweenPackets(allAcked bool) {
-	if !allAcked && !f.batchDue.Load() {
+// allAcked lets go of the streams, and of their timer, once the peer has all that was sent.
+func (f *finisher) allAcked() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.entries = slices.DeleteFunc(f.entries, f.update)
+	f.settle(0)
+}
+
+// beforePacket runs on the connection's goroutine when that may send, and sets a batch of FINs if they will
+// all be in the next packet. After a packet the library may first stop to read, and so find a loss.
+func (f *finisher) beforePacket(afterPacket bool) {
+	switch {
+	case !f.batchDue.Load():
+		return
+	case afterPacket:
+		wake(f.session.conn)
+		return
+	case crowded(f.session.conn):
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// Repairs go first, whatever their urgency, and may leave room for only part of a batch.
-	if slices.ContainsFunc(f.entries, func(e *entry) bool { return repairing(e.str) }) {
-		return
-	}
 	f.batchDue.Store(false)
 	f.entries = slices.DeleteFunc(f.entries, f.update)
-	f.settle(true)
+	room := maxBatch
+	for _, e := range f.entries {
+		if e.batched {
+			room--
+		}
+	}
+	f.settle(max(room, 1))
 }
 
-// settle lets the FINs go whose turn it is, and sets the timer.
-func (f *finisher) settle(betweenPackets bool) {
+// settle lets the FINs go whose turn it is, and sets the timer. Room is how many the next
+// packet will take together, or 0 if that is not known.
+func (f *finisher) settle(room int) {
 	var alarm time.Time
 	sooner := func(t time.Time) {
 		if !t.IsZero() && (alarm.IsZero() || t.Before(alarm)) {
@@ -179,7 +201,7 @@ func (f *finisher) settle(betweenPackets bool) {
 		for n < len(rest) && rest[n].series == rest[0].series {
 			n++
 		}
-		if f.advance(rest[:n], betweenPackets) {
+		if f.advance(rest[:n], &room) {
 			sooner(time.Now().Add(f.pause(0)))
 			sooner(f.alarm)
 		}
@@ -202,18 +224,24 @@ func (f *finisher) settle(betweenPackets bool) {
 
 // advance lets a series' next FIN go, and reports whether any still waits. Streams that lack
 // nothing else end in one packet, so a round trip passes many short ones and not just one.
-func (f *finisher) advance(queue []*entry, betweenPackets bool) bool {
+func (f *finisher) advance(queue []*entry, room *int) bool {
 	n := 0
 	for n < len(queue) && queue[n].stage == waiting && (n == 0 || queue[0].owed+queue[n].owed == 0) {
 		n++
 	}
 	switch {
-	case n <= 1 || betweenPackets:
+	case n <= 1:
+	case *room > 0:
+		if n = min(n, *room); n > 1 {
+			*room = max(*room-n, 1)
+			for _, e := range queue[:n] {
+				e.batched = true
+				e.str.SetPriority(finUrgency, true)
+			}
+		}
 	case f.session.hasController():
 		f.batchDue.Store(true)
-		for _, e := range queue[:n] {
-			e.str.SetPriority(finUrgency, true) // which also wakes that goroutine
-		}
+		wake(f.session.conn)
 		return true
 	default:
 		n = 1

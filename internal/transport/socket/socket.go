@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
 // MaxUnsent is how much a sender should leave waiting in the kernel, where bytes
@@ -36,6 +38,8 @@ var buffers = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
 type Conn struct {
 	net.Conn
 	kernel kernel
+	// Account, if set before the first read, counts what is read, and ends with the connection.
+	Account *ledger.Account
 
 	// Owned by the one reader.
 	in     *[largeBuffer]byte // nil unless unread has bytes
@@ -78,8 +82,20 @@ func (c *Conn) Peek() (byte, error) {
 		if err := c.fill(); err != nil {
 			return 0, err
 		}
+		// A reader that stops after a few bytes must not keep a large buffer.
+		if c.Account.Read(len(c.unread)) && c.in != nil {
+			unread := slices.Clone(c.unread)
+			c.releaseIn()
+			c.unread = unread
+		}
 	}
 	return c.unread[0], nil
+}
+
+// Close closes the connection and its account.
+func (c *Conn) Close() error {
+	c.Account.Close()
+	return c.Conn.Close()
 }
 
 func (c *Conn) Read(p []byte) (int, error) {

@@ -1,0 +1,226 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/transport/ledger"
+	"github.com/hitless/hitless/internal/transport/socket"
+)
+
+const (
+	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	maxHeaders   = 32 << 10
+	// What a request holds: its stack and buffers, each of its header fields beside the
+	// text, and the buffer for an answer that has been allowed.
+	requestCost, fieldCost, answerCost = 24 << 10, 64, 64 << 10
+	// tailTimeout is how long a client has to take what a handler left in the buffer, such as a refusal.
+	tailTimeout = 5 * time.Second
+)
+
+// httpServer serves the TCP connections that speak HTTP.
+type httpServer struct {
+	*Listener
+	addr      net.Addr
+	server    *http.Server
+	conns     chan net.Conn
+	answering atomic.Int64 // connections with a request that has been allowed
+}
+
+// httpConn follows a connection, in its requests' contexts.
+type httpConn struct {
+	server  *httpServer
+	account *ledger.Account
+	allowed atomic.Int64 // requests in progress
+	// unclaimed is the HTTP/2 requests that have not reached the handler. Some never do, as the library refuses them itself.
+	unclaimed atomic.Int64
+}
+
+type (
+	httpConnKey struct{}
+	allowKey    struct{}
+)
+
+func serveHTTP(l *Listener, addr net.Addr) *httpServer {
+	h := &httpServer{Listener: l, addr: addr, conns: make(chan net.Conn)}
+	// HTTP/2 comes with its TLS taken off, so that it can be counted.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	h.server = &http.Server{
+		Protocols:      &protocols,
+		HTTP2:          &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10},
+		Handler:        http.HandlerFunc(h.route),
+		ReadTimeout:    handshakeTimeout,
+		WriteTimeout:   2 * time.Minute,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: maxHeaders,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			if counted, ok := conn.(*countedHTTP2); ok {
+				return context.WithValue(ctx, httpConnKey{}, counted.httpConn)
+			}
+			return context.WithValue(ctx, httpConnKey{}, &httpConn{server: h, account: socketOf(conn).Account})
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state != http.StateIdle {
+				return
+			}
+			if counted, ok := conn.(*countedHTTP2); ok {
+				counted.account.Add(-counted.unclaimed.Swap(0) * (requestCost + maxHeaders))
+			}
+			socketOf(conn).Account.Settle()
+		},
+		ErrorLog: slog.NewLogLogger(l.cfg.Log.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = h.server.Serve(httpListener{h}) }()
+	return h
+}
+
+func socketOf(conn net.Conn) *socket.Conn {
+	if counted, ok := conn.(*countedHTTP2); ok {
+		conn = counted.Conn
+	}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return conn.(*socket.Conn)
+}
+
+func (h *httpServer) serve(conn net.Conn) {
+	select {
+	case h.conns <- conn:
+	case <-h.ctx.Done():
+		_ = conn.Close()
+	}
+}
+
+func (h *httpServer) serveHTTP2(conn *tls.Conn) {
+	_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout)) // until its first request
+	h.serve(&countedHTTP2{Conn: conn, httpConn: &httpConn{server: h, account: socketOf(conn).Account}, skip: len(http2Preface)})
+}
+
+// countedHTTP2 counts each request as its first frame passes. A few bytes may stand for the largest headers.
+type countedHTTP2 struct {
+	net.Conn
+	*httpConn
+	skip   int    // bytes until the next frame
+	header []byte // of a frame, as far as it has come
+}
+
+func (c *countedHTTP2) Read(p []byte) (int, error) {
+	const headerSize, headersFrame = 9, 1
+	n, err := c.Conn.Read(p)
+	for rest := p[:n]; len(rest) > 0; {
+		skipped := min(c.skip, len(rest))
+		c.skip, rest = c.skip-skipped, rest[skipped:]
+		taken := min(headerSize-len(c.header), len(rest))
+		c.header, rest = append(c.header, rest[:taken]...), rest[taken:]
+		if h := c.header; len(h) == headerSize {
+			c.skip, c.header = int(h[0])<<16|int(h[1])<<8|int(h[2]), h[:0]
+			if h[3] != headersFrame {
+				continue
+			}
+			if c.unclaimed.Add(1); !c.account.Add(requestCost + maxHeaders) {
+				return 0, net.ErrClosed
+			}
+		}
+	}
+	return n, err
+}
+
+func (h *httpServer) route(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case r.ProtoMajor == 1 && strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		s, err := acceptWebSocket(w, r)
+		if err != nil {
+			h.complain("WebSocket refused", r.RemoteAddr, err)
+			return
+		}
+		h.admit(s)
+	case h.cfg.Dev && r.URL.Path == "/certificate.sha256":
+		serveFingerprint(w, h.cfg.TLS)
+	default:
+		h.serveRequest(w, r)
+	}
+}
+
+// serveRequest counts a request until its answer has left, since a client may take none of it.
+func (h *httpServer) serveRequest(w http.ResponseWriter, r *http.Request) {
+	c := r.Context().Value(httpConnKey{}).(*httpConn)
+	cost := int64(requestCost + 2*len(r.RequestURI))
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += int64(fieldCost + len(name) + len(value))
+		}
+	}
+	c.claim()
+	if !c.account.Add(cost) {
+		panic(http.ErrAbortHandler) // any answer could be left waiting too
+	}
+	defer c.account.Add(-cost)
+	done := func() {}
+	defer func() { done() }()
+	h.cfg.Handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), allowKey{}, func() { done = c.allow() })))
+	if r.ProtoMajor == 2 {
+		answer := http.NewResponseController(w)
+		_ = answer.SetWriteDeadline(time.Now().Add(tailTimeout))
+		_ = answer.Flush()
+	}
+}
+
+// claim takes back what countedHTTP2 counted for a request.
+func (c *httpConn) claim() {
+	for n := c.unclaimed.Load(); n > 0; n = c.unclaimed.Load() {
+		if c.unclaimed.CompareAndSwap(n, n-1) {
+			c.account.Add(-requestCost - maxHeaders)
+			return
+		}
+	}
+}
+
+// Allow says that a request may watch what it asks for, so its connection is no stranger's.
+// A Config's Handler calls it at most once for a request, on the goroutine that serves it.
+func Allow(r *http.Request) {
+	if allow, ok := r.Context().Value(allowKey{}).(func()); ok {
+		allow()
+	}
+}
+
+// allow returns what to call when the request is over.
+func (c *httpConn) allow() (done func()) {
+	if c.allowed.Add(1) == 1 {
+		c.server.answering.Add(1)
+		c.account.Move(ledger.Viewer)
+	}
+	c.account.Busy()
+	c.account.Add(answerCost)
+	return func() {
+		c.account.Add(-answerCost)
+		c.account.Move(ledger.Viewer) // a cache's connection is never idle, but it makes progress
+		if c.allowed.Add(-1) == 0 {
+			c.server.answering.Add(-1)
+			c.account.Idle()
+		}
+	}
+}
+
+// httpListener feeds the server the connections that are meant for it.
+type httpListener struct{ h *httpServer }
+
+func (l httpListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.h.conns:
+		return conn, nil
+	case <-l.h.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l httpListener) Close() error   { return nil }
+func (l httpListener) Addr() net.Addr { return l.h.addr }

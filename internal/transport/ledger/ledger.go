@@ -1,0 +1,147 @@
+// Package ledger counts the memory and the files that a relay holds for its clients, and
+// closes connections when those of one class together hold too much.
+//
+// Refusing the newest would let a few clients lock everybody out. So whoever has held the
+// most for the longest gives way, which among equals is the oldest.
+package ledger
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Class is what a connection has shown itself to be. No class can push out another.
+type Class uint8
+
+// The classes.
+const (
+	Stranger Class = iota // it has been allowed nothing yet
+	Peer                  // it says that it is a relay, and its handshake is in progress
+	Viewer                // it may watch, with a session or by HTTP
+	Source                // it may publish, and has been asked for its channels
+)
+
+// divisors give each class its share of the memory.
+var divisors = [...]int64{Stranger: 8, Peer: 16, Viewer: 4, Source: 8}
+
+// What a stream that a client has opened may hold, its unread bytes aside.
+const (
+	UniCost  = 4 << 10
+	BidiCost = 16 << 10 // it begins with a request
+)
+
+// Ledger has the accounts of one relay. A nil Ledger, and the nil Accounts that it opens, count nothing.
+type Ledger struct {
+	memory  int64
+	pools   [len(divisors)]pool
+	evicted atomic.Uint64
+
+	mu   sync.Mutex // taken after an Account's; guards the lists
+	idle list.List  // of idler, oldest first
+}
+
+// pool is the accounts of one class.
+type pool struct {
+	limit    int64
+	total    atomic.Int64
+	accounts list.List // oldest first
+	sweeping sync.Mutex
+}
+
+// idler is an account whose file may be taken.
+type idler struct {
+	*Account
+	since time.Time
+}
+
+// New returns the ledger of a process that may use so many bytes.
+func New(memory int64) *Ledger {
+	l := &Ledger{memory: memory}
+	for class, divisor := range divisors {
+		l.pools[class].limit = memory / divisor
+	}
+	return l
+}
+
+// Fit returns how many things of some cost fit a share of the memory, and at most most.
+func (l *Ledger) Fit(share float64, cost, most int64) int64 {
+	if l == nil {
+		return most
+	}
+	return min(most, int64(share*float64(l.memory/cost)))
+}
+
+// Evicted returns how many connections have had to give way.
+func (l *Ledger) Evicted() uint64 { return l.evicted.Load() }
+
+// Open begins the account of a Stranger whose connection costs so much. If it must give way, abort is called on a new goroutine.
+func (l *Ledger) Open(cost int64, abort func()) *Account {
+	if l == nil {
+		return nil
+	}
+	a := &Account{ledger: l, abort: abort, own: cost}
+	a.Move(Stranger)
+	return a
+}
+
+// sweep brings a pool that is over its limit down to seven eighths of it. It ranks accounts by
+// what they held at earlier sweeps, so one that holds much for a moment outlives those that keep it.
+func (l *Ledger) sweep(p *pool) {
+	if p.total.Load() <= p.limit || !p.sweeping.TryLock() {
+		return
+	}
+	defer p.sweeping.Unlock()
+	type holding struct {
+		*Account
+		before, now int64
+	}
+	l.mu.Lock()
+	all := make([]holding, 0, p.accounts.Len())
+	for e := p.accounts.Front(); e != nil; e = e.Next() {
+		all = append(all, holding{Account: e.Value.(*Account)})
+	}
+	l.mu.Unlock()
+	for i := range all {
+		all[i].before, all[i].now = all[i].review()
+	}
+	all = slices.DeleteFunc(all, func(h holding) bool { return h.now == 0 })
+	slices.SortStableFunc(all, func(a, b holding) int { return cmp.Or(cmp.Compare(b.before, a.before), cmp.Compare(b.now, a.now)) })
+	// What others add meanwhile is for the next sweep, or this one would go on to the innocent.
+	over := p.limit/8 - p.limit
+	for _, h := range all {
+		over += h.now
+	}
+	for ; over > 0 && len(all) > 0; all = all[1:] {
+		over -= all[0].now
+		all[0].evict(p)
+	}
+}
+
+// grace is how long an honest client may need from its hello to its first request.
+const grace = time.Second
+
+// FreeFile closes the connection that has been idle for the longest, and reports whether there
+// was one. Up to spared are left their first second, or a crowd would push out its own members.
+func (l *Ledger) FreeFile(spared int) bool {
+	for l != nil {
+		l.mu.Lock()
+		oldest, few := l.idle.Front(), l.idle.Len() <= spared
+		l.mu.Unlock()
+		if oldest == nil {
+			break
+		}
+		a := oldest.Value.(idler)
+		if inUse, _ := a.use(); inUse {
+			a.Busy()
+		} else if few && time.Since(a.since) < grace {
+			break
+		} else if a.evict(nil) {
+			return true
+		}
+	}
+	return false
+}
