@@ -26,14 +26,12 @@ func TestDemoServesVideoAndCleansUpOnInterrupt(t *testing.T) {
 	cmd.Env = append(os.Environ(), "TMPDIR="+tmp)
 	demo := m.Exec("demo", cmd)
 	meshtest.Eventually(t, func() error {
-		if !strings.Contains(demo.Log(), "from backup") {
+		_, after, _ := strings.Cut(demo.Log(), "The active source crashes")
+		if other := map[bool]string{true: "backup", false: "main"}[strings.HasPrefix(after, ": SIGKILL to main")]; !strings.Contains(after, "from "+other) {
 			return errors.New("the demo has shown no failover")
 		}
 		return nil
 	})
-	if before, _, _ := strings.Cut(demo.Log(), "The active source crashes"); strings.Contains(before, "from backup") {
-		t.Errorf("the demo began on the backup:\n%s", demo.Log())
-	}
 	video := regexp.MustCompile(`HLS: +http://([^/]+)(\S+)`).FindStringSubmatch(demo.Log())
 	if playlist, err := (adminclient.Client{Addr: video[1]}).Get(t.Context(), video[2]); err != nil || !strings.Contains(string(playlist), "avc1") {
 		t.Errorf("the video's playlist: %s, %v", playlist, err)

@@ -165,6 +165,9 @@ func (a *audience) print(seq uint64, l *line) {
 		if l.viewers < viewerCount {
 			return // some were still joining
 		}
+		if a.printed == 0 && l.sources[standby] {
+			return // a joiner takes the first whole group from either source, and the failback has yet to come
+		}
 		if a.printed == 0 || l.late < a.usual {
 			a.usual = min(l.late, maxUsual)
 		}

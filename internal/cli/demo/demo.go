@@ -19,6 +19,7 @@ import (
 
 const (
 	channel  = "demo/synthetic"
+	standby  = "backup"
 	topology = "mid1-in1 mid2-in2 mid1-in2:3 mid2-in1:3 edge1-mid1 edge1-mid2 edge2-mid1 edge2-mid2"
 	diagram  = `
   main   ──▶ in1 ─── mid1 ─── edge1 ──▶ %d viewers
@@ -62,8 +63,8 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer os.RemoveAll(dir)
 	d := &demo{Options: o, mesh: localmesh.New(o.Binary, dir), sources: map[string]*source{
-		"main":   {name: "main", ingress: "in1", colour: "green"},
-		"backup": {name: "backup", ingress: "in2", colour: "blue", cost: 10},
+		"main":  {name: "main", ingress: "in1", colour: "green"},
+		standby: {name: standby, ingress: "in2", colour: "blue", cost: 10},
 	}}
 	defer d.mesh.Close()
 
