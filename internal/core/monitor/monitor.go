@@ -8,6 +8,8 @@ package monitor
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hitless/hitless/internal/core/feed"
 )
 
@@ -36,10 +38,15 @@ type Table struct {
 	sources map[sourceKey]*source
 	queue   []*source // by the time of their next review
 	urgent  []*source // whose tracks have just become known
+
+	unread    []*source // whose catalogs wait to be parsed, by turn
+	allowance *rate.Limiter
 }
 
 // NewTable returns a table with no sources.
-func NewTable(cfg Config) *Table { return &Table{cfg: cfg, sources: map[sourceKey]*source{}} }
+func NewTable(cfg Config) *Table {
+	return &Table{cfg: cfg, sources: map[sourceKey]*source{}, allowance: rate.NewLimiter(parsedPerSec, maxCatalog)}
+}
 
 // Add starts monitoring a source that has connected.
 func (t *Table) Add(now time.Time, channel, name string) {
@@ -64,6 +71,7 @@ func (t *Table) Remove(now time.Time, channel, name string) {
 
 // Tick reviews the sources that are due. The feeds' Flush must follow.
 func (t *Table) Tick(now time.Time) {
+	t.readWaiting(now)
 	urgent := t.urgent
 	t.urgent = nil
 	for _, s := range urgent {

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxCatalog bounds what is parsed under the core's lock. A rendition takes about 2 KiB.
-	maxCatalog = 256 << 10
 	// longestRest is the most time between requests to a source that has refused its catalog.
 	longestRest = 5 * time.Minute
 )
@@ -29,6 +27,7 @@ type source struct {
 
 	catalog feed.Hold // has no Feed while the source isn't being asked for it
 	askAt   time.Time
+	turn    time.Time         // its rank in Table.unread, if it is there
 	latest  media.Frame       // of the catalog, until it is parsed
 	copy    *feed.Copy        // that it came from,
 	frames  int               // and how many frames that had
@@ -50,11 +49,11 @@ func (s *source) hold(now time.Time, track string, keep time.Duration, l feed.Li
 
 // Changed takes the catalog's latest frame. A first catalog doesn't wait for the next review.
 func (s *source) Changed() {
-	if s.catalog.Feed == nil || len(s.catalog.Copies()) == 0 {
+	if s.catalog.Feed == nil {
 		return
 	}
-	c := s.catalog.Copies()[len(s.catalog.Copies())-1]
-	if len(c.Frames) == 0 || c == s.copy && len(c.Frames) == s.frames {
+	c := s.catalog.Latest()
+	if c == nil || len(c.Frames) == 0 || c == s.copy && len(c.Frames) == s.frames {
 		return
 	}
 	if s.copy == nil {
@@ -73,7 +72,8 @@ func (s *source) review(now time.Time) {
 	declared := s.table.cfg.Declared(s.channel, s.name)
 	hasCatalog := slices.Contains(declared, catalog.Track)
 	s.askForCatalog(now, hasCatalog)
-	s.readCatalog()
+	s.Changed() // a publisher may leave the catalog's group open
+	s.table.readInTurn(now, s)
 	s.holdTracks(now, declared)
 	record := health.Record{Waiting: hasCatalog && s.copy == nil && len(s.tracks) == 0}
 	for _, k := range s.tracks {
@@ -120,16 +120,6 @@ func (s *source) askForCatalog(now time.Time, declared bool) {
 	}
 }
 
-func (s *source) readCatalog() {
-	s.Changed() // a publisher may leave the catalog's group open
-	if _, payload, ok := s.latest.Split(); ok && len(payload) <= maxCatalog {
-		if c, err := catalog.Parse(payload); err == nil {
-			s.formats, s.spoken, s.videos = c.Formats(), c.Languages(), c.Video.Names()
-		}
-	}
-	s.latest = nil
-}
-
 // holdTracks holds a feed for each media track that the source is known to have, and no others.
 func (s *source) holdTracks(now time.Time, declared []string) {
 	cfg := &s.table.cfg
@@ -164,6 +154,6 @@ func (s *source) close(now time.Time) {
 	for _, k := range s.tracks {
 		k.hold.Release()
 	}
-	s.closed, s.catalog, s.tracks, s.copy = true, feed.Hold{}, nil, nil
+	s.closed, s.catalog, s.tracks, s.copy, s.latest = true, feed.Hold{}, nil, nil, nil
 	s.table.cfg.Tell(now, s.channel, s.name, "")
 }

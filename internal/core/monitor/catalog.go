@@ -1,0 +1,49 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/catalog"
+)
+
+// Catalogs are parsed under the shard's lock, at up to 0.2 µs a byte. So all the sources of a table share an allowance.
+const (
+	maxCatalog   = 256 << 10 // a rendition takes about 2 KiB
+	parsedPerSec = 1 << 20
+	// A catalog that has to wait is passed by smaller ones that come up to this much later, for each byte that it has.
+	patience = time.Second / (4 << 10)
+)
+
+// readInTurn parses a source's new catalog, or else leaves it to wait.
+func (t *Table) readInTurn(now time.Time, s *source) {
+	if s.latest == nil || !s.turn.IsZero() || len(t.unread) == 0 && t.read(now, s) {
+		return
+	}
+	s.turn = now.Add(time.Duration(len(s.latest)) * patience)
+	i, _ := slices.BinarySearchFunc(t.unread, s.turn, func(other *source, turn time.Time) int { return other.turn.Compare(turn) })
+	t.unread = slices.Insert(t.unread, i, s)
+}
+
+// readWaiting parses the catalogs whose turn has come.
+func (t *Table) readWaiting(now time.Time) {
+	for len(t.unread) > 0 && t.read(now, t.unread[0]) {
+		s := t.unread[0]
+		t.unread[0], t.unread, s.turn = nil, t.unread[1:], time.Time{}
+		t.urgent = append(t.urgent, s)
+	}
+}
+
+// read parses a source's latest catalog, unless the allowance is spent.
+func (t *Table) read(now time.Time, s *source) bool {
+	if _, payload, ok := s.latest.Split(); ok && len(payload) <= maxCatalog {
+		if !t.allowance.AllowN(now, len(payload)) {
+			return false
+		}
+		if c, err := catalog.Parse(payload); err == nil {
+			s.formats, s.spoken, s.videos = c.Formats(), c.Languages(), c.Video.Names()
+		}
+	}
+	s.latest = nil
+	return true
+}
