@@ -10,4 +10,6 @@
 
 **Cost.** A deliberate edit that drops the file's last link, or a relay or revocation at its very end, or all of `defaults` with its revocations, needs the marker or SIGHUP. It is byte for byte what a cut leaves. The marker loads in earlier releases.
 
-**Tried, and left.** Refusing a strict prefix of the file in force misses the usual case, in which the file being copied is a new one. A relay that starts has no earlier file to compare with, so it takes a valid half, as it does on SIGHUP; the documented copy therefore renames. Links that are reordered and cut in one copy can be lost at this end, though they last while the other end lists them.
+**Tried, and left.** Refusing a strict prefix of the file in force misses the usual case, in which the file being copied is a new one. Links that are reordered and cut in one copy can be lost at this end, though they last while the other end lists them.
+
+**Still open.** A relay that starts, or gets SIGHUP, takes a valid half (`TestARelayDoesNotStartWithHalfAFile`, expected to fail). It keeps nothing on disk to compare with, and to require the end marker would stop every existing file from loading. The documented copy renames, and with `defaults` first, as `hitless init` writes it, no valid half lacks its revocations.

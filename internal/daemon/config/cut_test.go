@@ -1,11 +1,15 @@
 package config
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const (
@@ -82,5 +86,16 @@ func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 		if err := mustParse(t, edited+"\n... # the end\n\n").CheckWhole(inForce, "a"); err != nil {
 			t.Errorf("%s, with an end marker: %v", name, err)
 		}
+	}
+}
+
+func TestARelayDoesNotStartWithHalfAFile(t *testing.T) {
+	knownbug.Always(t, "starts with no revocations")
+	path := filepath.Join(t.TempDir(), "mesh.yaml")
+	if err := os.WriteFile(path, []byte(strings.TrimSuffix(orders[3], defaultsPart)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if m, err := Load(path); err == nil && valuesOf(m.defaults, revokedKey) == nil {
+		t.Error("a relay whose file was cut before its defaults starts with no revocations")
 	}
 }
