@@ -242,8 +242,8 @@ type demand struct {
 	state bool
 }
 
-func (*demand) Set(int, time.Duration) {}
-func (d *demand) Close()               { d.r.with(func() { delete(d.r.sinks, d) }) }
+func (*demand) Set(int, time.Duration, time.Duration) {}
+func (d *demand) Close()                              { d.r.with(func() { delete(d.r.sinks, d) }) }
 
 func (r *relay) IsState(track string) bool { return strings.HasSuffix(track, ".json") }
 

@@ -35,6 +35,7 @@ var (
 	first   = flag.Int("first", 0, "the first seed")
 	show    = flag.Int("show", 1, "failing scenarios to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
+	narrow  = flag.Bool("narrow", false, "leave a link of the first viewer's relay with room for 110 to 190% of the channel")
 	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
 	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
@@ -71,6 +72,9 @@ var generate = sim.Random
 func chooseGenerator() error {
 	if err := chooseScenarios(); err != nil {
 		return err
+	}
+	if draft := generate; *narrow {
+		generate = func(seed uint64) *scenario.Scenario { return sim.Narrowed(draft(seed), seed) }
 	}
 	if draft := generate; *budget > 0 {
 		generate = func(seed uint64) *scenario.Scenario { return sim.Budgeted(draft(seed), *budget) }

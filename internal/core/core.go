@@ -35,7 +35,9 @@ type Config struct {
 	Incarnation uint64   // random
 	StateTracks []string // nil for DefaultStateTracks
 	// Send queues the router's adverts, and all that a Node sends. It may refuse a Begin or a Frame.
-	Send      func(peer string, m wire.Message) bool
+	Send func(peer string, m wire.Message) bool
+	// Outlet, if set, takes a Node's frames instead. See feed.Config.
+	Outlet    func(peer string) feed.Outlet
 	Memory    *feed.Memory // bounds the caches, if set
 	Directory port.Directory
 	OnSwitch  func(status.Switch)

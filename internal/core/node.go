@@ -17,7 +17,7 @@ type Node struct {
 
 // New returns a node with no links.
 func New(cfg Config) *Node {
-	router, shards := Split(cfg, []Output{{Send: cfg.Send}})
+	router, shards := Split(cfg, []Output{{Send: cfg.Send, Outlet: cfg.Outlet}})
 	return &Node{Shard: shards[0], Routes: router.Routes, router: router}
 }
 

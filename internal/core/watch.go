@@ -75,8 +75,11 @@ func dropLingering(watches []*Watch) bool {
 	return i >= 0
 }
 
-// Set gives the number of viewers and their largest budget.
-func (w *Watch) Set(viewers int, budget time.Duration) { w.splicer.SetDemand(viewers, budget) }
+// Set gives the number of viewers and their smallest and largest budgets.
+func (w *Watch) Set(viewers int, least, budget time.Duration) {
+	w.splicer.SetDemand(viewers, budget)
+	w.splicer.SetLeastBudget(least)
+}
 
 // Close takes the sink away.
 func (w *Watch) Close(now time.Time) {

@@ -29,10 +29,10 @@ type demand struct {
 	watch *core.Watch // nil once closed; guarded by the shard's lock
 }
 
-func (d *demand) Set(viewers int, budget time.Duration) {
+func (d *demand) Set(viewers int, least, budget time.Duration) {
 	d.do(func(*core.Shard, time.Time) {
 		if d.watch != nil {
-			d.watch.Set(viewers, budget)
+			d.watch.Set(viewers, least, budget)
 		}
 	})
 }

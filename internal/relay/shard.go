@@ -106,6 +106,8 @@ func (s *shard) applyArrivals(now time.Time) {
 			s.links.Fail(a.peer, err)
 		} else if closed, ok := a.Message.(wire.Unsubscribe); ok {
 			s.outbox.Drop(a.peer, closed.ID)
+		} else if update, ok := a.Message.(wire.Update); ok {
+			s.outbox.Revise(a.peer, update.ID, update.Want)
 		}
 	}
 	clear(batch)

@@ -105,9 +105,9 @@ func (r *rig) Frame(_ string, _ media.Seq, f media.Frame) {
 
 type demand struct{}
 
-func (demand) Set(int, time.Duration)  {}
-func (demand) Close()                  {}
-func (*rig) IsState(track string) bool { return track == "catalog.json" }
+func (demand) Set(int, time.Duration, time.Duration) {}
+func (demand) Close()                                {}
+func (*rig) IsState(track string) bool               { return track == "catalog.json" }
 
 func (r *rig) Watch(channel, _ string, _ time.Duration, sink port.Sink) (port.Demand, error) {
 	r.note("watch", channel)

@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -47,7 +48,7 @@ func (r *relay) boot() simnet.Node {
 	}
 	r.upstream, r.downstream = map[feedKey][]string{}, map[feedKey][]string{}
 	r.node = core.New(core.Config{
-		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Directory: r,
+		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Outlet: r.outlet, Directory: r,
 		OnSwitch: func(s status.Switch) {
 			w.logf("%s %s: %s at group %d: %s %v to %s %v", r.Name, s.Track, s.Cause, s.Group, s.From.Source, s.From.Hops, s.To.Source, s.To.Hops)
 		},
@@ -124,20 +125,24 @@ func (r *relay) Receive(now time.Time, peer string, m wire.Message) error {
 	return r.node.Receive(now, peer, m)
 }
 
-// send checks that no feed loops. Every hop list must be free of repeats, and a
-// frame may only pass to a feed whose list is its own with this relay in front.
+// outlet checks that a frame passes only to a feed whose hop list is its own with this relay in front.
+func (r *relay) outlet(peer string) feed.Outlet {
+	return func(f wire.Frame, expires time.Time) bool {
+		if hops := r.downstream[feedKey{peer, f.ID}]; r.passing != nil && !slices.Equal(hops[1:], r.passing) {
+			r.world.breach("loop", "%s passes a frame that came by %v to a feed by %v", r.Name, r.passing, hops)
+		}
+		return r.SendFrame(peer, f, expires)
+	}
+}
+
+// send checks that every hop list is free of repeats.
 func (r *relay) send(peer string, m wire.Message) bool {
 	w := r.world
-	switch m := m.(type) {
-	case wire.Subscribe:
+	if m, ok := m.(wire.Subscribe); ok {
 		r.upstream[feedKey{peer, m.ID}] = m.Hops
 		all := slices.Sorted(slices.Values(append([]string{r.Name}, m.Hops...)))
 		if m.Hops[0] != peer || len(slices.Compact(all)) != len(m.Hops)+1 {
 			w.breach("loop", "%s asks %s for a feed by %v", r.Name, peer, m.Hops)
-		}
-	case wire.Frame:
-		if hops := r.downstream[feedKey{peer, m.ID}]; r.passing != nil && !slices.Equal(hops[1:], r.passing) {
-			w.breach("loop", "%s passes a frame that came by %v to a feed by %v", r.Name, r.passing, hops)
 		}
 	}
 	if r.countRequest(m); r.requests > 2*maxRequests*len(w.channels) {

@@ -195,11 +195,11 @@ func (w *world) logMessage(from *relay, to string, m wire.Message) {
 	}
 	var text string
 	switch m := m.(type) {
-	case wire.Frame, wire.Advert:
+	case wire.Frame, wire.Mark, wire.Advert:
 		return
 	case wire.Progress:
-		text = fmt.Sprintf("{ID:%d State:%d Doubt:%v Head:%d Whole:%v Born:%v Period:%v Steady:%v Lag:%v}",
-			m.ID, m.State, m.Doubt, m.Head, m.Whole, max(m.Born.Sub(simnet.Start), never), m.Period, m.Steady, m.Lag)
+		text = fmt.Sprintf("{ID:%d State:%d Doubt:%v Head:%d Whole:%v Born:%v Period:%v Steady:%v Lag:%v Backlog:%v}",
+			m.ID, m.State, m.Doubt, m.Head, m.Whole, max(m.Born.Sub(simnet.Start), never), m.Period, m.Steady, m.Lag, m.Backlog)
 	case wire.Begin:
 		text = fmt.Sprintf("{ID:%d Seq:%d Born:%v Skip:%d}", m.ID, m.Seq, m.Born.Sub(simnet.Start), m.Skip)
 	case wire.End:

@@ -86,3 +86,17 @@ func Near(s *scenario.Scenario, seed uint64) *scenario.Scenario {
 	}
 	return s
 }
+
+// Narrowed leaves a link of the first viewer's relay with room for one copy of the channel and not for two: 110 to 190%
+// of what must cross it. Frames are small here, so that is counted with their headers.
+func Narrowed(draft *scenario.Scenario, seed uint64) *scenario.Scenario {
+	const frameHeaders, groupHeaders = 20, 48
+	g, c := newGenerator(seed, 4), draft.Channels[0]
+	links := slices.DeleteFunc(slices.Clone(draft.Mesh.Links), func(l scenario.Link) bool { return !slices.Contains(l.Between, draft.Viewers[0].At[0]) })
+	copyRate := float64(8*max(len(c.Tracks), 1)*(c.Frames*(frameSize+frameHeaders)+groupHeaders)) / c.Group.Seconds()
+	draft.Faults = append(draft.Faults, scenario.Fault{
+		Do: scenario.Slow, Links: [][]string{pick(g, links...).Between}, At: g.between(time.Millisecond, 8*time.Second),
+		Rate: scenario.Rate(int(copyRate) * (110 + g.IntN(81)) / 100),
+	})
+	return draft
+}

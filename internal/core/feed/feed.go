@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ type Feed struct {
 	upstream wire.Report
 	lag      lag   // at the ingress
 	stray    stray // likewise
+	backlog  backlog
 
 	// Downstream.
 	requesters []*requester
@@ -38,6 +40,7 @@ type Feed struct {
 	// What each frame needs lies together. A relay gets to a feed's next frame only
 	// after hundreds of others', so its cost is the number of places that it is fetched from.
 	cache
+	timed    bool       // its frames are marked
 	open     []*Copy    // being received
 	carrying []Listener // the listeners that carry
 	room     struct {   // for as many of those as is usual
@@ -64,11 +67,18 @@ func (f *Feed) from(peer string) bool { return !f.local() && f.hops[1] == peer }
 // merged is the one request that covers every requester's.
 func (f *Feed) merged() wire.Want {
 	var all wire.Want
+	need := media.MaxBudget
 	for _, r := range f.requesters {
 		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
+		if r.want.Carry {
+			all.Timed, need = all.Timed || r.want.Timed, min(need, cmp.Or(r.want.Need, r.want.Keep))
+		}
 		if r.want.Carry && (!all.Carry || r.want.From < all.From) {
 			all.Carry, all.From = true, r.want.From
 		}
+	}
+	if need < all.Keep {
+		all.Need = need
 	}
 	return all
 }
@@ -101,6 +111,13 @@ func (f *Feed) request(now time.Time) {
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
 		want.Carry, want.From = true, f.asked.From // until Tick looks again
 	}
+	if f.asked.Timed && !want.Timed {
+		f.stopMeasuring()
+	} else if f.asked.Carry && !f.asked.Timed && want.Timed {
+		f.backlog.blind = true
+		f.publish()
+	}
+	want.Omit = f.backlog.omit
 	earlier := want.Carry && (!f.asked.Carry || want.From < f.asked.From)
 	if want.Carry && !earlier {
 		want.From = f.asked.From
@@ -187,11 +204,18 @@ func (f *Feed) recounts() bool {
 
 // Apply takes a message from upstream. The feed's ID in it is not looked at.
 func (f *Feed) Apply(now time.Time, m wire.Message) {
+	f.table.now = now
 	switch m := m.(type) {
 	case wire.Frame:
-		if c := f.openCopy(m.Tag); c != nil {
+		c := f.openCopy(m.Tag)
+		if c != nil {
 			f.frame(now, c, m.Data)
 		}
+		if f.timed {
+			f.measure(now, c, len(m.Data))
+		}
+	case wire.Mark:
+		f.marked(now, m)
 	case wire.Progress:
 		newLife := m.Life != f.upstream.Life
 		if f.upstream = m.Report; f.local() {
@@ -266,6 +290,10 @@ func (f *Feed) frame(now time.Time, c *Copy, data media.Frame) {
 		f.size += len(data)
 		c.forward()
 	}
+	f.heard(now)
+}
+
+func (f *Feed) heard(now time.Time) {
 	for _, l := range f.carrying {
 		l.Heard(now)
 	}
@@ -290,6 +318,7 @@ func (f *Feed) end(c *Copy, m wire.End) {
 	if m.Born.Before(c.Born) {
 		c.Born = m.Born
 	}
+	f.gotWhole(f.table.now, c)
 	f.settle(c)
 	f.keepLatest(c.Life)
 }
@@ -319,7 +348,7 @@ func (f *Feed) publish() {
 	if f.local() {
 		report.Lag, report.Stray = f.lag.now, f.stray.now
 	}
-	if report == f.report {
+	if report.Backlog = f.backlog.worst(report.Backlog); report == f.report {
 		return
 	}
 	f.report = report

@@ -29,6 +29,8 @@ type transfer struct {
 	id      wire.FeedID
 	expires time.Time // when the group becomes too old for the peer, if ever
 	next    int       // index of the next frame to send
+	timed   bool
+	marked  time.Time
 }
 
 func (r *requester) send(m wire.Message) bool { return r.feed.table.cfg.Send(r.link.peer, m) }
@@ -36,10 +38,14 @@ func (r *requester) send(m wire.Message) bool { return r.feed.table.cfg.Send(r.l
 func (r *requester) set(now time.Time, want wire.Want) {
 	want.Keep = min(want.Keep, media.MaxBudget)
 	old := r.want
+	r.feed.table.now = now
 	if want.Carry && old.Carry && want.From >= old.From {
 		want.From, want.Skip, want.Life = old.From, old.Skip, old.Life
 	}
 	if r.want = want; want.Carry {
+		if want.Timed != old.Timed || want.Omit != old.Omit {
+			r.revise()
+		}
 		for _, c := range r.feed.copies {
 			if old.Carry && c.Seq >= old.From {
 				break
@@ -59,13 +65,28 @@ func (r *requester) stop() {
 	}
 }
 
+// revise applies a new request to the transfers under way.
+func (r *requester) revise() {
+	for _, c := range r.feed.copies {
+		i := slices.IndexFunc(c.sends, func(t transfer) bool { return t.to == r })
+		switch {
+		case i < 0:
+		case r.want.Omit.Has(c.Seq):
+			c.sends = slices.Delete(c.sends, i, i+1)
+			r.send(wire.Abort{ID: r.id, Tag: c.tag()})
+		default:
+			c.sends[i].timed = r.want.Timed
+		}
+	}
+}
+
 // offer starts sending c if the requester is a peer that wants it.
 func (r *requester) offer(now time.Time, c *Copy) {
 	w := r.want
-	if r.link == nil || !w.Carry || c.Seq < w.From || c.Dead || r.feed.stale(now, c.Born, w.Keep) {
+	if r.link == nil || !w.Carry || c.Seq < w.From || w.Omit.Has(c.Seq) || c.Dead || r.feed.stale(now, c.Born, w.Keep) {
 		return
 	}
-	t := transfer{to: r, outlet: r.link.outlet, id: r.id}
+	t := transfer{to: r, outlet: r.link.outlet, id: r.id, timed: w.Timed}
 	if w.Keep > 0 {
 		t.expires = c.Born.Add(w.Keep)
 	}
@@ -115,6 +136,9 @@ func (c *Copy) forward() {
 func (t *transfer) advance(c *Copy) bool {
 	r := t.to
 	for ; t.next < len(c.Frames); t.next++ {
+		if t.timed {
+			t.mark(c)
+		}
 		if !t.outlet(wire.Frame{ID: t.id, Tag: c.tag(), Data: c.Frames[t.next]}, t.expires) {
 			r.refused()
 			r.send(wire.Abort{ID: r.id, Tag: c.tag()})

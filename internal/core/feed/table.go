@@ -66,6 +66,7 @@ type link struct {
 	peer   string
 	outlet Outlet
 	quiet  bool
+	came   traffic
 	asked  int                        // feeds so far
 	up     map[wire.FeedID]*Feed      // what we asked of the peer
 	down   map[wire.FeedID]*requester // what the peer asked of us
@@ -79,6 +80,7 @@ type Table struct {
 	byOrigin map[origin][]*Feed
 	dirty    []*Feed
 	swept    time.Time
+	now      time.Time // of the event in hand
 	shed     uint64
 }
 
@@ -96,7 +98,7 @@ func NewTable(cfg Config) *Table {
 // Feeds returns every feed. The slice is valid until the table next changes.
 func (t *Table) Feeds() []*Feed { return t.feeds }
 
-// Shed counts the groups that a full link refused.
+// Shed counts the groups that a full link refused, or that this relay had one leave out.
 func (t *Table) Shed() uint64 { return t.shed }
 
 // Forwarding reports whether any peer gets frames from this relay.
@@ -137,7 +139,8 @@ func (t *Table) LinkDown(peer string) {
 		if f.from(peer) {
 			f.link, f.asked, f.open = nil, wire.Want{}, nil
 			f.upstream.State, f.upstream.Doubt = wire.Broken, false
-			f.publish()
+			f.upstream.Backlog = wire.Backlog{}
+			f.stopMeasuring()
 		}
 	}
 }
@@ -179,7 +182,13 @@ func (t *Table) Receive(now time.Time, peer string, m wire.Message) error {
 		return nil
 	}
 	id, _ := wire.FeedOf(m) // feeds are numbered from 1
-	if f := l.up[id]; f != nil {
+	f := l.up[id]
+	if frame, ok := m.(wire.Frame); ok {
+		if l.came.all += len(frame.Data); f == nil || !f.asked.Carry {
+			l.came.unwanted += len(frame.Data)
+		}
+	}
+	if f != nil {
 		f.Apply(now, m)
 	}
 	return nil
@@ -247,7 +256,7 @@ func (t *Table) Flush(now time.Time) {
 		return
 	}
 	batch := t.dirty
-	t.dirty = nil
+	t.dirty, t.now = nil, now
 	slices.SortStableFunc(batch, func(a, b *Feed) int { return cmp.Compare(b.viewers, a.viewers) })
 	for _, f := range batch {
 		f.dirty = false
@@ -271,10 +280,11 @@ func (t *Table) Tick(now time.Time) {
 	if now.Sub(t.swept) < sweepEvery {
 		return
 	}
-	t.swept = now
+	t.swept, t.now = now, now
 	for i := len(t.feeds) - 1; i >= 0; i-- {
 		f := t.feeds[i]
 		f.evict(now)
+		f.fade(now)
 		for _, r := range f.requesters {
 			r.retry(now)
 		}

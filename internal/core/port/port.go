@@ -77,8 +77,8 @@ type Edge interface {
 
 // Demand is a sink's hold on a track.
 type Demand interface {
-	// Set reports the number of viewers and the largest budget among them.
-	Set(viewers int, budget time.Duration)
+	// Set reports the number of viewers and the smallest and largest budgets among them.
+	Set(viewers int, least, budget time.Duration)
 	// Close stops the sink's calls before it returns.
 	Close()
 }

@@ -248,9 +248,12 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	} else if c.role == retired {
 		want.Lag, want.Stray = c.want.Lag, c.want.Stray // it is about to be closed, which is not worth an update
 	}
-	if c.refetch = s.wasShed(now, c); c.refetch {
-		s.host.Wake(s) // a feed that carries anew is sent its cached groups again
+	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c); c.refetch {
+		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
 	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
+		if want.Timed = s.timed(now); s.least < s.budget {
+			want.Need = s.least
+		}
 		if want.Carry, want.From = true, s.output.next; c.want.Carry {
 			want.From = min(want.From, c.want.From)
 		}
@@ -262,7 +265,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 // finished, and has room again: the report of its end was punctual.
 func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
 	r := &c.report
-	if !c.want.Carry || !c.live() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin {
+	if !c.want.Carry || !c.live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin {
 		return false
 	}
 	g := c.hold.Copy(r.Head)

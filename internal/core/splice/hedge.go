@@ -23,6 +23,8 @@ type failover struct {
 	troubleAt time.Time // when the active route was last in trouble
 	helpless  time.Time // since when no standby has been hopeful either
 	search    search
+	narrow    narrow
+	slippedAt time.Time // when the active route's frames were last a little late
 	// longShots counts those that the present trouble has taken from the ration.
 	longShots int
 
@@ -38,6 +40,9 @@ func (s *Splicer) hedge(now time.Time) {
 	f := &s.failover
 	cause := s.trouble(now, s.active)
 	s.endHedges(now, cause)
+	if s.thinOut(now, cause) {
+		return
+	}
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
 	}
@@ -178,7 +183,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.finished(g.Seq) {
 		return true // no link is to blame for a short group, and viewers are waiting for the other copy
 	}
-	if s.backsOff(now, c, cause) || transient(cause) && !s.looksQuicker(now, c) {
+	if s.crowds(now, c) || s.backsOff(now, c, cause) || transient(cause) && !s.looksQuicker(now, c) {
 		return false
 	}
 	if !c.finished(s.output.next) {

@@ -103,8 +103,11 @@ func (s *Splicer) lastFrame(c *candidate) time.Time {
 }
 
 // reached returns when the latest frame of a carrying route should have come.
-func (s *Splicer) reached(c *candidate) time.Time {
-	if g := c.hold.Copy(s.output.next); g != nil && (s.stamped() || c.report.Unstamped) {
+func (s *Splicer) reached(c *candidate) time.Time { return s.reachedIn(c, c.hold.Copy(s.output.next)) }
+
+// reachedIn is reached for a route whose latest frame is of g.
+func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
+	if g != nil && (s.stamped() || c.report.Unstamped) {
 		played := playTime(c, g)
 		if c.report.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())

@@ -21,6 +21,7 @@
 //	failover.go   what counts as trouble
 //	pause.go      what this relay's own pauses excuse
 //	hedge.go      which other routes are asked then
+//	crowd.go      which of them a full link has room for
 //	standby.go    whether one of them can be counted on
 //	detour.go     paths outside the plan, and the witness
 //	verdict.go    when one of them takes over
@@ -88,7 +89,8 @@ type Splicer struct {
 	path, track    string
 	isState        bool
 	sink           port.Sink
-	budget         time.Duration
+	budget         time.Duration // the largest among the viewers
+	least          time.Duration // and the smallest
 	viewers        int
 	created, due   time.Time // due: when Step next has something to look at
 	Queued         bool      // for the Host's use, to wake it only once
@@ -138,6 +140,14 @@ func (s *Splicer) SetDemand(viewers int, budget time.Duration) {
 	}
 	if budget = min(budget, media.MaxBudget).Round(time.Millisecond); budget != s.budget {
 		s.budget = max(budget, time.Millisecond)
+		s.host.Wake(s)
+	}
+}
+
+// SetLeastBudget gives the smallest budget among the viewers. A link that can't serve both ends of the range serves this one.
+func (s *Splicer) SetLeastBudget(budget time.Duration) {
+	if budget = budget.Round(time.Millisecond); budget != s.least {
+		s.least = budget
 		s.host.Wake(s)
 	}
 }

@@ -50,6 +50,10 @@ type Want struct {
 	From  media.Seq     // first group to carry
 	Skip  int           // frames of group From that the requester has already,
 	Life  Life          // and the life that they came from
+
+	Timed bool          // send Marks with the frames
+	Need  time.Duration // the shortest budget among the viewers, if that is less than Keep, or else 0; whole ms
+	Omit  Range         // groups that would cross this link too late
 }
 
 // NoLag is the Lag of a source that is seen to be behind no other.
@@ -85,6 +89,8 @@ type Report struct {
 	Leeway time.Duration
 	// Slip is how much later this source's dates have become, since it fell behind and was called live again. Whole ms.
 	Slip time.Duration
+	// Backlog is known only while the feed is Timed.
+	Backlog Backlog
 }
 
 // The messages below travel downstream, on a media connection, and keep their
@@ -142,6 +148,8 @@ func FeedOf(m Message) (FeedID, bool) {
 	case End:
 		return m.ID, true
 	case Abort:
+		return m.ID, true
+	case Mark:
 		return m.ID, true
 	default:
 		return 0, false

@@ -34,6 +34,7 @@ const (
 	kindRosters
 	kindHealth
 	kindSite
+	kindMark
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -110,6 +111,8 @@ func (c *coder) write(m Message) kind {
 		return m.code(c)
 	case Abort:
 		return m.code(c)
+	case Mark:
+		return m.code(c)
 	case Large:
 		return m.code(c)
 	case Piece:
@@ -138,6 +141,7 @@ var readers = [...]func(*coder) Message{
 	kindBegin:       read((*Begin).code),
 	kindEnd:         read((*End).code),
 	kindAbort:       read((*Abort).code),
+	kindMark:        read((*Mark).code),
 	kindLarge:       read((*Large).code),
 	kindPiece:       read((*Piece).code),
 }
@@ -244,12 +248,17 @@ func (m *Unsubscribe) code(c *coder) kind {
 }
 
 func (w *Want) code(c *coder) {
-	c.flags(&w.Carry, &w.Stray)
+	c.flags(&w.Carry, &w.Stray, &w.Timed)
 	c.duration(&w.Keep, time.Millisecond)
 	c.duration(&w.Lag, time.Millisecond)
 	number64(c, &w.From)
 	number(c, &w.Skip, media.MaxGroupFrames)
 	number64(c, &w.Life)
+	if c.optional(w.Need != 0 || w.Omit != Range{}) {
+		c.duration(&w.Need, time.Millisecond)
+		number64(c, &w.Omit.First)
+		number(c, &w.Omit.Count, MaxOmitted)
+	}
 }
 
 func (m *Progress) code(c *coder) kind {
@@ -268,9 +277,15 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
-	if c.optional(m.Basis != media.Guessed || m.Slip != 0) {
+	backlog := m.Backlog != Backlog{}
+	if c.optional(m.Basis != media.Guessed || m.Slip != 0 || backlog) {
 		number(c, &m.Basis, media.Contradicted)
 		c.duration(&m.Slip, time.Millisecond)
+	}
+	if c.optional(backlog) {
+		c.duration(&m.Backlog.Wait, time.Millisecond)
+		number(c, &m.Backlog.Link, MaxHops)
+		c.flags(&m.Backlog.Shed, &m.Backlog.Blind)
 	}
 	if c.reading && m.Life != 0 && m.Timescale == 0 {
 		c.fail("a track's timescale is 0")
@@ -300,6 +315,14 @@ func (m *Abort) code(c *coder) kind {
 	number64(c, &m.ID)
 	octet(c, &m.Tag)
 	return kindAbort
+}
+
+func (m *Mark) code(c *coder) kind {
+	number64(c, &m.ID)
+	octet(c, &m.Tag)
+	c.instant(&m.Due)
+	number(c, &m.Size, math.MaxInt32)
+	return kindMark
 }
 
 func (m *Large) code(c *coder) kind {

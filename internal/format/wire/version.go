@@ -5,12 +5,15 @@ import "github.com/hitless/hitless/internal/format/media"
 // The protocol versions that this build speaks.
 const (
 	OldestVersion = 1
-	NewestVersion = 3
+	NewestVersion = 4
 )
 
 // ForVersion returns as much of m as a peer of that version understands, or nil if that is
 // nothing. Each version only adds to the last, so one reader serves all.
 func ForVersion(m Message, version uint64) Message {
+	if version < 4 {
+		m = withoutBacklogs(m)
+	}
 	if _, ok := m.(Site); ok && version < 3 {
 		return nil
 	}
@@ -40,4 +43,22 @@ func ForVersion(m Message, version uint64) Message {
 		}
 	}
 	return m
+}
+
+func withoutBacklogs(m Message) Message {
+	switch m := m.(type) {
+	case Mark:
+		return nil
+	case Subscribe:
+		m.Want.Timed, m.Want.Need, m.Want.Omit = false, 0, Range{}
+		return m
+	case Update:
+		m.Want.Timed, m.Want.Need, m.Want.Omit = false, 0, Range{}
+		return m
+	case Progress:
+		m.Backlog = Backlog{}
+		return m
+	default:
+		return m
+	}
 }

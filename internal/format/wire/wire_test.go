@@ -84,7 +84,7 @@ func fill(v reflect.Value, n *int) {
 func samples() (all []Message) {
 	for _, zero := range []Message{
 		Hello{}, Goodbye{}, Terms{}, Heartbeat{}, Idle{}, Fence{}, Site{}, Advert{}, Subscribe{},
-		Update{}, Unsubscribe{}, Progress{}, Begin{}, Frame{}, End{}, Abort{},
+		Update{}, Unsubscribe{}, Progress{}, Begin{}, Frame{}, End{}, Abort{}, Mark{},
 	} {
 		v := reflect.New(reflect.TypeOf(zero)).Elem()
 		fill(v, new(int))
@@ -126,6 +126,20 @@ func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
 	}
 	if ForVersion(Advert{Rosters: true}, 1) != nil || ForVersion(Advert{}, 1) == nil {
 		t.Error("version 1 takes every advert but rosters")
+	}
+}
+
+func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
+	want := Want{Carry: true, Timed: true, Need: time.Second, Omit: Range{First: 7, Count: 2}}
+	for _, c := range []struct{ full, old Message }{
+		{Mark{ID: 1}, nil},
+		{Update{Want: want}, Update{Want: Want{Carry: true}}},
+		{Subscribe{Want: want}, Subscribe{Want: Want{Carry: true}}},
+		{Progress{Report: Report{Backlog: Backlog{Wait: time.Second, Link: 1, Shed: true, Blind: true}}}, Progress{}},
+	} {
+		if !reflect.DeepEqual(ForVersion(c.full, 3), c.old) || !reflect.DeepEqual(ForVersion(c.full, 4), c.full) {
+			t.Errorf("%T goes to the wrong versions", c.full)
+		}
 	}
 }
 

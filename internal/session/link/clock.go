@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -22,6 +23,7 @@ type clock struct {
 	in, out time.Duration // least (arrival - reading), towards us and towards the peer
 	at      time.Duration // our time at the last reading
 	started bool
+	recent  [3]time.Duration // the latest (arrival - reading)
 }
 
 func (c *clock) now() time.Duration { return time.Since(c.epoch) }
@@ -31,7 +33,10 @@ func (c *clock) observe(reading, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	least := now - reading
-	if c.started {
+	if !c.started {
+		c.recent = [...]time.Duration{least, least, least}
+	} else {
+		c.recent = [...]time.Duration{c.recent[1], c.recent[2], least}
 		least = min(least, c.in+(now-c.at)/driftDivisor)
 	}
 	c.in, c.at, c.started = least, now, true
@@ -57,6 +62,14 @@ func (c *clock) roundTrip() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return max(c.in+c.out, 0)
+}
+
+// delay returns how long a message takes to come if it waits behind no media. A path that
+// has become longer shows in it at once, as it doesn't in the round trip.
+func (c *clock) delay() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(slices.Min(c.recent[:])-(c.in-c.out)/2, 0)
 }
 
 // peerEpoch returns the peer's zero, on our clock.

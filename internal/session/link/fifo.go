@@ -13,6 +13,8 @@ func (f *fifo[T]) all() []T { return f.items[f.head:] }
 func (f *fifo[T]) first() T { return f.items[f.head] }
 func (f *fifo[T]) push(v T) { f.items = append(f.items, v) }
 
+func (f *fifo[T]) insert(i int, v T) { f.items = slices.Insert(f.items, f.head+i, v) }
+
 func (f *fifo[T]) pop() T {
 	v := f.first()
 	clear(f.items[f.head : f.head+1])

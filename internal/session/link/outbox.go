@@ -114,6 +114,15 @@ func (o *Outbox) Drop(peer string, id wire.FeedID) {
 	}
 }
 
+// Revise drops what a feed has waiting that the peer's new request makes useless.
+func (o *Outbox) Revise(peer string, id wire.FeedID, want wire.Want) {
+	if out, useless := o.outlet(peer), want.Sieve(); out != nil && useless != nil {
+		b := out.bufferOf(id)
+		b.handOver()
+		b.sender.sift(id, useless)
+	}
+}
+
 func (out *outlet) bufferOf(id wire.FeedID) *buffer {
 	if b := out.moved[id]; b != nil {
 		return b

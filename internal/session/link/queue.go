@@ -32,7 +32,8 @@ const (
 // A queue decides the order in which a media lane sends. Only the order within
 // a feed is fixed. Live feeds take turns, and all go before any burst. Bursts
 // go one at a time, in the order in which they began, because half of every
-// group is of no use to anybody. The queue does no I/O and reads no clock.
+// group is of no use to anybody. For the same reason, one that goes on with a
+// group goes first. The queue does no I/O and reads no clock.
 type queue struct {
 	feeds       map[wire.FeedID]*backlog // those with something to send
 	live        fifo[*backlog]           // may still hold feeds that have moved to bursts
@@ -97,9 +98,19 @@ func (q *queue) add(id wire.FeedID, e entry) {
 	q.count(b, e, 1)
 	waited := (e.at - b.entries.first().at).Seconds()
 	if !b.burst && (b.frames > liveFrames+int(waited*liveFrameRate) || b.bytes > liveBytes+int(waited*liveByteRate)) {
-		b.burst = true
-		q.bursts.push(b)
+		if b.burst = true; b.continues() {
+			q.bursts.insert(min(q.cut, 1), b) // but not into the middle of a frame
+		} else {
+			q.bursts.push(b)
+		}
 	}
+}
+
+// continues reports whether the peer has the start of the first group that waits.
+func (b *backlog) continues() bool {
+	entries := b.entries.all()
+	i := slices.IndexFunc(entries, func(e entry) bool { return refusable(e.msg) })
+	return i >= 0 && entries[i].size > 0
 }
 
 // over reports whether a feed, whose backlog may be nil, is past the bounds.
@@ -163,6 +174,22 @@ scan:
 		}
 	}
 	b.entries.deleteFunc(func(e entry) bool { return e.msg == nil })
+}
+
+// sift drops some of what a feed has waiting.
+func (q *queue) sift(id wire.FeedID, useless func(wire.Message) bool) {
+	b := q.feeds[id]
+	if b == nil {
+		return
+	}
+	for i, e := range b.entries.all() {
+		if useless(e.msg) {
+			q.discard(b, i)
+		}
+	}
+	if b.entries.deleteFunc(func(e entry) bool { return e.msg == nil }); b.entries.len() == 0 {
+		delete(q.feeds, id)
+	}
 }
 
 // remove takes out all that a feed has waiting.

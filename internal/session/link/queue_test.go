@@ -133,3 +133,35 @@ func push(q *queue, id wire.FeedID, m wire.Message, now time.Duration) bool {
 	f, _ := m.(wire.Frame)
 	return q.push(id, entry{msg: m, size: len(f.Data), at: now})
 }
+
+func TestARequestTakesItsUselessFramesOutOfTheQueue(t *testing.T) {
+	numbered := func(seq media.Seq) []wire.Message {
+		f := frame(1, 10)
+		f.Tag = wire.Tag(seq)
+		return []wire.Message{wire.Begin{ID: 1, Seq: seq}, wire.Mark{ID: 1, Tag: f.Tag}, f, wire.End{ID: 1, Tag: f.Tag, Frames: 1}}
+	}
+	report, omitted, kept, sameTag := []wire.Message{wire.Progress{ID: 1}}, numbered(5), numbered(6), numbered(5+256)
+	for name, c := range map[string]struct {
+		want wire.Want
+		left []wire.Message
+	}{
+		"withdrawn": {wire.Want{}, report},
+		"omitted":   {wire.Want{Carry: true, Omit: wire.Range{First: 5, Count: 1}}, slices.Concat(omitted[3:], report, kept, sameTag)},
+	} {
+		var q queue
+		pushAll(&q, 0, slices.Concat(omitted[1:], report, kept, sameTag)...)
+		q.sift(1, c.want.Sieve())
+		if got := q.take(nil, 0, 1<<20, true); !reflect.DeepEqual(got, c.left) || q.entries+q.bytes+q.unrefusable != 0 {
+			t.Errorf("%s: got %v, and %+v is left", name, got, q)
+		}
+	}
+}
+
+func TestABurstThatGoesOnWithAGroupGoesFirst(t *testing.T) {
+	var q queue
+	pushAll(&q, 0, group(1, 10_000)...)
+	pushAll(&q, 0, group(2, 10_000)[40:]...)
+	if q.take(nil, 0, 30*10_000, true); q.feeds[2] != nil {
+		t.Error("the rest of a group waits behind the whole of another")
+	}
+}

@@ -22,6 +22,10 @@ func (l *link) receive(index int) error {
 		// What came before a Goodbye or a fault still counts.
 		kept := batch[:0]
 		for _, m := range batch {
+			if mark, ok := m.(wire.Mark); ok {
+				mark.Due = mark.Due.Add(l.clock.delay())
+				m = mark
+			}
 			var keep bool
 			if keep, err = handle(m); err != nil {
 				break

@@ -170,6 +170,14 @@ func (s *mediaSender) remove(id wire.FeedID) []entry {
 	return append([]entry{fence}, entries...)
 }
 
+// sift drops some of what a feed has waiting.
+func (s *mediaSender) sift(id wire.FeedID, useless func(wire.Message) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queueInbox()
+	s.queue.sift(id, useless)
+}
+
 // adopt queues what remove returned from another sender.
 func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
 	s.mu.Lock()

@@ -86,8 +86,8 @@ func (r *rig) Watch(_, track string, _ time.Duration, sink port.Sink) (port.Dema
 	return demand{r, track}, nil
 }
 
-func (*rig) IsState(track string) bool { return track == "catalog.json" }
-func (demand) Set(int, time.Duration)  {}
+func (*rig) IsState(track string) bool               { return track == "catalog.json" }
+func (demand) Set(int, time.Duration, time.Duration) {}
 
 func (d demand) Close() {
 	d.mu.Lock()

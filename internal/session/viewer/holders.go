@@ -117,5 +117,9 @@ func (h *Hub) reportDemand(t *track) {
 	}
 	budget = t.budget
 	t.mu.Unlock()
-	t.demand.Set(holders, budget)
+	least := budget
+	for b := range t.holds {
+		least = min(least, b)
+	}
+	t.demand.Set(holders, least, budget)
 }

@@ -5,33 +5,42 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
+	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Any working path counts, however poor. These say when a poor one still works.
 const (
 	// linkRoom is how many times one copy of every channel a slowed link must carry.
-	linkRoom = 1.5
+	linkRoom = 1.1
+	// leastShare is how much of that a narrower one must carry for any group to be owed.
+	leastShare = 0.75
 	// leastSpeed is the share of the time for which a starved relay must run.
-	leastSpeed = 0.2
+	leastSpeed = 0.1
 	// lastResortTime is how long a draining relay forwards what has no other way.
 	lastResortTime = 8 * time.Second
 	// ageRoom is how much of its budget a group must have left after such a path.
 	ageRoom = 250 * time.Millisecond
 )
 
-// newCarrying returns the history of the quickest paths that can carry every
-// channel, slow and starved ones too. A drain takes no relay out of it.
-func newCarrying(p *plan.Plan, faults []*plan.Fault) *history {
-	var all scenario.Rate
+// everyChannel returns the rate of one copy of each.
+func everyChannel(p *plan.Plan) (all scenario.Rate) {
 	for _, c := range p.Channels {
 		all += c.Bitrate * scenario.Rate(len(c.Tracks))
 	}
+	return all
+}
+
+// newCarrying returns the history of the quickest paths that can carry every
+// channel, slow and starved ones too. A drain takes no relay out of it.
+func newCarrying(p *plan.Plan, faults []*plan.Fault) *history {
+	all := everyChannel(p)
 	h := newHistory(p, faults, settleTime, func(f *plan.Fault) bool { return impairs(f) && f.Do != scenario.Drain })
 	h.quickest = true
 	h.delays = func(f *plan.Fault) (time.Duration, bool) {
 		switch {
-		case f.Do == scenario.Slow && (f.Rate == 0 || f.Rate >= linkRoom*all):
+		case f.Do == scenario.Slow && (f.Rate == 0 || float64(f.Rate/all) >= linkRoom):
 			return f.By, true
 		case f.Do == scenario.Starve && f.Speed >= leastSpeed:
 			return scenario.StarvePeriod, true
@@ -90,4 +99,35 @@ func (w *world) detour(c *plan.Channel, track string, group, relay int) (latest 
 		}
 	}
 	return latest
+}
+
+// checkNarrowLinks owes a viewer most of the groups that fit through a link which is too narrow for all of
+// them (P2). Groups are whole and must be fresh, so the narrower it is, the more of it goes unused.
+func (t *trial) checkNarrowLinks() {
+	w, c := t.world, t.Channel
+	for _, f := range w.meshFaults {
+		share := float64(f.Rate / everyChannel(w.Plan))
+		if f.Do != scenario.Slow || f.By > 0 || share < leastShare || share >= linkRoom || t.Viewer.Audience.Budget < max(2*c.Group, media.DefaultBudget) {
+			continue
+		}
+		offered, got, last := 0, 0, time.Duration(0)
+		for group, _ := c.GroupAt(max(f.At, t.From+joinTime)); w.born(c, t.track, group)+t.Viewer.Audience.Budget < min(t.To, f.Undo); group++ {
+			if born := w.born(c, t.track, group); born > t.From+joinTime && t.onlyImpairment(f, born-hitWindow, born+t.Viewer.Audience.Budget) {
+				if offered, last = offered+1, born; slices.ContainsFunc(t.deliveries, func(e record.Event) bool { return int(e.Group) == group }) {
+					got++
+				}
+			}
+		}
+		// The groups of a whole budget may be lost before the link is known to be narrow.
+		if owed := int(float64(offered)*min(2*share-linkRoom, 0.9)) - int(t.Viewer.Audience.Budget/c.Group); got < owed {
+			t.breach(2, last, t.ranLate(f.At, last), "%d of %d groups came over a link that carries %.0f%%, where %d are owed", got, offered, 100*share, owed)
+		}
+	}
+}
+
+// onlyImpairment reports whether the viewer has a source and a path during a time, and one fault is all that is wrong.
+func (t *trial) onlyImpairment(f *plan.Fault, from, to time.Duration) bool {
+	return t.connected(max(from, 0), to) && !t.hindered(from, to) && !slices.ContainsFunc(t.edges(), func(e plan.Edge) bool {
+		return e.Fault != f && e.Fault.At <= to && e.Fault.Undo+detourTime > from
+	})
 }

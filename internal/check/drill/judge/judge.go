@@ -99,6 +99,7 @@ func (t *trial) check() {
 	t.checkSwitches()
 	if t.keepsUp() {
 		t.checkResumption()
+		t.checkNarrowLinks()
 		t.measure()
 	}
 }

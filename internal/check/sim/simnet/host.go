@@ -162,7 +162,13 @@ func (h *Host) Do(step func()) {
 // a Frame, when too much is waiting.
 func (h *Host) Send(peer string, m wire.Message) bool {
 	e := h.ends[peer]
-	return e == nil || e.send(m)
+	return e == nil || e.send(m, time.Time{})
+}
+
+// SendFrame is Send for a frame, which a slow link drops if it still waits when it expires. The zero time is never.
+func (h *Host) SendFrame(peer string, f wire.Frame, expires time.Time) bool {
+	e := h.ends[peer]
+	return e == nil || e.send(f, expires)
 }
 
 // Linked reports whether the program has been told that a link to peer is up.

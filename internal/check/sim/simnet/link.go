@@ -206,15 +206,18 @@ func (e *end) listen() {
 	}
 }
 
-func (e *end) send(m wire.Message) bool {
-	switch m.(type) {
-	case wire.Frame, wire.Begin, wire.End, wire.Abort, wire.Progress:
-		if e.link.Slow() || e.throttle.busy {
-			return e.throttle.push(m)
-		}
-		e.transmit(&e.media, m)
-	default:
+func (e *end) send(m wire.Message, expires time.Time) bool {
+	if mark, ok := m.(wire.Mark); ok {
+		mark.Due = mark.Due.Add(e.link.Delay)
+		m = mark
+	}
+	switch _, isMedia := wire.FeedOf(m); {
+	case !isMedia:
 		e.transmit(&e.control, m)
+	case e.link.Slow() || e.throttle.busy:
+		return e.throttle.push(m, expires)
+	default:
+		e.transmit(&e.media, m)
 	}
 	return true
 }
@@ -231,8 +234,13 @@ func (e *end) receive(m wire.Message) {
 	if !e.up() {
 		return
 	}
-	if m, ok := m.(wire.Unsubscribe); ok {
-		e.throttle.drop(m.ID)
+	switch m := m.(type) {
+	case wire.Unsubscribe:
+		e.throttle.sift(m.ID, func(wire.Message) bool { return true })
+	case wire.Update:
+		if useless := m.Want.Sieve(); useless != nil {
+			e.throttle.sift(m.ID, useless)
+		}
 	}
 	net, peer := e.link.net, e.far.host.Name
 	if err := e.host.Node.Receive(net.Now(), peer, m); err != nil {

@@ -10,6 +10,9 @@ import (
 // maxWait is how long a feed's messages may wait before it takes no more frames.
 const maxWait = 4 * time.Second
 
+// What the sockets hold of a feed can't be dropped: so much, or what the link sends in so long if that is less.
+const socketBytes, socketTime = 64 << 10, 500 * time.Millisecond
+
 // throttle is the media queue of a slow link. As on a real link, feeds take turns,
 // and each is bounded by itself.
 type throttle struct {
@@ -26,8 +29,11 @@ type backlog struct {
 
 type waiting struct {
 	wire.Message
-	since time.Duration
+	since   time.Duration
+	expires time.Time
 }
+
+func (w waiting) expired(now time.Time) bool { return !w.expires.IsZero() && now.After(w.expires) }
 
 // describe returns a media message's feed and size, and whether it may be refused.
 func describe(m wire.Message) (id wire.FeedID, size int, refusable bool) {
@@ -37,17 +43,12 @@ func describe(m wire.Message) (id wire.FeedID, size int, refusable bool) {
 		return m.ID, header + len(m.Data), true
 	case wire.Begin:
 		return m.ID, header, true
-	case wire.End:
-		id = m.ID
-	case wire.Abort:
-		id = m.ID
-	case wire.Progress:
-		id = m.ID
 	}
+	id, _ = wire.FeedOf(m)
 	return id, header, false
 }
 
-func (t *throttle) push(m wire.Message) bool {
+func (t *throttle) push(m wire.Message, expires time.Time) bool {
 	now := t.from.link.net.elapsed
 	id, _, refusable := describe(m)
 	i := slices.IndexFunc(t.feeds, func(b *backlog) bool { return b.id == id })
@@ -66,30 +67,55 @@ func (t *throttle) push(m wire.Message) bool {
 			return ok && f.Tag == abort.Tag
 		})
 	}
-	if b.waiting = append(b.waiting, waiting{m, now}); !t.busy {
+	if b.waiting = append(b.waiting, waiting{m, now, expires}); !t.busy {
 		t.sendNext()
 	}
 	return true
 }
 
-// drop forgets a feed that the peer has closed.
-func (t *throttle) drop(id wire.FeedID) {
-	t.feeds = slices.DeleteFunc(t.feeds, func(b *backlog) bool { return b.id == id })
+// sift drops some of what a feed has waiting.
+func (t *throttle) sift(id wire.FeedID, useless func(wire.Message) bool) {
+	t.feeds = slices.DeleteFunc(t.feeds, func(b *backlog) bool {
+		if b.id == id {
+			t.drop(b, func(w waiting) bool { return useless(w.Message) })
+		}
+		return len(b.waiting) == 0
+	})
+}
+
+// drop takes messages out of a backlog, but for the first, and those that follow it in the sockets.
+func (t *throttle) drop(b *backlog, useless func(waiting) bool) {
+	l := t.from.link
+	room := min(int(float64(l.rate)*socketTime.Seconds()), socketBytes)
+	b.waiting = slices.DeleteFunc(b.waiting, func(w waiting) bool {
+		if room < 0 {
+			return useless(w)
+		}
+		_, size, _ := describe(w.Message)
+		room -= size
+		return false
+	})
 }
 
 func (t *throttle) sendNext() {
 	if t.busy = len(t.feeds) > 0; !t.busy {
 		return
 	}
-	b := t.feeds[0]
+	b, now := t.feeds[0], t.from.link.net.Now()
+	t.drop(b, func(w waiting) bool { return w.expired(now) })
 	m := b.waiting[0].Message
 	if b.waiting = b.waiting[1:]; len(b.waiting) == 0 {
 		t.feeds = t.feeds[1:]
-	} else if _, isEnd := b.waiting[0].Message.(wire.End); !isEnd { // a real turn has room for that
+	} else if !isA[wire.Mark](m) && !isA[wire.End](b.waiting[0].Message) { // a real turn has room for those
 		t.feeds = append(t.feeds[1:], b)
 	}
 	_, size, _ := describe(m)
 	t.sendRest(m, size)
+}
+
+func isA[M wire.Message](m wire.Message) bool {
+	_, ok := m.(M)
+	return ok
 }
 
 // sendRest passes the bytes that are left of m, a few at a time, since the rate may change.

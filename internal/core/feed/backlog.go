@@ -1,0 +1,238 @@
+package feed
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// Much of a link's queue lies in sockets and routers, where its sender can't see it. So the sender
+// marks a feed's frames with the time, and the receiver measures their wait and their rate. It tells
+// the edges, which then keep second copies off that link, and it has the sender leave out the
+// groups that would come too late and make the next ones late too.
+const (
+	markEvery = 50 * time.Millisecond
+
+	// There is a backlog once every frame for backlogLasts has waited leastWait. It is
+	// over when one hasn't, or the next is backlogFades overdue.
+	leastWait    = 100 * time.Millisecond
+	backlogLasts = 100 * time.Millisecond
+	backlogFades = 400 * time.Millisecond
+
+	// The rate is the better of two, each taken over one to two of these. The
+	// short one sees a link recover, and the long one overlooks another feed's burst.
+	shortWindow, longWindow = 500 * time.Millisecond, 2 * time.Second
+	// A link's rate is believed after a backlog has lasted for the whole budget, since a dip may end
+	// with every group still in time. It is believed after shortProof for a
+	// feed's first group, for one that is stale already, or if the link has shed lately.
+	shortProof, shedLately = 300 * time.Millisecond, 10 * time.Second
+
+	// shedAhead is how long before its turn a group is left out. What is in the sockets can't be taken back.
+	shedAhead = time.Second
+	// A group must arrive with this much of its budget left, or a joiner's with more. So must one that
+	// has yet to begin on a link that is losing ground: leaving out the next instead would gain nothing.
+	leastMargin, joinMargin, losingMargin = 30 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond
+)
+
+// backlog is what a feed's receiver knows of the link's queue.
+type backlog struct {
+	mark        wire.Mark // the latest
+	blind       bool      // frames that were sent before marks were asked for may still be coming
+	arrived     time.Time // the latest mark or frame
+	since       time.Time // when frames began to wait; zero if they don't
+	wait        time.Duration
+	came        traffic // the link's, at the latest frame
+	bytes       int     // that count towards the feed's rate
+	short, long window
+
+	lastSize, lastFrames int       // of the latest whole group,
+	lastAt               time.Time // and when that came
+
+	omit    wire.Range
+	shedAt  time.Time
+	resumes time.Time // when the group after those begins
+}
+
+// traffic is the bytes of frames that have come over a link.
+type traffic struct {
+	all      int
+	unwanted int // after their request was withdrawn
+}
+
+// window is where a rate is measured from: the older sample.
+type window [2]sample
+
+func (w *window) advance(here sample, length time.Duration) {
+	if here.at.Sub(w[1].at) >= length {
+		*w = window{w[1], here}
+	}
+}
+
+type sample struct {
+	at    time.Time
+	bytes int
+}
+
+// marked takes a Mark from upstream.
+func (f *Feed) marked(now time.Time, m wire.Mark) {
+	if f.timed = f.asked.Timed; f.timed {
+		f.backlog.mark, f.backlog.arrived, f.backlog.blind = m, now, false
+	}
+}
+
+// measure takes a marked frame of c, which is nil if its group has been given up.
+func (f *Feed) measure(now time.Time, c *Copy, size int) {
+	b := &f.backlog
+	wait := b.arrived.Sub(b.mark.Due) // the frame's own time on the line is no queue
+	if came := f.link.came; f.opening() && f.asked.From > 0 {
+		b.bytes += came.all - b.came.all // it may be racing another copy, and only one of them will be kept
+	} else {
+		b.bytes += size + came.unwanted - b.came.unwanted // the room that withdrawn copies still take will soon be this feed's
+	}
+	b.arrived, b.came = now, f.link.came
+	switch here := (sample{now, b.bytes}); {
+	case wait < leastWait:
+		b.since, b.wait = time.Time{}, 0
+	case b.since.IsZero():
+		b.since, b.short, b.long = now, window{here, here}, window{here, here}
+	case now.Sub(b.since) >= backlogLasts:
+		b.short.advance(here, shortWindow)
+		b.long.advance(here, longWindow)
+		if b.mark.Size > 0 && b.takes(b.mark.Size) < f.upstream.Period*2/5 {
+			b.wait = 0 // there is room for two copies
+		} else if (wait - b.wait).Abs() >= leastWait { // each change is reported
+			b.wait = wait.Truncate(time.Millisecond)
+		}
+		if c != nil {
+			f.shed(now, c)
+		} else {
+			f.heard(now) // it is the link that is busy, and not the source that is silent
+		}
+	}
+	f.publish()
+}
+
+// opening reports whether no whole group has come since the feed began to carry.
+func (f *Feed) opening() bool { return f.backlog.lastAt.Before(f.carried) }
+
+// takes returns how long the link needs for so many bytes, at its recent rate.
+func (b *backlog) takes(bytes int) time.Duration {
+	least := float64(time.Hour)
+	for _, from := range []sample{b.short[0], b.long[0]} {
+		least = min(least, float64(b.arrived.Sub(from.at))*float64(bytes)/float64(max(b.bytes-from.bytes, 1)))
+	}
+	return time.Duration(least)
+}
+
+// shed has the sender leave out c, or the groups after it, if they would miss the budget at the link's rate.
+func (f *Feed) shed(now time.Time, c *Copy) {
+	b, period := &f.backlog, f.upstream.Period
+	// One viewer's short budget costs the others no group, and its long one doesn't keep them waiting.
+	budget := min(f.keep, max(cmp.Or(f.asked.Need, f.keep), media.DefaultBudget, 2*period))
+	proof := budget
+	if f.opening() || now.Sub(c.Born) > budget || now.Sub(b.shedAt) < shedLately {
+		proof = shortProof
+	}
+	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || now.Sub(b.since) < proof {
+		return
+	}
+	each := b.takes(b.mark.Size)
+	if budget -= leastMargin; b.lastFrames > 0 {
+		each, budget = min(each, b.takes(b.lastSize)), budget-period/time.Duration(b.lastFrames)
+	}
+	if f.opening() && f.asked.From == 0 {
+		budget -= joinMargin
+	}
+	if each >= budget {
+		return // no group fits, so none is worth making room for
+	}
+	ahead := budget
+	if each > period {
+		ahead = max(budget-losingMargin, each)
+	}
+	born := func(after int) time.Time { return c.Born.Add(time.Duration(after)*period - f.upstream.Lag) }
+	free := now.Add(b.takes(max(b.mark.Size-c.Size, 0))) // when c will have come
+	if live := max(int(now.Sub(c.Born)/period), 1); f.asked.Need > 0 && free.Add(time.Duration(live)*each).Sub(born(live)) <= ahead {
+		return // somebody wants the old groups, and they hold up nobody
+	}
+	first, next := 1, 1
+	if free.Sub(born(0)) > budget {
+		first, free = 0, now
+	} else if free.Sub(now) > shedAhead {
+		return
+	}
+	for next-first < wire.MaxOmitted && free.Add(each).Sub(born(next)) > ahead {
+		next++
+	}
+	omit := wire.Range{First: c.Seq + media.Seq(first), Count: next - first}
+	if omit.Count > 0 && !b.omit.Has(omit.First) {
+		f.table.shed += uint64(omit.Count)
+		b.omit, b.shedAt, b.resumes = omit, now, c.Born.Add(time.Duration(next)*period)
+		f.table.touch(f)
+	}
+}
+
+// gotWhole takes a group that upstream has finished.
+func (f *Feed) gotWhole(now time.Time, c *Copy) {
+	b := &f.backlog
+	if b.lastSize, b.lastFrames, b.lastAt = c.Size, len(c.Frames), now; c.Seq >= b.omit.First && !b.omit.Has(c.Seq) {
+		f.endOmission()
+	}
+}
+
+func (f *Feed) endOmission() {
+	if b := &f.backlog; b.omit.Count > 0 {
+		b.omit = wire.Range{}
+		f.table.touch(f)
+		f.publish()
+	}
+}
+
+// fade ends a backlog whose frames have stopped, so that nobody blames the link for that.
+func (f *Feed) fade(now time.Time) {
+	b := &f.backlog
+	if !f.timed || now.Sub(b.arrived) < backlogFades+f.upstream.Gap {
+		return
+	}
+	if now.Sub(b.resumes) > backlogFades {
+		f.endOmission()
+	}
+	if b.omit.Count == 0 { // or else the link is idle for that reason
+		b.wait = 0
+	}
+	f.publish()
+}
+
+// stopMeasuring forgets the queue, when the feed's frames are marked no more.
+func (f *Feed) stopMeasuring() {
+	b := &f.backlog
+	f.timed, b.blind, b.since, b.wait, b.omit = false, false, time.Time{}, 0, wire.Range{}
+	f.publish()
+}
+
+// worst returns the backlog to report: this link's, or the one that upstream reports.
+func (b *backlog) worst(upstream wire.Backlog) wire.Backlog {
+	upstream.Blind = upstream.Blind || b.blind
+	if b.omit.Count > 0 || !upstream.Shed && b.wait >= upstream.Wait {
+		return wire.Backlog{Wait: b.wait, Shed: b.omit.Count > 0, Blind: upstream.Blind}
+	}
+	upstream.Link = min(upstream.Link+1, wire.MaxHops)
+	return upstream
+}
+
+// mark sends a Mark before c's next frame, if one is due.
+func (t *transfer) mark(c *Copy) {
+	f := t.to.feed
+	if f.table.now.Sub(t.marked) < markEvery {
+		return
+	}
+	size := f.backlog.lastSize
+	if t.marked = f.table.now; c.Whole {
+		size = c.Size
+	} else if f.timed {
+		size = cmp.Or(f.backlog.mark.Size, size) // upstream may have all of it
+	}
+	t.to.send(wire.Mark{ID: t.id, Tag: c.tag(), Due: t.marked, Size: size})
+}

@@ -1,0 +1,156 @@
+package splice
+
+import (
+	"slices"
+	"time"
+)
+
+// Two routes may cross a link that has room for one copy of the track and not for two. Both are then
+// late, and each one's lateness would be a reason to fetch the other. A feed's report says
+// at which link its frames wait, and for how long, which tells a full link from a slow source.
+
+const (
+	// timedFor is how long after trouble the links go on measuring their queues.
+	timedFor = 10 * time.Second
+	// They begin when frames are this late, so that the cause is known by the time that it is trouble.
+	slipsAfter = 100 * time.Millisecond
+	// backlogShows is how long after a route is asked to carry its report tells of a full link.
+	backlogShows = 600 * time.Millisecond
+	// A link with a long backlog is taken for narrow afterwards too. Finding that
+	// out again would cost what its sockets hold of the second copy.
+	longBacklog, narrowFor = 300 * time.Millisecond, 30 * time.Second
+)
+
+// timed reports whether the links that carry the track should measure their queues.
+func (s *Splicer) timed(now time.Time) bool {
+	f := &s.failover
+	return !s.playing() || now.Sub(f.troubleAt) < timedFor || now.Sub(f.slippedAt) < timedFor ||
+		now.Before(f.narrow.until) || s.failback.successor != nil
+}
+
+// queues reports whether the route's frames are waiting at a link.
+func (c *candidate) queues() bool { return c.report.Backlog.Wait > 0 || c.report.Backlog.Shed }
+
+// link is two neighbours on a route, the nearer first.
+type link [2]string
+
+// link returns one of a route's links, counted from this relay, or the zero value.
+func (c *candidate) link(i int) link {
+	if hops := c.route.Hops; i+1 < len(hops) {
+		return link{hops[i], hops[i+1]}
+	}
+	return link{}
+}
+
+func (c *candidate) crosses(l link) bool {
+	i := slices.Index(c.route.Hops, l[0])
+	return i >= 0 && c.link(i) == l
+}
+
+// queuesWith reports whether c's frames are waiting at a link that other crosses too.
+func (c *candidate) queuesWith(other *candidate) bool {
+	return c.queues() && other.crosses(c.link(c.report.Backlog.Link))
+}
+
+// narrow is the link where the active route last had a long backlog.
+type narrow struct {
+	link
+	until time.Time
+}
+
+// sourceDelay returns how late a carrying route's latest frame was before it waited at the link, or 0 if that is unknown.
+func (s *Splicer) sourceDelay(c *candidate) time.Duration {
+	for _, g := range slices.Backward(c.hold.Copies()) {
+		if g.Grew.Equal(c.heard) && !c.report.Backlog.Blind {
+			// What was in a cache could not be sent before it was asked for.
+			due := slices.MaxFunc([]time.Time{s.reachedIn(c, g), c.couldSend.Add(firstTransit)}, time.Time.Compare)
+			return c.heard.Sub(due) - c.report.Gap - c.report.Backlog.Wait
+		}
+	}
+	return 0
+}
+
+// competes reports whether a copy by c would take room that the active route is using, on a link that can't carry both.
+func (s *Splicer) competes(now time.Time, c *candidate) bool {
+	a, n := s.active, s.failover.narrow
+	switch b := a.report.Backlog; {
+	case !a.usable():
+		return false
+	case a.queuesWith(c) && (b.Shed || b.Link > 0):
+		return true // silence here says nothing; the report ends by itself if frames stop there
+	default:
+		return !a.longSilent(now) && (a.queuesWith(c) || now.Before(n.until) && a.crosses(n.link) && c.crosses(n.link))
+	}
+}
+
+// crowds reports whether c should not be asked, for the sake of the active route.
+func (s *Splicer) crowds(now time.Time, c *candidate) bool {
+	if a := s.active; !s.playing() && a.live() && a.answered && now.Sub(a.trying) < backlogShows && c.crosses(a.link(0)) {
+		return true // a joiner's groups are coming from a cache, and a backlog takes a moment to show
+	}
+	return s.competes(now, c) && !s.deservesLink(c)
+}
+
+// deservesLink reports whether c should have a narrow link instead of the active route. Either it has more of
+// the next group, or the active source is behind: the further, the less it counts what has come of that one's copy.
+func (s *Splicer) deservesLink(c *candidate) bool {
+	a := s.active
+	behind := s.sourceDelay(a)
+	switch {
+	case s.lagsBehind(c) || behind > s.usualBudget()-s.edge.period-lastCall && behind > longGrace:
+		return true // the active route's groups would be too late even with the link to themselves
+	case !s.output.started || s.switchFrom != nil || !c.healthy():
+		return false
+	}
+	lacks := func(c *candidate) time.Duration {
+		if g := c.hold.Copy(s.output.next); g != nil && !g.Dead {
+			return s.edge.period - playTime(c, g)
+		}
+		return s.edge.period
+	}
+	switch ours, theirs := lacks(a), lacks(c); {
+	case behind > hopelessAfter:
+		return theirs < max(ours*5/2, ours+maxSkew) // it may be running at half speed, and the other comes faster than that
+	case behind > longGrace:
+		return theirs < ours+maxSkew
+	default:
+		return theirs+slowAllowance < ours && a.queues()
+	}
+}
+
+// bringsOld reports whether c's backlog has much left of a group that has been settled without it.
+func (s *Splicer) bringsOld(now time.Time, c *candidate) bool {
+	if !s.output.started || !c.want.Carry || !c.queues() || c.want.From >= s.output.next || now.Sub(c.couldSend) < answerWithin {
+		return false
+	}
+	g := c.hold.Copy(s.output.next - 1)
+	return g != nil && !g.Whole && !g.Dead && playTime(c, g) < s.edge.period-slowAllowance
+}
+
+// thinOut leaves one copy on a link where two are holding each other up. It reports whether that has changed the active route.
+func (s *Splicer) thinOut(now time.Time, cause string) bool {
+	a := s.active
+	if a.paced() && a.answered && a.heard.Sub(s.reached(a)) > a.report.Gap+slipsAfter {
+		s.failover.slippedAt = now
+	}
+	if b := a.report.Backlog; b.Wait > longBacklog || b.Shed {
+		s.failover.narrow = narrow{a.link(b.Link), now.Add(narrowFor)}
+	}
+	for _, c := range s.candidates {
+		switch {
+		case c == s.failback.successor && a.queuesWith(c) && !s.replacesPath(c):
+			s.failback.blame(now, c)
+			s.failback.successor = nil
+		case c == a || !c.hedged():
+		case s.competes(now, c) && !s.deservesLink(c):
+			c.askedAt = time.Time{}
+		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
+		case transient(cause) && s.deservesLink(c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:
+			s.promote(now, c, cause)
+			a.askedAt = time.Time{}
+			s.host.Wake(s)
+			return true
+		}
+	}
+	return false
+}
