@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -37,6 +38,8 @@ type Publisher struct {
 	added   broadcast // a track was added
 	relay   string
 	closing chan struct{} // closed by Close
+
+	furthest atomic.Pointer[Count]
 
 	flushed bool // a relay knows of the clean finish; read only after done
 }

@@ -115,6 +115,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.clock.read(n.Now, time.Now())
 			u.changed.signal()
 			u.mu.Unlock()
+		case lite.NoticeCount:
+			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:
 			u.report(uplinkDraining, nil)
 		}

@@ -146,6 +146,9 @@ func (s *session) authorize(target string) bool {
 	s.grant = grant
 	transport.Trust(s.conn, ledger.Viewer)
 	close(s.ready)
+	if s.source != nil && req.source != "" {
+		go s.tellCounts(srv.origin)
+	}
 	s.closeIfRevoked() // by a reload since it was authorised
 	if grant.Expires.IsZero() {
 		s.after(0, nil)

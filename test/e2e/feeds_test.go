@@ -105,6 +105,21 @@ func TestAReceiverThatStartsAfterAWrapIsAStandby(t *testing.T) {
 	}
 }
 
+func TestAReceiverThatStartsCutOffCountsTheWrapsOnceItIsLinked(t *testing.T) {
+	t.Parallel()
+	const oneWrap = float64(1<<33) / 90000
+	s := newStudio(t)
+	s.Relay("mid1").Kill()
+	args := testCard + encode + "-tune zerolatency "
+	s.source("standby", 10, args+fmt.Sprintf("-output_ts_offset %f ", 5000+oneWrap)+toMP4)
+	_, main := s.source("main", 0, args+"-output_ts_offset 5000 "+toMP4)
+	own := s.Hitless("own", "watch", "--lines", "--track", "video", "--relay", s.Relay("main").URL(), "tv")
+	awaitOutput(t, own, `(?s)(group=25\d\d .*){2}`) // by when it has seen its own group
+	s.Restart("mid1")
+	awaitOutput(t, main, `wraps=1`)
+	awaitOutput(t, own, `group=502\d\d track=video source=main`)
+}
+
 func TestWatchPlaysOnWhenTheEncoderSendsAnotherHeader(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t)

@@ -90,7 +90,7 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 	}
 	defer s.reportSilence()()
 	s.restartCutter()
-	times, start := unwrapper{question: s.ChannelTime, log: s.Log}, time.Now()
+	times, start := unwrapper{question: s.ChannelTime, furthest: s.Publisher.Furthest, group: s.Group, log: s.Log}, time.Now()
 	for {
 		samples, stop := in.Next()
 		if !slices.Equal(in.Tracks, s.tracks) {

@@ -112,21 +112,34 @@ func sightTrack(ctx context.Context, w *client.Watcher, channel, track string) s
 // unwrapper adds to an input's times the wraps that the channel has seen.
 type unwrapper struct {
 	question *ChannelTime // nil once it is settled
+	// furthest is the Publisher's. The question's answer may be this source's own group, if it started while cut off from its partner.
+	furthest func() (client.Count, bool)
+	group    time.Duration
 	log      *slog.Logger
 	wraps    int64
 	held     [][]fmp4.Sample
 	taken    int // bytes, while the question stands
+
+	begun, native bool // there has been input, and it began with times that can be MPEG-TS's own
 }
 
 // add takes a fragment, and returns those that are ready with their times corrected. moved
 // reports that they count otherwise than those before them, since the answer has only now come.
 func (u *unwrapper) add(samples []fmp4.Sample) (ready [][]fmp4.Sample, moved bool) {
 	u.held = append(u.held, samples)
+	if !u.begun && len(samples) > 0 {
+		u.begun, u.native = true, samples[0].PTS() < wrap
+	}
 	if u.question != nil && len(samples) > 0 {
 		for _, s := range samples {
 			u.taken += len(s.Data)
 		}
 		moved = u.consult(samples[0].PTS())
+	}
+	if u.furthest != nil && len(samples) > 0 {
+		if count, ok := u.furthest(); ok && time.Since(count.At) < sameFeed {
+			moved = u.follow(sighting{timestamp: time.Duration(count.Seq) * u.group, at: count.At}, samples[0].PTS()) || moved
+		}
 	}
 	if u.question != nil && time.Since(u.question.asked) < answerWait && u.taken <= maxHeld {
 		return nil, false
@@ -146,18 +159,22 @@ func (u *unwrapper) consult(own time.Duration) bool {
 	u.question.Close()
 	u.question = nil
 	if errors.Is(answer.err, client.ErrRefused) {
-		u.log.Warn("the token may not watch this channel, so an MPEG-TS feed cannot rejoin its pair after its times wrap",
+		u.log.Warn("the token may not watch this channel, so an MPEG-TS feed is slow to rejoin its pair after its times wrap",
 			"advice", "give hitless token --watch as well as --publish")
 	}
-	if answer.at.IsZero() {
+	return !answer.at.IsZero() && u.follow(answer, own)
+}
+
+// follow takes up the count of wraps that a sighting of the channel shows, and reports whether that is higher than before.
+func (u *unwrapper) follow(seen sighting, own time.Duration) bool {
+	ahead := seen.timestamp + time.Since(seen.at) - own
+	whole := ahead.Round(wrap)
+	if !u.native || int64(whole/wrap) <= u.wraps || (ahead-whole).Abs() >= sameFeed {
 		return false
 	}
-	ahead := answer.timestamp + time.Since(answer.at) - own
-	if whole := ahead.Round(wrap); whole > 0 && (ahead-whole).Abs() < sameFeed {
-		u.wraps = int64(whole / wrap)
-		u.log.Info("counting on from the channel's MPEG-TS times", "wraps", u.wraps)
-	}
-	return u.wraps > 0
+	u.wraps = int64(whole / wrap)
+	u.log.Info("counting on from the channel's MPEG-TS times", "wraps", u.wraps)
+	return true
 }
 
 // flush returns all that is held, with its times corrected.

@@ -103,3 +103,28 @@ func TestAFileIsNotHeldWholeWhileTheMeshIsAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestAReceiverThatSawOnlyItselfTakesItsPartnersWrapsFromItsRelay(t *testing.T) {
+	const own, group = 5000 * time.Second, 2 * time.Second
+	for name, c := range map[string]struct{ own, partner, want time.Duration }{
+		"three wraps ahead":                 {own, own + 3*wrap, own + 3*wrap},
+		"this is the one that is ahead":     {own, own, own},
+		"another feed":                      {own, own + wrap + time.Minute, own},
+		"times that the operator has moved": {own + wrap, own + 2*wrap, own + wrap},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			u, _ := unwrapperOf(c.own, 0, nil)
+			defer u.question.Close()
+			var count client.Count
+			u.group, u.furthest = group, func() (client.Count, bool) { return count, !count.At.IsZero() }
+			synctest.Wait()
+			u.add(fragmentAt(c.own))
+			count = client.Count{Seq: uint64(c.partner / group), At: time.Now()}
+			for _, wantMoved := range []bool{c.want != c.own, false} {
+				if ready, moved := u.add(fragmentAt(c.own)); moved != wantMoved || (ready[0][0].PTS()-c.want).Abs() > time.Millisecond {
+					t.Errorf("%s: moved is %v and the time %v, want %v", name, moved, ready[0][0].PTS(), c.want)
+				}
+			}
+		})
+	}
+}

@@ -40,6 +40,8 @@ const (
 	NoticeNear
 	// NoticeSilent tells a spare that nobody hears the relay that it stands by for: Text (its name).
 	NoticeSilent
+	// NoticeCount tells a publisher that its channel's sources number their groups far apart: Seq, of the highest count.
+	NoticeCount
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

@@ -1,0 +1,9 @@
+package port
+
+import "github.com/hitless/hitless/internal/format/media"
+
+// Counts is an Origin that also knows how the mesh's sources number their groups.
+type Counts interface {
+	// Furthest returns the group that a channel's highest count has reached, if another of its sources is far behind that.
+	Furthest(channel string) (media.Seq, bool)
+}

@@ -1,0 +1,33 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// farBehind is more than a source that works can be late.
+const farBehind = time.Minute
+
+// Furthest implements port.Counts, from the sources' health records.
+func (e *engine) Furthest(channel string) (media.Seq, bool) {
+	var counts []health.Count
+	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route { return c.RoutesOf(channel) }) {
+		record, _ := health.Decode(route.Record)
+		// A source's first track stands for it: the others of an encoder have the same numbers.
+		if i := slices.IndexFunc(record.Tracks, func(t health.Track) bool { return t.Count.Period > 0 && t.Format != "" }); i >= 0 {
+			counts = append(counts, record.Tracks[i].Count.After(time.Since(route.Recorded)))
+		}
+	}
+	var furthest health.Count
+	for _, c := range counts {
+		if c.At > furthest.At {
+			furthest = c
+		}
+	}
+	return media.Seq(min(furthest.At, 1<<61)), slices.ContainsFunc(counts, func(c health.Count) bool { return furthest.Apart(c) > farBehind.Seconds() })
+}
