@@ -8,12 +8,20 @@ type backlog struct {
 	done  float64   // bits whose writes have returned, ever
 	since time.Time // from when many have been blocked
 	then  float64   // done at that time
+
+	drained   float64 // the rate at which writes last finished while many were blocked
+	drainedAt time.Time
 }
 
 // Done takes a write, given to Send before, that has returned.
 func (r *Room) Done(w Write, now time.Time) {
 	r.cores.sprint.add(w.Work, w.Began, now)
-	r.port.backlog.done += w.Bits
+	const telling = 200 * time.Millisecond
+	b := &r.port.backlog
+	b.done += w.Bits
+	if span := now.Sub(b.since); span >= telling {
+		b.drained, b.drainedAt = (b.done-b.then)/span.Seconds(), now
+	}
 	r.noteBacklog(now)
 }
 

@@ -49,10 +49,9 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
-	if r.refused { // only viewers who come in can show whether the port takes more
+	if r.port.refuses(now) { // only viewers who come in can show whether the port takes more
 		r.port.relax(now)
 	}
-	r.refused = false
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }

@@ -46,6 +46,16 @@ func (s *sorted) sort(probes []Probe, trialAt time.Time) {
 	}
 }
 
+// needsBelow returns the most that any probe needed below a rate, or 0.
+func (s *sorted) needsBelow(rate float64) (needs float64) {
+	for _, probe := range s.all {
+		if probe.needs < rate {
+			needs = probe.needs
+		}
+	}
+	return needs
+}
+
 // mostFail tells a queue, which delays nearly every send, by the shares that fail below and above a rate.
 func mostFail(below, above float64) bool { return above >= 0.6+0.4*below }
 
@@ -154,7 +164,12 @@ func passes(probes []Probe, known float64) float64 {
 	probes = probes[below:]
 	// Chance is allowed two standard deviations, but not a clear majority.
 	allowed := min(usual+2*math.Sqrt(usual*(1-usual)/witnesses), 5.0/8)
-	for ; len(probes) >= witnesses && failedShare(probes[:witnesses]) <= allowed; probes = probes[witnesses:] {
+	// One run that fails by chance would stand in the way for as long as it is kept, so the next few may clear it.
+	fares := func() bool {
+		const runs = 4
+		return failedShare(probes[:witnesses]) <= allowed || len(probes) >= runs*witnesses && failedShare(probes[:runs*witnesses]) <= (usual+allowed)/2
+	}
+	for ; len(probes) >= witnesses && fares(); probes = probes[witnesses:] {
 		// Large writes that begin together seem to need more than the pace, but their connections spread them out.
 		middle := probes[witnesses/2]
 		known = max(known, min(middle.needs, middle.pace))

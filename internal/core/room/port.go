@@ -22,7 +22,7 @@ const (
 	// witnesses is how many probes must have passed at a rate to show that the port takes it.
 	witnesses = 8
 	// slowestPort is the least that is believed of a port. Below it a few poor lines are likelier.
-	slowestPort = 20e6
+	slowestPort = 5e6
 	// deepestCut is the least share of a known rate that a cut for loss leaves. A short queue
 	// overflows early in a burst, where the figure of a probe is still far below the pace.
 	deepestCut = 0.85
@@ -67,6 +67,9 @@ type port struct {
 	before  float64 // the rate before the latest run of cuts
 	fitAt   time.Time
 	cutAt   time.Time // probes from before this tell of another pace
+
+	foundAt   time.Time // when it was first filled
+	refusedAt time.Time // and when it last kept a viewer out
 
 	backlog backlog
 
@@ -206,6 +209,10 @@ func (p *port) fit(load float64, now time.Time) {
 	switch limit := lowest(headroom*queues, lossHeadroom*drops); {
 	case limit > 0 && p.rate == 0:
 		// Unpaced bursts are short, which makes this figure rough. Trials soon follow.
+		// Behind one whole group a probe already needs 300 Mbit/s, so a smaller port lies in a gap. Blocked writes say where.
+		if b := &p.backlog; now.Sub(b.drainedAt) < probeLife {
+			limit = min(limit, max(headroom*b.drained, s.needsBelow(limit)))
+		}
 		p.cut(limit, now)
 		p.drops = queues == 0
 		p.rising, p.trialAt = true, now.Add(-trialLength*3/2) // the first waits for the queue to drain
@@ -237,9 +244,13 @@ func (p *port) judgeTrial(tried, usual outcomes) {
 
 // suspect reports whether the rate is well below a recent one, or hardly carries the viewers who are
 // in, for whom least would do. A storm of handshakes leaves little of a port, but is soon over.
+// The first figures are rough, so those are suspect too while they keep viewers out.
 func (p *port) suspect(least float64, now time.Time) bool {
-	return p.rate < 1.05*least || p.rate < deepestCut*p.before && now.Sub(p.cutAt) < longestRest
+	rough := now.Sub(p.foundAt) < longestRest && p.refuses(now)
+	return rough || p.rate < 1.05*least || p.rate < deepestCut*p.before && now.Sub(p.cutAt) < longestRest
 }
+
+func (p *port) refuses(now time.Time) bool { return now.Sub(p.refusedAt) < ReadEvery }
 
 // relax raises a low rate that has long met no queue. So few viewers fit in it that their probes could not.
 func (p *port) relax(now time.Time) {
@@ -259,6 +270,9 @@ func later(a, b time.Time) time.Time {
 func (p *port) cut(rate float64, now time.Time) {
 	if now.Sub(p.cutAt) > longestRest {
 		p.before = 0
+	}
+	if p.rate == 0 {
+		p.foundAt = now
 	}
 	p.before = max(p.before, p.rate)
 	p.rate, p.cutAt, p.probes = max(rate, slowestPort), now, p.probes[:0]

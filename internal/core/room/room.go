@@ -31,13 +31,15 @@ const (
 type limits struct {
 	// mean bounds the share of their time that is in use, and so the time that second copies for everybody take.
 	mean float64
-	// cores is that for the cores, where it differs.
+	// cores is that for the cores.
 	cores float64
 	// unordered is the extra share that work counts for if the schedule cannot order it.
 	unordered float64
 	// burst bounds the time for what cannot be sent before its group is whole. After a fault early in a
 	// group of 2 s, playback must resume within 1 s of the group's end.
 	burst time.Duration
+	// coresBurst is that for the cores.
+	coresBurst time.Duration
 	// wait bounds what whole groups are seen to wait, burst after burst.
 	wait time.Duration
 	// lag bounds that in the burst under way.
@@ -49,12 +51,13 @@ type limits struct {
 var (
 	// A 4 s budget leaves 2 s after a 2 s group. Noticing a stall and the last mile take
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
-	// rate is found to within a few percent, and gets a little less.
-	newcomerLimits = limits{mean: 0.79, cores: 0.8, unordered: 0.35, burst: 900 * time.Millisecond, wait: time.Second, lag: 800 * time.Millisecond, capacity: 0.8}
+	// rate is found to within a few percent, and gets a little less. Cores that are shared can lose a
+	// third of their speed, and must then still carry these viewers and a dead neighbour's tenth.
+	newcomerLimits = limits{mean: 0.79, cores: 0.6, unordered: 0.35, burst: 900 * time.Millisecond, coresBurst: 600 * time.Millisecond, wait: time.Second, lag: 800 * time.Millisecond, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
-	// filled: a shared machine's speed by another tenth. That is a fault already, so their room
+	// filled. That is a fault already, so their room
 	// need not allow for the worst one as well.
-	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, wait: 1800 * time.Millisecond, lag: lastSlot, capacity: 1}
+	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, coresBurst: time.Second, wait: 1800 * time.Millisecond, lag: lastSlot, capacity: 1}
 )
 
 func limitsFor(mover bool) limits {
@@ -119,7 +122,6 @@ type Room struct {
 	waits    recent
 
 	viewers               int
-	refused               bool    // somebody, since the last reading
 	mean                  demand  // a second
 	unordered             float64 // the part of its work that is so
 	filled                float64 // its work when the last newcomer was let in
@@ -181,14 +183,20 @@ func (r *Room) leastPort(l limits, spare float64) float64 {
 	return max((r.mean.bits+spare)/l.mean, r.bursts.needs(l.burst).bits)
 }
 
-// used is the share of the room within l that is taken. A gateway keeps room to forward
-// as much again, since it takes over its sibling's feeds when that dies.
-func (r *Room) used(l limits) float64 {
-	sibling := r.cores.forwarded
+// used is the share of the room for a mover, or else a newcomer, that is taken. A gateway keeps room
+// to forward as much again, since it takes over its sibling's feeds when that dies.
+func (r *Room) used(mover bool) float64 {
+	l, sibling := limitsFor(mover), r.cores.forwarded
+	// The room that was kept for movers is not taken back because the readings have drifted since, for a mover
+	// who is refused skips. Full cores have a little to give: batches that wait go together, which is cheaper.
+	const kept = 1.125
+	if mover && r.mean.work <= kept*r.filled {
+		l.mean, l.cores, l.coresBurst = 0.97, 1.08, 1200*time.Millisecond
+	}
 	used := r.coresUsed(l)
 	rate := r.portRate()
 	// A rate that was found under a light load may be far too low, and a mover who is refused skips.
-	if l == moverLimits && r.lastingLoad < testedShare*r.port.rate {
+	if mover && r.lastingLoad < testedShare*r.port.rate {
 		rate = lowest(untestedGain*r.port.rate, r.setRate())
 	}
 	if rate > 0 {
@@ -202,20 +210,14 @@ func (r *Room) used(l limits) float64 {
 
 func (r *Room) coresUsed(l limits) float64 {
 	c := &r.cores
-	// The room that was kept for movers is not taken back because the readings have drifted since, for a mover
-	// who is refused skips. Full cores have a little to give: batches that wait go together, which is cheaper.
-	const kept, stretched = 1.125, 1.08
-	if l == moverLimits && r.mean.work <= kept*r.filled {
-		l.cores = stretched
-	}
-	return max(c.use(r.mean.work+l.unordered*r.unordered+forwardWork*c.forwarded)/l.cores, r.bursts.needs(l.burst).work/c.burstRate())
+	return max(c.use(r.mean.work+l.unordered*r.unordered+forwardWork*c.forwarded)/l.cores, r.bursts.needs(l.coresBurst).work/c.burstRate())
 }
 
 // Left is the share of the room that is free: for a mover, who has come from another relay,
 // or else for a newcomer. It is negative on a relay that has too many viewers already.
 func (r *Room) Left(mover bool, now time.Time) float64 {
 	l := limitsFor(mover)
-	used := r.used(l)
+	used := r.used(mover)
 	// The sums cannot see a machine that withholds its cores, but the sends' waits do. Under a
 	// light load those are hiccups, which refusing would not cure.
 	const lightLoad = 0.25
@@ -245,8 +247,8 @@ type Seat struct {
 func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) {
 	r.Reprice(c, p)
 	if r.count(p, 1); r.Left(mover, now) < 0 {
+		r.Refused(now)
 		r.count(p, -1)
-		r.refused = true
 		return Seat{}, false
 	}
 	if !mover {
@@ -261,6 +263,14 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	}
 	seat.Slot = r.schedule.book(seat.booked, demand{r.portRate(), r.cores.rate()}, latest)
 	return seat, true
+}
+
+// Refused takes a viewer who was turned away. If that was for the port's sake, its rate is worth trying again.
+func (r *Room) Refused(now time.Time) {
+	const nearly = 0.95
+	if p := &r.port; p.rate > 0 && r.leastPort(newcomerLimits, r.cores.forwarded) > nearly*p.rate {
+		p.refusedAt = now
+	}
 }
 
 // Leave frees a seat.

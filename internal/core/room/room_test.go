@@ -213,7 +213,7 @@ func TestTheRateSoonRecoversFromAStorm(t *testing.T) {
 func TestACrowdBetweenTwoReadingsIsTakenToMeetSlowCores(t *testing.T) {
 	now := time.Now()
 	r := room.New(room.Config{Cores: 1}, now)
-	if n := len(fill(r, now, 0, 500*ms, time.Second, 1500*ms)); n < 1000 || n > 1100 {
+	if n := len(fill(r, now, 0, 500*ms, time.Second, 1500*ms)); n < 750 || n > 825 {
 		t.Errorf("%d viewers got onto a core that has not been measured", n)
 	}
 }
@@ -306,13 +306,13 @@ func TestWholeGroupsThatBeginTogetherRaiseTheRateNoHigherThanATrial(t *testing.T
 func TestOneBurstShowsHowManyViewersOfWholeGroupsTheCoresTake(t *testing.T) {
 	w := newWorld(machine{port: 1e12, queue: 20 * ms, cores: 12e9}, 1)
 	w.run(period)
-	w.offer(1500, viewer{whole: true}, time.Second)
-	if w.run(6 * time.Second); w.refused > 0 || len(w.viewers) < 1500 {
+	w.offer(1000, viewer{whole: true}, time.Second)
+	if w.run(6 * time.Second); w.refused > 0 || len(w.viewers) < 1000 {
 		t.Errorf("%d are in, and %d were refused", len(w.viewers), w.refused)
 	}
 	w.offer(1000, viewer{whole: true}, 10*time.Second)
 	w.run(20 * time.Second)
-	if burst := float64(len(w.viewers)) * room.Work(group, 1) / w.cores; burst > 0.91 {
+	if burst := float64(len(w.viewers)) * room.Work(group, 1) / w.cores; burst > 0.61 {
 		t.Errorf("the burst takes %.2f s", burst)
 	}
 }
@@ -322,7 +322,7 @@ func TestCoresThatHaveSlowedStillTakeADeadNeighboursViewersAndNoMore(t *testing.
 	w.run(period)
 	w.offer(w.carries(), viewer{}, 10*time.Second)
 	w.run(14 * time.Second)
-	w.cores *= 0.88
+	w.cores *= 2.0 / 3
 	w.run(10 * time.Second)
 	filled := len(w.viewers)
 	w.offer(filled/4, viewer{mover: true}, 300*ms)

@@ -211,10 +211,11 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 	return w.portFree
 }
 
-// use is the share of the port, or of the cores if that is larger, that the viewers take.
+// use is the share of the port that the viewers take, or that of the cores if it is larger. Those are
+// filled to 60% where a port is to 80%, and count for so much more.
 func (w *world) use() float64 {
 	n := float64(len(w.viewers))
-	return max(n*bitrate/w.port, n*room.Work(group, 1)/period.Seconds()/w.cores)
+	return max(n*bitrate/w.port, n*room.Work(group, 1)/period.Seconds()/w.cores*0.8/0.6)
 }
 
 // carries is how many viewers would use all of the machine.

@@ -139,8 +139,7 @@ func (s *subscription) refuse() {
 		s.cursor.recheck(min(wait, overtaking/10), s)
 		return
 	}
-	s.viewer.hub.refused.Add(1)
-	s.viewer.hub.meter.arrived(s.viewer.Session.Kind(), refusalCost, quicRefusalCost)
+	s.viewer.hub.countRefusal(s.viewer.Session.Kind())
 	s.fail(lite.CodeOverloaded, "this relay is full")
 }
 
@@ -185,8 +184,13 @@ func (h *Hub) AdmitPlayer() bool {
 
 // CountRefusal counts a client that was refused before it could subscribe.
 func (h *Hub) CountRefusal() {
+	h.countRefusal(transport.TLS)
+}
+
+func (h *Hub) countRefusal(kind transport.Kind) {
 	h.refused.Add(1)
-	h.meter.arrived(transport.TLS, refusalCost, 0)
+	h.meter.arrived(kind, refusalCost, quicRefusalCost)
+	h.meter.locked((*room.Room).Refused)
 }
 
 // HandshakePause is how long each core should rest between handshakes.

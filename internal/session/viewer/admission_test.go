@@ -58,7 +58,7 @@ func TestBusyCoresRefuseNewcomersUnlessTheirOwnHandshakesAreTheCause(t *testing.
 			joins int
 			busy  time.Duration // of each 2 s
 			full  bool
-		}{{1000, 1700 * ms, false}, {0, 1500 * ms, false}, {0, 1700 * ms, true}, {0, 0, false}} {
+		}{{1000, 1700 * ms, false}, {0, 1100 * ms, false}, {0, 1300 * ms, true}, {0, 0, false}} {
 			for range 6 {
 				for range step.joins {
 					r.connect(0, false).Close(0, "")

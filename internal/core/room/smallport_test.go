@@ -1,0 +1,87 @@
+package room_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// filledOnce returns a relay that has found its port, and whose viewers have all left.
+func filledOnce(port float64, seed uint64) *world {
+	w := newWorld(machine{port: port, queue: 20 * ms, cores: 10e9}, seed)
+	w.run(period)
+	w.offer(w.carries(), viewer{}, 10*time.Second)
+	w.run(time.Minute)
+	for _, v := range w.viewers {
+		w.room.Leave(&v.seat)
+	}
+	w.viewers, w.waiting, w.joiners, w.portFree, w.refused = nil, nil, 0, 0, 0
+	clear(w.events)
+	return w
+}
+
+func TestARateThatWasFoundTooLowRecovers(t *testing.T) {
+	for _, slow := range []float64{22e6, 45e6, 100e6} {
+		w := filledOnce(slow, 0)
+		w.port = 1e9
+		w.run(time.Minute)
+		w.offer(140, viewer{whole: true}, 10*time.Minute)
+		if w.run(10 * time.Minute); w.refused > 40 {
+			t.Errorf("after a spell at %.3g the rate is %.3g, and %d of 140 were refused", slow, w.room.Figures(w.time()).Port, w.refused)
+		}
+	}
+}
+
+func TestASmallPortIsNotOverfilledAfterAQuietSpell(t *testing.T) {
+	for _, port := range []float64{50e6, 100e6} {
+		for _, whole := range []bool{false, true} {
+			w := filledOnce(port, 0)
+			w.run(2 * time.Minute)
+			w.offer(60, viewer{whole: whole}, 2*time.Second)
+			w.run(time.Minute)
+			if froze, skipped := w.harm(); len(w.viewers) > w.carries() || froze+skipped > 0 {
+				t.Errorf("port %.3g, whole %v: %d are in, %d froze and %d skipped", port, whole, len(w.viewers), froze, skipped)
+			}
+		}
+	}
+}
+
+func TestASmallPortThatStaysFullIsNotOverrated(t *testing.T) {
+	for _, port := range []float64{50e6, 100e6} {
+		for _, whole := range []bool{false, true} {
+			w := newWorld(machine{port: port, queue: 20 * ms, cores: 10e9}, 1)
+			w.run(period)
+			w.offer(w.carries(), viewer{whole: whole}, 10*time.Second)
+			w.run(time.Minute)
+			w.harm()
+			w.offer(300, viewer{whole: whole}, 3*time.Minute)
+			w.run(3 * time.Minute)
+			if froze, skipped := w.harm(); froze+skipped > 0 || w.room.Figures(w.time()).Port > 1.1*port {
+				t.Errorf("port %.3g, whole %v: %+v; %d froze and %d skipped", port, whole, w.room.Figures(w.time()), froze, skipped)
+			}
+		}
+	}
+}
+
+func TestAPortOfFifteenMegabitsIsBelieved(t *testing.T) {
+	w := newWorld(machine{port: 15e6, queue: 20 * ms, cores: 10e9}, 1)
+	w.run(period)
+	for range 10 {
+		w.offer(1, viewer{}, ms)
+		w.run(10 * time.Second)
+	}
+	if found := w.room.Figures(w.time()).Port; found == 0 || found > w.port || len(w.viewers) > 4 {
+		t.Errorf("it is taken for %.3g, and has %d viewers", found, len(w.viewers))
+	}
+}
+
+func TestASuddenCrowdDoesNotOverfillASmallPort(t *testing.T) {
+	knownbug.Always(t, `are in, where 16 would fill the port`)
+	w := newWorld(machine{port: 50e6, queue: 20 * ms, cores: 10e9}, 1)
+	w.run(period)
+	w.offer(60, viewer{}, time.Second)
+	if w.run(time.Minute); len(w.viewers) > w.carries() {
+		t.Errorf("%d are in, where %d would fill the port", len(w.viewers), w.carries())
+	}
+}
