@@ -1,5 +1,7 @@
 # A head start for slow lines after an early fault
 
+Stock viewers have since lost it, for P1's sake: see [bugs/stock-viewer-reads-a-group-that-is-withdrawn.md](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md).
+
 ## The problem
 
 P2's clock starts at the fault. If that is at the start of a 2 s group, whole delivery has 1 s left for the standby's lag and the viewer's line. On the worst line that

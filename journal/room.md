@@ -107,6 +107,8 @@ shards, the finishing of QUIC's streams, and wake-ups.
 
 ## Limits
 
+The limits on the cores, and the failing seeds, have changed since: see [bugs/full-core-that-slows-breaks-the-promises.md](bugs/full-core-that-slows-breaks-the-promises.md) and [bugs/port-is-underrated-for-half-a-minute.md](bugs/port-is-underrated-for-half-a-minute.md).
+
 | Limit | Tried | Outcome |
 |---|---|---|
 | Movers, on the cores | 90% | On a shared machine the measured use drifted from 80% to 90%, and half of a dead neighbour's viewers were refused. It is 97%. |

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 var (
@@ -367,7 +369,7 @@ func TestPromises(t *testing.T) {
 	}
 	if *faults {
 		for i, s := range slowScenarios {
-			play(t, s.name, ladder, cast{channels: slowChannels, viewers: slowViewers}, i, s.script)
+			play(t, s.name, ladder, cast{channels: slowChannels, viewers: slowViewers, knownBug: stockResumesLate}, i, s.script)
 		}
 		// Only a declaration tells a track that has failed everywhere from one that rests.
 		declared := channelsWhere(func(c channel) bool { return c.declares })
@@ -382,6 +384,9 @@ func TestPromises(t *testing.T) {
 func play(t *testing.T, name string, l layout, c cast, index int, script func(*world)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
+		if c.knownBug != "" {
+			knownbug.Sometimes(t, c.knownBug)
+		}
 		if c.viewers == nil {
 			c.viewers = viewers
 		}

@@ -12,6 +12,9 @@ var slowChannels = []channel{
 
 const slowSkew = 450 * time.Millisecond
 
+// stockResumesLate matches a run whose only breaches are that stock viewers on slow lines, who have no head start, resume late.
+const stockResumesLate = `(?m)^=== RUN.*\n(?:=== .*\n)*(?:.*: (?:P2 at [0-9.]+: stock-slow-.*nothing that ended after the fault had come|target at .*)\n)+.* findings map\[P2:\d+( target:\d+)?\]`
+
 var slowViewers = []viewer{
 	{name: "stock-slow-ws", stock: true, slow: true, scheme: "ws"},
 	{name: "stock-slow-tls", stock: true, slow: true, scheme: "tls"},

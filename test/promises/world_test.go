@@ -48,6 +48,7 @@ type cast struct {
 	flags    map[string][]string // by relay
 	site     bool                // the relays are near each other, and the edges have public addresses
 	old      []string            // relays that start as the older release
+	knownBug string              // what the run may fail with; see knownbug.Sometimes
 }
 
 // world is one run: a mesh with every kind of channel and viewer.

@@ -1,0 +1,21 @@
+# A small port is overfilled, and its viewers skip with no fault
+
+**Partly open.** All of this is without `egress`.
+
+| How it showed | Cause | Fix | Test, in `internal/core/room` |
+|---|---|---|---|
+| 900 thin viewers on 15 Mbit/s skipped thousands of groups | No rate under 20 Mbit/s was believed | The floor is 5 Mbit/s | `TestAPortOfFifteenMegabitsIsBelieved` |
+| Whole groups made 100 Mbit/s pass for 235, and all 35 viewers skipped | A probe behind one whole group needs 240 to 300 Mbit/s, and one behind none needs nothing. The first figure was the top of that gap, and at that pace all probes failed alike. | Within a gap the first figure is the rate at which blocked writes have been finishing | `TestASmallPortThatStaysFullIsNotOverrated` |
+
+**Cost.** A few viewers who share one poor line can make a relay take its port for as little as 5 Mbit/s, until [that rises again](low-port-rate-stays-low.md).
+
+**Still open.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and nobody is turned out afterwards. `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
+Setting `egress` avoids it.
+
+A lower start for the slow start was tried, with 60 viewers of 3 Mbit/s asking within 1 s, and six seeds each. So small a port gives too few probes to tell within a step, and every cold relay's crowd would wait 1 to 2 s longer.
+
+| Slow start from | Admitted where 5 fit: library, stock | Where 16 fit | Where 33 fit |
+|---|---|---|---|
+| 100 Mbit/s, as it is | 35-41, 60 | 35-41, 60 | 35-41, 60 |
+| 20 Mbit/s | 15-18, 49-56 | 15-18, 50-56 | 23-25, 25-28 |
+| 5 Mbit/s | 13-19, 51-55 | 11-12, 26-40 | 24-25, 25 |
