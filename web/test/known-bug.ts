@@ -15,7 +15,8 @@ export function knownBug(reason: RegExp, shows: "always" | "sometimes", body: Bo
       await body(t);
     } catch (error) {
       if (!reason.test(String(error))) throw error;
-      return t.skip(`known bug: ${reason.source}`);
+      t.skip(`known bug: ${reason.source}`);
+      return;
     }
     assert.equal(shows, "sometimes", "the test of a known bug passed; if the bug is fixed, take the mark off");
     t.skip("known bug: it did not show");
