@@ -202,3 +202,20 @@ func TestAViewerWhoChangesChannelInMidMoveIsNoNewcomer(t *testing.T) {
 		})
 	}
 }
+
+func TestADialThatNeverOpensGoesOnUntilThePathHeals(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		r := w.relays[0]
+		r.with(func() { r.mute = true })
+		r.crash()
+		v := w.watch() // it has never reached a relay, so it dials as one of a crowd
+		w.until(26 * time.Second)
+		r.restart()
+		w.until(28500 * time.Millisecond)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if !strings.HasSuffix(v.story[len(v.story)-1], "@a") {
+			t.Errorf("%v", v.story)
+		}
+	})
+}

@@ -23,6 +23,8 @@ import (
 const (
 	dialTimeout  = time.Duration(move.DialTimeout) * time.Millisecond
 	silenceLimit = time.Duration(move.SilenceLimit) * time.Millisecond
+	// viewerDialTimeout outlasts the policy, which ends a viewer's dials itself.
+	viewerDialTimeout = 10 * time.Minute
 	// writeTimeout ends a write that the relay will not take. Silence is noticed
 	// long before; this only frees the goroutine.
 	writeTimeout = 10 * time.Second
@@ -57,7 +59,11 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 	if m.Sockets != nil && overUDP(u.Scheme) {
 		dialer = &m.Sockets.dialer
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	limit := dialTimeout
+	if purpose != transport.Publish {
+		limit = viewerDialTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	conn, err := dialer.DialFor(ctx, u.String(), purpose)
 	if err != nil {
@@ -197,6 +203,11 @@ func reachedNobody(err error) bool {
 	return unresolved || errno == syscall.ECONNREFUSED || errno == syscall.ENETUNREACH || errno == syscall.EHOSTUNREACH || errno == syscall.ENETDOWN
 }
 
+func timedOut(err error) bool {
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout()
+}
+
 // causeOf sorts the failure of a connection or a request.
 func causeOf(err error) move.Cause {
 	switch {
@@ -208,6 +219,8 @@ func causeOf(err error) move.Cause {
 		return move.Limit
 	case reachedNobody(err) || codeOf(err) == lite.CodeDraining:
 		return move.Gone
+	case timedOut(err):
+		return move.Silent
 	}
 	return move.Lost
 }

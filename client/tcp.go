@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A connection that doesn't open is soon tried afresh, which finds a healed path.
+	// A connection that doesn't open is soon tried afresh, which finds a healed path and costs no relay a handshake.
 	connectTimeout = 2 * time.Second
 	// connectAgain is longer than a round trip. TCP itself repeats a lost first
 	// packet after a second, which is all the margin that a player has.
@@ -19,7 +19,13 @@ const (
 // hurry it tries a second if that is slow, and keeps the first to open.
 func (m *Mesh) dialTCP(hurry bool) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
-		return m.openTCP(ctx, network, addr, hurry)
+		for again := hurry; ; again = false {
+			began := time.Now()
+			conn, err := m.openTCP(ctx, network, addr, again)
+			if err == nil || ctx.Err() != nil || time.Since(began) < connectTimeout {
+				return conn, err
+			}
+		}
 	}
 }
 

@@ -132,7 +132,7 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 		if conn.Handshake() == nil {
 			r.server.Serve(qmux.Start(qmux.Config{
 				Info: mux.Info{Over: mux.TLS, Speaks: "moq-lite-05"}, Socket: sock, Conn: conn,
-				Limits: qmux.Limits{Session: 1 << 20, Stream: 1 << 20, Streams: 100},
+				Limits: qmux.Limits{Session: 1 << 20, Stream: 1 << 20, Streams: 512},
 			}))
 		}
 	}()
@@ -152,6 +152,7 @@ type relay struct {
 	mute    bool      // while it is down a dial gets no answer, as on QUIC or without power
 	thaw    time.Time // until then the network holds everything
 	conns   []net.Conn
+	chunks  int // the reads that the network holds of each; 0 means 256
 	rejects bool
 	full    bool // it refuses handshakes
 
@@ -202,7 +203,8 @@ func (r *relay) carry(ctx context.Context, from, to net.Conn) {
 		due  time.Time
 		data []byte
 	}
-	chunks := make(chan chunk, 256)
+	var chunks chan chunk
+	r.with(func() { chunks = make(chan chunk, cmp.Or(r.chunks, 256)) })
 	go func() {
 		defer close(chunks)
 		for b := make([]byte, 16<<10); ; {
@@ -247,9 +249,10 @@ func (d *demand) Close()                              { d.r.with(func() { delete
 
 func (r *relay) IsState(track string) bool { return strings.HasSuffix(track, ".json") }
 
-func (r *relay) Watch(_, track string, _ time.Duration, sink port.Sink) (port.Demand, error) {
+func (r *relay) Watch(channel, track string, _ time.Duration, sink port.Sink) (port.Demand, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	sink = pad(channel, sink)
 	d := &demand{r, sink, r.IsState(track)}
 	r.sinks[d] = true
 	sink.Info(media.Info{Timescale: cmp.Or(r.timescale, 1000)})

@@ -113,8 +113,11 @@ func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (S
 		t.tls.CurvePreferences = viewerCurves
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
+	if _, limited := ctx.Deadline(); !limited {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+	}
 	var s Session
 	switch u.Scheme {
 	case "tls", "ws", "wss":

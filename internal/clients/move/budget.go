@@ -1,5 +1,7 @@
 package move
 
+import "slices"
+
 const (
 	// A relay can take about one handshake a millisecond beside its other work. So if each of its viewers
 	// dials once in as many milliseconds as it has viewers, no fault makes a site dial faster than it can answer.
@@ -19,19 +21,29 @@ type budget struct {
 	crowd Time // the viewers of the last relay that brought a group, or else of the last that answered
 	spent int  // dials since it was renewed
 	next  Time
+	// free are relays whose process has ended. One that starts again is empty, so each is owed a dial outside the budget.
+	free []string
 }
 
-func (b *budget) spend(now Time, random *random) {
+// spend counts a dial. After the first, the next may go at leaveBy, which is the last moment for a move to end in time.
+func (b *budget) spend(now, leaveBy Time, random *random) {
 	wait := doubled(b.crowd/firstSpacing, b.spent, b.crowd)
-	b.spent, b.next = b.spent+1, now+wait*3/4+random.below(wait/2+1)
+	if b.next = now + wait*3/4 + random.below(wait/2+1); b.spent == 0 {
+		b.next = min(b.next, max(leaveBy, now+urgentPatience))
+	}
+	b.spent++
 }
 
 // refund takes back a dial to a port where nothing listens, which burdened nobody.
 func (b *budget) refund(now Time) { b.spent, b.next = max(b.spent-1, 0), now }
 
+func (b *budget) allows(relay string, now Time) bool {
+	return now >= b.next || slices.Contains(b.free, relay)
+}
+
 // played takes a group from a relay with so many viewers.
 func (b *budget) played(now, crowd Time) {
-	if b.crowd = crowd; now-b.next >= budgetRenewal {
+	if b.crowd, b.free = crowd, nil; now-b.next >= budgetRenewal {
 		b.spent = 0
 	}
 }

@@ -57,6 +57,8 @@ type conn struct {
 	roundTrip  Time
 
 	silent    bool
+	expired   bool // it has been silent for so long that a new dial may replace it
+	free      bool // it was dialled outside the budget
 	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it speaks
 	slack     Time // see spoke
 	restored  Time // when the last outage ended
@@ -142,8 +144,14 @@ func (c *conn) fail(cause Cause) {
 	// No room for a spare or a planned move says nothing of room for a forced one.
 	if closing.Optional = len(c.legs) == 0 && (c == p.spares.conn || c == p.plans.to); !closing.Optional {
 		closing.News = p.roster.News(c.relay, c.dialled, p.now)
-		if c.blame(cause, c.dialled); cause == Gone && !c.up {
+		c.blame(cause, c.dialled)
+		gone := cause == Gone && !c.up
+		if gone && !c.free {
 			p.budget.refund(p.now)
+		}
+		// A connection that breaks after long silence was reset by a machine that is back.
+		if gone || cause == Lost && c.expired && !c.free {
+			p.budget.free = append(without(p.budget.free, c.relay), c.relay)
 		}
 	}
 	for _, l := range slices.Clone(c.legs) {
@@ -188,6 +196,7 @@ func (c *conn) spoke(promise Time) {
 func (c *conn) check() Time {
 	p := c.p
 	limit := c.dialled + p.dialLimit() // the search's patience covers a first answer
+	c.expired = false
 	if c.answers > 0 {
 		refresh := c.keepAsking()
 		due := c.silentAt()
@@ -204,6 +213,11 @@ func (c *conn) check() Time {
 	}
 	if p.now < limit {
 		return limit
+	}
+	// A crowd can't afford to dial often, but a relay that wakes finds those who waited at no cost.
+	if p.plans.playedAt != nil && p.budget.crowd >= leastCrowd && len(c.legs) > 0 {
+		c.silent, c.expired = true, true
+		return Never
 	}
 	c.fail(Silent)
 	return Never

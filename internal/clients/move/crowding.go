@@ -64,8 +64,10 @@ func (c *crowding) failed(relay string, cause Cause, now Time, random *random) {
 		free = moverTries
 	}
 	if c.refusals++; c.refusals > free && now >= c.nextDial {
-		// One that was watching is back soon after a short overload.
-		c.wait = min(max(3*c.wait, firstWait), longestWait, max((now-c.played)/4, maxBackoff))
+		// Those who were watching are no more than the mesh once held, and the budget spaces their dials by that.
+		if c.wait = min(max(3*c.wait, firstWait), longestWait); c.played != longAgo {
+			c.wait = min(c.wait, maxBackoff)
+		}
 		c.nextDial = now + c.wait/2 + random.below(c.wait)
 	}
 }

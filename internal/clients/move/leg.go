@@ -122,6 +122,7 @@ func (l *leg) progress(e Event) {
 		l.expects = e.At + max(l.pause, l.lastPause, usualPause)*3/2
 	}
 	l.bytes, l.fed, l.conn.fed = e.Bytes, e.At, max(l.conn.fed, e.At)
+	l.sub.p.jam.fed = max(l.sub.p.jam.fed, e.At)
 }
 
 func (l *leg) notice(e Event) {
@@ -215,7 +216,7 @@ func (l *leg) step() Time {
 			return at
 		}
 		start := s.start()
-		l.asking, l.sent, l.bounded = true, p.now, start != 0
+		l.asking, l.sent, l.bounded, p.jam.asked = true, p.now, start != 0, p.now
 		p.act(Action{Kind: Subscribe, Sub: s.id, Conn: c.id, Seq: start})
 		c.ask()
 	}

@@ -11,7 +11,36 @@ const (
 	contest Time = 100
 	// lookEvery is how often copies are compared, since their bytes raise no Tick.
 	lookEvery Time = 50
+	// The line is jammed by so many contests, each within jamMemory of the last.
+	jamContests      = 3
+	jamMemory   Time = 15_000
+	// A second relay is then asked only every jamWait, or when the line has been quiet for jamQuiet.
+	jamWait, jamQuiet Time = 8000, 2000
 )
+
+// jam knows a line that is full of copies. What a loser had sent still has to pass, so the
+// winner seems silent or late, and asking more relays for that would keep the line full.
+type jam struct {
+	contests  int
+	contested Time // the last
+	asked     Time // when the last request was sent
+	fed       Time // and the last bytes came
+}
+
+func (j *jam) contest(now Time) {
+	if now-j.contested >= jamMemory {
+		j.contests = 0
+	}
+	j.contests, j.contested = j.contests+1, now
+}
+
+// freeAt returns when a subscription that has a request may make another.
+func (j *jam) freeAt() Time {
+	if j.contests < jamContests {
+		return longAgo
+	}
+	return min(j.asked+jamWait, max(j.asked, j.fed)+jamQuiet, j.contested+jamMemory)
+}
 
 // lineFreeAt returns when a request would no longer compete with a copy that is doing well.
 // A planned move asks just after a group, when the least has been sent of the next.
@@ -20,6 +49,9 @@ func (s *subscription) lineFreeAt() Time {
 	for _, l := range s.legs {
 		if l.bytes > 0 && !l.failing() && (!s.between || !l.leaving()) {
 			at = max(at, l.fed+lineGap)
+		}
+		if l.asking && !l.leaving() {
+			at = max(at, s.p.jam.freeAt())
 		}
 	}
 	return at
@@ -57,6 +89,7 @@ func (s *subscription) shareLine() Time {
 	for _, l := range without(rivals, best) {
 		l.close()
 	}
+	s.p.jam.contest(now)
 	s.contested = Never
 	return now + lookEvery
 }

@@ -28,7 +28,7 @@ func (p *Policy) plan(relay string) {
 	if p.home == nil || !p.home.usable() || p.home.relay == relay || !p.settled() {
 		return
 	}
-	to := find(p.conns, func(c *conn) bool { return c.relay == relay })
+	to := p.connTo(relay)
 	if to == nil {
 		to = p.dial(relay, ToJoin, "")
 	}

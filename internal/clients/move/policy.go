@@ -37,6 +37,7 @@ type Policy struct {
 	handshake Time        // the least that a relay has taken to answer a dial; 0 until one has
 	crowding  crowding
 	budget    budget
+	jam       jam
 	spares    spares
 	plans     plans
 
@@ -108,9 +109,11 @@ func (p *Policy) subscription(id int) *subscription {
 
 func (p *Policy) conn(id int) *conn { return find(p.conns, func(c *conn) bool { return c.id == id }) }
 
-func (p *Policy) connected(relay string) bool {
-	return slices.ContainsFunc(p.conns, func(c *conn) bool { return c.relay == relay })
+func (p *Policy) connTo(relay string) *conn {
+	return find(p.conns, func(c *conn) bool { return c.relay == relay })
 }
+
+func (p *Policy) connected(relay string) bool { return p.connTo(relay) != nil }
 
 func (p *Policy) quit() {
 	for len(p.subs) > 0 {

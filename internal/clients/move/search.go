@@ -13,11 +13,11 @@ const (
 	// Its three waves, sweepPatience apart, then leave the last one time to bring a group.
 	lastCall, sweepPatience Time = 2000, 400
 
-	// The first tries of an urgent search go in waves of 1, 2 and 4. Later ones, and
-	// all those of a calm search, are paced: from firstPace, doubling to maxPace.
-	urgentTries             = 7
-	firstPace, maxPace Time = 250, 30_000
-	maxLegs                 = urgentTries + 1
+	// The first tries of an urgent search go in waves of 1, 2 and 4, and on in fours through a longer
+	// list. Later ones, and all those of a calm search, are paced: from firstPace, doubling to maxPace.
+	urgentTries, largestWave      = 7, 4
+	firstPace, maxPace       Time = 250, 30_000
+	maxLegs                       = urgentTries + 1
 	// A sweep that found nothing makes an outage likely, so its pace starts this many doublings on.
 	sweptDoublings = 4
 )
@@ -38,6 +38,9 @@ type search struct {
 }
 
 func noSearch() search { return search{lastTry: longAgo, contested: Never, renumbered: Never} }
+
+// quickTries returns how many tries go in waves.
+func (s *subscription) quickTries() int { return max(urgentTries, s.p.roster.Len()) }
 
 // keep ends the search with l as the only leg.
 func (s *subscription) keep(l *leg) {
@@ -131,9 +134,9 @@ func (s *subscription) patience(l *leg, pending int) Time {
 	p := s.p
 	wait := doubled(calmPatience, pending-1, maxPatience)
 	switch {
-	case s.sweep && s.tries < urgentTries:
+	case s.sweep && s.tries < s.quickTries():
 		wait = max(sweepPatience, p.handshake*5/4)
-	case s.urgent && s.tries < urgentTries && l.answered == Never && p.budget.crowd < leastCrowd:
+	case s.urgent && s.tries < s.quickTries() && l.answered == Never && p.budget.crowd < leastCrowd:
 		wait = max(urgentPatience, p.handshake*5/4) // without a crowd, relays that say nothing are not busy
 	case s.urgent:
 		wait = doubled(max(urgentPatience, p.handshake*5/4), pending-1, maxPatience)
@@ -161,7 +164,7 @@ func (s *subscription) patience(l *leg, pending int) Time {
 func (s *subscription) pace(connected bool) Time {
 	paced := s.tries
 	if s.urgent || s.sweep || !connected {
-		paced -= urgentTries
+		paced -= s.quickTries()
 	}
 	switch {
 	case paced < 0:
@@ -177,8 +180,8 @@ func (s *subscription) pace(connected bool) Time {
 // sendWave opens the next legs, and returns when to look again.
 func (s *subscription) sendWave() Time {
 	wave := 1
-	if (s.urgent || s.sweep) && s.tries < urgentTries && !s.p.crowding.crowded(s.p.now) {
-		wave = min(s.tries+1, urgentTries-s.tries)
+	if (s.urgent || s.sweep) && s.tries < s.quickTries() && !s.p.crowding.crowded(s.p.now) {
+		wave = min(s.tries+1, s.quickTries()-s.tries, largestWave)
 	}
 	for i := range wave {
 		c, again := s.pick()
@@ -188,9 +191,11 @@ func (s *subscription) sendWave() Time {
 			}
 			break
 		}
-		s.try(c)
+		if s.try(c); c.free {
+			s.tries-- // or a dead relay would use up the quick ones
+		}
 		if s.sweep && s.p.isNear(c.relay) && !s.untried() {
-			s.tries = max(s.tries, urgentTries) // the rest of the site would say the same
+			s.tries = max(s.tries, s.quickTries()) // the rest of the site would say the same
 			break
 		}
 	}
@@ -199,7 +204,7 @@ func (s *subscription) sendWave() Time {
 
 // sweeping reports whether a relay that might have the channel has yet to have its turn.
 func (s *subscription) sweeping() bool {
-	return s.sweep && (s.tries < urgentTries && s.untried() ||
+	return s.sweep && (s.tries < s.quickTries() && s.untried() ||
 		s.anyLeg(func(l *leg) bool { return !l.doubted() && !l.proven && l.answered != Never }))
 }
 
@@ -225,34 +230,63 @@ func (s *subscription) pick() (*conn, Time) {
 		}
 		again = min(again, until)
 	}
-	if p.now < p.budget.next {
-		return nil, min(again, p.budget.next)
-	}
-	if p.now < p.crowding.nextDial {
-		again = min(again, p.crowding.nextDial)
-	}
-	// After silence or a cut, every other try goes to another site, since this one may have failed whole.
-	for _, relays := range p.candidates(s.sweep || s.urgent && s.tries%2 == 1) {
-		relay, at := p.roster.takeFrom(relays, p.now, func(relay string) bool {
-			return p.connected(relay) || !p.crowding.mayDial(relay, p.now)
-		})
-		if again = min(again, at); relay == "" {
-			continue
+	for _, at := range []Time{p.budget.next, p.crowding.nextDial} {
+		if p.now < at {
+			again = min(again, at)
 		}
-		p.tried(relay)
-		p.budget.spend(p.now, p.random)
-		if p.crowding.playing(p.now) {
-			return p.dial(relay, ToMove, ""), Never
+	}
+	for _, replacing := range []bool{false, true} {
+		// After silence or a cut, every other try goes to another site, since this one may have failed whole.
+		for _, relays := range p.candidates(s.sweep || s.urgent && s.tries%2 == 1) {
+			relay, at := p.roster.takeFrom(relays, p.now, func(relay string) bool {
+				c := p.connTo(relay)
+				return c != nil && (!replacing || !c.expired) || !p.budget.allows(relay, p.now) || !p.crowding.mayDial(relay, p.now)
+			})
+			if again = min(again, at); relay != "" {
+				return s.dial(relay), Never
+			}
 		}
-		return p.dial(relay, ToJoin, ""), Never
 	}
 	return nil, again
+}
+
+// dial opens a connection for the search, in place of any that has expired.
+func (s *subscription) dial(relay string) *conn {
+	p, purpose := s.p, ToJoin
+	if old := p.connTo(relay); old != nil {
+		old.fail(Silent)
+	}
+	p.tried(relay)
+	free := p.now < p.budget.next
+	if p.budget.free = without(p.budget.free, relay); !free {
+		p.budget.spend(p.now, s.lastHeard()+p.timeToLeave(), p.random)
+	}
+	if p.crowding.playing(p.now) {
+		purpose = ToMove
+	}
+	c := p.dial(relay, purpose, "")
+	c.free = free
+	return c
+}
+
+// lastHeard returns the earliest that the viewer's relay can have failed, or Never if it has had none.
+func (s *subscription) lastHeard() Time {
+	heard := s.p.crowding.played
+	if heard == longAgo {
+		return Never
+	}
+	for _, l := range s.legs {
+		if l.proven {
+			heard = max(heard, l.conn.fed)
+		}
+	}
+	return heard
 }
 
 func (s *subscription) try(c *conn) {
 	// The first leg stays: that relay is the likeliest to come back. In a long outage few others do.
 	for len(s.legs) > 2 {
-		i := slices.IndexFunc(s.legs[1:], (*leg).doubted)
+		i := slices.IndexFunc(s.legs[1:], func(l *leg) bool { return l.doubted() && !l.conn.expired })
 		if len(s.legs) < maxLegs && (i < 0 || s.signalled == "") {
 			break
 		}

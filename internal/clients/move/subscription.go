@@ -259,11 +259,17 @@ func (s *subscription) limit() Time {
 	return limit
 }
 
+// vouchedFor reports whether the listed relay that last served the viewer has yet to reject its token.
+func (s *subscription) vouchedFor() bool {
+	at := s.p.plans.playedAt
+	return at != nil && s.p.roster.lists(at.relay) && !slices.Contains(s.rejecters, at.relay)
+}
+
 // giveUp tells the application that there are no groups. The search goes on.
 func (s *subscription) giveUp() {
 	s.deadline = Never
 	switch {
-	case len(s.rejecters) > 0 && !s.anyLeg(func(l *leg) bool { return l.answered != Never }):
+	case len(s.rejecters) > 0 && !s.vouchedFor() && !s.anyLeg(func(l *leg) bool { return l.answered != Never }):
 		s.signal(Rejected) // by every relay that can be reached
 	case s.renumbered != Never:
 		s.signal(Renumbered)

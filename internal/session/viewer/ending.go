@@ -122,6 +122,11 @@ func (s *subscription) fail(code lite.Code, detail string) {
 	if code == lite.CodeUnavailable && s.owedSignal() {
 		s.keepSeat()
 	}
+	if code == lite.CodeUnavailable && time.Since(s.since) >= holdUnavailable {
+		// The wait has paced it and its question for the track's info. If they counted too, a viewer
+		// of many tracks would use up its requests in an outage, and be slow to get them back.
+		s.viewer.pace.ReserveN(time.Now(), -2)
+	}
 	s.signal(code, detail)
 	s.stop(code)
 }

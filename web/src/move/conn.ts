@@ -5,6 +5,7 @@ import { referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
+import { leastCrowd } from "./subscription.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -33,6 +34,10 @@ export class Conn {
   asked: Time = never;
   answers = 0;
   silent = false;
+  /** It has been silent for so long that a new dial may replace it. */
+  expired = false;
+  /** It was dialled outside the budget. */
+  free = false;
   draining = false;
   /** When a relay without a crowd last wrote a sign of life late. */
   tardy: Time = longAgo;
@@ -72,7 +77,7 @@ export class Conn {
   handle(event: Event): void {
     const p = this.#p;
     if (event.kind === "up") [this.up, this.asked] = [true, p.now];
-    if (event.kind === "down") this.#fail(event.cause ?? "lost");
+    if (event.kind === "down") this.fail(event.cause ?? "lost");
     if (event.kind === "heard") [this.#heard, this.#suspected] = [p.now, never];
     if (event.kind === "clock") this.#clock(event);
     if (event.kind === "draining") this.draining = true;
@@ -114,6 +119,7 @@ export class Conn {
   check(): Time {
     const { now } = this.#p;
     let limit = this.dialled + dialLimit(this.#p);
+    this.expired = false;
     if (this.answers > 0) {
       const refresh = this.#keepAsking();
       const due = this.#silentAt();
@@ -125,7 +131,8 @@ export class Conn {
       limit = due + Math.max(silenceLimit, share(this.crowd, 1, 2));
     }
     if (now < limit) return limit;
-    this.#fail("silent");
+    if (this.#p.plans.playedAt && this.#p.budget.crowd >= leastCrowd && this.legs.length > 0) this.silent = this.expired = true;
+    else this.fail("silent");
     return never;
   }
 
@@ -144,12 +151,14 @@ export class Conn {
     this.answers++;
   }
 
-  #fail(cause: Verdict | Failure): void {
+  fail(cause: Verdict | Failure): void {
     const p = this.#p;
     const optional = this.legs.length === 0 && (this === p.spares.conn || this === p.plans.to);
     const news = !optional && p.roster.news(this.relay, this.dialled, p.now);
     if (!optional) this.blame(cause, this.dialled);
-    if (!optional && cause === "gone" && !this.up) p.budget.refund(p.now);
+    const gone = cause === "gone" && !this.up;
+    if (!optional && gone && !this.free) p.budget.refund(p.now);
+    if (!optional && (gone || (cause === "lost" && this.expired && !this.free))) p.budget.free.add(this.relay);
     for (const leg of this.legs) leg.sub.lost(leg, cause);
     this.close(cause, news, optional);
   }

@@ -8,9 +8,10 @@ const refusalMemory = 20_000;
 
 /** Keeps a viewer from adding to a mesh's overload. It starts afresh with each group. */
 export class Crowding {
+  /** When the last group came. */
+  readonly played: Time;
   nextDial: Time = longAgo;
 
-  readonly #played: Time;
   #refusals = 0;
   #refused: Time = longAgo;
   #wait: Time = 0;
@@ -19,11 +20,11 @@ export class Crowding {
   readonly #down = new Set<string>();
 
   constructor(played: Time) {
-    this.#played = played;
+    this.played = played;
   }
 
   playing(now: Time): boolean {
-    return now - this.#played < unavailableAfter;
+    return now - this.played < unavailableAfter;
   }
 
   crowded(now: Time): boolean {
@@ -31,7 +32,7 @@ export class Crowding {
   }
 
   mayDial(relay: string, now: Time): boolean {
-    return now >= this.nextDial || (this.#played !== longAgo && this.#down.has(relay));
+    return now >= this.nextDial || (this.played !== longAgo && this.#down.has(relay));
   }
 
   failed(relay: string, cause: Verdict | Failure, now: Time, random: Random): void {
@@ -44,12 +45,12 @@ export class Crowding {
       return;
     }
     if (++this.#refusals > (this.playing(now) ? moverTries : newcomerTries) && now >= this.nextDial) {
-      this.#wait = Math.min(Math.max(3 * this.#wait, firstWait), longestWait, Math.max(share(now - this.#played, 1, 4), maxBackoff));
+      this.#wait = Math.min(Math.max(3 * this.#wait, firstWait), this.played === longAgo ? longestWait : maxBackoff);
       this.nextDial = now + share(this.#wait, 1, 2) + random.below(this.#wait);
     }
   }
 
   #mayBeFull(relay: string, now: Time): boolean {
-    return this.crowded(now) && (this.#played === longAgo || now - (this.#fullAt.get(relay) ?? longAgo) < refusalMemory);
+    return this.crowded(now) && (this.played === longAgo || now - (this.#fullAt.get(relay) ?? longAgo) < refusalMemory);
   }
 }

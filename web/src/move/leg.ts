@@ -137,6 +137,7 @@ export class Leg {
       const at = Math.max(this.#retry, lineFreeAt(sub));
       if (p.now < at) return at;
       [request.asking, request.sent, request.bounded] = [true, p.now, sub.start !== 0];
+      p.jam.asked = p.now;
       p.act({ kind: "subscribe", sub: sub.id, conn: conn.id, seq: sub.start });
       conn.ask();
     }
@@ -163,6 +164,7 @@ export class Leg {
     if (bytes === 0) request.expects = never;
     else if (at > request.fed) request.expects = at + share(Math.max(request.pause, request.lastPause, usualPause), 3, 2);
     [request.bytes, request.fed, conn.fed] = [bytes, at, Math.max(conn.fed, at)];
+    this.sub.p.jam.fed = Math.max(this.sub.p.jam.fed, at);
   }
 
   #notice(event: Event): void {

@@ -5,6 +5,7 @@ import { Budget } from "./budget.ts";
 import { Conn, silenceGrace } from "./conn.ts";
 import { Crowding } from "./crowding.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
+import { Jam } from "./line.ts";
 import { followPlans, Plans } from "./plan.ts";
 import { Random, Roster, without } from "./roster.ts";
 import { keepSpare, Spares } from "./spare.ts";
@@ -30,6 +31,7 @@ export class Policy {
   handshake: Time = 0;
   crowding = new Crowding(longAgo);
   readonly budget = new Budget();
+  readonly jam = new Jam();
   spares = new Spares();
   plans = new Plans();
 
@@ -88,8 +90,12 @@ export class Policy {
     return conn;
   }
 
+  connTo(relay: string): Conn | undefined {
+    return this.conns.find((conn) => conn.relay === relay);
+  }
+
   connected(relay: string): boolean {
-    return this.conns.some((conn) => conn.relay === relay);
+    return !!this.connTo(relay);
   }
 
   /** Whether no subscription is moving. */

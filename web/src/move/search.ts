@@ -1,16 +1,17 @@
 // Finds a relay that works. A search starts when every leg is lost or doubted, and ends when one brings a group.
-import type { Conn } from "./conn.ts";
+import { type Conn, timeToLeave } from "./conn.ts";
 import { type Doubt, longAgo, never, type Time } from "./event.ts";
 import { Leg } from "./leg.ts";
 import { candidates, isNear, tried } from "./near.ts";
 import { settle } from "./plan.ts";
+import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { leastCrowd, type Subscription, unavailableAfter } from "./subscription.ts";
 
-export const calmPatience = 700;
-const [urgentPatience, maxPatience, joinPatience] = [200, 5000, 3000];
+export const [urgentPatience, calmPatience] = [200, 700];
+const [maxPatience, joinPatience] = [5000, 3000];
 const [lastCall, sweepPatience] = [2000, 400];
-const urgentTries = 7;
+const [urgentTries, largestWave] = [7, 4];
 const [firstPace, maxPace] = [250, 30_000];
 const maxLegs = urgentTries + 1;
 const sweptDoublings = 4;
@@ -32,6 +33,11 @@ export class Search {
   /** When a relay first said that. */
   renumbered: Time = never;
   readonly rejecters = new Set<string>();
+}
+
+/** How many tries go in waves. */
+function quickTries(p: Policy): number {
+  return Math.max(urgentTries, p.roster.queue.length);
 }
 
 /** Ends the search with one leg. */
@@ -92,8 +98,8 @@ function patience({ p, search, legs, due }: Subscription, leg: Leg, pending: num
   const { request } = leg;
   if (leg.proven || leg.verdict || request.bytes > 0 || (leg.conn.answers > 0 && !request.asking)) return never;
   let wait = doubled(calmPatience, pending - 1, maxPatience);
-  if (search.sweep && search.tries < urgentTries) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
-  else if (search.urgent && search.tries < urgentTries && leg.answered === never && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
+  if (search.sweep && search.tries < quickTries(p)) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && search.tries < quickTries(p) && leg.answered === never && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
@@ -110,21 +116,22 @@ function patience({ p, search, legs, due }: Subscription, leg: Leg, pending: num
 /** The least time from one try to the next. */
 function pace(sub: Subscription, connected: boolean): Time {
   const { tries, urgent, sweep } = sub.search;
-  const paced = urgent || sweep || !connected ? tries - urgentTries : tries;
+  const paced = urgent || sweep || !connected ? tries - quickTries(sub.p) : tries;
   if (paced < 0) return 0;
   return sub.jittered(connected ? doubled(firstPace, sweep ? paced + sweptDoublings : paced, maxPace) : firstPace / 2);
 }
 
 function sendWave(sub: Subscription): Time {
   const { p, search } = sub;
-  const pressing = (search.urgent || search.sweep) && search.tries < urgentTries && !p.crowding.crowded(p.now);
-  const wave = pressing ? Math.min(search.tries + 1, urgentTries - search.tries) : 1;
+  const pressing = (search.urgent || search.sweep) && search.tries < quickTries(p) && !p.crowding.crowded(p.now);
+  const wave = pressing ? Math.min(search.tries + 1, quickTries(p) - search.tries, largestWave) : 1;
   for (let i = 0; i < wave; i++) {
     const conn = pick(sub);
     if (typeof conn === "number") return i === 0 ? conn : p.now;
     attempt(sub, conn);
+    if (conn.free) search.tries--;
     if (search.sweep && isNear(p, conn.relay) && !untried(sub)) {
-      search.tries = Math.max(search.tries, urgentTries);
+      search.tries = Math.max(search.tries, quickTries(p));
       break;
     }
   }
@@ -134,7 +141,7 @@ function sendWave(sub: Subscription): Time {
 /** Whether a relay that might have the channel has yet to have its turn. */
 export function sweeping(sub: Subscription): boolean {
   const { sweep, tries } = sub.search;
-  return sweep && ((tries < urgentTries && untried(sub)) || sub.legs.some((leg) => !leg.doubt && !leg.proven && leg.answered !== never));
+  return sweep && ((tries < quickTries(sub.p) && untried(sub)) || sub.legs.some((leg) => !leg.doubt && !leg.proven && leg.answered !== never));
 }
 
 function untried({ p, legs }: Subscription): boolean {
@@ -151,23 +158,41 @@ function pick(sub: Subscription): Conn | Time {
     if (until <= p.now) return conn;
     again = Math.min(again, until);
   }
-  if (p.now < p.budget.next) return Math.min(again, p.budget.next);
-  if (p.now < p.crowding.nextDial) again = Math.min(again, p.crowding.nextDial);
-  for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
-    const [relay, at] = p.roster.take(p.now, (relay) => p.connected(relay) || !p.crowding.mayDial(relay, p.now), relays);
-    again = Math.min(again, at);
-    if (relay === undefined) continue;
-    tried(p, relay);
-    p.budget.spend(p.now, p.random);
-    return p.dial(relay, p.crowding.playing(p.now) ? "move" : "join");
+  for (const at of [p.budget.next, p.crowding.nextDial]) if (p.now < at) again = Math.min(again, at);
+  for (const replacing of [false, true]) {
+    const skip = (relay: string): boolean => {
+      const conn = p.connTo(relay);
+      return (!!conn && !(replacing && conn.expired)) || !p.budget.allows(relay, p.now) || !p.crowding.mayDial(relay, p.now);
+    };
+    for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
+      const [relay, at] = p.roster.take(p.now, skip, relays);
+      again = Math.min(again, at);
+      if (relay !== undefined) return dial(sub, relay);
+    }
   }
   return again;
+}
+
+/** Opens a connection for the search, in place of any that has expired. */
+function dial(sub: Subscription, relay: string): Conn {
+  const { p } = sub;
+  p.connTo(relay)?.fail("silent");
+  tried(p, relay);
+  const free = p.now < p.budget.next;
+  p.budget.free.delete(relay);
+  if (!free) p.budget.spend(p.now, lastHeard(sub) + timeToLeave(p), p.random);
+  return Object.assign(p.dial(relay, p.crowding.playing(p.now) ? "move" : "join"), { free });
+}
+
+/** The earliest that the viewer's relay can have failed. */
+function lastHeard({ p: { crowding }, legs }: Subscription): Time {
+  return crowding.played === longAgo ? never : Math.max(crowding.played, ...legs.filter(({ proven }) => proven).map(({ conn }) => conn.fed));
 }
 
 /** Opens a leg. The first stays: that relay is the likeliest to come back. */
 export function attempt(sub: Subscription, conn: Conn): void {
   while (sub.legs.length > 2) {
-    const doubted = sub.legs.slice(1).find((leg) => leg.doubt);
+    const doubted = sub.legs.slice(1).find((leg) => leg.doubt && !leg.conn.expired);
     if (sub.legs.length < maxLegs && (!doubted || !sub.signalled)) break;
     (doubted ?? sub.legs[1])?.close();
   }

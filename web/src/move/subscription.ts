@@ -202,7 +202,9 @@ export class Subscription {
 
   #giveUp(): void {
     this.deadline = never;
-    if (this.search.rejecters.size > 0 && this.legs.every(({ answered }) => answered === never)) {
+    const at = this.p.plans.playedAt?.relay ?? "";
+    const vouchedFor = this.p.roster.queue.includes(at) && !this.search.rejecters.has(at);
+    if (this.search.rejecters.size > 0 && !vouchedFor && this.legs.every(({ answered }) => answered === never)) {
       this.#signal("rejected");
     } else if (this.search.renumbered !== never) {
       this.#signal("renumbered");

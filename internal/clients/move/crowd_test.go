@@ -1,0 +1,197 @@
+package move_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/clients/move"
+)
+
+// resumed runs until the next group, and returns how long that took.
+func (w *world) resumed() move.Time {
+	from, had := w.now, w.last
+	for w.last == had && w.now < from+60_000 {
+		w.until(w.now - joinsAt + step)
+	}
+	return w.now - from
+}
+
+// crowded has a site of three relays and one elsewhere, each with so many viewers.
+func crowded(t *testing.T, viewers int, seed uint32) *world {
+	t.Helper()
+	w := newWorld(t, "abcz", "az", move.Config{InOrder: true, Spare: move.SpareNever, Seed: 1 + seed*40_503})
+	w.site("abc")
+	w.each("abcz", func(r *relay) { r.viewers = viewers })
+	w.watch()
+	return w
+}
+
+// The relays that live answer at once here, so only the policy's own waits count.
+func TestACrowdResumesInTimeWhateverItsFirstDialMeets(t *testing.T) {
+	for name, strike := range map[string]func(w *world){
+		"pause":           func(w *world) { w.pause("a", forever) },
+		"silent-site":     func(w *world) { w.pause("abc", forever) },
+		"full-neighbours": func(w *world) { w.pause("a", forever); w.each("bc", func(r *relay) { r.refuses = move.Full }) },
+	} {
+		for _, viewers := range []int{400, 25_000} {
+			for position := move.Time(20); position < period; position += 100 {
+				for seed := range uint32(10) {
+					w := crowded(t, viewers, seed)
+					w.until(20_000 + position)
+					strike(w)
+					if took := w.resumed(); took > 3000 {
+						t.Fatalf("%s, %d viewers, at %d: took %d ms", name, viewers, position, took)
+					}
+					if viewers > 400 && position == 20 && seed == 0 {
+						w.share("crowd-" + name)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTheThirdWaveComesInTime(t *testing.T) {
+	for position := move.Time(20); position < period; position += 100 {
+		w := newWorld(t, "abcdz", "abcdz", inOrder)
+		w.watch()
+		w.until(6000 + position)
+		w.pause("abcd", forever)
+		if took := w.resumed(); took > 3000 {
+			t.Errorf("at %d: took %d ms", position, took)
+		}
+	}
+}
+
+func TestTheOneGoodRelayOfALongListIsFoundInTime(t *testing.T) {
+	const listed = "abcdefghijkz"
+	for position := move.Time(20); position < period; position += 100 {
+		w := newWorld(t, listed, listed, inOrder)
+		w.watch()
+		w.until(6000 + position)
+		w.each(strings.TrimSuffix(listed, "z"), func(r *relay) { r.cutOff = true })
+		if took := w.resumed(); took > 3000 {
+			t.Errorf("at %d: took %d ms", position, took)
+		}
+		if position == 20 {
+			w.share("long-list")
+		}
+	}
+}
+
+// A path counts from 3 s after it heals, and playback has 3 s more.
+func expectReturn(t *testing.T, name string, during func(*world), back func(*world)) {
+	t.Helper()
+	for _, viewers := range []int{400, 3000, 25_000} {
+		for outage := move.Time(5000); outage <= 60_000; outage += 5000 {
+			for seed := range uint32(5) {
+				w := crowded(t, viewers, seed)
+				w.until(4500)
+				w.pause("abcz", forever)
+				for w.now < joinsAt+4500+outage {
+					w.until(w.now - joinsAt + 100)
+					during(w)
+				}
+				back(w)
+				if took := w.resumed(); took > 6000 {
+					t.Fatalf("%d viewers, after %d ms: took %d ms", viewers, outage, took)
+				}
+				if name != "" && viewers == 25_000 && outage == 40_000 && seed == 0 {
+					w.share("crowd-" + name)
+				}
+			}
+		}
+	}
+}
+
+// drop ends the connections that match.
+func (w *world) drop(cause move.Cause, match func(*conn) bool) {
+	for _, c := range slices.Clone(w.conns) {
+		if match(c) {
+			w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: cause})
+		}
+	}
+}
+
+func TestACrowdFindsARelayThatWakes(t *testing.T) {
+	expectReturn(t, "wakes", func(*world) {}, func(w *world) { w.relay("a").thaw = 0 })
+}
+
+func TestACrowdFindsARelayThatRestarts(t *testing.T) {
+	expectReturn(t, "restarts", func(*world) {}, func(w *world) {
+		w.each("abcz", func(r *relay) { r.thaw = 0 })
+		w.drop(move.Lost, func(*conn) bool { return true })
+	})
+}
+
+// QUIC ends a connection or a dial that has had no answer for some seconds, so none can wait for the relay.
+func TestACrowdOnQUICFindsARelayThatWakes(t *testing.T) {
+	knownbug.Always(t, `\d+ viewers, after \d+ ms: took`)
+	seen := map[*conn]move.Time{}
+	expectReturn(t, "", func(w *world) {
+		w.drop(move.Silent, func(c *conn) bool {
+			if seen[c] == 0 {
+				seen[c] = w.now
+			}
+			return w.now-seen[c] > 5000
+		})
+	}, func(w *world) { w.relay("a").thaw = 0 })
+}
+
+func TestAViewerThatWasWatchingIsBackSoonAfterALongOverload(t *testing.T) {
+	for full := move.Time(10_000); full < 120_000; full += 7000 {
+		w := newWorld(t, "ab", "ab", inOrder)
+		w.watch()
+		w.until(3000)
+		w.each("ab", func(r *relay) { r.refuses = move.Full })
+		w.drop(move.Lost, func(*conn) bool { return true })
+		w.until(full)
+		w.relay("b").refuses = ""
+		if took := w.resumed(); took > 6000 {
+			t.Errorf("after %d ms: took %d ms", full, took)
+		}
+		if full == 17_000 {
+			w.share("overload")
+		}
+	}
+}
+
+func TestARefusedNewcomerIsLetInSoonAfterThereIsRoom(t *testing.T) {
+	knownbug.Always(t, `after \d+ ms: took`)
+	for full := move.Time(10_000); full < 120_000; full += 7000 {
+		w := newWorld(t, "a", "a", inOrder)
+		w.relay("a").refuses = move.Full
+		w.watch()
+		w.until(full)
+		w.relay("a").refuses = ""
+		if took := w.resumed(); took > 10_000 {
+			t.Fatalf("after %d ms: took %d ms", full, took)
+		}
+	}
+}
+
+func TestOneRelayWithOldKeysDoesNotEndAWatchWhoseRelayRestarts(t *testing.T) {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.relay("b").refuses = move.Rejected
+	w.watch()
+	w.until(3000)
+	w.relay("a").refuses = move.Gone
+	w.until(15_000)
+	w.relay("a").refuses = ""
+	w.until(17_000)
+	w.expect("events", w.story, "1@a 2@a unavailable 8@a 9@a")
+	w.share("old-keys")
+}
+
+func TestAJammedLineIsAskedForFewerCopies(t *testing.T) {
+	w := newWorld(t, "abcd", "abcd", inOrder)
+	w.size, w.line = 1_500_000, 2500
+	w.watch()
+	w.until(30_000)
+	if n := strings.Count(w.trace.String(), `"kind":"subscribe"`); n > 9 {
+		t.Errorf("%d requests in 30 s", n)
+	}
+	w.share("jam")
+}
