@@ -78,15 +78,21 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	if !slices.Contains(k.uplinks, u) || u.state == uplinkDraining && e.state < uplinkDown {
 		return
 	}
+	wasCutOff := u.state == uplinkCutOff
 	u.state, u.since = e.state, now
+	if u.confirmed.IsZero() && (e.state == uplinkUp || e.state == uplinkCutOff) {
+		u.confirmed = now
+	}
 	switch e.state {
 	case uplinkUp:
-		if u.confirmed.IsZero() {
-			u.confirmed = now
-		}
 		if k.current != u && k.current != nil && k.current.state == uplinkUp {
-			k.remove(u, now) // it lost the race, or has been left already
-			return
+			if !wasCutOff {
+				k.remove(u, now) // it lost the race, or has been left already
+				return
+			}
+			if now.Sub(k.current.confirmed) > linger {
+				return // it lingers. After a short cut, as while a neighbour restarts, the Publisher stays where it was.
+			}
 		}
 		if k.current != u {
 			log.Info("publishing", "channel", k.p.cfg.Channel, "source", k.p.cfg.Source)
@@ -100,6 +106,11 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 			if other.state == uplinkDialling {
 				k.remove(other, now)
 			}
+		}
+	case uplinkCutOff:
+		log.Warn("the relay is cut off from the mesh; publishing at another too")
+		if k.connected = true; k.current == nil {
+			k.use(u)
 		}
 	case uplinkSilent:
 		log.Warn("the relay is silent; trying another")
@@ -169,7 +180,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 			limit = u.dialled.Add(dialTimeout + announceWait)
 		case u.state == uplinkSilent:
 			limit = u.since.Add(silenceLimit)
-		case u != k.current:
+		case u != k.current && u.state != uplinkCutOff: // that is kept for its own viewers
 			limit = u.since.Add(linger)
 		}
 		if !limit.IsZero() && !now.Before(limit) {
@@ -180,7 +191,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 			}
 			continue
 		}
-		serving = serving || u.state == uplinkUp || u.state == uplinkDraining
+		serving = serving || u.state == uplinkUp || u.state == uplinkCutOff || u.state == uplinkDraining
 		again = earlier(again, limit)
 	}
 	if !k.closed.IsZero() && !serving {

@@ -45,6 +45,7 @@ type uplink struct {
 	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
+	isolated  bool            // by its last answer, the relay is cut off from the mesh
 	timing    bool            // the relay takes declarations
 	clock     relayClock
 	changed   broadcast
@@ -62,6 +63,7 @@ type uplinkState uint8
 const (
 	uplinkDialling uplinkState = iota
 	uplinkUp
+	uplinkCutOff // it works, but only for its own side of a partition
 	uplinkSilent
 	uplinkDraining
 	uplinkDown
@@ -112,6 +114,7 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 		case lite.NoticeClock:
 			u.mu.Lock()
 			u.answered, u.timing = uint64(n.Seq)+1, u.timing || n.Text == lite.TakesTiming
+			u.isolated = n.Code == lite.CodeCutOff
 			u.clock.read(n.Now, time.Now())
 			u.changed.signal()
 			u.mu.Unlock()
@@ -152,12 +155,13 @@ func (u *uplink) watch() error {
 	for ticked := false; ; {
 		u.mu.Lock()
 		withdraw, supplies, answered, changed := u.withdraw, u.supplies, u.answered, u.changed.wait()
+		isolated := u.isolated
 		u.mu.Unlock()
 
 		next, ask := state, false
 		switch {
 		case answered <= probe:
-			if state == uplinkUp && time.Duration(waited-silentProbes)*probeInterval >= u.sess.RTT() {
+			if (state == uplinkUp || state == uplinkCutOff) && time.Duration(waited-silentProbes)*probeInterval >= u.sess.RTT() {
 				next = uplinkSilent
 			}
 		case farewell:
@@ -175,6 +179,8 @@ func (u *uplink) watch() error {
 				return err
 			}
 			farewell, ask = true, true
+		case isolated:
+			next, ask = uplinkCutOff, ticked
 		default:
 			next, ask = uplinkUp, ticked
 		}

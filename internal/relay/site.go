@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/site"
 )
 
@@ -34,12 +35,15 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
 		}
 		links := map[string]time.Duration{}
-		for _, l := range r.links.Links() {
+		listed := r.links.Links()
+		for _, l := range listed {
 			if l.Up {
 				links[l.Peer] = l.RTT
 			}
 		}
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.sessions.Shed(s.Shed())
+		alone := len(listed) > 0 && len(links) == 0
+		r.engine.router.post(func(c *core.Router, _ time.Time) { r.hub.SetIsolated(alone || c.Routes.CutOff()) })
 	}
 }

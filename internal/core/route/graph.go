@@ -85,6 +85,7 @@ func (t *Table) setReachable(n *node, reachable bool) {
 	}
 	n.reachable, n.since = reachable, t.now
 	if reachable {
+		n.wasReachable, t.wasLinked = true, true
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil

@@ -116,3 +116,31 @@ func play(t *testing.T, events string) mesh {
 	}
 	return m
 }
+
+func TestARelayThatReachesHalfTheMeshOrLessIsCutOff(t *testing.T) {
+	m := start(t, "a-b b-t t-c c-d d-e")
+	expect := func(want string) {
+		t.Helper()
+		got := ""
+		for _, relay := range []string{"a", "b", "c", "d", "e"} {
+			if m.at(relay).CutOff() {
+				got += relay
+			}
+		}
+		if got != want {
+			t.Errorf("at %v %q are cut off, want %q", m.Elapsed(), got, want)
+		}
+	}
+	expect("")
+	m.Host("t").Crash()
+	m.Run(time.Second)
+	expect("abcde") // neither side has more than half
+	m.Host("t").Start()
+	m.Run(5 * time.Second)
+	expect("")
+	m.Host("b").Crash()
+	m.Run(2 * time.Minute)
+	if !m.at("a").CutOff() || m.at("t").CutOff() {
+		t.Errorf("a says %v, and t %v", m.at("a").CutOff(), m.at("t").CutOff())
+	}
+}

@@ -65,12 +65,13 @@ type Table struct {
 
 	mesh
 
-	channels map[string]*channel
-	changed  []string
-	inOrder  int // how many of changed are in their final order
-	departed map[string]*departures
-	vacant   map[place]string // the local source that was last lost there
-	local    map[sourceKey]*history
+	channels  map[string]*channel
+	changed   []string
+	inOrder   int  // how many of changed are in their final order
+	wasLinked bool // it has reached another relay
+	departed  map[string]*departures
+	vacant    map[place]string // the local source that was last lost there
+	local     map[sourceKey]*history
 
 	lostChannels missing[string]
 	lostSources  missing[[2]string] // of those, by channel and name

@@ -103,3 +103,17 @@ func (t *Table) Conflicts() []string {
 	slices.Sort(names)
 	return names
 }
+
+// CutOff reports whether this relay has lost every link that it had, or has lately lost sight of as many relays as it still reaches.
+func (t *Table) CutOff() bool {
+	balance := 0
+	for _, n := range t.nodes {
+		switch {
+		case n.reachable:
+			balance++
+		case n.wasReachable && !n.draining && !t.Reachable(n.name):
+			balance--
+		}
+	}
+	return balance <= 0 || t.wasLinked && !t.Linked()
+}

@@ -96,3 +96,14 @@ func (s *subscription) forgetAdvice() {
 	}
 	s.advice = advice{}
 }
+
+// SetIsolated says whether the relay is cut off from much of the mesh. Sources are told, so that they publish elsewhere too.
+func (h *Hub) SetIsolated(isolated bool) { h.isolated.Store(isolated) }
+
+// sourceAdvice returns the code for the answer to a probe.
+func (v *Viewer) sourceAdvice() (code lite.Code) {
+	if v.hub.isolated.Load() && v.Grant.Publishes() {
+		code = lite.CodeCutOff
+	}
+	return code
+}

@@ -83,6 +83,8 @@ type trackKey struct{ channel, name string }
 
 // Hub holds the tracks that a relay's viewers watch.
 type Hub struct {
+	isolated atomic.Bool
+
 	edge      port.Edge
 	directory *Directory
 	scheduler *scheduler

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		lasts  time.Duration
+		both   bool // the second relay is cut off as well
+		stays  int
+		leaves string // the last that the other relay gets
+	}{
+		"a long cut":       {20 * time.Second, false, 1, "14:4 15:aborted lost"},
+		"a short cut":      {2 * time.Second, false, 0, "5:4 6:aborted lost"},
+		"both are cut off": {20 * time.Second, true, 0, "15:4 16:aborted lost"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				p, track := w.publisher()
+				go w.encode(track, 10)
+				w.until(5 * time.Second)
+				w.relays[0].hub.SetIsolated(true)
+				w.relays[1].hub.SetIsolated(c.both)
+				time.Sleep(c.lasts)
+				w.relays[0].hub.SetIsolated(false)
+				time.Sleep(time.Second)
+				w.relays[1].hub.SetIsolated(false)
+				w.until(39900 * time.Millisecond)
+				stayed, left := w.relays[c.stays].received(), w.relays[1-c.stays].received()
+				if !strings.Contains(w.relays[1].received(), "2:4 3:4 4:4 5:4") || strings.Contains(stayed, "lost") || !strings.HasSuffix(stayed, "19:4") ||
+					!strings.HasSuffix(left, c.leaves) || strings.Count(left, "lost") > 1 || p.Relay() != w.relays[c.stays].url() {
+					t.Errorf("the publisher is at %s. One relay received %q, and the other %q", p.Relay(), stayed, left)
+				}
+			})
+		})
+	}
+}
+
+func TestAPublisherKeepsItsOnlyRelayThoughItIsCutOff(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.relays[0].hub.SetIsolated(true)
+		p, track := w.publisher()
+		go w.encode(track, 10)
+		w.until(10700 * time.Millisecond)
+		if err := p.Close(w.ctx); err != nil || w.dialled() != 1 {
+			t.Errorf("Close gave %v, after %d dials", err, w.dialled())
+		}
+		w.until(20 * time.Second)
+		w.expectReceived(0, "0:4 1:4 2:4 3:4 4:4 5:aborted finished")
+	})
+}
