@@ -75,7 +75,7 @@ func newTrack(p *Publisher, cfg TrackConfig) (*Track, error) {
 	}
 	cfg.Timescale = cmp.Or(cfg.Timescale, 1_000_000)
 	cfg.State = cfg.State || cfg.Name == "catalog.json"
-	t := &Track{p: p, cfg: cfg, timetable: timetable.Timetable{Period: cfg.Period}}
+	t := &Track{p: p, cfg: cfg, timetable: timetable.Timetable{Period: cfg.Period, OwnStamps: true}}
 	return t, cmp.Or(checkName("track", cfg.Name, media.MaxName), t.declaration().Validate())
 }
 

@@ -21,7 +21,7 @@ type publisher struct {
 
 func (s *source) startPublisher() {
 	for t := range s.tracks {
-		s.tracks[t].publisher = publisher{timetable: timetable.Timetable{Period: s.period}, onTimeAt: never, datable: map[int]bool{}}
+		s.tracks[t].publisher = publisher{timetable: timetable.Timetable{Period: s.period, OwnStamps: true}, onTimeAt: never, datable: map[int]bool{}}
 	}
 }
 

@@ -8,6 +8,7 @@
 package timetable
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -27,9 +28,11 @@ const (
 	farthest = 1 << 24
 )
 
-// Timetable dates the groups of one count. Only Period needs to be set.
+// Timetable dates the groups of one count. Only the exported fields need to be set.
 type Timetable struct {
 	Period time.Duration
+	// OwnStamps says that timestamps are the media's own, and never times of sending.
+	OwnStamps bool
 
 	// The highest group so far.
 	seq   media.Seq
@@ -38,6 +41,12 @@ type Timetable struct {
 	heard time.Time     // the latest frame,
 	late  time.Duration // and how late it was
 
+	steps steps
+	// short is how far the timestamps of groups have lately fallen short of their numbers, and odd
+	// says that the latest group's were not a period after the one before.
+	short time.Duration
+	odd   bool
+
 	firstAt   time.Time // the same for the latest group's first frame
 	firstLate time.Duration
 
@@ -45,6 +54,25 @@ type Timetable struct {
 	forgiven  time.Duration // lateness that has become the source's usual
 	lateSince time.Time     // the start of a run of groups that are all about equally late,
 	lateBy    time.Duration // and how late the first was
+}
+
+// steps follows the timestamps within groups, to tell a leap from the passing of time.
+type steps struct {
+	reach   time.Duration // how far the highest group has got
+	longest time.Duration // step in it,
+	usual   time.Duration // and in the last one that had any
+	leapt   time.Duration // the part of reach that neither a wait nor a usual step explains
+	gained  time.Duration // how much earlier its later frames have made the timetable
+}
+
+// advance takes a frame of the highest group that came after some wait, and returns how far into the group it really lies.
+func (s *steps) advance(into, waited time.Duration) time.Duration {
+	step := max(into-s.reach, 0)
+	if likely := max(waited, s.usual); s.usual > 0 && step > likely+lateAt {
+		s.leapt, step = s.leapt+step-likely, likely
+	}
+	s.reach, s.longest = max(s.reach, into), max(s.longest, step)
+	return max(into-s.leapt, 0)
 }
 
 // Keeps reports whether the timestamps of two groups in a row are a period apart. Frames
@@ -66,10 +94,23 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 		t.forgiven, t.lateSince = t.late, time.Time{}
 	}
 	passed := t.since(seq)
-	if off := (stamp - t.stamp - passed).Abs(); off <= t.Period/4 {
-		passed = stamp - t.stamp
+	off := stamp - t.stamp - passed
+	odd := off.Abs() > t.Period/4
+	switch {
+	case t.steps.leapt > 0:
+	case !odd:
+		// They may fall short by the frame that overhung a boundary. More is a wrong timescale, or shows when frames come early.
+		frame := max(t.steps.longest, t.Period/50)
+		t.short = max(t.short-off, 0)
+		passed += off + max(t.short-frame, 0)
+		t.short = min(t.short, frame)
+	case t.OwnStamps && !t.odd && off > 0 && off < t.Period && now.Sub(t.born.Add(passed+off)) > -lateAt:
+		passed += off // the boundaries have moved, and the time did pass
+	case off > 0:
+		passed += min(off, t.steps.gained) // they leapt, so the frames that seemed early were not
 	}
-	t.seq, t.stamp, t.born = seq, stamp, t.born.Add(passed)
+	t.seq, t.stamp, t.born, t.odd = seq, stamp, t.born.Add(passed), odd
+	t.steps = steps{usual: cmp.Or(t.steps.longest, t.steps.usual)}
 }
 
 // Set takes the word of whoever saw the frames first for when the highest group began.
@@ -93,10 +134,15 @@ func (t *Timetable) Resume(now time.Time, seq media.Seq) bool {
 
 // Frame takes a frame that lies so far into its group.
 func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
+	if seq == t.seq {
+		into = t.steps.advance(into, now.Sub(t.heard))
+	}
 	t.born, t.heard = t.born.Add(min(now.Sub(t.heard), time.Minute)/drift), now
 	late := now.Sub(t.born) - t.since(seq) - into
 	if late < 0 {
-		t.born = t.born.Add(late)
+		if t.born = t.born.Add(late); into > 0 {
+			t.steps.gained -= late
+		}
 	}
 	if t.late = max(late, 0); into == 0 {
 		t.firstAt, t.firstLate = now, t.late
