@@ -131,6 +131,8 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 	at, counted := c.byNumber(g, k)
 	if g.counted = counted; counted && at.Before(born) {
 		born, g.numbered = at, true
+	} else if back := min(at.Sub(born), now.Sub(born)); counted && back > lateAt && c.steppedBack(g, k) {
+		c.stampAt, born = c.stampAt.Add(back), born.Add(back)
 	}
 	if !newest {
 		return born
@@ -151,6 +153,12 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 	}
 	c.seq, c.seqAt, c.reached, c.first, c.longer, c.fresh = g.seq, born, born, g.first, 0, false
 	return born
+}
+
+// steppedBack reports whether the group before g had all its frames, in far less than the usual time by their timestamps.
+func (c *clock) steppedBack(g *Group, k *cadence) bool {
+	last := k.turns.last
+	return k.steady && !c.fresh && g.seq == c.seq+1 && last.seq == c.seq && last.frames >= k.frames && g.first-c.first < k.period-lateAt
 }
 
 // advance takes a later frame of a group. It goes by their count, as a stall stretches arrival times.

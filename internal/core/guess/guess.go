@@ -1,7 +1,7 @@
 // Package guess estimates what a source has not declared: its tracks' periods, when each
 // group began, and whether it is whole. Frames go in, and those three come out.
 //
-// Its rules are frozen. A source that they get wrong should declare, and no rule is added for it.
+// A source that its rules get wrong should declare.
 package guess
 
 import (
@@ -39,6 +39,8 @@ type Track struct {
 	cadence   cadence
 	clock     clock
 	debt      debt
+	slowing   slowing
+	sparse    bool // see noteRest
 }
 
 // Timing returns the track's period, as far as it is known.
@@ -56,6 +58,7 @@ func (k *Track) Opening(now time.Time) bool { return now.Sub(k.firstData) < back
 // Subscribed starts a subscription, whose timestamps may start anew.
 func (k *Track) Subscribed() {
 	k.live, k.timing, k.firstData, k.woke, k.timeline = false, media.Timing{}, time.Time{}, time.Time{}, timeline{}
+	k.slowing = slowing{}
 	k.clock.newLife()
 }
 
@@ -81,6 +84,7 @@ func (k *Track) Paused(now time.Time, asleep time.Duration) {
 func (k *Track) Frame(now time.Time, g *Group, sent time.Duration, alone bool) {
 	stamp := k.place(now, g, sent)
 	k.noteSilence(now, g, alone)
+	k.noteRest(now, g, alone)
 	if g.count(stamp); g.frames == 1 {
 		return
 	}
@@ -151,6 +155,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 	}
 	g.born = k.clock.begin(now, g, &k.cadence)
 	k.chargeDebt(now, g)
+	k.chargeSlowing(now, g)
 	if !k.live {
 		k.live = true
 		k.publishCadence()
@@ -201,8 +206,3 @@ func (k *Track) publishCadence() {
 		k.timing = media.Timing{}
 	}
 }
-
-// events reports whether groups are single frames so far apart that the time between them is no length of theirs.
-func (k *Track) events() bool { return k.cadence.frames == 1 && k.cadence.period > longestFrame }
-
-const longestFrame = 3 * time.Second

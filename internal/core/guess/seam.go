@@ -35,3 +35,6 @@ func (g *Group) FollowedBy(next *Group) bool {
 	g.seamless = g.runsInto(next)
 	return true
 }
+
+// Seamless reports whether g has a frame fewer than usual, and yet none is missing before the next group.
+func (g *Group) Seamless() bool { return g.seamless }

@@ -48,7 +48,11 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *Group, c *clock, 
 		// A step that came between an overtaken group and the highest doesn't apply to it.
 		at = c.first - time.Duration(c.seq-g.seq)*k.period
 	case !opens && !t.blind && g.breaksAt(at, now.Sub(c.heardAt), k):
-		at = g.last + (g.last-g.first)/time.Duration(max(g.frames-1, 1))
+		if at = g.last; g.frames > 1 {
+			at += g.step()
+		} else if k.frames <= fewFrames {
+			at += min(k.step, now.Sub(c.heardAt))
+		}
 		if g.seq == c.seq {
 			t.shift = at - sent
 		}

@@ -18,7 +18,15 @@ type declared struct {
 	latest    *group              // the highest begun
 
 	period, frames credit // of Period and of Frames
+	kept           int    // the frames in the latest group that kept the period
+
+	// Frames that don't divide the period make a group one frame shorter now and then, as at 29.97 a second.
+	lackedOne *group // the latest such group
+	varies    bool   // it was no accident
 }
+
+// variesWithin is how many groups apart two that lack one frame may be, and show that the count varies.
+const variesWithin = 64
 
 // credit counts the groups that bear a claim out, less those that don't. The claim is believed while it is not negative.
 type credit int
@@ -59,23 +67,26 @@ func (d *declared) contradiction() string {
 		return fmt.Sprintf("it declares a period of %v, but its groups' timestamps are not that far apart", d.Period)
 	case d.frames < 0:
 		return fmt.Sprintf("it declares %d frames a group, but sends another number", d.Frames)
+	case d.varies:
+		return fmt.Sprintf("it declares %d frames a group, but often sends one fewer", d.Frames)
 	}
 	return ""
 }
 
 // timing returns the declared period, or else the estimate.
 func (d *declared) timing(guessed media.Timing) media.Timing {
+	timing := guessed
 	if d.believed() {
-		return media.Timing{Period: d.Period.Truncate(time.Microsecond), Steady: true, Basis: media.Declared}
+		timing = media.Timing{Period: d.Period.Truncate(time.Microsecond), Steady: true, Basis: media.Declared}
 	}
-	if d.Period > 0 {
-		guessed.Basis = media.Contradicted
+	if d.Period > 0 && (!d.believed() || d.varies) {
+		timing.Basis = media.Contradicted
 	}
-	return guessed
+	return timing
 }
 
-// begin takes a group's first frame.
-func (d *declared) begin(now time.Time, g *group) {
+// begin takes a group's first frame. unstamped says that timestamps are only times of arrival.
+func (d *declared) begin(now time.Time, g *group, unstamped bool) {
 	if d.Period == 0 {
 		return
 	}
@@ -83,8 +94,13 @@ func (d *declared) begin(now time.Time, g *group) {
 		turn := g.first - last.first
 		// A backlog that is stamped as it is sent has short turns, which say nothing.
 		catchingUp := g.stated.IsZero() && turn >= 0 && turn < d.Period && now.Sub(d.timetable.Born(last.seq)) > d.Period && d.period > 0
-		if keeps := timetable.Keeps(turn, d.Period, last.step); keeps || !catchingUp {
-			d.period.note(keeps)
+		// Nor does the arrival of the usual frames in more than the usual time: that is a source falling behind.
+		slow := unstamped && turn > d.Period && d.kept > 0 && last.frames <= d.kept+d.kept/10
+		if timetable.Keeps(turn, d.Period, last.step) {
+			d.period.note(true)
+			d.kept = last.frames
+		} else if !catchingUp && !slow {
+			d.period.note(false)
 		}
 	}
 	if d.latest == nil && d.earlier.Period == d.Period && d.earlier.Resume(now, g.seq) {
@@ -122,21 +138,36 @@ func (d *declared) into(g *group) time.Duration {
 }
 
 func (d *declared) end(g *group) {
-	if d.Frames > 0 {
-		d.frames.note(g.frames == d.Frames)
-	}
 	d.timetable.End()
+	if d.Frames == 0 {
+		return
+	}
+	d.frames.note(g.frames == d.Frames)
+	lately := d.lackedOne != nil && g.seq <= d.lackedOne.seq+variesWithin
+	if d.varies = d.varies && lately; g.frames > 0 && g.frames == d.Frames-1 {
+		d.lackedOne, d.varies = g, lately || d.seamless(g)
+	}
 }
 
-// short reports whether g was finished early, given the estimate.
-func (d *declared) short(g *group, guessed bool) bool {
+// seamless reports whether the next group's first frame follows on from g's last. A backlog that is stamped at once doesn't show that.
+func (d *declared) seamless(g *group) bool {
+	return g.guess.Seamless() && g.reach >= d.into(g)-d.Period/10
+}
+
+// lacksFrames reports whether a group that has ended is known not to be whole.
+func (d *declared) lacksFrames(g *group) bool {
+	return d.frames >= 0 && g.frames < d.Frames && (!d.varies || g.frames < d.Frames-1)
+}
+
+// short reports whether g may have been finished early, given the estimate and whether that has a history to go by.
+func (d *declared) short(g *group, guessed, steady bool) bool {
 	switch {
 	case !d.believed():
 		return guessed
 	case d.Frames > 0:
-		return g.frames < d.Frames
+		return g.frames < d.Frames && !d.seamless(g)
 	default:
-		return guessed && !d.Whole
+		return !d.Whole && (guessed || !steady && g.step > 0 && g.reach+g.step < d.Period-d.Period/10)
 	}
 }
 

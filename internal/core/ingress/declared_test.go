@@ -39,11 +39,11 @@ func TestAFirstGroupIsAsOldAsItsSourceSays(t *testing.T) {
 	}
 }
 
-func TestAFirstGroupIsShortByTheDeclaredFrames(t *testing.T) {
+func TestAFirstGroupThatLacksOneDeclaredFrameIsAborted(t *testing.T) {
 	b := declaring(t, media.Declaration{Period: period, Frames: frames})
 	b.send(10, 0, frames-1, interval)
 	b.source.End(b.now, "video", 10)
-	if !b.hold.Copy(10).Short || b.hold.Report().Basis != media.Declared {
+	if !b.hold.Copy(10).Dead || b.hold.Report().Basis != media.Declared {
 		t.Errorf("the group is %+v, and the report %+v", b.hold.Copy(10), b.hold.Report())
 	}
 }

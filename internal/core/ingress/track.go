@@ -168,7 +168,10 @@ func (k *track) dated(g *group) bool { return k.declared.believed() && !g.stated
 // birth returns when g began, given the estimate. A period alone can't date a group that was late
 // from the start, so the earlier answer wins.
 func (k *track) birth(g *group, guessed time.Time) time.Time {
-	if born := k.declared.timetable.Born(g.seq); k.dated(g) || k.declared.believed() && born.Before(guessed) {
+	// Timestamps that run slower than the period have a wrong timescale, and would make each group seem later than the last.
+	d, estimate := &k.declared, k.guess.Timing()
+	offRate := estimate.Steady && !k.report.Unstamped && estimate.Period < d.Period-d.Period/100
+	if born := d.timetable.Born(g.seq); k.dated(g) || d.believed() && (offRate || born.Before(guessed)) {
 		return born
 	}
 	return guessed
@@ -180,7 +183,7 @@ func (k *track) announce(now time.Time, g *group) {
 	if d := k.source.declared[k.name]; d.Period > 0 && k.declared.Period == 0 && !k.feed.HoldsState() {
 		k.declared.renew(d)
 	}
-	k.declared.begin(now, g)
+	k.declared.begin(now, g, k.report.Unstamped)
 	born := k.birth(g, k.guess.Begin(now, g.guess))
 	r := &k.report
 	first, retimed := r.Life == 0, k.reportTiming()
@@ -240,8 +243,7 @@ func (k *track) finish(now time.Time, g *group) {
 		k.abort(now, g)
 		return
 	}
-	if d := &k.declared; d.believed() && g.frames+1 < d.Frames && d.frames > 0 {
-		d.end(g) // this is no whole group, as one that lacks a single frame may be
+	if k.declared.end(g); k.declared.lacksFrames(g) {
 		k.abort(now, g)
 		return
 	}
@@ -250,7 +252,6 @@ func (k *track) finish(now time.Time, g *group) {
 		k.guess.Paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
 	}
 	estimate := k.guess.Finish(now, g.guess, k.feed.Lag())
-	k.declared.end(g)
 	k.reportTiming()
 	k.reportGap(now)
 	if r := &k.report; g.seq == r.Head {
@@ -259,7 +260,7 @@ func (k *track) finish(now time.Time, g *group) {
 	}
 	// The report goes first, so that whoever gets the group knows its period.
 	k.sendSoon(now)
-	k.feed.Apply(now, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short)})
+	k.feed.Apply(now, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short, k.guess.Timing().Steady)})
 }
 
 // noteSlip compares the date of a group that has just ended with the last one's.

@@ -1,0 +1,42 @@
+package guess
+
+import "time"
+
+const (
+	// longestFrame is more than any frame of picture or sound lasts.
+	longestFrame = 3 * time.Second
+	// fewFrames is the most in a caption or an event.
+	fewFrames = 4
+)
+
+// events reports whether groups come when there is something to say, so that the time between them is no length of theirs.
+func (k *Track) events() bool {
+	return k.cadence.frames == 1 && k.cadence.period > longestFrame || k.sparse && k.cadence.frames <= fewFrames
+}
+
+// noteRest takes a frame. A track of few frames whose numbers go on after a pause, through which its
+// source kept sending another track, has rested. Its numbers then tell no time.
+func (k *Track) noteRest(now time.Time, g *Group, alone bool) {
+	c, n := &k.clock, &k.cadence
+	if g.frames > 0 || n.frames == 0 || n.frames > fewFrames || n.frameSized() && n.steady {
+		return
+	}
+	paused := now.Sub(c.heardAt) > longestFrame || n.steady && now.Sub(c.reached) > n.period+lateAt
+	if paused && alone && !c.fresh && g.seq == c.seq+1 && k.siblingFlowed(now, c.heardAt) {
+		k.sparse = true
+	}
+	if k.sparse {
+		c.seqAt, c.early = time.Time{}, earlyStalls{}
+	}
+}
+
+// siblingFlowed reports whether a track of many frames has come without a break since a time.
+func (k *Track) siblingFlowed(now, since time.Time) bool {
+	for other := range k.Siblings {
+		c := &other.clock
+		if other.live && (other.cadence.frames > fewFrames || other.cadence.frameSized()) && !c.resumed.After(since) && now.Sub(c.heardAt) < minSilence {
+			return true
+		}
+	}
+	return false
+}

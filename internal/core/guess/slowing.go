@@ -1,0 +1,84 @@
+package guess
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// slowing dates a track without timestamps that has a group for each frame, once its groups come further apart
+// than they long did. Its source is falling behind, or has lowered its frame rate. Freshness wins: it is taken to
+// be falling behind until it has gone on for as long as any late source must, and then to be late for good.
+type slowing struct {
+	seq media.Seq
+	at  time.Time // when that came
+
+	// The mean steps between groups in the last two windows, and the window that is being measured.
+	means  [2]time.Duration
+	opened time.Time
+	first  media.Seq
+
+	usual time.Duration // the step, while the means agree
+	owed  time.Duration
+	since time.Time // when owed became more than jitter
+}
+
+const (
+	slowingWindow = 3 * time.Second
+	// slowestSteps: a step this many times the usual is a silence, and may be a rest.
+	slowestSteps = 4
+)
+
+// begin takes a group, and returns how late it is.
+func (s *slowing) begin(now time.Time, seq media.Seq) time.Duration {
+	if s.at.IsZero() || seq > s.seq+maxNumberStep {
+		*s = slowing{seq: seq, at: now, opened: now, first: seq}
+	}
+	if seq <= s.seq {
+		return s.owed
+	}
+	took, due := now.Sub(s.at), time.Duration(seq-s.seq)*s.usual
+	s.seq, s.at = seq, now
+	switch {
+	case s.usual == 0:
+	case took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt):
+		s.opened, s.first = now, seq
+	case s.owed < lateAt:
+		s.owed, s.since = max(s.owed+took-due-due/numberDrift, 0), now
+	case now.Sub(s.since) < 2*lateForGood:
+		s.owed = max(s.owed+took-due, 0)
+	default:
+		*s = slowing{}
+		return 0
+	}
+	if s.measure(now); s.owed < lateAt {
+		return 0
+	}
+	return s.owed
+}
+
+// measure closes a window that is long enough. One that goes at the usual pace shortens the wait of a source that is late.
+func (s *slowing) measure(now time.Time) {
+	length := now.Sub(s.opened)
+	if length < slowingWindow {
+		return
+	}
+	s.means = [2]time.Duration{length / time.Duration(s.seq-s.first), s.means[0]}
+	s.opened, s.first = now, s.seq
+	alike := func(a, b time.Duration) bool { return (a - b).Abs() <= b/numberDrift }
+	switch {
+	case s.owed >= lateAt && alike(s.means[0], s.usual):
+		s.since = s.since.Add(-length)
+	case s.owed < lateAt && alike(s.means[0], s.means[1]):
+		s.usual = (s.means[0] + s.means[1]) / 2
+	}
+}
+
+// chargeSlowing makes g as old as slowing says, unless the source's video tells more.
+func (k *Track) chargeSlowing(now time.Time, g *Group) {
+	if !k.unstamped() || k.cadence.frames != 1 || k.events() || k.video(now, g).seen {
+		k.slowing = slowing{}
+	} else if born := now.Add(-k.slowing.begin(now, g.seq)); born.Before(g.born) {
+		g.born = born
+	}
+}
