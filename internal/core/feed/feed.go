@@ -83,6 +83,14 @@ func (f *Feed) merged() wire.Want {
 	return all
 }
 
+// keepFor sets how long groups are cached. An ingress keeps two of a declared period at least,
+// since a source that has moved sends its open group again before any edge has asked for it.
+func (f *Feed) keepFor(want wire.Want) {
+	if f.keep = want.Keep; f.local() && f.keep > 0 && f.upstream.Basis == media.Declared {
+		f.keep = max(f.keep, min(2*f.upstream.Period, media.MaxBudget))
+	}
+}
+
 // shortestCarry is how long a request for frames stands. In a failover one edge withdraws
 // just before the next one asks, and each new request would be sent the cached groups again.
 const shortestCarry = 100 * time.Millisecond
@@ -90,7 +98,7 @@ const shortestCarry = 100 * time.Millisecond
 // request brings the upstream's idea of what we want up to date.
 func (f *Feed) request(now time.Time) {
 	want := f.merged()
-	f.keep = want.Keep
+	f.keepFor(want)
 	if f.local() {
 		f.asked = want
 		if !f.opened {
@@ -219,6 +227,7 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 	case wire.Progress:
 		newLife := m.Life != f.upstream.Life
 		if f.upstream = m.Report; f.local() {
+			f.keepFor(f.asked)
 			f.lag.update(now, f.asked.Lag, &f.upstream)
 			f.stray.update(now, f.asked)
 		} else if newLife && f.resumed && f.asked.Carry && f.recounts() {
@@ -346,7 +355,7 @@ func (f *Feed) publish() {
 		report.Doubt = true
 	}
 	if f.local() {
-		report.Lag, report.Stray = f.lag.now, f.stray.now
+		report.Lag, report.Stray, report.Slip = f.lag.now, f.stray.now, max(report.Slip, f.lag.skew)
 	}
 	if report.Backlog = f.backlog.worst(report.Backlog); report == f.report {
 		return

@@ -20,6 +20,7 @@ type lag struct {
 	born  time.Time // at this time
 	until time.Time // zero while some edge still says so
 	now   time.Duration
+	skew  time.Duration // as much of a lag that has run out as may be skew
 }
 
 // Lag returns how far edges have lately seen a local source behind another.
@@ -33,14 +34,18 @@ func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 	case told == 0 && l.until.IsZero():
 		l.until = now.Add(lagHeld)
 	}
-	l.now = 0
-	if l.told <= wire.NoLag || r.Life == 0 || r.Head < l.seq || told == 0 && now.After(l.until) {
+	l.now, l.skew = 0, 0
+	if l.told <= wire.NoLag || r.Life == 0 || r.Head < l.seq {
 		return
 	}
 	// A source that has caught up since is not held to the old figure.
 	since := time.Duration(min(r.Head-l.seq, 1<<20)) * r.Period
-	if l.now = l.told; r.Born.Sub(l.born)-since < l.told/2 {
-		l.now = 0
+	switch {
+	case r.Born.Sub(l.born)-since < l.told/2:
+	case told == 0 && now.After(l.until):
+		l.skew = min(l.told, media.MaxSkew)
+	default:
+		l.now = l.told
 	}
 }
 

@@ -56,6 +56,7 @@ func (s *Splicer) mergeCatalogs(from *candidate) *feed.Copy {
 	if s.track != catalog.Track || !single(base) {
 		return base
 	}
+	s.channel.kinds.latest = base
 	inputs, sources := []*feed.Copy{base}, []sourceID{from.source}
 	for _, c := range s.candidates {
 		if g := c.latest(); c.live() && single(g) && !slices.Contains(sources, c.source) {

@@ -23,6 +23,8 @@ const (
 	// lastChance is the further wait for a group or a route that is on its way. It ends before
 	// the 8 s at which viewer libraries give up by themselves.
 	lastChance = 1800 * time.Millisecond
+	// signalBy ends every wait in time for P4, unless groups are nearly as long as that.
+	signalBy = 9500 * time.Millisecond
 )
 
 // condition is what viewers have been told, and the grounds for it.
@@ -133,7 +135,19 @@ func (s *Splicer) waitLimit() time.Duration {
 	if s.tooLong() {
 		return unavailableAfter
 	}
-	return max(unavailableAfter, s.edge.period+afterDue)
+	limit := max(unavailableAfter, s.usualWait()+afterDue)
+	if s.usualWait() < signalBy-workingSlack {
+		limit = min(limit, signalBy)
+	}
+	return limit
+}
+
+// usualWait is the usual time between groups. Single frames that are far apart have that, but no period.
+func (s *Splicer) usualWait() time.Duration {
+	if c := s.active; s.edge.period == 0 && c != nil && c.live() {
+		return min(c.report.Gap, media.MaxBudget)
+	}
+	return s.edge.period
 }
 
 // waitedTooLong reports whether viewers have waited too long for a group. One that will miss
@@ -141,6 +155,9 @@ func (s *Splicer) waitLimit() time.Duration {
 func (s *Splicer) waitedTooLong(now time.Time) bool {
 	limit := s.condition.since.Add(s.waitLimit())
 	last := limit.Add(lastChance)
+	if wait := s.waitLimit(); wait <= signalBy {
+		last = s.condition.since.Add(min(wait+lastChance, signalBy))
+	}
 	lastForNewRoute := last
 	if s.waitLimit() == unavailableAfter {
 		lastForNewRoute = last.Add(workingSlack) // it has to open and then bring a group; P4 has room for that
@@ -209,7 +226,7 @@ func (s *Splicer) allowRest(now time.Time) {
 	if k.declared || s.edge.declared {
 		return // a period says that the track never rests
 	}
-	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() {
+	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() && !s.videoStalled() {
 		k.since, k.rested = s.channel.flowing, s.channel.flowing
 	}
 	for _, c := range s.candidates {
@@ -235,6 +252,9 @@ func (s *Splicer) restingBesideSibling(now time.Time) bool {
 	}
 	return resting
 }
+
+// videoStalled reports whether the silent track is video that has kept time. Captions and sound may rest, but that doesn't.
+func (s *Splicer) videoStalled() bool { return s.edge.steady && s.channel.kinds.isVideo(s.track) }
 
 // lostInFlow reports whether a regular track went quiet because the source that was supplying it
 // is gone. The silence of the others is then a stall, unless that source was seen to rest too.

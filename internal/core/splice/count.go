@@ -28,12 +28,44 @@ func (s *Splicer) align(now time.Time) {
 	e.noteAgreement()
 	if s.output.started {
 		s.compareCounts(s.output.last, s.output.count, farFromHistory)
+		s.outvote(now, s.output.count)
 	} else if best := s.firstCount(now); best != nil {
 		far := farAtStart
 		if slices.ContainsFunc(s.candidates, (*candidate).stray) {
 			far = farFromHistory // others have one
 		}
 		s.compareCounts(best.clock.mark, best.clock, far)
+		s.outvote(now, best.clock)
+	}
+}
+
+// outvote marks as misaligned the newcomers that would make a sound source look late. A source is sound if another has
+// borne it out, or it has kept real-time pace for as long as makes a late one the live edge, and nothing has ever shown
+// it late. The mark lasts only while that source supplies, so the newcomer still stands by.
+func (s *Splicer) outvote(now time.Time, own *clock) {
+	e := &s.edge
+	lead := func(k, other *clock) time.Duration {
+		return other.born.Sub(k.born) + periods(other.seq, k.seq, other.period)
+	}
+	for _, k := range e.clocks {
+		k.witnessed = k.witnessed || slices.ContainsFunc(e.clocks, func(other *clock) bool {
+			return other.source.name != k.source.name && other.steady && k.steady && lead(k, other).Abs() <= inStep
+		})
+	}
+	supplies := slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.clock == own && c.live() && !c.report.Stray })
+	if !supplies || !own.steady || own.wasLate || now.Sub(own.progress) > own.period+workingSlack {
+		return
+	}
+	for _, c := range s.candidates {
+		k := c.clock
+		if k == nil || k.source.name == own.source.name || k.witnessed || lead(k, own) <= workingSlack+lateAllowance {
+			continue
+		}
+		sound := own.witnessed && k.appeared.After(own.appeared) || k.appeared.Sub(own.appeared) > countLasts
+		k.outvoted = k.outvoted || sound || c.report.Stray
+	}
+	for _, k := range e.clocks {
+		k.misaligned = k.misaligned || k.outvoted && !k.witnessed && k != own
 	}
 }
 

@@ -127,6 +127,8 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups:
 		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
 			// An earlier life left it unfinished, or counted differently.
+		case !s.output.started && s.outlasted.is(g) && s.finishedElsewhere(c, g.Seq):
+			// It is short, and a joiner can start on the other copy or after it.
 		case g.Life != c.clock.life && g.Seq > c.clock.seq:
 			// That count stays disowned once the latest life has died too.
 		case s.fresh(now, s.bornOf(c, g)):
@@ -170,7 +172,7 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		return false
 	}
 	s.lookAgain(now) // whatever holds it back is a matter of time
-	if s.awaitsEarlier(now, from, group) || s.short(from, group) && s.awaitsLonger(now, from, group) {
+	if s.awaitsEarlier(now, from, group) || s.awaitsMeasure(now, from, group) || s.short(from, group) && s.awaitsLonger(now, from, group) {
 		return false
 	}
 	if from != s.active {
@@ -217,7 +219,7 @@ func (s *Splicer) better(c *candidate, g *feed.Copy, from *candidate, best *feed
 // short reports whether a copy was finished early. An ingress can't tell until
 // it has seen a few of its source's groups.
 func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
-	return g.Short || g.Whole && s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames
+	return g.Short || g.Whole && (s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames || s.outlasted.is(g))
 }
 
 // usualBudget is the budget that waits go by, from a group's birth. One viewer's long budget doesn't make the rest wait.
@@ -293,7 +295,7 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 			return false
 		}
 		theirs := c.hold.Copy(g.Seq)
-		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait
+		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
 		if (!coming || !affordable) && now.Sub(g.Born) > s.edge.period+shortWait {
 			return false
 		}
@@ -315,7 +317,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: doubt, Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: g.Born.Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: doubt, Slip: s.skew(g.Seq, born), Source: c.route.Source, Lag: g.Born.Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
@@ -355,7 +357,7 @@ func (s *Splicer) reportSwitch(now time.Time, to *candidate, seq media.Seq) {
 	}
 	s.host.OnSwitch(status.Switch{
 		At: now, Channel: s.path, Track: s.track, From: s.describeRoute(from), To: s.describeRoute(to),
-		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers,
+		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers, Since: s.output.at,
 		Hit: max(now.Sub(s.output.at)-s.edge.span(s.output.last.seq, s.output.next), 0),
 	})
 }

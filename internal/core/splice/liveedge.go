@@ -51,6 +51,9 @@ type clock struct {
 	whole      bool
 	unstamped  bool
 	misaligned bool
+	witnessed  bool // it has been in step with another source
+	outvoted   bool // see Splicer.outvote
+	wasLate    bool // it has been known to trail the live edge by more than skew
 	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
 }
 
@@ -68,6 +71,7 @@ type liveEdge struct {
 	agreed map[sourceID]time.Duration
 
 	since, latest time.Time // the run of progress that has been watched without a break
+	paired        bool      // the track has had two sources
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
 }
 
@@ -100,7 +104,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
-		k.cadence = k.own
+		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > workingSlack
 	}
 	return k
 }
@@ -108,10 +112,16 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 // keptBy reports whether k keeps the track's cadence. A period far shorter than
 // timestamps show was learnt from groups that were cut short.
 func (e *liveEdge) keptBy(k *clock) bool {
-	if e.steady && !e.unstamped && !k.unstamped && e.period >= longGroup && (k.period-e.period).Abs() > e.period/25 {
-		return false // sources cut their groups alike, so its timestamps run at another rate, and so do its dates
+	return k.steady && !e.offRate(k) && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped)
+}
+
+// offRate reports whether k's timestamps run at another rate than the track's, and so do its dates: sources cut their groups alike.
+func (e *liveEdge) offRate(k *clock) bool {
+	slack := e.period / 25
+	if e.declared {
+		slack = e.period / 100
 	}
-	return k.steady && (k.period >= e.period-e.period/10 || !e.steady || e.unstamped)
+	return e.steady && !e.unstamped && !k.unstamped && e.period >= longGroup && (k.period-e.period).Abs() > slack
 }
 
 // learnPeriod takes the track's cadence from a source that declares one, or else from one that
@@ -197,8 +207,13 @@ func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 		return e.projectBy(k.mark, seq, k.period), true
 	case e.steady:
 		// How late such a source is is an estimate, which must not make others look late too.
-		m := k.mark
-		if floor := k.progress.Add(-cmp.Or(min(k.own.period, e.period), e.period) - maxSkew); m.born.Before(floor) {
+		m, took := k.mark, cmp.Or(min(k.own.period, e.period), e.period)+maxSkew
+		if k.steady && e.offRate(k) { // only its arrivals tell
+			if took = 0; k.whole {
+				took = e.period
+			}
+		}
+		if floor := k.progress.Add(-took); m.born.Before(floor) {
 			m.born = floor
 		}
 		return e.projectBy(m, seq, e.period), true

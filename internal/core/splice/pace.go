@@ -26,7 +26,7 @@ const (
 	// firstTransit is the most that a path is taken to need until it has shown more.
 	firstTransit = 150 * time.Millisecond
 	// maxSkew is how far aligned sources may be apart; unknownSkew allows for their paths too.
-	maxSkew     = 500 * time.Millisecond
+	maxSkew     = media.MaxSkew
 	unknownSkew = maxSkew + firstTransit
 )
 

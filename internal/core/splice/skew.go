@@ -44,10 +44,10 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		}
 		alone = alone && c.source == s.active.source
 	}
-	// Routing knows of no source that left before this relay started.
-	young := now.Sub(s.host.Started) < countLasts && (alone || now.Sub(e.since) < joinTime)
+	// Routing knows of no source that left before the relays started, so one that is alone may always have had a partner.
+	young := now.Sub(s.host.Started) < countLasts && now.Sub(e.since) < joinTime
 	// One that finished counts however long ago that was: those that are left may all have trailed it.
-	return young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
+	return alone && (!e.paired || now.Sub(s.host.Started) < countLasts) || young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
 }
 
 // slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest
@@ -68,6 +68,22 @@ func (s *Splicer) slipped(seq media.Seq, born time.Time) time.Duration {
 		}
 	}
 	return slip
+}
+
+// notePartners finds out whether the track has ever had two sources.
+func (s *Splicer) notePartners() {
+	other := func(name string) bool { return name != s.active.source.name }
+	s.edge.paired = s.edge.paired || slices.ContainsFunc(s.channel.Absent(time.Time{}), other) ||
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return other(c.source.name) })
+}
+
+// skew returns the part of a slip that is always held back. A source that never had a partner is the live
+// edge once it is called live again, so its own slip is only a doubt.
+func (s *Splicer) skew(seq media.Seq, born time.Time) time.Duration {
+	if !s.edge.paired {
+		return 0
+	}
+	return s.slipped(seq, born)
 }
 
 // doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.

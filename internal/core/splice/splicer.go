@@ -17,6 +17,7 @@
 //	count.go      whose numbers count, and when they start again
 //	skew.go       how much earlier a source that is not seen may be
 //	deliver.go    which copy goes to the sink
+//	measure.go    whether one of a source's first groups is short
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
 //	pause.go      what this relay's own pauses excuse
@@ -29,6 +30,7 @@
 //	failback.go   planned moves
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
+//	kinds.go      which tracks are video
 //	catalog.go    one catalog for tracks that come from different sources
 package splice
 
@@ -75,6 +77,7 @@ type Channel struct {
 	lead      sourceID  // supplied the latest group of any media track
 	flowing   time.Time // when that was
 	suppliers suppliers
+	kinds     kinds
 	unfit     map[sourceID]complaint
 	renumbers time.Time // when a track was last renumbered
 }
@@ -106,6 +109,7 @@ type Splicer struct {
 	pauses         pauses
 	latestOfState  *stateGroup
 	merger         merger
+	outlasted      groupID    // see awaitsMeasure
 	switchFrom     *candidate // the route of the segment that is ending
 	switchCause    string
 	settledAtStart bool
@@ -239,6 +243,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	}
 	s.edge.playing = s.playing() && now.Sub(s.output.at) < unavailableAfter
 	s.align(now)
+	s.notePartners()
 	s.edge.inDoubt = s.leadUnknown(now)
 	s.learnCover()
 	s.startOnBetter(now)

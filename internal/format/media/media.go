@@ -63,6 +63,9 @@ func (f Frame) Split() (delta int64, payload []byte, ok bool) {
 	return int64(zigzag>>1) ^ -int64(zigzag&1), f[n+m:], true
 }
 
+// MaxSkew is how far apart the sources of a channel may be.
+const MaxSkew = 500 * time.Millisecond
+
 // onTimeWithin is what a group that is on time needs after its end, to reach a viewer.
 const onTimeWithin = 500 * time.Millisecond
 
@@ -77,7 +80,7 @@ type Group struct {
 	Seq    Seq
 	Born   time.Time     // start of the time that it covers at the earlier source, on this process's monotonic clock
 	Doubt  time.Duration // how much earlier than Born it may have begun, at a source that was not seen
-	Slip   time.Duration // the part of Doubt by which dates have been seen to slip
+	Slip   time.Duration // the part of Doubt by which the dates of a pair have been seen to slip
 	Source string        // name of the source that supplied it
 	Lag    time.Duration // of that source behind the earlier one
 	Frames []Frame

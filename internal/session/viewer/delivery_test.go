@@ -305,7 +305,7 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 		sleep(period)
 		slow.expect("0:fin@3.8s 1:fin@5.6s")
 		tight.expect("0:fin@2s 1:fin@4s")
-		mover.expect("0:fin@2.6s 1:fin@4s")
+		mover.expect("1:fin@4s") // group 0 may have been 3.1 s old
 		joiner.expect("1:fin@4s")
 	})
 }

@@ -89,18 +89,14 @@ func (s *subscription) doubtAbout(g *media.Group, period time.Duration, now time
 	if now.Sub(g.Born) < period+onTime {
 		return slip
 	}
-	if s.cursor.placed {
-		period += onTime // a joiner only waits, but this viewer would skip: leave it room for a failover
-	}
 	return max(slip, media.Margin(g.Doubt, s.terms.MaxLatency, period))
 }
 
 // doubtToTell is what a group's notice adds to its age. A library's check of age is the last one, and an
 // application may take its time, so that check needs as much of the doubt as still lets this viewer keep up.
 func (s *subscription) doubtToTell(g *media.Group, period time.Duration) time.Duration {
-	const move = 500 * time.Millisecond // what a group needs after a move, beyond being on time
 	period = cmp.Or(period, usualPeriod)
-	needs := period + move + max(s.line, s.cursor.took)
+	needs := period + max(s.line, s.cursor.took)
 	return max(media.Margin(g.Slip, s.terms.MaxLatency, period), media.Margin(g.Doubt, s.terms.MaxLatency, needs))
 }
 

@@ -1,0 +1,82 @@
+package splice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// firstGroups is how many after its first a source may need to show what is usual.
+const firstGroups = 2
+
+// groupID names one source's group, by whichever path it comes.
+type groupID struct {
+	life wire.Life
+	seq  media.Seq
+}
+
+func (id groupID) is(g *feed.Copy) bool { return id == groupID{g.Life, g.Seq} }
+
+// awaitsMeasure holds back one of a source's first groups, which its ingress has nothing to compare with, until another
+// source has ended that group too. If that goes on with it for markedly longer, the copy is short.
+func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (waits bool) {
+	if from.report.Steady || g.Seq > from.clock.first.seq+firstGroups || s.short(from, g) {
+		return false
+	}
+	began, ended := extent(from, g)
+	for _, c := range s.candidates {
+		if c.source == from.source || !c.usable() || c.inProgress() > g.Seq+1 {
+			continue
+		}
+		// Its reports don't say when a group begins that follows a whole one. A period says so only of several frames.
+		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (c.report.Period == 0 || len(g.Frames) < 2) {
+			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(g.Born) < unknownSkew // it may have yet to begin
+			continue
+		}
+		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, c.report.Period))
+		if theirs.Sub(g.Born).Abs() > unknownSkew || c.report.Period > 0 && c.report.Period < playTime(from, g)+lateAllowance {
+			continue // its dates are still too rough, or its groups are no longer
+		}
+		// It ends its groups as much later as it begins them, and a batch may hold back the last frames.
+		ends, done := ended.Add(min(theirs.Sub(began), unknownSkew)+max(c.report.Gap, lateAllowance)), c.finished(g.Seq)
+		if done && c.doneAt.After(ends) || !done && now.After(ends) {
+			s.outlasted = groupID{g.Life, g.Seq}
+			return false
+		}
+		waits = waits || !done
+	}
+	return waits && !s.nearlyStale(now, s.bornOf(from, g))
+}
+
+// extent returns the earliest that a whole copy can have begun, and the latest that its end can have been due here.
+func extent(c *candidate, g *feed.Copy) (began, ended time.Time) {
+	var step, moves time.Duration
+	for _, f := range g.Frames[min(1, len(g.Frames)):] {
+		delta, _, _ := f.Split()
+		if took := media.TimeOf(delta, max(c.report.Timescale, 1)); took.Abs() > 2*time.Millisecond {
+			step, moves = max(step, took), moves+1
+		}
+	}
+	began, ended = g.Born, g.Grew
+	played := playTime(c, g)
+	// A joiner's copy comes long after its end. Frames that were stamped at once lasted as long as the others.
+	if moves > 0 && played >= lateAllowance && played < media.MaxBudget {
+		ended = began.Add(min(ended.Sub(began), played/moves*time.Duration(len(g.Frames))+firstTransit))
+	}
+	switch { // without timestamps, its first frames may have waited for a batch
+	case !c.report.Unstamped:
+	case played < lateAllowance:
+		began = began.Add(-forever)
+	default:
+		began = began.Add(-step)
+	}
+	return began, ended
+}
+
+// finishedElsewhere reports whether a source other than c's has finished a group.
+func (s *Splicer) finishedElsewhere(c *candidate, seq media.Seq) bool {
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source && other.finished(seq) })
+}
