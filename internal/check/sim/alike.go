@@ -13,7 +13,7 @@ const (
 	lateForGood = 20 * time.Second
 	// countsAfter is how long a path or a source takes to count after it heals, by P2.
 	countsAfter = 3 * time.Second
-	// usualAfter is how many groups an ingress must see to know what length is usual.
+	// usualAfter is how many groups an ingress must see to know what length is usual. Until then only another source shows it.
 	usualAfter = 3
 )
 

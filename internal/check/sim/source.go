@@ -105,6 +105,7 @@ type sourceTrack struct {
 
 	// For the record.
 	pulls      int
+	cuts       int // groups that it has finished early
 	pulledAt   time.Duration
 	onTimeAt   time.Duration         // when this subscription last had a frame on time
 	unpaced    bool                  // without timestamps, it ran at half speed too soon, and has not caught up since
@@ -219,7 +220,12 @@ func (s *source) jump() {
 func (s *source) cutShort(finish bool) {
 	for t := range s.catalog {
 		if k := &s.tracks[t]; finish && k.open && !s.usesLibrary() {
-			s.endings[stamp{s.Index, s.life, t, k.next - 1}] = record.Note{Short: s.Elapsed()-k.pulledAt >= usualAfter*s.period, Undated: true}
+			// A source that lacks one frame again and again may have a count that varies, and one that is always short a wrong one.
+			lacking := s.URL && k.cuts < 2 && (k.cuts == 0 || k.next%s.frames != s.frames-1)
+			k.cuts++
+			sent := k.next % s.frames
+			short := sent > 1 && s.frameTime(s.frames-sent) >= maxSkew || s.Elapsed()-k.pulledAt >= usualAfter*s.period
+			s.endings[stamp{s.Index, s.life, t, k.next - 1}] = record.Note{Short: short, Lacking: lacking, Undated: true}
 			s.closeGroup(t, (*ingress.Source).End)
 		}
 		s.skipGroup(t)

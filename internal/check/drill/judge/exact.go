@@ -212,11 +212,13 @@ func (t *trial) checkReturns() {
 	}
 }
 
-// checkShortGroups accepts a group that its source finished early only if no other had it whole (P1),
-// or the budget left no time to fetch that.
+// checkShortGroups accepts a group that its source finished early only if that declared no count of frames (P1).
+// Even then no other may have had it whole, unless the budget left no time to fetch that.
 func (t *trial) checkShortGroups() {
 	for i, e := range t.Events {
-		if t.Notes[i].Short && t.Viewer.Audience.Budget >= t.Channel.Group+2*time.Second &&
+		if t.Notes[i].Lacking {
+			t.breach(1, e.At, false, "group %d had fewer frames than its source declared", e.Seq)
+		} else if t.Notes[i].Short && t.Viewer.Audience.Budget >= t.Channel.Group+2*time.Second &&
 			t.exact.anotherServes(e, t.startOf(e.Group), max(t.endOf(e.Group), e.At)) {
 			t.breach(1, e.At, false, "group %d was short, and another source had it whole", e.Seq)
 		}

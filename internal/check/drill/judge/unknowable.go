@@ -126,9 +126,9 @@ func (w *world) hears(s *plan.Source, relay int, from, to time.Duration) bool {
 }
 
 // rests returns the moments that show a track to be resting. Sources that declare no period
-// may have nothing to say on one track while they go on with another.
+// may have nothing to say on one track while they go on with another. Video that has kept time may not.
 func (t *trial) rests() (moments []record.Period) {
-	if t.allDeclare() {
+	if t.allDeclare() || t.track == "video" && t.keptTime() {
 		return nil
 	}
 	muted := func(at time.Duration) bool {
@@ -145,4 +145,10 @@ func (t *trial) rests() (moments []record.Period) {
 		}
 	}
 	return moments
+}
+
+// keptTime reports whether the viewer had enough groups before any fault to show that the track keeps time.
+func (t *trial) keptTime() bool {
+	const enough = 5
+	return len(t.deliveries) >= enough && upTo(t.exact.struck, t.deliveries[enough-1].At) == 0
 }

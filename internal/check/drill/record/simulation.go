@@ -47,8 +47,10 @@ func (s *Sent) Seq(group int, at time.Duration) uint64 {
 
 // Note is what a group's source knew of it.
 type Note struct {
-	// Short: the source finished it early, after its ingress had seen enough whole groups to notice.
+	// Short: the source finished it early. One of its first groups must have several frames, and lack 0.5 s.
 	Short bool
+	// Lacking: it has fewer frames than its source declared, and its ingress had no reason to doubt that count.
+	Lacking bool
 	// Undated: neither its publisher nor its ingress had lately seen the source on time.
 	Undated bool
 }

@@ -5,7 +5,7 @@ mesh:
     - {between: [edge, b], rtt: 20ms}
 channels:
   - path: news/one
-    tracks: [video, audio]
+    tracks: [commentary, video]
     frames: 50
     sources:
       - {name: main, at: [a], guessed: true}
@@ -13,6 +13,6 @@ channels:
 viewers:
   - {at: [edge], join: 1s, expect: main skip spare}
 faults:
-  - {do: stall, sources: {name: main, track: video}, at: 10.5s, for: 25s, then: jump}
-  - {do: stall, sources: {name: spare, track: video}, at: 10.5s, for: 25s, then: jump}
+  - {do: stall, sources: {name: main, track: commentary}, at: 10.5s, for: 25s, then: jump}
+  - {do: stall, sources: {name: spare, track: commentary}, at: 10.5s, for: 25s, then: jump}
   - {do: kill, sources: {name: main}, at: 20.5s}

@@ -1,0 +1,131 @@
+package core_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func oneFrame(int) int { return 1 }
+
+// An undeclared track keeps time for a while beside another, and then has nothing for 30 s.
+func TestOnlyVideoThatFallsSilentIsUnavailable(t *testing.T) {
+	for _, c := range []struct {
+		name, track, catalog string
+		frames               int
+		gap                  time.Duration
+		signal               bool
+	}{
+		{"video, by its name", "video", "", 50, 40 * time.Millisecond, true},
+		{"video, by the catalog", "hd", `{"video":{"renditions":{"hd":{}}}}`, 50, 40 * time.Millisecond, true},
+		{"sound that is named like video", "video-sound", `{"audio":{"renditions":{"video-sound":{}}}}`, 50, 40 * time.Millisecond, false},
+		{"captions of one frame", "side", "", 1, time.Second, false},
+		{"captions that are shown and then cleared", "side", "", 2, 1500 * time.Millisecond, false},
+		{"commentary that is muted", "side", "", 100, 20 * time.Millisecond, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			m := pair(t)
+			e := m.encode("in1", "news", "main", 0, nil)
+			e.air("audio", programme{declared: byLibrary})
+			e.air(c.track, programme{gap: c.gap, frames: func(n int) int {
+				if n >= 25 && n < 40 {
+					return 0
+				}
+				return c.frames
+			}})
+			m.view("audio", media.DefaultBudget)
+			s := m.view(c.track, media.DefaultBudget)
+			if m.view("catalog.json", media.DefaultBudget); c.catalog != "" {
+				m.run(time.Second)
+				e.Info("catalog.json", media.Info{Timescale: 1000})
+				e.Begin(m.now, "catalog.json", 1)
+				e.Frame(m.now, "catalog.json", 1, media.AppendFrame(nil, 0, []byte(c.catalog)))
+				e.End(m.now, "catalog.json", 1)
+			}
+			m.run(59*time.Second - m.clock())
+			told := s.now == port.Unavailable
+			if m.run(30 * time.Second); told != c.signal || !c.signal && len(s.signals) > 0 || s.now != port.Flowing {
+				t.Errorf("the signals were %v", s.signals)
+			}
+		})
+	}
+}
+
+func TestEveryCaptionIsDeliveredWhateverThePauses(t *testing.T) {
+	pauses := map[string][]float64{
+		"every 3 s": {3, 3, 3, 3, 3, 3, 3}, "every 5 s": {5, 5, 5, 5, 5, 5, 5}, "two long pauses, then speech": {14, 14, .3, 3, .3, 1.5, 3, 3},
+	}
+	for seed := range uint64(20) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		for range 20 {
+			pauses[fmt.Sprint("drawn ", seed)] = append(pauses[fmt.Sprint("drawn ", seed)], []float64{.3, 1.5, 3, 5, 14}[dice.IntN(5)])
+		}
+	}
+	for name, pauses := range pauses {
+		for _, frames := range []int{1, 2} {
+			t.Run(fmt.Sprintf("%s/%d frames", name, frames), func(t *testing.T) {
+				m := pair(t)
+				times := []time.Duration{25 * time.Second}
+				for _, pause := range pauses {
+					times = append(times, times[len(times)-1]+time.Duration(pause*float64(time.Second)))
+				}
+				e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+				e.air("captions", programme{
+					gap: 200 * time.Millisecond, frames: func(int) int { return frames },
+					begins: func(n int) time.Duration { return append(times, time.Hour)[n] },
+				})
+				m.view("video", media.DefaultBudget)
+				s := m.view("captions", media.DefaultBudget)
+				if m.run(times[len(times)-1] + time.Second - m.clock()); len(s.groups) < len(times) || len(s.signals) > 0 {
+					t.Errorf("%d captions of %d came; signals: %v", len(s.groups), len(times), s.signals)
+				}
+			})
+		}
+	}
+}
+
+// An undeclared track has one picture every few seconds, and is all that is watched.
+func TestThumbnailsAreNotUnavailableBetweenPictures(t *testing.T) {
+	for _, period := range []time.Duration{2 * time.Second, 5 * time.Second, 8 * time.Second, 10 * time.Second} {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			m := pair(t)
+			e := m.encode("in1", "news", "main", 0, nil)
+			e.air("thumbnails", programme{period: period, frames: oneFrame})
+			s := m.view("thumbnails", media.MaxBudget)
+			m.run(time.Minute) // to learn what is usual
+			s.signals = nil
+			if m.run(100 * time.Second); len(s.signals) > 0 {
+				t.Errorf("the signals were %v", s.signals)
+			}
+			e.gone = true
+			if m.run(period + 6*time.Second); s.now != port.Unavailable {
+				t.Error("a stall got no signal")
+			}
+		})
+	}
+}
+
+func TestLongGroupsAreSignalledWithinTenSeconds(t *testing.T) {
+	for _, period := range []time.Duration{4 * time.Second, 6 * time.Second, 7 * time.Second, 8 * time.Second} {
+		for _, dies := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v/dies=%v", period, dies), func(t *testing.T) {
+				m := pair(t)
+				e := m.airVideo("in1", "main", 0, programme{declared: media.Declaration{Period: period, Whole: true}, period: period})
+				s := m.view("video", 2*period)
+				if m.run(41 * time.Second); len(s.signals) > 0 && s.now != port.Flowing {
+					t.Fatalf("the signals were %v", s.signals)
+				}
+				if e.gone = true; dies {
+					e.leave(false)
+				}
+				if m.run(s.times[len(s.times)-1] + 9900*time.Millisecond - m.clock()); s.now != port.Unavailable {
+					t.Errorf("9.9 s after the last group, the signals are %v", s.signals)
+				}
+			})
+		}
+	}
+}
