@@ -79,7 +79,7 @@ func Start(cfg Config) (*Relay, error) {
 	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Site: near, Log: cfg.Log})
 	memory := feed.NewMemory(cores.Memory() / cacheShare)
 	cfg.Viewers.Horizon = memory.Horizon
-	cfg.Viewers.Memory, cfg.Viewers.Held = cores.Memory(), cores.Held
+	cfg.Viewers.Memory, cfg.Viewers.Held, cfg.Viewers.Collect = cores.Memory(), cores.Held, runtime.GC
 	r.engine.init(core.Config{
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Memory: memory, Directory: directory, OnSwitch: r.switches.add,
 	}, cmp.Or(cfg.shards, min(runtime.GOMAXPROCS(0), maxShards)), r.links)

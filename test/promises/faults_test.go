@@ -369,7 +369,7 @@ func TestPromises(t *testing.T) {
 	}
 	if *faults {
 		for i, s := range slowScenarios {
-			play(t, s.name, ladder, cast{channels: slowChannels, viewers: slowViewers, knownBug: stockResumesLate}, i, s.script)
+			play(t, s.name, ladder, cast{channels: slowChannels, viewers: slowViewers, knownBug: s.knownBug}, i, s.script)
 		}
 		// Only a declaration tells a track that has failed everywhere from one that rests.
 		declared := channelsWhere(func(c channel) bool { return c.declares })

@@ -29,14 +29,15 @@ var slowViewers = []viewer{
 }
 
 var slowScenarios = []struct {
-	name   string
-	script func(*world)
+	name     string
+	script   func(*world)
+	knownBug string
 }{
-	{"slow-lines-source-crashes", func(w *world) { w.at(16).strike(kill, "main") }},
-	{"slow-lines-source-stalls", func(w *world) { w.at(16).strike(stall, "main") }},
+	{"slow-lines-source-crashes", func(w *world) { w.at(16).strike(kill, "main") }, stockResumesLate},
+	{"slow-lines-source-stalls", func(w *world) { w.at(16).strike(stall, "main") }, stockResumesLate},
 	{"slow-lines-standby-fails-in-a-head-start", func(w *world) {
 		w.at(16).strike(stall, "main")
 		w.at(18.2).strike(kill, "backup")
 		w.ease(backlog, "main")
-	}},
+	}, ""},
 }

@@ -48,10 +48,12 @@ type Options struct {
 	Forwarded func() uint64
 	// Horizon, if set, returns the age past which the relay has no memory for groups.
 	Horizon func() time.Duration
-	// Memory, if set with Held, is the bytes that the process may use.
+	// Memory, if set with Held and Collect, is the bytes that the process may use.
 	Memory int64
 	// Held returns those that it held at the end of its last collection, and the number of that.
 	Held func() (bytes, collection uint64)
+	// Collect runs a collection.
+	Collect func()
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
 	Crowded int
 	// Refer, if set, names the relays near this one. See site.Site.Refer.
@@ -123,7 +125,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 		directory: directory,
 		scheduler: newScheduler(cores, meter, opts.Lull),
 		meter:     meter,
-		memory:    memory{limit: float64(opts.Memory), held: opts.Held},
+		memory:    memory{limit: float64(opts.Memory), held: opts.Held, collect: opts.Collect},
 		cores:     cores,
 		horizon:   opts.Horizon,
 		refer:     opts.Refer,

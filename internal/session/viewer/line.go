@@ -132,11 +132,12 @@ func (s *subscription) tryLine(g *media.Group) error {
 // joinsLate reports whether a joiner's first group has too little of its budget left to go without a trial.
 // A stream suits lines that take nearly a period for a group, where one that fails costs the next too.
 func (s *subscription) joinsLate(deadline time.Time) bool {
-	eighths := time.Duration(5)
+	period := s.track.look().period
+	least := period * 5 / 8
 	if s.delivery == early {
-		eighths = 7
+		least = period * 7 / 8
 	}
-	return !s.cursor.placed && time.Until(deadline) < s.track.look().period*eighths/8
+	return !s.cursor.placed && time.Until(deadline) < least
 }
 
 // judgeTrial sends g up to a frame, and returns what judge makes of the time that the rest of size will take.

@@ -27,7 +27,10 @@ type memory struct {
 	limit float64
 	held  func() (bytes, collection uint64) // nil if nothing measures
 
+	collect func()
+
 	mu         sync.Mutex
+	freshAt    time.Time // when a collection was last seen, or asked for
 	readAt     time.Time
 	collection uint64
 	bytes      float64
@@ -48,13 +51,18 @@ func (m *memory) count(session transport.Session) {
 
 // add adds so many bytes, and returns the sum.
 func (m *memory) add(bytes float64) float64 {
-	const readEvery = 50 * time.Millisecond
+	const readEvery, staleAfter = 50 * time.Millisecond, 5 * time.Second
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if time.Since(m.readAt) >= readEvery {
 		m.readAt = time.Now()
 		if held, collection := m.held(); collection != m.collection {
-			m.bytes, m.collection = float64(held), collection
+			m.bytes, m.collection, m.freshAt = float64(held), collection, m.readAt
+		}
+		// What keeps viewers out may be garbage by now, and a quiet relay seldom collects.
+		if m.bytes > newcomerMemory*(1-memorySliver)*m.limit && time.Since(m.freshAt) > staleAfter {
+			m.freshAt = m.readAt
+			go m.collect()
 		}
 	}
 	m.bytes += bytes

@@ -3,6 +3,7 @@ package viewer_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -12,6 +13,7 @@ func TestAdmissionCountsMemory(t *testing.T) {
 	const limit = 10 << 20
 	var held, collections atomic.Uint64
 	opts := viewer.Options{Memory: limit, Held: func() (uint64, uint64) { return held.Load(), collections.Load() }}
+	opts.Collect = func() { collections.Add(1) }
 	inRig(t, opts, func(r *rig) {
 		sink := r.sink("video")
 		collect := func(share float64) {
@@ -53,6 +55,17 @@ func TestAdmissionCountsMemory(t *testing.T) {
 		}
 		if sleep(0); r.hub.Busy(false) {
 			r.Error("it is still full after they have left")
+		}
+
+		collect(0.8)
+		r.hub.Busy(false)
+		held.Store(limit / 10) // as the next collection will find
+		for range 6 {
+			sleep(time.Second)
+			r.hub.Busy(false)
+		}
+		if sleep(time.Second); r.hub.Busy(false) {
+			r.Error("garbage keeps viewers out of a quiet relay")
 		}
 		first.Close(0, "")
 		collect(0)

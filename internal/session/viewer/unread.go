@@ -20,6 +20,7 @@ func (s *subscription) countUnread(rate float64) (others int64) {
 	if rate == 0 && s.unread == 0 {
 		return 0
 	}
+	rate = min(rate, maxUnread/4) // so that sound never waits for a large picture
 	change := int64(rate) - s.unread
 	s.unread = int64(rate)
 	return s.viewer.unread.Add(change) - s.unread
