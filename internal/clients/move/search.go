@@ -39,8 +39,14 @@ type search struct {
 
 func noSearch() search { return search{lastTry: longAgo, contested: Never, renumbered: Never} }
 
-// quickTries returns how many tries go in waves.
-func (s *subscription) quickTries() int { return max(urgentTries, s.p.roster.Len()) }
+// quickTries returns how many tries go in waves. A silence or a cut may have spared only the last
+// relay of a list, but a channel that is off the air must not send every viewer round it.
+func (s *subscription) quickTries() int {
+	if s.urgent {
+		return max(urgentTries, s.p.roster.Len())
+	}
+	return urgentTries
+}
 
 // keep ends the search with l as the only leg.
 func (s *subscription) keep(l *leg) {

@@ -4,7 +4,6 @@ import { type Doubt, longAgo, never, type Time } from "./event.ts";
 import { Leg } from "./leg.ts";
 import { candidates, isNear, tried } from "./near.ts";
 import { settle } from "./plan.ts";
-import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { leastCrowd, type Subscription, unavailableAfter } from "./subscription.ts";
 
@@ -36,8 +35,8 @@ export class Search {
 }
 
 /** How many tries go in waves. */
-function quickTries(p: Policy): number {
-  return Math.max(urgentTries, p.roster.queue.length);
+function quickTries({ p, search }: Subscription): number {
+  return search.urgent ? Math.max(urgentTries, p.roster.queue.length) : urgentTries;
 }
 
 /** Ends the search with one leg. */
@@ -94,12 +93,13 @@ function doubt(sub: Subscription, leg: Leg, cause: Doubt): void {
 }
 
 /** Until when a leg that is not in doubt makes other relays needless. */
-function patience({ p, search, legs, due }: Subscription, leg: Leg, pending: number): Time {
+function patience(sub: Subscription, leg: Leg, pending: number): Time {
+  const { p, search, legs, due } = sub;
   const { request } = leg;
   if (leg.proven || leg.verdict || request.bytes > 0 || (leg.conn.answers > 0 && !request.asking)) return never;
   let wait = doubled(calmPatience, pending - 1, maxPatience);
-  if (search.sweep && search.tries < quickTries(p)) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
-  else if (search.urgent && search.tries < quickTries(p) && leg.answered === never && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
+  if (search.sweep && search.tries < quickTries(sub)) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && search.tries < quickTries(sub) && leg.answered === never && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
@@ -116,22 +116,22 @@ function patience({ p, search, legs, due }: Subscription, leg: Leg, pending: num
 /** The least time from one try to the next. */
 function pace(sub: Subscription, connected: boolean): Time {
   const { tries, urgent, sweep } = sub.search;
-  const paced = urgent || sweep || !connected ? tries - quickTries(sub.p) : tries;
+  const paced = urgent || sweep || !connected ? tries - quickTries(sub) : tries;
   if (paced < 0) return 0;
   return sub.jittered(connected ? doubled(firstPace, sweep ? paced + sweptDoublings : paced, maxPace) : firstPace / 2);
 }
 
 function sendWave(sub: Subscription): Time {
   const { p, search } = sub;
-  const pressing = (search.urgent || search.sweep) && search.tries < quickTries(p) && !p.crowding.crowded(p.now);
-  const wave = pressing ? Math.min(search.tries + 1, quickTries(p) - search.tries, largestWave) : 1;
+  const pressing = (search.urgent || search.sweep) && search.tries < quickTries(sub) && !p.crowding.crowded(p.now);
+  const wave = pressing ? Math.min(search.tries + 1, quickTries(sub) - search.tries, largestWave) : 1;
   for (let i = 0; i < wave; i++) {
     const conn = pick(sub);
     if (typeof conn === "number") return i === 0 ? conn : p.now;
     attempt(sub, conn);
     if (conn.free) search.tries--;
     if (search.sweep && isNear(p, conn.relay) && !untried(sub)) {
-      search.tries = Math.max(search.tries, quickTries(p));
+      search.tries = Math.max(search.tries, quickTries(sub));
       break;
     }
   }
@@ -141,7 +141,7 @@ function sendWave(sub: Subscription): Time {
 /** Whether a relay that might have the channel has yet to have its turn. */
 export function sweeping(sub: Subscription): boolean {
   const { sweep, tries } = sub.search;
-  return sweep && ((tries < quickTries(sub.p) && untried(sub)) || sub.legs.some((leg) => !leg.doubt && !leg.proven && leg.answered !== never));
+  return sweep && ((tries < quickTries(sub) && untried(sub)) || sub.legs.some((leg) => !leg.doubt && !leg.proven && leg.answered !== never));
 }
 
 function untried({ p, legs }: Subscription): boolean {
