@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // The main source finishes its commentary, and later leaves. Then the standby exits cleanly.
@@ -25,6 +26,48 @@ func TestACrashIsNoCleanExit(t *testing.T) {
 			backup.leave(true)
 			if m.run(10 * time.Second); s.now != want {
 				t.Errorf("signals: %v", s.signals)
+			}
+		})
+	}
+}
+
+// The source finishes its video and stays connected.
+func TestAFinishedTrackIsAskedForAgain(t *testing.T) {
+	for name, answer := range map[string]func(e *encoder, last *media.Group){
+		"it goes on":  nil,
+		"it refuses":  func(e *encoder, _ *media.Group) { e.TrackOver(e.m.now, "video", false) },
+		"it finishes": func(e *encoder, _ *media.Group) { e.TrackOver(e.m.now, "video", true) },
+		"it repeats its last group": func(e *encoder, last *media.Group) {
+			e.Info("video", media.Info{Timescale: 90000})
+			e.Begin(e.m.now, "video", last.Seq)
+			for _, f := range last.Frames {
+				e.Frame(e.m.now, "video", last.Seq, f)
+			}
+			e.End(e.m.now, "video", last.Seq)
+			e.TrackOver(e.m.now, "video", true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			video := &encoded{declared: true}
+			e, s := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": video}), m.watch("edge", "news", "video")
+			m.run(9980 * time.Millisecond)
+			video.pulled = false
+			e.TrackOver(m.now, "video", true)
+			if m.run(4 * time.Second); s.now != port.Ended {
+				t.Fatalf("signals: %v", s.signals)
+			}
+			groups, signals, asked := len(s.groups), len(s.signals), 0
+			m.each = append(m.each, func() {
+				if video.pulled && answer != nil {
+					video.pulled, asked = false, asked+1
+					answer(e, s.groups[groups-1])
+				}
+			})
+			m.run(2 * time.Minute)
+			if answer == nil && (s.now != port.Flowing || len(s.groups) < groups+58) ||
+				answer != nil && (len(s.groups) > groups || len(s.signals) > signals || asked < 3 || asked > 5) {
+				t.Errorf("%d more groups came, after %d answers; signals: %v", len(s.groups)-groups, asked, s.signals)
 			}
 		})
 	}

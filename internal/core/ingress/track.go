@@ -19,6 +19,8 @@ const (
 	reportEvery = 100 * time.Millisecond
 	// repullAfter is the wait before asking again for a track that was refused.
 	repullAfter = time.Second
+	// A track that was finished is asked for again too, later than a source that is leaving hangs up, and then less and less often.
+	firstRest, longestRest = 5 * time.Second, time.Minute
 	// redatedBy is more than a steady track's dates wander by.
 	redatedBy = 500 * time.Millisecond
 	// pausedAfter is a gap between ticks that the dates of waiting data must allow for.
@@ -35,6 +37,7 @@ type track struct {
 	source   *Source
 	pulling  bool
 	repullAt time.Time
+	rest     time.Duration // between requests, from when the source finishes the track until it shows a new group
 
 	open     []*group
 	order    order
@@ -66,17 +69,24 @@ type group struct {
 func (g *group) tag() wire.Tag { return wire.Tag(g.seq) }
 
 func (k *track) pull(now time.Time, s *Source) {
-	k.source, k.pulling, k.order = s, true, order{}
+	if k.source, k.pulling = s, true; k.rest == 0 {
+		k.order = order{}
+		k.start(now, media.Info{Timescale: 1000})
+	}
+	k.table.pulls++
+	s.puller.Pull(k.name)
+}
+
+// start forgets the last subscription.
+func (k *track) start(now time.Time, info media.Info) {
 	k.declared.renew(media.Declaration{})
 	k.guess.Subscribed()
 	k.report = wire.Report{}
-	k.describe(media.Info{Timescale: 1000}, s.declared[k.name])
+	k.describe(info, k.source.declared[k.name])
 	if !k.repullAt.IsZero() {
 		k.report.State = wire.Away // a track that was refused stays so until it shows a group
 	}
 	k.send(now)
-	k.table.pulls++
-	s.puller.Pull(k.name)
 }
 
 // over ends the subscription, or says that there is no source to ask.
@@ -84,12 +94,16 @@ func (k *track) over(now time.Time, clean bool) {
 	for _, g := range slices.Clone(k.open) {
 		k.giveUp(now, g)
 	}
+	clean = clean || k.rest > 0
 	k.guess.Over(clean)
 	k.pulling, k.repullAt, k.report.State = false, time.Time{}, wire.Away
 	if clean {
-		k.report.State = wire.Ended
-	} else if k.source != nil {
-		k.repullAt = now.Add(repullAfter)
+		k.report.State, k.rest = wire.Ended, min(max(2*k.rest, firstRest), longestRest)
+	}
+	if k.source == nil {
+		k.rest = 0
+	} else {
+		k.repullAt = now.Add(max(k.rest, repullAfter))
 		k.later()
 	}
 	k.send(now)
@@ -116,6 +130,13 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		k.guess.Recounted()
 		k.declared = newDeclared(k.declared.Declaration)
 	case inOrder:
+	}
+	if k.rest > 0 {
+		if seq < k.order.head {
+			return // it is only serving again what it had
+		}
+		k.rest, k.repullAt = 0, time.Time{}
+		k.start(now, k.report.Info)
 	}
 	g := &group{seq: seq, guess: guess.NewGroup(seq)}
 	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
