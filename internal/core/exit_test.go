@@ -72,3 +72,33 @@ func TestAFinishedTrackIsAskedForAgain(t *testing.T) {
 		})
 	}
 }
+
+// A source's line goes silent, it moves, and it finishes. Its first ingress still has the connection.
+func TestASourceThatHasMovedStillEndsTheChannel(t *testing.T) {
+	for name, c := range map[string]struct {
+		second string
+		silent bool
+		after  time.Duration
+		want   port.Condition
+	}{
+		"it has moved":                 {"main", true, 9 * time.Second, port.Ended},
+		"it has just moved":            {"main", true, 3 * time.Second, port.Ended},
+		"another source has stalled":   {"backup", true, 9 * time.Second, port.Unavailable},
+		"a namesake is live":           {"main", false, 9 * time.Second, port.Flowing},
+		"a namesake has come and gone": {"main", false, 1400 * time.Millisecond, port.Flowing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			first, s := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {declared: true}}), m.watch("edge", "news", "video")
+			m.run(9500 * time.Millisecond)
+			first.gone = c.silent
+			m.run(400 * time.Millisecond)
+			second := m.encode("in2", "news", c.second, 0, map[string]*encoded{"video": {declared: true}})
+			m.run(c.after)
+			second.leave(true)
+			if m.run(20 * time.Second); s.now != c.want || c.want == port.Flowing && len(s.signals) > 0 {
+				t.Errorf("signals: %v", s.signals)
+			}
+		})
+	}
+}

@@ -9,6 +9,10 @@ import (
 // maxDepartures bounds the names remembered for one channel.
 const maxDepartures = 32
 
+// deadConnection is longer than an ingress takes to find that a silent connection is gone. If its source
+// has moved and finished in that time, the loss is none.
+const deadConnection = 40 * time.Second
+
 // departures is the sources of a channel that have gone and not been replaced.
 // Sources are matched by name alone, since one may come back at another ingress.
 type departures struct {
@@ -87,9 +91,14 @@ func (c *channel) has(source string) bool {
 // depart notes that a source has just left c.
 func (t *Table) depart(c *channel, r *record, finished bool) {
 	if c.has(r.source) {
+		for _, other := range c.records {
+			if finished && other.source == r.source && other.listed.Before(r.listed) {
+				other.outlived = t.now
+			}
+		}
 		return
 	}
-	t.remember(c.name, r.source, finished, t.now)
+	t.remember(c.name, r.source, finished || r.ingress.reachable && t.now.Sub(r.outlived) < deadConnection, t.now)
 	if d := t.departed[c.name]; d != nil && !r.ingress.reachable {
 		if t.Reachable(r.ingress.name) { // another relay has its name
 			d.strand(r.source, "")

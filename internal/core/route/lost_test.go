@@ -23,6 +23,10 @@ func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
 		"lose main@a, wait spare@b":                    true,
 		"lose main@a, finish spare@b, wait spare@b":    false,
 		"lose main@a, publish main@a, finish main@a":   false,
+		// A source that has moved leaves a dead connection behind. Any other of its name counts.
+		"publish main@b, finish main@b, lose main@a":              false,
+		"publish main@b, finish main@b, wait main@a, lose main@a": true,
+		"publish main@b, finish main@a, lose main@b":              true,
 		// A newcomer may be the finished source again, and a source that is out of reach may be live.
 		"lose main@a, finish spare@b, publish new@b": true,
 		"crash main@a, publish new@b":                true,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 type sourceKey struct{ channel, source string }
@@ -21,6 +22,8 @@ type record struct {
 	hash     uint64
 	cost     uint32
 	unstable bool
+	listed   time.Time
+	outlived time.Time // when a later record of its name finished
 }
 
 // recordSet is the sources at one life of one ingress.
@@ -215,7 +218,7 @@ func (t *Table) applyRecord(n *node, e recordEntry) {
 			if s.all == nil {
 				s.all = map[sourceKey]*record{}
 			}
-			r = &record{sourceKey: e.sourceKey, ingress: n, hash: hash(e.channel, e.source)}
+			r = &record{sourceKey: e.sourceKey, ingress: n, listed: t.now, hash: hash(e.channel, e.source)}
 			s.all[e.sourceKey] = r
 			t.list(r)
 		}

@@ -43,7 +43,25 @@ type condition struct {
 	// finished: the last source to stop said that it had finished. Whether any other
 	// was lost is for routing to say, at this relay or at that source's ingress.
 	finished bool
+	moved    []moved
 	departed wire.Life // the latest whose route has been withdrawn
+}
+
+// moved is how far a connection had got when its source went on at another ingress, and finished there.
+// Its own ingress takes it for live until it times out.
+type moved struct {
+	life wire.Life
+	head media.Seq
+}
+
+// noteMoves looks for the earlier connections of a source that has just finished.
+func (k *condition) noteMoves(finished *candidate) {
+	for _, c := range finished.splicer.candidates {
+		m, same := moved{c.report.Life, c.report.Head}, c.source.name == finished.source.name && c.source != finished.source
+		if same && c.live() && m.head <= finished.report.Head && c.report.Born.Before(finished.created) && !slices.Contains(k.moved, m) {
+			k.moved = append(k.moved[max(len(k.moved)-maxClocks, 0):], m)
+		}
+	}
 }
 
 // note records a change in a candidate's report.
@@ -51,7 +69,9 @@ func (k *condition) note(c *candidate, was wire.State) {
 	switch state := c.report.State; {
 	case state == was:
 	case state == wire.Live || state == wire.Ended:
-		k.exists, k.finished = true, state == wire.Ended
+		if k.exists, k.finished = true, state == wire.Ended; k.finished {
+			k.noteMoves(c)
+		}
 		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.source.name })
 	case state == wire.Away && was == wire.Live:
 		k.finished = false
@@ -201,6 +221,9 @@ func (s *Splicer) ended(now time.Time) bool {
 		}
 	}
 	unfinished := func(c *candidate) bool {
+		if slices.Contains(k.moved, moved{c.report.Life, c.report.Head}) && !s.progressing(now, c) {
+			return false
+		}
 		// Routing may know that a source is back before a slow feed has even said that it left.
 		return c.live() || c.role == planned && (c.report.State != wire.Ended || c.report.Life == k.departed && k.departed != 0)
 	}
