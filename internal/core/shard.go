@@ -45,7 +45,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 	})
 	s.Feeds = feed.NewTable(feed.Config{
 		Name: cfg.Name, Send: out.Send, Outlet: out.Outlet, Open: s.Sources.Open, Close: s.Sources.Close,
-		Shard: index, Shards: count, Memory: cfg.Memory,
+		Shard: index, Shards: count, MaxAsked: MaxFeedsPerLink / count, Memory: cfg.Memory,
 	})
 	s.monitor = monitor.NewTable(monitor.Config{
 		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Tell: s.setHealth,

@@ -31,6 +31,8 @@ type Feed struct {
 	stray    stray // likewise
 	backlog  backlog
 
+	crowdedOut bool // its link has no room for it
+
 	// Downstream.
 	requesters []*requester
 	listeners  []*requester // those of them that are not peers
@@ -111,7 +113,7 @@ func (f *Feed) request(now time.Time) {
 		return
 	}
 	l := f.table.links[f.hops[1]]
-	if l == nil {
+	if l == nil || f.link == nil && !f.findRoom(l) {
 		return
 	}
 	if !f.asked.Carry {
@@ -144,7 +146,7 @@ func (f *Feed) request(now time.Time) {
 		f.table.cfg.Send(l.peer, wire.Update{ID: f.id, Want: want})
 		return
 	}
-	f.link, f.id = l, wire.FeedID(1+f.table.cfg.Shard+l.asked*f.table.cfg.Shards)
+	f.link, f.id = l, f.table.feedID(l.asked)
 	l.up[f.id] = f
 	l.asked++
 	f.table.cfg.Send(l.peer, wire.Subscribe{

@@ -44,6 +44,8 @@ type Config struct {
 	Close func(f *Feed)
 	// The table is number Shard, from 0, of a relay's Shards. It picks feed IDs that ShardOf maps to it.
 	Shard, Shards int
+	// MaxAsked, if set, is the most feeds that the table may have open on one link.
+	MaxAsked int
 	// Memory, if set, bounds the caches.
 	Memory *Memory
 }
@@ -70,6 +72,7 @@ type link struct {
 	asked  int                        // feeds so far
 	up     map[wire.FeedID]*Feed      // what we asked of the peer
 	down   map[wire.FeedID]*requester // what the peer asked of us
+	tried  int                        // of asked: those that have brought something, or are closed, up to the first that may be neither
 }
 
 // Table holds the feeds of one shard of a relay.
@@ -137,12 +140,17 @@ func (t *Table) LinkDown(peer string) {
 			}
 		}
 		if f.from(peer) {
-			f.link, f.asked, f.open = nil, wire.Want{}, nil
-			f.upstream.State, f.upstream.Doubt = wire.Broken, false
-			f.upstream.Backlog = wire.Backlog{}
-			f.stopMeasuring()
+			f.breakOff()
 		}
 	}
+}
+
+// breakOff leaves a feed with no upstream, and says so.
+func (f *Feed) breakOff() {
+	f.link, f.asked, f.open = nil, wire.Want{}, nil
+	f.upstream.State, f.upstream.Doubt = wire.Broken, false
+	f.upstream.Backlog = wire.Backlog{}
+	f.stopMeasuring()
 }
 
 // LinkQuiet passes doubt about a link down every feed that crosses it.
@@ -288,7 +296,7 @@ func (t *Table) Tick(now time.Time) {
 		for _, r := range f.requesters {
 			r.retry(now)
 		}
-		if f.asked.Carry && len(f.requesters) > 0 && !f.merged().Carry {
+		if len(f.requesters) > 0 && (f.crowdedOut || f.asked.Carry && !f.merged().Carry) {
 			t.touch(f)
 		}
 		if len(f.requesters) == 0 && !f.dirty && now.Sub(f.idle) > sourceLinger {
@@ -303,8 +311,7 @@ func (t *Table) close(f *Feed) {
 		t.cfg.Close(f)
 	}
 	if f.link != nil {
-		delete(f.link.up, f.id)
-		t.cfg.Send(f.link.peer, wire.Unsubscribe{ID: f.id})
+		f.unsubscribe()
 	}
 	last := len(t.feeds) - 1
 	t.feeds[f.index], t.feeds[last].index = t.feeds[last], f.index
