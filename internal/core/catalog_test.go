@@ -66,3 +66,32 @@ func TestAnAbortedCatalogListsNoTracks(t *testing.T) {
 		t.Errorf("the ingress asks for video: %v, and for the other: %v", e.tracks["video"].pulled, e.tracks["other"].pulled)
 	}
 }
+
+// Ten channels' pairs send long catalogs that differ, together. Each is served at once, and merged in its turn.
+func TestLongCatalogsAreMergedAFewAtATime(t *testing.T) {
+	m := pair(t)
+	var sources []*encoder
+	var screens []*screen
+	for i := range 10 {
+		channel := fmt.Sprint("tv/", i)
+		sources = append(sources, m.encode("in1", channel, "main", 0, nil), m.encode("in2", channel, "backup", 100, nil))
+		screens = append(screens, m.watch("edge", channel, catalog.Track))
+	}
+	m.run(time.Second)
+	for i, e := range sources {
+		track := []string{"first", "second"}[i%2]
+		e.Info(catalog.Track, media.Info{Timescale: 1000})
+		e.Begin(m.now, catalog.Track, 1)
+		e.Frame(m.now, catalog.Track, 1, media.AppendFrame(nil, 0, fmt.Appendf(nil, `{"video":{"renditions":{%s%q:{}}}}`, strings.Repeat(`"x":{},`, 10_000), track)))
+		e.End(m.now, catalog.Track, 1)
+	}
+	count := func(text string) int {
+		return len(slices.DeleteFunc(slices.Clone(screens), func(s *screen) bool { return !strings.Contains(s.text(), text) }))
+	}
+	if m.run(200 * time.Millisecond); count("first") != 10 || count("second") > 4 {
+		t.Errorf("at first %d are served, and %d merged", count("first"), count("second"))
+	}
+	if m.run(10 * time.Second); count("second") != 10 {
+		t.Errorf("in the end %d are merged", count("second"))
+	}
+}

@@ -3,6 +3,7 @@ package splice
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/catalog"
@@ -49,7 +50,7 @@ type merger struct {
 
 // mergeCatalogs returns the latest group of from. If that is a catalog, the group also lists
 // the tracks that only other live sources have, and describes each track as its supplier does.
-func (s *Splicer) mergeCatalogs(from *candidate) *feed.Copy {
+func (s *Splicer) mergeCatalogs(now time.Time, from *candidate) *feed.Copy {
 	// A catalog of several frames is a series of patches, which cannot be mixed.
 	single := func(g *feed.Copy) bool { return g != nil && g.Whole && len(g.Frames) == 1 }
 	base := from.latest()
@@ -67,11 +68,14 @@ func (s *Splicer) mergeCatalogs(from *candidate) *feed.Copy {
 	if slices.Equal(inputs, s.merger.inputs) && supply.changes == s.merger.changes {
 		return s.merger.result
 	}
-	s.merger = merger{inputs, supply.changes, base}
 	frames := make([][]byte, len(inputs))
 	for i, g := range inputs {
 		_, frames[i], _ = g.Frames[0].Split()
 	}
+	if !s.host.takeMerge(now, catalog.MergeCost(frames)) {
+		return base // until a later step
+	}
+	s.merger = merger{inputs, supply.changes, base}
 	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
 	if !bytes.Equal(merged, frames[0]) {
 		timestamp, _, _ := base.Frames[0].Split()

@@ -27,6 +27,9 @@ const (
 	longShotsAtOnce  = 1
 	longShotsASecond = 0.02
 
+	// Catalogs are merged under a shard's lock, at about 2 µs for each member of their objects. Ordinary ones are not rationed.
+	ordinaryMembers, membersASecond = 512, 50_000
+
 	trialsAtOnce  = 1.0 / 16
 	trialsASecond = trialsAtOnce / float64(trialTime/time.Second)
 )
@@ -52,6 +55,7 @@ type Rations struct {
 	mu                                 sync.Mutex
 	tracks                             int
 	hedges, detours, longShots, trials ration
+	merges                             ration
 }
 
 func (r *Rations) addTracks(count int) {
@@ -95,4 +99,18 @@ func (r *Rations) giveBackLongShots(count int) {
 
 func (r *Rations) takeTrial(now time.Time) bool {
 	return r.take(&r.trials, now, trialsAtOnce, trialsASecond)
+}
+
+// takeMerge books the merging of catalogs that have so many members.
+func (r *Rations) takeMerge(now time.Time, members int) bool {
+	if members <= ordinaryMembers {
+		return true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.merges.take(now, membersASecond, membersASecond) {
+		return false
+	}
+	r.merges.owed += float64(members)
+	return true
 }

@@ -44,7 +44,7 @@ func (s *Splicer) stepState(now time.Time) {
 	}
 	s.active = from
 	s.describe(from)
-	o, g, shown := &s.output, s.mergeCatalogs(from), s.latestOfState
+	o, g, shown := &s.output, s.mergeCatalogs(now, from), s.latestOfState
 	merged := g != from.latest()
 	otherAuthor := shown != nil && (shown.copy.Life != g.Life || (merged || shown.merged) && shown.copy != g)
 	if shown == nil || otherAuthor || shown.copy.Seq != g.Seq {

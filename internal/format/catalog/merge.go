@@ -17,8 +17,7 @@ const maxMerged = 128 << 10
 // Fields that this package doesn't know are kept. If nothing changes, or the first is no
 // catalog, Merge returns the first as it is.
 func Merge(frames [][]byte, supplier func(track string) int) []byte {
-	// Like encoders are the rule, and cost no parsing.
-	if !slices.ContainsFunc(frames, func(f []byte) bool { return !bytes.Equal(f, frames[0]) }) {
+	if alike(frames) {
 		return frames[0]
 	}
 	documents := make([]object, len(frames))
@@ -74,4 +73,22 @@ func (o object) with(key string, value object) object {
 func (o object) encode() []byte {
 	text, _ := json.Marshal(o) // its values have all been parsed or encoded, so this cannot fail
 	return text
+}
+
+// alike is the rule, with like encoders, and costs no parsing.
+func alike(frames [][]byte) bool {
+	return !slices.ContainsFunc(frames, func(f []byte) bool { return !bytes.Equal(f, frames[0]) })
+}
+
+// MergeCost estimates Merge's work, in members of objects. A long text counts as several.
+func MergeCost(frames [][]byte) (members int) {
+	if alike(frames) {
+		return 0
+	}
+	for _, f := range frames {
+		if len(f) <= maxMerged {
+			members += bytes.Count(f, []byte(":")) + len(f)/64
+		}
+	}
+	return members
 }
