@@ -111,7 +111,7 @@ func (p *payload) id(token string) string {
 func RevokedIDs(entries []string) map[string]bool {
 	ids := make(map[string]bool, len(entries))
 	for _, entry := range entries {
-		for _, match := range tokenText.FindAllStringSubmatch(entry, -1) {
+		for _, match := range append(wholeTokens(entry), tokenText.FindAllStringSubmatch(entry, -1)...) {
 			if id, ok := idOf(match[1]); ok {
 				ids[id], entry = true, strings.Replace(entry, match[0], " ", 1)
 			}
@@ -141,6 +141,9 @@ func idOf(signed string) (string, bool) {
 
 // HoldsBrokenToken reports whether text has the start of a token, but too little of it to tell which.
 func HoldsBrokenToken(text string) bool {
+	for _, match := range wholeTokens(text) {
+		text = strings.ReplaceAll(text, match[0], " ")
+	}
 	return slices.ContainsFunc(tokenText.FindAllStringSubmatch(text, -1), func(match []string) bool {
 		_, ok := idOf(match[1])
 		return !ok

@@ -179,3 +179,28 @@ func TestATokenIsRevokedHoweverItIsPasted(t *testing.T) {
 		}
 	}
 }
+
+// JSON may have spaces, so not every issuer's tokens start with "eyJ".
+func TestATokenIsRevokedAndHiddenHoweverItsIssuerSpacesItsJSON(t *testing.T) {
+	m := newMesh(t, "a")
+	key, encode := must(loadKeys(m.Path(SigningKeyFile)))[0], base64.RawURLEncoding.EncodeToString
+	for _, start := range []string{"{", "{ ", "{\n  ", "{\r\n\t", " {"} {
+		signed := encode([]byte(start+`"alg": "ES256", "kid": "`+key.KeyID+`"}`)) + "." + encode([]byte(start+`"put": ""}`))
+		token, o := signed+"."+encode(must(jwt.SigningMethodES256.Sign(signed, key.Key))), options(m, "a")
+		if _, err := must(Load(o)).Authorize("/", token); err != nil {
+			t.Fatalf("%q, not listed: %v", start, err)
+		}
+		for _, form := range []string{"%", "Bearer %", "tls://lon.example.com/?jwt=%", "see.%."} {
+			o.Revoked = []string{strings.Replace(form, "%", token, 1)}
+			if _, err := must(Load(o)).Authorize("/", token); !errors.Is(err, errRevoked) {
+				t.Errorf("%q, listed as %s: %v", start, form, err)
+			}
+			if got := Redact(o.Revoked[0]); got != strings.Replace(form, "%", "TOKEN", 1) || !HoldsToken(o.Revoked[0]) {
+				t.Errorf("%q would be logged as %s", start, got)
+			}
+		}
+	}
+	if text := "homework-for-everybody.example.com/news.one"; Redact(text) != text || HoldsToken(text) || HoldsBrokenToken(text) {
+		t.Errorf("%s is taken for a token", text)
+	}
+}

@@ -3,10 +3,12 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -224,7 +226,7 @@ func verifyRelay(cert *x509.Certificate, roots *x509.CertPool) error {
 
 // LoadRoots reads a PEM file of one or more certificate authorities.
 func LoadRoots(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
+	data, err := readPEM(path)
 	if err != nil {
 		return nil, err
 	}
@@ -236,9 +238,29 @@ func LoadRoots(path string) (*x509.CertPool, error) {
 }
 
 func loadPair(certPath, keyPath string) (*tls.Certificate, error) {
-	cert, err := tls.LoadX509KeyPair(certPath, keyPath)
+	chain, err := readPEM(certPath)
+	if err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
 	}
 	return &cert, nil
+}
+
+// readPEM refuses a file that stops within a block. The standard library would skip
+// that one, and so lose an authority or a chain's link in silence.
+func readPEM(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if last := bytes.LastIndex(data, []byte("\n-----BEGIN")); err == nil && last >= 0 {
+		if block, _ := pem.Decode(data[last:]); block == nil {
+			return nil, fmt.Errorf("%s was cut short, or its last PEM block is damaged", path)
+		}
+	}
+	return data, err
 }

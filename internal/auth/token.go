@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
@@ -15,17 +16,38 @@ import (
 // MaxToken is the most bytes in a token.
 const MaxToken = 4096
 
-// A JWT's first two parts are JSON objects, whose base64 starts with "ey".
+// A JWT's first two parts are JSON objects, whose base64 nearly always starts with "ey".
 var tokenShape = regexp.MustCompile(`ey[\w-]{10,}\.ey[\w-]{6,}\.`)
 
 // HoldsToken reports whether text has what looks like a JWT in it, and so must not be logged.
-func HoldsToken(text string) bool { return tokenShape.MatchString(text) }
+func HoldsToken(text string) bool { return tokenShape.MatchString(text) || len(wholeTokens(text)) > 0 }
 
 // tokenText matches a token, and as much of one as there is. Its group is the part that is signed.
 var tokenText = regexp.MustCompile(`(eyJ[\w-]{9,}(?:\.[\w-]*)?)(?:\.[\w-]*)?`)
 
+var dottedWords = regexp.MustCompile(`[\w-]{12,}(?:\.[\w-]+){2,}`)
+
+// wholeTokens finds tokens by parsing them, and so those that tokenText misses because
+// their JSON starts with white space. Its results are as tokenText's.
+func wholeTokens(text string) (matches [][]string) {
+	for _, run := range dottedWords.FindAllString(text, -1) {
+		for parts := strings.Split(run, "."); len(parts) >= 3; parts = parts[1:] {
+			signed := parts[0] + "." + parts[1]
+			if _, ok := idOf(signed); ok {
+				matches = append(matches, []string{signed + "." + parts[2], signed})
+			}
+		}
+	}
+	return matches
+}
+
 // Redact returns text without the tokens in it.
-func Redact(text string) string { return tokenText.ReplaceAllString(text, "TOKEN") }
+func Redact(text string) string {
+	for _, match := range wholeTokens(text) {
+		text = strings.ReplaceAll(text, match[0], "TOKEN")
+	}
+	return tokenText.ReplaceAllString(text, "TOKEN")
+}
 
 // tokenKey is a JSON Web Key. It is used with its own algorithm only, whatever
 // a token's header says.
