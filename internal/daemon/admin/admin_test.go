@@ -163,17 +163,29 @@ func TestAWebPageCannotReadLoopbackUnderItsOwnName(t *testing.T) {
 
 func TestAWebPageGainsNothingByAnotherUserAgentAndStartsNoProfile(t *testing.T) {
 	for request, want := range map[string]int{
-		"/status Host evil.example User-Agent curl":                        403,
-		"/metrics Host proxy.example User-Agent Prometheus":                200,
-		"/debug/pprof/trace Sec-Fetch-Site cross-site":                     403,
-		"/debug/pprof/ Sec-Fetch-Site same-site Sec-Fetch-Mode navigate":   403,
-		"/debug/pprof/ Sec-Fetch-Site same-origin Sec-Fetch-Mode navigate": 200,
-		"/status Sec-Fetch-Site cross-site Sec-Fetch-Mode no-cors":         403,
-		"/ Sec-Fetch-Site cross-site Sec-Fetch-Mode navigate":              200,
+		"/status Host evil.example User-Agent curl Accept-Encoding gzip,deflate": 403,
+		"/status Host evil.example User-Agent curl Accept-Encoding identity":     403,
+		"/metrics Host proxy.example User-Agent Prometheus":                      200,
+		"/debug/pprof/trace Sec-Fetch-Site cross-site":                           403,
+		"/debug/pprof/ Sec-Fetch-Site same-site Sec-Fetch-Mode navigate":         403,
+		"/debug/pprof/ Sec-Fetch-Site same-origin Sec-Fetch-Mode navigate":       200,
+		"/status Sec-Fetch-Site cross-site Sec-Fetch-Mode no-cors":               403,
+		"/ Sec-Fetch-Site cross-site Sec-Fetch-Mode navigate":                    200,
 	} {
 		words := strings.Fields(request)
 		if code, _ := get(t, fakeRelay{}, words[0], words[1:]...); code != want {
 			t.Errorf("%s: %d", request, code)
+		}
+	}
+}
+
+// A machine's full name often resolves to loopback on that machine, and a tunnel ends there.
+func TestCommandsReachLoopbackUnderAnyName(t *testing.T) {
+	for _, headers := range [][]string{{"Host", "lon.example.com:4480"}, {"Host", "lon.example.com", "User-Agent", "curl/8", "Accept-Encoding", " "}} {
+		for _, path := range []string{"/status", "/routes", "/debug/pprof/"} {
+			if code, _ := get(t, fakeRelay{}, path, headers...); code != http.StatusOK {
+				t.Errorf("%s %q: %d", path, headers, code)
+			}
 		}
 	}
 }

@@ -114,7 +114,10 @@ func underForeignName(r *http.Request, machine string) bool {
 	if local == nil || !local.IP.IsLoopback() || host == "localhost" || strings.EqualFold(host, machine) || net.ParseIP(host) != nil {
 		return false
 	}
-	return strings.HasPrefix(r.UserAgent(), "Mozilla/") || !slices.Contains([]string{"/healthz", "/readyz", "/metrics"}, r.URL.Path)
+	// A page can't change Accept-Encoding either, and no browser sends what curl or Go does.
+	command := slices.Contains([]string{"", "gzip"}, r.Header.Get("Accept-Encoding"))
+	probe := slices.Contains([]string{"/healthz", "/readyz", "/metrics"}, r.URL.Path)
+	return strings.HasPrefix(r.UserAgent(), "Mozilla/") || !command && !probe
 }
 
 // fromForeignPage reports whether a browser says that another site made the request, unless by a harmless link.
