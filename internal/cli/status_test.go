@@ -8,6 +8,16 @@ import (
 	"testing"
 )
 
+func TestStatusSaysThatItsCountOfViewersLeavesHLSOut(t *testing.T) {
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"name": "a", "viewers": 0, "matching": 1, "channels": [{"name": "news", "viewers": 1}]}`)
+	}))
+	defer relay.Close()
+	if _, out := invoke(t, "status --admin "+relay.Listener.Addr().String()); !strings.Contains(out, "0 viewers, HLS aside") {
+		t.Error(out)
+	}
+}
+
 func TestStatusOfANameThatMatchesNothingDoesNotReadAsNoRisk(t *testing.T) {
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"name": "a", "matching": %d}`, strings.Count(r.FormValue("match"), "news"))

@@ -6,7 +6,7 @@
 
 **Fix.** A stalled source has one route, shown as `stalled` and drawn in grey. A long name loses its middle. The page and `hitless status` say that their total leaves HLS out, and the page that a channel's HLS players count as one.
 
-**Test.** `TestThePathsThatWereTriedToAStalledSourceAreListedAsOne` (internal/daemon/admin), and test/interop/live-page.test.ts.
+**Test.** `TestThePathsThatWereTriedToAStalledSourceAreListedAsOne` (internal/daemon/admin), `TestStatusSaysThatItsCountOfViewersLeavesHLSOut` (internal/cli), and test/interop/live-page.test.ts.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The relay notes the blame in the 5 s after a switch, and keeps it. Only a cause that a path can bring about gets one, and the search goes back to the old route's last group.
 
-**Test.** `TestASwitchNamesWhatFailed` and `TestASwitchKeepsWhatItNamedThoughThatFailsAgain` (internal/relay).
+**Test.** `TestASwitchNamesWhatFailed` and `TestASwitchKeepsWhatItNamedThoughThatFailsAgain` (internal/relay); `TestASwitchAfterAnOutageSaysWhenItsOldRouteStopped` (internal/core).
 
 **Cost.** One reading of the topology a second, for 5 s after a switch.
 

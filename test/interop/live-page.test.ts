@@ -60,6 +60,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await sees("#map .relay.unreachable", "ingressA");
   await sees("#tiles .warn", "Relays up4 of 6");
   await sees("#tiles", "Viewers, HLS aside");
+  await page.getByText("HLS players count as one watching").waitFor();
   await page.getByLabel("Filter channels").fill("NEWS");
   await page.locator(".channel", { hasText: hostile }).waitFor({ state: "detached" });
   await sees(".channel", "news/one");
@@ -77,7 +78,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
 test("the live page lists every channel at risk, finds one that a link names, and fits a phone", async (t) => {
   const mesh = await startMesh(t);
   const long = "long".repeat(30);
-  const route = { source: long, cost: 1, hops: ["edge", "transitA", "ingressA"], state: "failed", health: "stalled" };
+  const route = { source: `${long}-b`, cost: 1, hops: ["edge", "transitA", "ingressA"], state: "failed", health: "stalled" };
   const channels = Array.from({ length: 300 }, (_, i) => ({ name: `${long}/${i}`, viewers: 0, risks: i < 120 ? ["no_standby", "mismatched"] : null, routes: [route] }));
   const change = { at: new Date().toISOString(), channel: long, track: long, from: route, to: route, cause: "path_broken", failed: "relay transitB", hit_ns: 1, viewers: 1 };
 
@@ -104,6 +105,7 @@ test("the live page lists every channel at risk, finds one that a link names, an
   const [whole, end] = await Promise.all([".name", ".name .end"].map((part) => page.locator(`.channel[aria-current] ${part}`).first().boundingBox()));
   assert.ok(whole && end && end.width > 0 && end.x + end.width <= whole.x + whole.width + 1, "the end of a long name shows");
   await page.locator(".channel[aria-current] .name .end", { hasText: "/299" }).waitFor();
+  await page.locator("#map .source", { hasText: /….*long-b/ }).first().waitFor({ state: "attached" });
   await page.locator(".channel .route > .stalled").first().waitFor();
   assert.equal(await page.locator("#map .route.failed").count(), 0, "a stalled source is not its links' fault");
   await page.screenshot({ path: artifact(t, "phone.png"), fullPage: true });
