@@ -131,5 +131,5 @@ links:
     cost: 1
 `, strings.Join(names, ", "))
 	}
-	return b.String(), nil
+	return config.Sealed(b.String()), nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/daemon/config"
 )
 
 // invoke runs a command line, and returns its exit code and all its output.
@@ -46,7 +47,7 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 		{"init a=a.example b=192.0.2.1:5000", 0, "credentials for: a b"},
 		{"init c=c.example", 1, "already exists"},
 		{"check --name a", 0, "2 relays, 1 link, 1 warning"},
-		{"check --strict", 1, "mesh.yaml:20: links[0]: warning: losing the link between a and b"},
+		{"check --strict", 1, "mesh.yaml:21: links[0]: warning: losing the link between a and b"},
 		{"certs c", 2, `no relay "c"`},
 		{"certs b", 0, "kept   relays/a\nissued relays/b"},
 		{"token", 2, "[publish watch]"},
@@ -154,5 +155,17 @@ func TestTheAdminPortMayBePastedAsAURL(t *testing.T) {
 	defer server.Close()
 	if code, out := invoke(t, "routes --admin "+server.URL+"/"); code != 0 || !strings.Contains(out, "news") {
 		t.Errorf("exit %d: %s", code, out)
+	}
+}
+
+func TestNoFirstPartOfTheFileThatInitWritesLoads(t *testing.T) {
+	text, err := meshFileText([]string{"a=a.example", "b=b.example"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for n := range len(text) + 1 {
+		if _, err := config.Parse("mesh.yaml", []byte(text[:n])); (err == nil) != (n >= len(text)-1) {
+			t.Fatalf("%v:\n%s", err, text[:n])
+		}
 	}
 }

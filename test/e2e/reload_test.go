@@ -5,6 +5,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/hitless/hitless/internal/daemon/config"
 )
 
 func (o *operated) rewrite(text string) { o.check(os.WriteFile(o.file, []byte(text), 0o600)) }
@@ -23,6 +25,24 @@ func TestHalfAMeshFileExpelsNobodyUnlessTheOperatorConfirmsIt(t *testing.T) {
 
 	o.hangUp("a")
 	o.awaitText("a", "/metrics", `hitless_relays{state="up"} 1`)
+	o.awaitText("a", "/metrics", "hitless_reload_failed 0")
+}
+
+func TestHalfOfASealedMeshFileIsRefusedOnSIGHUPAndAtAStart(t *testing.T) {
+	o := operate(t, "", "a,b")
+	o.awaitText("a", "/metrics", `hitless_relays{state="up"} 2`)
+	whole, err := os.ReadFile(o.file)
+	o.check(err)
+	half, _, _ := strings.Cut(config.Sealed(string(whole)), "  b: ")
+	o.rewrite(half)
+	o.hangUp("a")
+	o.awaitText("a", "/status", "it was cut short")
+	o.awaitText("a", "/metrics", `hitless_relays{state="up"} 2`)
+	if out, err := o.Command(o.Relay("a").Args...).CombinedOutput(); err == nil || !strings.Contains(string(out), "it was cut short") {
+		t.Errorf("a start: %v: %s", err, out)
+	}
+
+	o.rewrite(config.Sealed(string(whole)))
 	o.awaitText("a", "/metrics", "hitless_reload_failed 0")
 }
 

@@ -15,6 +15,23 @@ import (
 // endMarker is YAML's, with nothing but comments after it.
 var endMarker = regexp.MustCompile(`\n\.\.\.(\s+(#.*)?)*$`)
 
+// promise is a comment, so that a relay of any release loads a file that has it.
+const promise = "# hitless: this file ends with a line of three dots"
+
+var promised = regexp.MustCompile(`(?m)^\x{feff}?` + promise + `\s*$`)
+
+// Sealed returns the text of a mesh file in a form of which no first part loads.
+func Sealed(text string) string { return promise + "\n" + text + "...\n" }
+
+// checkEnd holds a file to its promise. That needs no file in force, and so protects a relay that starts.
+func checkEnd(path string, text []byte) error {
+	if !promised.Match(text) || endMarker.Match(text) {
+		return nil
+	}
+	const advice = "the file says that it ends with a line of three dots (...), but does not; it was cut short, or has lines below that one"
+	return Problems{{path, bytes.Count(bytes.TrimSpace(text), []byte("\n")) + 1, "", advice}}
+}
+
 // CheckWhole returns an error if m may be only the first part of a file, and a relay that
 // took it in place of the one in force would lose a peer, or let in somebody whom it keeps out.
 // Most of the ways to cut YAML short leave a valid file.
@@ -75,7 +92,7 @@ func (m *Mesh) lostRelay(old *Mesh, _ string) string {
 	return ""
 }
 
-// lostLink looks for a link that came after all that are left. Links come last in most files, so
+// lostLink looks for a link that no item which is left came after. Links come last in most files, so
 // any that is dropped might be in a missing part, and the order has to tell.
 func (m *Mesh) lostLink(old *Mesh, relay string) string {
 	if !m.open("links") {
@@ -85,12 +102,14 @@ func (m *Mesh) lostLink(old *Mesh, relay string) string {
 	for _, l := range m.Links {
 		kept[l.ends()] = true
 	}
-	lastItem, lost := "", Link{}
+	var lost Link
 	for _, l := range old.Links {
 		switch {
 		case kept[l.ends()]:
-			lastItem, lost = l.key, Link{}
-		case l.key != lastItem && l.other(old.Relay(relay)) != nil && m.Relay(l.A.Name) != nil && m.Relay(l.B.Name) != nil:
+			if l.key != lost.key {
+				lost = Link{}
+			}
+		case l.other(old.Relay(relay)) != nil && m.Relay(l.A.Name) != nil && m.Relay(l.B.Name) != nil:
 			lost = l
 		}
 	}

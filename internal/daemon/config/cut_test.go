@@ -34,6 +34,8 @@ func mustParse(t *testing.T, text string) *Mesh {
 
 // The file that is being copied differs from the one in force, as it does whenever there is a reason to copy it.
 func TestNoFirstPartOfAFileCostsAPeerOrARevocation(t *testing.T) {
+	listed := defaultsPart + relaysPart + "links:\n  - between:\n      - a\n      - b\n      - c\n"
+	orders := append(slices.Clip(orders), listed)
 	for _, old := range orders {
 		inForce := mustParse(t, old)
 		want, _ := inForce.Settings("a")
@@ -70,7 +72,7 @@ func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 		"the last relay":                     {orders[0], dropC, true},
 		"the last relay, after the links":    {orders[1], dropC, true},
 		"the first link":                     {orders[0], []string{"  - between: [a, b]\n", ""}, true},
-		"one end of the last link":           {relaysPart + "links:\n  - between: [a, b, c]\n", []string{"b, c]", "b]"}, true},
+		"one end of the last link":           {relaysPart + "  d:\nlinks:\n  - between: [a, b, c, d]\n", []string{"c, d]", "c]"}, false},
 		"the last revocation":                {orders[0], []string{"    - SECOND\n", ""}, true},
 		"the revocations, for an empty list": {orders[3], []string{"\n    - FIRST\n    - SECOND", " []"}, true},
 		"a revocation added with no newline": {orders[3], []string{"SECOND\n", "SECOND\n    - THIRD"}, true},
@@ -89,7 +91,22 @@ func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 	}
 }
 
-func TestARelayDoesNotStartWithHalfAFile(t *testing.T) {
+func TestNoFirstPartOfAFileThatPromisesAnEndMarkerLoads(t *testing.T) {
+	for _, body := range orders {
+		for _, whole := range []string{Sealed(body), "\ufeff" + strings.ReplaceAll(Sealed(body), "\n", "\r\n"), "# ours\n---\n" + Sealed(body)} {
+			for n := range len(whole) + 1 {
+				if _, err := Parse("mesh.yaml", []byte(whole[:n])); (err == nil) != (n >= len(strings.TrimSpace(whole))) {
+					t.Fatalf("%v:\n%s", err, whole[:n])
+				}
+			}
+		}
+	}
+	if _, err := Parse("mesh.yaml", []byte(Sealed(orders[0])+"  - between: [a, d]\n")); err == nil || !strings.Contains(err.Error(), "three dots") {
+		t.Errorf("with a line added below the marker: %v", err)
+	}
+}
+
+func TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker(t *testing.T) {
 	knownbug.Always(t, "starts with no revocations")
 	path := filepath.Join(t.TempDir(), "mesh.yaml")
 	if err := os.WriteFile(path, []byte(strings.TrimSuffix(orders[3], defaultsPart)), 0o600); err != nil {

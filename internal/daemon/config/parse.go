@@ -32,6 +32,9 @@ type field struct {
 
 // Parse is Load for a file that has already been read.
 func Parse(path string, data []byte) (*Mesh, error) {
+	if err := checkEnd(path, data); err != nil {
+		return nil, err
+	}
 	mesh, err := parse(path, data)
 	if err != nil {
 		if line, advice := yamlfile.Slip(data); line > 0 {
