@@ -81,6 +81,24 @@ func TestStateNumbersStayWithin62Bits(t *testing.T) {
 	}
 }
 
+// The main source is paused, and misses a change of catalog. The standby supplies the video, and crashes.
+func TestStateDoesNotGoBackToTheSourceThatWasLeft(t *testing.T) {
+	m := pair(t)
+	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {declared: true}})
+	backup := m.encode("in2", "news", "backup", 100, map[string]*encoded{"video": {declared: true}})
+	m.watch("edge", "news", "video")
+	s := m.watch("edge", "news", catalog.Track)
+	m.run(time.Second)
+	main.state("+1 .1")
+	backup.state("+1 .1 _ _ _ _ _")
+	main.gone = true
+	backup.state("+2 .2 _ _ _ _")
+	backup.leave(false)
+	if m.run(2 * time.Second); s.text() != "version 2" {
+		t.Errorf("the viewer has %q", s.text())
+	}
+}
+
 // The standby is paused, and misses a change of catalog. The main source then crashes, and the standby wakes.
 func TestStateDoesNotGoBackToAPausedSources(t *testing.T) {
 	for woken, want := range map[string]string{"+2 .2": "version 2", "": "version 1"} {

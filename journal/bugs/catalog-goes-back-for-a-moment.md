@@ -4,8 +4,10 @@
 
 **Cause.** A source that supplied no media ranked above none.
 
-**Fix.** A source whose catalog came over a second before the supplier's last change may have missed that change. Its catalog waits until it supplies media, or until the media is unavailable.
+**Fix.** A source whose catalog came over a second before the one in force may have missed a change. Its catalog waits until it supplies media, or until the media is unavailable.
 
-**Test.** `TestStateDoesNotGoBackToAPausedSources` in `internal/core`.
+Holding it back only after the supplier had been seen to change its own was tried, and missed a change that came with a failover.
+
+**Tests.** `TestStateDoesNotGoBackToAPausedSources` and `TestStateDoesNotGoBackToTheSourceThatWasLeft` in `internal/core`.
 
 **Cost.** If a standby's catalog really is different, and older, it follows that standby's first group. An edge where nobody watches media cannot tell a paused source, and changes at once.

@@ -19,7 +19,6 @@ const highestState = 1 << 61
 type stateGroup struct {
 	copy      *feed.Copy
 	source    sourceID
-	changed   bool // it follows another of the same source
 	merged    bool // copy is the edge's own work
 	seq       media.Seq
 	delivered bool
@@ -52,8 +51,7 @@ func (s *Splicer) stepState(now time.Time) {
 			shown.source = from.source
 			return // another source says the same, as far as it has got
 		}
-		changed := shown != nil && shown.source == from.source && (shown.changed || shown.copy.Life == g.Life && shown.copy.Seq != g.Seq)
-		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), source: from.source, changed: changed, merged: merged}
+		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), source: from.source, merged: merged}
 		s.latestOfState, o.next = shown, shown.seq+1
 		o.cut(s.sink)
 	}
@@ -79,9 +77,9 @@ func (s *Splicer) stepState(now time.Time) {
 // wouldGoBack reports whether a source may have missed the last change of state, as one that is paused or out of reach does.
 // Its state then waits until it supplies media, or until the media is unavailable and it is simply the best that is left.
 func (s *Splicer) wouldGoBack(now time.Time, from *candidate) bool {
-	shown, supply := s.latestOfState, &s.channel.suppliers
-	return shown != nil && shown.changed && shown.delivered && shown.source != from.source && from.latest().Grew.Before(shown.copy.Grew.Add(-time.Second)) &&
-		len(supply.of) > 0 && !supply.has(from.source) && now.Sub(s.channel.flowing) < unavailableAfter+lastChance
+	shown := s.latestOfState
+	return shown != nil && shown.delivered && shown.source != from.source && from.latest().Grew.Before(shown.copy.Grew.Add(-time.Second)) &&
+		s.channel.lead != from.source && now.Sub(s.channel.flowing) < unavailableAfter+lastChance
 }
 
 // stateServed reports whether the sink has the state. A source may leave its group open for
