@@ -2,10 +2,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { startBrowser, transports } from "./harness/browser.ts";
+import { isPlaying, startBrowser, transports } from "./harness/browser.ts";
+import { startRelay } from "./harness/mesh.ts";
 import { followVideo } from "./harness/playback.ts";
-import { within } from "./harness/process.ts";
-import { channel, groupSeconds, startStudio } from "./harness/studio.ts";
+import { hitless, start, until, within } from "./harness/process.ts";
+import { channel, groupSeconds, startEncoder, startStudio } from "./harness/studio.ts";
 
 /** The promises assume a player with this margin. The example's own can be half a second more. */
 const marginMs = 1000;
@@ -64,3 +65,20 @@ for (const [fault, signal] of [["killed", "SIGKILL"], ["paused", "SIGSTOP"], ["d
     }));
   });
 }
+
+test("the example starts a channel that begins at time 0, and outlasts a long pause", async (t) => {
+  const open = await startBrowser(t, ["web/example/main.ts"]);
+  const relay = await startRelay(t, "relay", []);
+  const page = await open("page", `web/example/?channel=${channel}&relays=ws://${relay.listen}`, "websocket");
+  startEncoder(t, "a", "red", 0).stdout.pipe(start(t, "publish", hitless, ["publish", "--relay", `ws://${relay.listen}`, channel]).stdin);
+  await until("the picture", () => isPlaying(page));
+  const video = page.locator("video");
+  await video.evaluate((video: HTMLVideoElement) => video.pause());
+  await until("the place where it paused to be forgotten", () => video.evaluate(({ buffered, currentTime }: HTMLVideoElement) => buffered.length > 0 && buffered.start(0) > currentTime));
+  const kept = await video.evaluate((video: HTMLVideoElement) => {
+    if (!video.paused) throw new Error("it has started by itself");
+    void video.play();
+    return video.buffered.start(0);
+  });
+  await until("it to play on", () => video.evaluate(({ currentTime }: HTMLVideoElement, from) => currentTime > from + 1, kept));
+});

@@ -5,7 +5,7 @@ import type { Event, Group, Viewer } from "../src/index.ts";
 const margin = 1;
 /** Seconds by which a first group's age may be overstated, while the relay doesn't know the sources' skew. */
 const ageSlack = 0.5;
-/** Seconds of the past to keep. */
+/** Seconds to keep before the newest group. */
 const history = 20;
 
 interface Rendition {
@@ -58,7 +58,8 @@ export async function play(viewer: Viewer, channel: string, video: HTMLVideoElem
     }
     await append(buffer, group.frames.map(({ payload }) => payload));
     cue(video, group);
-    await forget(buffer, video.currentTime - history);
+    // Whether or not it has been played: a paused video would fill the buffer.
+    await forget(buffer, (group.frames[0]?.timestamp.asMillis() ?? 0) / 1000 - history);
   }
 
   async function follow(tracks: Track[], track: Track): Promise<void> {
@@ -122,7 +123,7 @@ async function readCatalog(viewer: Viewer, channel: string, report: Report): Pro
   return undefined;
 }
 
-/** Starts the video, or restarts it after a gap, so that it has `margin` left when the next group is due. */
+/** Starts the video, or restarts it after a gap or a long pause, so that it has `margin` left when the next group is due. */
 function cue(video: HTMLVideoElement, { frames, age }: Group): void {
   const { buffered } = video;
   const [first, last] = [frames[0], frames.at(-1)];
@@ -131,11 +132,13 @@ function cue(video: HTMLVideoElement, { frames, age }: Group): void {
   const begins = first.timestamp.asMillis() / 1000;
   const length = last.timestamp.asMillis() / 1000 - begins;
   const position = begins + age / 1000 - ageSlack - length - margin;
-  // It is under way, or the other track has yet to bring this group.
-  if (video.currentTime >= start || end < begins + length / 2) return;
+  // One that somebody has paused is left so.
+  const underWay = (): boolean => (video.paused ? video.played.length > 0 : video.currentTime >= start);
+  // The other track may have yet to bring this group.
+  if (underWay() || end < begins + length / 2) return;
   // What is left before a gap plays out first.
   setTimeout(() => {
-    if (video.currentTime >= start) return;
+    if (underWay()) return;
     video.currentTime = Math.max(position, start + 0.001);
     void video.play();
   }, 1000 * Math.max(0, start - position));

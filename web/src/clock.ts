@@ -1,21 +1,26 @@
 /** Reads a monotonic clock, in milliseconds. */
-export type Clock = () => number;
+export interface Clock {
+  (): number;
+  /** What it read when it last jumped. */
+  jumped?: number;
+}
 
 /**
  * A monotonic clock that also counts the time a device sleeps, which `performance.now()` omits on most
  * systems. Without it, groups that waited in a socket overnight would look fresh. A wall clock that is
- * stepped forward looks like sleep, which only makes groups seem older until the relay is asked again.
+ * stepped forward looks like sleep, so a group that then seems stale waits until the relay has been asked again.
  */
 export function wakefulClock(): Clock {
   let skew = Date.now() - performance.now();
   let slept = 0;
-  return () => {
+  const clock: Clock = () => {
     const awake = performance.now();
     const jump = Date.now() - awake - skew;
     skew += jump;
-    if (jump > 250) slept += jump;
+    if (jump > 250) clock.jumped = awake + (slept += jump);
     return awake + slept;
   };
+  return clock;
 }
 
 /** The most that two monotonic clocks are taken to drift apart: one part in this many. */

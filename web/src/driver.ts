@@ -5,6 +5,7 @@ import { Policy } from "./move/policy.ts";
 import { referral } from "./referral.ts";
 import { Request, type Whole } from "./request.ts";
 import { Session } from "./session.ts";
+import { after } from "./timer.ts";
 import { Track, type Watch, type WatchOptions } from "./watch.ts";
 
 export interface Settings {
@@ -30,7 +31,7 @@ export class Driver {
   #policy: Policy | undefined;
   #lastTrack = 0;
   #idleSince = Infinity;
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  #cancelTimer: (() => void) | undefined;
   /** Events that came while actions were being done wait their turn. */
   readonly #events: [Event, Whole | undefined][] = [];
   #busy = false;
@@ -76,9 +77,9 @@ export class Driver {
     } finally {
       this.#busy = false;
     }
-    clearTimeout(this.#timer);
+    this.#cancelTimer?.();
     const wake = Math.min(this.#policy?.wake ?? never, this.#idleSince + linger);
-    if (wake < never) this.#timer = setTimeout(() => this.#wake(), wake - this.#settings.now());
+    if (wake < never) this.#cancelTimer = after(wake - this.#settings.now(), () => this.#wake());
   }
 
   #wake(): void {

@@ -4,6 +4,11 @@ import type { Whole } from "./request.ts";
 
 type Entry = Signal | (Whole & { type: "group"; relay: string });
 
+/** A hundredth of the budget, up to 40 ms, is kept for the hand-over itself and for a date that is a little out. */
+export function isStale(age: number, budget: number): boolean {
+  return age > budget - Math.min(budget / 100, 40);
+}
+
 /** Holds a watch's events until the application asks. The budget bounds it: what goes stale here is dropped. */
 export class Inbox {
   readonly #now: Clock;
@@ -54,6 +59,6 @@ export class Inbox {
   }
 
   #isFresh({ born }: Whole): boolean {
-    return this.#budget === undefined || this.#now() - born <= this.#budget;
+    return this.#budget === undefined || !isStale(this.#now() - born, this.#budget);
   }
 }

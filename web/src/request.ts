@@ -1,8 +1,11 @@
 import * as Moq from "@moq/net";
 import type { Frame } from "./event.ts";
+import { isStale } from "./inbox.ts";
 import type { Event, Failure, NoticeKind, Verdict } from "./move/event.ts";
 import { Code, Kind, type Notice } from "./notice.ts";
 import type { Session } from "./session.ts";
+import { subscribe } from "./subscribe.ts";
+import { after, sleep } from "./timer.ts";
 import type { Track } from "./watch.ts";
 
 /** More groups than the largest budget holds, even if each is one frame of audio. */
@@ -25,6 +28,7 @@ interface Arrival {
   frames: Frame[];
   finished: boolean;
   bytes: number;
+  began: number;
   /** When the last frame came, and the longest wait for one. */
   at: number;
   pause: number;
@@ -73,7 +77,9 @@ export class Request {
   #cut: number | undefined;
   #askedAgain: number | undefined;
   #fedAt = 0;
-  #streamTimer: ReturnType<typeof setTimeout> | undefined;
+  /** The groups below have been handed on, or given up. */
+  #floor = 0;
+  #stopWaiting: (() => void) | undefined;
   #reported = { bytes: 0, at: 0 };
   #signal: Notice | undefined;
   readonly #explained = Promise.withResolvers<undefined>();
@@ -83,21 +89,19 @@ export class Request {
     [this.track, this.#start, this.#session, this.#listener] = [track, start, session, listener];
   }
 
-  /** `again` says that the track has just been given up on this connection. */
+  /** `again` says that the track may just have been given up on this connection. */
   async run(connection: Moq.Connection.Established, again: boolean): Promise<void> {
     try {
       for (let start: number | undefined = this.#start; start !== undefined; again = true) {
         // @moq/net would share the old subscription until it has noticed that nobody uses it.
-        if (again) await new Promise((resolve) => setTimeout(resolve));
+        if (again) await sleep(0);
         if (this.closed) return;
         start = await this.#follow(connection, start);
       }
-      // The notice that says why is on another stream, and may be read later. A dead session doesn't wait.
-      const timeout = setTimeout(() => this.#explained.resolve(undefined), explanationWait);
-      await this.#explained.promise;
-      clearTimeout(timeout);
+      await this.#explanation();
       this.#end(undefined);
     } catch (error) {
+      if (error instanceof Moq.RemoteError && error.code === Code.tooLong) await this.#explanation();
       this.#end(error);
     }
   }
@@ -121,9 +125,9 @@ export class Request {
       this.#signal = notice;
       this.#explained.resolve(undefined);
     }
-    if (kind !== "vouched") return;
+    if (kind !== "vouched" || notice.sequence < this.#floor) return;
     this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: notice.now - notice.age });
-    this.#release();
+    this.release();
   }
 
   /** How much has come of the groups under way, if that is news. */
@@ -137,13 +141,20 @@ export class Request {
 
   close(): void {
     this.closed = true;
-    clearTimeout(this.#streamTimer);
+    this.#stopWaiting?.();
     this.#subscriber?.close();
     this.#explained.resolve(undefined);
   }
 
   #tell(event: Event, group?: Whole): void {
     if (!this.closed) this.#listener(event, group);
+  }
+
+  /** Waits for the notice that says why it ends, which is on another stream. A dead session doesn't wait. */
+  async #explanation(): Promise<void> {
+    const cancel = after(explanationWait, () => this.#explained.resolve(undefined));
+    await this.#explained.promise;
+    cancel();
   }
 
   /** Says that nothing more will come, and why. */
@@ -165,8 +176,9 @@ export class Request {
     const { channel, name, budget } = this.track;
     const broadcast = connection.consume(Moq.Path.from(channel));
     try {
-      this.#subscriber = broadcast.subscribe(name, { latencyMax: budget, startGroup: start || undefined, ordered: true });
+      this.#subscriber = subscribe(broadcast, name, { latencyMax: budget, startGroup: start || undefined, ordered: true });
       for (let group; (group = await this.#subscriber.recvGroup()); ) {
+        if (group.sequence < this.#floor) continue;
         const cut = this.#cut;
         this.#cut = undefined;
         if (cut !== undefined && cut !== this.#askedAgain && group.sequence > cut && this.#arrivals.length === 0) return (this.#askedAgain = cut);
@@ -181,7 +193,7 @@ export class Request {
 
   async #read(group: Moq.Group.Consumer): Promise<void> {
     const { now } = this.#session;
-    const arrival: Arrival = { sequence: group.sequence, frames: [], finished: false, bytes: 1, at: now(), pause: 0 };
+    const arrival: Arrival = { sequence: group.sequence, frames: [], finished: false, bytes: 1, began: now(), at: now(), pause: 0 };
     this.#arrivals.push(arrival);
     this.#arrivals.sort((a, b) => a.sequence - b.sequence);
     this.#fedAt = arrival.at;
@@ -201,29 +213,34 @@ export class Request {
       else this.#vouched.delete(arrival.sequence);
       this.#tell({ kind: "reset" });
     }
-    this.#release();
+    this.release();
   }
 
-  #release(): void {
-    for (let head; (head = this.#arrivals[0])?.finished; ) {
+  /** Hands on the groups that are whole, in order. */
+  release(): void {
+    const { now, clock } = this.#session;
+    for (let head; !this.closed && (head = this.#arrivals[0])?.finished; ) {
       const { sequence, frames } = head;
       const vouched = this.#vouched.get(sequence);
       const others = [...this.#vouched.keys()];
       // Notices keep their order, so once a later group has one, this group's will hardly come.
       if (!vouched && !others.some((other) => other > sequence)) break;
-      const wait = head.at + streamWait - this.#session.now();
+      const wait = (vouched ? head.began : head.at) + streamWait - now();
       if (wait > 0 && (!vouched || others.some((other) => other < sequence))) {
-        clearTimeout(this.#streamTimer);
-        if (!this.closed) this.#streamTimer = setTimeout(() => this.#release(), wait);
+        this.#stopWaiting?.();
+        this.#stopWaiting = after(wait, () => this.release());
         break;
       }
+      const born = clock.earliest(vouched?.born ?? Infinity);
+      if (isStale(now() - born, this.track.budget) && !this.#session.checkClock()) break;
       this.#arrivals.shift();
       if (!vouched) continue;
-      for (const older of this.#vouched.keys()) if (older <= sequence) this.#vouched.delete(older);
+      this.#floor = sequence + 1;
+      for (const older of others) if (older <= sequence) this.#vouched.delete(older);
       if (frames.length !== vouched.frames) continue;
-      const group = { sequence, frames, source: vouched.source, born: this.#session.clock.earliest(vouched.born) };
+      const group = { sequence, frames, source: vouched.source, born };
       const state = this.track.kind === "state";
-      this.#tell({ kind: "group", seq: sequence, at: Math.floor(group.born), state, same: state && this.track.repeats(group) }, group);
+      this.#tell({ kind: "group", seq: sequence, at: Math.floor(born), state, same: state && this.track.repeats(group) }, group);
     }
     if (Math.max(this.#arrivals.length, this.#vouched.size) > maxPending) this.#end(new Error("the relay's groups and notices do not match"));
   }

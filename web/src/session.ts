@@ -3,10 +3,9 @@ import { type Clock, RelayClock } from "./clock.ts";
 import type { Event, Failure, Verdict } from "./move/event.ts";
 import { Code, Kind, type Notice, noticePath, noticeTrack, parseNotice } from "./notice.ts";
 import { causeOf, type Request } from "./request.ts";
+import { subscribe } from "./subscribe.ts";
 
 type Connect = (signal: AbortSignal) => Promise<Moq.Connection.Established>;
-
-const lettingGo = 1000;
 
 /** No call reaches it after close. */
 interface Listener {
@@ -27,8 +26,11 @@ export class Session {
   /** Set once notices flow. A track subscribed earlier could have groups that nobody vouches for. */
   #connection: Moq.Connection.Established | undefined;
   #notices: Moq.Track.Subscriber | undefined;
+  /** A request has been given up here. */
+  #reused = false;
   #question = { id: 0, at: 0 };
-  #forgotAt = -Infinity;
+  /** When the last question that has been answered was sent. */
+  #answered = -Infinity;
 
   constructor(host: string, connect: Connect, now: Clock, listener: Listener) {
     [this.host, this.now, this.#listener] = [host, now, listener];
@@ -36,18 +38,22 @@ export class Session {
   }
 
   open(request: Request): void {
-    const again = this.#requests.some(({ track }) => track.channel === request.track.channel && track.name === request.track.name);
-    const forgets = this.#requests.some(({ closed }) => closed);
+    this.#reused ||= this.#requests.some(({ closed }) => closed);
     this.#requests = [...this.#requests.filter(({ closed }) => !closed), request];
-    // Others that were given up are forgotten here, so their tracks count as watched for as long as @moq/net takes to let go.
-    if (forgets) this.#forgotAt = this.now();
-    if (this.#connection) void request.run(this.#connection, again || this.now() - this.#forgotAt < lettingGo);
+    if (this.#connection) void request.run(this.#connection, this.#reused);
   }
 
   /** Asks for the relay's clock. */
   ask(): void {
     this.#question = { id: this.#question.id + 1, at: this.now() };
     this.#notices?.update({ startGroup: this.#question.id });
+  }
+
+  /** Whether the relay's clock is known since ours last jumped. If not, it is asked for. */
+  checkClock(): boolean {
+    const { jumped = -Infinity } = this.now;
+    if (this.#question.at < jumped) this.ask();
+    return this.#answered >= jumped;
   }
 
   close(): void {
@@ -65,7 +71,7 @@ export class Session {
       // A lost connection also ends the notices, which is where it is handled.
       connection.closed.catch(() => undefined);
       this.#question.at = this.now();
-      this.#notices = connection.consume(Moq.Path.from(noticePath)).subscribe(noticeTrack);
+      this.#notices = subscribe(connection.consume(Moq.Path.from(noticePath)), noticeTrack);
       this.#listener.tell({ kind: "up" });
       const group = await this.#notices.recvGroup();
       for (let frame; (frame = await group?.readFrame()) && !this.#abort.signal.aborted; ) {
@@ -84,11 +90,12 @@ export class Session {
   #take(notice: Notice): void {
     const { tell, refer } = this.#listener;
     const answers = notice.kind === Kind.clock && notice.sequence === this.#question.id;
-    if (answers) this.clock.answered(this.#question.at, notice.now);
+    if (answers) this.clock.answered((this.#answered = this.#question.at), notice.now);
     this.clock.heard(this.now(), notice.now);
     tell({ kind: "heard" });
     // The first answer is loose by the round trips that subscribing took.
     if (answers) tell({ kind: "clock", viewers: notice.frames, loose: notice.sequence === 0 || this.clock.loose, spare: notice.code === Code.spare });
+    if (answers) for (const request of this.#requests) request.release();
     if (notice.kind === Kind.move && notice.path === "") tell({ kind: "draining" });
     if (notice.kind === Kind.silent) tell({ kind: "alarm" });
     if (notice.kind === Kind.near) refer(notice.text);

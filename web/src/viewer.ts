@@ -1,6 +1,7 @@
 import * as Moq from "@moq/net";
 import { WebSocketStream } from "@moq/web-socket-stream";
 import { wakefulClock } from "./clock.ts";
+import { dial, type DialOptions } from "./dial.ts";
 import { Driver, type Settings } from "./driver.ts";
 import type { Watch, WatchOptions } from "./watch.ts";
 
@@ -15,11 +16,8 @@ export interface ViewerOptions {
   /** Use only the relays given. By default a viewer also goes to those near them that the mesh has made public. */
   listedOnly?: boolean;
   /** Passed to `Connection.connect` of @moq/net, to pin a certificate, for example. */
-  connect?: Pick<Moq.Connection.ConnectProps, "webtransport" | "websocket">;
+  connect?: DialOptions;
 }
-
-/** WebTransport's head start. The 500 ms of @moq/net would use half a player's margin wherever UDP is blocked. */
-const webSocketDelay = 150;
 
 /** Watches tracks through whichever of a list of relays works. Tracks at one relay share a connection. */
 export class Viewer {
@@ -34,14 +32,9 @@ export class Viewer {
     }
     // Chromium 156's own can crash the tab when its connection breaks. @moq/net takes whichever is global.
     if ("WebSocketStream" in globalThis) Object.assign(globalThis, { WebSocketStream });
-    const { webtransport, websocket } = options.connect ?? {};
-    const dial = (url: URL, signal: AbortSignal): Promise<Moq.Connection.Established> => {
-      const delay = url.protocol.startsWith("ws") ? 0 : webSocketDelay;
-      return Moq.Connection.connect(url, { webtransport, websocket: { delay, ...websocket }, signal });
-    };
-    const { inOrder = false, listedOnly = false } = options;
+    const { inOrder = false, listedOnly = false, connect = {} } = options;
     const order = [...new Set((inOrder ? relays : shuffled(relays)).map(({ href }) => href))];
-    this.#settings = { relays: order, inOrder, listedOnly, dial, now: wakefulClock(), offline };
+    this.#settings = { relays: order, inOrder, listedOnly, dial: (url, signal) => dial(url, signal, connect), now: wakefulClock(), offline };
   }
 
   /** Starts watching a track, from its newest whole group. */

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import * as Moq from "@moq/net";
+import type { Clock } from "../src/clock.ts";
 import { Driver } from "../src/driver.ts";
 import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
@@ -14,11 +15,15 @@ import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, reads = true) {
   const state = { now: 10_000, offline: false, dialled: [] as string[], events: [] as Event[] };
   const relays = new Map<string, FakeRelay>();
+  let stepped = 0;
+  const now: Clock = () => state.now + stepped;
+  /** Sets the wall clock forward, which the library takes for sleep. */
+  const stepClock = (ms: number) => (now.jumped = state.now + (stepped += ms));
   const driver = new Driver({
     relays: names.split(" ").map((name) => `ws://${name}/?jwt=t`),
     inOrder: true,
     listedOnly: false,
-    now: () => state.now,
+    now,
     offline: () => state.offline,
     dial: (url) => {
       if (state.offline) return Promise.reject(new Error("no network"));
@@ -54,7 +59,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
   };
   const story = () => state.events.map((event) => (event.type === "group" ? `${event.sequence}@${event.relay}` : event.type)).join(" ");
   await greet("x");
-  return { state, driver, watch, relay, send, wait, read, story, ...relay("x"), welcome: greet };
+  return { state, driver, watch, relay, send, wait, read, story, stepClock, ...relay("x"), welcome: greet };
 }
 
 test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover", async (t) => {
@@ -81,6 +86,59 @@ test("groups come in order, once vouched for, and a reset one is passed over", a
   assert.equal(story(), "");
   await say({ kind: Kind.group, sequence: 1, frames: 3 });
   assert.equal(story(), "1@x 3@x");
+});
+
+test("a group whose stream is overtaken by the next one's is still delivered", async (t) => {
+  const { story, say, begin, send } = await scene(t);
+  await say({ kind: Kind.group, sequence: 1, frames: 1 });
+  await send("x", 2);
+  begin(1, 1).close();
+  await send("x", 3);
+  assert.equal(story(), "1@x 2@x 3@x");
+});
+
+test("a stream that never comes, comes too late or has no notice holds up later groups for a second at most", async (t) => {
+  const { story, say, begin, send, wait } = await scene(t);
+  await say({ kind: Kind.group, sequence: 1, frames: 1 });
+  await send("x", 2, { age: 0 });
+  await wait(1000);
+  await send("x", 3, { age: 0 });
+  begin(1, 1).close();
+  await send("x", 4, { age: 0 });
+  assert.equal(story(), "2@x 3@x 4@x");
+  begin(5, 1).close();
+  await send("x", 6, { age: 0 });
+  await wait(1000);
+  await send("x", 7, { age: 0 });
+  assert.equal(story(), "2@x 3@x 4@x 6@x 7@x");
+});
+
+test("a wall clock that is set forward costs no group, and a real sleep does", async (t) => {
+  for (const [asleep, want] of [[false, "7@x 8@x"], [true, "7@x"]] as const) {
+    const { state, story, send, say, begin, stepClock, relay } = await scene(t, "x");
+    await send("x", 7);
+    stepClock(12_000);
+    begin(8, 1).close();
+    await say({ kind: Kind.group, sequence: 8, frames: 1, age: 2000, next: 2000 });
+    assert.equal(story(), "7@x");
+    await say({ kind: Kind.clock, path: "", sequence: relay("x").question(), now: ahead + state.now + (asleep ? 12_000 : 0) });
+    assert.equal(story(), want);
+  }
+});
+
+test("a group is handed over with a margin or not at all", async (t) => {
+  const { story, send } = await scene(t);
+  await send("x", 1, { age: 3990 });
+  await send("x", 2, { age: 3950 });
+  assert.equal(story(), "2@x");
+});
+
+test("too-long has the relay's figures, though the reset overtakes them", async (t) => {
+  const { state, video, say } = await scene(t, "x");
+  video.close(new Moq.RemoteError(Code.tooLong));
+  await settle();
+  await say({ kind: Kind.signal, code: Code.tooLong, text: "groups last 6s, and the budget is 4s" });
+  assert.deepEqual(state.events, [{ type: "too-long", detail: "groups last 6s, and the budget is 4s" }]);
 });
 
 test("a group whose second copy never shows is asked for again", { timeout: 20_000 }, async (t) => {

@@ -24,6 +24,8 @@ export interface FakeRelay {
   notices: Moq.Group.Producer;
   /** The start group of each subscription to the video. */
   subscribes: (number | undefined)[];
+  /** The number of the last question for the clock. */
+  question: () => number | undefined;
   say: (notice: Partial<Notice>) => Promise<void>;
   /** Answers the two questions for the clock with which a session begins. */
   greet: (code: number) => Promise<void>;
@@ -32,7 +34,8 @@ export interface FakeRelay {
 
 export function fakeRelay(now: Clock): FakeRelay {
   const [control, channel] = [new Moq.Broadcast.Producer(), new Moq.Broadcast.Producer()];
-  const [notices, video] = [control.createTrack(noticeTrack).appendGroup(), channel.createTrack("video")];
+  const questions = control.createTrack(noticeTrack);
+  const [notices, video] = [questions.appendGroup(), channel.createTrack("video")];
   channel.consume(); // The broadcast would close with its last consumer.
   const subscribes: (number | undefined)[] = [];
   const connection = {
@@ -64,5 +67,5 @@ export function fakeRelay(now: Clock): FakeRelay {
     for (let i = 0; i < frames; i++) group.writeString("frame");
     return group;
   };
-  return { connection, video, notices, subscribes, say, greet, begin };
+  return { connection, video, notices, subscribes, question: () => questions.subscription.peek()?.startGroup, say, greet, begin };
 }

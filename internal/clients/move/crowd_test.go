@@ -67,16 +67,19 @@ func TestTheThirdWaveComesInTime(t *testing.T) {
 
 func TestTheOneGoodRelayOfALongListIsFoundInTime(t *testing.T) {
 	const listed = "abcdefghijkz"
-	for position := move.Time(20); position < period; position += 100 {
-		w := newWorld(t, listed, listed, inOrder)
-		w.watch()
-		w.until(6000 + position)
-		w.each(strings.TrimSuffix(listed, "z"), func(r *relay) { r.cutOff = true })
-		if took := w.resumed(); took > 3000 {
-			t.Errorf("at %d: took %d ms", position, took)
-		}
-		if position == 20 {
-			w.share("long-list")
+	for _, browser := range []bool{false, true} {
+		for position := move.Time(20); position < period; position += 100 {
+			w := newWorld(t, listed, listed, inOrder)
+			w.browser = browser
+			w.watch()
+			w.until(6000 + position)
+			w.each(strings.TrimSuffix(listed, "z"), func(r *relay) { r.cutOff = true })
+			if took := w.resumed(); took > 3000 {
+				t.Errorf("browser %v, at %d: took %d ms", browser, position, took)
+			}
+			if browser && position == 20 {
+				w.share("long-list")
+			}
 		}
 	}
 }

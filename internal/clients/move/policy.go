@@ -115,6 +115,9 @@ func (p *Policy) connTo(relay string) *conn {
 
 func (p *Policy) connected(relay string) bool { return p.connTo(relay) != nil }
 
+// keeps reports whether c has a use without any request.
+func (p *Policy) keeps(c *conn) bool { return c == p.home || c == p.spares.conn || c == p.plans.to }
+
 func (p *Policy) quit() {
 	for len(p.subs) > 0 {
 		p.subs[0].end()
@@ -161,8 +164,7 @@ func (p *Policy) step() Time {
 		if len(p.subs) == 0 && c != p.spares.conn && c.usable() && (p.home == nil || !p.home.usable()) {
 			p.home = c // a change of channel in the middle of a move keeps the move's dial
 		}
-		kept := c == p.home || c == p.spares.conn || c == p.plans.to
-		if len(c.legs) > 0 || kept && c.usable() {
+		if len(c.legs) > 0 || p.keeps(c) && c.usable() {
 			again = min(again, c.check()) // the subscriptions may have asked it something
 			continue
 		}

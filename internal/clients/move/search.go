@@ -142,8 +142,8 @@ func (s *subscription) patience(l *leg, pending int) Time {
 	switch {
 	case s.sweep && s.tries < s.quickTries():
 		wait = max(sweepPatience, p.handshake*5/4)
-	case s.urgent && s.tries < s.quickTries() && l.answered == Never && p.budget.crowd < leastCrowd:
-		wait = max(urgentPatience, p.handshake*5/4) // without a crowd, relays that say nothing are not busy
+	case s.urgent && s.tries < s.quickTries() && !l.spoken && p.budget.crowd < leastCrowd:
+		wait = max(urgentPatience, p.handshake*5/4) // without a crowd, relays that say nothing of the track are not busy
 	case s.urgent:
 		wait = doubled(max(urgentPatience, p.handshake*5/4), pending-1, maxPatience)
 	}
@@ -296,7 +296,10 @@ func (s *subscription) try(c *conn) {
 		if len(s.legs) < maxLegs && (i < 0 || s.signalled == "") {
 			break
 		}
-		s.legs[1+max(i, 0)].close()
+		old := s.legs[1+max(i, 0)]
+		if old.close(); len(old.conn.legs) == 0 && old.conn.usable() && !s.p.keeps(old.conn) {
+			old.conn.close(Action{Cause: Unused}) // or the rest of the wave would pick it again
+		}
 	}
 	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)

@@ -25,11 +25,12 @@ type world struct {
 	now    move.Time
 	trace  *strings.Builder
 
-	relays []*relay
-	conns  []*conn
-	size   int  // of a group, in bytes
-	line   int  // bytes a step, shared by all connections
-	ahead  bool // groups are sent while they are made
+	relays  []*relay
+	conns   []*conn
+	size    int  // of a group, in bytes
+	line    int  // bytes a step, shared by all connections
+	browser bool // it hears nothing of a track that it asks a cut-off relay for
+	ahead   bool // groups are sent while they are made
 
 	busy   bool     // there has been an event in this step
 	dials  []string // "b" or "b:spare"
@@ -207,6 +208,8 @@ func (w *world) speak(c *conn, q *request) bool {
 		w.tell(move.Event{Kind: move.Over, Sub: q.sub, Conn: c.id, Cause: r.verdict})
 		return false
 	case q.sub == catalog:
+		return false
+	case w.browser && r.cutOff && q.promise == 0:
 		return false
 	case r.cutOff != q.cutOff:
 		q.cutOff = r.cutOff

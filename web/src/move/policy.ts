@@ -103,6 +103,11 @@ export class Policy {
     return !this.plans.to && !this.subs.some(({ search }) => search.searching);
   }
 
+  /** Whether a connection has a use without any request. */
+  keeps(conn: Conn): boolean {
+    return conn === this.home || conn === this.spares.conn || conn === this.plans.to;
+  }
+
   forget(conn: Conn): void {
     this.conns = without(this.conns, conn);
     if (this.home === conn) this.home = undefined;
@@ -132,8 +137,7 @@ export class Policy {
     for (const conn of this.conns) {
       // A change of channel in the middle of a move keeps the move's dial.
       if (this.subs.length === 0 && conn !== this.spares.conn && conn.usable && !this.home?.usable) this.home = conn;
-      const kept = conn === this.home || conn === this.spares.conn || conn === this.plans.to;
-      if (conn.legs.length > 0 || (kept && conn.usable)) {
+      if (conn.legs.length > 0 || (this.keeps(conn) && conn.usable)) {
         again = Math.min(again, conn.check());
         continue;
       }

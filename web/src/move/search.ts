@@ -99,7 +99,7 @@ function patience(sub: Subscription, leg: Leg, pending: number): Time {
   if (leg.proven || leg.verdict || request.bytes > 0 || (leg.conn.answers > 0 && !request.asking)) return never;
   let wait = doubled(calmPatience, pending - 1, maxPatience);
   if (search.sweep && search.tries < quickTries(sub)) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
-  else if (search.urgent && search.tries < quickTries(sub) && leg.answered === never && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && search.tries < quickTries(sub) && !request.spoken && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
@@ -194,7 +194,9 @@ export function attempt(sub: Subscription, conn: Conn): void {
   while (sub.legs.length > 2) {
     const doubted = sub.legs.slice(1).find((leg) => leg.doubt && !leg.conn.expired);
     if (sub.legs.length < maxLegs && (!doubted || !sub.signalled)) break;
-    (doubted ?? sub.legs[1])?.close();
+    const old = doubted ?? sub.legs[1];
+    old?.close();
+    if (old?.conn.legs.length === 0 && old.conn.usable && !sub.p.keeps(old.conn)) old.conn.close("unused");
   }
   const leg = new Leg(sub, conn);
   [sub.legs, conn.legs] = [[...sub.legs, leg], [...conn.legs, leg]];
