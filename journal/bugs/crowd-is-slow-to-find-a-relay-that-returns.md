@@ -1,0 +1,11 @@
+# A crowd takes up to 29 s to find a relay that has returned
+
+**How it showed.** The only relay of 12,000 viewers lost power for 20 s, and the last viewer was back 13 s after it. **It is still open on QUIC and WebTransport**, and for a browser whose packets are dropped.
+
+**Cause.** A crowd's dials are spaced by a millisecond for each viewer, and it closed its silent connections in between.
+
+**Fix.** A crowd keeps a silent connection or dial until another replaces it. A relay that resets one, or whose port is closed, is owed a dial outside the spacing. In Go, a TCP connection that does not open is begun afresh within the same dial. Capping the wait at 3 s fails `TestADarkCrowdDialsNoFasterThanItsSiteCanAnswer`, the guard against [the collapse](../site.md#the-collapse). QUIC ends whatever has had no answer for some seconds, and an unanswered first packet looks the same from a dead relay and a swamped one, so repeating it would be that cap again.
+
+**Test.** `TestACrowdFindsARelayThatWakes` and `TestACrowdFindsARelayThatRestarts` in `internal/clients/move`, and `TestADialThatNeverOpensGoesOnUntilThePathHeals` in `client`. `TestACrowdOnQUICFindsARelayThatWakes` is expected to fail.
+
+**Cost.** A dark viewer holds up to eight connections, and a site that wakes at once has that many handshakes to finish for it.
