@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/core/port"
 )
 
 func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
@@ -50,5 +53,24 @@ func TestAPublisherKeepsItsOnlyRelayThoughItIsCutOff(t *testing.T) {
 		}
 		w.until(20 * time.Second)
 		w.expectReceived(0, "0:4 1:4 2:4 3:4 4:4 5:aborted finished")
+	})
+}
+
+// The second relay is cut off, and has missed a change of catalog.
+func TestAMoverTakesNoStateFromARelayThatIsCutOff(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[1].with(func() { w.relays[1].catalog = "old" })
+		w.relays[1].signal(port.CutOff)
+		v := w.view(client.WatcherConfig{}, "catalog.json", client.SubscribeOptions{})
+		w.until(5 * time.Second)
+		w.relays[0].crash()
+		v.expect(8*time.Second, "0@a:one")
+		w.relays[1].with(func() {
+			w.relays[1].condition = port.Flowing
+			for d := range w.relays[1].sinks {
+				d.sink.Signal(port.Flowing, "")
+			}
+		})
+		v.expect(12*time.Second, "0@a:one, 1@b:old") // it is that relay's latest after all
 	})
 }

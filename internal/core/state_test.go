@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -122,5 +123,20 @@ func TestStateDoesNotGoBackToAPausedSources(t *testing.T) {
 				t.Errorf("once the standby supplies video the viewer has %q; signals: %v", s.text(), video.signals)
 			}
 		})
+	}
+}
+
+// Nobody at the edge watches media, so it cannot tell that the standby is paused.
+func TestStateDoesNotGoBackWhereNoMediaIsWatched(t *testing.T) {
+	knownbug.Always(t, `the viewer has "version 1"`)
+	m := pair(t)
+	main, backup := m.encode("in1", "news", "main", 0, nil), m.encode("in2", "news", "backup", 100, nil)
+	s := m.watch("edge", "news", catalog.Track)
+	m.run(time.Second)
+	backup.state("+1 .1")
+	main.state("+1 .1 _ _ +2 .2 _ _")
+	main.leave(false)
+	if m.run(time.Second); s.text() != "version 2" {
+		t.Errorf("the viewer has %q", s.text())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/sim/routing"
+	"github.com/hitless/hitless/internal/core/route"
 )
 
 func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
@@ -146,5 +147,12 @@ func TestARelayThatReachesHalfTheMeshOrLessIsCutOff(t *testing.T) {
 	m.Run(2 * time.Minute)
 	if !m.at("a").CutOff() || m.at("t").CutOff() {
 		t.Errorf("a says %v, and t %v", m.at("a").CutOff(), m.at("t").CutOff())
+	}
+}
+
+func TestARelayThatWasAlwaysAloneIsNotCutOff(t *testing.T) {
+	table := route.New(route.Config{Name: "a", Incarnation: 1})
+	if table.Tick(time.Now()); table.CutOff() {
+		t.Error("it is cut off")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -121,6 +122,9 @@ func (s *subscription) send(v *view) (more bool) {
 		s.viewer.hub.cut.Add(1)
 		s.abandon(lite.CodeCut)
 		c.again, c.stalled = true, c.wroteAt
+	}
+	if s.track.isState && s.joining && s.viewer.Mover && v.condition == port.CutOff {
+		return false // it may have seen a change that this relay has missed
 	}
 	if g := s.pick(v); g != nil {
 		s.sendWhole(g, v)
