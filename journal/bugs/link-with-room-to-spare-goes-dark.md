@@ -9,7 +9,7 @@ quicker over the very link that was full. A withdrawn hedge went on sending what
 The edge keeps one copy on such a link, the one that will be whole first (`splice/crowd.go`). A request takes the frames that it no longer wants out of the queue.
 The rest of a stalled group goes before the hedges' bursts. The judge owes every group from 1.1 copies on, and `bench/sim -narrow` draws such links.
 
-**Tests.** `TestALinkWithRoomForOneCopyKeepsThePromises` and `brief-cut-on-a-link-with-room.yaml` in the simulator. `slow-sources-are-no-full-link.yaml` guards the other way.
+**Tests.** `TestALinkWithRoomForOneCopyKeepsThePromises` and `brief-cut-on-a-link-with-room.yaml`, `two-paths-cross-one-narrow-link.yaml` in the simulator. `slow-sources-are-no-full-link.yaml` guards the other way.
 
 **Cost.** Mesh protocol 4; across an older relay the bug remains. About 10 bytes for every 50 ms of a feed, around trouble only. A track stays on its standby while the link has no room for a trial.
 

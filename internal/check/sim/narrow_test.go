@@ -7,6 +7,8 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // narrowLink is a pair whose routes both cross one link, which carries so many hundredths of a copy from 6 s on.
@@ -81,7 +83,7 @@ func TestALinkWithATenthToSpareResumesInTime(t *testing.T) {
 	for name, fault := range map[string]string{"stall": sourceStalls + ", at: 21.9s", "slow": sourceSlows + ", at: 20.5s"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Always(t, `P2 at .*(came within 3s|second skipped)`)
+			knownbug.Sometimes(t, `P2 at .*(came within 3s|second skipped)`)
 			if r, err := Run(name, narrowLink{percent: 110}.with(fault), nil); err != nil || r.Breach != nil {
 				t.Error(err, r.Breach)
 			}
@@ -115,5 +117,52 @@ faults: [{do: slow, links: [[edge, in]], rate: 100kbit, at: 8s, for: 1800ms, eve
 		if r.Record.Excused > 0 {
 			t.Errorf("%d groups of %s were lost", r.Record.Excused, group)
 		}
+	}
+}
+
+// The only source stalls for 5 s, and then sends its backlog. One viewer would take all of it, and others only what is fresh.
+func TestALongBudgetKeepsNoOtherViewerWaiting(t *testing.T) {
+	const back = 17 * time.Second
+	for name, c := range map[string]struct {
+		rate    string
+		least   time.Duration
+		resumes time.Duration // with a group that is fresh for the default budget
+		skips   bool
+	}{
+		"beside the default on a narrow link": {"1.3Mbit", media.DefaultBudget, 4100 * ms, true},
+		"alone on a narrow link":              {"1.3Mbit", 30 * time.Second, 20 * time.Second, false},
+		"beside the default on a wide link":   {"5Mbit", media.DefaultBudget, 2 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, err := newWorld(name, `
+mesh: {links: [{between: [edge, near, a], rtt: 20ms}]}
+channels: [{path: news/one, bitrate: 1Mbit, frames: 50, keyframe: 3, sources: [{name: main, at: [a]}]}]
+viewers: [{at: [edge], join: 1s, budget: 30s}]
+faults:
+  - {do: slow, links: [[near, a]], rate: `+c.rate+`, at: 6s}
+  - {do: stall, sources: {name: main}, at: 12s, for: 5s}`, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var resumed time.Duration
+			var got []media.Seq
+			w.tamper = func(v *viewer) port.Sink {
+				if v.track > 0 {
+					return v
+				}
+				return tampered{v, func(v *viewer, g *media.Group) {
+					v.watch.Set(2, c.least, 30*time.Second)
+					if got = append(got, g.Seq); resumed == 0 && v.Elapsed() > back && v.Now().Sub(g.Born) < media.DefaultBudget {
+						resumed = v.Elapsed()
+					}
+					play(v, g)
+				}}
+			}
+			w.play()
+			if skips := int(got[len(got)-1]-got[0]) >= len(got); resumed == 0 || resumed > back+c.resumes || skips != c.skips {
+				t.Errorf("a fresh group came at %v; the groups were %v", resumed, got)
+			}
+		})
 	}
 }

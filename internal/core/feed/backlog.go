@@ -21,6 +21,9 @@ const (
 	backlogLasts = 100 * time.Millisecond
 	backlogFades = 400 * time.Millisecond
 
+	// It is none if they come at this many times the bitrate, which leaves room for a second copy.
+	roomyCopies = 2.5
+
 	// The rate is the better of two, each taken over one to two of these. The
 	// short one sees a link recover, and the long one overlooks another feed's burst.
 	shortWindow, longWindow = 500 * time.Millisecond, 2 * time.Second
@@ -32,8 +35,9 @@ const (
 	// shedAhead is how long before its turn a group is left out. What is in the sockets can't be taken back.
 	shedAhead = time.Second
 	// A group must arrive with this much of its budget left, or a joiner's with more. So must one that
-	// has yet to begin on a link that is losing ground: leaving out the next instead would gain nothing.
-	leastMargin, joinMargin, losingMargin = 30 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond
+	// has yet to begin on a link that is losing ground: leaving out the next instead would gain nothing,
+	// and an edge may hold back 500 ms for a source that it can't see.
+	leastMargin, joinMargin, losingMargin = 30 * time.Millisecond, 300 * time.Millisecond, 550 * time.Millisecond
 )
 
 // backlog is what a feed's receiver knows of the link's queue.
@@ -45,6 +49,8 @@ type backlog struct {
 	wait        time.Duration
 	came        traffic // the link's, at the latest frame
 	bytes       int     // that count towards the feed's rate
+	own         int     // of its own frames
+	roomy       bool    // they wait, but come so fast that it is no backlog
 	short, long window
 
 	lastSize, lastFrames int       // of the latest whole group,
@@ -71,8 +77,8 @@ func (w *window) advance(here sample, length time.Duration) {
 }
 
 type sample struct {
-	at    time.Time
-	bytes int
+	at         time.Time
+	bytes, own int
 }
 
 // marked takes a Mark from upstream.
@@ -91,17 +97,18 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 	} else {
 		b.bytes += size + came.unwanted - b.came.unwanted // the room that withdrawn copies still take will soon be this feed's
 	}
-	b.arrived, b.came = now, f.link.came
-	switch here := (sample{now, b.bytes}); {
+	b.arrived, b.came, b.own = now, f.link.came, b.own+size
+	switch here := (sample{now, b.bytes, b.own}); {
 	case wait < leastWait:
-		b.since, b.wait = time.Time{}, 0
+		b.since, b.wait, b.roomy = time.Time{}, 0, false
 	case b.since.IsZero():
 		b.since, b.short, b.long = now, window{here, here}, window{here, here}
 	case now.Sub(b.since) >= backlogLasts:
 		b.short.advance(here, shortWindow)
 		b.long.advance(here, longWindow)
-		if b.mark.Size > 0 && b.takes(b.mark.Size) < f.upstream.Period*2/5 {
-			b.wait = 0 // there is room for two copies
+		from := b.short[0]
+		if b.roomy = b.mark.Size > 0 && now.Sub(from.at).Seconds()*float64(b.mark.Size)*roomyCopies < f.upstream.Period.Seconds()*float64(b.own-from.own); b.roomy {
+			b.wait = 0
 		} else if (wait - b.wait).Abs() >= leastWait { // each change is reported
 			b.wait = wait.Truncate(time.Millisecond)
 		}
@@ -159,7 +166,9 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	}
 	first, next := 1, 1
 	if free.Sub(born(0)) > budget {
-		first, free = 0, now
+		if first, free = 0, now; b.lastAt.Before(b.shedAt) && now.Sub(b.shedAt) < shedLately {
+			free = now.Add(min(b.wait, budget-each)) // leaving out less has brought no group, so the sockets hold much
+		}
 	} else if free.Sub(now) > shedAhead {
 		return
 	}
@@ -196,11 +205,11 @@ func (f *Feed) fade(now time.Time) {
 	if !f.timed || now.Sub(b.arrived) < backlogFades+f.upstream.Gap {
 		return
 	}
-	if now.Sub(b.resumes) > backlogFades {
+	if now.Sub(b.resumes) > backlogFades+f.upstream.Gap {
 		f.endOmission()
 	}
 	if b.omit.Count == 0 { // or else the link is idle for that reason
-		b.wait = 0
+		b.wait, b.roomy = 0, false
 	}
 	f.publish()
 }
@@ -208,13 +217,13 @@ func (f *Feed) fade(now time.Time) {
 // stopMeasuring forgets the queue, when the feed's frames are marked no more.
 func (f *Feed) stopMeasuring() {
 	b := &f.backlog
-	f.timed, b.blind, b.since, b.wait, b.omit = false, false, time.Time{}, 0, wire.Range{}
+	f.timed, b.blind, b.roomy, b.since, b.wait, b.omit = false, false, false, time.Time{}, 0, wire.Range{}
 	f.publish()
 }
 
 // worst returns the backlog to report: this link's, or the one that upstream reports.
 func (b *backlog) worst(upstream wire.Backlog) wire.Backlog {
-	upstream.Blind = upstream.Blind || b.blind
+	upstream.Blind = upstream.Blind || b.blind || b.roomy
 	if b.omit.Count > 0 || !upstream.Shed && b.wait >= upstream.Wait {
 		return wire.Backlog{Wait: b.wait, Shed: b.omit.Count > 0, Blind: upstream.Blind}
 	}

@@ -83,12 +83,12 @@ func (s *Splicer) competes(now time.Time, c *candidate) bool {
 	}
 }
 
-// crowds reports whether c should not be asked, for the sake of the active route.
+// crowds reports whether c should not be asked, for the sake of a route that carries.
 func (s *Splicer) crowds(now time.Time, c *candidate) bool {
 	if a := s.active; !s.playing() && a.live() && a.answered && now.Sub(a.trying) < backlogShows && c.crosses(a.link(0)) {
 		return true // a joiner's groups are coming from a cache, and a backlog takes a moment to show
 	}
-	return s.competes(now, c) && !s.deservesLink(c)
+	return s.competes(now, c) && !s.deservesLink(c) || s.crowdsHedge(now, c)
 }
 
 // deservesLink reports whether c should have a narrow link instead of the active route. Either it has more of
@@ -102,13 +102,7 @@ func (s *Splicer) deservesLink(c *candidate) bool {
 	case !s.output.started || s.switchFrom != nil || !c.healthy():
 		return false
 	}
-	lacks := func(c *candidate) time.Duration {
-		if g := c.hold.Copy(s.output.next); g != nil && !g.Dead {
-			return s.edge.period - playTime(c, g)
-		}
-		return s.edge.period
-	}
-	switch ours, theirs := lacks(a), lacks(c); {
+	switch ours, theirs := s.lacks(a), s.lacks(c); {
 	case behind > hopelessAfter:
 		return theirs < max(ours*5/2, ours+maxSkew) // it may be running at half speed, and the other comes faster than that
 	case behind > longGrace:
@@ -116,6 +110,29 @@ func (s *Splicer) deservesLink(c *candidate) bool {
 	default:
 		return theirs+slowAllowance < ours && a.queues()
 	}
+}
+
+// lacks returns how much of the next group has yet to come by c.
+func (s *Splicer) lacks(c *candidate) time.Duration {
+	if g := c.hold.Copy(s.output.next); g != nil && !g.Dead {
+		return s.edge.period - playTime(c, g)
+	}
+	return s.edge.period
+}
+
+// crowdsHedge reports whether c would take room from a hedge that is further on, and that only a link holds up.
+func (s *Splicer) crowdsHedge(now time.Time, c *candidate) bool {
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other != c && other != s.active && other.hedged() && other.usable() && other.queuesWith(c) && !other.longSilent(now) &&
+			s.sourceDelay(other) < longGrace && s.lacks(other) <= s.lacks(c)
+	})
+}
+
+// crossesAnyway reports whether another edge is fetching c over the link that sheds the active route's groups. One of
+// the two must change, and every edge goes by the same order.
+func (s *Splicer) crossesAnyway(c *candidate) bool {
+	a := s.active
+	return a.report.Backlog.Shed && !c.want.Carry && c.live() && c.aligned() && s.trails(c) <= unknownSkew && a.queuesWith(c) && c.queuesWith(a) && c.key() < a.key()
 }
 
 // bringsOld reports whether c's backlog has much left of a group that has been settled without it.
@@ -141,8 +158,12 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 		case c == s.failback.successor && a.queuesWith(c) && !s.replacesPath(c):
 			s.failback.blame(now, c)
 			s.failback.successor = nil
+		case c != a && s.switchFrom == nil && s.crossesAnyway(c):
+			s.promote(now, c, causeLate)
+			s.host.Wake(s)
+			return true
 		case c == a || !c.hedged():
-		case s.competes(now, c) && !s.deservesLink(c):
+		case s.competes(now, c) && !s.deservesLink(c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
 		case transient(cause) && s.deservesLink(c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:

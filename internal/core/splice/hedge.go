@@ -46,6 +46,9 @@ func (s *Splicer) hedge(now time.Time) {
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
 	}
+	if cause == "" && s.active.report.Doubt {
+		cause = causeSilent // frames still cross a link that is cut the other way, until it closes
+	}
 	if cause == "" {
 		f.since, f.helpless, f.search, f.longShots = time.Time{}, time.Time{}, search{}, 0
 		if s.output.at.Sub(f.troubleAt) > s.edge.period {
@@ -215,6 +218,9 @@ func (s *Splicer) looksQuicker(now time.Time, c *candidate) bool {
 	givenUp := active.report.Doubt || active.longSilent(now) || s.hopeless(now)
 	if c.source == active.source && s.output.started && !finished && !givenUp {
 		return false // the source may be no further on, and would only send the same frames again
+	}
+	if active.report.Doubt && !c.report.Doubt && s.delay(now, c) < s.delay(now, active)+gapAllowance {
+		return true // it is no slower, and its links are not about to close
 	}
 	return s.lagsBehind(c) || s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
 }

@@ -22,7 +22,7 @@ type Backlog struct {
 	Wait time.Duration // whole ms
 	Link int           // how many lie between it and the relay that reports
 	Shed bool          // groups are being left out there, so that later ones are in time
-	// Blind: a link of the path has been asked for Marks, and none has come yet. Its frames may be waiting too.
+	// Blind: frames may be waiting at a link of the path that tells of no wait. Its first Mark has yet to come, or it has room to spare.
 	Blind bool
 }
 

@@ -152,6 +152,7 @@ type end struct {
 	control, media lane // what this end sends
 	opened, closed bool
 	quiet          bool
+	unheard        bool // the far end says that it is deaf
 	heard          time.Duration
 	throttle       throttle
 }
@@ -192,15 +193,20 @@ func (e *end) hangUp() {
 	e.control.push(e.link.Delay, e.far.close)
 }
 
-// listen stands in for heartbeats, which arrive for as long as they could.
+// listen stands in for heartbeats, which arrive for as long as they could, and wait for a host that is not running.
+// They say whether their sender has stopped hearing.
 func (e *end) listen() {
 	l, now := e.link, e.link.net.elapsed
-	if far := e.far; far.up() && far.host.Working() && !far.control.stuck() {
+	far := e.far
+	if far.up() && far.host.Working() && !far.control.stuck() {
 		e.heard = now + l.Delay
+	}
+	if far.up() && !e.control.stuck() {
+		far.heard, far.unheard = max(far.heard, now+l.Delay), now-e.heard >= QuietAfter+l.Delay
 	}
 	if silence := now - e.heard; silence >= DownAfter {
 		e.close()
-	} else if quiet := silence >= QuietAfter; quiet != e.quiet {
+	} else if quiet := silence >= QuietAfter || e.unheard; quiet != e.quiet {
 		e.quiet = quiet
 		e.host.Node.LinkQuiet(l.net.Now(), e.far.host.Name, quiet)
 	}
