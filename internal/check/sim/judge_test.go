@@ -74,6 +74,9 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"P1", "its frame 9 is", plain, once(func(v *viewer, g *media.Group) {
 			play(v, withFrames(g, g.Frames[:9], fromSource(v, g, 1).Frames[9:]))
 		})},
+		{"P1", "its frame 3 is", plain, once(func(v *viewer, g *media.Group) { // one is missing and the next doubled, so the count is right
+			play(v, withFrames(g, g.Frames[:3], g.Frames[4:5], g.Frames[4:]))
+		})},
 		{"P1", "only 9 frames", plain, once(func(v *viewer, g *media.Group) { play(v, withFrames(g, g.Frames[:9])) })},
 		{"P1", "another source had it whole", diamond{}.with("do: truncate, finish: true, at: 17s, " + main), once(func(v *viewer, g *media.Group) {
 			play(v, fromSource(v, withFrames(g, g.Frames[:30]), 0))
@@ -86,6 +89,15 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"P2", "no new group came", diamond{viewers: "{at: [edge], join: 1s, budget: 10s}"}.with(), once(func(v *viewer, g *media.Group) {
 			v.After(1200*ms, func() { play(v, g) })
 		})},
+		{"P2", "over a link that carries 95%", narrowLink{percent: 95}.with(), func(v *viewer, g *media.Group) {
+			if g.Seq < victim || g.Seq%2 == 0 {
+				play(v, g)
+			}
+		}},
+		{"P2", "skipped", narrowLink{percent: 110}.with(), lose},
+		// The stall's clock takes over from the longer link's, and binds as ever.
+		{"P2", "after the fault at 16.100s", diamond{viewers: "{at: [edge], join: 1s, budget: 10s}"}.with("do: slow, links: [[edge, left]], by: 50ms, at: 15.99s", "do: stall, at: 16.1s, "+main),
+			once(func(v *viewer, g *media.Group) { v.After(1300*ms, func() { play(v, g) }) })},
 		{"P3", "at the age of", diamond{viewers: "{at: [edge], join: 1s, budget: 2.5s}"}.with(), once(func(v *viewer, g *media.Group) {
 			v.After(600*ms, func() { play(v, g) })
 		})},
@@ -103,6 +115,9 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		}},
 		{"P5", "was cut", plain, once(func(v *viewer, g *media.Group) { v.Open(g.Seq, g.Born); v.Cut(); play(v, g) })},
 		{"P5", "times for 0 faults", plain, func(v *viewer, g *media.Group) { play(v, fromSource(v, g, int(g.Seq%2))) }},
+		{"P5", "changed 4 times", diamond{}.with("do: cut, links: [[left, a]], at: 1.5s"), func(v *viewer, g *media.Group) {
+			play(v, fromSource(v, g, int(g.Seq%2)))
+		}},
 		{"P5", "before any fault", diamond{declared: true, viewers: "{at: [edge], join: 7s}"}.with(), func(v *viewer, g *media.Group) {
 			play(v, fromSource(v, g, min(int(g.Seq/victim), 1)))
 		}},

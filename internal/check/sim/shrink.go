@@ -3,6 +3,8 @@ package sim
 import (
 	"regexp"
 	"slices"
+
+	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
 
 // What Shrink tries to leave out: whole lines, and then the keys in those that remain.
@@ -14,6 +16,16 @@ var spares = []*regexp.Regexp{
 // shape matches the lines that Shrink keeps: without them a batch, or a link's rate, means something else.
 var shape = regexp.MustCompile(`^ +(bitrate|group|frames|keyframe): `)
 
+// namesSources counts the channels that name their sources. Any other gets a pair, at relays of its own.
+func namesSources(text string) (count int) {
+	if draft, err := scenario.Draft(text); err == nil {
+		for _, c := range draft.Channels {
+			count += min(len(c.Sources), 1)
+		}
+	}
+	return count
+}
+
 // Shrink drops what a scenario does not need in order to break a rule. It works best with one entry on a line.
 func Shrink(text, rule string) string {
 	for before := ""; before != text; {
@@ -24,7 +36,7 @@ func Shrink(text, rule string) string {
 					continue
 				}
 				less := text[:at[0]] + text[at[1]:]
-				if r, err := Run("", less, nil); err == nil && r.Breach != nil && r.Breach.Rule == rule {
+				if r, err := Run("", less, nil); err == nil && namesSources(less) >= namesSources(text) && r.Breach != nil && r.Breach.Rule == rule {
 					text = less
 				}
 			}

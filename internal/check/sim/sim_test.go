@@ -11,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const ms = time.Millisecond
@@ -230,6 +231,36 @@ func TestAStarvedEdgeThatGetsNothingSaysSo(t *testing.T) {
 	}
 }
 
+// The source in use sends whole groups and falls far behind, the next lags too, and then the edge is starved.
+func TestAStarvedEdgeLeavesABatchingSourceInTime(t *testing.T) {
+	knownbug.Sometimes(t, `P2 at .*came within 3s`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 8ms}
+    - {between: [r2, r3], rtt: 24ms}
+    - {between: [r0, r3], rtt: 6ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 480ms}
+      - {name: spare, at: [r2], batch: 50}
+      - {name: third, at: [r2], cost: 1}
+viewers:
+  - {at: [r2], join: 14.729s}
+faults:
+  - {do: lag, sources: {name: spare}, at: 16.469s, for: 3.523s, by: 9.113s}
+  - {do: lag, sources: {name: main}, at: 16.708s, by: 357ms}
+  - {do: starve, relays: [r2], at: 18.453s, for: 2.665s, speed: 13%}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
 func TestASlowAnswerIsNoCutOff(t *testing.T) {
 	r := pass(t, `
 mesh:
@@ -282,6 +313,23 @@ func TestAWrongScenarioNamesItsLine(t *testing.T) {
 	} {
 		if _, err := Run("f.yaml", diamond{}.with(fault), nil); err == nil || !strings.HasPrefix(err.Error(), "f.yaml:8:") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", fault, err)
+		}
+	}
+}
+
+func TestShrinkKeepsAChannelsShapeAndSources(t *testing.T) {
+	kept := []string{"bitrate: 8kbit", "group: 1s", "frames: 5", "keyframe: 1", "name: main"}
+	got := Shrink(fmt.Sprintf(`mesh: {links: [{between: [edge, a]}]}
+channels:
+  - path: news/one
+    %s
+    sources:
+      - {%s, at: [a]}
+viewers: [{at: [edge], expect: nobody}]
+`, strings.Join(kept[:4], "\n    "), kept[4]), "expectation")
+	for _, line := range kept {
+		if !strings.Contains(got, line) {
+			t.Errorf("%q is gone:\n%s", line, got)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func newExact(t *trial, peers []*trial) *exact {
 		if !e.Undo || f.Do == scenario.Move || f.Do == scenario.Renumber {
 			x.struck = append(x.struck, e.At)
 		}
-		if e.Undo || f.Do == scenario.Move {
+		if e.Undo || f.Do == scenario.Move || t.routedAround(f) {
 			x.undone = append(x.undone, e.At)
 		}
 		if e.Undo && f.Then == scenario.Jump && f.Fault.Sources != nil && f.Fault.Sources.Track == "" {
@@ -53,6 +53,15 @@ func newExact(t *trial, peers []*trial) *exact {
 	}
 	slices.Sort(x.struck)
 	return x
+}
+
+// routedAround reports whether a fault breaks a source's best path and leaves another. That source is back with no undoing.
+func (t *trial) routedAround(f *plan.Fault) bool {
+	w := t.world
+	return inMesh(f) && severs(f) && slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
+		ingress := w.ingress(s, f.At)
+		return w.alive.at(f.At-1).crosses(ingress, t.relays[0], f) && w.alive.at(f.At).joins(ingress, t.relays[0])
+	})
 }
 
 // upTo counts the times that are no later than one.
@@ -152,7 +161,13 @@ func (t *trial) checkFlow(last *record.Event, from, to time.Duration) {
 				start = at
 			}
 		}
-		if limit := max(start+resumeTime, from); limit < min(to, served.To) {
+		limit := max(start+resumeTime, from)
+		// Until something strikes, a joiner who has started on a late source is owed only that one's pace.
+		if last != nil && last.Source == t.deliveries[0].Source && upTo(t.exact.struck, t.From) == upTo(t.exact.struck, to) &&
+			t.deliveries[0].At > t.endOf(t.deliveries[0].Group)+playerMargin {
+			limit = max(limit, last.At+t.Channel.Group+maxUsual)
+		}
+		if limit < min(to, served.To) {
 			t.breach(2, limit, false, "no new group came within %v of %.3fs, though a source counted", resumeTime, start.Seconds())
 		}
 	}

@@ -110,6 +110,9 @@ func (t *trial) checkNarrowLinks() {
 		if f.Do != scenario.Slow || f.By > 0 || share < leastShare || share >= linkRoom || t.Viewer.Audience.Budget < max(2*c.Group, media.DefaultBudget) {
 			continue
 		}
+		if slices.ContainsFunc(c.Sources, func(s *plan.Source) bool { return 4*max(s.Batch, 1) > c.Frames }) {
+			continue // so much of a group comes at once that it has little of the budget left for crossing the link
+		}
 		offered, got, last := 0, 0, time.Duration(0)
 		for group, _ := c.GroupAt(max(f.At, t.From+joinTime)); w.born(c, t.track, group)+t.Viewer.Audience.Budget < min(t.To, f.Undo); group++ {
 			if born := w.born(c, t.track, group); born > t.From+joinTime && t.onlyImpairment(f, born-hitWindow, born+t.Viewer.Audience.Budget) {

@@ -49,7 +49,7 @@ func (t *trial) orderUnknown(i int, before record.Event) bool {
 func (t *trial) checkResumption() {
 	for _, w := range t.windows {
 		limit := w.At + resumeTime
-		if w.Undo || w.class == untouched || len(t.deliveries) == 0 || w.At < t.deliveries[0].At || limit > t.To {
+		if w.Undo || w.class == untouched || len(t.deliveries) == 0 || w.At < t.deliveries[0].At || limit > t.To || t.yieldsToDeath(w) {
 			continue
 		}
 		resumed := t.To + 1
@@ -60,6 +60,14 @@ func (t *trial) checkResumption() {
 			t.breach(2, limit, t.explains(resumed-limit, w.At, resumed), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), resumeTime)
 		}
 	}
+}
+
+// yieldsToDeath reports whether a fault only lengthens a link, and something dies before its clock has run.
+// The clock is then the death's.
+func (t *trial) yieldsToDeath(w *window) bool {
+	return w.Fault.Do == scenario.Slow && w.Fault.By > 0 && slices.ContainsFunc(t.windows, func(later *window) bool {
+		return !later.Undo && later.class > planned && later.class != gray && w.At < later.At && later.At < w.At+resumeTime
+	})
 }
 
 // ended returns when the source of a delivered group finished it.
