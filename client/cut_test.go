@@ -1,0 +1,31 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// The source sends each group at once, so nothing of the next has come by the time that it is whole.
+func TestAGroupThatWasCutDoesNotHoldUpTheNext(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		v, r := w.view(client.WatcherConfig{Delivery: client.DeliveryStream}, "video", client.SubscribeOptions{}), w.relays[0]
+		w.until(2200 * time.Millisecond)
+		r.with(func() {
+			r.tell(port.Sink.Cut)
+			r.stalled, r.open = true, nil
+		})
+		w.until(5500 * time.Millisecond)
+		r.with(func() {
+			g := &media.Group{Seq: 102, Born: w.start.Add(2 * groupLength), Source: "main", Frames: r.whole[0].Frames, Size: r.whole[0].Size}
+			r.tell(func(s port.Sink) {
+				replay(s, g)
+				s.Deliver(g)
+			})
+		})
+		v.expect(5600*time.Millisecond, "100@a, 102@a")
+	})
+}
