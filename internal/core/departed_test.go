@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -49,13 +50,14 @@ func TestTheRunBeforeASourcesLastIsNotReplayed(t *testing.T) {
 // A publisher whose ingress dies sends its open group again, to a relay that no edge has asked yet.
 func TestALongGroupSurvivesItsSourcesMove(t *testing.T) {
 	const period = 6 * time.Second
-	m := pair(t)
+	m := newMesh(t, "edge", "in1", "in2")
+	m.link("edge", "in1")
+	m.run(22 * time.Second)
 	p := programme{declared: media.Declaration{Period: period, Whole: true}, period: period}
 	e := m.airVideo("in1", "main", 0, p)
 	s := m.view("video", 10*time.Second)
 	m.run(18 * time.Second) // 4 s into group 1006
 	e.leave(false)
-	m.heldUp[[2]string{"edge", "in2"}] = m.now.Add(1500 * time.Millisecond)
 	e = m.airVideo("in2", "main", 0, p)
 	m.run(1200 * time.Millisecond)
 	e.Info("video", media.Info{Timescale: 1000})
@@ -63,6 +65,7 @@ func TestALongGroupSurvivesItsSourcesMove(t *testing.T) {
 	e.Born("video", 1006, m.start.Add(6*period))
 	for i := range 150 {
 		if i == 130 {
+			m.link("edge", "in2")
 			m.run(760 * time.Millisecond)
 		}
 		e.Frame(m.now, "video", 1006, media.AppendFrame(nil, 40, nil))
@@ -113,6 +116,14 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 			t.Errorf("the slip is %v", g.Slip)
 		}
 	})
+	t.Run("a lone source's late groups", func(t *testing.T) {
+		knownbug.Always(t, "the doubt is 0s")
+		m := pair(t)
+		m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(45*time.Second, time.Second)})
+		if g := last(m, m.view("video", media.DefaultBudget)); g.Doubt < skew {
+			t.Errorf("the doubt is %v", g.Doubt)
+		}
+	})
 	t.Run("a pair in step leaves no doubt", func(t *testing.T) {
 		m := pair(t)
 		m.airVideo("in1", "main", 0, programme{declared: byLibrary})
@@ -121,4 +132,24 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 			t.Errorf("the doubt is %v", g.Doubt)
 		}
 	})
+}
+
+// Its groups are within the budget by the time that it kept before, until it is called live again.
+func TestALoneSourceThatReturnsLateLosesNoMoreGroups(t *testing.T) {
+	for _, late := range []time.Duration{300 * time.Millisecond, 1550 * time.Millisecond, 1750 * time.Millisecond} {
+		for _, dies := range []time.Duration{11 * time.Second, 11990 * time.Millisecond} {
+			t.Run(fmt.Sprintf("by %v, after %v", late, dies), func(t *testing.T) {
+				m := pair(t)
+				e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+				s := m.view("video", media.DefaultBudget)
+				m.run(dies)
+				e.leave(false)
+				m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(0, late)})
+				m.run(8 * time.Second)
+				s.groups, s.times, s.signals = nil, nil, nil
+				m.run(40 * time.Second)
+				s.wantUnbroken(t, 0)
+			})
+		}
+	}
 }

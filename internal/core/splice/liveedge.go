@@ -72,6 +72,7 @@ type liveEdge struct {
 
 	since, latest time.Time // the run of progress that has been watched without a break
 	paired        bool      // the track has had two sources
+	sighted       bool      // some clock has been
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
 }
 

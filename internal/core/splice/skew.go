@@ -32,9 +32,13 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 			// Only a group that ends on time has a date that is more than an estimate.
 			punctual := now.Sub(k.born) < 2*k.period+workingSlack && k.whole && k.progress.Sub(k.born) < k.period+maxSkew
 			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+			e.sighted = e.sighted || k.sighted
 		}
 	}
 	unsighted := func(name string) bool {
+		if e.sighted && !e.paired {
+			return false // no later life of a lone source has a lead to show
+		}
 		return !slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.sighted && !k.misaligned && k.source.name == name })
 	}
 	alone := true
@@ -47,7 +51,7 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	// Routing knows of no source that left before the relays started, so one that is alone may always have had a partner.
 	young := now.Sub(s.host.Started) < countLasts && now.Sub(e.since) < joinTime
 	// One that finished counts however long ago that was: those that are left may all have trailed it.
-	return alone && (!e.paired || now.Sub(s.host.Started) < countLasts) || young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
+	return alone && (!e.paired && !s.output.started || now.Sub(s.host.Started) < countLasts) || young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
 }
 
 // slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest
@@ -60,7 +64,11 @@ func (s *Splicer) slipAt(seq media.Seq, born time.Time) time.Duration {
 }
 
 // slipped returns how much earlier than born a group began, as far as this edge or an ingress has seen dates slip.
+// A source that never had a partner is the live edge once it is called live again, so its own slip doesn't count.
 func (s *Splicer) slipped(seq media.Seq, born time.Time) time.Duration {
+	if !s.edge.paired {
+		return 0
+	}
 	slip := s.slipAt(seq, born)
 	for _, c := range s.candidates {
 		if c.live() && c.aligned() {
@@ -77,13 +85,13 @@ func (s *Splicer) notePartners() {
 		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return other(c.source.name) })
 }
 
-// skew returns the part of a slip that is always held back. A source that never had a partner is the live
-// edge once it is called live again, so its own slip is only a doubt.
-func (s *Splicer) skew(seq media.Seq, born time.Time) time.Duration {
-	if !s.edge.paired {
+// loneDoubt is the doubt about a source that has had no partner here. It is the live edge once it has played for a while,
+// so none of its late groups is lost for that. Those that are on time can afford the doubt, for joiners and slow readers.
+func (s *Splicer) loneDoubt(now, born time.Time) time.Duration {
+	if s.edge.paired || now.Sub(born) > s.edge.likelyPeriod()+maxSkew {
 		return 0
 	}
-	return s.slipped(seq, born)
+	return maxSkew
 }
 
 // doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
