@@ -1,0 +1,9 @@
+# A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open)
+
+**How it showed.** By reading. The earlier source of a pair dies, and every relay then restarts. Over 20 s later, the other source's groups come 1.5 to 2 s late, and are served though the earlier source would have made them stale.
+
+**Cause.** Nothing tells that source from one that never had a partner. Its groups carry the doubt only if they are on time, which covers joiners and slow readers.
+
+**Test.** `TestGroupsSayHowMuchEarlierTheyMayHaveBegun/a_lone_source's_late_groups` in `internal/core`, marked as expected to fail.
+
+**Tried.** Holding the doubt against late groups too (`loneDoubt` in `splice/skew.go`) took every lone encoder that restarted 1.5 to 2 s late off the air for 24 s, though its groups were within the budget. That is far commoner, so it was undone.

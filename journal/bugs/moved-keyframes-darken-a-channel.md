@@ -1,0 +1,13 @@
+# A splice that moves the keyframes earlier takes a channel off the air for 26 s
+
+**How it showed.** Keyframes came at 0, 2, 4, 6, 7.88, 9.88 s and so on, and viewers got `unavailable`.
+
+**Cause.** Numbers go by timestamps, so that a pair agrees, and every later group began 1.88 s into its period. The timetable went by numbers, and called that lateness.
+
+**Fix.** A publisher's timetable believes a step of less than a period, once, if the group comes no sooner than its timestamp says.
+
+**Test.** `TestBoundariesThatMoveAreNoLateness` in `internal/core`.
+
+**Cost.** Relays see the dates slip, and hold back 0.5 s of a pair's budget from then on.
+
+**Tried.** Taking the old grid's nearest number split a pair whose receivers had started on either side of the splice.
