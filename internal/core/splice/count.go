@@ -17,6 +17,8 @@ const (
 	nearGroups = 30
 	// restartSeen is how far into a new count its first report may be, with a group for each frame.
 	restartSeen = 2 * time.Second
+	// outvoteLead is more than skew and rough dates explain.
+	outvoteLead = workingSlack + lateAllowance
 	// strayLimit bounds the wait for the channel's own count, while only a stray one is known.
 	strayLimit = 1500 * time.Millisecond
 )
@@ -36,6 +38,9 @@ func (s *Splicer) align(now time.Time) {
 		}
 		s.compareCounts(best.clock.mark, best.clock, far)
 		s.outvote(now, best.clock)
+	}
+	for _, k := range e.clocks {
+		k.wasLate = k.wasLate || k.born.Sub(e.born(k.seq, k.born)) > outvoteLead
 	}
 }
 
@@ -58,7 +63,7 @@ func (s *Splicer) outvote(now time.Time, own *clock) {
 	}
 	for _, c := range s.candidates {
 		k := c.clock
-		if k == nil || k.source.name == own.source.name || k.witnessed || lead(k, own) <= workingSlack+lateAllowance {
+		if k == nil || k.source.name == own.source.name || k.witnessed || lead(k, own) <= outvoteLead {
 			continue
 		}
 		sound := own.witnessed && k.appeared.After(own.appeared) || k.appeared.Sub(own.appeared) > countLasts

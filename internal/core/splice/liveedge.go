@@ -105,7 +105,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
-		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > workingSlack
+		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > outvoteLead
 	}
 	return k
 }
