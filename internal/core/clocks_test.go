@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -35,14 +36,19 @@ func TestALeapInTheTimestampsCostsNothing(t *testing.T) {
 
 func TestABacklogIsOldThoughItsTimestampsLeap(t *testing.T) {
 	for name, d := range declarations {
-		t.Run(name, func(t *testing.T) {
-			m := pair(t)
-			m.airVideo("in1", "main", 0, programme{declared: d, sent: stepAt(40*time.Second, 5*time.Second), stamp: stepAt(40300*time.Millisecond, 5*time.Second)})
-			s := m.view("video", media.DefaultBudget)
-			if m.run(36 * time.Second); s.groups[len(s.groups)-1].Seq != 1019 {
-				t.Errorf("group %d was delivered, 5 s late", s.groups[len(s.groups)-1].Seq)
-			}
-		})
+		for at, leap := range map[time.Duration]time.Duration{40300 * time.Millisecond: 3 * time.Second, 44 * time.Second: 1500 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s/%v at %v", name, leap, at), func(t *testing.T) {
+				if d.Period == 0 && leap < 2*time.Second {
+					knownbug.Always(t, "3 s late")
+				}
+				m := pair(t)
+				m.airVideo("in1", "main", 0, programme{declared: d, sent: stepAt(40*time.Second, 3*time.Second), stamp: stepAt(at, leap)})
+				s := m.view("video", media.DefaultBudget)
+				if m.run(36 * time.Second); s.groups[len(s.groups)-1].Seq != 1019 {
+					t.Errorf("group %d was delivered, 3 s late", s.groups[len(s.groups)-1].Seq)
+				}
+			})
+		}
 	}
 }
 

@@ -4,7 +4,7 @@
 
 **Cause.** Numbers go by timestamps, so that a pair agrees, and every later group began 1.88 s into its period. The timetable went by numbers, and called that lateness.
 
-**Fix.** A publisher's timetable believes a step of less than a period, once, if the group comes no sooner than its timestamp says.
+**Fix.** A publisher's timetable believes a step of less than a period, once, if the group comes when its timestamp says.
 
 **Test.** `TestBoundariesThatMoveAreNoLateness` in `internal/core`.
 

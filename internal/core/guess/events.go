@@ -11,14 +11,19 @@ const (
 
 // events reports whether groups come when there is something to say, so that the time between them is no length of theirs.
 func (k *Track) events() bool {
-	return k.cadence.frames == 1 && k.cadence.period > longestFrame || k.sparse && k.cadence.frames <= fewFrames
+	return k.cadence.frames == 1 && k.cadence.period > longestFrame || k.sparse && k.cadence.mayBeEvents()
+}
+
+// mayBeEvents reports whether groups have few frames, and are not those of sound that keeps time.
+func (c *cadence) mayBeEvents() bool {
+	return c.frames > 0 && c.frames <= fewFrames && (!c.frameSized() || !c.steady)
 }
 
 // noteRest takes a frame. A track of few frames whose numbers go on after a pause, through which its
 // source kept sending another track, has rested. Its numbers then tell no time.
 func (k *Track) noteRest(now time.Time, g *Group, alone bool) {
 	c, n := &k.clock, &k.cadence
-	if g.frames > 0 || n.frames == 0 || n.frames > fewFrames || n.frameSized() && n.steady {
+	if g.frames > 0 || !n.mayBeEvents() {
 		return
 	}
 	paused := now.Sub(c.heardAt) > longestFrame || n.steady && now.Sub(c.reached) > n.period+lateAt

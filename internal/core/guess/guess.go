@@ -70,7 +70,7 @@ func (k *Track) Over(clean bool) {
 }
 
 // Recounted says that the source has started its numbers again.
-func (k *Track) Recounted() { k.live, k.clock.seqAt = false, time.Time{} }
+func (k *Track) Recounted() { k.live, k.clock.seqAt, k.slowing = false, time.Time{}, slowing{} }
 
 // Paused takes a time for which this relay was not running. A subscription that had shown nothing
 // before, or neither timestamps nor a period, has no measure of how long its data waited.

@@ -96,6 +96,7 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 	passed := t.since(seq)
 	off := stamp - t.stamp - passed
 	odd := off.Abs() > t.Period/4
+	later := now.Sub(t.born) - passed - off - t.firstLate // than the last group, by their timestamps
 	switch {
 	case t.steps.leapt > 0:
 	case !odd:
@@ -104,7 +105,7 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 		t.short = max(t.short-off, 0)
 		passed += off + max(t.short-frame, 0)
 		t.short = min(t.short, frame)
-	case t.OwnStamps && !t.odd && off > 0 && off < t.Period && now.Sub(t.born.Add(passed+off)) > -lateAt:
+	case t.OwnStamps && !t.odd && off > 0 && off < t.Period && later > -lateAt && later < paceSlack:
 		passed += off // the boundaries have moved, and the time did pass
 	case off > 0:
 		passed += min(off, t.steps.gained) // they leapt, so the frames that seemed early were not
