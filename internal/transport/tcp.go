@@ -25,7 +25,8 @@ const (
 	// tcpCost is what a connection holds with its TLS, its goroutines and a session or an HTTP server's buffers.
 	tcpCost = 48 << 10
 	// From idleShare of the open files, which is short of what any purpose may use, idle connections give way.
-	idleShare = 0.85
+	// From direShare, which is just short of a newcomer's, so do sessions that are not in use.
+	idleShare, direShare = 0.85, 0.94
 )
 
 // tcpServer sorts TCP connections into sessions, peers and HTTP.
@@ -106,14 +107,15 @@ func (t *tcpServer) acceptLoop() {
 				if t.complaints.Allow() {
 					t.cfg.Log.Warn("cannot accept connections", "error", err)
 				}
-				t.freeFile()
+				t.freeFile(true)
 				time.Sleep(time.Millisecond)
 			}
 			continue
 		}
 		if shortOfFiles(conn, idleShare) { // two for one, so that the number falls
-			t.freeFile()
-			t.freeFile()
+			dire := shortOfFiles(conn, direShare)
+			t.freeFile(dire)
+			t.freeFile(dire)
 		}
 		sock := socket.New(conn)
 		sock.Account = t.cfg.Ledger.Open(tcpCost, func() { _ = conn.Close() })
@@ -121,7 +123,9 @@ func (t *tcpServer) acceptLoop() {
 	}
 }
 
-func (t *tcpServer) freeFile() { t.cfg.Ledger.FreeFile(int(min(fileLimit()/4, maxHandshakes))) }
+func (t *tcpServer) freeFile(dire bool) {
+	t.cfg.Ledger.FreeFile(int(min(fileLimit()/4, maxHandshakes)), dire)
+}
 
 func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 	stop := context.AfterFunc(t.ctx, func() { _ = sock.Close() })

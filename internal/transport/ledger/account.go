@@ -108,6 +108,10 @@ func (a *Account) Move(class Class) {
 		a.leavePool()
 		a.pool = &a.ledger.pools[class]
 		a.entry, a.read = a.pool.accounts.PushBack(a), 0
+		if a.idle != nil && class != Stranger && a.holder.Load() != nil {
+			a.leaveIdle()
+			a.idle = a.ledger.waiting.PushBack(idler{a, time.Now()})
+		}
 	})
 }
 
@@ -149,7 +153,8 @@ func (a *Account) Busy() {
 
 func (a *Account) leaveIdle() {
 	if a.idle != nil {
-		a.ledger.idle.Remove(a.idle)
+		a.ledger.idle.Remove(a.idle) // each does nothing to the other list's
+		a.ledger.waiting.Remove(a.idle)
 		a.idle = nil
 	}
 }

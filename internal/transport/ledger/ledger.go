@@ -40,8 +40,9 @@ type Ledger struct {
 	pools   [len(divisors)]pool
 	evicted atomic.Uint64
 
-	mu   sync.Mutex // taken after an Account's; guards the lists
-	idle list.List  // of idler, oldest first
+	mu sync.Mutex // taken after an Account's; guards the lists
+	// These are of idler, oldest first. Sessions that have been let in are apart, since they may be waiting for a channel.
+	idle, waiting list.List
 }
 
 // pool is the accounts of one class.
@@ -124,24 +125,28 @@ func (l *Ledger) sweep(p *pool) {
 // grace is how long an honest client may need from its hello to its first request.
 const grace = time.Second
 
-// FreeFile closes the connection that has been idle for the longest, and reports whether there
-// was one. Up to spared are left their first second, or a crowd would push out its own members.
-func (l *Ledger) FreeFile(spared int) bool {
-	for l != nil {
+// FreeFile closes the stranger's or HTTP connection that has been idle for the longest, and reports whether it
+// closed any. If there is none and the need is dire, it takes a session that has been let in and is not in use.
+// Up to spared of each are left their first second, or a crowd would push out its own members.
+func (l *Ledger) FreeFile(spared int, dire bool) bool {
+	return l != nil && (l.closeOldest(&l.idle, spared) || dire && l.closeOldest(&l.waiting, spared))
+}
+
+func (l *Ledger) closeOldest(idlers *list.List, spared int) bool {
+	for {
 		l.mu.Lock()
-		oldest, few := l.idle.Front(), l.idle.Len() <= spared
+		oldest, few := idlers.Front(), idlers.Len() <= spared
 		l.mu.Unlock()
 		if oldest == nil {
-			break
+			return false
 		}
 		a := oldest.Value.(idler)
 		if inUse, _ := a.use(); inUse {
 			a.Busy()
 		} else if few && time.Since(a.since) < grace {
-			break
+			return false
 		} else if a.evict(nil) {
 			return true
 		}
 	}
-	return false
 }

@@ -122,20 +122,39 @@ func TestOnlyAnIdleConnectionGivesUpItsFile(t *testing.T) {
 		}
 		all[0].inUse = true
 		all[1].Busy()
-		if l.FreeFile(3) {
+		if l.FreeFile(3, false) {
 			t.Error("a connection had no time for its first request")
 		}
-		if !l.FreeFile(2) {
+		if !l.FreeFile(2, false) {
 			t.Error("more than were to be spared kept their files")
 		}
 		time.Sleep(time.Second)
 		all[3].Idle()
-		l.FreeFile(3)
+		l.FreeFile(3, false)
 		synctest.Wait()
 		for i, want := range []bool{false, false, true, true, false} {
 			if all[i].closed.Load() != want {
 				t.Errorf("connection %d: closed is %v", i, !want)
 			}
+		}
+	})
+}
+
+func TestASessionThatWaitsForAChannelKeepsItsFileUntilTheNeedIsDire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := ledger.New(memory)
+		all := open(l, 2)
+		all[0].Idle()
+		all[0].Move(ledger.Viewer)
+		all[1].Idle()
+		time.Sleep(time.Second)
+		l.FreeFile(9, true)
+		l.FreeFile(9, false)
+		if synctest.Wait(); all[0].closed.Load() || !all[1].closed.Load() {
+			t.Error("the stranger was not the only one to give way")
+		}
+		if !l.FreeFile(9, true) {
+			t.Error("the session never gives way")
 		}
 	})
 }
