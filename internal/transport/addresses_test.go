@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,16 @@ import (
 
 	"github.com/hitless/hitless/internal/transport"
 )
+
+// nameServer is the address that names are looked up at. The resolver itself is set only once, since a lookup may outlive its test.
+var nameServer atomic.Value
+
+func init() {
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		addr, _ := nameServer.Load().(string)
+		return net.Dial("udp", addr)
+	}}
+}
 
 // resolveTo has every name looked up at a server that gives these addresses, or never answers if there are none.
 func resolveTo(t *testing.T, ips ...[4]byte) {
@@ -33,11 +44,8 @@ func resolveTo(t *testing.T, ips ...[4]byte) {
 			_, _ = server.WriteTo(must(m.Pack()), from)
 		}
 	}()
-	usual := net.DefaultResolver
-	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-		return net.Dial("udp", server.LocalAddr().String())
-	}}
-	t.Cleanup(func() { net.DefaultResolver = usual; _ = server.Close() })
+	nameServer.Store(server.LocalAddr().String())
+	t.Cleanup(func() { _ = server.Close() })
 }
 
 func TestANameWithSeveralAddressesReachesTheOneThatLives(t *testing.T) {
@@ -58,7 +66,7 @@ func TestADialObeysItsContextWhileANameIsLookedUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	began := time.Now()
-	_, err := new(transport.Dialer).Dial(ctx, "moql://edges.invalid.:443")
+	_, err := new(transport.Dialer).Dial(ctx, "moql://silent.invalid.:443")
 	if took := time.Since(began); !errors.Is(err, context.DeadlineExceeded) || took > 4*time.Second {
 		t.Errorf("after %v: %v", took, err)
 	}

@@ -161,8 +161,9 @@ func TestFloodOfIdleConnectionsLeavesFilesForOthers(t *testing.T) {
 	}
 }
 
-func TestFloodAtARelayThatIsOutOfFilesIsReportedAndKeepsNoPeerOut(t *testing.T) {
+func TestFloodAtARelayThatIsOutOfFilesIsReportedAndHoldsUpNoSource(t *testing.T) {
 	const sources, spareFiles = 400, 12
+	t.Setenv("GOMAXPROCS", "1") // so the relay takes every free file before it reads any
 	o := operateAlone(t, "", "a,b")
 	token := o.run("token", "--publish", "/")
 	for i := range sources {
@@ -184,8 +185,7 @@ func TestFloodAtARelayThatIsOutOfFilesIsReportedAndKeepsNoPeerOut(t *testing.T) 
 		return nil
 	})
 
-	// The peer must pass through the kernel's queue, behind a crowd.
-	o.Relay("b").Kill()
+	// A source must pass through the kernel's queue, behind a crowd, as a peer would.
 	o.check(unix.Kill(o.Relay("a").Pid(), unix.SIGSTOP))
 	for range 3000 {
 		conn, err := net.DialTimeout("tcp", o.Relay("a").Addr, 500*time.Millisecond)
@@ -197,9 +197,12 @@ func TestFloodAtARelayThatIsOutOfFilesIsReportedAndKeepsNoPeerOut(t *testing.T) 
 	}
 	o.check(unix.Kill(o.Relay("a").Pid(), unix.SIGCONT))
 	began := time.Now()
-	o.Restart("b")
-	if o.WaitRoutes("b", "radio/0", 1); time.Since(began) > 20*time.Second {
-		t.Errorf("the peer linked after %v", time.Since(began))
+	meshtest.Eventually(t, func() error {
+		_, err := d.DialFor(t.Context(), "tls://"+o.Relay("a").Addr, transport.Publish)
+		return err
+	})
+	if time.Since(began) > 20*time.Second {
+		t.Errorf("the source got in after %v", time.Since(began))
 	}
 }
 

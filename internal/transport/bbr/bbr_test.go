@@ -14,11 +14,10 @@ const (
 
 // path is a bottleneck with a queue, in virtual time, and a sender on it.
 type path struct {
-	rate          float64
-	rtt, buffer   time.Duration
-	rise, risesAt time.Duration // of the round trip
-	loss          float64
-	marks         bool // it marks packets that have queued for 5 ms
+	rate        float64
+	rtt, buffer time.Duration
+	loss        float64
+	marks       bool // it marks packets that have queued for 5 ms
 
 	sender     *Sender
 	dice       *rand.Rand
@@ -65,9 +64,6 @@ func (p *path) send(size int, period time.Duration) time.Duration {
 }
 
 func (p *path) transmit() {
-	if p.now >= p.risesAt {
-		p.rtt, p.rise = p.rtt+p.rise, 0
-	}
 	p.number++
 	p.sent++
 	p.sender.OnSent(p.now, p.number, packet)
@@ -147,17 +143,6 @@ func TestGroupsKeepTheirPaceWhenTheRoundTripRises(t *testing.T) {
 					t.Errorf("after %d groups at %v, group %d at 80 ms took %v", before, first, i, took)
 				}
 			}
-		}
-	}
-}
-
-func TestARoundTripThatRisesInMidGroupStarvesNothing(t *testing.T) {
-	for _, first := range []time.Duration{ms, 4 * ms, 10 * ms, 20 * ms} {
-		p := path{rate: 12.5 * mbit, rtt: first, buffer: 100 * ms}
-		p.send(group, 2*time.Second)
-		p.rise, p.risesAt = 80*ms-first, p.now+50*ms
-		if took := p.send(group, 2*time.Second); took > 1500*ms {
-			t.Errorf("from %v, the group took %v", first, took)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package qmux
 import (
 	"io"
 	"net"
+	"runtime"
 	"runtime/metrics"
 	"sync"
 	"testing"
@@ -24,6 +25,7 @@ func wakeUps() (n uint64) {
 }
 
 func TestAWriteCostsNoMoreForThoseQueuedBehindIt(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with more, waits for the lock would count too
 	synctest.Test(t, func(t *testing.T) {
 		const writers, each = 1024, 4
 		limits := Limits{Session: 1 << 30, Stream: 1 << 20, Streams: writers * each}
