@@ -5,9 +5,12 @@
 | How it showed | Cause | Fix | Test, in `internal/core/room` |
 |---|---|---|---|
 | 900 thin viewers on 15 Mbit/s skipped thousands of groups | No rate under 20 Mbit/s was believed | The floor is 5 Mbit/s | `TestAPortOfFifteenMegabitsIsBelieved` |
+| With that floor, one run in three still skipped 910 groups | The first figure for that port is up to 21 Mbit/s, probably for the burst that a token bucket lets through | Newcomers count on less of a rate under 40 Mbit/s, down to 60% at 24 | `TestASmallPortThatIsOverratedByHalfIsNotOverfilled` |
 | Whole groups made 100 Mbit/s pass for 235, and all 35 viewers skipped | A probe behind one whole group needs 240 to 300 Mbit/s, and one behind none needs nothing. The first figure was the top of that gap, and at that pace all probes failed alike. | Within a gap the first figure is the rate at which blocked writes have been finishing | `TestASmallPortThatStaysFullIsNotOverrated` |
 
-**Cost.** A few viewers who share one poor line can make a relay take its port for as little as 5 Mbit/s, until [that rises again](low-port-rate-stays-low.md).
+Six runs of the 900 viewers then skipped nothing. One to six of them froze in each.
+
+**Cost.** That port takes 410 to 470 of them, where about 550 fit. A few viewers who share one poor line can make a relay take its port for as little as 5 Mbit/s, until [that rises again](low-port-rate-stays-low.md).
 
 **Still open.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and nobody is turned out afterwards. `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
 Setting `egress` avoids it.

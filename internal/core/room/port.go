@@ -250,6 +250,13 @@ func (p *port) suspect(least float64, now time.Time) bool {
 	return rough || p.rate < 1.05*least || p.rate < deepestCut*p.before && now.Sub(p.cutAt) < longestRest
 }
 
+// trusted is the part of the rate that newcomers may count on. A small port is overrated by up to half, since the
+// burst that it lets through is so large a part of what probes see.
+func (p *port) trusted() float64 {
+	const small, least = 40e6, 0.6
+	return p.rate * min(max(p.rate/small, least), 1)
+}
+
 func (p *port) refuses(now time.Time) bool { return now.Sub(p.refusedAt) < ReadEvery }
 
 // relax raises a low rate that has long met no queue. So few viewers fit in it that their probes could not.

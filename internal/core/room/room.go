@@ -198,6 +198,8 @@ func (r *Room) used(mover bool) float64 {
 	// A rate that was found under a light load may be far too low, and a mover who is refused skips.
 	if mover && r.lastingLoad < testedShare*r.port.rate {
 		rate = lowest(untestedGain*r.port.rate, r.setRate())
+	} else if !mover {
+		rate = lowest(r.port.trusted(), r.setRate())
 	}
 	if rate > 0 {
 		used = max(used, r.leastPort(l, sibling)/rate)
@@ -268,7 +270,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 // Refused takes a viewer who was turned away. If that was for the port's sake, its rate is worth trying again.
 func (r *Room) Refused(now time.Time) {
 	const nearly = 0.95
-	if p := &r.port; p.rate > 0 && r.leastPort(newcomerLimits, r.cores.forwarded) > nearly*p.rate {
+	if p := &r.port; p.rate > 0 && r.leastPort(newcomerLimits, r.cores.forwarded) > nearly*p.trusted() {
 		p.refusedAt = now
 	}
 }

@@ -85,3 +85,13 @@ func TestASuddenCrowdDoesNotOverfillASmallPort(t *testing.T) {
 		t.Errorf("%d are in, where %d would fill the port", len(w.viewers), w.carries())
 	}
 }
+
+// A token bucket of 15 Mbit/s is first taken for 21.
+func TestASmallPortThatIsOverratedByHalfIsNotOverfilled(t *testing.T) {
+	w := filledOnce(22e6, 0)
+	w.port = w.room.Figures(w.time()).Port / 1.5
+	w.offer(20, viewer{}, time.Second)
+	if w.run(5 * time.Second); len(w.viewers) == 0 || w.use() > 0.79 {
+		t.Errorf("it is %.2f full", w.use())
+	}
+}
