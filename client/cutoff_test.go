@@ -74,3 +74,14 @@ func TestAMoverTakesNoStateFromARelayThatIsCutOff(t *testing.T) {
 		v.expect(12*time.Second, "0@a:one, 1@b:old") // it is that relay's latest after all
 	})
 }
+
+func TestAMoverTakesNoStateFromARelayThatHasNoSource(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[1].with(func() { w.relays[1].catalog = "old" })
+		w.relays[1].signal(port.Unavailable)
+		v := w.view(client.WatcherConfig{}, "catalog.json", client.SubscribeOptions{})
+		w.until(5 * time.Second)
+		w.relays[0].crash()
+		v.expect(20*time.Second, "0@a:one, unavailable")
+	})
+}

@@ -5,11 +5,11 @@
 **Cause.** A source that supplied no media ranked above none.
 
 **Fix.** A source whose catalog came over a second before the one in force may have missed a change. Its catalog waits until it supplies media, or until the media is unavailable.
-An edge that is cut off gives a mover no state.
+An edge that is cut off, or has no source, gives no state to a viewer who was already watching.
 
 Holding it back only after the supplier had been seen to change its own was tried, and missed a change that came with a failover.
 
-**Tests.** `TestStateDoesNotGoBackToAPausedSources` and `TestStateDoesNotGoBackToTheSourceThatWasLeft` in `internal/core`; `TestAMoverTakesNoStateFromARelayThatIsCutOff` in `client`.
+**Tests.** `TestStateDoesNotGoBackToAPausedSources` and `TestStateDoesNotGoBackToTheSourceThatWasLeft` in `internal/core`; `TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`.
 
 **Cost.** If a standby's catalog really is different, and older, it follows that standby's first group.
 
