@@ -114,3 +114,29 @@ func TestAnUndeclaredLoneSourcesShortGroupIsSkipped(t *testing.T) {
 	s.wantOnlyWholeGroups(t)
 	s.wantUnbroken(t, 1)
 }
+
+// The other source takes longer over the group, but has no more frames for it.
+func TestASourceThatSlowsInItsFirstGroupsMakesNoOthersLookShort(t *testing.T) {
+	for _, slows := range []string{"main", "backup"} {
+		for _, skew := range []time.Duration{0, 400 * time.Millisecond} {
+			for at := 24100 * time.Millisecond; at < 30*time.Second; at += 400 * time.Millisecond {
+				t.Run(fmt.Sprintf("%s at %v/skew %v", slows, at, skew), func(t *testing.T) {
+					m := pair(t)
+					sent := map[string]func(time.Duration) time.Duration{"main": unchanged, "backup": stepAt(0, skew)}
+					usual := sent[slows]
+					sent[slows] = func(made time.Duration) time.Duration { return usual(max(made, 2*made-at)) }
+					m.airVideo("in1", "main", 0, programme{unstamped: true, sent: sent["main"]})
+					m.airVideo("in2", "backup", 100, programme{unstamped: true, sent: sent["backup"]})
+					s := m.view("video", media.DefaultBudget)
+					m.run(16 * time.Second)
+					s.wantUnbroken(t, 0)
+					for i, g := range s.groups {
+						if late := s.times[i] - time.Duration(g.Seq-999)*2*time.Second; late > 1100*time.Millisecond || s.groups[0].Seq != 1012 {
+							t.Fatalf("group %d came %v after its end", g.Seq, late)
+						}
+					}
+				})
+			}
+		}
+	}
+}

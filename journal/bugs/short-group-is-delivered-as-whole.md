@@ -10,4 +10,4 @@
 
 **Cost.** A count that varies may lose one group before it is known to, and a wrong count loses a lone source's first two. The first three groups of an undeclared pair wait for the later source.
 
-**Tried.** Aborting every group that lacks a frame lost 6% of groups at 29.97 frames a second. Letting one frame pass broke P1. Measuring single frames against the standby changed the source for nothing, since reports are 100 ms apart.
+**Tried.** Aborting every group that lacks a frame lost 6% of groups at 29.97 frames a second. Letting one frame pass broke P1. Measuring single frames against the standby changed the source for nothing, since reports are 100 ms apart. Going by time alone took a slow source for a longer copy.

@@ -23,6 +23,9 @@ func (id groupID) is(g *feed.Copy) bool { return id == groupID{g.Life, g.Seq} }
 // awaitsMeasure holds back one of a source's first groups, which its ingress has nothing to compare with, until another
 // source has ended that group too. If that goes on with it for markedly longer, the copy is short.
 func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (waits bool) {
+	if s.outlasted.is(g) {
+		s.outlasted = groupID{} // the other's frames may have come since
+	}
 	if from.report.Steady || g.Seq > from.clock.first.seq+firstGroups || s.short(from, g) {
 		return false
 	}
@@ -43,12 +46,21 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 		// It ends its groups as much later as it begins them, and a batch may hold back the last frames.
 		ends, done := ended.Add(min(theirs.Sub(began), unknownSkew)+max(c.report.Gap, lateAllowance)), c.finished(g.Seq)
 		if done && c.doneAt.After(ends) || !done && now.After(ends) {
+			if c.hasNoMore(now, g) {
+				continue // it is only slow
+			}
 			s.outlasted = groupID{g.Life, g.Seq}
 			return false
 		}
 		waits = waits || !done
 	}
 	return waits && !s.nearlyStale(now, s.bornOf(from, g))
+}
+
+// hasNoMore reports whether c has had time to bring what its source has of a group, and that is no more than another's copy.
+func (c *candidate) hasNoMore(now time.Time, g *feed.Copy) bool {
+	own := c.hold.Copy(g.Seq)
+	return c.want.Carry && own != nil && len(own.Frames) <= len(g.Frames) && (own.Whole || now.Sub(c.couldSend) > answerWithin)
 }
 
 // extent returns the earliest that a whole copy can have begun, and the latest that its end can have been due here.
