@@ -1,7 +1,13 @@
-# hls.js stops at a failover from AAC to Opus, and the manual did not say so
+# hls.js stops at a failover from AAC to Opus
+
+This is open.
 
 **How it showed.** A standby's sound was Opus and the main source's AAC. At the failover hls.js stopped with `mediaSourceRequiresReset`. `mismatched` had been raised beforehand.
 
-**Cause.** A player reads its codecs once, from the index, and a relay does not transcode. The manual named that limit only for ffmpeg.
+**Cause.** The relay lists a discontinuity and a new initialization segment. hls.js 1.7.5 reads that segment's codec as `opus`, which its `pickMostCompleteCodecName` takes for
+an incomplete name, so it keeps the index's `mp4a.40.2` and never changes its buffer's type.
 
-**Fix.** `docs/playing.md` names it for hls.js too. The player still stops, so this is a limit and has no test. The cure is a pair with one codec.
+**What was considered.** A relay does not transcode. An index that named both codecs would be refused by players that lack Opus, and one that named none would break the HLS
+authoring rules, for every channel. `docs/playing.md` names the limit. The cure is a pair with one codec.
+
+**Test.** "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts` is marked as expected to fail.

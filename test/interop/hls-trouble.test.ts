@@ -5,6 +5,7 @@ import { createInterface } from "node:readline";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
+import { knownBug } from "../../web/test/known-bug.ts";
 import { inPage, isPlaying, recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { type Relay, startRelay, untilRoutes } from "./harness/mesh.ts";
 import { hitless, type Process, start, until } from "./harness/process.ts";
@@ -131,4 +132,17 @@ void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, 
       await playOn(players, "b", 10);
     });
   }
+
+  void test("with a standby whose sound is Opus", knownBug(/hls.js stopped: (mediaSourceRequiresReset|bufferAppend)/, "sometimes", async (t) => {
+    const { main, players: { page } } = await onAir(t, {}, { options: ["-c:a", "libopus"] });
+    let stopped: string | undefined;
+    page.on("console", (message) => (stopped ??= /^hls.js: (\w+), fatal/.exec(message.text())?.[1]));
+    main.kill("SIGKILL");
+    const read = await recordVideo(page);
+    // This is more than the player can have buffered.
+    await until("hls.js to play on", async () => {
+      assert.ok(!stopped, `hls.js stopped: ${stopped}`);
+      return (await read()).frames > 10 * frameRate;
+    });
+  }));
 });
