@@ -26,6 +26,7 @@ func newPublish() *cobra.Command {
 		isSynthetic bool
 		group       time.Duration
 		timeout     time.Duration
+		frameRate   string
 		fps         float64
 		bitrate     int
 	)
@@ -49,6 +50,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 	flags.Uint32Var(&cfg.Cost, "cost", 0, "the mesh plays the cheapest source that works")
 	flags.DurationVar(&group, "group", 2*time.Second, "how long a group lasts: the encoder's keyframe interval, or a multiple of it")
 	flags.DurationVar(&timeout, "input-timeout", 30*time.Second, "exit when input that has begun is this long overdue; 0 waits for ever")
+	flags.StringVar(&frameRate, "frame-rate", "auto", "constant drops each group with a gap in its pictures, variable takes gaps for the encoder's own, auto judges by the past")
 	flags.BoolVar(&isSynthetic, "synthetic", false, "publish numbered frames, aligned on Unix time, on the track \"video\"")
 	flags.Float64Var(&fps, "fps", 30, "frames a second, with --synthetic")
 	flags.IntVar(&bitrate, "bitrate", 3_000_000, "bits a second, with --synthetic")
@@ -61,7 +63,10 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 		}
 		cfg.Channel, cfg.InOrder = args[0], true
 		source := synthetic.Source{Group: group, Frames: int(math.Round(fps * group.Seconds())), Bitrate: bitrate}
+		rate, isRate := frameRates[frameRate]
 		switch err := source.Validate(); {
+		case !isRate:
+			return usagef("--frame-rate must be auto, constant or variable, not %q", frameRate)
 		case group < 10*time.Millisecond || group > media.MaxBudget:
 			return usagef("--group must be between 10ms and %v", media.MaxBudget)
 		case timeout < 0:
@@ -89,12 +94,14 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 			if timeout > 0 {
 				in = grouping.FailWhenSilent(in, group+timeout) // an encoder may write a group at a time
 			}
-			return publishMP4(ctx, p, cfg, in, group)
+			return publishMP4(ctx, p, cfg, in, group, rate)
 		})
 		return advise(cfg.Mesh, err)
 	}
 	return cmd
 }
+
+var frameRates = map[string]grouping.FrameRate{"auto": grouping.AutoRate, "constant": grouping.ConstantRate, "variable": grouping.VariableRate}
 
 // isTLS reports whether a relay is reached by TLS over TCP, as one of a real mesh is unless by QUIC.
 func isTLS(url string) bool { return strings.HasPrefix(url, "tls:") || strings.HasPrefix(url, "wss:") }
@@ -116,7 +123,7 @@ func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed
 	return p.Close(closing)
 }
 
-func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherConfig, in io.Reader, group time.Duration) error {
+func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherConfig, in io.Reader, group time.Duration, rate grouping.FrameRate) error {
 	channelTime := grouping.AskChannelTime(cfg.Mesh, cfg.Channel) // while ffmpeg analyses its feed
 	defer channelTime.Close()
 	list, err := grouping.AddCatalog(p) // before any input, so that relays can tell if none comes
@@ -127,7 +134,7 @@ func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherCo
 	if err != nil {
 		return err
 	}
-	return grouping.Publish(ctx, reader, grouping.Config{Publisher: p, Catalog: list, Group: group, ChannelTime: channelTime, Log: cfg.Logger})
+	return grouping.Publish(ctx, reader, grouping.Config{Publisher: p, Catalog: list, Group: group, FrameRate: rate, ChannelTime: channelTime, Log: cfg.Logger})
 }
 
 func publishSynthetic(ctx context.Context, p *client.Publisher, source synthetic.Source) error {

@@ -58,6 +58,7 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 		{"watch --relay ws://127.0.0.1:1", 2, "needs one CHANNEL"},
 		{"watch --relay ws://127.0.0.1:1,ws://127.0.0.1:2 news", 2, "repeat it"},
 		{"publish --relay ws://127.0.0.1:1 --synthetic --source main\x1b news", 2, "control character"},
+		{"publish --relay ws://127.0.0.1:1 --frame-rate 25 news", 2, "auto, constant or variable"},
 		{"status --admin 4480", 2, "not HOST:PORT"},
 	} {
 		if code, out := invoke(t, step.line); code != step.code || !strings.Contains(out, step.want) {

@@ -3,16 +3,27 @@
 **How it showed.** A UDP receiver lost the last 1.4 s of a group's picture. Viewers got the group with 15 of its 50 pictures, and HLS had an unmarked hole.
 
 **Cause.** The cutter finished an open group at the next keyframe, whatever lay before that. It knew of a loss only by a sample that was stretched far into the next group.
+The timestamps of a loss are those of an encoder that pauses, so they cannot settle it.
 
-**Fix.** `grouping/rate.go` learns whether a track's frame rate is constant. If it is, a gap of two or more pictures anywhere in a group aborts the group, whether ffmpeg
-left a hole or stretched a sample. A group that is followed by a keyframe two or more groups on is aborted at any rate.
+**Fix.** `grouping/rate.go` aborts a group with a gap, whether ffmpeg left a hole or stretched a sample, on any of three grounds:
 
-**Test.** `TestOnlyAGroupThatLostPicturesIsDropped` and `TestAnEncoderThatKeepsSkippingPicturesStaysOnTheAir` in `internal/clients/grouping`.
+- The operator gave `--frame-rate constant`. One missing picture is enough. It is not the default, since it would take a feed with uneven pictures off the air.
+- H.264's `frame_num` skips in that group (`fmp4/references.go`). A skip without a gap in time is let pass, since an encoder may reset the count.
+- By default, the rate has been steady and two or more pictures are missing. `--frame-rate variable` turns this off.
 
-**Cost.** A lone source loses the whole group, where viewers had a part of it. A screen that goes still after 4 s of steady motion loses up to two groups, and then none
-until it has been steady for 30 groups.
+A group that is followed by a keyframe two or more groups on is aborted at any rate.
 
-**Still open.** A loss passes for the encoder's own pause if it is of one picture, or in a source's first two groups, or from the third damaged group in a row until 30 whole ones.
-`TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup` is marked as expected to fail. The timestamps are then those of a variable frame rate, which
-`TestStillPicturesNeverCutAGroupShort` and `TestAVariableFrameRateLosesNoFrame` require to be published whole: the first has a still in its second group. Pictures lost
-before an IDR leave no trace in the bitstream either. H.264's `frame_num` could show a lost reference picture in mid-group; that was not tried.
+**Test.** In `internal/clients/grouping`: `TestOnlyAGroupThatLostPicturesIsDropped`, `TestADeclaredFrameRateSettlesWhatAGapIs`, `TestAnEncoderThatKeepsSkippingPicturesStaysOnTheAir`,
+and through ffmpeg `TestAReceiverDropsTheGroupsThatItsFeedDamaged`. In 168 runs with two random losses each (H.264 with and without B-frames, 29.97, H.265), `constant` let no short group
+pass. `auto` let 92 pass, each short of one picture or among the first two.
+
+**Cost.** A lone source loses the whole group, where viewers had a part of it, and exits if seven in a row are damaged. With `auto`, a screen that goes still after 4 s of steady motion
+loses up to two groups, and then none until it has been steady for 30 groups.
+
+**What failed.** Ending a group's last picture at the group's nominal length left a step of 2 ms at 29.97 frames a second, so that rate never counted as steady.
+H.264's `fixed_frame_rate_flag` was not used: it is the encoder's setting, and ffmpeg can feed a variable rate to an encoder that has it.
+
+**Still open.** Without `--frame-rate constant`, a loss that leaves no trace in `frame_num` passes for the encoder's own pause if it is of one picture, or in a source's first two groups, or from
+the third damaged group in a row until 30 whole ones. There is no trace at a group's end, for a B-frame that nothing depends on, in other codecs, or after ffmpeg has re-encoded.
+`TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup` is marked as expected to fail. `TestStillPicturesNeverCutAGroupShort` and `TestAVariableFrameRateLosesNoFrame`
+require groups with just such timestamps to be published.

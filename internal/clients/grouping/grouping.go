@@ -39,6 +39,8 @@ type Output interface {
 
 // Cutter cuts the tracks of one encoder.
 type Cutter struct {
+	FrameRate FrameRate // set before AddTrack
+
 	length time.Duration
 	log    *slog.Logger
 	tracks map[uint32]*track // by the input's ID, which outlasts a change of header
@@ -93,6 +95,7 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
 	t := &track{name: name, out: out, log: c.log, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	t.rate.declared = c.FrameRate
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
 		c.lead, c.locked = t, false
@@ -125,6 +128,9 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 	// group's time, so a group that is a little short must not wait for it.
 	for _, t := range c.tracks {
 		if c.locked && t.open && wholeGroup(samples, t, c) {
+			if t.video {
+				t.rate.end(t.dts+t.last, t.startDTS, c.grid.length)
+			}
 			if err := t.finish(); err != nil {
 				return err
 			}
@@ -262,7 +268,10 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	}
 	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
 	sceneCut := t.open && off < -t.early() && c.grid.start%c.grid.length == 0
-	t.rate.add(s.Track.Time(s.DTS), c.length)
+	if s.Key && sceneCut && t.early() == jitter && off > -2*jitter {
+		t.lossy = true // the grid came from a keyframe that was later than most, which is no wrong setting
+	}
+	t.rate.picture(s, t.frame, c.length)
 	switch {
 	case s.Key && seq > t.seq && off.Abs() <= tol && !sceneCut:
 		if t.open && seq > t.seq+1 {
@@ -294,7 +303,7 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	}
 	if end := s.Track.Time(s.DTS + int64(s.Duration)); !t.openEnded() && end-t.startDTS >= c.grid.length-rounding &&
 		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
-		t.rate.add(min(end, t.startDTS+c.grid.length), c.length) // the last picture may be stretched over lost ones
+		t.rate.end(end, t.startDTS, c.grid.length)
 		return t.finish()
 	}
 	return nil
@@ -356,7 +365,7 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 		}
 	}
 	t.open, t.adjacent, t.lossy, t.changes = true, false, false, [2]int{0, t.changes[0]}
-	t.wobbles, t.rate.gap = [2]int{0, t.wobbles[0]}, false
+	t.wobbles, t.rate.signs = [2]int{0, t.wobbles[0]}, signs{}
 	t.seq, t.start, t.startDTS = seq, s.PTS(), s.Track.Time(s.DTS)
 	return t.out.Begin(uint64(seq))
 }
@@ -365,7 +374,7 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 func (t *track) finish() error {
 	if t.rate.spoilt() {
 		t.log.Warn("dropping a group that has lost pictures", "track", t.name, "group", t.seq,
-			"advice", "if the picture pauses by itself, have ffmpeg repeat frames with -r")
+			"advice", "if the picture pauses by itself, have ffmpeg repeat frames with -r, or give --frame-rate variable")
 		t.abort()
 		t.lossy, t.adjacent = true, true
 		return nil

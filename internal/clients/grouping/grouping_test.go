@@ -61,15 +61,19 @@ func cut(movie []byte, length time.Duration) ([]*recorder, *catalog.Catalog, err
 }
 
 func cutAndLog(movie []byte, length time.Duration, log io.Writer) ([]*recorder, *catalog.Catalog, error) {
+	return cutWith(New(length, slog.New(slog.NewTextHandler(log, nil))), movie)
+}
+
+func cutWith(cutter *Cutter, movie []byte) ([]*recorder, *catalog.Catalog, error) {
 	in, err := fmp4.NewReader(bytes.NewReader(movie))
 	if err != nil {
 		return nil, nil, err
 	}
-	cutter, list, fragment := New(length, slog.New(slog.NewTextHandler(log, nil))), new(catalog.Catalog), 0
+	list, fragment := new(catalog.Catalog), 0
 	var out []*recorder
 	for _, t := range in.Tracks {
 		r := &recorder{mp4: published(t), fragment: &fragment}
-		if r.name, err = list.Add(r.mp4, length); err != nil {
+		if r.name, err = list.Add(r.mp4, cutter.length); err != nil {
 			return nil, nil, err
 		}
 		cutter.AddTrack(t, r.name, r)

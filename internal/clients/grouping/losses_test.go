@@ -24,6 +24,7 @@ type fakeFeed struct {
 	shift                func(n int) float64 // of each picture's time
 	soundShift           func(n int) float64
 	sound                codecs.Codec
+	rate                 FrameRate
 }
 
 const fakeStart = 1000 * time.Second
@@ -58,6 +59,7 @@ func (f fakeFeed) cut(t *testing.T) (video, audio *recorder) {
 	}
 	pictures, sound := &fmp4.Track{ID: 1, Timescale: 90000, Codec: &codecs.H264{}}, &fmp4.Track{ID: 2, Timescale: 48000, Codec: f.sound}
 	cutter, fragment := New(2*time.Second, slog.New(slog.DiscardHandler)), 0
+	cutter.FrameRate = f.rate
 	video, audio = &recorder{name: "video", fragment: &fragment}, &recorder{name: "audio", fragment: &fragment}
 	cutter.AddTrack(pictures, video.name, video)
 	cutter.AddTrack(sound, audio.name, audio)
@@ -110,7 +112,18 @@ func TestOnlyAGroupThatLostPicturesIsDropped(t *testing.T) {
 	}
 }
 
-// These look just like an encoder that drops a picture, and like a screen that goes still.
+func TestADeclaredFrameRateSettlesWhatAGapIs(t *testing.T) {
+	lost := [][2]float64{{0.4, 0.44}, {3, 4}, {9.96, 10}, {13, 13.2}, {15, 15.2}, {17, 17.2}, {19, 19.04}}
+	for rate, dropped := range map[FrameRate][]uint64{ConstantRate: {0, 1, 4, 6, 7, 8, 9}, VariableRate: nil} {
+		bothWays(t, fmt.Sprint(rate), fakeFeed{to: 25, lostVideo: lost, rate: rate}, func(t *testing.T, f fakeFeed) {
+			if video, _ := f.cut(t); !slices.Equal(video.lacks(12), dropped) {
+				t.Errorf("groups %v were dropped, want %v", video.lacks(12), dropped)
+			}
+		})
+	}
+}
+
+// With no frame rate declared, these look just like an encoder that drops a picture, and like a screen that goes still.
 func TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup(t *testing.T) {
 	knownbug.Always(t, `was finished with \d+ pictures of 50`)
 	for _, lost := range [][2]float64{{9.96, 10}, {3, 4}} {
@@ -228,6 +241,33 @@ func TestKeyframesThatJitterCostNoGroupAndKeepAPairTogether(t *testing.T) {
 	// It keeps its numbers when the first keyframe after a loss is early.
 	lossy, _ := fakeFeed{to: 41, shift: phone, lostVideo: [][2]float64{{9.9, 10.5}}}.cut(t)
 	agree(t, first, lossy)
+}
+
+func TestAPairOnKeyframesThatJitterComesToAgreeAtAnyPhase(t *testing.T) {
+	// Some keyframes come 2.002 s apart, as at 29.97 frames a second.
+	keys := []float64{-0.008, -0.006, 0.008, 0, 0.007, 0.008, -0.007, 0.007, 0.007, -0.005, -0.003}
+	// At the first phase they come either side of the earliest time that counts as on a boundary.
+	for _, phase := range []float64{-0.046, 0.5} {
+		shift := func(n int) float64 {
+			if n%50 == 0 {
+				return phase + keys[n/50%len(keys)]
+			}
+			return phase + 0.008*math.Sin(float64(n)*1.3)
+		}
+		first, _ := fakeFeed{from: 1, to: 61, shift: shift}.cut(t)
+		for from := 3.0; from < 23; from += 2 {
+			second, _ := fakeFeed{from: from, to: 61, shift: shift}.cut(t)
+			agree(t, first, second)
+		}
+	}
+}
+
+func TestKeyframesThatJitterAboutTheEarliestTimeCostNoGroup(t *testing.T) {
+	knownbug.Always(t, `the picture lacks groups \[\d`)
+	video, _ := fakeFeed{to: 41, shift: func(n int) float64 { return -0.036 + 0.008*math.Sin(float64(n)*1.3) }}.cut(t)
+	if len(video.lacks(20)) > 0 {
+		t.Errorf("the picture lacks groups %v", video.lacks(20))
+	}
 }
 
 // agree checks that the last groups of two receivers have the same number and the same pictures.

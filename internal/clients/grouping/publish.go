@@ -59,6 +59,8 @@ type Config struct {
 	Catalog *CatalogTrack
 	// Group is about how long a group lasts.
 	Group time.Duration
+	// FrameRate is what is known of the encoder's.
+	FrameRate FrameRate
 	// ChannelTime, if set, lets an MPEG-TS feed count on from the wraps that the channel has seen.
 	ChannelTime *ChannelTime
 	Log         *slog.Logger
@@ -162,6 +164,7 @@ func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
 // restartCutter drops the groups in progress, and has the grid found anew.
 func (s *source) restartCutter() {
 	s.cutter = New(s.Group, s.Log)
+	s.cutter.FrameRate = s.FrameRate
 	for i, out := range s.outputs {
 		out.Abort()
 		s.cutter.AddTrack(s.tracks[i], out.name, out)

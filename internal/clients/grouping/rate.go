@@ -1,6 +1,22 @@
 package grouping
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// FrameRate is the operator's word on whether the encoder skips pictures.
+type FrameRate int
+
+const (
+	// AutoRate goes by the track's past.
+	AutoRate FrameRate = iota
+	// ConstantRate takes each gap for a loss.
+	ConstantRate
+	// VariableRate takes each gap for the encoder's own, unless the codec shows otherwise.
+	VariableRate
+)
 
 const (
 	// A track's rate counts as constant once it has held for firstProof groups. One that
@@ -11,8 +27,11 @@ const (
 )
 
 // rate tells pictures that the input has lost from those that were never made.
-// Only the past can: both leave a gap between decode times.
+// Both leave a gap between decode times, so it goes by the operator's word, the codec's count, or the past.
 type rate struct {
+	declared   FrameRate
+	references fmp4.References
+
 	at    time.Duration // the latest decode time
 	usual time.Duration // the step from one to the next
 	held  time.Duration // since the last odd step
@@ -21,11 +40,36 @@ type rate struct {
 	constant bool
 	varied   bool // it has been constant, and then not
 
-	gap    bool // the open group has one, at a constant rate
-	gapped int  // groups in a row
+	signs
+	gapped int // groups in a row
 }
 
-// add takes the time at which a picture is decoded, or at which a group's last one ends.
+// signs are what the open group has shown.
+type signs struct {
+	gap   bool // at a constant rate
+	pause bool // a step with room for another picture
+	skip  bool // in the codec's count, which without a pause is the encoder's own doing
+}
+
+// picture takes a track's next sample, and the length that its samples have had.
+func (r *rate) picture(s fmp4.Sample, frame, group time.Duration) {
+	at := s.Track.Time(s.DTS)
+	if r.usual == 0 {
+		r.at, r.usual = at, frame
+	}
+	r.skip = r.references.Skips(s) || r.skip
+	r.add(at, group)
+}
+
+// end takes the time at which a group's last picture ends. That may be stretched over lost ones, of this group or the next.
+func (r *rate) end(at, start, group time.Duration) {
+	if at-start-group > r.usual/2 { // less is only that frames don't divide the group
+		at = start + group
+	}
+	r.add(at, group)
+}
+
+// add takes the time at which a picture is decoded or ends.
 func (r *rate) add(at, group time.Duration) {
 	step := at - r.at
 	if step < leastStep {
@@ -37,6 +81,7 @@ func (r *rate) add(at, group time.Duration) {
 		r.constant = r.constant || r.held >= laterProof*group || r.held >= firstProof*group && !r.varied
 		return
 	}
+	r.pause = r.pause || step > r.usual
 	if r.odd, r.held = r.odd+1, 0; r.odd == habit {
 		r.odd, r.usual = 0, step
 		r.doubt()
@@ -55,5 +100,5 @@ func (r *rate) spoilt() bool {
 	if r.gapped == habit {
 		r.doubt()
 	}
-	return r.gap
+	return r.gap && r.declared == AutoRate || r.pause && (r.declared == ConstantRate || r.skip)
 }

@@ -1,0 +1,56 @@
+package grouping
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+func TestAReceiverDropsTheGroupsThatItsFeedDamaged(t *testing.T) {
+	const (
+		plain   = "-tune zerolatency -g 50"
+		bFrames = "-bf 3 -x264-params b-adapt=0 -g 50"
+	)
+	for name, c := range map[string]struct {
+		fps, encoder string
+		lost         string // pictures, in the order of decoding
+		declared     FrameRate
+		byGroup      bool
+		dropped      []uint64
+	}{
+		"one picture that others need":     {fps: "25", encoder: plain, lost: "eq(n,70)+eq(n,220)", dropped: []uint64{1, 4}},
+		"likewise, at a variable rate":     {fps: "25", encoder: plain, lost: "eq(n,70)", declared: VariableRate, dropped: []uint64{1}},
+		"likewise, among B-frames":         {fps: "25", encoder: bFrames, lost: "eq(n,55)", dropped: []uint64{1}},
+		"group after group":                {fps: "25", encoder: plain, lost: "between(n,150,349)*between(mod(n,50),9,12)", dropped: []uint64{3, 4, 5, 6}},
+		"nothing, from a skipping encoder": {fps: "25", encoder: bFrames + " -vsync vfr -vf select='mod(n+1,5)' -g 40", lost: "0"},
+		"a group's end at 29.97":           {fps: "30000/1001", encoder: "-tune zerolatency -g 60", lost: "between(n,290,299)", dropped: []uint64{4}},
+		"a fragment's end, with B-frames":  {fps: "25", encoder: bFrames, lost: "between(n,246,249)", byGroup: true, dropped: []uint64{4}},
+		"a group's last, declared":         {fps: "25", encoder: bFrames, lost: "eq(n,99)", declared: ConstantRate, dropped: []uint64{1}},
+		"nothing at 29.97, declared":       {fps: "30000/1001", encoder: "-bf 2 -g 999" + forced, lost: "0", declared: ConstantRate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := ffmpegtest.Output(t, picture(c.fps)+"-t 17"+x264+c.encoder+" -sc_threshold 0 -output_ts_offset 1000 -muxdelay 0 -f mpegts -")
+			recipe := ffmpegtest.Recipe(t, "COPY")
+			if c.byGroup {
+				recipe = strings.Replace(recipe, " -frag_duration 1", "+frag_keyframe", 1)
+			}
+			movie, _ := ffmpegtest.Filter(t, input, "-copyts -i - -bsf:v noise=amount=0:drop='"+c.lost+"'"+recipe+"-")
+			cutter := New(2*time.Second, slog.New(slog.DiscardHandler))
+			cutter.FrameRate = c.declared
+			tracks, _, err := cutWith(cutter, movie)
+			if !errors.Is(err, fmp4.ErrCutOff) {
+				t.Fatal(err)
+			}
+			if got := tracks[0].lacks(8); !slices.Equal(got, c.dropped) {
+				t.Errorf("groups %v were dropped, want %v", got, c.dropped)
+			}
+		})
+	}
+}
