@@ -8,6 +8,9 @@
 many small holes don't add up, and timestamps that come in bursts get no silence. A hole longer than a group, or in Opus of over two channels, aborts the groups
 that it touches, which players handle as missing groups. In hls.js the sound then moved by 14 ms.
 
-**Test.** `TestSoundKeepsItsPlaceWhenPlayedEndToEnd` and `TestSoundWithAHoleThatCannotBeFilledIsDropped` in `internal/clients/grouping`.
+**Test.** `TestSoundKeepsItsPlaceWhenPlayedEndToEnd`, `TestSoundThatComesInBurstsDoesNotFallFurtherBehindAtEach` and `TestSoundWithAHoleThatCannotBeFilledIsDropped` in `internal/clients/grouping`.
 
 **Cost.** After a long hole, sound returns at the next group boundary. A group with silence in it is whole to the mesh, so a standby that has the real sound is not asked.
+Sound that is stamped as it arrives has a hole at each stall of its line, and then catches up. That hole is filled too, so such sound is late by the longest stall for a player that was there.
+
+**What failed.** Remembering only 100 ms of catching up. Each stall then added silence: 4.3 s of it in 25 s, with a stall of 0.3 s each second.

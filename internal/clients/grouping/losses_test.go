@@ -184,6 +184,18 @@ func TestSoundKeepsItsPlaceWhenPlayedEndToEnd(t *testing.T) {
 	}
 }
 
+// Sound that is stamped as it arrives has a hole at each stall of its line, and then catches up.
+func TestSoundThatComesInBurstsDoesNotFallFurtherBehindAtEach(t *testing.T) {
+	const block, stall = 1024.0 / 48000, 0.3
+	_, audio := fakeFeed{to: 25, soundShift: func(n int) float64 {
+		return float64(min(n/50, 1)) * max(stall-float64(n%50)*(block-0.002), 0)
+	}}.cut(t)
+	silent := slices.DeleteFunc(slices.Concat(audio.groups...), func(s fmp4.Sample) bool { return len(s.Data) == 2 })
+	if added := float64(len(silent)) * block; added > stall+block || len(audio.lacks(12)) > 0 {
+		t.Errorf("%.2f s of silence was put in, and groups %v were dropped", added, audio.lacks(12))
+	}
+}
+
 func TestSoundWithAHoleThatCannotBeFilledIsDropped(t *testing.T) {
 	for name, c := range map[string]struct {
 		feed    fakeFeed

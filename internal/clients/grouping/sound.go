@@ -15,6 +15,7 @@ type filler struct {
 	track *fmp4.Track
 	end   int64 // of the latest block
 	owed  int64 // time that has passed and that no block accounts for
+	added int64 // as silence, up to a group's length
 }
 
 // fill returns s with the silence that belongs before it, and after it if ffmpeg has stretched it
@@ -42,7 +43,8 @@ func (f *filler) fill(s fmp4.Sample, longest time.Duration) (blocks []fmp4.Sampl
 // silence returns the frames that share out the time from one timestamp to another, if a block is missing there.
 func (f *filler) silence(from, to, block int64, longest time.Duration) (frames []fmp4.Sample, whole bool) {
 	hole := to - from
-	f.owed = max(f.owed+hole, -int64(f.track.Timescale)/int64(time.Second/maxAhead))
+	// Blocks that catch up after a stall show that its silence was too much, and the next stall then needs none.
+	f.owed = max(f.owed+hole, -int64(f.track.Timescale)/int64(time.Second/maxAhead)-f.added)
 	if min(hole, f.owed) < block*3/4 {
 		return nil, true // timestamps jitter
 	}
@@ -53,6 +55,7 @@ func (f *filler) silence(from, to, block int64, longest time.Duration) (frames [
 	}
 	n := min((f.owed+length/2)/length, hole/length+1)
 	f.owed -= n * length
+	f.added = min(f.added+n*length, int64(longest.Seconds()*float64(f.track.Timescale)))
 	for i := range n {
 		start, end := from+hole*i/n, from+hole*(i+1)/n
 		frames = append(frames, fmp4.Sample{Track: f.track, DTS: start, Duration: uint32(end - start), Key: true, Data: frame})
