@@ -16,8 +16,10 @@ type Mesh struct {
 	// the transport: tls (QMux on TLS), wss or ws (WebSocket), moql (QUIC) or
 	// https (WebTransport).
 	Relays []string
-	// InOrder prefers relays in the order listed. By default the order is
-	// random, which spreads clients over the list.
+	// InOrder prefers relays in the order listed, and such a viewer is never shed to even
+	// a site's load. It is off because a random order spreads clients over the list. Turn
+	// it on when the first relay is nearer or cheaper than the rest. The gain was not
+	// measured. journal/site.md has the spreading of viewers that it gives up.
 	InOrder bool
 	// Token is a JWT that grants the channels in use.
 	Token string
@@ -28,6 +30,8 @@ type Mesh struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Sockets, if set, carries the QUIC and WebTransport connections, with its own
 	// TLS settings. Otherwise each of them has a UDP socket to itself.
+	// It saves open files, so set it in a process that holds thousands of viewers. It is
+	// off because one viewer gains nothing. No gain was measured, and it has no journal entry.
 	Sockets *Sockets
 	// Logger is told of moves between relays and why. Nil means silence.
 	Logger *slog.Logger

@@ -21,8 +21,14 @@ const (
 	// time that leaves room for a failover. An older relay sends whole groups instead.
 	DeliveryAhead Delivery = iota
 	// DeliveryStream sends frames as they come, for SubscribeOptions.Early.
+	// A group is whole a line's time sooner than with DeliveryWhole. It is not the default
+	// because a failover then costs that time: on a line of twice the bitrate, 9 or 10 viewers
+	// of 40 froze, against none. Use it only for early frames. See journal/whole-or-stream.md.
 	DeliveryStream
 	// DeliveryWhole sends a group once the relay has all of it, as to a stock client.
+	// The line then carries no group twice in a failover, which was not measured as a gain.
+	// It is not the default because at 70% of a port 31 viewers of 233 froze with it, and none
+	// with DeliveryAhead. Use it to see what a stock client sees. See journal/sending-ahead.md.
 	DeliveryWhole
 )
 
@@ -32,12 +38,24 @@ type WatcherConfig struct {
 	Delivery Delivery
 	// A Watcher whose relay advises it keeps an idle connection to a second, if that has
 	// room, so that a move needs no handshake. With Spare it always does, and with NoSpare never.
+	//
+	// When a relay of 3,000 viewers crashed, the hit's p99 was 270 ms with spares, and 345-370
+	// without on a larger machine. Spare is off because it doubles every relay's connections,
+	// and at 25,000 viewers a relay a site collapsed under them. Turn it on for a few viewers
+	// whose handshakes are slow. NoSpare saves that connection, and is off because a crowd's
+	// moves are then late. Turn it on where connections are scarce; that gain was not measured.
+	// See journal/spares.md and journal/site.md.
 	Spare, NoSpare bool
 	// ListedOnly keeps it to Relays. By default it also goes to relays near those, if
 	// their operator has given them a public address.
+	// It is off because a viewer with one or two addresses then has a whole site to move to.
+	// Turn it on behind a proxy or firewall that passes only the listed relays, where it saves
+	// dials that must fail. That gain was not measured. See journal/site.md.
 	ListedOnly bool
 	// KeepBytes, if above 0, keeps only that much of each frame's payload and
 	// discards the rest as it is read. It is for monitors and load tests.
+	// It saves memory, which was not measured, and is off because a player needs the
+	// payloads. It has no journal entry.
 	KeepBytes int
 	// Trace, if set, is called from several goroutines. It must return at once
 	// and must not call the Watcher.
@@ -51,6 +69,9 @@ type SubscribeOptions struct {
 	// Start is the lowest group wanted; 0 means the newest whole one.
 	Start uint64
 	// Early asks for frames before their group is whole. It needs DeliveryStream.
+	// A frame then comes up to a group's length sooner, though the delay to the screen was not
+	// measured with it. It is off because such frames can be withdrawn. Turn it on only if the
+	// application can take them back. See journal/whole-or-stream.md.
 	Early bool
 }
 

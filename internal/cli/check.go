@@ -23,6 +23,8 @@ link or site whose loss would split the mesh. The exit code is 1 for a mistake.`
 	}
 	path := meshFileFlag(cmd)
 	name := cmd.Flags().String("name", "", "also check the credentials of the relay `NAME`")
+	// --strict stops a rollout of a mesh that one loss would split. It is off because a small mesh
+	// may be meant so. Turn it on in a pipeline. It has no gain to measure. See journal/configuration.md.
 	strict := cmd.Flags().Bool("strict", false, "exit with 1 for a warning too")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 {

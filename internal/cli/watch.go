@@ -33,6 +33,8 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 	}
 	mesh := clientFlags(cmd)
 	flags := cmd.Flags()
+	// See client.Mesh.InOrder, client.WatcherConfig.ListedOnly and client.Delivery for what
+	// --in-order, --listed-only and --delivery gain, and why they are off.
 	flags.BoolVar(&inOrder, "in-order", false, "try the relays in the order given, instead of at random")
 	flags.BoolVar(&cfg.ListedOnly, "listed-only", false, "use only the relays given, and none that they name")
 	flags.StringArrayVar(&player.Tracks, "track", nil, "watch the track with this `name`; may be repeated (default: from the catalog, or \"video\")")

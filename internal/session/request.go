@@ -53,10 +53,18 @@ func parseRequest(target string) (request, error) {
 	if r.declared, err = source.ParseDeclarations(query); err != nil {
 		return request{}, err
 	}
+	// These are off unless the client asks, as our libraries do, since a stock client can use none.
+	// With ahead=1 nobody froze at 70% of a port, against 31 of 233 without; it is only for a client
+	// that keeps a group to itself until it ends (journal/sending-ahead.md). near=1 and standby= are
+	// for one that reads notices and can move: it is told of neighbours, and warned of its relay's
+	// silence about 350 ms after a pause (journal/site.md).
 	r.ahead, r.near = query.Get("ahead") == "1", query.Get("near") == "1"
 	if r.standby = strings.Clone(query.Get("standby")); len(r.standby) > media.MaxName {
 		return request{}, fmt.Errorf("standby= must be a relay's name, of at most %d bytes", media.MaxName)
 	}
+	// delivery=stream sends frames as they come. It is off because a failover can then withdraw them,
+	// and a stock player with its default buffer gained nothing: 3.2 s to the screen either way. It is
+	// for players that keep under a group's length of buffer. See journal/whole-or-stream.md.
 	switch query.Get("delivery") {
 	case "", "whole":
 	case "stream":

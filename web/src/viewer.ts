@@ -11,9 +11,16 @@ export interface ViewerOptions {
    * and the network allow it, and WebSocket otherwise. A `wss:` URL uses WebSocket.
    */
   relays: (string | URL)[];
-  /** Try the relays in the order given. By default they are shuffled, which spreads viewers over them. */
+  /**
+   * Try the relays in the order given. It is off because shuffling them spreads viewers. Turn it on when the first is
+   * nearer or cheaper than the rest. The gain was not measured. journal/site.md has the spreading that it gives up.
+   */
   inOrder?: boolean;
-  /** Use only the relays given. By default a viewer also goes to those near them that the mesh has made public. */
+  /**
+   * Use only the relays given. It is off so that a viewer can also move to those near them that the mesh has made
+   * public. Turn it on when a proxy or the page's `connect-src` passes only the listed ones, where it saves dials that
+   * must fail. That gain was not measured. See journal/site.md.
+   */
   listedOnly?: boolean;
   /** Passed to `Connection.connect` of @moq/net, to pin a certificate, for example. */
   connect?: DialOptions;

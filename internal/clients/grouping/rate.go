@@ -13,8 +13,13 @@ const (
 	// AutoRate goes by the track's past.
 	AutoRate FrameRate = iota
 	// ConstantRate takes each gap for a loss.
+	// In 168 runs with losses it let no short group pass, and AutoRate 92. It is off because
+	// it would take a feed with uneven pictures off the air. Turn it on for an encoder that
+	// never skips a picture. See journal/bugs/group-that-lost-pictures-is-published-as-whole.md.
 	ConstantRate
 	// VariableRate takes each gap for the encoder's own, unless the codec shows otherwise.
+	// It saves the up to two groups that AutoRate drops when a moving screen goes still. It is
+	// off because losses then pass for whole. Turn it on for screens and slides. See the same entry.
 	VariableRate
 )
 

@@ -24,7 +24,9 @@ func NewInput(flags *pflag.FlagSet, getenv func(string) string) Input {
 	flags.SortFlags = false
 	flags.String("config", "", "the mesh `FILE`, reread when it changes")
 	flags.String("name", "", "this relay's `NAME` (default: the host name, up to its first dot)")
-	// No variable or file turns --dev on, so it can't be inherited by accident.
+	// --dev saves making certificates and tokens, so use it to try things on one machine. It is
+	// off because it lets anybody publish and link, and no variable or file turns it on, so it
+	// can't be inherited by accident. It has no gain to measure. journal/access.md has what it drops.
 	flags.Bool("dev", false, "need no certificates or tokens, accept ws://, and bind loopback only")
 	for _, d := range settings {
 		if d.setList != nil {

@@ -86,14 +86,22 @@ var settings = []setting{
 		setList: setPeers},
 	{key: "credentials", usage: "`DIR` with this relay's certificate and keys (default relays/NAME beside the mesh file)", isPath: true,
 		set: func(s *Settings, v string) error { s.Credentials = v; return nil }},
+	// With it, viewers who list one or two relays can move to any of the site's. It is off because
+	// a relay's address may be private. Set it wherever every viewer can reach the relay. Its
+	// gain was not measured apart from the site's other referrals. See journal/site.md.
 	{key: "public-address", usage: "`HOST:PORT` at which any viewer can reach this relay; its neighbours then send viewers who don't list it",
 		set: setPublicAddress},
 	{key: "public-cert", usage: "certificate chain `FILE` shown to sources and viewers (default: the mesh certificate)", isPath: true,
 		set: func(s *Settings, v string) error { s.PublicCert = v; return nil }},
 	{key: "public-key", usage: "private key `FILE` of --public-cert", isPath: true,
 		set: func(s *Settings, v string) error { s.PublicKey = v; return nil }},
+	// Viewers of these prefixes need no token, which also saves the relay 62-71 µs for each that
+	// it would verify. It is off so that a new mesh is closed. Set it for channels that are free
+	// to all. See journal/access.md.
 	{key: "public", usage: "let anyone watch the channels under `PREFIX`, or all of them for /; repeatable",
 		setList: setPublic},
+	// It lets in the tokens of issuers that always write aud; set it for those. It is off so that
+	// another service's tokens are refused. It has no gain to measure. See journal/access.md.
 	{key: "token-audience", usage: "the `NAME` that a token's aud claim must hold, if it has one (default: such tokens are refused)",
 		set: func(s *Settings, v string) error { s.TokenAudience = v; return nil }},
 	// This list adds to the one that it overrides, so that a relay's own cannot bring a token back.
