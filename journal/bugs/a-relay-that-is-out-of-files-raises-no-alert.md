@@ -1,5 +1,7 @@
 # A relay that is out of files raises no alert
 
+**Found by** a tester of access and operations.
+
 **How it showed.** While a relay refused everybody for want of files, `viewers_refused_total` was 0 and `headroom_ratio` was 0.99.
 
 **Cause.** The listener refused before the queue that counts refusals, and the headroom left files out.

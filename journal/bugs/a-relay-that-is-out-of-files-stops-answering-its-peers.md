@@ -1,5 +1,7 @@
 # A relay that is out of files stops answering its peers
 
+**Found by** a tester of crowded relays.
+
 **How it showed.** An edge had 2,048 files, and 3,400 more viewers kept asking. Its link was reset, and the peer could not link again for 26 s. All its viewers were dark.
 
 **Cause.** The accept loop took every free file before any hello was read, and then slept for 200 ms. So it answered about 200 connections a second,

@@ -1,5 +1,7 @@
 # A rise in the round trip starves a QUIC viewer
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** On a line of 12.5 Mbit/s with no loss, the round trip went from 4 to 80 ms. The viewer skipped two groups, or got `unavailable`.
 
 **Cause.** The window covers twice the least round trip and 25 ms, and the least was believed for 10 s. A window that is under one round trip measures a lower rate each time, which shrinks it again.

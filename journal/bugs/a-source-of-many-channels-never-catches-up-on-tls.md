@@ -1,5 +1,7 @@
 # A source of many channels never catches up on TLS
 
+**Found by** the developer who was fixing a related bug.
+
 **How it showed.** One session sent 10,000 groups a second, for 1,024 channels. After a backlog it fell to about 500, and stayed there. QUIC recovered.
 
 **Cause.** Writers on a QMux session take turns, and each turn woke all of them. With a thousand in the queue, a write took 900 wake-ups, which kept the queue full.

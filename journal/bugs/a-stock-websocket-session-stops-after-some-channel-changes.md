@@ -1,5 +1,7 @@
 # A stock WebSocket session stops after some channel changes
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** On a line of 12 Mbit/s and 80 ms, @moq/net got no byte on any stream after 13 to 20 changes. The connection stayed open.
 
 **Cause.** @moq/qmux 0.3.3 drops what was on its way on a stream that it has stopped, and does not count it against the session's window. It raises that window only when

@@ -1,5 +1,7 @@
 # A relay admits more viewers than it has memory for
 
+**Found by** a tester of crowded relays.
+
 **How it showed.** With `GOMEMLIMIT=150MiB` a relay admitted 2,600 to 3,000 viewers on QUIC and grew to over 265 MB. The collector took its core, and thousands of groups were skipped.
 
 **Cause.** Only the cache knew of the limit.

@@ -1,5 +1,7 @@
 # The browser library keeps memory for each frame, until the tab crashes
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** About 450 bytes a frame, or 3 GB a day for video with sound.
 
 **Cause.** @moq/net 0.3.4 races each frame against the `closed` of its track and its group, and each race leaves a waiter on both. A watch's track never closes, and nor does the one group of notices.

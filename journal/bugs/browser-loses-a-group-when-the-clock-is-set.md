@@ -1,5 +1,7 @@
 # A browser loses a group when its wall clock is set forward
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** A step of 3 s or more cost one group, in two of four tries.
 
 **Cause.** The step was taken for sleep, and the group was dropped as stale before the relay had been asked for its clock again.

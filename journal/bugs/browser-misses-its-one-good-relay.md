@@ -1,5 +1,7 @@
 # The browser library stays dark when nine of its ten relays are cut off
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** It took 11 to 38 s, where Go took 2.6 s.
 
 **Cause.** A browser hears nothing of a track that its relay cannot reach, so each such relay counted as pending and doubled the patience. Quick tries stopped at seven. And past eight requests, a wave picked the connections that it had just dropped.

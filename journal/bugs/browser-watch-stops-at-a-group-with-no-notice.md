@@ -1,5 +1,7 @@
 # A browser's watch stops for good at one group that has no notice
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** At 1% loss on WebTransport a track of short groups died within 16 s. So did the second of two tracks that were closed and watched again at once.
 
 **Cause.** Groups waited in the order in which their streams came, with no time limit, and handing one over deleted the notices of those before it. The second track shared @moq/net's old subscription, which replays groups whose notices are gone.

@@ -1,5 +1,7 @@
 # The browser library's WebSocket gets nothing more after some changes of channel
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** On a line of 12 Mbit/s and 80 ms, after 8 to 17 changes, it had no group for 3 s or more and then needed a new connection.
 
 **Cause.** @moq/qmux 0.3.3 never credits the session's window with bytes that arrive for a stream that it has stopped.

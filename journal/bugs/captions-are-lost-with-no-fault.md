@@ -1,5 +1,7 @@
 # Captions are lost with no fault, or called too long
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** Beside flowing video, captions every 5 s ended in `too long`. After two pauses of 14 s, fresh ones were dated over 20 s old and dropped.
 
 **Cause.** The ingress took the time between captions for their length, and a pause for a stall.

@@ -1,5 +1,7 @@
 # A catalog goes back to an older version for a moment
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** When the supplier was lost, viewers got the older catalog of a source that was paused or out of reach, for 0.1 to 2 s. So did a viewer who moved to an edge that was cut off.
 
 **Cause.** A source that supplied no media ranked above none.

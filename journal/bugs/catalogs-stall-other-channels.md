@@ -1,5 +1,7 @@
 # One publisher's catalogs stall other channels
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** 200 channels each sent a 240 KB catalog every 2 s, with a long edit list in its MP4 header. A viewer of another channel waited up to 3.8 s for a 1 s group.
 
 **Cause.** The monitor parsed every catalog that was due in one tick, under the shard's lock. One took 34 ms.

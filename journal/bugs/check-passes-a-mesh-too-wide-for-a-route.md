@@ -1,5 +1,7 @@
 # `hitless check --strict` passes a mesh that is too wide for a route
 
+**Found by** a tester of access and operations.
+
 **How it showed.** It passed a ring of 70 relays, though a route may have 32.
 
 **Cause.** It looked only for what would split the mesh.

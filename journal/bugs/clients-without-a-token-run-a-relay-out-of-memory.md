@@ -1,5 +1,7 @@
 # Clients without a token run a relay out of memory
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A relay with 1 GiB passed it in 2 to 8 s, in each of these ways, with nothing public:
 
 - One TLS or QUIC connection sent no setup, and opened and ended streams in a loop.

@@ -1,5 +1,7 @@
 # `Publisher.Close` gives up after a second, and loses the last group
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** The line was out for 1.3 s as a source finished. `Close` dropped the connection with 20 s left in its context, and viewers got `unavailable`, not `ended`.
 
 **Cause.** With no relay answering, `Close` waited only 1 s. And a connection made during `Close` announced the end before the mesh could ask it for the last group.

@@ -1,5 +1,7 @@
 # A crash passes for a clean exit, and viewers are told `ended`
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** A stock source finished its commentary, and later died in the middle of a video group. When the standby then exited cleanly, viewers got `ended`.
 
 **Cause.** The question had two judges. The session said "lost", and the core overruled it if any track had ended and none was `Live`; but a broken session has made every track `Away` by then.

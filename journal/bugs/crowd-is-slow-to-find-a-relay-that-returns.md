@@ -1,5 +1,7 @@
 # A crowd takes up to 29 s to find a relay that has returned
 
+**Found by** a tester of crowded relays.
+
 **How it showed.** The only relay of 12,000 viewers lost power for 20 s, and the last viewer was back 13 s after it. **It is still open on QUIC and WebTransport**, and for a browser whose packets are dropped.
 
 **Cause.** A crowd's dials are spaced by a millisecond for each viewer, and it closed its silent connections in between.

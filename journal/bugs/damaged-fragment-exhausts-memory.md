@@ -1,5 +1,7 @@
 # One damaged fragment can exhaust a relay's memory
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** A frame of 270 KB became 105 MB of HLS segments. The limits allowed about 400 GB.
 
 **Cause.** Every run of a fragment could point at the same bytes, and splitting or retiming a group copies each sample.

@@ -1,5 +1,7 @@
 # The demo begins on the backup, and its first fault misses the viewers
 
+**Found by** a tester of the live page and the metrics.
+
 **How it showed.** On busy cores it began on the backup in up to 3 runs of 5. Once it then killed `main` as "the active source". The demo's own test took that start for the first failover, and failed.
 
 **Cause.** It started viewers once both routes existed. Two sources that start either side of a group's boundary have different first groups, and a joiner rightly takes the first that is whole. The active source was read at one edge only.

@@ -1,5 +1,7 @@
 # A keyframe that is 15 ms early costs groups
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** A phone-like feed had keyframes within 25 ms of each boundary. 3 of 14 groups of picture were lost, and 3 of sound with them.
 
 **Cause.** A keyframe more than 15 ms early was taken for a scene cut. The search that follows a missed boundary then held every track for two more keyframes, by when the sound was stale.

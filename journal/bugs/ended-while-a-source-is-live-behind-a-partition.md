@@ -1,5 +1,7 @@
 # Viewers are told `ended` while a source is live behind a partition
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** The main source's ingress was cut off. The standby finished, ran again under a new name, and finished. Viewers got `ended`, which stops players for good.
 
 **Cause.** A newcomer took the place of any lost source, even one that was only out of reach, and even though a finished one had left a place.

@@ -1,5 +1,7 @@
 # The example player never starts at time 0, and dies of a long pause
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** A page that was open before its channel began stayed paused at 0 s. One that was paused for a minute at 30 Mbit/s got `QuotaExceededError`.
 
 **Cause.** It took `currentTime >= start` for playing, and forgot only what lay behind `currentTime`.

@@ -1,5 +1,7 @@
 # A failover on a narrow link can resume late (open)
 
+**Found by** the developer who was fixing a related bug.
+
 **How it shows.** The only link carries 1.1 times the channel. If the source stalls in a group's last 100 ms, playback resumes after 3.1 s. If it slows to half speed, after 3.1 s or more, and up to three groups are skipped.
 About 3 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4, and a third of those lose five groups or more. Most of those that were read are of these kinds:
 

@@ -1,5 +1,7 @@
 # A track that a connected source finished once is `ended` for good
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** A stock source finished its video subscription, stayed connected, and would have served it again. New viewers were told `ended` until it reconnected.
 
 **Cause.** The ingress asked again only after an unclean end, and the monitor held the feed for as long as the catalog listed the track.

@@ -1,5 +1,7 @@
 # The first HLS player of a channel with long groups is refused
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** With 10 s groups, the first `index.m3u8` on a relay that was not carrying the channel got 503 after 7 s.
 
 **Cause.** The index offered only tracks that had a segment, and a request may wait 9 s at most.

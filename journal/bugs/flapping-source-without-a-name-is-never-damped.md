@@ -1,5 +1,7 @@
 # A flapping source without a fixed name is never damped
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** 50 flaps cost 101 route updates, against 7 for a named source, and it ranked first whenever it was there.
 
 **Cause.** History was kept by name, and each connection had a new one.

@@ -1,5 +1,7 @@
 # A full core that slows makes its viewers skip, and refuses movers
 
+**Found by** a tester of crowded relays.
+
 **How it showed.** A core full of stock viewers ran for two thirds of the time, and they skipped up to 3,066 groups. After a slowing of 15% it refused a dead neighbour's viewers.
 
 **Cause.** The cores were filled to 80%, and their bursts to 0.9 s of the 1 s that P2 leaves. The movers' room was kept against drift for the mean use only.

@@ -1,5 +1,7 @@
 # A group whose pictures the feed lost is published as whole
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** A UDP receiver lost the last 1.4 s of a group's picture. Viewers got the group with 15 of its 50 pictures, and HLS had an unmarked hole.
 
 **Cause.** The cutter finished an open group at the next keyframe, whatever lay before that. It knew of a loss only by a sample that was stretched far into the next group.

@@ -1,5 +1,7 @@
 # A group is delivered as whole with frames missing and others doubled
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** The source sent `a b c d e f`, and the edge had `a b c e e f`, marked whole. It took a link whose media was held up, an edge that
 changed between two paths to one source, and that source reconnecting and sending its group again: 6 of 400 seeds on whole cores.
 

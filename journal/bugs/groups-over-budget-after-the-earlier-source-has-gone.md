@@ -1,5 +1,7 @@
 # Once the earlier source has gone, slow readers get groups up to 0.5 s over their budget
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** The standby trailed by 450 ms and the main source died. From 20 s later a viewer who paused got groups 4.4 s old, and a stock viewer on a slowed line 4.2 s.
 
 **Cause.** The skew survived only as a doubt, which was left out of the age in notices and applied only to groups that were already late. An ingress forgot its source's lag after 17 s. The doubt about a lone source lapsed 20 s after a relay's start, and a playing viewer needed a budget of a group plus 1.5 s to get all of it.

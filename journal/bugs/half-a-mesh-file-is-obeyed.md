@@ -1,5 +1,7 @@
 # Half a mesh file expels peers and lifts revocations
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A copy stopped for over a second, as on a full disk. Cut within `relays`, the relay expelled its peers, and showed no fault. With `defaults` last, a revoked token worked again.
 
 **Cause.** A second without change was the only sign of a whole file, and most cuts of YAML are valid YAML.

@@ -1,5 +1,7 @@
 # HE-AAC is described as plain AAC at half its rate
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** HE-AAC at 48 kHz was `mp4a.40.2` at 24000 Hz in the catalog and in HLS's index.
 
 **Cause.** The parser gives the core's type and rate, and the extension's apart.

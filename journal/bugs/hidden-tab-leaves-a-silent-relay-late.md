@@ -1,5 +1,7 @@
 # In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** Chromium, with the tab hidden for over a minute and its relay paused.
 
 **Cause.** A hidden tab's timers run once a second, and the policy took each late one for its own pause.

@@ -1,5 +1,7 @@
 # One high group number crashes every edge that has a viewer of the channel
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** `panic: value doesn't fit into 62 bits`, after a source finished at group 2^62-1, or after a catalog numbered 2^62-2 changed twice more.
 
 **Cause.** The end reply names the next number, a changed catalog is numbered upwards, and `quicvarint.Append` panics past 62 bits.

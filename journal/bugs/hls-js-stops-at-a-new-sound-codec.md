@@ -1,5 +1,7 @@
 # hls.js stops at a failover from AAC to Opus
 
+**Found by** a tester with real encoders and players.
+
 This is open.
 
 **How it showed.** A standby's sound was Opus and the main source's AAC. At the failover hls.js stopped with `mediaSourceRequiresReset`. `mismatched` had been raised beforehand.

@@ -1,5 +1,7 @@
 # HLS keeps the old picture shape after a restart
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** An encoder restarted from 4:3 to 16:9 at the same coded size. New players still got the 4:3 header 34 s later.
 
 **Cause.** A header's id came from the codec and the coded size alone, and a relay serves one header for each id.

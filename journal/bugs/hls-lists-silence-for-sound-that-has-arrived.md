@@ -1,5 +1,7 @@
 # HLS lists silence in place of sound that has arrived
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** An encoder paused for 3.6 s and caught up. In 10 of 11 stalls, 2 s of sound were replaced by silence for every player of that relay.
 
 **Cause.** The picture's group came a moment before the sound's. A request that woke between the two took it as proof that the sound was missing. After a longer stall,

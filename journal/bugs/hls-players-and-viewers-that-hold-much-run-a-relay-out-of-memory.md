@@ -1,5 +1,7 @@
 # HLS players and viewers that hold much run a relay out of memory
 
+**Found by** a second review of the transports and HLS.
+
 **How it showed.** With any viewer's token, or a `public` prefix, 53 HTTP/2 connections asked for a segment 250 times each and took none of it. That took a relay past 1 GiB.
 So did 91 that waited for a segment to come, and WebTransport sessions that began requests and did not finish them.
 

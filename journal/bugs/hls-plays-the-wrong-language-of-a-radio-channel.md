@@ -1,5 +1,7 @@
 # HLS plays the wrong language of a radio channel
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** A channel had two languages and no picture. hls.js was asked for English and played German, which had the higher bitrate.
 
 **Cause.** Without a picture, every sound track was a variant, so the index named no language.

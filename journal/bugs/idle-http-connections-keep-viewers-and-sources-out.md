@@ -1,5 +1,7 @@
 # Idle HTTP connections keep viewers and sources out
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A relay had 1,000 open files. A client with no token claimed to be a source, asked for `/readyz` once on each of 965 connections, and kept them.
 Viewers and sources with good tokens were refused at their hellos.
 

@@ -1,5 +1,7 @@
 # After a site goes silent, the later dials come too late
 
+**Found by** a tester of crowded relays.
+
 **How it showed.** With three silent relays before a good one, the fourth dial came after 1,000 ms, and 19 of 200 viewers resumed late. In a crowd of 25,000, one wasted dial was enough.
 
 **Cause.** Patience doubled with each pending relay, even one that had never answered. A crowd's second dial always waited 470 to 780 ms.

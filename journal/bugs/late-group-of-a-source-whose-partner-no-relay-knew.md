@@ -1,5 +1,7 @@
 # A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open)
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** By reading. The earlier source of a pair dies, and every relay then restarts. Over 20 s later, the other source's groups come 1.5 to 2 s late, and are served though the earlier source would have made them stale.
 
 **Cause.** Nothing tells that source from one that never had a partner. Its groups carry the doubt only if they are on time, which covers joiners and slow readers.

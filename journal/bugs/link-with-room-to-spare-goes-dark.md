@@ -1,5 +1,7 @@
 # A link with room to spare goes dark, and stays so
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** An edge's only link carried 1.3 to 1.5 times a channel with two sources. After a join, a stall of 400 ms or a failback, 8 to 26 groups of about 30 were lost, and the link stayed full.
 
 **Cause.** A hedge or a trial halved the active route's share. That route was then late, which caused the next hedge. A watched standby's reports wait in no queue, so it looked

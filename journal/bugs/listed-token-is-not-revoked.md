@@ -1,5 +1,7 @@
 # Some ways of listing a token revoke nothing, and another logs it
 
+**Found by** a tester of access and operations.
+
 **How it showed.** `token=ID`, a URL with `?jwt=`, and `HITLESS_TOKEN=...` revoked nothing, in silence. `revoked-tokens: TOKEN, OTHER` failed the reload with an error that quoted the token, which was still good.
 
 **Cause.** Entries were split only at spaces and commas, and errors quoted values as they stood.

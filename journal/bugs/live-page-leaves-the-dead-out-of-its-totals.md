@@ -1,5 +1,7 @@
 # The live page leaves dead relays, links and sources out of its totals
 
+**Found by** a tester of the live page and the metrics.
+
 **How it showed.** It said "4 of 4" relays above a map with one of five in red, "2 of 2" links with one of three dead, and "6 of 6" sources with two of eight dead.
 
 **Cause.** Each total counted only what the relay could still see, or was still dialling.

@@ -1,5 +1,7 @@
 # The live page blames links for stalled sources, hides the ends of names, and counts HLS oddly
 
+**Found by** a tester of the live page and the metrics.
+
 **How it showed.** With both sources stopped, up to 12 routes were drawn in red over healthy links. On a phone, two long names were cut to the same text. Three HLS players showed as "Viewers 0" and "1 watching".
 
 **Cause.** Every detour that was tried was listed as a failed route; names lost their ends; and nothing said how HLS counts.

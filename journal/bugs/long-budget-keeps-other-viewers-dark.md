@@ -1,5 +1,7 @@
 # One viewer's long budget keeps the other viewers dark
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** On a link of 1.3 times the bitrate, the only source stalled for 5 s and sent its backlog. Viewers with the default budget resumed after 3 to 4 s, or after 8 to 10 s if another viewer there had a budget of 30 s.
 
 **Cause.** The edge asks for everything within the largest budget, and a link sends a feed's groups oldest first.

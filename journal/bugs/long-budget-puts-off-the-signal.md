@@ -1,5 +1,7 @@
 # A stock viewer with a long budget has no signal for 20 s when its line collapses
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** The budget was 20 s, and the line fell to a tenth of the bitrate. `unavailable` came 20 to 22 s after the last group.
 
 **Cause.** The turn waited in a write until the group's deadline, and only a turn can signal.

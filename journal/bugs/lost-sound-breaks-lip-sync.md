@@ -1,5 +1,7 @@
 # Sound that a feed loses puts players out of lip sync for good
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** A receiver lost 0.6 s of sound once. In hls.js the sound was 0.6 s ahead of the picture until the page was reloaded.
 
 **Cause.** ffmpeg stretches a block over the hole, or leaves the hole. Chromium plays decoded sound end to end, whatever its times.

@@ -1,5 +1,7 @@
 # A port rate that was found low stays low, and an idle relay refuses viewers
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** Seven viewers shared a 30 Mbit/s line, and left. The relay then admitted 3 to 7 stock viewers on a fast line, for good.
 
 **Cause.** Only eight probes above the rate within 6 s could raise it, which so few viewers of whole groups never give.

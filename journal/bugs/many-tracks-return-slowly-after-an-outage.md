@@ -1,5 +1,7 @@
 # A viewer of 200 tracks needs 19 s to get them back after an outage
 
+**Found by** a review of the first trial fixes.
+
 **How it showed.** The sources stalled for 30 s, and then came back.
 
 **Cause.** The relay holds each request for 3 s, and the viewer then asks again. That used up the session's allowance, which refills at 20 a second.

@@ -1,5 +1,7 @@
 # A splice that moves the keyframes earlier takes a channel off the air for 26 s
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** Keyframes came at 0, 2, 4, 6, 7.88, 9.88 s and so on, and viewers got `unavailable`.
 
 **Cause.** Numbers go by timestamps, so that a pair agrees, and every later group began 1.88 s into its period. The timetable went by numbers, and called that lateness.

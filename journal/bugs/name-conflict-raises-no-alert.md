@@ -1,5 +1,7 @@
 # A second relay with a name in use raises no alert
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** All its neighbours refused it, which is the usual case, and `hitless_name_conflicts` stayed 0 on every relay.
 
 **Cause.** Only names that were twice in the route table counted, and a relay with no link is in nobody's.

@@ -1,5 +1,7 @@
 # New parameter sets are overwritten with the old ones
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** An H.264 encoder changed its size and sent the new SPS and PPS in one keyframe. Every later group was corrupt: 32 decoder errors in 10 s.
 
 **Cause.** The publisher put the header's sets in front of each keyframe that had none.

@@ -1,5 +1,7 @@
 # After a channel that was too big for the line, the next takes up to 20 s
 
+**Found by** a second judge from outside, with its own workloads.
+
 **How it showed.** Viewers on 2 Mbit/s changed from a 6 Mbit/s channel to one of 1 Mbit/s. Some were told `unavailable`, and logged healthy relays as silent.
 
 **Cause.** Each relay that was asked put a buffer's worth on the one line. The losers of a contest were dropped, but their bytes still had to pass, so the winner seemed silent and they were asked again.

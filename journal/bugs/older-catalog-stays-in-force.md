@@ -1,5 +1,7 @@
 # An older catalog stays in force, or an aborted one destroys the last
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** A source wrote catalogs N and N+1 together, and every viewer was left with N for good. And after a source aborted a catalog's group,
 every joiner got `unavailable` for that track.
 

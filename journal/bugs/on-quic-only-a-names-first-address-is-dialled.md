@@ -1,5 +1,7 @@
 # On QUIC only a name's first address is dialled
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** A name resolved to two relays, and the first was dead. A Go viewer on QUIC or WebTransport was told `unavailable`. With a name server that did not answer, `Publisher.Close` took 10 s.
 
 **Cause.** `net.ResolveUDPAddr` returns one address, and takes no context.

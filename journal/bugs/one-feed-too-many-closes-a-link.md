@@ -1,5 +1,7 @@
 # One feed too many closes a gateway's link, for every channel
 
+**Found by** a second review of the transports and HLS.
+
 **How it showed.** Viewers at four edges asked for tracks that don't exist, and no session or edge passed a limit. The gateway's upstream closed the link with "more than 250000 feeds on one link", and again when it reopened.
 
 **Cause.** Only the receiving end knew the limit, and it took the request for a fault of the peer.

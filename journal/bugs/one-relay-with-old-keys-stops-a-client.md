@@ -1,5 +1,7 @@
 # One relay with old keys stops a source, or a viewer, whose own relay restarts
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A source listed a and b, and b lacked the new key. When a restarted, the source exited as refused. A viewer did the same if a was away for 8 s.
 
 **Cause.** A second rejection by one relay was final for a publisher, and a rejection by every relay within reach for a viewer.

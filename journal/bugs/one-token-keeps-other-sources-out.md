@@ -1,5 +1,7 @@
 # One token keeps every other source out of a relay
 
+**Found by** a tester of access and operations.
+
 **How it showed.** Twenty sessions announced 20,000 channels under one token's prefix. Another channel's source then got no route at that relay. Fourteen such relays would have filled the mesh.
 
 **Cause.** There were limits for a session and for a relay, and none for a token.

@@ -1,5 +1,7 @@
 # Viewers who start in the past make the others skip
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** On a port that was 70% full, two viewers with a 30 s budget kept asking to start 13 groups back. With no fault, over 40 of the 90 others skipped.
 
 **Cause.** A seat pays for one group a period. A backlog was queued as if it were the live group, and in a mover's early slot.

@@ -1,5 +1,7 @@
 # A cut that frames still cross is noticed only when the link closes
 
+**Found by** the developer who was fixing a related bug.
+
 **How it showed.** In the simulator, a link was cut against the flow of frames, behind a round trip of 1.3 s. Playback resumed after just over 3 s.
 
 **Cause.** The link was reported as quiet after 300 ms, but the edge ignored that while frames came, until the link closed 700 ms later. The simulator's heartbeats did not say that an end was deaf.

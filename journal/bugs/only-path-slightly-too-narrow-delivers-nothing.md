@@ -1,5 +1,7 @@
 # An only path that is 5% short delivers nothing
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** A link fell to 95% of a channel. Of 54 groups, 20 came with one source and 7 with two. The channel was then `unavailable` for good, with the link full.
 
 **Cause.** A link dropped only frames that were stale already. So its queue grew until every group began with too little time left, and lost its last frames. The edge

@@ -1,5 +1,7 @@
 # A relay refuses viewers with half of its port free, or movers by a hair
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** `go test ./internal/core/room -seeds 500` failed 16 seeds. Fourteen filled as little as 22% of the port, and two refused two movers each.
 
 | Cause | Fix |

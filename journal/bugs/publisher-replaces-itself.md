@@ -1,5 +1,7 @@
 # A publisher replaces itself, and stops for good
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** Two listed URLs led to one relay. The first connection was held up for 1.5 s, the second took the name, and the publisher returned `ErrReplaced`.
 
 **Cause.** It took every replacement for a rival's.

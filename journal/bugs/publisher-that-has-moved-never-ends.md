@@ -1,5 +1,7 @@
 # A publisher that has moved does not end its channel
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** A publisher's line went silent, it moved, and 9 s later it finished. `Close` returned nil, but viewers got `unavailable`.
 
 **Cause.** The first ingress held the dead connection as a live source for up to 30 s, and then called it lost.

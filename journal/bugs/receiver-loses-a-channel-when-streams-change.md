@@ -1,5 +1,7 @@
 # The receiver recipes lose a channel, or its sound, when the feed's streams change
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** With an idle second sound track in the feed, nothing was published and nothing logged. Sound that moved to another PID never came back.
 
 **Cause.** ffmpeg writes no header until every mapped stream has had a packet, and takes a new PID for a new stream, which is not mapped.

@@ -1,5 +1,7 @@
 # A receiver that starts while cut off from its partner never counts the wraps
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** A site's link came up 8 s after its receiver. The pair stayed 95,442 s apart, and `misaligned`, until somebody restarted the receiver.
 
 **Cause.** The publisher asked once what time the channel carried, by watching it, and was answered by its own first group.

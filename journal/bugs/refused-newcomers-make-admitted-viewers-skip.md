@@ -1,5 +1,7 @@
 # Refused newcomers make admitted viewers skip
 
+**Found by** a tester of crowded relays.
+
 This is open.
 
 **How it shows.** A relay's one core is full of 3 Mbit/s viewers. 6,000 more ask on QUIC within 5 s, and make about 40,000 dials, up to 4,600 a second.

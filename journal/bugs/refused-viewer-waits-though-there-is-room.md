@@ -1,5 +1,7 @@
 # A refused viewer waits up to 30 s though the relay has room again
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** After a few seconds of starvation, viewers had no picture 12 s later. **It is still open for newcomers**, and a crowd's spacing still applies to the others.
 
 **Cause.** The wait after a refusal grew with the time since the last group.

@@ -1,5 +1,7 @@
 # A short pause of the relay is blamed on the viewer's line
 
+**Found by** a second review of the transports and HLS.
+
 **How it showed.** An edge was paused for 3 to 4.6 s while it sent a group. On waking it told 51 of 64 stock viewers on QUIC `unavailable`, though it had a fresh group.
 
 **Cause.** The line's pace was timed from a write before the pause. And acknowledgements that had waited out the pause made the round trip seem 3 to 4 s, half of which came off the budget.

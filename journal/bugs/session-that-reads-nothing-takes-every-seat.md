@@ -1,5 +1,7 @@
 # One session that reads nothing takes every seat
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A session said that it was a mover, subscribed 256 times to one track, and read nothing. It held 232 seats of an 800 Mbit/s relay, and every other viewer was refused.
 
 **Cause.** A seat cost the client nothing, and was kept whether or not its groups were taken.

@@ -1,5 +1,7 @@
 # A group that is known to be short is delivered as whole
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** A stock source declared `frames=50` and finished a group after 15. With no standby, viewers got the 15 as a whole group. So they did with a standby, if an undeclared source cut one of its first groups short.
 
 **Cause.** The ingress only flagged the group, and the edge delivered it once no longer copy came. An estimate of the usual length needs three groups. The simulator's judge excused both.

@@ -1,5 +1,7 @@
 # Undeclared video that stalls on every source never gets a signal
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** Video stopped on both sources while the sound went on. A stock viewer had neither a group nor a signal for 28 s.
 
 **Cause.** Any undeclared track was allowed to rest, and the simulator's judge excused that.

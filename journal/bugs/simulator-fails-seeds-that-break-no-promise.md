@@ -1,5 +1,7 @@
 # The simulator fails seeds that break no promise
 
+**Found by** a review of the breaches that the documents admitted, and of the simulator's failing seeds.
+
 **How it showed.** Five seeds of long sweeps failed, and the relays had done nothing wrong. Each is saved in `internal/check/sim/testdata`.
 
 | Scenario | Cause | Fix |

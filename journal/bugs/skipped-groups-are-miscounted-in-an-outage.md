@@ -1,5 +1,7 @@
 # "Groups skipped" is 0 during an outage, and far too high after it
 
+**Found by** a tester of the live page and the metrics.
+
 **How it showed.** Both sources were dead for 20 s, and the viewer left. The count stayed 0, and jumped to 99 when somebody watched 3 min later, which fired `HitlessGroupsSkipped` for a healthy channel.
 
 **Cause.** An outage was counted only at the next group that somebody watched, and up to that group.

@@ -1,5 +1,7 @@
 # A slow source without timestamps is served however late it runs
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** A lite-04 source of one frame a group ran at half speed, and its groups were delivered 13 s old. A period in its URL was no help.
 
 **Cause.** Its slower arrivals became the new period at once, and contradicted the declared one after three groups.

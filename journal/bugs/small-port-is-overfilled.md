@@ -1,5 +1,7 @@
 # A small port is overfilled, and its viewers skip with no fault
 
+**Found by** a tester of crowded relays.
+
 **Partly open.** All of this is without `egress`.
 
 | How it showed | Cause | Fix | Test, in `internal/core/room` |

@@ -1,5 +1,7 @@
 # A source stays on an ingress that is cut off, and the channel is dark
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** The last source listed two relays. The first lost all its links but still answered the source, so every viewer was `unavailable` for as long as the cut lasted.
 
 **Cause.** A source moved only from a relay that was down, silent or draining.

@@ -1,5 +1,7 @@
 # The Go library hands over stale groups after its machine sleeps
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** After 12 s of suspend a viewer got groups 12 to 13 s old, each with an `Age` of 2 s. The suspend was imitated: the process was paused, and built with a monotonic clock that stood still.
 
 **Cause.** Ages came from the monotonic clock alone, which does not count sleep.

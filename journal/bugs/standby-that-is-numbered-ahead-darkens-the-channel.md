@@ -1,5 +1,7 @@
 # A standby that is numbered a few groups ahead takes a healthy channel off the air
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** The standby restarted three groups ahead. The edge took the main source to be 6 s late and left it. When the standby was stopped, viewers had nothing for 20 s.
 
 **Cause.** Counts within 30 groups were taken to be the same, and the earliest source sets the live edge.

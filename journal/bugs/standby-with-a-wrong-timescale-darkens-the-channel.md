@@ -1,5 +1,7 @@
 # A standby with a wrong timescale takes a sound source off the air for good
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** A standby stated 48 kHz and stamped in 44.1 kHz. Viewers of the main source got 13 groups of 149.
 
 **Cause.** The edge dates each group by the earliest word of any source. That standby's dates ran ever earlier, whether guessed or declared, since a declaration may be out by 5%.

@@ -1,5 +1,7 @@
 # A standby with its languages in another order raises no alarm
 
+**Found by** a tester with real encoders and players.
+
 **How it showed.** Viewers changed language at a failover, and `hitless status` had shown no risk.
 
 **Cause.** A source's health record had each track's format, and not its language.

@@ -1,5 +1,7 @@
 # `hitless status` shows no risk for a standby that has sent nothing
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A backup was restarted, and its feed took 6 s. After 1 s status showed no risk, the operator stopped the main source, and a viewer lost three groups. A misspelt name, or one with a leading slash, printed no channel and exited with 0.
 
 **Cause.** The ingress sent no health record for a source's first 10 s unless it had tracks, and a source with no record counts as a standby. A track that was listed or declared counted as working for 12 s before its first group.

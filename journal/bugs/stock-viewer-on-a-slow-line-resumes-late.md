@@ -1,5 +1,7 @@
 # A stock viewer on a slow line resumes late after a fault early in a group
 
+**Found by** the developer who was fixing a related bug.
+
 **Open.** It is the price of [keeping unfinished groups from stock viewers](stock-viewer-reads-a-group-that-is-withdrawn.md).
 
 **The arithmetic.** Nothing may go before the group is whole. So playback resumes after the rest of the group, the standby's lag and its way to the edge, the line's time for a group, and half a round trip.

@@ -1,5 +1,7 @@
 # A stock viewer reads most of a group that is then withdrawn
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** The main source died early in a group, and the standby 2 s later. A stock player on a line of four times the bitrate read 42 to 48 of 50 frames, and then a reset.
 With no fault at all, a stock joiner on a slow line read an eighth of its first group, and then a reset.
 

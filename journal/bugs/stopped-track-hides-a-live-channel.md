@@ -1,5 +1,7 @@
 # One stopped track hides a live channel for five minutes
 
+**Found by** a review of the core, before the fixes began.
+
 **How it showed.** An edge's only viewer had a track that the source stopped sending. The edge withdrew the whole channel, so stock players waited and HLS answered 503, though the video was live.
 
 **Cause.** "Every watched track has stopped" was taken for "the channel has stopped".

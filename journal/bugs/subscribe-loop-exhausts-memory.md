@@ -1,5 +1,7 @@
 # One viewer's loop of subscribing and leaving runs a relay out of memory
 
+**Found by** a tester of access and operations.
+
 **How it showed.** One session took a relay past 1 GiB in 5 s, with 188,000 requests.
 
 **Cause.** A request waited for the session's rate limiter before it was counted. Its stream had ended, so the transport's limit on streams did not bound it either.

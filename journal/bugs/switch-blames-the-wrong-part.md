@@ -1,5 +1,7 @@
 # A switch blames the wrong relay or link, or forgets which it was
 
+**Found by** a tester of the live page and the metrics.
+
 **How it showed.** When a relay died a second time, its first switch named nothing. A drain read as a failed link, a source's death as that of a relay killed 3 s later, and the death of both ingresses as nobody's.
 
 **Cause.** The blame was worked out at each request, from each part's latest failure within 5 s of the switch, whatever its cause. After an outage, the switch comes long after the failure.

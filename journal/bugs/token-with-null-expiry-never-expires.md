@@ -1,5 +1,7 @@
 # A token with `"exp": null` never expires
 
+**Found by** a tester of access and operations.
+
 **How it showed.** JavaScript writes that for `NaN`. A token with `"aud": []` was taken too, by any mesh.
 
 **Cause.** The JWT library reads null, and an empty list, as an absent claim.

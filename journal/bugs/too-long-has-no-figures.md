@@ -1,5 +1,7 @@
 # A `too long` signal has no figures
 
+**Found by** the check of the promises from outside.
+
 **How it showed.** Its detail was empty in 10 of 14 signals.
 
 **Cause.** The figures come in a notice, which the subscription's reset overtakes.

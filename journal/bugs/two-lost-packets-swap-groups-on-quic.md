@@ -1,5 +1,7 @@
 # Two lost packets swap groups on QUIC
 
+**Found by** a second review of the transports and HLS.
+
 **How it showed.** After a backlog and two chosen losses, a stock viewer had group 2 whole 90 ms before group 1.
 
 **Cause.** A backlog's FINs are set together, to share one packet. A repair went first, and left room for only some of them. That packet was lost, and the next was not.

@@ -1,5 +1,7 @@
 # One source's unfinished frames run a relay out of memory
 
+**Found by** a tester of access and operations.
+
 **How it showed.** A source left groups open one byte short of an 8 MiB frame. A relay with 1 GiB was killed after about 110 of them.
 
 **Cause.** A frame was counted only once it was whole, in its feed's cache.

@@ -1,5 +1,7 @@
 # A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port
 
+**Found by** a review of viewers' sessions and the transports.
+
 **How it showed.** 93 viewers on 70% of a port each changed channel once. When the sources stalled, 26 to 28 froze. And all 200 of a crowd got in on a channel's sound, and then had its picture on a port for 100.
 
 **Cause.** Any session that had been admitted once counted as a mover. That capped its slot at 500 ms, so its hold was too short, and spared it the slow start.

@@ -1,5 +1,7 @@
 # `go test` passes when a run of test/promises is void
 
+**Found by** a review of the project's own checks.
+
 **How it showed.** A run whose only breaches were near a hiccup of the recorder was skipped, which passes. A viewer could be dark for the rest of a run, and a hiccup of 0.1 s at the start made that void.
 
 **Cause.** One outage was one finding, judged at its first moment; and a void run was skipped even in a full check.

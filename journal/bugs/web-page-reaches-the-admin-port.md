@@ -1,5 +1,7 @@
 # A web page can get past the admin port's guard
 
+**Found by** a tester of access and operations.
+
 **How it showed.** The check of `Host` was skipped unless `User-Agent` began with `Mozilla/`, and a request from another site could start `/debug/pprof/trace`.
 
 **Cause.** The guard trusted a header that a page may set, and ignored where a request came from.

@@ -1,5 +1,7 @@
 # After a move, the Go library gives timestamps with the wrong timescale
 
+**Found by** a tester of the client libraries.
+
 **How it showed.** A viewer moved from a relay that counted at 48,000 to one that counted at 44,100, and `Group.Timescale` stayed at 48,000.
 
 **Cause.** Only the first relay was asked. The browser library always asked each.
