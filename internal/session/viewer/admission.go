@@ -52,28 +52,27 @@ func (s *subscription) admit(v *view) bool {
 	}
 	// Sound is no ticket for a picture. A session that has just come is still a newcomer for that, and any waits for the slow start.
 	const newFor = 10 * time.Second
-	hub, grows := s.viewer.hub, s.grows(v)
+	grows := s.grows(v)
 	mover := s.isMover() && (!grows || s.firstAsked.Sub(s.viewer.began) > newFor)
 	var patience time.Duration
 	switch {
 	case !s.mayAskForSeat(v.rate):
 		patience = unreadPatience
 	case s.returnToSeat():
-		s.sitDown(v)
-		return true
-	case !mover || grows:
-		hub.meter.locked(func(r *room.Room, now time.Time) { patience = r.Patience(now) })
+	default:
+		patience = s.takeSeat(v, mover, !mover || grows)
 	}
 	switch {
+	case s.admitted:
+		s.sitDown(v)
+		return true
 	case time.Since(s.firstAsked) < patience:
 		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
-	case patience > 0 || hub.lagging(mover) || !s.viewer.admitted.Load() && hub.memory.left(mover) < 0 || !s.takeSeat(v, mover):
+	default:
 		s.refuse()
 	}
-	if !s.admitted {
-		s.countUnread(0)
-	}
-	return s.admitted
+	s.countUnread(0)
+	return false
 }
 
 // grows reports whether the subscription is far larger than any that the session has had, here or on another relay.
@@ -81,21 +80,27 @@ func (s *subscription) grows(v *view) bool {
 	return s.terms.Start == 0 && !s.viewer.Mover && v.rate > 2*float64(s.viewer.largest.Load())
 }
 
-func (s *subscription) takeSeat(v *view, mover bool) bool {
+// takeSeat admits the subscription if there is room. One that is paced by the slow start may instead be told how long it is
+// worth waiting. Both are decided under one lock, or a turn on each core would pass the slow start on the same figure.
+func (s *subscription) takeSeat(v *view, mover, paced bool) (patience time.Duration) {
 	hub := s.viewer.hub
 	t := s.tariff()
 	price := t.price(v, hub.started)
 	price.Untimed = s.terms.Start == 0 && s.viewer.admitted.Load()
+	strained := hub.lagging(mover) || !s.viewer.admitted.Load() && hub.memory.left(mover) < 0
 	hub.meter.locked(func(r *room.Room, now time.Time) {
+		if paced {
+			patience = r.Patience(now)
+		}
+		if patience > 0 || strained {
+			return
+		}
 		if s.track.classes[t] == nil {
 			s.track.classes[t] = new(room.Class)
 		}
 		s.seat, s.admitted = r.Admit(s.track.classes[t], price, mover, now)
 	})
-	if s.admitted {
-		s.sitDown(v)
-	}
-	return s.admitted
+	return patience
 }
 
 func (s *subscription) tariff() tariff { return tariff{s.viewer.Session.Kind(), s.delivery == whole} }

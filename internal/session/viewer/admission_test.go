@@ -143,3 +143,19 @@ func TestHandshakesDoNotGiveWayToOtherNewcomers(t *testing.T) {
 		}
 	})
 }
+
+// The slow start begins at 100 Mbit/s, and the viewer who passes that is let in too.
+func TestTurnsOnManyCoresDoNotSlipPastTheSlowStartTogether(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	for range 50 {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink := r.sink("video")
+			for range 200 {
+				r.connect(0, false).subscribe("video", lite.Terms{})
+			}
+			if play(sink, 0, 0); r.hub.Stats().Groups != 34 {
+				r.Errorf("%d viewers of 3 Mbit/s got in at once", r.hub.Stats().Groups)
+			}
+		})
+	}
+}
