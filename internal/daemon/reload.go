@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"os"
 	"reflect"
 	"slices"
@@ -40,7 +41,9 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 func (d *daemon) reload(first, asked bool) {
 	s, mesh, err := d.input.Resolve()
 	if err == nil && mesh != nil && !asked {
-		err = mesh.CheckWhole(d.mesh, s.Name)
+		if err = mesh.CheckWhole(d.mesh, s.Name); err != nil && !s.Dev {
+			err = errors.Join(err, d.revokeToo(s.RevokedTokens))
+		}
 	}
 	if err == nil {
 		d.watch(s)
@@ -76,6 +79,18 @@ func (d *daemon) reload(first, asked bool) {
 			d.log.Warn("a changed setting waits for a restart", "key", key)
 		}
 	}
+}
+
+// revokeToo adds to the revocations in force, which is safe even from half a file.
+func (d *daemon) revokeToo(tokens []string) error {
+	s := d.settings
+	s.RevokedTokens = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.RevokedTokens, tokens))))
+	if err := d.auth.Reload(s.Auth()); err != nil {
+		return err
+	}
+	d.relay.CloseRevoked()
+	d.adopt(s, d.mesh)
+	return nil
 }
 
 func (d *daemon) watch(s config.Settings) {

@@ -42,6 +42,34 @@ func TestARevokedSourceLeavesTheAir(t *testing.T) {
 	}
 }
 
+func TestAFileThatMayBeCutShortStillRevokesAndLiftsNothing(t *testing.T) {
+	o := operate(t, "", "a,b")
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	_, rest, _ := strings.Cut(string(file), "\n")
+	tokens := []string{o.run("token", "--publish", "news"), o.run("token", "--publish", "news")}
+	refused := func(source *client.Publisher) {
+		t.Helper()
+		select {
+		case <-source.Done():
+		case <-meshtest.Context(t).Done():
+		}
+		if !errors.Is(source.Err(), client.ErrRefused) {
+			t.Fatalf("the revoked source got %v", source.Err())
+		}
+	}
+	// The second edit drops the revocation that ended the file.
+	for _, token := range tokens {
+		source := o.publish("news", "main", 0, o.reach(token, "a"))
+		o.WaitRoutes("b", "news", 1)
+		o.rewrite(rest + "defaults:\n  revoked-tokens:\n    - " + token + "\n")
+		refused(source)
+		o.WaitRoutes("b", "news", 0)
+	}
+	o.awaitText("a", "/status", "may have been cut short")
+	refused(o.publish("news", "main", 0, o.reach(tokens[0], "a")))
+}
+
 func TestAPublicCertificateKeepsThoseWhoTrustTheMesh(t *testing.T) {
 	web := auth.Mesh(t.TempDir())
 	if err := errors.Join(web.Init(), web.IssueRelay("www", nil)); err != nil {

@@ -121,18 +121,24 @@ func (m *Mesh) lostLink(old *Mesh, relay string) string {
 
 func (l Link) ends() [2]string { return [2]string{min(l.A.Name, l.B.Name), max(l.A.Name, l.B.Name)} }
 
+// lostRevocation goes by the order too: an entry was dropped on purpose if one that came after it is left.
 func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 	s, _ := m.Settings(relay)
 	revoked := auth.RevokedIDs(s.RevokedTokens)
-	lifts := func(entries []entry) bool {
-		for id := range auth.RevokedIDs(valuesOf(entries, revokedKey)) {
-			if !revoked[id] {
-				return true
+	lifts := func(before, after []entry) bool {
+		for _, value := range slices.Backward(valuesOf(before, revokedKey)) {
+			if slices.Contains(valuesOf(after, revokedKey), value) {
+				break
+			}
+			for id := range auth.RevokedIDs([]string{value}) {
+				if !revoked[id] {
+					return true
+				}
 			}
 		}
 		return false
 	}
-	if m.open("defaults", revokedKey) && lifts(old.defaults) || m.open("relays", relay, revokedKey) && lifts(old.Relay(relay).entries) {
+	if m.open("defaults", revokedKey) && lifts(old.defaults, m.defaults) || m.open("relays", relay, revokedKey) && lifts(old.Relay(relay).entries, m.Relay(relay).entries) {
 		return "ends without a token that is revoked"
 	}
 	return ""

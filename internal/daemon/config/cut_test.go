@@ -69,17 +69,18 @@ func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 		edit   []string
 		atOnce bool
 	}{
-		"the last relay":                     {orders[0], dropC, true},
-		"the last relay, after the links":    {orders[1], dropC, true},
-		"the first link":                     {orders[0], []string{"  - between: [a, b]\n", ""}, true},
-		"one end of the last link":           {relaysPart + "  d:\nlinks:\n  - between: [a, b, c, d]\n", []string{"c, d]", "c]"}, false},
-		"the last revocation":                {orders[0], []string{"    - SECOND\n", ""}, true},
-		"the revocations, for an empty list": {orders[3], []string{"\n    - FIRST\n    - SECOND", " []"}, true},
-		"a revocation added with no newline": {orders[3], []string{"SECOND\n", "SECOND\n    - THIRD"}, true},
-		"a revocation that ends the file":    {orders[3], []string{"    - SECOND\n", ""}, false},
-		"a relay that ends the file":         {relaysPart, dropC, false},
-		"a link that ends the file":          {orders[0], []string{"  - between: [a, c]\n", ""}, false},
-		"the relay's own public list":        {"defaults: {public: [/]}\nrelays:\n  a:\n    public: []\n", []string{"    public: []\n", ""}, false},
+		"the last relay":                        {orders[0], dropC, true},
+		"the last relay, after the links":       {orders[1], dropC, true},
+		"the first link":                        {orders[0], []string{"  - between: [a, b]\n", ""}, true},
+		"one end of the last link":              {relaysPart + "  d:\nlinks:\n  - between: [a, b, c, d]\n", []string{"c, d]", "c]"}, false},
+		"the last revocation":                   {orders[0], []string{"    - SECOND\n", ""}, true},
+		"the revocations, for an empty list":    {orders[3], []string{"\n    - FIRST\n    - SECOND", " []"}, true},
+		"a revocation added with no newline":    {orders[3], []string{"SECOND\n", "SECOND\n    - THIRD"}, true},
+		"the first revocation of the last list": {orders[3], []string{"    - FIRST\n", "", "SECOND\n", "SECOND\n    - THIRD\n"}, true},
+		"a revocation that ends the file":       {orders[3], []string{"    - SECOND\n", ""}, false},
+		"a relay that ends the file":            {relaysPart, dropC, false},
+		"a link that ends the file":             {orders[0], []string{"  - between: [a, c]\n", ""}, false},
+		"the relay's own public list":           {"defaults: {public: [/]}\nrelays:\n  a:\n    public: []\n", []string{"    public: []\n", ""}, false},
 	} {
 		inForce, edited := mustParse(t, c.old), strings.NewReplacer(c.edit...).Replace(c.old)
 		if err := mustParse(t, edited).CheckWhole(inForce, "a"); (err == nil) != c.atOnce {

@@ -1,0 +1,13 @@
+# Dropping an old revocation blocks the new one in the same edit
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A mesh file with no end marker ended in its list of revocations. One edit dropped the first and added another. The relay said that the file might have been cut short, and the newly revoked source stayed on the air.
+
+**Cause.** The [guard against half a file](half-a-mesh-file-is-obeyed.md) doubted any revocation that was dropped from the last list, and a file in doubt changed nothing.
+
+**Fix.** An entry was dropped on purpose if one that came after it is left. A file that is still in doubt adds its revocations to those in force, and the credentials are read again.
+
+**Tests.** `TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker` in `internal/daemon/config`, and `TestAFileThatMayBeCutShortStillRevokesAndLiftsNothing` in test/e2e.
+
+**Cost.** Without the end marker, a list that is reordered and cut in one copy can lose an entry.
