@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -126,17 +126,124 @@ func TestStateDoesNotGoBackToAPausedSources(t *testing.T) {
 	}
 }
 
-// Nobody at the edge watches media, so it cannot tell that the standby is paused.
+// twoWithCatalogs returns sources whose ingresses take their video, though nobody watches it. Each has sent version 1.
+func twoWithCatalogs(m *mesh) (main, backup *encoder) {
+	main = m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {declared: true}})
+	backup = m.encode("in2", "news", "backup", 100, map[string]*encoded{"video": {declared: true}})
+	for _, e := range []*encoder{main, backup} {
+		e.Declare("video", media.Declaration{Period: 2 * time.Second, Whole: true})
+	}
+	m.run(100 * time.Millisecond)
+	main.state("+1 .1")
+	backup.state("+1 .1 _ _ _ _ _")
+	return main, backup
+}
+
+// The standby is paused, and misses a change. The main source then crashes.
 func TestStateDoesNotGoBackWhereNoMediaIsWatched(t *testing.T) {
-	knownbug.Always(t, `the viewer has "version 1"`)
+	for name, c := range map[string]struct {
+		joinsLate    bool
+		beforeCrash  time.Duration
+		woken, after string
+	}{
+		"the standby catches up":          {false, 2 * time.Second, "+2 .2", "version 2"},
+		"the standby is different":        {false, 2 * time.Second, "", "version 1"},
+		"it all happens at once":          {false, 100 * time.Millisecond, "+2 .2", "version 2"},
+		"the edge hears of both together": {true, 2 * time.Second, "+2 .2", "version 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			main, backup := twoWithCatalogs(m)
+			var s *screen
+			if !c.joinsLate {
+				s = m.watch("edge", "news", catalog.Track)
+				m.run(time.Second)
+			}
+			backup.gone = true
+			main.state("+2 .2")
+			if m.run(c.beforeCrash); c.joinsLate {
+				s = m.watch("edge", "news", catalog.Track)
+				m.run(time.Second)
+			}
+			seen := len(s.groups)
+			main.leave(false)
+			if m.run(20 * time.Second); s.text() != "version 2" || len(s.groups) > seen {
+				t.Errorf("while the standby is paused the viewer has %q", s.text())
+			}
+			backup.gone, backup.tracks["video"].open = false, false
+			m.run(300 * time.Millisecond)
+			backup.state(c.woken)
+			if m.run(4 * time.Second); s.text() != c.after || c.after == "version 2" && len(s.groups) > seen || len(s.signals) > 0 {
+				t.Errorf("once it is back the viewer has %q, after %d more; signals: %v", s.text(), len(s.groups)-seen, s.signals)
+			}
+		})
+	}
+}
+
+// A standby that has been running all along has missed nothing, however old its catalog is.
+func TestARunningStandbysStateFollowsAtOnce(t *testing.T) {
 	m := pair(t)
-	main, backup := m.encode("in1", "news", "main", 0, nil), m.encode("in2", "news", "backup", 100, nil)
+	main, _ := twoWithCatalogs(m)
 	s := m.watch("edge", "news", catalog.Track)
-	m.run(time.Second)
-	backup.state("+1 .1")
-	main.state("+1 .1 _ _ +2 .2 _ _")
+	main.state("+2 .2 _ _ _")
 	main.leave(false)
-	if m.run(time.Second); s.text() != "version 2" {
+	if m.run(100 * time.Millisecond); s.text() != "version 1" {
 		t.Errorf("the viewer has %q", s.text())
+	}
+}
+
+// The standby changes its catalog. A viewer who comes from another edge may have seen that, if the main source is paused.
+func TestAnEdgeDoesNotStartOnTheStateOfAPausedSource(t *testing.T) {
+	for paused, want := range map[bool]string{true: "version 2", false: "version 1"} {
+		m := pair(t)
+		main, backup := twoWithCatalogs(m)
+		main.gone = paused
+		backup.state("+2 .2 _ _")
+		s := m.watch("edge", "news", catalog.Track)
+		if m.run(time.Second); len(s.groups) != 1 || s.text() != want {
+			t.Errorf("paused=%v: %d catalogs came, the last %q", paused, len(s.groups), s.text())
+		}
+	}
+}
+
+// A change comes by one of two paths to a source. That path then breaks, and the other is still held up.
+func TestStateDoesNotGoBackToASlowerPaths(t *testing.T) {
+	for _, ways := range [][2]string{{"t1", "t2"}, {"t2", "t1"}} {
+		slow, fast := ways[0], ways[1]
+		m := newMesh(t, "edge", "t1", "t2", "in")
+		for _, transit := range ways {
+			m.link("edge", transit)
+			m.link(transit, "in")
+		}
+		m.run(22 * time.Second)
+		e, s := m.encode("in", "news", "main", 0, nil), m.watch("edge", "news", catalog.Track)
+		m.run(time.Second)
+		e.state("+1 .1 _")
+		m.heldUp[[2]string{"in", slow}] = m.now.Add(time.Minute)
+		if e.state("+2 .2 _"); s.text() != "version 2" {
+			t.Errorf("while %s is slow the viewer has %q", slow, s.text())
+		}
+		m.at("edge").LinkDown(m.now, fast)
+		m.at(fast).LinkDown(m.now, "edge")
+		if m.run(3 * time.Second); s.text() != "version 2" {
+			t.Errorf("once %s is lost the viewer has %q", fast, s.text())
+		}
+	}
+}
+
+// The viewer has seen a change, and moves once the source that made it is gone. Its new edge finds only the paused standby.
+func TestStateDoesNotGoBackAtAnEdgeThatNeverSawTheChange(t *testing.T) {
+	m := pair(t)
+	main, backup := twoWithCatalogs(m)
+	backup.gone = true
+	main.state("+2 .2 _ _")
+	main.leave(false)
+	s := m.watch("edge", "news", catalog.Track)
+	if m.run(9 * time.Second); s.text() != "" || s.now != port.Unavailable {
+		t.Errorf("while the standby is paused the viewer gets %q; signals: %v", s.text(), s.signals)
+	}
+	backup.gone, backup.tracks["video"].open = false, false
+	if m.run(3 * time.Second); s.text() != "version 1" || s.now != port.Flowing {
+		t.Errorf("once it is back the viewer has %q; signals: %v", s.text(), s.signals)
 	}
 }

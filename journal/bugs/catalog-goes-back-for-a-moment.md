@@ -1,19 +1,26 @@
 # A catalog goes back to an older version for a moment
 
-**Found by** the check of the promises from outside.
+**Found by** the check of the promises from outside. A tester who read the first fix found the case of two paths.
 
-**How it showed.** When the supplier was lost, viewers got the older catalog of a source that was paused or out of reach, for 0.1 to 2 s. So did a viewer who moved to an edge that was cut off.
+**How it showed.** When the supplier was lost, viewers got the older catalog of a source that was paused or out of reach, for 0.1 to 2 s.
+So did a viewer who moved to an edge that was cut off, and one whose edge lost the faster of two paths to one source.
 
-**Cause.** A source that supplied no media ranked above none.
+**Cause.** An edge served the latest catalog of its best route. Sources number their catalogs independently, and a state track rests,
+so it knew neither which of two was the older nor whether a source was still running.
 
-**Fix.** A source whose catalog came over a second before the one in force may have missed a change. Its catalog waits until it supplies media, or until the media is unavailable.
-An edge that is cut off, or has no source, gives no state to a viewer who was already watching.
+**Fix.** The ingress supplies both facts. It dates a state group by its arrival, and reports on a state track that the source's media has gone silent.
 
-Holding it back only after the supplier had been seen to change its own was tried, and missed a change that came with a failover.
+- A catalog that is older than the one in force waits until its source is seen to have been running since, or supplies media.
+- One connection's catalogs are served only in rising order, whichever path brings them.
+- An edge starts on a silent source's catalog only if it has no newer one, and no source is lost.
+- An edge that is cut off, or has no source, gives no state to a viewer who was already watching.
 
-**Tests.** `TestStateDoesNotGoBackToAPausedSources` and `TestStateDoesNotGoBackToTheSourceThatWasLeft` in `internal/core`; `TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`.
+Two rules were tried first. Holding a catalog back only after the supplier had changed its own missed a change that came with a failover.
+Holding it until its source supplied media did nothing where no media was watched, and put a sound standby's catalog after its first group.
 
-**Cost.** If a standby's catalog really is different, and older, it follows that standby's first group.
+**Tests.** `TestStateDoesNotGoBack*`, `TestAnEdgeDoesNotStartOnTheStateOfAPausedSource` and `TestARunningStandbysStateFollowsAtOnce` in `internal/core`;
+`TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`.
 
-**Still open.** An edge where nobody watches the channel's media cannot tell a paused source from one whose catalog differs, and changes at once. Nor can an edge that first hears of both catalogs after the change.
-Sources number their catalogs independently, so nothing orders them. `TestStateDoesNotGoBackWhereNoMediaIsWatched` is marked as expected to fail.
+**Cost.** A flag in `Progress`, in protocol version 4. A failover within 1.5 s of a change delays the standby's older catalog by the rest of that time.
+While one source is lost and the other is stalled, an edge that has not yet served the catalog says `unavailable` for it, as for the media.
+A source that sends no media is never seen to be paused.

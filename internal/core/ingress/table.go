@@ -58,6 +58,7 @@ type Table struct {
 	vacant   map[place]vacancy
 	timed    []*track // those with something to do later
 	ticked   time.Time
+	listened time.Time
 	serial   uint64
 	pulls    uint64
 }
@@ -159,6 +160,10 @@ func (t *Table) Tick(now time.Time) {
 	if now.Unix() != t.ticked.Unix() {
 		t.forgetVacancies(now)
 	}
+	if now.Sub(t.listened) >= listenEvery {
+		t.listened = now
+		t.listen(now)
+	}
 	t.ticked = now
 	t.timed = slices.DeleteFunc(t.timed, func(k *track) bool {
 		k.timed = k.tick(now)
@@ -187,6 +192,7 @@ type Source struct {
 	puller   port.Puller
 	gone     bool
 	declared map[string]media.Declaration // by track
+	silence
 }
 
 // track returns the named track if this source is being asked for it.
@@ -232,6 +238,9 @@ func (s *Source) Born(track string, seq media.Seq, born time.Time) {
 // Frame adds a frame to an open group.
 func (s *Source) Frame(now time.Time, track string, seq media.Seq, f media.Frame) {
 	if k, g := s.group(track, seq); g != nil {
+		if !k.feed.HoldsState() {
+			s.heard = now
+		}
 		k.frame(now, g, f)
 	}
 }

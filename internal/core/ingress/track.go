@@ -55,6 +55,7 @@ type track struct {
 // group is a group that the source has begun.
 type group struct {
 	seq       media.Seq
+	begun     time.Time
 	stated    time.Time // its birth, if the source gave that
 	announced bool      // Begin has gone out, which waits for the first timestamp
 	ended     bool      // End is waiting for the estimator
@@ -138,7 +139,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		k.rest, k.repullAt = 0, time.Time{}
 		k.start(now, k.report.Info)
 	}
-	g := &group{seq: seq, guess: guess.NewGroup(seq)}
+	g := &group{seq: seq, begun: now, guess: guess.NewGroup(seq)}
 	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
 		k.giveUp(now, k.open[i])
 	}
@@ -189,6 +190,9 @@ func (k *track) dated(g *group) bool { return k.declared.believed() && !g.stated
 // birth returns when g began, given the estimate. A period alone can't date a group that was late
 // from the start, so the earlier answer wins.
 func (k *track) birth(g *group, guessed time.Time) time.Time {
+	if k.feed.HoldsState() {
+		return g.begun // its timestamps need not be times at all
+	}
 	// Timestamps that run slower than the period have a wrong timescale, and would make each group seem later than the last.
 	d, estimate := &k.declared, k.guess.Timing()
 	offRate := estimate.Steady && !k.report.Unstamped && estimate.Period < d.Period-d.Period/100
@@ -330,6 +334,7 @@ func (k *track) close(g *group) {
 
 func (k *track) send(now time.Time) {
 	k.reported, k.unsent = now, false
+	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState()
 	k.feed.Apply(now, wire.Progress{Report: k.report})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // highestState leaves room to number a state track upwards, within moq-lite's 62 bits.
@@ -18,10 +19,28 @@ const highestState = 1 << 61
 // is numbered upwards.
 type stateGroup struct {
 	copy      *feed.Copy
-	source    sourceID
-	merged    bool // copy is the edge's own work
+	inForce   version // the latest that the sink has whole: this one, or else an earlier
+	merged    bool    // copy is the edge's own work
 	seq       media.Seq
 	delivered bool
+}
+
+// version is one source's group of a state track. Its birth is when it reached the ingress.
+type version struct {
+	*feed.Copy
+	source sourceID
+}
+
+func (c *candidate) version() version { return version{c.latest(), c.source} }
+
+// supersedes reports whether v is a later group than other from the same connection, as when paths differ in delay.
+func (v version) supersedes(other version) bool {
+	return v.Copy != nil && v.Whole && v.source == other.source && v.Life == other.Life && v.Seq > other.Seq
+}
+
+// follows reports whether v came after other, from another source. Their numbers say nothing.
+func (v version) follows(other version) bool {
+	return v.Copy != nil && v.Whole && v.source != other.source && v.Born.After(other.Born)
 }
 
 // stepState serves the latest group of the best source that supplies any of the
@@ -48,10 +67,12 @@ func (s *Splicer) stepState(now time.Time) {
 	otherAuthor := shown != nil && (shown.copy.Life != g.Life || (merged || shown.merged) && shown.copy != g)
 	if shown == nil || otherAuthor || shown.copy.Seq != g.Seq {
 		if otherAuthor && shown.delivered && samePayloads(shown.copy, g) {
-			shown.source = from.source
+			if g.Whole {
+				shown.inForce = from.version()
+			}
 			return // another source says the same, as far as it has got
 		}
-		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), source: from.source, merged: merged}
+		shown = &stateGroup{seq: max(min(g.Seq, highestState), o.next), inForce: s.inForce(), merged: merged}
 		s.latestOfState, o.next = shown, shown.seq+1
 		o.cut(s.sink)
 	}
@@ -69,17 +90,38 @@ func (s *Splicer) stepState(now time.Time) {
 	o.pump(s.sink)
 	if g.Whole {
 		s.sink.Deliver(&media.Group{Seq: shown.seq, Born: now, Source: from.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
-		shown.delivered = true
+		shown.delivered, shown.inForce = true, from.version()
 		o.forgetOpen()
 	}
 }
 
-// wouldGoBack reports whether a source may have missed the last change of state, as one that is paused or out of reach does.
-// Its state then waits until it supplies media, or until the media is unavailable and it is simply the best that is left.
+func (s *Splicer) inForce() version {
+	if s.latestOfState == nil {
+		return version{}
+	}
+	return s.latestOfState.inForce
+}
+
+// absent reports whether a source is paused or out of reach, as far as its state track's reports tell.
+func (c *candidate) absent() bool { return !c.live() || c.report.Silent || c.report.Doubt }
+
+// absenceShown is the time in which that is reported.
+const absenceShown = wire.SilentAfter + 500*time.Millisecond
+
+// wouldGoBack reports whether a route may have missed the last change of state. Another source's older state waits until that
+// source is seen to have been running since, or supplies media.
 func (s *Splicer) wouldGoBack(now time.Time, from *candidate) bool {
-	shown := s.latestOfState
-	return shown != nil && shown.delivered && shown.source != from.source && from.latest().Grew.Before(shown.copy.Grew.Add(-time.Second)) &&
-		s.channel.lead != from.source && now.Sub(s.channel.flowing) < unavailableAfter+lastChance
+	last, next := s.inForce(), from.version()
+	switch {
+	case last.Copy == nil:
+		return from.report.Silent && s.channel.Lost() // a viewer who has moved here may have had the lost source's
+	case !last.follows(next):
+		return last.supersedes(next)
+	case s.channel.lead == from.source && s.channel.flowing.After(last.Born):
+		return false
+	default:
+		return from.absent() || now.Sub(last.Born) < absenceShown
+	}
 }
 
 // stateServed reports whether the sink has the state. A source may leave its group open for
@@ -91,8 +133,11 @@ func (s *Splicer) stateServed(now time.Time) bool {
 
 func (s *Splicer) stateRank(c *candidate) int {
 	supplies := s.channel.suppliers.has(c.source) || len(s.channel.suppliers.of) == 0 && c.source == s.channel.lead
+	anyOther := func(than func(version, version) bool) bool {
+		return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.live() && than(other.version(), c.version()) })
+	}
 	switch {
-	case !c.live():
+	case !c.live() || anyOther(version.supersedes) || !supplies && c.absent() && anyOther(version.follows):
 		return 0
 	case supplies && c.latest().Whole:
 		return 4

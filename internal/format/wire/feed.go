@@ -91,7 +91,12 @@ type Report struct {
 	Slip time.Duration
 	// Backlog is known only while the feed is Timed.
 	Backlog Backlog
+	// Silent is for state tracks: the source's media has stopped, so it may have missed a change.
+	Silent bool
 }
+
+// SilentAfter is the least time without a frame for which a source is reported Silent.
+const SilentAfter = time.Second
 
 // The messages below travel downstream, on a media connection, and keep their
 // order within a feed.

@@ -277,7 +277,7 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
-	backlog := m.Backlog != Backlog{}
+	backlog := m.Backlog != Backlog{} || m.Silent
 	if c.optional(m.Basis != media.Guessed || m.Slip != 0 || backlog) {
 		number(c, &m.Basis, media.Contradicted)
 		c.duration(&m.Slip, time.Millisecond)
@@ -285,7 +285,7 @@ func (m *Progress) code(c *coder) kind {
 	if c.optional(backlog) {
 		c.duration(&m.Backlog.Wait, time.Millisecond)
 		number(c, &m.Backlog.Link, MaxHops)
-		c.flags(&m.Backlog.Shed, &m.Backlog.Blind)
+		c.flags(&m.Backlog.Shed, &m.Backlog.Blind, &m.Silent)
 	}
 	if c.reading && m.Life != 0 && m.Timescale == 0 {
 		c.fail("a track's timescale is 0")

@@ -12,7 +12,7 @@ const (
 // nothing. Each version only adds to the last, so one reader serves all.
 func ForVersion(m Message, version uint64) Message {
 	if version < 4 {
-		m = withoutBacklogs(m)
+		m = forVersion3(m)
 	}
 	if _, ok := m.(Site); ok && version < 3 {
 		return nil
@@ -45,7 +45,7 @@ func ForVersion(m Message, version uint64) Message {
 	return m
 }
 
-func withoutBacklogs(m Message) Message {
+func forVersion3(m Message) Message {
 	switch m := m.(type) {
 	case Mark:
 		return nil
@@ -56,7 +56,7 @@ func withoutBacklogs(m Message) Message {
 		m.Want.Timed, m.Want.Need, m.Want.Omit = false, 0, Range{}
 		return m
 	case Progress:
-		m.Backlog = Backlog{}
+		m.Backlog, m.Silent = Backlog{}, false
 		return m
 	default:
 		return m

@@ -136,6 +136,7 @@ func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
 		{Update{Want: want}, Update{Want: Want{Carry: true}}},
 		{Subscribe{Want: want}, Subscribe{Want: Want{Carry: true}}},
 		{Progress{Report: Report{Backlog: Backlog{Wait: time.Second, Link: 1, Shed: true, Blind: true}}}, Progress{}},
+		{Progress{Report: Report{Silent: true}}, Progress{}},
 	} {
 		if !reflect.DeepEqual(ForVersion(c.full, 3), c.old) || !reflect.DeepEqual(ForVersion(c.full, 4), c.full) {
 			t.Errorf("%T goes to the wrong versions", c.full)
