@@ -247,3 +247,26 @@ func TestStateDoesNotGoBackAtAnEdgeThatNeverSawTheChange(t *testing.T) {
 		t.Errorf("once it is back the viewer has %q; signals: %v", s.text(), s.signals)
 	}
 }
+
+// The main source is paused, and only the standby lists a new track. The merged catalog must not lose that with the standby.
+func TestStateDoesNotGoBackByAMerge(t *testing.T) {
+	m := pair(t)
+	main, backup := twoWithCatalogs(m)
+	main.describe(2, "video", 0)
+	backup.describe(2, "video", 0)
+	s := m.watch("edge", "news", catalog.Track)
+	m.run(3 * time.Second)
+	backup.describe(3, "angle", 0)
+	if m.run(100 * time.Millisecond); !strings.Contains(s.text(), "angle") || s.groups[len(s.groups)-1].Source != "main" {
+		t.Fatalf("the viewer has %q", s.text())
+	}
+	main.gone = true
+	backup.leave(false)
+	if m.run(5 * time.Second); !strings.Contains(s.text(), "angle") {
+		t.Errorf("while the main source is paused the viewer has %q", s.text())
+	}
+	main.gone, main.tracks["video"].open = false, false
+	if m.run(3 * time.Second); strings.Contains(s.text(), "angle") {
+		t.Errorf("once it is back the viewer has %q", s.text())
+	}
+}

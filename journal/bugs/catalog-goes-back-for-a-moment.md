@@ -1,16 +1,16 @@
 # A catalog goes back to an older version for a moment
 
-**Found by** the check of the promises from outside. A tester who read the first fix found the case of two paths.
+**Found by** the check of the promises from outside. A tester who read the first fix found the cases of two paths and of a merge.
 
 **How it showed.** When the supplier was lost, viewers got the older catalog of a source that was paused or out of reach, for 0.1 to 2 s.
-So did a viewer who moved to an edge that was cut off, and one whose edge lost the faster of two paths to one source.
+So did a viewer who moved to an edge that was cut off, and one whose edge lost the faster of two paths to one source. A merged catalog went back when its newer part was lost.
 
 **Cause.** An edge served the latest catalog of its best route. Sources number their catalogs independently, and a state track rests,
 so it knew neither which of two was the older nor whether a source was still running.
 
 **Fix.** The ingress supplies both facts. It dates a state group by its arrival, and reports on a state track that the source's media has gone silent.
 
-- A catalog that is older than the one in force waits until its source is seen to have been running since, or supplies media.
+- A catalog that is older than any part of the one in force waits until its source is seen to have been running since, or supplies media.
 - One connection's catalogs are served only in rising order, whichever path brings them.
 - An edge starts on a silent source's catalog only if it has no newer one, and no source is lost.
 - An edge that is cut off, or has no source, gives no state to a viewer who was already watching.

@@ -46,6 +46,7 @@ type merger struct {
 	inputs  []*feed.Copy
 	changes int // of the suppliers
 	result  *feed.Copy
+	newest  version // of the inputs
 }
 
 // mergeCatalogs returns the latest group of from. If that is a catalog, the group also lists
@@ -59,9 +60,13 @@ func (s *Splicer) mergeCatalogs(now time.Time, from *candidate) *feed.Copy {
 	}
 	s.channel.kinds.latest = base
 	inputs, sources := []*feed.Copy{base}, []sourceID{from.source}
+	newest := from.version()
 	for _, c := range s.candidates {
 		if g := c.latest(); c.live() && single(g) && !slices.Contains(sources, c.source) {
 			inputs, sources = append(inputs, g), append(sources, c.source)
+			if c.version().follows(newest) {
+				newest = c.version()
+			}
 		}
 	}
 	supply := &s.channel.suppliers
@@ -75,7 +80,7 @@ func (s *Splicer) mergeCatalogs(now time.Time, from *candidate) *feed.Copy {
 	if !s.host.takeMerge(now, catalog.MergeCost(frames)) {
 		return base // until a later step
 	}
-	s.merger = merger{inputs, supply.changes, base}
+	s.merger = merger{inputs, supply.changes, base, newest}
 	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
 	if !bytes.Equal(merged, frames[0]) {
 		timestamp, _, _ := base.Frames[0].Split()

@@ -19,8 +19,8 @@ const highestState = 1 << 61
 // is numbered upwards.
 type stateGroup struct {
 	copy      *feed.Copy
-	inForce   version // the latest that the sink has whole: this one, or else an earlier
-	merged    bool    // copy is the edge's own work
+	inForce   basis // of the latest that the sink has whole: this one, or else an earlier
+	merged    bool  // copy is the edge's own work
 	seq       media.Seq
 	delivered bool
 }
@@ -30,6 +30,9 @@ type version struct {
 	*feed.Copy
 	source sourceID
 }
+
+// basis is the version that a group was made from, and the newest of all that were merged into it.
+type basis struct{ base, newest version }
 
 func (c *candidate) version() version { return version{c.latest(), c.source} }
 
@@ -63,12 +66,15 @@ func (s *Splicer) stepState(now time.Time) {
 	s.active = from
 	s.describe(from)
 	o, g, shown := &s.output, s.mergeCatalogs(now, from), s.latestOfState
-	merged := g != from.latest()
+	merged, made := g != from.latest(), basis{from.version(), from.version()}
+	if merged {
+		made.newest = s.merger.newest
+	}
 	otherAuthor := shown != nil && (shown.copy.Life != g.Life || (merged || shown.merged) && shown.copy != g)
 	if shown == nil || otherAuthor || shown.copy.Seq != g.Seq {
 		if otherAuthor && shown.delivered && samePayloads(shown.copy, g) {
 			if g.Whole {
-				shown.inForce = from.version()
+				shown.inForce = made
 			}
 			return // another source says the same, as far as it has got
 		}
@@ -90,14 +96,14 @@ func (s *Splicer) stepState(now time.Time) {
 	o.pump(s.sink)
 	if g.Whole {
 		s.sink.Deliver(&media.Group{Seq: shown.seq, Born: now, Source: from.route.Source, Frames: slices.Clip(g.Frames), Size: g.Size})
-		shown.delivered, shown.inForce = true, from.version()
+		shown.delivered, shown.inForce = true, made
 		o.forgetOpen()
 	}
 }
 
-func (s *Splicer) inForce() version {
+func (s *Splicer) inForce() basis {
 	if s.latestOfState == nil {
-		return version{}
+		return basis{}
 	}
 	return s.latestOfState.inForce
 }
@@ -111,10 +117,12 @@ const absenceShown = wire.SilentAfter + 500*time.Millisecond
 // wouldGoBack reports whether a route may have missed the last change of state. Another source's older state waits until that
 // source is seen to have been running since, or supplies media.
 func (s *Splicer) wouldGoBack(now time.Time, from *candidate) bool {
-	last, next := s.inForce(), from.version()
+	last, next := s.inForce().newest, from.version()
 	switch {
 	case last.Copy == nil:
 		return from.report.Silent && s.channel.Lost() // a viewer who has moved here may have had the lost source's
+	case s.inForce().base.supersedes(next):
+		return true
 	case !last.follows(next):
 		return last.supersedes(next)
 	case s.channel.lead == from.source && s.channel.flowing.After(last.Born):
