@@ -39,8 +39,9 @@ type Subscription struct {
 	previewing *flight // the group whose early frames are being queued
 	previewed  int     // how many are
 	queue      []queued
-	partial    *Cut // set while the application has early frames without their group
-	shown      int  // how many
+	partial    *Cut       // set while the application has early frames without their group
+	shown      int        // how many
+	told       SignalKind // the last that the application got, if it has had nothing since
 	err        error
 }
 
@@ -160,6 +161,12 @@ func (s *Subscription) pop(now time.Time) Event {
 			continue
 		}
 		switch e := q.event.(type) {
+		case Signal:
+			if e.Kind == s.told {
+				continue // the groups in between were dropped
+			}
+			s.told = e.Kind
+			return e
 		case Cut:
 			continue // the application has no frames of that group
 		case EarlyFrame:
@@ -175,6 +182,7 @@ func (s *Subscription) pop(now time.Time) Event {
 				e.Age = now.Sub(q.born)
 			}
 		}
+		s.told = 0
 		return q.event
 	}
 	return nil

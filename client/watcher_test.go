@@ -553,3 +553,22 @@ func (w *world) viewAt(r *relay, track string) {
 	context.AfterFunc(w.ctx, watcher.Close)
 	(&viewing{Watcher: watcher, w: w}).subscribe("tv", track, client.SubscribeOptions{})
 }
+
+func TestAGroupThatTheApplicationNeverGotDoesNotRepeatTheSignal(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		v := w.watch()
+		w.until(2 * time.Second)
+		w.all((*relay).crash)
+		v.mu.Lock()
+		v.resume = w.start.Add(40 * time.Second)
+		v.mu.Unlock()
+		w.until(12 * time.Second)
+		w.relays[0].restart()
+		w.until(22 * time.Second)
+		w.all((*relay).crash)
+		v.expect(50*time.Second, "100@a, unavailable")
+		w.until(60 * time.Second)
+		w.relays[0].restart()
+		v.expect(61400*time.Millisecond, "100@a, unavailable, 129@a")
+	})
+}

@@ -17,6 +17,8 @@ export class Inbox {
   readonly #onDrop: () => void;
   #entries: Entry[] = [];
   #closed = false;
+  /** What the application last got. */
+  #last: Entry["type"] | undefined;
   #changed = Promise.withResolvers<undefined>();
 
   /** `onDrop` is called when the newest group goes stale before the application takes it. */
@@ -48,9 +50,12 @@ export class Inbox {
         await this.#changed.promise;
         this.#changed = Promise.withResolvers();
       } else if (entry.type !== "group") {
+        if (entry.type === this.#last) continue; // the groups in between were dropped
+        this.#last = entry.type;
         return entry;
       } else if (this.#isFresh(entry)) {
         const { born, ...group } = entry;
+        this.#last = entry.type;
         return { ...group, age: this.#budget === undefined ? 0 : this.#now() - born };
       } else if (this.#entries.length === 0) {
         this.#onDrop();
