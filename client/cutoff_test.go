@@ -12,25 +12,25 @@ import (
 func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
 	for name, c := range map[string]struct {
 		lasts  time.Duration
-		both   bool // the second relay is cut off as well
+		second string // the side on which the second relay is cut off as well
 		stays  int
 		leaves string // the last that the other relay gets
 	}{
-		"a long cut":       {20 * time.Second, false, 1, "14:4 15:aborted lost"},
-		"a short cut":      {2 * time.Second, false, 0, "5:4 6:aborted lost"},
-		"both are cut off": {20 * time.Second, true, 0, "15:4 16:aborted lost"},
+		"a long cut":       {20 * time.Second, "", 1, "14:4 15:aborted lost"},
+		"a short cut":      {2 * time.Second, "", 0, "5:4 6:aborted lost"},
+		"both are cut off": {20 * time.Second, "east", 0, "15:4 16:aborted lost"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(w *world) {
 				p, track := w.publisher()
 				go w.encode(track, 10)
 				w.until(5 * time.Second)
-				w.relays[0].hub.SetIsolated(true)
-				w.relays[1].hub.SetIsolated(c.both)
+				w.relays[0].hub.SetIsolated("west")
+				w.relays[1].hub.SetIsolated(c.second)
 				time.Sleep(c.lasts)
-				w.relays[0].hub.SetIsolated(false)
+				w.relays[0].hub.SetIsolated("")
 				time.Sleep(time.Second)
-				w.relays[1].hub.SetIsolated(false)
+				w.relays[1].hub.SetIsolated("")
 				w.until(39900 * time.Millisecond)
 				stayed, left := w.relays[c.stays].received(), w.relays[1-c.stays].received()
 				if !strings.Contains(w.relays[1].received(), "2:4 3:4 4:4 5:4") || strings.Contains(stayed, "lost") || !strings.HasSuffix(stayed, "19:4") ||
@@ -44,7 +44,7 @@ func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
 
 func TestAPublisherKeepsItsOnlyRelayThoughItIsCutOff(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		w.relays[0].hub.SetIsolated(true)
+		w.relays[0].hub.SetIsolated("west")
 		p, track := w.publisher()
 		go w.encode(track, 10)
 		w.until(10700 * time.Millisecond)
@@ -53,6 +53,49 @@ func TestAPublisherKeepsItsOnlyRelayThoughItIsCutOff(t *testing.T) {
 		}
 		w.until(20 * time.Second)
 		w.expectReceived(0, "0:4 1:4 2:4 3:4 4:4 5:aborted finished")
+	})
+}
+
+func TestAPublisherSendsOneCopyToEachSideOfACut(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		mesh := w.mesh()
+		mesh.Relays = append(mesh.Relays, "tls://also-a:1")
+		p, track := w.publisherThrough(mesh)
+		go w.encode(track, 10)
+		w.until(5 * time.Second)
+		w.all(func(r *relay) { r.hub.SetIsolated("west") })
+		w.until(19900 * time.Millisecond)
+		w.expectReceived(0, "0:4 1:4 2:4 3:4 4:4 5:4 6:4 7:4 8:4 9:4")
+		if b, c := w.relays[1].received(), w.relays[2].received(); b+c != "" || w.dialled() != 4 {
+			t.Errorf("after %d dials, its other relays received %q and %q", w.dialled(), b, c)
+		}
+
+		w.all(func(r *relay) { r.hub.SetIsolated("north-west") })
+		w.relays[2].hub.SetIsolated("south-west")
+		w.until(25900 * time.Millisecond)
+		if b, c := w.relays[1].received(), w.relays[2].received(); b != "" || !strings.HasSuffix(c, "10:4 11:4 12:4") {
+			t.Errorf("after a second cut they received %q and %q", b, c)
+		}
+
+		w.all(func(r *relay) { r.hub.SetIsolated("west") })
+		w.until(29900 * time.Millisecond)
+		if a, c := w.relays[0].received(), w.relays[2].received(); strings.Contains(a, "lost") || !strings.HasSuffix(a, "14:4") || !strings.HasSuffix(c, "lost") || p.Err() != nil {
+			t.Errorf("once that has healed the first has %q, and the third %q; the publisher says %v", a, c, p.Err())
+		}
+	})
+}
+
+func TestAPublisherLeavesADrainingRelayForOneThatIsCutOff(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.all(func(r *relay) { r.hub.SetIsolated("west") })
+		p, track := w.publisher()
+		go w.encode(track, 10)
+		w.until(5 * time.Second)
+		go w.relays[0].server.Drain(w.ctx)
+		w.until(11900 * time.Millisecond)
+		if a, b := w.relays[0].received(), w.relays[1].received(); !strings.HasSuffix(a, "lost") || !strings.HasSuffix(b, "3:4 4:4 5:4") || p.Relay() != w.relays[1].url() {
+			t.Errorf("the publisher is at %s. Its relays received %q and %q", p.Relay(), a, b)
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type keeper struct {
 	nextDial  time.Time
 	closed    time.Time // when Close was called
 	rejecters []string
+	needless  map[string]string // the side of a partition that each relay was on when it was found so
 }
 
 func (k *keeper) run() {
@@ -46,6 +48,7 @@ func (k *keeper) run() {
 	defer close(p.done)
 	defer k.workers.Wait()
 	defer k.use(nil)
+	k.needless = map[string]string{}
 	closing := p.closing
 	for p.Err() == nil {
 		var alarm <-chan time.Time
@@ -79,7 +82,7 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		return
 	}
 	wasCutOff := u.state == uplinkCutOff
-	u.state, u.since = e.state, now
+	u.state, u.side, u.since = e.state, e.side, now
 	if u.confirmed.IsZero() && (e.state == uplinkUp || e.state == uplinkCutOff) {
 		u.confirmed = now
 	}
@@ -108,10 +111,12 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 			}
 		}
 	case uplinkCutOff:
-		log.Warn("the relay is cut off from the mesh; publishing at another too")
-		if k.connected = true; k.current == nil {
-			k.use(u)
+		if k.connected = true; !wasCutOff {
+			log.Warn("the relay is cut off from the mesh; looking for one on another side")
 		}
+	case uplinkNeedless:
+		k.needless[u.relay] = e.side
+		k.remove(u, now)
 	case uplinkSilent:
 		log.Warn("the relay is silent; trying another")
 	case uplinkDraining:
@@ -170,9 +175,38 @@ func (k *keeper) remove(u *uplink, now time.Time) {
 	}
 }
 
+// sides returns the sides of a partition that are being served.
+func (k *keeper) sides() (sides []string) {
+	for _, u := range k.uplinks {
+		if u.state == uplinkCutOff {
+			sides = append(sides, u.side)
+		}
+	}
+	return sides
+}
+
+// settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
+func (k *keeper) settleSides(now time.Time) {
+	cutOff := func(u *uplink) bool { return u.state == uplinkCutOff }
+	if u := find(k.uplinks, cutOff); u != nil && (k.current == nil || k.current.state == uplinkDraining) {
+		if k.current != nil {
+			k.current.since = now
+		}
+		k.use(u)
+	}
+	for _, u := range slices.Clone(k.uplinks) {
+		beside := func(other *uplink) bool { return other != u && cutOff(other) && other.side == u.side }
+		if u != k.current && cutOff(u) && slices.ContainsFunc(k.uplinks, beside) {
+			k.needless[u.relay] = u.side
+			k.remove(u, now)
+		}
+	}
+}
+
 // step does what is due, and returns when to step again.
 func (k *keeper) step(now time.Time) (again time.Time) {
 	serving := false
+	k.settleSides(now)
 	for _, u := range slices.Clone(k.uplinks) {
 		var limit time.Time
 		switch {
@@ -212,14 +246,17 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 	if now.Before(k.nextDial) {
 		return k.nextDial
 	}
+	sides := k.sides()
+	maps.DeleteFunc(k.needless, func(_, side string) bool { return !slices.Contains(sides, side) })
 	// Two connections to one relay would replace each other.
 	relay, retry := k.roster.Take(k.epoch.millis(now), func(relay string) bool {
-		return slices.ContainsFunc(k.uplinks, func(u *uplink) bool { return u.relay == relay })
+		return k.needless[relay] != "" || slices.ContainsFunc(k.uplinks, func(u *uplink) bool { return u.relay == relay })
 	})
 	if relay == "" {
 		return k.epoch.time(retry)
 	}
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
+	u.served, u.needed = sides, make(chan struct{})
 	u.ctx, u.close = context.WithCancel(k.p.running)
 	k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger)
 	k.workers.Go(u.run)

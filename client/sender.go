@@ -60,6 +60,11 @@ func (u *uplink) announce(stream transport.Stream, r *lite.Reader) error {
 		return send(stream, lite.AnnounceOK{Hop: u.hop}.Append(nil), false)
 	}
 	reply := lite.Announce{Active: true, Suffix: suffix}.Append(lite.AnnounceOK{Hop: u.hop, Active: 1}.Append(nil))
+	select {
+	case <-u.needed:
+	case <-u.ctx.Done():
+		return u.ctx.Err()
+	}
 	u.mu.Lock()
 	u.announced = time.Now()
 	u.mu.Unlock()

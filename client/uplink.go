@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -33,11 +34,15 @@ type uplink struct {
 	relay   string
 	dialled time.Time
 	moved   bool // it follows an earlier one
-	hop     uint64
-	events  chan<- uplinkEvent
-	ctx     context.Context
-	close   context.CancelFunc
-	sess    *session
+	// served has the sides of a partition that the Publisher reached when it was dialled. If there
+	// are any, the channel is announced only once the relay has said that it is on none of them.
+	served []string
+	needed chan struct{} // closed then
+	hop    uint64
+	events chan<- uplinkEvent
+	ctx    context.Context
+	close  context.CancelFunc
+	sess   *session
 
 	mu        sync.Mutex
 	withdraw  func() error    // announces the end; nil until the channel is announced
@@ -45,7 +50,7 @@ type uplink struct {
 	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
-	isolated  bool            // by its last answer, the relay is cut off from the mesh
+	isolated  string          // by its last answer, the side on which the relay is cut off from the mesh
 	timing    bool            // the relay takes declarations
 	clock     relayClock
 	changed   broadcast
@@ -54,6 +59,7 @@ type uplink struct {
 
 	// These belong to the keeper.
 	state     uplinkState
+	side      string // while it is cut off
 	since     time.Time
 	confirmed time.Time // when the relay was first known to have the announcement
 }
@@ -68,19 +74,25 @@ const (
 	uplinkDraining
 	uplinkDown
 	uplinkFinished
+	uplinkNeedless // it would reach nobody that another does not
 )
 
 type uplinkEvent struct {
 	uplink *uplink
 	state  uplinkState
+	side   string
 	err    error
 }
 
 var errNotAsked = errors.New("the relay has not asked for this channel")
 
 func (u *uplink) report(state uplinkState, err error) {
+	u.tell(uplinkEvent{uplink: u, state: state, err: err})
+}
+
+func (u *uplink) tell(e uplinkEvent) {
 	select {
-	case u.events <- uplinkEvent{u, state, err}:
+	case u.events <- e:
 	case <-u.ctx.Done():
 	}
 }
@@ -114,7 +126,9 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 		case lite.NoticeClock:
 			u.mu.Lock()
 			u.answered, u.timing = uint64(n.Seq)+1, u.timing || n.Text == lite.TakesTiming
-			u.isolated = n.Code == lite.CodeCutOff
+			if u.isolated = ""; n.Code == lite.CodeCutOff {
+				u.isolated = n.Text
+			}
 			u.clock.read(n.Now, time.Now())
 			u.changed.signal()
 			u.mu.Unlock()
@@ -146,12 +160,17 @@ func (u *uplink) watch() error {
 	defer ticker.Stop()
 	var (
 		probe     uint64 // the last one sent; subscribing to notices counts as 0
+		needed    bool   // the channel may be announced
+		side      string // as last reported
 		announced bool   // a probe has followed the announcement
 		farewell  bool   // and one the end
 		waited    int
 		state     = uplinkDialling
 		closing   = u.p.closing
 	)
+	if needed = len(u.served) == 0; needed {
+		close(u.needed)
+	}
 	for ticked := false; ; {
 		u.mu.Lock()
 		withdraw, supplies, answered, changed := u.withdraw, u.supplies, u.answered, u.changed.wait()
@@ -168,6 +187,13 @@ func (u *uplink) watch() error {
 			if ticked { // a tick's grace for streams that the answer overtook
 				next = uplinkFinished
 			}
+		case !needed && probe == 0:
+			ask = true // only an answer names the side
+		case !needed && slices.Contains(u.served, isolated):
+			next = uplinkNeedless
+		case !needed:
+			needed = true
+			close(u.needed)
 		case withdraw == nil:
 			if time.Since(u.sess.asked) > announceWait {
 				return errNotAsked
@@ -179,14 +205,14 @@ func (u *uplink) watch() error {
 				return err
 			}
 			farewell, ask = true, true
-		case isolated:
+		case isolated != "":
 			next, ask = uplinkCutOff, ticked
 		default:
 			next, ask = uplinkUp, ticked
 		}
-		if next != state {
-			state = next
-			u.report(state, nil)
+		if next != state || next == uplinkCutOff && isolated != side {
+			state, side = next, isolated
+			u.tell(uplinkEvent{uplink: u, state: state, side: side})
 		}
 		if ask {
 			// The write may wait behind media, and only one is ever outstanding.

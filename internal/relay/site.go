@@ -44,6 +44,12 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.sessions.Shed(s.Shed())
 		alone := len(listed) > 0 && len(links) == 0
-		r.engine.router.post(func(c *core.Router, _ time.Time) { r.hub.SetIsolated(alone || c.Routes.CutOff()) })
+		r.engine.router.post(func(c *core.Router, _ time.Time) {
+			side := ""
+			if alone || c.Routes.CutOff() {
+				side = c.Routes.Side()
+			}
+			r.hub.SetIsolated(side)
+		})
 	}
 }

@@ -150,6 +150,27 @@ func TestARelayThatReachesHalfTheMeshOrLessIsCutOff(t *testing.T) {
 	}
 }
 
+func TestARelayThatKeepsCrashingCountsOnce(t *testing.T) {
+	m := start(t, "a-b b-c a-c")
+	for range 4 {
+		m.Host("c").Crash()
+		if m.Run(2 * time.Second); m.at("a").CutOff() {
+			t.Fatalf("a is cut off at %v", m.Elapsed())
+		}
+		m.Host("c").Start()
+		m.Run(3 * time.Second)
+	}
+}
+
+func TestRelaysAgreeOnTheirSideOfACut(t *testing.T) {
+	m := start(t, "a-b b-t t-c c-d")
+	m.Host("t").Crash()
+	m.Run(2 * time.Second)
+	if a, b, c, d := m.at("a").Side(), m.at("b").Side(), m.at("c").Side(), m.at("d").Side(); a != b || c != d || a == c {
+		t.Errorf("the sides are %s, %s, %s and %s", a, b, c, d)
+	}
+}
+
 func TestARelayThatWasAlwaysAloneIsNotCutOff(t *testing.T) {
 	table := route.New(route.Config{Name: "a", Incarnation: 1})
 	if table.Tick(time.Now()); table.CutOff() {

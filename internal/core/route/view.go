@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -107,13 +108,24 @@ func (t *Table) Conflicts() []string {
 // CutOff reports whether this relay has lost every link that it had, or has lately lost sight of as many relays as it still reaches.
 func (t *Table) CutOff() bool {
 	balance := 0
-	for _, n := range t.nodes {
+	for name, lives := range t.byName {
 		switch {
-		case n.reachable:
+		case t.Reachable(name):
 			balance++
-		case n.wasReachable && !n.draining && !t.Reachable(n.name):
+		case slices.ContainsFunc(lives, func(n *node) bool { return n.wasReachable && !n.draining }):
 			balance--
 		}
 	}
 	return balance <= 0 || t.wasLinked && !t.Linked()
+}
+
+// Side names the set of relays in reach. Those on one side of a partition give the same answer.
+func (t *Table) Side() string {
+	var sum uint64
+	for _, n := range t.nodes {
+		if n.reachable {
+			sum += uint64(n.id)
+		}
+	}
+	return strconv.FormatUint(sum, 16)
 }

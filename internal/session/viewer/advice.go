@@ -97,13 +97,14 @@ func (s *subscription) forgetAdvice() {
 	s.advice = advice{}
 }
 
-// SetIsolated says whether the relay is cut off from much of the mesh. Sources are told, so that they publish elsewhere too.
-func (h *Hub) SetIsolated(isolated bool) { h.isolated.Store(isolated) }
+// SetIsolated names the side of a partition on which the relay is cut off from much of the mesh, or is empty if it is not.
+// Sources are told, so that they publish on another side too.
+func (h *Hub) SetIsolated(side string) { h.side.Store(side) }
 
-// sourceAdvice returns the code for the answer to a probe.
-func (v *Viewer) sourceAdvice() (code lite.Code) {
-	if v.hub.isolated.Load() && v.Grant.Publishes() {
-		code = lite.CodeCutOff
+// sourceAdvice returns the code and the text for the answer to a probe.
+func (v *Viewer) sourceAdvice() (lite.Code, string) {
+	if side, _ := v.hub.side.Load().(string); side != "" && v.Grant.Publishes() {
+		return lite.CodeCutOff, side
 	}
-	return code
+	return 0, ""
 }

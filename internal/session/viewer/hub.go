@@ -85,7 +85,7 @@ type trackKey struct{ channel, name string }
 
 // Hub holds the tracks that a relay's viewers watch.
 type Hub struct {
-	isolated atomic.Bool
+	side atomic.Value // see SetIsolated
 
 	edge      port.Edge
 	directory *Directory

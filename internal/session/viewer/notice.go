@@ -73,7 +73,8 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
-		v.notify(&lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.viewers.Load()), Code: v.sourceAdvice()}, time.Time{}, time.Time{})
+		code, side := v.sourceAdvice()
+		v.notify(&lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.viewers.Load()), Code: code, Text: side}, time.Time{}, time.Time{})
 		v.refer()
 	}, gone)
 }
