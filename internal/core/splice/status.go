@@ -29,7 +29,7 @@ func (s *Splicer) Status() status.Track {
 		}
 		t.Feeds = append(t.Feeds, s.describeRoute(c))
 		t.Misaligned = t.Misaligned || !c.aligned() || c.want.Lag > alarmLag
-		if s.active != nil && c.source != s.active.source && s.standing(c) {
+		if s.active != nil && c.source.name != s.active.source.name && s.standing(c) {
 			t.NoStandby = false
 			disjoint = disjoint || !c.meets(s.active)
 		}

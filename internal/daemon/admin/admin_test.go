@@ -85,8 +85,8 @@ func TestReadyOnlyBetweenCatchingUpAndDraining(t *testing.T) {
 
 func troubled() fakeRelay {
 	f := fakeRelay{topology: route.Topology{Relays: []route.Relay{{Name: "a"}}}}
-	for _, channel := range strings.Fields("fine fine idle idle lone shared shared stalled stalled") {
-		f.routes = append(f.routes, status.Route{Channel: channel, Source: "s"})
+	for i, channel := range strings.Fields("fine fine idle idle lone shared shared stalled stalled") {
+		f.routes = append(f.routes, status.Route{Channel: channel, Source: fmt.Sprint("s", i)})
 	}
 	f.tracks = []status.Track{
 		{Channel: "fine", Condition: "flowing", Viewers: 9},

@@ -141,8 +141,10 @@ func (d diagnosis) checkSilence() (dark bool) {
 }
 
 // checkStandby wants two sources that supply all their tracks, other than those that nobody does.
+// One name at two ingresses is one source, which is moving or serves both sides of a cut.
 func (d diagnosis) checkStandby() {
 	var faults []string
+	sound := map[string]bool{}
 	for _, s := range d.sources {
 		var stalled, starting []string
 		for _, t := range s.tracks {
@@ -158,6 +160,7 @@ func (d diagnosis) checkStandby() {
 		case len(starting) > 0 && len(d.sources) > 1:
 			faults = append(faults, fmt.Sprintf("%s has yet to send a whole group of %s", s.name, strings.Join(starting, ", ")))
 		case len(s.tracks) > 0 || d.unknown(s):
+			sound[s.name] = true
 		case s.waiting:
 			faults = append(faults, s.name+" is connected, but has had no input")
 		case s.recorded:
@@ -167,7 +170,7 @@ func (d diagnosis) checkStandby() {
 		}
 	}
 	switch {
-	case len(d.sources)-len(faults) >= 2:
+	case len(sound) >= 2:
 	case len(faults) == 0:
 		d.found(report.NoStandby, "%s is the only source", d.sources[0].name)
 	default:

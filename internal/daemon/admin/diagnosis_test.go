@@ -86,6 +86,13 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 	}
 }
 
+func TestOneSourceAtTwoIngressesIsNoPair(t *testing.T) {
+	r := status.Route{Channel: "c", Source: "main", Record: health.Record{Tracks: []health.Track{{Name: "video"}}}.Encode()}
+	if got := getStatus(t, fakeRelay{routes: []status.Route{r, r}}, "").Channels[0]; fmt.Sprint(got.Risks) != "[no_standby]" {
+		t.Errorf("%v %q", got.Risks, got.Reasons)
+	}
+}
+
 func TestSourcesAreCountedAndListedWithTheirHealthAndTiming(t *testing.T) {
 	var relay fakeRelay
 	for _, k := range []health.Track{{}, {Guessed: true}, {Stalled: true}} {
