@@ -25,6 +25,7 @@ const (
 	kindUnfollowHealth
 	kindHealthBlocked
 	kindHealth
+	kindStranded
 )
 
 const (
@@ -87,6 +88,12 @@ type rosterItem struct {
 	channel              string
 	idle                 time.Duration // how long it has had no source; whole ms, under forgetAfter
 	unfinished, finished []string
+}
+
+// strandedItem follows a roster, and says which ingress one of its sources went out of reach with.
+type strandedItem struct {
+	sourceKey
+	stranded
 }
 
 // healthItem is like recordsItem, for the health of an ingress's sources.
@@ -194,6 +201,11 @@ func (it rosterItem) append(b []byte) []byte {
 	return b
 }
 
+func (it strandedItem) append(b []byte) []byte {
+	b = appendString(appendString(append(b, kindStranded), it.channel), it.source)
+	return append(appendString(b, it.ingress), bit(it.replaced))
+}
+
 // reader decodes items. After the first error it returns zeros.
 type reader struct {
 	b   []byte
@@ -261,6 +273,8 @@ func (r *reader) item() (item, error) {
 		it = hasHealthItem{}
 	case kindHealth:
 		it = r.health()
+	case kindStranded:
+		it = r.stranded()
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}
@@ -288,6 +302,12 @@ func (r *reader) roster() rosterItem {
 	it := rosterItem{channel: r.text("length of a channel's path", media.MaxPath)}
 	it.idle = time.Duration(r.number("time without a source", uint64(forgetAfter.Milliseconds())-1)) * time.Millisecond
 	it.unfinished, it.finished = r.sources(), r.sources()
+	return it
+}
+
+func (r *reader) stranded() (it strandedItem) {
+	it.channel, it.source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
+	it.ingress, it.replaced = r.text("length of a relay's name", media.MaxName), r.number("flag", 1) == 1
 	return it
 }
 

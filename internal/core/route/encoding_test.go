@@ -195,6 +195,7 @@ func FuzzReceive(f *testing.F) {
 		f.Add(encode(it, published))
 	}
 	f.Add(encode(rosterItem{"c", time.Second, []string{"main", "spare"}, []string{"third"}}))
+	f.Add(encode(strandedItem{mainSource, stranded{"far", true}}))
 	f.Add(encode(hasHealthItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}", time.Second}}}))
 	far := lifeOf("far", 3)
 	f.Add(encode(

@@ -100,7 +100,8 @@ func (t *Table) depart(c *channel, r *record, finished bool) {
 	}
 	t.remember(c.name, r.source, finished || r.ingress.reachable && t.now.Sub(r.outlived) < deadConnection, t.now)
 	if d := t.departed[c.name]; d != nil && !r.ingress.reachable {
-		if t.Reachable(r.ingress.name) { // another relay has its name
+		twin := func(n *node) bool { return n.reachable && t.now.Sub(n.since) >= conflictAfter }
+		if slices.ContainsFunc(t.byName[r.ingress.name], twin) { // the name tells nothing
 			d.strand(r.source, "")
 		} else {
 			d.strand(r.source, r.ingress.name)

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/sim/routing"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
@@ -47,25 +49,77 @@ func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
 
 func TestARelayThatRestartsLearnsOfEarlierLosses(t *testing.T) {
 	for events, want := range map[string]bool{
-		"lose main@a, restart main@e":                                  true,
-		"lose main@a, finish spare@b, restart main@e":                  true,
-		"lose main@a, wait spare@b, restart main@e, wait spare@b":      true,
-		"finish main@a, restart main@e":                                false,
-		"lose main@a, restart main@e, publish main@a":                  false,
-		"lose main@a, restart main@e, publish new@b":                   false,
-		"lose main@a, finish spare@b, restart main@e, publish spare@b": true,
-		"finish main@a, restart main@e, lose spare@b, publish main@a":  true,
-		"crash main@a, restart main@e, publish new@b":                  true,
-		"crash main@a, publish new@b, restart main@e":                  true,
-		"crash main@a, publish new@b, start main@a, restart main@e":    false,
-		"crash main@a, reborn new@a":                                   false,
-		"lose main@a, reborn new@e":                                    false,
+		"lose main@a, restart main@e":                                                               true,
+		"lose main@a, finish spare@b, restart main@e":                                               true,
+		"lose main@a, wait spare@b, restart main@e, wait spare@b":                                   true,
+		"finish main@a, restart main@e":                                                             false,
+		"lose main@a, restart main@e, publish main@a":                                               false,
+		"lose main@a, restart main@e, publish new@b":                                                false,
+		"lose main@a, finish spare@b, restart main@e, publish spare@b":                              true,
+		"finish main@a, restart main@e, lose spare@b, publish main@a":                               true,
+		"crash main@a, restart main@e, publish new@b":                                               true,
+		"crash main@a, publish new@b, restart main@e":                                               true,
+		"crash main@a, publish new@b, start main@a, restart main@e":                                 false,
+		"crash main@a, restart main@e, start main@a, publish new@a":                                 false,
+		"crash main@a, publish new@b, restart main@e, start main@a":                                 false,
+		"crash main@a, restart main@t, restart main@e, start main@a, publish new@a, restart main@t": false,
+		"crash main@a, restart main@e, start main@a":                                                true,
+		"crash main@a, reborn new@a":                                                                false,
+		"lose main@a, reborn new@e":                                                                 false,
 	} {
 		m := play(t, events)
 		for _, relay := range []string{"e", "t"} {
 			if got := m.at(relay).Lost("c"); got != want {
 				t.Errorf("%s: %s says %v", events, relay, got)
 			}
+		}
+	}
+}
+
+// An ingress loses power, and is back at one neighbour before another has found its old link dead.
+func TestARelayThatRestartsQuicklyIsNoTwinOfItself(t *testing.T) {
+	for overlap, want := range map[time.Duration]bool{time.Second: false, 10 * time.Second: true} {
+		now := time.Unix(1000, 0)
+		type parcel struct {
+			from, to string
+			data     []byte
+		}
+		var flight []parcel
+		tables := map[string]*route.Table{} // "a2" is the second life of a
+		links := map[[2]string]string{}     // by a table and its peer's name
+		for i, id := range []string{"t", "u", "a1", "a2"} {
+			tables[id] = route.New(route.Config{Name: id[:1], Incarnation: uint64(i + 1), Send: func(peer string, a wire.Advert) {
+				flight = append(flight, parcel{id[:1], links[[2]string{id, peer}], a.Data})
+			}})
+		}
+		link := func(x, y string) {
+			links[[2]string{x, y[:1]}], links[[2]string{y, x[:1]}] = y, x
+			tables[x].LinkUp(now, y[:1], 1)
+			tables[y].LinkUp(now, x[:1], 1)
+		}
+		run := func(d time.Duration) {
+			for end := now.Add(d); now.Before(end); now = now.Add(20 * time.Millisecond) {
+				batch := flight
+				flight = nil
+				for _, p := range batch {
+					_ = tables[p.to].Receive(now, p.from, p.data) // it fails for a link that is down
+				}
+				for _, id := range slices.Sorted(maps.Keys(tables)) {
+					tables[id].Tick(now)
+				}
+			}
+		}
+		link("t", "u")
+		link("t", "a1")
+		_ = tables["a1"].Publish(now, "c", "main", 0)
+		run(5 * time.Second)
+		link("u", "a2")
+		run(overlap)
+		tables["t"].LinkDown(now, "a")
+		run(2 * time.Second)
+		_ = tables["a2"].Publish(now, "c", "new", 0)
+		if run(2 * time.Second); !tables["u"].Has("c") || tables["u"].Lost("c") != want {
+			t.Errorf("after both lives were in reach for %v, the source is lost: %v", overlap, !want)
 		}
 	}
 }

@@ -50,6 +50,7 @@ func (t *Table) putRoster(p *peer, channel string) {
 		switch s := d.stranded[source]; {
 		case s.ingress != p.name && !t.Reachable(s.ingress):
 			it.unfinished = append(it.unfinished, source) // named twice, it may still be live
+			p.stranded.add(strandedItem{sourceKey{channel, source}, s}.append(nil))
 		case s.replaced: // its ingress is back, and has a record of it if it lives
 			it.unfinished = slices.DeleteFunc(it.unfinished, func(name string) bool { return name == source })
 		}
@@ -92,6 +93,25 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	for _, p := range t.peers {
 		if learnt && p != from && p.offered {
 			t.putRoster(p, theirs.channel)
+		}
+	}
+}
+
+// receiveStranded learns which ingress has to come back before a source is known to be gone.
+func (t *Table) receiveStranded(from *peer, it strandedItem) {
+	d := t.departed[it.channel]
+	if d == nil || it.ingress == "" {
+		return
+	}
+	s, listed := d.stranded[it.source]
+	if !listed || s.ingress != "" {
+		return
+	}
+	d.stranded[it.source] = stranded{it.ingress, s.replaced || it.replaced}
+	for _, p := range t.peers {
+		if p != from && p.offered {
+			t.pending = true
+			p.stranded.add(it.append(nil))
 		}
 	}
 }

@@ -100,7 +100,8 @@ type peer struct {
 	offered      bool  // we have offered it all that we know,
 	synced       bool  // and it has done the same
 	staged       *recordsItem
-	out, rosters outbox // for the next flush
+	out, rosters outbox // for the next flush,
+	stranded     outbox // likewise
 
 	hasHealth    bool // it passes on health records
 	stagedHealth *healthItem
@@ -220,6 +221,8 @@ func (t *Table) handle(p *peer, it item) error {
 		return t.receiveRecords(p, it)
 	case rosterItem:
 		t.receiveRoster(p, it)
+	case strandedItem:
+		t.receiveStranded(p, it)
 	case healthItem:
 		return t.receiveHealth(p, it)
 	case requestItem:
@@ -371,8 +374,11 @@ func (t *Table) transmit(p *peer) {
 		t.stats.Sent.Bytes += uint64(len(data))
 		t.cfg.Send(p.name, wire.Advert{Data: data, Rosters: i < len(p.rosters)})
 	}
+	for _, data := range p.stranded {
+		t.cfg.Send(p.name, wire.Advert{Data: data, Stranded: true})
+	}
 	for _, data := range p.health {
 		t.cfg.Send(p.name, wire.Advert{Data: data, Health: true})
 	}
-	p.rosters, p.out, p.health = nil, nil, nil
+	p.rosters, p.out, p.stranded, p.health = nil, nil, nil, nil
 }

@@ -35,6 +35,7 @@ const (
 	kindHealth
 	kindSite
 	kindMark
+	kindStranded
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -51,7 +52,7 @@ var zeros [MaxPiece]byte
 // limit returns the most bytes in the body of a message of this kind.
 func (k kind) limit() uint64 {
 	switch k {
-	case kindAdvert, kindRosters, kindHealth, kindSite:
+	case kindAdvert, kindRosters, kindHealth, kindStranded, kindSite:
 		return MaxAdvert
 	case kindPiece, kindIdle:
 		return MaxPiece
@@ -133,6 +134,7 @@ var readers = [...]func(*coder) Message{
 	kindAdvert:      read((*Advert).code),
 	kindRosters:     readAdvert(Advert{Rosters: true}),
 	kindHealth:      readAdvert(Advert{Health: true}),
+	kindStranded:    readAdvert(Advert{Stranded: true}),
 	kindSite:        read((*Site).code),
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),
@@ -214,6 +216,8 @@ func (m *Advert) code(c *coder) kind {
 		return kindRosters
 	case m.Health:
 		return kindHealth
+	case m.Stranded:
+		return kindStranded
 	}
 	return kindAdvert
 }

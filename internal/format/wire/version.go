@@ -49,6 +49,11 @@ func forVersion3(m Message) Message {
 	switch m := m.(type) {
 	case Mark:
 		return nil
+	case Advert:
+		if m.Stranded {
+			return nil
+		}
+		return m
 	case Subscribe:
 		m.Want.Timed, m.Want.Need, m.Want.Omit = false, 0, Range{}
 		return m

@@ -93,7 +93,7 @@ func samples() (all []Message) {
 			all = append(all, zero)
 		}
 	}
-	return append(all, Advert{Health: true}, Frame{ID: math.MaxUint64, Tag: 255, Data: frame(0)})
+	return append(all, Advert{Health: true}, Advert{Stranded: true}, Frame{ID: math.MaxUint64, Tag: 255, Data: frame(0)})
 }
 
 func TestMessagesSurviveAnySplit(t *testing.T) {
@@ -133,6 +133,7 @@ func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
 	want := Want{Carry: true, Timed: true, Need: time.Second, Omit: Range{First: 7, Count: 2}}
 	for _, c := range []struct{ full, old Message }{
 		{Mark{ID: 1}, nil},
+		{Advert{Stranded: true}, nil},
 		{Update{Want: want}, Update{Want: Want{Carry: true}}},
 		{Subscribe{Want: want}, Subscribe{Want: Want{Carry: true}}},
 		{Progress{Report: Report{Backlog: Backlog{Wait: time.Second, Link: 1, Shed: true, Blind: true}}}, Progress{}},
