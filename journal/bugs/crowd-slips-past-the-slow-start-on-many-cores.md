@@ -9,4 +9,6 @@ The load passed for one that the port had carried, and the probes of so full a p
 
 **Fix.** Both are decided under one lock. It costs nothing. 450 runs on 1, 8 and 32 threads then admitted 83 or 84.
 
+The subscriptions of a session that reads nothing slipped past its bound in the same way, to 35% of the room where 25 were meant. They now ask one at a time.
+
 **Test.** `TestTurnsOnManyCoresDoNotSlipPastTheSlowStartTogether`, in `internal/session/viewer`.

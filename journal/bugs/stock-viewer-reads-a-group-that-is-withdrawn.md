@@ -15,6 +15,6 @@ and a group that would be late is not opened (`viewer/padding.go`, `qmux/pad.go`
 **Cost.** [Stock viewers on slow lines can resume late](stock-viewer-on-a-slow-line-resumes-late.md). A stock viewer on TCP is sent an eighth of a group more when it joins and after a lost group,
 which makes that group later by an eighth of its time on the line. @moq/qmux 0.3.3 parses 96 KB of padding in 13 to 29 ms under Node. Padding is part of the protocol from draft 01; draft 00 is not timed, as before.
 
-**What is left.** A whole group that the relay means to finish is still reset if the line then fails to carry it within the budget, since P3 allows nothing else. That can be a joiner's first group on QUIC, which has no trial.
+**What is left.** A whole group that the relay means to finish is still reset if the line then fails to carry it within the budget, since P3 allows nothing else. [Two cases that could be foreseen](stock-viewer-reads-a-group-that-cannot-be-in-time.md) are mended.
 
-**Not built.** Skipping a late joiner's first group untried would put off over half of all joins by up to 1.25 s. Padding on a stream of no subscription is stopped by @moq/net, and @moq/qmux never credits such bytes to its window.
+**Not built.** Padding on a stream of no subscription is stopped by @moq/net, and @moq/qmux never credits such bytes to its window.

@@ -47,32 +47,42 @@ func (s *subscription) admit(v *view) bool {
 	if s.admitted || v.period == 0 || v.latest() == nil {
 		return true
 	}
+	switch patience := s.askForSeat(v); {
+	case s.admitted, s.firstAsked.IsZero():
+	case time.Since(s.firstAsked) < patience:
+		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
+	default:
+		s.refuse()
+	}
+	return s.admitted
+}
+
+// askForSeat admits the subscription, or returns how long it may keep asking. One that waits for a group leaves firstAsked unset.
+func (s *subscription) askForSeat(v *view) (patience time.Duration) {
+	s.viewer.seating.Lock()
+	defer s.viewer.seating.Unlock()
 	if s.firstAsked.IsZero() {
+		if s.waitsForAGroup(v) {
+			return 0
+		}
 		s.firstAsked = time.Now()
 	}
 	// Sound is no ticket for a picture. A session that has just come is still a newcomer for that, and any waits for the slow start.
 	const newFor = 10 * time.Second
 	grows := s.grows(v)
 	mover := s.isMover() && (!grows || s.firstAsked.Sub(s.viewer.began) > newFor)
-	var patience time.Duration
 	switch {
 	case !s.mayAskForSeat(v.rate):
 		patience = unreadPatience
-	case s.returnToSeat():
-	default:
+	case !s.returnToSeat():
 		patience = s.takeSeat(v, mover, !mover || grows)
 	}
-	switch {
-	case s.admitted:
+	if s.admitted {
 		s.sitDown(v)
-		return true
-	case time.Since(s.firstAsked) < patience:
-		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
-	default:
-		s.refuse()
+	} else {
+		s.countUnread(0)
 	}
-	s.countUnread(0)
-	return false
+	return patience
 }
 
 // grows reports whether the subscription is far larger than any that the session has had, here or on another relay.

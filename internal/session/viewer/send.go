@@ -176,6 +176,9 @@ func (s *subscription) pick(v *view) *media.Group {
 		if !c.placed && v.wholeAt.Before(s.since) {
 			need = joinSlack.Seconds()
 		}
+		if i == len(groups)-1 {
+			need = max(need, s.untriedNeeds(g, v).Seconds())
+		}
 		lateCopy := !s.joining && !v.failedAt.IsZero() && s.tooLateForLine(g.Born, g.Size)
 		if s.deadline(g.Born).Sub(now).Seconds() > need && !lateCopy && !s.crowdsOutNext(g, v, now) {
 			return g
@@ -285,7 +288,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	took := max(time.Since(began), 1)
 	paused := took > pausedAfter && s.viewer.hub.pauses.since(began)
 	if pace := took.Seconds() / float64(max(g.Size, 1)); fresh && !paused && (err == nil || pace > c.pace) {
-		c.pace = pace
+		if c.pace = pace; !takesBack && s.overQUIC() && g.Size > smallGroup {
+			s.viewer.linePace.Store(new(pace))
+		}
 	}
 	if err != nil {
 		s.giveUp(g.Seq, err)

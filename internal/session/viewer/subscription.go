@@ -254,6 +254,9 @@ func (s *subscription) step() (more bool) {
 		if more = s.send(&v); !more {
 			s.judge(&v)
 		}
+	case s.firstAsked.IsZero(): // see waitsForAGroup
+		s.advise(&v)
+		s.judge(&v)
 	}
 	return more
 }

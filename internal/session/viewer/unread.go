@@ -31,6 +31,14 @@ func (s *subscription) mayAskForSeat(rate float64) bool {
 	return s.countUnread(rate) < maxUnread || s.viewer.hub.Room() > ampleRoom
 }
 
+// waitsForAGroup reports whether the subscription had better ask for its seat once it has something to be sent. Until
+// then a seat could not be read, so half of the session's allowance is kept for those that can.
+func (s *subscription) waitsForAGroup(v *view) bool {
+	g := v.latest()
+	ready := g.Seq >= s.cursor.next && (v.wholeAt.After(s.since) || time.Now().Before(s.deadline(g.Born)))
+	return !ready && s.viewer.unread.Load() >= maxUnread/2 && s.viewer.hub.Room() <= ampleRoom
+}
+
 // noteUnread follows a group that was given up. One who has long taken none must ask for its seat again.
 func (s *subscription) noteUnread(v *view) {
 	if !s.admitted {

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
@@ -82,4 +84,59 @@ func TestAWallOfScreensGetsIntoARelayThatIsHalfFull(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inWall runs f on a relay that is half full, where "video" has played to group 4 and "still" has stopped at group 2.
+func inWall(t *testing.T, f func(r *rig, wall *client, video, still port.Sink)) {
+	t.Helper()
+	inRig(t, viewer.Options{Capacity: 200 * bitrate}, func(r *rig) {
+		video, still := r.sink("video"), r.sink("still")
+		for range 80 {
+			r.connect(0, false).subscribe("video", lite.Terms{})
+		}
+		for seq := range media.Seq(5) {
+			if play(video, seq, seq); seq <= 2 {
+				still.Deliver(madeNow(seq))
+			}
+		}
+		f(r, r.connectAs(200, viewer.Config{Mover: true}), video, still)
+	})
+}
+
+func TestScreensThatWaitForTheirNextGroupHoldUpNoOthers(t *testing.T) {
+	inWall(t, func(r *rig, wall *client, video, _ port.Sink) {
+		sleep(600 * ms)
+		wall.ask(1, 12, lite.Terms{Start: lite.At(5)})
+		sleep(ms)
+		wall.ask(13, 4, lite.Terms{Start: lite.At(4)})
+		sleep(1400 * ms)
+		video.Deliver(madeNow(5))
+		sleep(time.Second)
+		for id := range uint64(16) {
+			got := wall.records(id + 1)
+			if len(got) != 1+int(id/12) || got[len(got)-1].at > 12600*ms || id >= 12 && got[0].at > 11*time.Second {
+				r.Errorf("screen %d had %d groups, the first at %v", id+1, len(got), got[0].at)
+			}
+		}
+	})
+}
+
+func TestDarkScreensAreToldSoAndKeepNoOthersOut(t *testing.T) {
+	inWall(t, func(r *rig, wall *client, video, still port.Sink) {
+		still.Signal(port.Unavailable, "")
+		var dark []*stream
+		for id := range uint64(40) {
+			dark = append(dark, &stream{client: wall})
+			wall.Subscribe(dark[id], lite.Subscribe{ID: 100 + id, Path: "news", Track: "still"})
+		}
+		sleep(ms)
+		wall.ask(1, 1, lite.Terms{})
+		play(video, 5, 8)
+		if sleep(time.Second); len(wall.finished(0)) != 5 || wall.records(1)[0].at > 10500*ms {
+			r.Errorf("the live screen had %v", wall.finished(0))
+		}
+		for _, control := range dark {
+			control.expectEnd("unavailable", 13*time.Second)
+		}
+	})
 }

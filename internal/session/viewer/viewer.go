@@ -58,9 +58,12 @@ type Viewer struct {
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
+	seating sync.Mutex   // held while a subscription asks for its seat, so that each sees what the last took
 	unread  atomic.Int64 // bit/s; see maxUnread
 	largest atomic.Int64 // bit/s, of any seat that it has had
 	began   time.Time
+
+	linePace atomic.Pointer[float64] // seconds a byte, for the last large group of a stock viewer on QUIC
 
 	pace       *rate.Limiter             // of its requests
 	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
