@@ -158,7 +158,7 @@ func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
 			lead = max(lead, g.Born.Sub(s.edge.project(k.mark, g.Seq)))
 		}
 		lead = min(lead, unknownSkew)
-		if c.skew == unknownSkew && c.clock != nil && c.report.Whole {
+		if c.skew == unknownSkew && c.clock != nil && c.report.Whole && (s.edge.steady || c.done == g.Seq) { // until the period is sure, other groups tell nothing
 			c.skew = lead
 		}
 		c.skew = max(lead, c.skew-min(s.edge.period/10, c.skew))
