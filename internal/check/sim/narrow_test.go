@@ -56,6 +56,8 @@ func TestALinkWithRoomForOneCopyKeepsThePromises(t *testing.T) {
 		"slow":               sourceSlows,
 		"lag":                "do: lag, by: 600ms, for: 20s, " + main,
 		"brief cut":          "do: cut, links: [[edge, near]], for: 700ms",
+		"link closes":        "do: cut, links: [[edge, near]], for: 1500ms",
+		"relay pauses":       "do: pause, relays: [near], for: 1700ms",
 		"ingress is cut off": "do: cut, links: [[gateway, a]], for: 5s",
 	} {
 		for _, percent := range []int{110, 130, 180} {
@@ -164,5 +166,24 @@ faults:
 				t.Errorf("a fresh group came at %v; the groups were %v", resumed, got)
 			}
 		})
+	}
+}
+
+// One or two in a hundred fail, for the known bug above.
+func TestMostSeedsWithANarrowLinkPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs many seeds")
+	}
+	t.Parallel()
+	var failed []uint64
+	for seed := range uint64(100) {
+		if r, err := Run("seed", Declaring(Narrowed(Random(seed), seed)).String(), nil); err != nil {
+			t.Fatal(err)
+		} else if r.Breach != nil {
+			failed = append(failed, seed)
+		}
+	}
+	if len(failed) > 5 {
+		t.Errorf("these fail with -narrow: %v", failed)
 	}
 }

@@ -28,8 +28,8 @@ const (
 	// short one sees a link recover, and the long one overlooks another feed's burst.
 	shortWindow, longWindow = 500 * time.Millisecond, 2 * time.Second
 	// A link's rate is believed after a backlog has lasted for the whole budget, since a dip may end
-	// with every group still in time. It is believed after shortProof for a
-	// feed's first group, for one that is stale already, or if the link has shed lately.
+	// with every group still in time. After shedding at such a rate, a new backlog needs only shortProof for shedLately.
+	// That is enough, too, to give up a feed's first group or a stale one, but not to leave a hole after one that will come.
 	shortProof, shedLately = 300 * time.Millisecond, 10 * time.Second
 
 	// shedAhead is how long before its turn a group is left out. What is in the sockets can't be taken back.
@@ -56,9 +56,11 @@ type backlog struct {
 	lastSize, lastFrames int       // of the latest whole group,
 	lastAt               time.Time // and when that came
 
-	omit    wire.Range
-	shedAt  time.Time
-	resumes time.Time // when the group after those begins
+	omit     wire.Range
+	shedAt   time.Time
+	provedAt time.Time // when it last shed at a rate that was believed
+	held     int       // bytes that came of the groups last given up, since the sockets had them already
+	resumes  time.Time // when the group after those begins
 }
 
 // traffic is the bytes of frames that have come over a link.
@@ -96,6 +98,9 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 		b.bytes += came.all - b.came.all // it may be racing another copy, and only one of them will be kept
 	} else {
 		b.bytes += size + came.unwanted - b.came.unwanted // the room that withdrawn copies still take will soon be this feed's
+	}
+	if c != nil && b.omit.Has(c.Seq) {
+		b.held += size
 	}
 	b.arrived, b.came, b.own = now, f.link.came, b.own+size
 	switch here := (sample{now, b.bytes, b.own}); {
@@ -138,11 +143,9 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	b, period := &f.backlog, f.upstream.Period
 	// One viewer's short budget costs the others no group, and its long one doesn't keep them waiting.
 	budget := min(f.keep, max(cmp.Or(f.asked.Need, f.keep), media.DefaultBudget, 2*period))
-	proof := budget
-	if f.opening() || now.Sub(c.Born) > budget || now.Sub(b.shedAt) < shedLately {
-		proof = shortProof
-	}
-	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || now.Sub(b.since) < proof {
+	proved := now.Sub(b.since) >= budget || now.Sub(b.provedAt) < shedLately
+	doubted := !proved && !f.opening() && now.Sub(c.Born) <= budget
+	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || now.Sub(b.since) < shortProof || doubted {
 		return
 	}
 	each := b.takes(b.mark.Size)
@@ -166,10 +169,8 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	}
 	first, next := 1, 1
 	if free.Sub(born(0)) > budget {
-		if first, free = 0, now; b.lastAt.Before(b.shedAt) && now.Sub(b.shedAt) < shedLately {
-			free = now.Add(min(b.wait, budget-each)) // leaving out less has brought no group, so the sockets hold much
-		}
-	} else if free.Sub(now) > shedAhead {
+		first, free = 0, now.Add(min(b.takes(b.held), budget-each))
+	} else if !proved || free.Sub(now) > shedAhead {
 		return
 	}
 	for next-first < wire.MaxOmitted && free.Add(each).Sub(born(next)) > ahead {
@@ -179,6 +180,12 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	if omit.Count > 0 && !b.omit.Has(omit.First) {
 		f.table.shed += uint64(omit.Count)
 		b.omit, b.shedAt, b.resumes = omit, now, c.Born.Add(time.Duration(next)*period)
+		if first == 0 {
+			b.held = 0
+		}
+		if proved {
+			b.provedAt = now
+		}
 		f.table.touch(f)
 	}
 }

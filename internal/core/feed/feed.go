@@ -119,7 +119,7 @@ func (f *Feed) request(now time.Time) {
 	if !f.asked.Carry {
 		f.carried = now
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
-		want.Carry, want.From = true, f.asked.From // until Tick looks again
+		want.Carry, want.From, want.Timed = true, f.asked.From, f.asked.Timed // until Tick looks again
 	}
 	if f.asked.Timed && !want.Timed {
 		f.stopMeasuring()

@@ -46,6 +46,7 @@ type candidate struct {
 	clock        *clock      // of report.Life
 	done         media.Seq   // the highest group finished, if doneAt is set
 	doneAt       time.Time   // when we learnt that
+	liveAt       time.Time   // when it last became live. That report comes before any group that was asked for.
 	alignedAt    time.Time   // when its numbers last counted
 	healthySince time.Time   // working without a break since then; zero if not working
 
@@ -144,6 +145,12 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		old := c.report
 		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, old.State)
+		if old.State != wire.Live {
+			c.liveAt = now
+		}
+		if old.State == wire.Broken && c.usable() && c.want.Carry { // it is asked anew
+			c.couldSend, c.trying, c.heard, c.answered = now, now, now, false
+		}
 		firstWord := c.role == detour && old.Life == 0 && r.Life != 0
 		if firstWord {
 			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
@@ -251,7 +258,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
 	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
-		if want.Timed = s.timed(now); s.least < s.budget {
+		if want.Timed = s.timed(now, c); s.least < s.budget {
 			want.Need = s.least
 		}
 		if want.Carry, want.From = true, s.output.next; c.want.Carry {
@@ -265,7 +272,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 // finished, and has room again: the report of its end was punctual.
 func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
 	r := &c.report
-	if !c.want.Carry || !c.live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin {
+	if !c.want.Carry || !c.live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin || !c.doneAt.After(c.liveAt) {
 		return false
 	}
 	g := c.hold.Copy(r.Head)

@@ -188,7 +188,7 @@ func (s *Splicer) waitedTooLong(now time.Time) bool {
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		switch {
 		case !c.healthy():
-			return false
+			return s.bringsThroughQueue(now, c) && !s.passed(now, last)
 		case c.healthySince.After(limit):
 			return (s.isState || s.bringsGroup(now, c, lastForNewRoute)) && !s.passed(now, lastForNewRoute)
 		default:

@@ -3,6 +3,8 @@ package splice
 import (
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // Two routes may cross a link that has room for one copy of the track and not for two. Both are then
@@ -14,6 +16,8 @@ const (
 	timedFor = 10 * time.Second
 	// They begin when frames are this late, so that the cause is known by the time that it is trouble.
 	slipsAfter = 100 * time.Millisecond
+	// Frames that come so seldom are always timed. That costs little, and a whole batch could be waiting before the request came.
+	sparseGap = 200 * time.Millisecond
 	// backlogShows is how long after a route is asked to carry its report tells of a full link.
 	backlogShows = 600 * time.Millisecond
 	// A link with a long backlog is taken for narrow afterwards too. Finding that
@@ -21,15 +25,20 @@ const (
 	longBacklog, narrowFor = 300 * time.Millisecond, 30 * time.Second
 )
 
-// timed reports whether the links that carry the track should measure their queues.
-func (s *Splicer) timed(now time.Time) bool {
+// timed reports whether a route's links should measure their queues.
+func (s *Splicer) timed(now time.Time, c *candidate) bool {
 	f := &s.failover
 	return !s.playing() || now.Sub(f.troubleAt) < timedFor || now.Sub(f.slippedAt) < timedFor ||
-		now.Before(f.narrow.until) || s.failback.successor != nil
+		now.Before(f.narrow.until) || s.failback.successor != nil || c.report.Gap > sparseGap
 }
 
 // queues reports whether the route's frames are waiting at a link.
 func (c *candidate) queues() bool { return c.report.Backlog.Wait > 0 || c.report.Backlog.Shed }
+
+// bringsThroughQueue reports whether a fresh group is coming by a route whose reports wait behind its frames, and so say little.
+func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
+	return c.queues() && !c.longSilent(now) && s.offered(now, c, false) != nil
+}
 
 // link is two neighbours on a route, the nearer first.
 type link [2]string
@@ -85,10 +94,24 @@ func (s *Splicer) competes(now time.Time, c *candidate) bool {
 
 // crowds reports whether c should not be asked, for the sake of a route that carries.
 func (s *Splicer) crowds(now time.Time, c *candidate) bool {
-	if a := s.active; !s.playing() && a.live() && a.answered && now.Sub(a.trying) < backlogShows && c.crosses(a.link(0)) {
-		return true // a joiner's groups are coming from a cache, and a backlog takes a moment to show
-	}
-	return s.competes(now, c) && !s.deservesLink(c) || s.crowdsHedge(now, c)
+	return s.competes(now, c) && !s.deservesLink(c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c)
+}
+
+// mayCrowd reports whether c shares its first link with a route that has just begun to bring groups from a cache.
+// If that link is narrow, the backlog takes a moment to show.
+func (s *Splicer) mayCrowd(now time.Time, c *candidate) bool {
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		if other == c || !other.want.Carry || !other.live() || !other.answered || now.Sub(other.trying) >= backlogShows || !c.crosses(other.link(0)) {
+			return false
+		}
+		return other == s.active && !s.playing() || !other.queues() && s.catchesUp(now, other)
+	})
+}
+
+// catchesUp reports whether c is bringing a group, and has more of it to come than a live source would have.
+func (s *Splicer) catchesUp(now time.Time, c *candidate) bool {
+	g := s.offered(now, c, false)
+	return g != nil && !g.Whole && now.Sub(g.Grew) < c.tolerated() && c.heard.Sub(s.reachedIn(c, g)) > slipsAfter
 }
 
 // deservesLink reports whether c should have a narrow link instead of the active route. Either it has more of
@@ -96,10 +119,13 @@ func (s *Splicer) crowds(now time.Time, c *candidate) bool {
 func (s *Splicer) deservesLink(c *candidate) bool {
 	a := s.active
 	behind := s.sourceDelay(a)
+	if s.lagsBehind(c) {
+		behind += a.report.Lag - c.report.Lag
+	}
 	switch {
-	case s.lagsBehind(c) || behind > s.usualBudget()-s.edge.period-lastCall && behind > longGrace:
+	case s.lagsBehind(c) && !s.output.started || behind > s.usualBudget()-s.edge.period-lastCall && behind > longGrace:
 		return true // the active route's groups would be too late even with the link to themselves
-	case !s.output.started || s.switchFrom != nil || !c.healthy():
+	case !s.output.started || s.switchFrom != nil || !c.healthy() || a.report.Backlog.Shed:
 		return false
 	}
 	switch ours, theirs := s.lacks(a), s.lacks(c); {
@@ -150,20 +176,28 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 	if a.paced() && a.answered && a.heard.Sub(s.reached(a)) > a.report.Gap+slipsAfter {
 		s.failover.slippedAt = now
 	}
-	if b := a.report.Backlog; b.Wait > longBacklog || b.Shed {
-		s.failover.narrow = narrow{a.link(b.Link), now.Add(narrowFor)}
+	for _, c := range s.candidates {
+		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed) && c.want.Carry && c.queuesWith(a) {
+			s.failover.narrow = narrow{c.link(b.Link), now.Add(narrowFor)}
+		}
 	}
 	for _, c := range s.candidates {
 		switch {
-		case c == s.failback.successor && a.queuesWith(c) && !s.replacesPath(c):
-			s.failback.blame(now, c)
-			s.failback.successor = nil
+		case c == s.failback.successor && a.queuesWith(c):
+			if s.failback.successor = nil; !s.replacesPath(c) {
+				s.failback.blame(now, c)
+			}
+		case s.replacesPath(c) && c.healthy() && !a.queues() && s.competes(now, c):
+			// The link has no room for a trial. It holds nothing now that would be sent again, and c goes on from the next frame.
+			s.promote(now, c, causeReroute)
+			s.host.Wake(s)
+			return true
 		case c != a && s.switchFrom == nil && s.crossesAnyway(c):
 			s.promote(now, c, causeLate)
 			s.host.Wake(s)
 			return true
 		case c == a || !c.hedged():
-		case s.competes(now, c) && !s.deservesLink(c), s.crowdsHedge(now, c):
+		case c.report.State == wire.Broken, s.competes(now, c) && !s.deservesLink(c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
 		case transient(cause) && s.deservesLink(c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:

@@ -152,7 +152,7 @@ func (s *Splicer) planMove(now time.Time) {
 	switch {
 	case c == s.active:
 		f.successor = nil
-	case c != f.successor && !s.replacesPath(c) && !s.mayStartTrial(now, c):
+	case c != f.successor && (s.competes(now, c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
 		f.successor = nil
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
@@ -172,7 +172,7 @@ func (s *Splicer) planMove(now time.Time) {
 func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
 	// At the start of a group there is nothing to catch up on. A move that no failure
 	// called for may be a drain's, which can't wait its turn.
-	return s.output.at.Equal(now) && !s.competes(now, c) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
+	return s.output.at.Equal(now) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
 }
 
 func (s *Splicer) followTrial(now time.Time, c *candidate) {

@@ -196,3 +196,17 @@ func TestBusyThinFeedsShareWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestALongerPathIsNoQueue(t *testing.T) {
+	const ms = time.Millisecond
+	var c clock
+	beat := func(at, takes time.Duration) { c.exchange(at, 10*ms, at+takes) }
+	beat(0, 10*ms)
+	if beat(100*ms, 300*ms); (c.delay() - 10*ms).Abs() > ms {
+		t.Errorf("after one slow heartbeat, the delay is %v", c.delay())
+	}
+	beat(200*ms, 300*ms)
+	if beat(300*ms, 300*ms); (c.delay() - 300*ms).Abs() > ms {
+		t.Errorf("after three, it is %v", c.delay())
+	}
+}

@@ -102,7 +102,9 @@ func (t *throttle) sendNext() {
 		return
 	}
 	b, now := t.feeds[0], t.from.link.net.Now()
-	t.drop(b, func(w waiting) bool { return w.expired(now) })
+	if i := slices.IndexFunc(b.waiting, func(w waiting) bool { return !w.expires.IsZero() }); i >= 0 && b.waiting[i].expired(now) {
+		t.drop(b, func(w waiting) bool { return w.expired(now) })
+	}
 	m := b.waiting[0].Message
 	if b.waiting = b.waiting[1:]; len(b.waiting) == 0 {
 		t.feeds = t.feeds[1:]
