@@ -128,6 +128,10 @@ func (s *session) authorize(target string) bool {
 	case spare && (excess || !srv.hub.WantsSpares()): // a browser, which cannot say so in its hello
 		s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
 		return false
+	case !grant.Publishes() && transport.HasASourcesFile(s.conn):
+		srv.hub.CountRefusal()
+		s.conn.Close(transport.Code(lite.CodeOverloaded), "this relay keeps its last open files for sources and peers")
+		return false
 	case excess:
 		srv.hub.EvictSpares(false)
 	}

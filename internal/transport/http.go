@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// What a request holds: its stack and buffers, each of its header fields beside the
 	// text, and the buffer for an answer that has been allowed.
 	requestCost, fieldCost, answerCost = 24 << 10, 64, 64 << 10
+	// replyCost is what HTTP/2 holds for a frame such as a pong, until that has left.
+	replyCost = 128
 	// tailTimeout is how long a client has to take what a handler left in the buffer, such as a refusal.
 	tailTimeout = 5 * time.Second
 )
@@ -37,7 +40,9 @@ type httpServer struct {
 type httpConn struct {
 	server  *httpServer
 	account *ledger.Account
-	allowed atomic.Int64 // requests in progress
+	// borrowed says that its file is one of the last, so it gives way even while it is being answered.
+	borrowed bool
+	allowed  atomic.Int64 // requests in progress
 	// unclaimed is the HTTP/2 requests that have not reached the handler. Some never do, as the library refuses them itself.
 	unclaimed atomic.Int64
 }
@@ -65,7 +70,7 @@ func serveHTTP(l *Listener, addr net.Addr) *httpServer {
 			if counted, ok := conn.(*countedHTTP2); ok {
 				return context.WithValue(ctx, httpConnKey{}, counted.httpConn)
 			}
-			return context.WithValue(ctx, httpConnKey{}, &httpConn{server: h, account: socketOf(conn).Account})
+			return context.WithValue(ctx, httpConnKey{}, h.follow(conn))
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state != http.StateIdle {
@@ -80,6 +85,11 @@ func serveHTTP(l *Listener, addr net.Addr) *httpServer {
 	}
 	go func() { _ = h.server.Serve(httpListener{h}) }()
 	return h
+}
+
+func (h *httpServer) follow(conn net.Conn) *httpConn {
+	sock := socketOf(conn)
+	return &httpConn{server: h, account: sock.Account, borrowed: isASourcesFile(sock)}
 }
 
 func socketOf(conn net.Conn) *socket.Conn {
@@ -102,7 +112,7 @@ func (h *httpServer) serve(conn net.Conn) {
 
 func (h *httpServer) serveHTTP2(conn *tls.Conn) {
 	_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout)) // until its first request
-	h.serve(&countedHTTP2{Conn: conn, httpConn: &httpConn{server: h, account: socketOf(conn).Account}, skip: len(http2Preface)})
+	h.serve(&countedHTTP2{Conn: conn, httpConn: h.follow(conn), skip: len(http2Preface)})
 }
 
 // countedHTTP2 counts each request as its first frame passes. A few bytes may stand for the largest headers.
@@ -111,6 +121,26 @@ type countedHTTP2 struct {
 	*httpConn
 	skip   int    // bytes until the next frame
 	header []byte // of a frame, as far as it has come
+
+	mu   sync.Mutex
+	owed int // replies, at most
+}
+
+// owe follows the replies that the library queues for a client that does not read. Any frame may get one, and they leave before all else.
+func (c *countedHTTP2) owe(replies int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if owed := max(c.owed+replies, 0); owed != c.owed {
+		c.owed = owed
+		c.account.Unsent(owed * replyCost)
+	}
+}
+
+func (c *countedHTTP2) Write(p []byte) (int, error) {
+	const largestReply = 17
+	n, err := c.Conn.Write(p)
+	c.owe(-n / largestReply)
+	return n, err
 }
 
 func (c *countedHTTP2) Read(p []byte) (int, error) {
@@ -123,9 +153,10 @@ func (c *countedHTTP2) Read(p []byte) (int, error) {
 		c.header, rest = append(c.header, rest[:taken]...), rest[taken:]
 		if h := c.header; len(h) == headerSize {
 			c.skip, c.header = int(h[0])<<16|int(h[1])<<8|int(h[2]), h[:0]
-			if h[3] != headersFrame {
+			if c.owe(1); h[3] != headersFrame {
 				continue
 			}
+			c.account.AwaitRequest()
 			if c.unclaimed.Add(1); !c.account.Add(requestCost + maxHeaders) {
 				return 0, net.ErrClosed
 			}
@@ -198,7 +229,9 @@ func (c *httpConn) allow() (done func()) {
 		c.server.answering.Add(1)
 		c.account.Move(ledger.Viewer)
 	}
-	c.account.Busy()
+	if !c.borrowed {
+		c.account.Busy()
+	}
 	c.account.Add(answerCost)
 	return func() {
 		c.account.Add(-answerCost)

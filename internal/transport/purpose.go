@@ -51,6 +51,15 @@ func FileUse(conns int, p Purpose) float64 {
 // ShortOfSpareFiles reports whether conn came when the open files that spares may use were all taken.
 func ShortOfSpareFiles(conn net.Conn) bool { return shortOfFiles(conn, spareShare) }
 
+// HasASourcesFile reports whether a session came when the open files that viewers may use were all taken.
+// A hello may name any purpose, or none, so only a token tells who may keep such a file.
+func HasASourcesFile(s Session) bool {
+	tcp, ok := s.(interface{ Socket() net.Conn })
+	return ok && isASourcesFile(tcp.Socket())
+}
+
+func isASourcesFile(conn net.Conn) bool { return shortOfFiles(conn, policies[Move].files) }
+
 // String returns the purpose as a session's URL names it.
 func (p Purpose) String() string { return policies[p].name }
 

@@ -70,9 +70,11 @@ type udpServer struct {
 	transports []*quic.Transport // one for each socket
 	web        *webtransport.Server
 	handshakes atomic.Int64
-	// unheard is those of the handshakes that the library has not handed over. They can't be closed, so the newest is refused.
+	// unheard is those of the handshakes that wait for the relay, to read their first packet or for their turn. Past its limit the newest
+	// is refused, or a crowd would lose those about to be served. One that waits for its client is a stranger in the ledger.
 	unheard    atomic.Int64
 	maxUnheard int64
+	listening  chan struct{} // closed once the listeners report to follow, or have failed
 }
 
 // arrival follows a QUIC connection, in its context, until it has a session.
@@ -94,7 +96,8 @@ func udpSockets() int { return min(1<<bits.Len(uint(runtime.GOMAXPROCS(0)-1)/4),
 
 // serveUDP returns a server to close even if it fails.
 func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
-	u := &udpServer{Listener: l, maxUnheard: l.cfg.Ledger.Fit(1.0/4, quicCost, udpFactor*maxHandshakes)}
+	u := &udpServer{Listener: l, maxUnheard: l.cfg.Ledger.Fit(1.0/4, quicCost, udpFactor*maxHandshakes), listening: make(chan struct{})}
+	defer close(u.listening)
 	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
 	_, _ = rand.Read(tokenKey[:])
 	for _, resets := range newResetters(conns, l.cfg.RestartSecret) {
@@ -114,8 +117,11 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 	}
 	conf := l.cfg.TLS.Clone()
 	conf.NextProtos = append(slices.Clone(served), http3.NextProtoH3)
-	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, l.screen(hello, u.unheard.Load() > u.maxUnheard*policies[purposeOf(hello.SupportedProtos)].maxWaiting/maxHandshakes)
+	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		crowded := u.unheard.Add(1) > u.maxUnheard*policies[purposeOf(hello.SupportedProtos)].maxWaiting/maxHandshakes
+		defer u.unheard.Add(-1)
+		arrivalOf(hello.Context()).account.Aside(func() { err = l.screen(hello, crowded) })
+		return nil, err
 	}
 	limits := quicConfig(relayLimits)
 	limits.MaxIncomingStreams = maxRequests
@@ -129,6 +135,7 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 		if err != nil {
 			return u, err
 		}
+		quicmux.OnConn(listener, u.follow)
 		for range acceptors / len(conns) {
 			go u.accept(listener)
 		}
@@ -147,6 +154,7 @@ func (u *udpServer) accept(listener *quic.EarlyListener) {
 }
 
 func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+	<-u.listening
 	if u.unheard.Load() >= u.maxUnheard {
 		u.cfg.OnRefusal()
 		return nil, errors.New("too many handshakes in progress")
@@ -158,12 +166,20 @@ func (u *udpServer) arrive(ctx context.Context, _ *quic.ClientInfo) (context.Con
 	return context.WithValue(ctx, arrivalKey{}, a), nil
 }
 
+// follow gives a connection an account from its first packet on.
+func (u *udpServer) follow(conn *quic.Conn) {
+	a := arrivalOf(conn.Context())
+	quicmux.CountPackets(conn, func() *ledger.Account {
+		a.account = u.cfg.Ledger.Open(quicCost, func() { _ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") })
+		context.AfterFunc(conn.Context(), a.account.Close)
+		quicmux.Count(conn, a.account)
+		a.heard()
+		return a.account
+	})
+}
+
 func (u *udpServer) serve(conn *quic.Conn) {
 	a := arrivalOf(conn.Context())
-	a.account = u.cfg.Ledger.Open(quicCost, func() { _ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") })
-	context.AfterFunc(conn.Context(), a.account.Close)
-	quicmux.Count(conn, a.account)
-	a.heard()
 	alpn := conn.ConnectionState().TLS.NegotiatedProtocol
 	if alpn == http3.NextProtoH3 {
 		a.conn = conn

@@ -44,7 +44,5 @@ must make its first request within 10 s. A WebTransport request may have 16 KiB 
 **What failed.** Tighter limits for one connection left the sum open. Two of them also broke ordinary use: 16 streams on HTTP/2 are too few for a cache, and
 320 on QUIC are too few for 256 subscriptions with their track requests. One count of HTTP requests let strangers keep players and `/readyz` out.
 
-**Not covered**, by the code; none was tried:
-
-- quic-go hands over no connection before its hello is whole, so those can't be closed. They are bounded by number, the newest is refused, and TCP stays open.
-- Inside quic-go, datagrams and stream frames of a byte or two take more than is counted for a connection.
+**What it missed.** [Pings and tiny frames](pings-and-tiny-frames-run-a-relay-out-of-memory.md), [half hellos](half-hellos-keep-everybody-off-quic.md),
+[the last files](viewers-take-the-files-that-are-kept-for-sources.md) and [the cores](small-frames-fill-the-cores-and-keep-viewers-out.md).

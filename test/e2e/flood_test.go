@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -40,11 +41,17 @@ var floods = []struct {
 	{"no token/QUIC", false, func(o *operated, _ string) hog { return o.sessionHog("moql", "", unfinishedRequests(300)) }},
 	{"no token/QUIC, ended streams", false, func(o *operated, _ string) hog { return o.sessionHog("moql", "", endedStreams) }},
 	{"no token/QUIC, implied streams", false, func(o *operated, _ string) hog { return o.quicHog(transport.Lite05, nil) }},
+	{"no token/QUIC, frames of a byte", false, func(o *operated, _ string) hog { return o.crumbHog(1) }},
+	{"no token/QUIC, small frames", false, func(o *operated, _ string) hog { return o.crumbHog(128) }},
+	{"no token/QUIC, half a hello", false, func(o *operated, _ string) hog { return o.halfHelloHog() }},
+	{"no token/HTTP2, pings", false, func(o *operated, _ string) hog { return o.deafHog(http2Pings(11), "h2") }},
+	{"no token/HTTP2, pings that are answered", false, func(o *operated, _ string) hog { return o.tcpHog(http2Pings(200), "h2") }},
 	{"no token/HTTP1", false, func(o *operated, _ string) hog { return o.tcpHog(unfinishedHTTP1(), "http/1.1") }},
 	{"no token/HTTP2, refused", false, func(o *operated, _ string) hog { return o.tcpHog(unreadHTTP2("/hls/news/one/index.m3u8", 10), "h2") }},
 	{"no token/HTTP2, headers too large", true, func(o *operated, _ string) hog { return o.tcpHog(unreadHTTP2("/readyz", 12), "h2") }},
 	{"no token/HTTP3", true, func(o *operated, _ string) hog { return o.quicHog("h3", quicvarint.Append([]byte{1}, 16000)) }},
 	{"viewers/TLS", false, func(o *operated, _ string) hog { return o.sessionHog("tls", "/", unfinishedRequests(4000)) }},
+	{"viewers/TLS, pings", false, func(o *operated, _ string) hog { return o.deafHog(qmuxPings(10), transport.Lite05) }},
 	{"viewers/WebSocket", false, func(o *operated, _ string) hog { return o.sessionHog("wss", "/", unfinishedRequests(4000)) }},
 	{"viewers/QUIC", false, func(o *operated, _ string) hog { return o.sessionHog("moql", "/", unfinishedRequests(300)) }},
 	{"viewers/QUIC, idle", false, func(o *operated, _ string) hog { return o.sessionHog("moql", "/", unfinishedRequests(0)) }},
@@ -159,6 +166,73 @@ func TestFloodOfIdleConnectionsLeavesFilesForOthers(t *testing.T) {
 	if o.letsIn(token); time.Since(began) > 30*time.Second {
 		t.Errorf("the others got in after %v", time.Since(began))
 	}
+}
+
+// A hello may name any purpose, and a stock viewer's names none.
+func TestFloodOfViewersLeavesTheLastFilesToSources(t *testing.T) {
+	for _, claim := range []transport.Purpose{transport.Unstated, transport.Publish} {
+		t.Run(fmt.Sprintf("claiming %q", claim), func(t *testing.T) {
+			const files = 400
+			o := operateAlone(t, "public: [free]", "a,b")
+			token := o.run("token", "--publish", "/")
+			p, err := client.NewPublisher(client.PublisherConfig{Mesh: o.reach(token, "a"), Channel: "free/radio"})
+			o.check(err)
+			defer p.Abort()
+			track, err := p.AddTrack(client.TrackConfig{Name: synthetic.Track})
+			o.check(err)
+			go func() { _ = synthetic.Source{Group: time.Second, Frames: 5, Bitrate: 16_000}.Run(t.Context(), track) }()
+			o.WaitRoutes("a", "free/radio", 1)
+			o.limitFiles(files)
+			d, url := transport.Dialer{TLS: o.tlsFor()}, "tls://"+o.Relay("a").Addr
+			for range files + 20 {
+				s, err := d.DialFor(t.Context(), url, claim)
+				if err != nil {
+					continue
+				}
+				defer s.Close(0, "")
+				s.Accept(func(s transport.RecvStream) { _, _ = io.Copy(io.Discard, s) }, func(transport.Stream) {})
+				_ = sendUni(s, lite.Setup{Path: "/"}.Append(nil)) // a refusal shows as the session's end
+				if stream, err := s.OpenBidi(t.Context()); err == nil {
+					_, _ = stream.Write(lite.Subscribe{Path: "free/radio", Track: synthetic.Track}.Append(nil))
+					_ = stream.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+					_, _ = stream.ReadByte() // of the answer
+				}
+			}
+			var source transport.Session
+			meshtest.Eventually(t, func() (err error) {
+				source, err = d.DialFor(t.Context(), url, claim)
+				return err
+			})
+			source.Close(0, "")
+		})
+	}
+}
+
+func TestFloodOfHalfHellosKeepsNoSourceOffQUIC(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "64MiB") // which is room for 160 handshakes
+	o := operateAlone(t, "", "a,b")
+	h := o.halfHelloHog()
+	for range 200 {
+		o.check(h(t.Context()))
+	}
+	s, err := o.dial("moql", "a", "")
+	o.check(err)
+	s.Close(0, "")
+}
+
+// As many bytes in full packets would count for a thirtieth of the strangers' share.
+func TestFloodOfOneByteFramesIsCounted(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "64MiB")
+	o := operateAlone(t, "", "a,b")
+	h := o.crumbHog(1)
+	meshtest.Eventually(t, func() error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		if err := h(ctx); o.number("a", "hitless_connections_evicted_total") == 0 {
+			return errors.Join(errors.New("the connection has not given way"), err)
+		}
+		return nil
+	})
 }
 
 func TestFloodAtARelayThatIsOutOfFilesIsReportedAndHoldsUpNoSource(t *testing.T) {

@@ -5,11 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Each byte that a connection has sent is taken to hold readFactor, since a parser makes much
 // of a little. No parser's buffers hold over maxRead.
 const readFactor, maxRead = 8, 512 << 10
+
+// oneWrite is what a viewer who is watching may leave waiting for its socket.
+const oneWrite = 160 << 10
 
 // Holder is a session that has taken over a connection.
 type Holder interface {
@@ -25,12 +30,15 @@ type Account struct {
 	ledger *Ledger
 	abort  func()
 	holder atomic.Pointer[Holder]
+	// allowance is nil unless it is an open stranger.
+	allowance atomic.Pointer[rate.Limiter]
 
 	mu           sync.Mutex
 	pool         *pool
 	entry, idle  *list.Element
 	closed       bool
 	own, read    int64 // the connection, and what it has sent
+	unsent       int64
 	load         int64 // streams, unread bytes and requests
 	inUse        bool  // this and the next as of the latest sweep
 	covered      int64
@@ -60,8 +68,10 @@ func (a *Account) change(f func()) bool {
 // recount brings the pool's total up to date, and reports whether it grew.
 func (a *Account) recount() bool {
 	n := max(a.load-a.covered, 0)
-	if !a.inUse {
-		n += a.own + a.read
+	if a.inUse {
+		n += max(a.unsent-oneWrite, 0)
+	} else {
+		n += a.own + a.read + a.unsent
 	}
 	if n == 0 {
 		a.countedSoFar = 0
@@ -87,6 +97,9 @@ func (a *Account) Read(n int) (counted bool) {
 	})
 	return counted
 }
+
+// Unsent says how many bytes are held because the client does not take what it is sent.
+func (a *Account) Unsent(n int) { a.change(func() { a.unsent = int64(n) }) }
 
 // Settle says that what the connection has sent so far has been dealt with.
 func (a *Account) Settle() { a.change(func() { a.read = 0 }) }
@@ -119,6 +132,7 @@ func (a *Account) leavePool() {
 	if a.pool != nil {
 		a.pool.accounts.Remove(a.entry)
 		a.pool.total.Add(-a.counted)
+		a.allowance.Store(nil)
 	}
 	a.counted, a.countedSoFar = 0, 0
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Class is what a connection has shown itself to be. No class can push out another.
@@ -39,6 +41,8 @@ type Ledger struct {
 	memory  int64
 	pools   [len(divisors)]pool
 	evicted atomic.Uint64
+	// See pace.go.
+	shared, requests *rate.Limiter
 
 	mu sync.Mutex // taken after an Account's; guards the lists
 	// These are of idler, oldest first. Sessions that have been let in are apart, since they may be waiting for a channel.
@@ -47,10 +51,11 @@ type Ledger struct {
 
 // pool is the accounts of one class.
 type pool struct {
-	limit    int64
-	total    atomic.Int64
-	accounts list.List // oldest first
-	sweeping sync.Mutex
+	limit     int64
+	total     atomic.Int64
+	accounts  list.List // oldest first
+	sweeping  sync.Mutex
+	pressedAt atomic.Pointer[time.Time] // when a sweep last closed one
 }
 
 // idler is an account whose file may be taken.
@@ -61,7 +66,7 @@ type idler struct {
 
 // New returns the ledger of a process that may use so many bytes.
 func New(memory int64) *Ledger {
-	l := &Ledger{memory: memory}
+	l := &Ledger{memory: memory, shared: perCore(sharedPerCore), requests: perCore(requestsPerCore)}
 	for class, divisor := range divisors {
 		l.pools[class].limit = memory / divisor
 	}
@@ -85,6 +90,7 @@ func (l *Ledger) Open(cost int64, abort func()) *Account {
 		return nil
 	}
 	a := &Account{ledger: l, abort: abort, own: cost}
+	a.allowance.Store(rate.NewLimiter(ownPerSecond, ownBurst))
 	a.Move(Stranger)
 	return a
 }
@@ -119,6 +125,7 @@ func (l *Ledger) sweep(p *pool) {
 	for ; over > 0 && len(all) > 0; all = all[1:] {
 		over -= all[0].now
 		all[0].evict(p)
+		p.pressedAt.Store(new(time.Now()))
 	}
 }
 

@@ -151,6 +151,9 @@ func Start(cfg Config) *Session {
 	return s
 }
 
+// Socket returns the connection under the session.
+func (s *Session) Socket() net.Conn { return s.sock }
+
 // RemoteAddr implements mux.Session.
 func (s *Session) RemoteAddr() net.Addr { return s.sock.RemoteAddr() }
 

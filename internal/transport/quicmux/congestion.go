@@ -104,15 +104,15 @@ func (s *session) useBBR(str *quic.SendStream) {
 // install changes nothing if the library is not laid out as expected, as may be
 // in a program that imports package client and builds with another version.
 func install(conn *quic.Conn, c sendAlgorithm) {
-	if target := field(conn, "sentPacketHandler", "congestion"); target.IsValid() && fits(reflect.ValueOf(c), target.Type()) {
+	if target := field(conn, "sentPacketHandler", "congestion"); target.IsValid() && fits[sendAlgorithm](reflect.ValueOf(c), target.Type()) {
 		*(*sendAlgorithm)(unsafe.Pointer(target.UnsafeAddr())) = c
 	}
 }
 
-// fits reports whether c, as a sendAlgorithm, can be called as an iface: both have the same methods,
+// fits reports whether c, as an I, can be called as an iface: both have the same methods,
 // and these take and return the same kinds. Looking them up also keeps the linker from dropping them.
-func fits(c reflect.Value, iface reflect.Type) bool {
-	if iface.Kind() != reflect.Interface || iface.NumMethod() != reflect.TypeFor[sendAlgorithm]().NumMethod() {
+func fits[I any](c reflect.Value, iface reflect.Type) bool {
+	if iface.Kind() != reflect.Interface || iface.NumMethod() != reflect.TypeFor[I]().NumMethod() {
 		return false
 	}
 	for i := range iface.NumMethod() {

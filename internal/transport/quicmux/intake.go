@@ -1,23 +1,17 @@
 package quicmux
 
 import (
-	"context"
 	"reflect"
 	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/quic-go/quic-go"
 
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
 // quic-go makes a peer's streams, and webtransport-go their goroutines, before the application
 // hears of them, and neither can raise a connection's limits. So a relay does both through private fields, as in peek.go.
-
-// unreadEvery is how often a widened connection's unread bytes are counted.
-const unreadEvery = 250 * time.Millisecond
 
 // at returns a private field that must be there, with the kind and the size of T.
 func at[T any](owner any, names ...string) *T {
@@ -26,6 +20,18 @@ func at[T any](owner any, names ...string) *T {
 		panic("this version of quic-go has no field " + names[len(names)-1] + " like " + want.String())
 	}
 	return (*T)(v.Addr().UnsafePointer())
+}
+
+// OnConn has a listener call f with each connection before that runs, where the library hands over none until its hello
+// is whole. The listener's ConnContext must not return before OnConn has.
+func OnConn(listener *quic.EarlyListener, f func(*quic.Conn)) {
+	slot := expose(field(listener, "baseServer", "newConn")).Elem()
+	create := reflect.ValueOf(slot.Interface())
+	slot.Set(reflect.MakeFunc(slot.Type(), func(args []reflect.Value) []reflect.Value {
+		made := create.Call(args)
+		f(field(made[0], "Conn").Interface().(*quic.Conn))
+		return made
+	}))
 }
 
 // incoming is the library's table of the streams that a peer has opened in one direction.
@@ -75,7 +81,7 @@ func (in incoming) count(account *ledger.Account, cost int64) {
 	}
 }
 
-// Widen raises how many unread bytes and unidirectional streams a relay's client may have, and counts those bytes from then on.
+// Widen raises how many unread bytes and unidirectional streams a relay's client may have.
 func (s *session) Widen(bytes, streams uint64) {
 	const unidirectional = 0
 	in := incomingOf(s.conn, "incomingUniStreams")
@@ -86,22 +92,9 @@ func (s *session) Widen(bytes, streams uint64) {
 	in.mu.Unlock()
 
 	flow := expose(field(s.conn, "connFlowController")).Interface()
-	mu, received, read := at[sync.Mutex](flow, "mutex"), at[int64](flow, "highestReceived"), at[int64](flow, "bytesRead")
+	mu := at[sync.Mutex](flow, "mutex")
 	mu.Lock()
 	*at[int64](flow, "receiveWindowSize"), *at[int64](flow, "maxReceiveWindowSize") = int64(bytes), int64(bytes)
 	mu.Unlock()
 	wake(s.conn) // which sends the new window
-
-	var counted int64
-	var look func()
-	look = func() {
-		mu.Lock()
-		unread := *received - *read
-		mu.Unlock()
-		if s.Held.Add(unread-counted) && context.Cause(s.conn.Context()) == nil {
-			counted = unread
-			time.AfterFunc(cores.Coarse(unreadEvery, unreadEvery/4), look)
-		}
-	}
-	look()
 }

@@ -20,9 +20,12 @@ import (
 // fullPacket is the most that one frame carries.
 const fullPacket = 1452
 
-// field follows names from owner, through pointers and interfaces. It is not valid if one is missing.
+// field follows names from owner, which may be a reflect.Value, through pointers and interfaces. It is not valid if one is missing.
 func field(owner any, names ...string) reflect.Value {
-	v := reflect.ValueOf(owner)
+	v, ok := owner.(reflect.Value)
+	if !ok {
+		v = reflect.ValueOf(owner)
+	}
 	for _, name := range names {
 		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
 			v = v.Elem()

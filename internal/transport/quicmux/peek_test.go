@@ -74,15 +74,15 @@ func TestNothingThatAClientImportsJoinsASeries(t *testing.T) {
 
 func TestAControllerFitsOnlyAnInterfaceOfTheSameShape(t *testing.T) {
 	c := reflect.ValueOf(new(controller))
-	if !fits(c, reflect.TypeFor[sendAlgorithm]()) {
+	if !fits[sendAlgorithm](c, reflect.TypeFor[sendAlgorithm]()) {
 		t.Error("it does not fit its own interface")
 	}
 	for _, other := range []reflect.Type{reflect.TypeFor[int](), reflect.TypeFor[interface{ MaybeExitSlowStart() }]()} {
-		if fits(c, other) {
+		if fits[sendAlgorithm](c, other) {
 			t.Errorf("it fits %v", other)
 		}
 	}
-	if fits(reflect.ValueOf(otherUnits{}), reflect.TypeFor[sendAlgorithm]()) {
+	if fits[sendAlgorithm](reflect.ValueOf(otherUnits{}), reflect.TypeFor[sendAlgorithm]()) {
 		t.Error("a method that takes another kind fits")
 	}
 }

@@ -48,6 +48,7 @@ type Conn struct {
 	mu       sync.Mutex
 	corked   bool
 	draining bool               // Drain is writing bytes that precede queued
+	taken    int                // the memory of those bytes
 	out      *[largeBuffer]byte // the pooled buffer that queued started in, or nil
 	queued   []byte
 }
@@ -102,6 +103,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if _, err := c.Peek(); err != nil {
 		return 0, err
 	}
+	if c.Account.Paced() {
+		p = p[:min(len(p), len(c.unread), ledger.MaxStep)]
+		c.Account.Await(len(p))
+	}
 	n := copy(p, c.unread)
 	if c.unread = c.unread[n:]; len(c.unread) == 0 {
 		c.releaseIn()
@@ -150,7 +155,10 @@ func (c *Conn) Write(p []byte) (int, error) {
 		c.out = buffers.Get().(*[largeBuffer]byte)
 		c.queued = c.out[:0]
 	}
-	c.queued = append(c.queued, p...)
+	before := cap(c.queued)
+	if c.queued = append(c.queued, p...); c.draining && cap(c.queued) != before {
+		c.Account.Unsent(c.taken + cap(c.queued))
+	}
 	return len(p), nil
 }
 
@@ -192,11 +200,13 @@ func (c *Conn) flush() bool {
 func (c *Conn) Drain(unsent int) error {
 	c.mu.Lock()
 	rest := c.queued
-	c.queued, c.out, c.draining = nil, nil, true
+	c.queued, c.out, c.draining, c.taken = nil, nil, true, cap(rest)
+	c.Account.Unsent(c.taken)
 	c.mu.Unlock()
 	defer func() {
 		c.mu.Lock()
 		c.draining = false
+		c.Account.Unsent(0)
 		c.mu.Unlock()
 	}()
 	if len(rest) > 0 {

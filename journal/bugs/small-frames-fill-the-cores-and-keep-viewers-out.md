@@ -1,0 +1,16 @@
+# Small frames fill the cores and keep viewers out
+
+**Found by** a tester who read the fix for [clients without a token](clients-without-a-token-run-a-relay-out-of-memory.md).
+
+**How it showed.** With memory bounded, new connections took the places of the closed so fast that they kept three of four cores busy. The relay then refused viewers
+with good tokens as full, for the whole minute. HTTP/2 pings with no token did that, and so did HLS requests for a public channel.
+
+**Cause.** Nothing bounded the work done for a connection, and admission counts all use of the cores.
+
+**Fix.** Strangers' bytes are [paced](../../docs/configuration.md#what-connections-hold), on every transport (`ledger/pace.go`). Each has a small allowance of its own, so a flood
+holds up no handshake, first request or health check. While a class is being swept, its larger HTTP/2 connections also share a rate of requests.
+
+**Tests.** `TestAStrangerIsReadAtAPace` in `transport/socket`, and `pace_test.go` in `transport/ledger`. With real relays, the cases of pings and of HLS in
+`TestFloodsNeitherFillARelayNorKeepOthersOut`, with `-floods 6s`.
+
+**Cost.** During a flood, a client that sends over 8 KiB before its token waits, and a cache with many requests in progress is slowed.
