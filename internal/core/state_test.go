@@ -232,6 +232,7 @@ func TestStateDoesNotGoBackToASlowerPaths(t *testing.T) {
 }
 
 // The viewer has seen a change, and moves once the source that made it is gone. Its new edge finds only the paused standby.
+// A joiner is served that, but a mover is not while the track is cut off.
 func TestStateDoesNotGoBackAtAnEdgeThatNeverSawTheChange(t *testing.T) {
 	m := pair(t)
 	main, backup := twoWithCatalogs(m)
@@ -239,7 +240,7 @@ func TestStateDoesNotGoBackAtAnEdgeThatNeverSawTheChange(t *testing.T) {
 	main.state("+2 .2 _ _")
 	main.leave(false)
 	s := m.watch("edge", "news", catalog.Track)
-	if m.run(9 * time.Second); s.text() != "" || s.now != port.Unavailable {
+	if m.run(9 * time.Second); s.text() != "version 1" || s.now != port.CutOff || len(s.signals) != 1 {
 		t.Errorf("while the standby is paused the viewer gets %q; signals: %v", s.text(), s.signals)
 	}
 	backup.gone, backup.tracks["video"].open = false, false

@@ -12,15 +12,15 @@ so it knew neither which of two was the older nor whether a source was still run
 
 - A catalog that is older than any part of the one in force waits until its source is seen to have been running since, or supplies media.
 - One connection's catalogs are served only in rising order, whichever path brings them.
-- An edge starts on a silent source's catalog only if it has no newer one, and no source is lost.
+- An edge starts on a silent source's catalog only if it has no newer one. If another source is lost, the track then counts as cut off.
 - An edge that is cut off, or has no source, gives no state to a viewer who was already watching.
 
-Two rules were tried first. Holding a catalog back only after the supplier had changed its own missed a change that came with a failover.
+Three rules were tried first. Holding a catalog back only after the supplier had changed its own missed a change that came with a failover.
 Holding it until its source supplied media did nothing where no media was watched, and put a sound standby's catalog after its first group.
+Holding back an edge's first catalog from everybody left joiners with none while the last source's video was stalled.
 
 **Tests.** `TestStateDoesNotGoBack*`, `TestAnEdgeDoesNotStartOnTheStateOfAPausedSource` and `TestARunningStandbysStateFollowsAtOnce` in `internal/core`;
 `TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`.
 
 **Cost.** A flag in `Progress`, in protocol version 4. A failover within 1.5 s of a change delays the standby's older catalog by the rest of that time.
-While one source is lost and the other is stalled, an edge that has not yet served the catalog says `unavailable` for it, as for the media.
 A source that sends no media is never seen to be paused.

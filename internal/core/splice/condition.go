@@ -133,8 +133,8 @@ func (s *Splicer) updateCondition(now time.Time) {
 	case k.now == port.Unavailable && !s.isState:
 	case s.fallsBehind(now):
 		s.setCondition(now, port.CutOff, "this relay is too short of CPU to keep up")
-	case s.stranded(now):
-		s.setCondition(now, port.CutOff, "the sources in this relay's reach have failed, and another is out of its reach")
+	case s.stateDoubted || s.stranded(now):
+		s.setCondition(now, port.CutOff, whyStranded)
 	case s.isCutOff(now):
 		s.setCondition(now, port.CutOff, "this relay has no working path to a source")
 	default:
@@ -291,6 +291,8 @@ func (s *Splicer) lostInFlow() bool {
 	})
 	return !o.rests && o.count.source.name != s.channel.lead.name
 }
+
+const whyStranded = "the sources in this relay's reach have failed, and another is out of its reach"
 
 // stranded reports whether no route can be counted on, while the channel has a source that
 // other relays may reach. The path to that one may have been lost long before.

@@ -108,6 +108,7 @@ type Splicer struct {
 	condition      condition
 	pauses         pauses
 	latestOfState  *stateGroup
+	stateDoubted   bool // the first came from a source that is still silent, while another was lost
 	merger         merger
 	outlasted      groupID    // see awaitsMeasure
 	switchFrom     *candidate // the route of the segment that is ending

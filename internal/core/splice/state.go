@@ -63,7 +63,7 @@ func (s *Splicer) stepState(now time.Time) {
 	if from == nil || !s.settled(now) || s.wouldGoBack(now, from) {
 		return
 	}
-	s.active = from
+	s.active, s.stateDoubted = from, from.report.Silent && (s.stateDoubted || s.latestOfState == nil && s.channel.Lost())
 	s.describe(from)
 	o, g, shown := &s.output, s.mergeCatalogs(now, from), s.latestOfState
 	merged, made := g != from.latest(), basis{from.version(), from.version()}
@@ -89,7 +89,11 @@ func (s *Splicer) stepState(now time.Time) {
 		if s.condition.now == port.Unavailable {
 			s.condition.since = now // or it would be so again before the group's end came
 		}
-		s.setCondition(now, port.Flowing, "")
+		if s.stateDoubted {
+			s.setCondition(now, port.CutOff, whyStranded) // so a mover, who may have had the lost source's, is given none
+		} else {
+			s.setCondition(now, port.Flowing, "")
+		}
 		s.sink.Open(shown.seq, now)
 	}
 	shown.copy, o.open, o.from = g, g, from
@@ -119,8 +123,6 @@ const absenceShown = wire.SilentAfter + 500*time.Millisecond
 func (s *Splicer) wouldGoBack(now time.Time, from *candidate) bool {
 	last, next := s.inForce().newest, from.version()
 	switch {
-	case last.Copy == nil:
-		return from.report.Silent && s.channel.Lost() // a viewer who has moved here may have had the lost source's
 	case s.inForce().base.supersedes(next):
 		return true
 	case !last.follows(next):
