@@ -48,6 +48,7 @@ type Cutter struct {
 
 	grid   grid
 	locked bool
+	made   int // groups, of all tracks
 
 	// While the grid is being found.
 	held     []fmp4.Sample
@@ -69,6 +70,8 @@ type track struct {
 
 	frozen int           // samples in a row whose time has hardly moved
 	idle   time.Duration // media that has come since the last finished group
+	made   *int          // the Cutter's
+	madeBy int           // that count, when idle began
 
 	last     time.Duration // the length of the latest sample
 	changes  [2]int        // of that length, in this group and in the one before
@@ -94,7 +97,7 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
-	t := &track{name: name, out: out, log: c.log, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	t := &track{name: name, out: out, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
 	t.rate.declared = c.FrameRate
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
@@ -127,7 +130,7 @@ func (c *Cutter) Write(samples []fmp4.Sample) error {
 	// An encoder that writes a fragment a group won't send the next for a whole
 	// group's time, so a group that is a little short must not wait for it.
 	for _, t := range c.tracks {
-		if c.locked && t.open && wholeGroup(samples, t, c) {
+		if !c.holds(t) && t.open && wholeGroup(samples, t, c) {
 			if t.video {
 				t.rate.end(t.dts+t.last, t.startDTS, c.grid.length)
 			}
@@ -180,6 +183,12 @@ func (t *track) gap(length time.Duration) time.Duration {
 // and a rate that changes, keyframes differ in how long before their time they are decoded.
 func (t *track) openEnded() bool { return t.reorders && t.changes != [2]int{} }
 
+// endsEvenly reports whether the latest sample is the last of a group whose rate has not changed.
+// Only its own length is odd, as when it has been stretched over the next keyframe.
+func (t *track) endsEvenly(length time.Duration) bool {
+	return t.changes[0] == 1 && t.last > t.step*3/2 && t.dts+t.step-t.startDTS > length-t.step/2
+}
+
 // wholeGroup reports whether samples hold all of t's open group, up to its boundary.
 // Such a fragment ends where the next keyframe is decoded, which with B-frames is
 // before it is shown. The sound from between the two then opens the next group.
@@ -203,7 +212,7 @@ func (c *Cutter) sample(t *track, s fmp4.Sample) error {
 	switch {
 	case s.DTS < 0:
 		return nil // MP4 cannot carry it, so its group is never begun
-	case !c.locked:
+	case c.holds(t):
 		return c.probe(t, s)
 	case t.video:
 		return c.video(t, s)
@@ -219,6 +228,9 @@ func (c *Cutter) sample(t *track, s fmp4.Sample) error {
 	}
 	return nil
 }
+
+// holds reports whether t waits for the grid to be found. Once there has been one, sound goes on by it.
+func (c *Cutter) holds(t *track) bool { return !c.locked && (t.video || c.lead.seq < 0) }
 
 // probe holds samples until the lead track's keyframes show the grid.
 func (c *Cutter) probe(t *track, s fmp4.Sample) error {
@@ -301,7 +313,7 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	if err := t.out.Write(s); err != nil {
 		return err
 	}
-	if end := s.Track.Time(s.DTS + int64(s.Duration)); !t.openEnded() && end-t.startDTS >= c.grid.length-rounding &&
+	if end := s.Track.Time(s.DTS + int64(s.Duration)); (!t.openEnded() || t.endsEvenly(c.grid.length)) && end-t.startDTS >= c.grid.length-rounding &&
 		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
 		t.rate.end(end, t.startDTS, c.grid.length)
 		return t.finish()
@@ -379,7 +391,8 @@ func (t *track) finish() error {
 		t.lossy, t.adjacent = true, true
 		return nil
 	}
-	t.open, t.adjacent, t.idle = false, true, 0
+	*t.made++
+	t.open, t.adjacent, t.idle, t.madeBy = false, true, 0, *t.made
 	return t.out.Finish()
 }
 

@@ -300,6 +300,37 @@ func TestReceiversAgreeAfterASplice(t *testing.T) {
 	}
 }
 
+func TestTheSoundOfAPairAgreesAfterASpliceAndLosesNothing(t *testing.T) {
+	for _, moved := range []float64{-0.75, -0.4, -0.12, 0.12, 0.4, 0.55} {
+		splice := func(n int) float64 { return moved * min(max(float64(n-150)/45, 0), 1) }
+		_, through := fakeFeed{to: 25, shift: splice}.cut(t)
+		_, after := fakeFeed{from: 13, to: 25, shift: splice}.cut(t)
+		if agree(t, through, after); len(through.lacks(11)) > 0 {
+			t.Errorf("moved by %v s, the sound lacks groups %v", moved, through.lacks(11))
+		}
+	}
+}
+
+func TestSoundThatComesInBurstsDoesNotEndThePicture(t *testing.T) {
+	var away [][2]float64
+	for at := 8.0; at < 60; at += 4.5 {
+		away = append(away, [2]float64{at, at + 3})
+	}
+	bothWays(t, "", fakeFeed{to: 61, lostSound: away}, func(t *testing.T, f fakeFeed) {
+		if video, _ := f.cut(t); len(video.lacks(30)) > 0 {
+			t.Errorf("the picture lacks groups %v", video.lacks(30))
+		}
+	})
+}
+
+func TestSoundGoesOnWhileThePicturesKeyframesAreSought(t *testing.T) {
+	bothWays(t, "", fakeFeed{to: 31, lostVideo: [][2]float64{{10, 10.04}, {11, 29}}}, func(t *testing.T, f fakeFeed) {
+		if _, audio := f.cut(t); len(audio.lacks(15)) > 0 {
+			t.Errorf("the sound lacks groups %v", audio.lacks(15))
+		}
+	})
+}
+
 func TestALostKeyframeDoesNotMakeTheSoundLate(t *testing.T) {
 	// It ends just after the next keyframe, by when the group of sound is due.
 	_, audio := fakeFeed{to: 10.1, lostVideo: [][2]float64{{8, 8.04}}}.cut(t)

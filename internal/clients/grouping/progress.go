@@ -42,6 +42,9 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 		return fmt.Errorf("the timestamps of %s go back, from %v to %v; %s", t.name, t.dts, dts, restartAdvice)
 	case t.frozen >= maxFrozen:
 		return fmt.Errorf("the timestamps of %s stand still at %v, as ffmpeg's do when its feed's go back; %s", t.name, dts, restartAdvice)
+	case t.idle > maxIdleGroups*c.length && !t.video && c.made > t.madeBy: // the other tracks must not go with it
+		c.log.Warn("a track comes only in pieces, and makes no groups", "track", t.name)
+		t.idle, t.madeBy = 0, c.made
 	case t.idle > maxIdleGroups*c.length:
 		return fmt.Errorf("%v of %s has come and made no group; %s", t.idle.Round(time.Second), t.name, restartAdvice)
 	}

@@ -27,6 +27,8 @@ func TestAReceiverDropsTheGroupsThatItsFeedDamaged(t *testing.T) {
 		"one picture that others need":     {fps: "25", encoder: plain, lost: "eq(n,70)+eq(n,220)", dropped: []uint64{1, 4}},
 		"likewise, at a variable rate":     {fps: "25", encoder: plain, lost: "eq(n,70)", declared: VariableRate, dropped: []uint64{1}},
 		"likewise, among B-frames":         {fps: "25", encoder: bFrames, lost: "eq(n,55)", dropped: []uint64{1}},
+		"keyframes, among B-frames":        {fps: "25", encoder: bFrames, lost: "eq(n,150)+eq(n,250)", dropped: []uint64{3, 5}},
+		"a keyframe within a group":        {fps: "50", encoder: plain, lost: "eq(n,350)", dropped: []uint64{3}},
 		"group after group":                {fps: "25", encoder: plain, lost: "between(n,150,349)*between(mod(n,50),9,12)", dropped: []uint64{3, 4, 5, 6}},
 		"nothing, from a skipping encoder": {fps: "25", encoder: bFrames + " -vsync vfr -vf select='mod(n+1,5)' -g 40", lost: "0"},
 		"a group's end at 29.97":           {fps: "30000/1001", encoder: "-tune zerolatency -g 60", lost: "between(n,290,299)", dropped: []uint64{4}},

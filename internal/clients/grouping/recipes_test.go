@@ -53,6 +53,27 @@ func TestTheRecipesFollowSoundToAnotherPID(t *testing.T) {
 	}
 }
 
+func TestTheRecipesPublishNoGroupThatLostADatagram(t *testing.T) {
+	t.Parallel()
+	const packetSize, pictures = 188, 256
+	var input []byte
+	picture, part := 0, 0
+	for packet := range slices.Chunk(feed(t, "320x180", 9, 1000, "-c:a mp2 -f mpegts"), packetSize) {
+		if int(packet[1]&0x1f)<<8|int(packet[2]) == pictures {
+			if part++; packet[1]&0x40 != 0 {
+				picture, part = picture+1, 0
+			}
+			if isThirdKeyframe := picture == 101; isThirdKeyframe && part >= 3 && part < 10 {
+				continue
+			}
+		}
+		input = append(input, packet...)
+	}
+	if tracks := receiveTS(t, input, "COPY"); !slices.Equal(tracks[0].lacks(4), []uint64{2}) || len(tracks[1].lacks(4)) > 0 {
+		t.Errorf("the picture lacks groups %v, and the sound %v", tracks[0].lacks(4), tracks[1].lacks(4))
+	}
+}
+
 func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
 	settings, err := os.ReadFile("../../../packaging/publish.env")
 	if err != nil {

@@ -15,7 +15,7 @@ type References struct {
 
 // Skips takes a track's samples in order, as a Reader gives them, and reports whether the count
 // skips before s. It starts afresh at each keyframe.
-func (r *References) Skips(s Sample) (skips bool) {
+func (r *References) Skips(s Sample) bool {
 	if _, ok := s.Track.Codec.(*codecs.H264); !ok {
 		return false
 	}
@@ -32,12 +32,14 @@ func (r *References) Skips(s Sample) (skips bool) {
 		if err != nil {
 			continue
 		}
-		skips = skips || !s.Key && (n-r.last)%(1<<width) > 1
+		step := (n - r.last) % (1 << width)
 		if isReference := unit[0]&0x60 != 0; isReference {
 			r.last = n
 		}
+		// Only a second field repeats the number. A picture's slices all have the same.
+		return !s.Key && (step > 1 || step == 0 && r.sps.FrameMbsOnlyFlag)
 	}
-	return skips
+	return false
 }
 
 // countingSet returns a keyframe's sequence parameter set, if it has just one and that allows no skip.

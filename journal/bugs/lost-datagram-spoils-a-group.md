@@ -1,0 +1,14 @@
+# A group that the main source's feed damaged is delivered, though the standby has it whole
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** A UDP receiver lost one datagram within a keyframe, and viewers got 50 spoilt pictures with nothing logged. So they did when a feed with two keyframes a group lost the second.
+
+**Cause.** ffmpeg passes a damaged picture on by default, so no time or number was missing. And after 50 pictures x264's `frame_num` stands at 1, as it does after a keyframe, and a repeat was let pass.
+
+**Fix.** The recipes give `-fflags +discardcorrupt`. A repeated number is a loss, unless the stream has fields.
+
+**Tests.** `TestTheRecipesPublishNoGroupThatLostADatagram` and `TestAReceiverDropsTheGroupsThatItsFeedDamaged` in `internal/clients/grouping`.
+
+**Cost.** A pipeline that was copied from the old recipes has to be edited. ffmpeg cannot tell where a picture in MPEG-TS ends, so it also drops the one before a loss that begins exactly between two.
+A dropped picture that leaves no trace [can still pass](group-that-lost-pictures-is-published-as-whole.md) without `--frame-rate constant`.
