@@ -236,6 +236,7 @@ func (c *httpConn) allow() (done func()) {
 	return func() {
 		c.account.Add(-answerCost)
 		c.account.Move(ledger.Viewer) // a cache's connection is never idle, but it makes progress
+		c.account.Served()
 		if c.allowed.Add(-1) == 0 {
 			c.server.answering.Add(-1)
 			c.account.Idle()

@@ -9,7 +9,7 @@ So did 91 that waited for a segment to come, and WebTransport sessions that bega
 
 **Fix.** They count in [the ledger](clients-without-a-token-run-a-relay-out-of-memory.md), in classes of their own for viewers and for sources. A connection leaves the
 strangers when a request or its session is allowed. What admission has already counted is left out, so a viewer who is watching is not closed for a flood.
-An HTTP connection starts afresh with each answer that it takes, so a cache outlives those who take none.
+An HTTP connection starts afresh with each answer that it takes, and [the first to be answered are spared](a-flood-closes-a-caches-connection.md).
 
 **Tests.** The `viewers` and `sources` cases of `TestFloodsNeitherFillARelayNorKeepOthersOut`; all but one need `-floods 6s`. `TestFloodOfRequestsFromACacheIsServed` makes 500
 waiting requests over HTTP/2.

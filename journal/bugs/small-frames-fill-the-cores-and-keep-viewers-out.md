@@ -13,4 +13,8 @@ holds up no handshake, first request or health check. While a class is being swe
 **Tests.** `TestAStrangerIsReadAtAPace` in `transport/socket`, and `pace_test.go` in `transport/ledger`. With real relays, the cases of pings and of HLS in
 `TestFloodsNeitherFillARelayNorKeepOthersOut`, with `-floods 6s`.
 
-**Cost.** During a flood, a client that sends over 8 KiB before its token waits, and a cache with many requests in progress is slowed.
+**Cost.** During a flood, a client that sends over 8 KiB before its token waits, and a new connection of a cache with many requests in progress is slowed.
+
+**Open.** A client that may watch is not paced. With any viewer's token or a `public` prefix, a few connections that send pings keep the cores busy, and newcomers are refused.
+`TestFloodOfViewersPingsKeepsNoViewerOut` shows it, with `-floods 6s`. An honest viewer's acknowledgements grow with what it is sent, so a fixed allowance would slow it.
+Left to try: an allowance that grows with the media sent.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/clients/synthetic"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -409,4 +410,54 @@ func TestFloodOfRequestsFromACacheIsServed(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+// A cache's one connection holds as much as 200 players' do.
+func TestFloodsSpareACache(t *testing.T) {
+	if *everyFlood == 0 {
+		t.Skip("it needs -floods")
+	}
+	for name, hogOf := range map[string]func(o *operated, segment string) hog{
+		"sessions":       func(o *operated, _ string) hog { return o.sessionHog("tls", "/", unfinishedRequests(20)) },
+		"unread answers": func(o *operated, segment string) hog { return o.tcpHog(unreadHTTP2(segment, 0), "h2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := operateIn1GiB(t, "public: [free]", "a,b")
+			first, cache := o.hlsChannel()(), o.httpClient(true)
+			_, err := o.getPublic(cache, first)
+			o.check(err)
+			o.flood(hogOf(o, first), 4, math.MaxInt64)
+			var failed atomic.Int64
+			for ahead := range 4 {
+				var all sync.WaitGroup
+				for range 200 {
+					all.Go(func() {
+						if _, err := o.getPublic(cache, later(first, 1+ahead)); err != nil && failed.Add(1) == 1 {
+							t.Log(err)
+						}
+					})
+				}
+				all.Wait()
+			}
+			if n := failed.Load(); n > 0 {
+				t.Errorf("%d of the cache's 800 requests failed", n)
+			}
+		})
+	}
+}
+
+func TestFloodOfViewersPingsKeepsNoViewerOut(t *testing.T) {
+	if *everyFlood == 0 {
+		t.Skip("it needs -floods")
+	}
+	knownbug.Sometimes(t, "too busy") // with many cores, eight connections are too few
+	o := operateIn1GiB(t, "public: [free]", "a,b")
+	token := o.run("token", "--publish", "/", "--watch", "/")
+	o.publish("news/one", "main", 0, o.reach(token, "a"))
+	o.WaitRoutes("a", "news/one", 1)
+	o.flood(o.tcpHog(qmuxPings(2000), transport.Lite05), 8, math.MaxInt64)
+	time.Sleep(*everyFlood)
+	if ok, got := o.firstEvent("news/one", o.reach(token, "a"), 10*time.Second); !ok {
+		t.Errorf("a new viewer got %s", got)
+	}
 }

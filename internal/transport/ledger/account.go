@@ -30,6 +30,8 @@ type Account struct {
 	ledger *Ledger
 	abort  func()
 	holder atomic.Pointer[Holder]
+	// served is its place in the order of first answers, or 0.
+	served atomic.Uint64
 	// allowance is nil unless it is an open stranger.
 	allowance atomic.Pointer[rate.Limiter]
 
@@ -37,6 +39,7 @@ type Account struct {
 	pool         *pool
 	entry, idle  *list.Element
 	closed       bool
+	spared       bool  // by the latest sweep
 	own, read    int64 // the connection, and what it has sent
 	unsent       int64
 	load         int64 // streams, unread bytes and requests
@@ -103,6 +106,13 @@ func (a *Account) Unsent(n int) { a.change(func() { a.unsent = int64(n) }) }
 
 // Settle says that what the connection has sent so far has been dealt with.
 func (a *Account) Settle() { a.change(func() { a.read = 0 }) }
+
+// Served says that the connection has had an answer. Sweeps leave half a share to those who had one first.
+func (a *Account) Served() {
+	if a != nil && a.served.Load() == 0 {
+		a.served.CompareAndSwap(0, a.ledger.served.Add(1))
+	}
+}
 
 // Aside runs wait, during which it is the relay that is behind. So the connection itself does
 // not count meanwhile, and the caller must bound how many wait.
@@ -212,6 +222,7 @@ func (a *Account) review() (before, now int64) {
 	}
 	a.inUse, a.covered = inUse, covered
 	a.recount()
+	a.spared = false
 	before = a.countedSoFar
 	a.countedSoFar += a.counted
 	return before, a.counted

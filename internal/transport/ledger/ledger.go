@@ -41,6 +41,7 @@ type Ledger struct {
 	memory  int64
 	pools   [len(divisors)]pool
 	evicted atomic.Uint64
+	served  atomic.Uint64 // see Account.Served
 	// See pace.go.
 	shared, requests *rate.Limiter
 
@@ -95,6 +96,13 @@ func (l *Ledger) Open(cost int64, abort func()) *Account {
 	return a
 }
 
+// holding is an account as a sweep found it.
+type holding struct {
+	*Account
+	before, now int64
+	served      uint64
+}
+
 // sweep brings a pool that is over its limit down to seven eighths of it. It ranks accounts by
 // what they held at earlier sweeps, so one that holds much for a moment outlives those that keep it.
 func (l *Ledger) sweep(p *pool) {
@@ -102,10 +110,6 @@ func (l *Ledger) sweep(p *pool) {
 		return
 	}
 	defer p.sweeping.Unlock()
-	type holding struct {
-		*Account
-		before, now int64
-	}
 	l.mu.Lock()
 	all := make([]holding, 0, p.accounts.Len())
 	for e := p.accounts.Front(); e != nil; e = e.Next() {
@@ -114,19 +118,39 @@ func (l *Ledger) sweep(p *pool) {
 	l.mu.Unlock()
 	for i := range all {
 		all[i].before, all[i].now = all[i].review()
+		all[i].served = all[i].Account.served.Load()
 	}
 	all = slices.DeleteFunc(all, func(h holding) bool { return h.now == 0 })
-	slices.SortStableFunc(all, func(a, b holding) int { return cmp.Or(cmp.Compare(b.before, a.before), cmp.Compare(b.now, a.now)) })
 	// What others add meanwhile is for the next sweep, or this one would go on to the innocent.
 	over := p.limit/8 - p.limit
 	for _, h := range all {
 		over += h.now
 	}
+	all = withoutSeniors(all, p.limit/2)
+	slices.SortStableFunc(all, func(a, b holding) int { return cmp.Or(cmp.Compare(b.before, a.before), cmp.Compare(b.now, a.now)) })
 	for ; over > 0 && len(all) > 0; all = all[1:] {
 		over -= all[0].now
 		all[0].evict(p)
 		p.pressedAt.Store(new(time.Now()))
 	}
+}
+
+// withoutSeniors leaves out those who were served first, as far as they fit some room.
+// A cache holds as much as any hog, and differs only in having been there before the flood.
+func withoutSeniors(all []holding, room int64) []holding {
+	served := slices.DeleteFunc(slices.Clone(all), func(h holding) bool { return h.served == 0 })
+	slices.SortFunc(served, func(a, b holding) int { return cmp.Compare(a.served, b.served) })
+	spared := map[*Account]bool{}
+	for _, h := range served {
+		if h.now <= room {
+			room -= h.now
+			spared[h.Account] = true
+			h.mu.Lock()
+			h.spared = true
+			h.mu.Unlock()
+		}
+	}
+	return slices.DeleteFunc(all, func(h holding) bool { return spared[h.Account] })
 }
 
 // grace is how long an honest client may need from its hello to its first request.

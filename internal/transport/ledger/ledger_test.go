@@ -158,3 +158,22 @@ func TestASessionThatWaitsForAChannelKeepsItsFileUntilTheNeedIsDire(t *testing.T
 		}
 	})
 }
+
+func TestThoseWhoWereServedFirstKeepHalfAShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := ledger.New(memory)
+		all := open(l, 2)
+		imitator, cache := all[0], all[1]
+		for _, c := range []*conn{cache, imitator} {
+			c.Served()
+			c.Add(30 * cost)
+		}
+		if open(l, 1000); cache.closed.Load() || !imitator.closed.Load() {
+			t.Fatalf("closed: the cache %v, and the one served after it %v", cache.closed.Load(), imitator.closed.Load())
+		}
+		cache.Add(30 * cost)
+		if open(l, 100); !cache.closed.Load() {
+			t.Error("the cache keeps over half the share")
+		}
+	})
+}

@@ -61,7 +61,7 @@ func (a *Account) AwaitRequest() {
 func (a *Account) pressed() (pressed bool) {
 	a.change(func() {
 		at := a.pool.pressedAt.Load()
-		pressed = a.load > pacedFrom && at != nil && time.Since(*at) < pressedFor
+		pressed = a.load > pacedFrom && !a.spared && at != nil && time.Since(*at) < pressedFor
 	})
 	return pressed
 }

@@ -1,0 +1,13 @@
+# A flood closes a cache's connection
+
+**Found by** a tester who read the fix for [HLS players that hold much](hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md).
+
+**How it showed.** A cache waited for 200 segments at a time on one HTTP/2 connection. While sessions for a public prefix flooded the relay, all 800 of its requests failed.
+
+**Cause.** Whoever has held the most for the longest gives way, and a cache that waits for the next segments holds more than any one hog.
+
+**Fix.** A sweep leaves half the share to the connections that have had an answer, in the order of their first. Their requests are not paced.
+
+**Tests.** `TestThoseWhoWereServedFirstKeepHalfAShare` in `transport/ledger`, and `TestFloodsSpareACache` in test/e2e, with `-floods 6s`.
+
+**Cost.** Hogs that take one answer can keep that half, which leaves newcomers the other. A cache that connects only then still gives way.
