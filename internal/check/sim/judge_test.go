@@ -89,8 +89,12 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"P2", "no new group came", diamond{viewers: "{at: [edge], join: 1s, budget: 10s}"}.with(), once(func(v *viewer, g *media.Group) {
 			v.After(1200*ms, func() { play(v, g) })
 		})},
+		// A joiner's first group is old, but its source is on time. So the rest may not fall behind bit by bit.
+		{"P2", "no new group came", diamond{declared: true, viewers: "{at: [edge], join: 15.5s, budget: 10s}"}.with(), func(v *viewer, g *media.Group) {
+			v.After(min(time.Duration(max(g.Seq, victim)-victim)*140*ms, 1500*ms), func() { play(v, g) })
+		}},
 		{"P2", "over a link that carries 95%", narrowLink{percent: 95}.with(), func(v *viewer, g *media.Group) {
-			if g.Seq < victim || g.Seq%2 == 0 {
+			if g.Seq < victim || g.Seq%5 != 0 {
 				play(v, g)
 			}
 		}},

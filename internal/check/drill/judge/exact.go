@@ -164,7 +164,7 @@ func (t *trial) checkFlow(last *record.Event, from, to time.Duration) {
 		limit := max(start+resumeTime, from)
 		// Until something strikes, a joiner who has started on a late source is owed only that one's pace.
 		if last != nil && last.Source == t.deliveries[0].Source && upTo(t.exact.struck, t.From) == upTo(t.exact.struck, to) &&
-			t.deliveries[0].At > t.endOf(t.deliveries[0].Group)+playerMargin {
+			t.deliveries[0].At > t.endOf(t.deliveries[0].Group)+playerMargin && t.ended(*last) > t.endOf(last.Group)+maxUsual {
 			limit = max(limit, last.At+t.Channel.Group+maxUsual)
 		}
 		if limit < min(to, served.To) {

@@ -122,7 +122,7 @@ func (t *trial) checkNarrowLinks() {
 			}
 		}
 		// The groups of a whole budget may be lost before the link is known to be narrow.
-		if owed := int(float64(offered)*min(2*share-linkRoom, 0.9)) - int(t.Viewer.Audience.Budget/c.Group); got < owed {
+		if owed := int(float64(offered)*min(2*share-1, 0.9)) - int(t.Viewer.Audience.Budget/c.Group); got < owed {
 			t.breach(2, last, t.ranLate(f.At, last), "%d of %d groups came over a link that carries %.0f%%, where %d are owed", got, offered, 100*share, owed)
 		}
 	}
