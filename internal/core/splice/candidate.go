@@ -46,7 +46,6 @@ type candidate struct {
 	clock        *clock      // of report.Life
 	done         media.Seq   // the highest group finished, if doneAt is set
 	doneAt       time.Time   // when we learnt that
-	liveAt       time.Time   // when it last became live. That report comes before any group that was asked for.
 	alignedAt    time.Time   // when its numbers last counted
 	healthySince time.Time   // working without a break since then; zero if not working
 
@@ -59,6 +58,7 @@ type candidate struct {
 	trying      time.Time // since when it has been carrying; fetching a shed group again is no new start
 	refetch     bool      // it has stopped carrying only to do that
 	heard       time.Time // its latest frame, or couldSend
+	answeredAt  time.Time // when the first frame came
 	answered    bool      // a frame has come since it was asked to carry
 
 	jitter   jitter
@@ -99,7 +99,7 @@ func (c *candidate) Heard(now time.Time) {
 		c.jitter.heard(now, now.Sub(c.heard))
 	}
 	if c.heard = now; !c.answered || s.isState {
-		c.answered = true
+		c.answered, c.answeredAt = true, now
 		s.host.Wake(s)
 	}
 	if c == s.output.from {
@@ -145,9 +145,6 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		old := c.report
 		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, old.State)
-		if old.State != wire.Live {
-			c.liveAt = now
-		}
 		if old.State == wire.Broken && c.usable() && c.want.Carry { // it is asked anew
 			c.couldSend, c.trying, c.heard, c.answered = now, now, now, false
 		}
@@ -272,8 +269,11 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 // finished, and has room again: the report of its end was punctual.
 func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
 	r := &c.report
-	if !c.want.Carry || !c.live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin || !c.doneAt.After(c.liveAt) {
+	if !c.want.Carry || !c.live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin {
 		return false
+	}
+	if !c.answered || !c.answeredAt.Before(c.doneAt) {
+		return false // on a long path, that report may have left before the request came
 	}
 	g := c.hold.Copy(r.Head)
 	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.born(r.Head, r.Born.Add(-r.Lag)))

@@ -94,7 +94,7 @@ func (s *Splicer) competes(now time.Time, c *candidate) bool {
 
 // crowds reports whether c should not be asked, for the sake of a route that carries.
 func (s *Splicer) crowds(now time.Time, c *candidate) bool {
-	return s.competes(now, c) && !s.deservesLink(c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c)
+	return s.competes(now, c) && !s.deservesLink(now, c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c)
 }
 
 // mayCrowd reports whether c shares its first link with a route that has just begun to bring groups from a cache.
@@ -116,7 +116,7 @@ func (s *Splicer) catchesUp(now time.Time, c *candidate) bool {
 
 // deservesLink reports whether c should have a narrow link instead of the active route. Either it has more of
 // the next group, or the active source is behind: the further, the less it counts what has come of that one's copy.
-func (s *Splicer) deservesLink(c *candidate) bool {
+func (s *Splicer) deservesLink(now time.Time, c *candidate) bool {
 	a := s.active
 	behind := s.sourceDelay(a)
 	if s.lagsBehind(c) {
@@ -129,6 +129,8 @@ func (s *Splicer) deservesLink(c *candidate) bool {
 		return false
 	}
 	switch ours, theirs := s.lacks(a), s.lacks(c); {
+	case !a.queues() && s.trouble(now, a) == causeIncomplete:
+		return true // only c can supply the group, and the link may have recovered
 	case behind > hopelessAfter:
 		return theirs < max(ours*5/2, ours+maxSkew) // it may be running at half speed, and the other comes faster than that
 	case behind > longGrace:
@@ -197,10 +199,10 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.host.Wake(s)
 			return true
 		case c == a || !c.hedged():
-		case c.report.State == wire.Broken, s.competes(now, c) && !s.deservesLink(c), s.crowdsHedge(now, c):
+		case c.report.State == wire.Broken, s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
-		case transient(cause) && s.deservesLink(c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:
+		case transient(cause) && s.deservesLink(now, c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:
 			s.promote(now, c, cause)
 			a.askedAt = time.Time{}
 			s.host.Wake(s)
