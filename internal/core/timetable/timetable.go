@@ -46,6 +46,9 @@ type Timetable struct {
 	// says that the latest group's were not a period after the one before.
 	short time.Duration
 	odd   bool
+	// moved is how much later than their numbers groups have begun by their timestamps, until a frame bears that
+	// out by coming when they say: as late as the last one before the step was.
+	moved, lateBefore time.Duration
 
 	firstAt   time.Time // the same for the latest group's first frame
 	firstLate time.Duration
@@ -91,12 +94,15 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 		return
 	}
 	if !t.lateSince.IsZero() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
-		t.forgiven, t.lateSince = t.late, time.Time{}
+		t.forgiven, t.lateSince, t.moved = t.late, time.Time{}, 0
 	}
 	passed := t.since(seq)
 	off := stamp - t.stamp - passed
 	odd := off.Abs() > t.Period/4
 	later := now.Sub(t.born) - passed - off - t.firstLate // than the last group, by their timestamps
+	if odd {
+		t.moved = 0
+	}
 	switch {
 	case t.steps.leapt > 0:
 	case !odd:
@@ -105,7 +111,9 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 		t.short = max(t.short-off, 0)
 		passed += off + max(t.short-frame, 0)
 		t.short = min(t.short, frame)
-	case t.OwnStamps && !t.odd && off > 0 && off < t.Period && later > -lateAt && later < paceSlack:
+	case t.OwnStamps && !t.odd && off > 0 && off < t.Period && later >= paceSlack:
+		t.moved, t.lateBefore = off, t.late // the group may have been held back while its boundary was looked for
+	case t.OwnStamps && !t.odd && off > 0 && off < t.Period && later > -lateAt:
 		passed += off // the boundaries have moved, and the time did pass
 	case off > 0:
 		passed += min(off, t.steps.gained) // they leapt, so the frames that seemed early were not
@@ -140,6 +148,9 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 	}
 	t.born, t.heard = t.born.Add(min(now.Sub(t.heard), time.Minute)/drift), now
 	late := now.Sub(t.born) - t.since(seq) - into
+	if t.moved > 0 && late-t.moved < t.lateBefore+lateAt {
+		t.born, late, t.moved = t.born.Add(t.moved), late-t.moved, 0
+	}
 	if late < 0 {
 		if t.born = t.born.Add(late); into > 0 {
 			t.steps.gained -= late
