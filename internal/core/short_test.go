@@ -65,7 +65,7 @@ func TestACountOfFramesThatVariesIsContradictedAndCostsOneGroupAtMost(t *testing
 }
 
 func TestAShortGroupAmongASourcesFirstIsTakenFromTheStandby(t *testing.T) {
-	for name, p := range map[string]programme{"undeclared": {}, "no timestamps": {unstamped: true}, "only a period": {declared: media.Declaration{Period: 2 * time.Second}}} {
+	for name, p := range withoutACount {
 		for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 400 * time.Millisecond} {
 			for _, group := range []int{12, 13, 14} {
 				for _, frames := range []int{5, 12, 36} {
@@ -105,14 +105,75 @@ func TestAJoinerIsNotStartedOnAShortFirstGroup(t *testing.T) {
 	}
 }
 
+// withoutACount are the sources that don't say how many frames a group has.
+var withoutACount = map[string]programme{"undeclared": {}, "no timestamps": {unstamped: true}, "only a period": {declared: media.Declaration{Period: 2 * time.Second}}}
+
 func TestAnUndeclaredLoneSourcesShortGroupIsSkipped(t *testing.T) {
+	for name, p := range withoutACount {
+		for _, frames := range []int{1, 15, 46} {
+			for _, crashes := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%d frames/crashes=%v", name, frames, crashes), func(t *testing.T) {
+					m := pair(t)
+					p.frames = cutting(22, frames)
+					e := m.airVideo("in1", "main", 0, p)
+					s := m.view("video", media.DefaultBudget)
+					if m.run(23900 * time.Millisecond); crashes {
+						e.leave(false)
+						m.airVideo("in1", "main", 0, p)
+					}
+					m.run(8 * time.Second)
+					s.wantOnlyWholeGroups(t)
+					s.wantUnbroken(t, 1)
+				})
+			}
+		}
+	}
+}
+
+func TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped(t *testing.T) {
 	knownbug.Always(t, "delivered with 15 of its 50 frames")
 	m := pair(t)
-	m.airVideo("in1", "main", 0, programme{frames: cutting(22, 15)})
+	m.airVideo("in1", "main", 0, programme{frames: cutting(13, 15)})
 	s := m.view("video", media.DefaultBudget)
-	m.run(30 * time.Second)
+	m.run(12 * time.Second)
 	s.wantOnlyWholeGroups(t)
-	s.wantUnbroken(t, 1)
+}
+
+// Group 1022 has 15 frames, and that is all that there was to send.
+func TestAGroupThatIsMeantToBeShortIsDelivered(t *testing.T) {
+	cut := cutting(22, 15)
+	for name, c := range map[string]struct {
+		programme
+		ends bool
+	}{
+		"a change of scene": {programme: programme{frames: cut, begins: func(n int) time.Duration {
+			return stepAt(46*time.Second, -1400*time.Millisecond)(time.Duration(n) * 2 * time.Second)
+		}}},
+		"a pause for breath": {programme: programme{frames: cut, begins: func(n int) time.Duration {
+			return stepAt(46*time.Second, -700*time.Millisecond)(time.Duration(n) * 2 * time.Second)
+		}}},
+		"the last before a rest": {programme: programme{frames: func(n int) int {
+			if n == 23 {
+				return 0
+			}
+			return cut(n)
+		}}},
+		"a count that varies":    {programme: programme{frames: func(n int) int { return []int{50, 50, 15, 50, 30}[n%5] }}},
+		"the end of a programme": {programme: programme{frames: cut}, ends: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			e := m.airVideo("in1", "main", 0, c.programme)
+			s := m.view("video", media.DefaultBudget)
+			if m.run(23 * time.Second); c.ends {
+				e.leave(true)
+			}
+			m.run(1500 * time.Millisecond)
+			if !slices.ContainsFunc(s.groups, func(g *media.Group) bool { return g.Seq == 1022 }) || s.skipped() > 0 {
+				t.Errorf("%d groups were skipped, and the last was %d", s.skipped(), s.groups[len(s.groups)-1].Seq)
+			}
+		})
+	}
 }
 
 // The other source takes longer over the group, but has no more frames for it.

@@ -1,13 +1,14 @@
-# A small leap in the timestamps hides that much of an undeclared source's lateness (open)
+# A small leap in the timestamps hides that much of an undeclared source's lateness
 
 **Found by** the developer who was fixing a related bug.
 
 **How it showed.** A lone undeclared source was 3 s late when its timestamps leapt 1.5 s. Its groups were then served 5 s old.
 
-**Cause.** With no declared period, a step of up to three quarters of a group is taken for a still picture. A source that shows one while it catches up sends the same frames at the same times.
+**Cause.** With no declared period, a step of up to three quarters of a group was taken for a still picture.
 
-**Way round.** Declare the period. A standby that is on time shows the lateness too.
+**Fix.** If a source is late, and its groups come no faster than their numbers, only as much of such a step counts as was waited for (`passed` in `guess/clock.go`).
 
-**Test.** `TestABacklogIsOldThoughItsTimestampsLeap/undeclared/1.5s_at_44s` in `internal/core`, marked as expected to fail.
+**Tests.** `TestABacklogIsOldThoughItsTimestampsLeap` and `TestAStillPictureAddsNoLateness` in `internal/core`.
 
-**Tried.** Nothing. Going by the numbers would make such sources late after each still picture.
+**Cost.** A late source whose queue drains during a still picture sends the same frames at the same times. It is taken to be as late as before, until it has kept pace for 20 s.
+A leap that a stall in the same group explains still passes for a still picture, and so does one in mid-group that leaves under 0.3 s of lateness.

@@ -1,15 +1,21 @@
-# An undeclared source's short group passes for whole if no standby has more (open)
+# An undeclared source's short group passes for whole if no standby has more (partly open)
 
 **Found by** the developer who was fixing a related bug.
 
-**How it showed.** A lone source with no `frames` in its URL sends 50 frames a group, and finishes one after 15. Viewers get the 15. With a standby, so they do if it is among the source's first three groups and has one frame or lacks less than about 0.3 s.
+**How it showed.** A lone source with no `frames` in its URL sent 50 frames a group, and finished one after 15. Viewers got the 15.
 
-**Cause.** Nothing says how long that source's groups should be, and it has finished this one.
+**Cause.** The ingress flagged the group, and the edge delivered it once no longer copy came.
 
-**Way round.** Declare `frames`, or publish with the Go library or `hitless publish`, which finish only whole groups.
+**Fix.** If the count has not varied lately, the ingress holds such a group until its usual end (`guess/tail.go`). It aborts it if the next begins a period after it, or the source is lost.
+A change of scene, a rest and the track's end each look different, and the group is then served.
 
-**Test.** `TestAnUndeclaredLoneSourcesShortGroupIsSkipped` in `internal/core`, marked as expected to fail.
+**Tests.** `TestAnUndeclaredLoneSourcesShortGroupIsSkipped` and `TestAGroupThatIsMeantToBeShortIsDelivered` in `internal/core`.
 
-**Cost.** None.
+**Cost.** The last group before a rest comes when a full one would have, and up to 0.5 s more. A pair fails over from such a group as from a stall.
+A source that means to finish a group early, and begins the next on the same grid, loses at most one group in eight.
 
-**Tried.** Skipping what falls short of an exact count was weighed and not built. The last words before a mute, the last picture before a screen goes still and a programme's last group all send the same frames at the same times, and would be lost for good.
+**Still open.** A short group passes if it is among its source's first three, follows another within seven, lacks one frame, comes in batches, or is followed by silence. Nothing then says how long it should be.
+With a standby, one of the first three passes only if it has one frame or lacks less than about 0.3 s, or the source has no timestamps. Declare `frames`, or publish with the Go library or `hitless publish`.
+`TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped` is marked as expected to fail.
+
+**Tried.** Skipping all that falls short of an exact count would lose the last words before a mute, the last picture before a screen goes still and a programme's last group.

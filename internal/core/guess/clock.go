@@ -27,6 +27,7 @@ type clock struct {
 	seqAt  time.Time
 	seq    media.Seq
 	first  time.Duration
+	came   time.Time     // its first frame
 	longer time.Duration // than usual that group really was, once it is whole
 	fresh  bool          // no group has begun in this life
 
@@ -109,9 +110,19 @@ func (c *clock) byNumber(g *Group, k *cadence) (time.Time, bool) {
 	}
 	// Times of capture know better, unless they have jumped.
 	if g.captured && !g.restarts && !c.fresh && (steps < 0 || ran-since <= k.period*3/4) {
-		since = max(since, ran)
+		since = max(since, c.passed(g, since, ran))
 	}
 	return c.seqAt.Add(since), true
+}
+
+// passed returns how much of the time that timestamps ran since the highest group counts, if the numbers say less. A source that is
+// late and no faster than its numbers has either leapt, or caught up during a still picture. Freshness wins: only what was waited for counts.
+func (c *clock) passed(g *Group, byNumbers, ran time.Duration) time.Duration {
+	waited := g.arrived.Sub(c.came)
+	if g.seq > c.seq && c.lastLate >= lateAt && waited > byNumbers-lateAt/2 && waited < ran-lateAt {
+		return waited
+	}
+	return ran
 }
 
 // begin takes a group's first frame, and returns when the group was born.
@@ -152,6 +163,7 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 		c.early = earlyStalls{seq: g.seq, born: born}
 	}
 	c.seq, c.seqAt, c.reached, c.first, c.longer, c.fresh = g.seq, born, born, g.first, 0, false
+	c.came = now
 	return born
 }
 

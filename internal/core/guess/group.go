@@ -20,12 +20,17 @@ type Group struct {
 	heldUntil time.Time // see Track.End
 	seamless  bool      // it has a frame fewer than usual, but none is missing
 
+	usual time.Duration // the length that it has fallen short of; see Track.AwaitTail
+	ended time.Time     // when that was
+	cut   bool
+
 	shift time.Duration // from timestamps as sent to the timeline, on which the rest lie
 	stamp time.Duration // the latest frame's timestamp
 	first time.Duration // the first frame's
 	last  time.Duration // the highest
 
 	restarts  bool // its timestamps start over
+	abreast   bool // it came side by side with several others, so its times of arrival give no length
 	reordered bool // it has B-frames
 	gridded   bool // its timestamps are the media's own, so it really took that long
 	captured  bool // the source's timestamps have been seen to be, see capture

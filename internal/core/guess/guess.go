@@ -5,6 +5,7 @@
 package guess
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -34,6 +35,7 @@ type Track struct {
 	paced     bool          // the frames of a group have been seen to come one by one
 	woke      time.Time     // from a pause that its first data may have waited through,
 	waited    time.Duration // of this length
+	flooded   time.Time     // groups that had begun by then came side by side, as a backlog's do
 	timeline  timeline
 	capture   capture
 	cadence   cadence
@@ -178,12 +180,15 @@ type Estimate struct {
 
 // Finish judges a group that has ended. lag is how far edges have seen the source behind another.
 func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
-	g.gridded = g.onGrid(k.Info)
+	if k.unstamped() && g.frames > 1 && k.clock.seq > g.seq+1 {
+		k.flooded = k.clock.came
+	}
+	g.gridded, g.abreast = g.onGrid(k.Info), !g.arrived.After(k.flooded)
 	short := k.cadence.finish(g, k.unstamped())
 	if k.events() {
 		k.clock.early.owed = 0 // the silences were rests
 	}
-	born := k.clock.finish(now, g, &k.cadence)
+	born := k.clock.finish(cmp.Or(g.ended, now), g, &k.cadence)
 	k.clock.lag = lag
 	k.publishCadence()
 	g.born = born.Add(-k.cadence.noise)

@@ -32,7 +32,11 @@ func (g *Group) FollowedBy(next *Group) bool {
 	if g.heldUntil.IsZero() {
 		return false
 	}
-	g.seamless = g.runsInto(next)
+	if g.usual > 0 {
+		g.cut = g.leavesHole(next)
+	} else {
+		g.seamless = g.runsInto(next)
+	}
 	return true
 }
 

@@ -21,6 +21,9 @@ type slowing struct {
 	usual time.Duration // the step, while the means agree
 	owed  time.Duration
 	since time.Time // when owed became more than jitter
+
+	// unpaid is the part of a silence that no backlog has made up yet. It was a rest if groups just go on at their usual pace.
+	unpaid time.Duration
 }
 
 const (
@@ -29,14 +32,15 @@ const (
 	slowestSteps = 4
 )
 
-// begin takes a group, and returns how late it is.
-func (s *slowing) begin(now time.Time, seq media.Seq) time.Duration {
+// begin takes a group, and returns how late it is. period is the track's if that is steady, and not a frame of sound's, which has a debt.
+func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration) time.Duration {
 	if s.at.IsZero() || seq > s.seq+maxNumberStep {
 		*s = slowing{seq: seq, at: now, opened: now, first: seq}
 	}
 	if seq <= s.seq {
-		return s.owed
+		return s.owed + s.unpaid
 	}
+	s.noteSilence(now.Sub(s.at), time.Duration(seq-s.seq)*period)
 	took, due := now.Sub(s.at), time.Duration(seq-s.seq)*s.usual
 	s.seq, s.at = seq, now
 	switch {
@@ -52,9 +56,18 @@ func (s *slowing) begin(now time.Time, seq media.Seq) time.Duration {
 		return 0
 	}
 	if s.measure(now); s.owed < lateAt {
-		return 0
+		return s.unpaid
 	}
-	return s.owed
+	return s.owed + s.unpaid
+}
+
+// noteSilence takes the time since the last group, and what that should have been.
+func (s *slowing) noteSilence(took, due time.Duration) {
+	if due > 0 && (took > slowestSteps*due || s.unpaid > 0 && took < due-due/10) {
+		s.unpaid = max(s.unpaid+took-due, 0)
+	} else {
+		s.unpaid = 0
+	}
 }
 
 // measure closes a window that is long enough. One that goes at the usual pace shortens the wait of a source that is late.
@@ -78,7 +91,13 @@ func (s *slowing) measure(now time.Time) {
 func (k *Track) chargeSlowing(now time.Time, g *Group) {
 	if !k.unstamped() || k.cadence.frames != 1 || k.events() || k.video(now, g).seen {
 		k.slowing = slowing{}
-	} else if born := now.Add(-k.slowing.begin(now, g.seq)); born.Before(g.born) {
+		return
+	}
+	var period time.Duration
+	if k.cadence.steady && !k.cadence.frameSized() {
+		period = k.cadence.period
+	}
+	if born := now.Add(-k.slowing.begin(now, g.seq, period)); born.Before(g.born) {
 		g.born = born
 	}
 }

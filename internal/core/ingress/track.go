@@ -93,6 +93,9 @@ func (k *track) start(now time.Time, info media.Info) {
 // over ends the subscription, or says that there is no source to ask.
 func (k *track) over(now time.Time, clean bool) {
 	for _, g := range slices.Clone(k.open) {
+		if !clean {
+			g.guess.SourceLost()
+		}
 		k.giveUp(now, g)
 	}
 	clean = clean || k.rest > 0
@@ -245,6 +248,9 @@ func (k *track) end(now time.Time, g *group) {
 		next = after.guess
 	}
 	k.guess.End(now, g.guess, next)
+	if !k.declared.Whole && k.declared.Frames == 0 && !k.feed.HoldsState() {
+		k.guess.AwaitTail(now, g.guess)
+	}
 	if k.finishWaiting(now) {
 		k.later()
 	}
@@ -277,6 +283,10 @@ func (k *track) finish(now time.Time, g *group) {
 		k.guess.Paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
 	}
 	estimate := k.guess.Finish(now, g.guess, k.feed.Lag())
+	if g.guess.Cut() { // only now, so that the estimator has seen the count vary
+		k.abort(now, g)
+		return
+	}
 	k.reportTiming()
 	k.reportGap(now)
 	if r := &k.report; g.seq == r.Head {
