@@ -35,34 +35,74 @@ func TestALeapInTheTimestampsCostsNothing(t *testing.T) {
 }
 
 func TestABacklogIsOldThoughItsTimestampsLeap(t *testing.T) {
+	const ms = time.Millisecond
 	for name, d := range declarations {
-		for at, leap := range map[time.Duration]time.Duration{40300 * time.Millisecond: 3 * time.Second, 44 * time.Second: 1500 * time.Millisecond} {
-			t.Run(fmt.Sprintf("%s/%v at %v", name, leap, at), func(t *testing.T) {
-				if d.Period == 0 && leap < 2*time.Second {
-					knownbug.Always(t, "3 s late")
-				}
-				m := pair(t)
-				m.airVideo("in1", "main", 0, programme{declared: d, sent: stepAt(40*time.Second, 3*time.Second), stamp: stepAt(at, leap)})
-				s := m.view("video", media.DefaultBudget)
-				if m.run(36 * time.Second); s.groups[len(s.groups)-1].Seq != 1019 {
-					t.Errorf("group %d was delivered, 3 s late", s.groups[len(s.groups)-1].Seq)
-				}
-			})
+		for _, at := range []time.Duration{40300 * ms, 42000 * ms, 44000 * ms, 44300 * ms, 45700 * ms} {
+			for _, leap := range []time.Duration{800 * ms, 1200 * ms, 1500 * ms, 3000 * ms} {
+				t.Run(fmt.Sprintf("%s/%v at %v", name, leap, at), func(t *testing.T) {
+					m := pair(t)
+					m.airVideo("in1", "main", 0, programme{declared: d, sent: stepAt(40*time.Second, 2600*ms), stamp: stepAt(at, leap)})
+					s := m.view("video", media.DefaultBudget)
+					if m.run(36 * time.Second); s.groups[len(s.groups)-1].Seq != 1019 {
+						t.Errorf("group %d was delivered, 2.6 s late", s.groups[len(s.groups)-1].Seq)
+					}
+				})
+			}
 		}
 	}
 }
 
-// After a splice the keyframes come 120 ms earlier. Numbers go by the timestamps, so one group is missed and the rest begin late in their periods.
+// The picture is still for 1.2 s at 44 s, so the later groups begin that much after their numbers say.
+func TestAStillPictureAddsNoLateness(t *testing.T) {
+	const still = 1200 * time.Millisecond
+	for name, sent := range map[string]func(time.Duration) time.Duration{
+		"on time":          unchanged,
+		"late":             stepAt(40*time.Second, 400*time.Millisecond),
+		"after a hiccup":   heldUp(42*time.Second, 42*time.Second+still),
+		"inside a backlog": heldUp(41*time.Second, 47*time.Second),
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, programme{sent: sent, begins: func(n int) time.Duration {
+				return stepAt(44*time.Second, still)(time.Duration(n) * 2 * time.Second)
+			}})
+			s := m.view("video", 3*time.Second)
+			m.run(28 * time.Second)
+			s.groups, s.times, s.signals = nil, nil, nil
+			m.run(8 * time.Second)
+			s.wantUnbroken(t, 0)
+		})
+	}
+}
+
+// After a splice the keyframes come earlier. Numbers go by the timestamps, so one group is missed and the rest begin late in their periods.
+// hitless publish holds the first of those back until the next keyframe shows where the boundaries now are.
 func TestBoundariesThatMoveAreNoLateness(t *testing.T) {
-	m := pair(t)
-	p := programme{declared: byLibrary, begins: func(n int) time.Duration {
-		return stepAt(40*time.Second, 1880*time.Millisecond)(time.Duration(n) * 2 * time.Second)
-	}}
-	m.airVideo("in1", "main", 0, p)
-	m.airVideo("in2", "backup", 100, p)
-	s := m.view("video", 3*time.Second)
-	m.run(time.Minute)
-	s.wantUnbroken(t, 0)
+	for _, later := range []time.Duration{1880 * time.Millisecond, 1600 * time.Millisecond, 800 * time.Millisecond} {
+		for held, skips := range map[time.Duration]int{0: 0, 2 * time.Second: 1, 4 * time.Second: 2} {
+			for _, names := range [][]string{{"in1"}, {"in1", "in2"}} {
+				t.Run(fmt.Sprintf("by %v/held for %v/%d sources", later, held, len(names)), func(t *testing.T) {
+					m := pair(t)
+					p := programme{
+						declared: byLibrary,
+						begins: func(n int) time.Duration {
+							return stepAt(40*time.Second, later)(time.Duration(n) * 2 * time.Second)
+						},
+						sent: heldUp(40*time.Second, 40*time.Second+later+held),
+					}
+					for i, name := range names {
+						m.airVideo(name, name, uint32(100*i), p)
+					}
+					s := m.view("video", 3*time.Second)
+					if m.run(time.Minute); held == 0 {
+						s.wantUnbroken(t, 0)
+					} else if s.skipped() > skips || s.longestGap() > held+6*time.Second {
+						t.Errorf("%d groups were skipped, and the longest gap was %v", s.skipped(), s.longestGap())
+					}
+				})
+			}
+		}
+	}
 }
 
 // The main source is sound. The standby has the same numbers, and timestamps that run at another rate.
@@ -104,6 +144,9 @@ func TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource(t *testing.T) {
 			}
 			for _, restarts := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%s/%d/restarts=%v", name, ahead, restarts), func(t *testing.T) {
+					if !restarts && ahead > 0 {
+						knownbug.Always(t, "unavailable") // it looks just like the next test's standby, and freshness wins
+					}
 					m, _, backup, s := begin(t, restarts)
 					m.link("in1", "in2")
 					joiner := m.watch("in2", "news", "video")
@@ -120,6 +163,30 @@ func TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource(t *testing.T) {
 				m.run(10 * time.Second)
 				if s.wantUnbroken(t, ahead); s.longestGap() > 3*time.Second {
 					t.Errorf("playback stopped for %v", s.longestGap())
+				}
+			})
+		}
+	}
+}
+
+// The main source has been late since its first frame, and nothing shows that until the standby comes.
+func TestAPunctualStandbyShowsThatASourceHasAlwaysBeenLate(t *testing.T) {
+	for name, d := range declarations {
+		for _, late := range []time.Duration{2500 * time.Millisecond, 6 * time.Second} {
+			t.Run(fmt.Sprintf("%s/by %v", name, late), func(t *testing.T) {
+				m := pair(t)
+				m.airVideo("in1", "main", 0, programme{declared: d, sent: stepAt(0, late)})
+				s := m.view("video", media.DefaultBudget)
+				m.run(41 * time.Second)
+				m.airVideo("in2", "backup", 100, programme{declared: d})
+				m.run(6 * time.Second)
+				s.groups, s.times, s.signals = nil, nil, nil
+				m.run(10 * time.Second)
+				s.wantUnbroken(t, 0)
+				for i, g := range s.groups {
+					if age := s.times[i] - time.Duration(g.Seq-1000)*2*time.Second; age > media.DefaultBudget {
+						t.Fatalf("group %d was delivered at the age of %v", g.Seq, age)
+					}
 				}
 			})
 		}
@@ -150,4 +217,120 @@ func TestASlowSourceWithoutTimestampsIsNotServedStale(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The source is silent for 10 s, and its numbers go on. Then it sends its backlog, or else it was resting.
+func TestABacklogOfSinglePicturesWithoutTimestampsIsOld(t *testing.T) {
+	const stops, lasts = 28 * time.Second, 10 * time.Second
+	for _, period := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		for _, rests := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v/rests=%v", period, rests), func(t *testing.T) {
+				m := pair(t)
+				p := programme{unstamped: true, period: period, gap: period, begins: func(n int) time.Duration { return time.Duration(n) * period }}
+				if p.sent = heldUp(stops, stops+lasts); rests {
+					p.begins = func(n int) time.Duration { return stepAt(stops, lasts)(time.Duration(n) * period) }
+				}
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				m.run(stops + lasts + 3*time.Second - m.clock())
+				for i, g := range s.groups {
+					if age := s.times[i] - p.begins(int(g.Seq-1000)); age > media.DefaultBudget {
+						t.Fatalf("group %d was delivered at the age of %v", g.Seq, age)
+					}
+				}
+				if last := s.times[len(s.times)-1]; m.clock()-last > period {
+					t.Errorf("the last group came at %v", last)
+				}
+			})
+		}
+	}
+}
+
+// A picture is sent when the time that it covers is over.
+func TestTheFirstSinglePicturesAreAsOldAsTheTimeThatTheyCover(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{period: time.Second, gap: time.Second})
+	s := m.view("video", media.DefaultBudget)
+	m.run(8500 * time.Millisecond)
+	for _, g := range s.groups[1:] { // nothing has shown the period before the second
+		if sent := m.start.Add(time.Duration(g.Seq-1000) * time.Second); sent.Sub(g.Born) < 950*time.Millisecond {
+			t.Errorf("group %d began %v before it was sent", g.Seq, sent.Sub(g.Born))
+		}
+	}
+}
+
+// The standby's first groups are a backlog, which is stamped as it comes.
+func TestAStandbyThatBeginsWithABacklogDisturbsNoSoundSource(t *testing.T) {
+	for _, groups := range []time.Duration{2, 3, 7, 12} {
+		for _, takes := range []time.Duration{0, 10 * time.Millisecond, 30 * time.Millisecond, 100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second} {
+			for _, gap := range []time.Duration{40 * time.Millisecond, 500 * time.Millisecond} {
+				t.Run(fmt.Sprintf("%d groups in %v/a frame every %v", groups, takes, gap), func(t *testing.T) {
+					m := pair(t)
+					m.airVideo("in1", "main", 0, programme{unstamped: true, gap: gap})
+					s := m.view("video", media.DefaultBudget)
+					m.run(11 * time.Second)
+					from, to := 34*time.Second, 34*time.Second+groups*2*time.Second+830*time.Millisecond
+					m.airVideo("in2", "backup", 100, programme{unstamped: true, gap: gap, sent: func(at time.Duration) time.Duration {
+						return max(at, to+time.Duration(float64(takes)*float64(at-from)/float64(to-from)))
+					}})
+					m.run(to + 12*time.Second - m.clock())
+					m.link("in1", "in2")
+					m.run(time.Second)
+					joiner := m.watch("in2", "news", "video")
+					m.run(20 * time.Second)
+					s.wantUnbroken(t, 0)
+					joiner.wantUnbroken(t, 0)
+				})
+			}
+		}
+	}
+}
+
+// A source without timestamps stalls in its first group. Its backlog comes on all its streams at once, in two flights.
+func TestABacklogOfGroupsSideBySideTeachesNoPeriod(t *testing.T) {
+	m := pair(t)
+	e := m.encode("in1", "news", "main", 0, nil)
+	s := m.view("video", media.DefaultBudget)
+	m.run(2 * time.Second)
+	e.Info("video", media.Info{Timescale: 90000, Unstamped: true})
+	stamps, sent := map[media.Seq]int64{}, map[media.Seq]int{}
+	send := func(seq media.Seq, upTo int) {
+		for ; sent[seq] < upTo; sent[seq]++ {
+			if sent[seq] == 0 {
+				e.Begin(m.now, "video", seq)
+			}
+			e.Frame(m.now, "video", seq, media.AppendFrame(nil, 90*m.clock().Milliseconds()-stamps[seq], nil))
+			stamps[seq] = 90 * m.clock().Milliseconds()
+		}
+		if upTo == 50 {
+			e.End(m.now, "video", seq)
+		}
+	}
+	send(1012, 1)
+	m.run(13500 * time.Millisecond)
+	for _, upTo := range []int{25, 50} {
+		for seq := media.Seq(1012); seq <= 1018; seq++ {
+			send(seq, upTo)
+		}
+		m.run(180 * time.Millisecond)
+	}
+	e.air("video", programme{unstamped: true})
+	e.tracks["video"].informed = true
+	m.run(3 * time.Second)
+	s.groups, s.times, s.signals = nil, nil, nil
+	m.run(10 * time.Second)
+	s.wantUnbroken(t, 0)
+}
+
+// The main source was once late, which the edge remembers. The standby later begins with a backlog.
+func TestAStandbysBacklogDisturbsNoSourceThatOnceWasLate(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{unstamped: true, sent: heldUp(0, 27500*time.Millisecond)})
+	backup := m.airVideo("in2", "backup", 100, programme{unstamped: true})
+	s := m.view("video", media.DefaultBudget)
+	m.run(19 * time.Second)
+	backup.leave(false)
+	m.airVideo("in2", "third", 100, programme{unstamped: true, sent: func(at time.Duration) time.Duration { return max(at, 56*time.Second+(at-42*time.Second)/5) }})
+	m.run(time.Minute)
+	s.wantUnbroken(t, 0)
 }

@@ -116,6 +116,13 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 			t.Errorf("the slip is %v", g.Slip)
 		}
 	})
+	t.Run("a lone standby's late groups", func(t *testing.T) {
+		m := pair(t)
+		m.airVideo("in2", "backup", 100, programme{declared: byLibrary, sent: stepAt(45*time.Second, time.Second)})
+		if g := last(m, m.view("video", media.DefaultBudget)); g.Doubt < skew {
+			t.Errorf("the doubt is %v", g.Doubt)
+		}
+	})
 	t.Run("a lone source's late groups", func(t *testing.T) {
 		knownbug.Always(t, "the doubt is 0s")
 		m := pair(t)

@@ -42,6 +42,16 @@ func stepAt(when, step time.Duration) func(time.Duration) time.Duration {
 	}
 }
 
+// heldUp returns a function that puts off every time in a period until its end.
+func heldUp(from, to time.Duration) func(time.Duration) time.Duration {
+	return func(at time.Duration) time.Duration {
+		if at < from {
+			return at
+		}
+		return max(at, to)
+	}
+}
+
 // air adds a track, from the next group on, to an encoder that was made with none.
 func (e *encoder) air(track string, p programme) {
 	const timescale = 90000

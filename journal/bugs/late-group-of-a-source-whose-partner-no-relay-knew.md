@@ -6,6 +6,9 @@
 
 **Cause.** Nothing tells that source from one that never had a partner. Its groups carry the doubt only if they are on time, which covers joiners and slow readers.
 
+**Fix, in part.** A source with a cost above 0 was set up as a standby, so its late groups carry the doubt too. If such a source never had a partner, it loses groups from 1.5 s of lateness, not 2 s.
+What is left is a source of cost 0 that trailed its partner.
+
 **Test.** `TestGroupsSayHowMuchEarlierTheyMayHaveBegun/a_lone_source's_late_groups` in `internal/core`, marked as expected to fail.
 
 **Tried.** Holding the doubt against late groups too (`loneDoubt` in `splice/skew.go`) took every lone encoder that restarted 1.5 to 2 s late off the air for 24 s, though its groups were within the budget. That is far commoner, so it was undone.

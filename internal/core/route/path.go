@@ -14,6 +14,7 @@ type Route struct {
 	Cost            uint64   // the source's own plus the links'
 	Hops            []string // from this relay to the ingress, both included; read-only
 	Unstable        bool     // the source is flapping, and may be away just now
+	Reserve         bool     // the source has a cost of its own, which is given to rank it behind another
 }
 
 // Ingress returns the relay that the source publishes to.
@@ -138,7 +139,7 @@ func (p path) route() Route {
 	for i, n := range p.nodes {
 		hops[i] = n.name
 	}
-	return Route{Channel: p.record.channel, Source: p.record.source, Cost: p.cost, Hops: hops, Unstable: p.record.unstable}
+	return Route{Channel: p.record.channel, Source: p.record.source, Cost: p.cost, Hops: hops, Unstable: p.record.unstable, Reserve: p.record.cost > 0}
 }
 
 func routes(paths []path) []Route {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -45,8 +46,9 @@ func (s *Splicer) align(now time.Time) {
 }
 
 // outvote marks as misaligned the newcomers that would make a sound source look late. A source is sound if another has
-// borne it out, or it has kept real-time pace for as long as makes a late one the live edge, and nothing has ever shown
-// it late. The mark lasts only while that source supplies, so the newcomer still stands by.
+// borne it out, and nothing has ever shown it late. One that has always been alone may have been late from the start.
+// A source is also marked if its period is only the pace at which it caught up.
+// The mark lasts only while the other supplies, so the newcomer still stands by.
 func (s *Splicer) outvote(now time.Time, own *clock) {
 	e := &s.edge
 	lead := func(k, other *clock) time.Duration {
@@ -58,20 +60,40 @@ func (s *Splicer) outvote(now time.Time, own *clock) {
 		})
 	}
 	supplies := slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.clock == own && c.live() && !c.report.Stray })
-	if !supplies || !own.steady || own.wasLate || now.Sub(own.progress) > own.period+workingSlack {
+	if !supplies || !own.steady || now.Sub(own.progress) > max(own.period, own.own.period)+workingSlack {
 		return
 	}
 	for _, c := range s.candidates {
 		k := c.clock
-		if k == nil || k.source.name == own.source.name || k.witnessed || lead(k, own) <= outvoteLead {
+		if k == nil || k.source.name == own.source.name {
 			continue
 		}
-		sound := own.witnessed && k.appeared.After(own.appeared) || k.appeared.Sub(own.appeared) > countLasts
-		k.outvoted = k.outvoted || sound || c.report.Stray
+		// Another edge may have seen it late. Its dates stay too early for a while after its period is right.
+		k.hurried = (k.quicker(own) && (k.wasLate || c.stray()) || k.hurried && lead(k, own) > outvoteLead) && !k.outruns(own)
+		if own.wasLate || k.witnessed || lead(k, own) <= outvoteLead {
+			continue
+		}
+		k.outvoted = k.outvoted || own.witnessed && k.appeared.After(own.appeared) || c.report.Stray
 	}
 	for _, k := range e.clocks {
-		k.misaligned = k.misaligned || k.outvoted && !k.witnessed && k != own
+		k.misaligned = k.misaligned || k != own && (k.outvoted && !k.witnessed && !own.wasLate || k.hurried)
 	}
+}
+
+// quicker reports whether k's period is by times of arrival, and markedly shorter than another's.
+func (k *clock) quicker(other *clock) bool {
+	return k.unstamped && k.own.steady && !k.own.declared && k.own.period < other.own.period-other.own.period/10
+}
+
+// outruns reports whether k's groups really come sooner than another's, by more than skew.
+func (k *clock) outruns(other *clock) bool {
+	next := func(k *clock) media.Seq {
+		if k.whole {
+			return k.seq + 1
+		}
+		return k.seq
+	}
+	return other.progress.Sub(k.progress)+periods(next(other), next(k), other.own.period) > outvoteLead
 }
 
 // offset is how far k's numbers are ahead of those that m stands for.

@@ -103,7 +103,7 @@ func (s *Splicer) learnCover() {
 	e, period, cover := &s.edge, s.edge.likelyPeriod(), forever
 	for _, c := range s.candidates {
 		for _, g := range c.hold.Since(s.output.next) {
-			if n := len(g.Frames); g.Whole && (g.Life == c.report.Life || e.cover == 0) && !s.short(c, g) && (n > 1 || n == 1 && e.steady) {
+			if n := len(g.Frames); g.Whole && (g.Life == c.report.Life || e.cover == 0) && !s.short(c, g) && (n > 1 || n == 1 && (e.steady || e.period > 0 && s.channel.kinds.isVideo(s.track))) {
 				cover = min(cover, period/time.Duration(n))
 				if !c.report.Unstamped { // times of arrival fill the period whenever a source is held up
 					cover = min(cover, max(period-playTime(c, g), 0))
@@ -317,7 +317,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: g.Born.Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: g.Born.Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)

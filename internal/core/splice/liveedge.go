@@ -53,6 +53,7 @@ type clock struct {
 	misaligned bool
 	witnessed  bool // it has been in step with another source
 	outvoted   bool // see Splicer.outvote
+	hurried    bool // its ingress has taken a backlog's pace for its period
 	wasLate    bool // it has been known to trail the live edge by more than skew
 	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
 }

@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,11 +36,12 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 			continue
 		}
 		// Its reports don't say when a group begins that follows a whole one. A period says so only of several frames.
-		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (c.report.Period == 0 || len(g.Frames) < 2) {
+		period := cmp.Or(c.report.Period, from.report.Period) // one without timestamps has none after a group that it joined
+		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (period == 0 || len(g.Frames) < 2) {
 			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(g.Born) < unknownSkew // it may have yet to begin
 			continue
 		}
-		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, c.report.Period))
+		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, period))
 		if theirs.Sub(g.Born).Abs() > unknownSkew || c.report.Period > 0 && c.report.Period < playTime(from, g)+lateAllowance {
 			continue // its dates are still too rough, or its groups are no longer
 		}

@@ -87,8 +87,9 @@ func (s *Splicer) notePartners() {
 
 // loneDoubt is the doubt about a source that has had no partner here. It is the live edge once it has played for a while,
 // so none of its late groups is lost for that. Those that are on time can afford the doubt, for joiners and slow readers.
-func (s *Splicer) loneDoubt(now, born time.Time) time.Duration {
-	if s.edge.paired || now.Sub(born) > s.edge.likelyPeriod()+maxSkew {
+// A reserve was set up to have a partner, so its late groups carry the doubt too.
+func (s *Splicer) loneDoubt(now time.Time, c *candidate, born time.Time) time.Duration {
+	if s.edge.paired || !c.route.Reserve && now.Sub(born) > s.edge.likelyPeriod()+maxSkew {
 		return 0
 	}
 	return maxSkew
