@@ -261,7 +261,7 @@ func TestTheFirstSinglePicturesAreAsOldAsTheTimeThatTheyCover(t *testing.T) {
 
 // The standby's first groups are a backlog, which is stamped as it comes.
 func TestAStandbyThatBeginsWithABacklogDisturbsNoSoundSource(t *testing.T) {
-	for _, groups := range []time.Duration{2, 3, 7, 12} {
+	for _, groups := range []int{2, 3, 7, 12} {
 		for _, takes := range []time.Duration{0, 10 * time.Millisecond, 30 * time.Millisecond, 100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second} {
 			for _, gap := range []time.Duration{40 * time.Millisecond, 500 * time.Millisecond} {
 				t.Run(fmt.Sprintf("%d groups in %v/a frame every %v", groups, takes, gap), func(t *testing.T) {
@@ -269,7 +269,7 @@ func TestAStandbyThatBeginsWithABacklogDisturbsNoSoundSource(t *testing.T) {
 					m.airVideo("in1", "main", 0, programme{unstamped: true, gap: gap})
 					s := m.view("video", media.DefaultBudget)
 					m.run(11 * time.Second)
-					from, to := 34*time.Second, 34*time.Second+groups*2*time.Second+830*time.Millisecond
+					from, to := 34*time.Second, 34*time.Second+time.Duration(groups)*2*time.Second+830*time.Millisecond
 					m.airVideo("in2", "backup", 100, programme{unstamped: true, gap: gap, sent: func(at time.Duration) time.Duration {
 						return max(at, to+time.Duration(float64(takes)*float64(at-from)/float64(to-from)))
 					}})

@@ -194,7 +194,9 @@ func TestHitsWhileTheStandbyIsInTrouble(t *testing.T) {
 
 func TestAGroupThatBothSourcesCutShortWaitsForNoOtherPath(t *testing.T) {
 	// A stall of both has sent the edge looking for other paths, which it still watches.
-	text := diamond{}.with("do: stall, sources: {role: both}, at: 10.2s, for: 1.5s", "do: truncate, finish: true, sources: {role: both}, at: 13.5s")
+	// Their count of frames has varied before, or the group would be skipped.
+	const truncate = "do: truncate, finish: true, sources: {role: both}, at: "
+	text := diamond{}.with(truncate+"7.5s", "do: stall, sources: {role: both}, at: 10.2s, for: 1.5s", truncate+"13.5s")
 	var trace strings.Builder
 	if r, err := Run("scenario", text, &trace); err != nil || r.Breach != nil {
 		t.Fatal(err, r.Breach)
