@@ -13,6 +13,7 @@ A subscription that has taken no group for 9.5 s must ask again, under the same 
 
 **Cost.** On a loaded relay, a session that asks for dozens of video tracks at once gets them about eight at a time.
 
-**Limits.** Many sessions each hold their 24 Mbit/s, since nothing limits one address or one token. One that has read, and then leaves even its notices unread, can keep its seats until it is closed for that after 60 s.
+**Limits.** Many sessions each hold their 24 Mbit/s, since nothing limits one address or one token. That is open, and `TestManySessionsThatReadNothingKeepNobodyOut` is marked as expected to fail.
+A bound on all unread seats together would let the same sessions keep everybody out more cheaply, since a newcomer has read nothing either. Taking seats from the oldest only makes them dial again. One that has read, and then leaves even its notices unread, can keep its seats until it is closed for that after 60 s.
 
 **Not built.** Two subscriptions to a track for each session: 256 different tracks would do the same harm, and a wall of screens may show one thrice.

@@ -14,7 +14,7 @@ Six runs of the 900 viewers then skipped nothing. One to six of them froze in ea
 
 **Cost.** That port takes 410 to 470 of them, where about 550 fit. A few viewers who share one poor line can make a relay take its port for as little as 5 Mbit/s, until [that rises again](low-port-rate-stays-low.md).
 
-**Still open.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and nobody is turned out afterwards. `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
+**Still open.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and everybody loses groups [until the excess is turned out](overfilled-port-never-recovers.md). `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
 Setting `egress` avoids it.
 
 A lower start for the slow start was tried, with 60 viewers of 3 Mbit/s asking within 1 s, and six seeds each. So small a port gives too few probes to tell within a step, and every cold relay's crowd would wait 1 to 2 s longer.
@@ -24,3 +24,7 @@ A lower start for the slow start was tried, with 60 viewers of 3 Mbit/s asking w
 | 100 Mbit/s, as it is | 35-41, 60 | 35-41, 60 | 35-41, 60 |
 | 20 Mbit/s | 15-18, 49-56 | 15-18, 50-56 | 23-25, 25-28 |
 | 5 Mbit/s | 13-19, 51-55 | 11-12, 26-40 | 24-25, 25 |
+
+A start from 10 Mbit/s was also tried with more evidence: a first figure from the time that the crowd's first groups took, while their probes were late, and a higher start once one group had been quick.
+In simulation no crowd then overfilled 30 to 100 Mbit/s, and 500 seeds passed. Of seven drills on a token bucket, one held. There only half of the probes of a full port were late, and none behind lines of 40 ms.
+It also put joins on a large port off by up to 5.6 s, so it was not kept. The time of those first groups did give the port, 43 to 46 for 50 Mbit/s. What is missing is a way to tell that from slow lines.

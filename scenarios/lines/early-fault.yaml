@@ -1,6 +1,7 @@
 about: >
   The source dies as a group begins, under stock viewers on the worst lines that the promises cover. Half of the
   standbys lag by 450 ms, so that a group sent only once it is whole could not resume playback in time.
+  It breaches P2 for those, which is a known issue: stock viewers are sent nothing of a group until it is whole.
 duration: 20s
 mesh:
   relays: [in-a, in-b, edge]

@@ -52,6 +52,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	if r.port.refuses(now) { // only viewers who come in can show whether the port takes more
 		r.port.relax(now)
 	}
+	r.checkCollapse(span, now)
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }

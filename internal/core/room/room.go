@@ -129,6 +129,7 @@ type Room struct {
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
 	ramp                  ramp
+	collapse              collapse
 }
 
 // New returns the Room of a relay that starts at now.
@@ -195,8 +196,8 @@ func (r *Room) used(mover bool) float64 {
 	}
 	used := r.coresUsed(l)
 	rate := r.portRate()
-	// A rate that was found under a light load may be far too low, and a mover who is refused skips.
-	if mover && r.lastingLoad < testedShare*r.port.rate {
+	// A rate that was found under a light load may be far too low, and a mover who is refused skips. Just after a collapse it is no such rate.
+	if mover && r.lastingLoad < testedShare*r.port.rate && r.cores.readAt.Sub(r.collapse.at) > 2*longestRest {
 		rate = lowest(untestedGain*r.port.rate, r.setRate())
 	} else if !mover {
 		rate = lowest(r.port.trusted(), r.setRate())

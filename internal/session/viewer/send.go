@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -312,6 +313,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	if s.delivery != early && !headStart && !paused && !s.relayStarved() {
 		s.noteLineTime(took)
 	}
+	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { r.Finished(8 * float64(g.Size)) })
 	s.pass(g.Seq)
 }
 
@@ -338,6 +340,9 @@ func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.cursor.failures++
 	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
 	s.cursor.again, s.cursor.stalled = s.delivery == early, time.Now()
+	if s.turnedOut() {
+		return
+	}
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > s.longestWait()-time.Second {
 		s.failAlone(errTooSlow.Error())
 		return

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -44,6 +45,25 @@ func TestASessionThatReadsNothingKeepsNobodyOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManySessionsThatReadNothingKeepNobodyOut(t *testing.T) {
+	knownbug.Always(t, `a newcomer had \[\], and then "overloaded"`)
+	inRig(t, viewer.Options{Capacity: 200 * bitrate}, func(r *rig) {
+		sink := r.sink("video")
+		play(sink, 0, 1)
+		for range 30 {
+			idle := r.connectAs(0, viewer.Config{Mover: true, Ahead: true})
+			idle.stopped.Store(true)
+			idle.ask(1, 8, lite.Terms{})
+		}
+		play(sink, 2, 3)
+		other := r.connect(0, false)
+		control := other.subscribe("video", lite.Terms{})
+		if play(sink, 4, 5); control.ending() != "" {
+			r.Errorf("a newcomer had %v, and then %q", other.finished(0), control.ending())
+		}
+	})
 }
 
 func TestASessionThatStopsReadingLosesItsSeats(t *testing.T) {

@@ -1,0 +1,20 @@
+# A small port that a crowd has overfilled stays dark for everybody
+
+**Partly open.** All of this is without `egress`.
+
+**How it showed.** 60 viewers of 3 Mbit/s came within a second to a port of 50 Mbit/s, where two were watching. In the 35 s that followed, eight groups got through in all, and no rate was found.
+
+**Found by** a tester who read the fix for [small ports](small-port-is-overfilled.md).
+
+**Cause.** Blocked viewers make too few probes to show the port. Every newcomer had a seat, and nobody was ever turned out.
+
+**Fix.** If most viewers lose two groups running, under twice any load that has been carried, the port is taken for half of that load. Recent viewers who keep losing groups are ended with `overloaded`
+until the rest fit (`room/collapse.go`). In drills at 50 and 100 Mbit/s, on TLS and QUIC and with stock viewers, 11 to 28 viewers then played on, from 8 to 20 s after the crowd came.
+
+**Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain`, in `internal/session/viewer`. `TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried` is ordinary use.
+
+**Cost.** Admitted viewers are turned out, those who came just before the crowd too. A fresh audience whose own lines nearly all fail is taken for a full port, until trials raise the rate.
+
+**What failed.** Counting a joiner's first lost group made 40 viewers on lossy lines pass for a collapse of 1 Gbit/s. And those who were turned out came back as movers, who were allowed four times an untested rate.
+
+**What is left.** The guess is rough, so the port may stay too full for a failover. Behind lines of 40 ms no probe was late, trials raised the rate again, and the collapse repeated every 6 to 10 s.
