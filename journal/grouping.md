@@ -15,8 +15,8 @@ soon as its last frame is in, and never if it was cut short.
 | **A grid**: group N begins at the first keyframe from N lengths on; the phase is learnt from the first two that are a length apart | Chosen. The first group is held back until it is whole, which costs a viewer of whole groups nothing. |
 
 Audio is cut on the video's grid. At 29.97, keyframes forced on the clock and keyframes every 60 frames look the same for the first 17 groups,
-so the phase decides: within a frame of the clock means 2 s, and otherwise 2.002 s. A wrong guess is mended when the drift shows, without a
-gap in the numbers, but a late joiner guesses wrong once in 60 starts. That is why a pair of that kind should state `--group 2.002s`.
+so the numbers go by `--group` alone and the grid follows the keyframes. A pair of the second kind must state `--group 2.002s`.
+[Guessing from the phase](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md) lost groups.
 
 Finishing a group at the next keyframe would be simplest. With a fragment a group it makes every group 2 s later, which is all of the
 budget, so a group is finished when its durations add up.

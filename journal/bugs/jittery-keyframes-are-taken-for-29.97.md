@@ -6,7 +6,7 @@
 
 **Cause.** A receiver whose first two keyframes were by chance 2.002 s apart took the feed for 29.97 frames a second, and divided its times by 2.002 s.
 
-**Fix.** That guess is made only for a track whose pictures are evenly stamped. All 34 then agree.
+**Fix.** That guess is made only for a track whose pictures are evenly stamped. All 34 then agree. The guess has [since gone](keyframes-on-the-clock-lose-groups-at-29.97.md).
 
 **Test.** `TestAPairOnKeyframesThatJitterComesToAgreeAtAnyPhase` in `internal/clients/grouping`.
 

@@ -50,12 +50,6 @@ func fit(keys []time.Duration, frame, early, length time.Duration) (grid, bool) 
 			continue
 		}
 		g := grid{length: length}
-		phase := func() time.Duration { return key - g.boundary(g.at(key+early)) }
-		// At 29.97 frames a second, keyframes that are forced on the clock stay within
-		// a frame of it. Those that come every so many frames are 0.1% further apart, as those that jitter may be by chance.
-		if ntsc := length * 1001 / 1000; early == slack && (last-key-ntsc).Abs() < min(rounding, (last-key-length).Abs()) && phase() > frame {
-			g.length = ntsc
-		}
 		// Where a group holds several keyframes, it begins at the first.
 		previous := key - (keys[1] - key)
 		if i > 0 {
@@ -65,8 +59,8 @@ func fit(keys []time.Duration, frame, early, length time.Duration) (grid, bool) 
 		if g.at(previous+early) == seq && len(keys) > 2 {
 			continue
 		}
-		if phase() > frame || g.length != length {
-			return grid{seq, key, g.length}, true
+		if phase := key - g.boundary(g.at(key+early)); phase > frame {
+			return grid{seq, key, length}, true
 		}
 		return grid{seq, g.boundary(seq), length}, true
 	}

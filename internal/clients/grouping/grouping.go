@@ -48,7 +48,8 @@ type Cutter struct {
 
 	grid   grid
 	locked bool
-	made   int // groups, of all tracks
+	drift  time.Duration // how far the grid has followed the keyframes
+	made   int           // groups, of all tracks
 
 	// While the grid is being found.
 	held     []fmp4.Sample
@@ -205,6 +206,9 @@ func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
 		return false // its duration is that of an earlier picture
 	}
 	short := c.grid.boundary(t.seq+1) - end
+	if t.video && t.last <= c.length/20 && short < t.last-time.Millisecond {
+		return began // frames don't divide the group, and this one has one fewer
+	}
 	return began && (short <= rounding || (t.openEnded() || !t.video && c.lead != nil) && short <= min(maxReorder, c.length/4))
 }
 
@@ -274,9 +278,8 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	pts := s.PTS()
 	seq := c.grid.nearest(pts)
 	off, tol := pts-c.grid.boundary(seq), tolerance(t.gap(c.length), c.length)
-	if step := pts - t.start; t == c.lead && s.Key && t.adjacent && off > tol && (step-c.grid.length).Abs() < t.frame/2 {
-		// Groups have proved a little longer than was thought, as 60 frames at 29.97 are.
-		c.grid, off = grid{seq, pts, step.Round(time.Millisecond)}, 0
+	if t == c.lead && s.Key && seq == t.seq+1 && c.follows(t, pts, off) {
+		c.grid.seq, c.grid.start, off = seq, pts, 0
 	}
 	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
 	sceneCut := t.open && off < -t.early() && c.grid.start%c.grid.length == 0
@@ -319,6 +322,21 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		return t.finish()
 	}
 	return nil
+}
+
+// follows reports whether the grid should move to a keyframe that is off its boundary. Where frames don't divide a group,
+// as at 29.97 a second, each group is a part of a frame too long or too short. Keyframes that stay on the clock need no help.
+func (c *Cutter) follows(t *track, pts, off time.Duration) bool {
+	excess := pts - t.start - c.length
+	if t.early() != slack || t.changes[0]+t.changes[1] >= variableChanges || excess.Abs() > t.frame-time.Millisecond ||
+		c.grid.start%c.length == 0 && off <= t.frame+rounding {
+		return false
+	}
+	if c.drift += off; c.drift > c.length/10 && c.drift-off <= c.length/10 {
+		c.log.Warn("groups last longer than --group, so a partner that starts later may number them differently",
+			"advice", fmt.Sprintf("give both sources --group %v", (c.length+excess).Round(time.Millisecond)))
+	}
+	return true
 }
 
 // overruns reports whether s lasts far into the next group. The input has then lost

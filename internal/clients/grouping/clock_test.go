@@ -1,0 +1,76 @@
+package grouping
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// onTheClock cuts 200 s of pictures at fps/1.001 a second, whose keyframes are forced every 2 s.
+// The feed began at the given time, and the receiver joins so many groups later.
+func onTheClock(t *testing.T, fps int64, began time.Duration, joins int, byGroup bool) *recorder {
+	t.Helper()
+	track := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}
+	frame := 120_120 / fps
+	var groups [][]fmp4.Sample
+	for at := int64(0); at < 200*120_000; at += frame {
+		key := at >= int64(len(groups))*240_000
+		if key {
+			groups = append(groups, nil)
+		}
+		last := &groups[len(groups)-1]
+		*last = append(*last, fmp4.Sample{Track: track, DTS: began.Milliseconds()*120 + at, Duration: uint32(frame), Key: key})
+	}
+	fragments := groups[joins:]
+	if !byGroup {
+		fragments = slices.Collect(slices.Chunk(slices.Concat(fragments...), 1))
+	}
+	cutter, video := New(2*time.Second, slog.New(slog.DiscardHandler)), &recorder{fragment: new(int)}
+	cutter.AddTrack(track, "video", video)
+	for _, samples := range fragments {
+		*video.fragment++
+		if err := cutter.Write(samples); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return video
+}
+
+// Such keyframes are 2.002 s apart, and now and then a frame less.
+func TestKeyframesOnTheClockCostNoGroupAtAFractionalRate(t *testing.T) {
+	for _, fps := range []int64{24, 30, 60} {
+		for _, phase := range []time.Duration{0, 10, 21, 67, 700, 1400, 1900} {
+			for _, byGroup := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%d, %d ms, by group %v", fps, phase, byGroup), func(t *testing.T) {
+					for joins := 0; joins < 25; joins += 3 {
+						video := onTheClock(t, fps, 50_000*time.Second+phase*time.Millisecond, joins, byGroup)
+						if n := len(video.seqs); n < 99-joins || video.seqs[0] != uint64(25_000+joins) || video.seqs[n-1] != video.seqs[0]+uint64(n-1) {
+							t.Fatalf("joining at group %d: %v", joins, video.seqs)
+						}
+						if byGroup && video.late > 0 {
+							t.Fatalf("joining at group %d, %d groups waited for the next fragment", joins, video.late)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+// Just before a multiple of the group's length, the keyframes come either side of the time at which the numbers change.
+func TestAPairOnTheClockComesToAgreeAtAnyPhase(t *testing.T) {
+	for _, fps := range []int64{24, 30, 60} {
+		for phase := -50 * time.Millisecond; phase < 0; phase += 6 * time.Millisecond {
+			first := onTheClock(t, fps, 50_000*time.Second+phase, 0, false)
+			for joins := 3; joins < 25; joins += 3 {
+				agree(t, first, onTheClock(t, fps, 50_000*time.Second+phase, joins, false))
+			}
+		}
+	}
+}
