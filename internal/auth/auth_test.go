@@ -58,6 +58,15 @@ func handshake(t *testing.T, client, server *tls.Config) (serverName, clientName
 	return PeerName(c.ConnectionState()), PeerName(s.ConnectionState()), err
 }
 
+func TestANewTokenKeyDoesNotReplaceASetThatIsMissing(t *testing.T) {
+	m := Mesh(t.TempDir())
+	check(t, m.Init())
+	check(t, os.Remove(m.Path(TokenKeysFile)))
+	if err := m.AddTokenKey(); err == nil || !strings.Contains(err.Error(), TokenKeysFile) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestPeersNeedTheMeshsCertificates(t *testing.T) {
 	m, other := newMesh(t, "a", "b", "gone"), newMesh(t, "b")
 	o := options(m, "a")

@@ -94,6 +94,8 @@ func (m Mesh) AddTokenKey() error {
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
+	} else if _, noSigner := os.Stat(m.Path(SigningKeyFile)); noSigner == nil {
+		return fmt.Errorf("%s is missing, and a new one would refuse every earlier token; copy it from a relay", m.Path(TokenKeysFile))
 	}
 	set.Keys = append(set.Keys, key.Public())
 	if err := writeJSON(m.Path(TokenKeysFile), set); err != nil {
