@@ -9,6 +9,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -60,6 +61,19 @@ func TestKeyframesOnTheClockCostNoGroupAtAFractionalRate(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// ffmpeg stretches the first picture over the sound's priming, which at 60 a second is over a frame.
+func TestTheFirstGroupHasItsLastPicture(t *testing.T) {
+	t.Parallel()
+	movie := ffmpegtest.Output(t, picture("60")+sound+"-t 5"+x264+"-tune zerolatency"+forced+"-f mp4 -movflags empty_moov+default_base_moof -frag_duration 1 -")
+	tracks, _, err := cut(movie, 2*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if video := tracks[0]; len(video.groups) != 2 || len(video.groups[0]) != 120 {
+		t.Errorf("groups %v, and the first has %d pictures of 120", video.seqs, len(video.groups[0]))
 	}
 }
 

@@ -55,6 +55,8 @@ type Cutter struct {
 	held     []fmp4.Sample
 	heldSize int
 	keys     []time.Duration
+	// What was held is being cut. A keyframe of the lead track is still to come, and shows where its group ends.
+	replaying bool
 }
 
 type track struct {
@@ -266,7 +268,8 @@ func (c *Cutter) probe(t *track, s fmp4.Sample) error {
 func (c *Cutter) lock(g grid) error {
 	held := c.held
 	c.grid, c.locked, c.held, c.heldSize, c.keys = g, true, nil, 0, nil
-	for _, s := range held {
+	for i, s := range held {
+		c.replaying = i < len(held)-1
 		if err := c.sample(c.tracks[s.Track.ID], s); err != nil {
 			return err
 		}
@@ -315,6 +318,9 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	}
 	if err := t.out.Write(s); err != nil {
 		return err
+	}
+	if c.replaying && t == c.lead {
+		return nil
 	}
 	if end := s.Track.Time(s.DTS + int64(s.Duration)); (!t.openEnded() || t.endsEvenly(c.grid.length)) && end-t.startDTS >= c.grid.length-rounding &&
 		t.start+end-t.startDTS >= c.grid.boundary(t.seq+1)-slack {
