@@ -46,11 +46,11 @@ func onTheClock(t *testing.T, fps int64, began time.Duration, joins int, byGroup
 // Such keyframes are 2.002 s apart, and now and then a frame less.
 func TestKeyframesOnTheClockCostNoGroupAtAFractionalRate(t *testing.T) {
 	for _, fps := range []int64{24, 30, 60} {
-		for _, phase := range []time.Duration{0, 10, 21, 67, 700, 1400, 1900} {
+		for _, phase := range []int64{0, 10, 21, 67, 700, 1400, 1900} {
 			for _, byGroup := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%d, %d ms, by group %v", fps, phase, byGroup), func(t *testing.T) {
 					for joins := 0; joins < 25; joins += 3 {
-						video := onTheClock(t, fps, 50_000*time.Second+phase*time.Millisecond, joins, byGroup)
+						video := onTheClock(t, fps, 50_000*time.Second+time.Duration(phase)*time.Millisecond, joins, byGroup)
 						if n := len(video.seqs); n < 99-joins || video.seqs[0] != uint64(25_000+joins) || video.seqs[n-1] != video.seqs[0]+uint64(n-1) {
 							t.Fatalf("joining at group %d: %v", joins, video.seqs)
 						}
