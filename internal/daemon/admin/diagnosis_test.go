@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -83,6 +84,18 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		if fmt.Sprint(got.Risks) != "["+c.risks+"]" || !strings.Contains(reasons, c.reason) || c.reason == "" && reasons != "" {
 			t.Errorf("%s: %v %q", name, got.Risks, reasons)
 		}
+	}
+}
+
+func TestAStandbyThatIsTooLateToUseIsARiskWhereNobodyWatches(t *testing.T) {
+	knownbug.Always(t, `2.6 s late raises \[\]`)
+	var pair []status.Route
+	for source, at := range map[string]float64{"main": 1000, "backup": 998.7} {
+		video := health.Track{Name: "video", Count: health.Count{At: at, Period: 2 * time.Second, Slack: time.Second}}
+		pair = append(pair, status.Route{Channel: "c", Source: source, Record: health.Record{Tracks: []health.Track{video}}.Encode(), Recorded: time.Now()})
+	}
+	if risks := getStatus(t, fakeRelay{routes: pair}, "").Channels[0].Risks; len(risks) == 0 {
+		t.Errorf("a standby that is 2.6 s late raises %v", risks)
 	}
 }
 
