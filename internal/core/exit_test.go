@@ -102,3 +102,32 @@ func TestASourceThatHasMovedStillEndsTheChannel(t *testing.T) {
 		})
 	}
 }
+
+// A source dies without a word, and is started again under a new name before its ingress has given it up.
+func TestASourceThatIsRestartedQuicklyStillEndsTheChannel(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent bool
+		cost   uint32
+		want   port.Condition
+	}{
+		"it is restarted":                  {true, 0, port.Ended},
+		"a standby starts":                 {true, 100, port.Unavailable},
+		"it outlives the newcomer's start": {false, 0, port.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			first, s := m.encode("in1", "news", "one", 0, map[string]*encoded{"video": {declared: true}}), m.watch("edge", "news", "video")
+			m.run(9 * time.Second)
+			first.gone = c.silent
+			m.run(time.Second)
+			second := m.encode("in1", "news", "two", c.cost, map[string]*encoded{"video": {declared: true}})
+			m.run(4 * time.Second)
+			first.leave(false)
+			m.run(10 * time.Second)
+			second.leave(true)
+			if m.run(10 * time.Second); s.now != c.want {
+				t.Errorf("signals: %v", s.signals)
+			}
+		})
+	}
+}

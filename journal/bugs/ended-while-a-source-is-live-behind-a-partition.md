@@ -6,7 +6,7 @@
 
 **Cause.** A newcomer took the place of any lost source, even one that was only out of reach, and even though a finished one had left a place.
 
-**Fix.** A newcomer takes a finished source's place first. One that went with its ingress keeps its place until that relay is back without it, or its name is live elsewhere.
+**Fix.** A newcomer takes the place of the last source to go, or else a finished one's. One that went with its ingress keeps its place until that relay is back without it, or its name is live elsewhere.
 A roster lists such a name twice, so a relay that starts during the partition knows too. An older relay reads that as the same loss.
 
 **Tests.** `TestEveryRelayTellsALossFromAFinish` and `TestARelayThatRestartsLearnsOfEarlierLosses` in `internal/core/route`.

@@ -40,3 +40,15 @@ func (t *Table) vacate(now time.Time, s *Source) {
 func (t *Table) forgetVacancies(now time.Time) {
 	maps.DeleteFunc(t.vacant, func(_ place, v vacancy) bool { return now.Sub(v.since) > vacantFor })
 }
+
+// succeed gives a lost source's place to one that came, at its cost, after its last frame, and reports whether there is one.
+// A silent death takes seconds to show, so a restart can come first.
+func (t *Table) succeed(lost *Source) bool {
+	for _, s := range t.channels[lost.key.channel] {
+		if s != lost && s.cost == lost.cost && !lost.heard.IsZero() && s.came.After(lost.heard) && lost.silent {
+			s.came = time.Time{}
+			return true
+		}
+	}
+	return false
+}

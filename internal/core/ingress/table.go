@@ -53,7 +53,7 @@ type sourceKey struct{ channel, name string }
 type Table struct {
 	cfg      Config
 	sources  map[sourceKey]*Source
-	channels map[string]int // sources for each
+	channels map[string][]*Source
 	tracks   map[sourceKey]map[string]*track
 	vacant   map[place]vacancy
 	timed    []*track // those with something to do later
@@ -69,7 +69,7 @@ func NewTable(cfg Config) *Table {
 		cfg.Elsewhere = func() int { return 0 }
 	}
 	return &Table{
-		cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string]int{}, tracks: map[sourceKey]map[string]*track{}, vacant: map[place]vacancy{},
+		cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string][]*Source{}, tracks: map[sourceKey]map[string]*track{}, vacant: map[place]vacancy{},
 	}
 }
 
@@ -93,12 +93,12 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path must have 1 to %d bytes, and a source's name at most %d", media.MaxPath, media.MaxName)
 	}
-	s := &Source{table: t, key: sourceKey{channel, name}, cost: cost, unnamed: unnamed, puller: p, declared: map[string]media.Declaration{}}
+	s := &Source{table: t, key: sourceKey{channel, name}, cost: cost, came: now, unnamed: unnamed, puller: p, declared: map[string]media.Declaration{}}
 	old := t.sources[s.key]
 	if old == nil && len(t.sources)+t.cfg.Elsewhere() >= MaxSources {
 		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
 	}
-	if old == nil && t.channels[channel] >= MaxSourcesPerChannel {
+	if old == nil && len(t.channels[channel]) >= MaxSourcesPerChannel {
 		return nil, fmt.Errorf("%w: a relay takes %d for one channel", ErrTooMany, MaxSourcesPerChannel)
 	}
 	t.cfg.Publish(now, channel, name, cost)
@@ -107,7 +107,7 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 		old.puller.Replaced()
 	}
 	t.sources[s.key] = s
-	t.channels[channel]++
+	t.channels[channel] = append(t.channels[channel], s)
 	for _, k := range t.tracksOf(s.key) {
 		k.pull(now, s)
 	}
@@ -190,6 +190,7 @@ type Source struct {
 	cost     uint32
 	unnamed  bool // its name is this relay's choice
 	puller   port.Puller
+	came     time.Time // zero once it has taken a lost source's place
 	gone     bool
 	declared map[string]media.Declaration // by track
 	silence
@@ -286,7 +287,7 @@ func (s *Source) Leave(now time.Time, clean bool) {
 	}
 	cfg := &s.table.cfg
 	withdraw := cfg.Withdraw
-	if clean {
+	if clean || s.table.succeed(s) {
 		withdraw = cfg.Finish
 	} else if s.unnamed {
 		s.table.vacate(now, s)
@@ -299,7 +300,8 @@ func (s *Source) detach(now time.Time, clean bool) {
 	t := s.table
 	s.gone = true
 	delete(t.sources, s.key)
-	if t.channels[s.key.channel]--; t.channels[s.key.channel] == 0 {
+	t.channels[s.key.channel] = slices.DeleteFunc(t.channels[s.key.channel], func(other *Source) bool { return other == s })
+	if len(t.channels[s.key.channel]) == 0 {
 		delete(t.channels, s.key.channel)
 	}
 	for _, k := range t.tracksOf(s.key) {

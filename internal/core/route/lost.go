@@ -18,6 +18,7 @@ const deadConnection = 40 * time.Second
 type departures struct {
 	lost, finished []string  // sorted
 	at             time.Time // of the latest
+	last           string    // the latest that this relay saw go
 	// stranded has those of lost that went with their ingress, and may still be live there.
 	stranded map[string]stranded
 }
@@ -41,8 +42,15 @@ func (d *departures) forgetLoss(source string) {
 	delete(d.stranded, source)
 }
 
-// replace lets a newcomer take a place. It may be a finished source under a new name, so those go first.
+// replace lets a newcomer take a place. It is most likely the last to go, under a new name, and else may be a finished source.
 func (d *departures) replace() {
+	if s, maybeLive := d.stranded[d.last]; maybeLive && !s.replaced {
+		d.stranded[d.last] = stranded{s.ingress, true}
+		return
+	} else if !maybeLive && slices.Contains(d.lost, d.last) {
+		d.forgetLoss(d.last)
+		return
+	}
 	if len(d.finished) > 0 {
 		d.finished = d.finished[1:]
 		return
@@ -99,7 +107,11 @@ func (t *Table) depart(c *channel, r *record, finished bool) {
 		return
 	}
 	t.remember(c.name, r.source, finished || r.ingress.reachable && t.now.Sub(r.outlived) < deadConnection, t.now)
-	if d := t.departed[c.name]; d != nil && !r.ingress.reachable {
+	d := t.departed[c.name]
+	if d == nil {
+		return
+	}
+	if d.last = r.source; !r.ingress.reachable {
 		twin := func(n *node) bool { return n.reachable && t.now.Sub(n.since) >= conflictAfter }
 		if slices.ContainsFunc(t.byName[r.ingress.name], twin) { // the name tells nothing
 			d.strand(r.source, "")
