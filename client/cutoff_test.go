@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -25,12 +26,12 @@ func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
 				p, track := w.publisher()
 				go w.encode(track, 10)
 				w.until(5 * time.Second)
-				w.relays[0].hub.SetIsolated("west")
-				w.relays[1].hub.SetIsolated(c.second)
+				w.relays[0].hub.SetSide("west", true)
+				w.relays[1].hub.SetSide(cmp.Or(c.second, "rest"), c.second != "")
 				time.Sleep(c.lasts)
-				w.relays[0].hub.SetIsolated("")
+				w.relays[0].hub.SetSide("all", false)
 				time.Sleep(time.Second)
-				w.relays[1].hub.SetIsolated("")
+				w.relays[1].hub.SetSide("all", false)
 				w.until(39900 * time.Millisecond)
 				stayed, left := w.relays[c.stays].received(), w.relays[1-c.stays].received()
 				if !strings.Contains(w.relays[1].received(), "2:4 3:4 4:4 5:4") || strings.Contains(stayed, "lost") || !strings.HasSuffix(stayed, "19:4") ||
@@ -44,7 +45,7 @@ func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
 
 func TestAPublisherKeepsItsOnlyRelayThoughItIsCutOff(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		w.relays[0].hub.SetIsolated("west")
+		w.relays[0].hub.SetSide("west", true)
 		p, track := w.publisher()
 		go w.encode(track, 10)
 		w.until(10700 * time.Millisecond)
@@ -63,21 +64,21 @@ func TestAPublisherSendsOneCopyToEachSideOfACut(t *testing.T) {
 		p, track := w.publisherThrough(mesh)
 		go w.encode(track, 10)
 		w.until(5 * time.Second)
-		w.all(func(r *relay) { r.hub.SetIsolated("west") })
+		w.all(func(r *relay) { r.hub.SetSide("west", true) })
 		w.until(19900 * time.Millisecond)
 		w.expectReceived(0, "0:4 1:4 2:4 3:4 4:4 5:4 6:4 7:4 8:4 9:4")
 		if b, c := w.relays[1].received(), w.relays[2].received(); b+c != "" || w.dialled() != 4 {
 			t.Errorf("after %d dials, its other relays received %q and %q", w.dialled(), b, c)
 		}
 
-		w.all(func(r *relay) { r.hub.SetIsolated("north-west") })
-		w.relays[2].hub.SetIsolated("south-west")
+		w.all(func(r *relay) { r.hub.SetSide("north-west", true) })
+		w.relays[2].hub.SetSide("south-west", true)
 		w.until(25900 * time.Millisecond)
 		if b, c := w.relays[1].received(), w.relays[2].received(); b != "" || !strings.HasSuffix(c, "10:4 11:4 12:4") {
 			t.Errorf("after a second cut they received %q and %q", b, c)
 		}
 
-		w.all(func(r *relay) { r.hub.SetIsolated("west") })
+		w.all(func(r *relay) { r.hub.SetSide("west", true) })
 		w.until(29900 * time.Millisecond)
 		if a, c := w.relays[0].received(), w.relays[2].received(); strings.Contains(a, "lost") || !strings.HasSuffix(a, "14:4") || !strings.HasSuffix(c, "lost") || p.Err() != nil {
 			t.Errorf("once that has healed the first has %q, and the third %q; the publisher says %v", a, c, p.Err())
@@ -87,7 +88,7 @@ func TestAPublisherSendsOneCopyToEachSideOfACut(t *testing.T) {
 
 func TestAPublisherLeavesADrainingRelayForOneThatIsCutOff(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		w.all(func(r *relay) { r.hub.SetIsolated("west") })
+		w.all(func(r *relay) { r.hub.SetSide("west", true) })
 		p, track := w.publisher()
 		go w.encode(track, 10)
 		w.until(5 * time.Second)

@@ -81,10 +81,22 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	if !slices.Contains(k.uplinks, u) || u.state == uplinkDraining && e.state < uplinkDown {
 		return
 	}
-	wasCutOff := u.state == uplinkCutOff
-	u.state, u.side, u.since = e.state, e.side, now
-	if u.confirmed.IsZero() && (e.state == uplinkUp || e.state == uplinkCutOff) {
-		u.confirmed = now
+	if e.state == uplinkBehind {
+		k.lighten(u, e.lag, now)
+		return
+	}
+	if e.side != u.side {
+		u.forgone = nil
+	}
+	if u.side = e.side; e.state == u.state {
+		return
+	}
+	wasCutOff := u.isCutOff()
+	u.state, u.since = e.state, now
+	if u.confirmed.IsZero() && u.works() {
+		if u.confirmed = now; u.moved {
+			k.p.excuseBacklog(now, false)
+		}
 	}
 	switch e.state {
 	case uplinkUp:
@@ -111,9 +123,8 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 			}
 		}
 	case uplinkCutOff:
-		if k.connected = true; !wasCutOff {
-			log.Warn("the relay is cut off from the mesh; looking for one on another side")
-		}
+		k.connected = true
+		log.Warn("the relay is cut off from part of the mesh; looking for one on another side")
 	case uplinkNeedless:
 		k.needless[u.relay] = e.side
 		k.remove(u, now)
@@ -159,8 +170,11 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 // u. Two URLs can lead to one relay, and an announcement can arrive after its connection was given up.
 func (k *keeper) replacedItself(u *uplink) bool {
 	k.past = without(k.past, u)
+	u.mu.Lock()
+	working := later(u.announced, u.received.Add(-passedOn)) // it still had the name then
+	u.mu.Unlock()
 	other := find(slices.Concat(k.uplinks, k.past), func(other *uplink) bool {
-		return !other.announcedAt().IsZero() && (other.confirmed.IsZero() || other.confirmed.After(u.announcedAt()))
+		return !other.announcedAt().IsZero() && (other.confirmed.IsZero() || other.confirmed.After(working))
 	})
 	k.past = without(k.past, other) // it can do so only once
 	return other != nil
@@ -172,34 +186,6 @@ func (k *keeper) remove(u *uplink, now time.Time) {
 	k.past = slices.DeleteFunc(k.past, func(old *uplink) bool { return now.Sub(old.since) > inTransit })
 	if k.current == u {
 		k.use(nil)
-	}
-}
-
-// sides returns the sides of a partition that are being served.
-func (k *keeper) sides() (sides []string) {
-	for _, u := range k.uplinks {
-		if u.state == uplinkCutOff {
-			sides = append(sides, u.side)
-		}
-	}
-	return sides
-}
-
-// settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
-func (k *keeper) settleSides(now time.Time) {
-	cutOff := func(u *uplink) bool { return u.state == uplinkCutOff }
-	if u := find(k.uplinks, cutOff); u != nil && (k.current == nil || k.current.state == uplinkDraining) {
-		if k.current != nil {
-			k.current.since = now
-		}
-		k.use(u)
-	}
-	for _, u := range slices.Clone(k.uplinks) {
-		beside := func(other *uplink) bool { return other != u && cutOff(other) && other.side == u.side }
-		if u != k.current && cutOff(u) && slices.ContainsFunc(k.uplinks, beside) {
-			k.needless[u.relay] = u.side
-			k.remove(u, now)
-		}
 	}
 }
 
@@ -215,7 +201,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 		case u.state == uplinkSilent:
 			limit = u.since.Add(silenceLimit)
 		case u != k.current && u.state != uplinkCutOff: // that is kept for its own viewers
-			limit = u.since.Add(linger)
+			limit = later(u.since.Add(linger), u.leaveBy)
 		}
 		if !limit.IsZero() && !now.Before(limit) {
 			if u.state == uplinkDraining {
@@ -225,7 +211,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 			}
 			continue
 		}
-		serving = serving || u.state == uplinkUp || u.state == uplinkCutOff || u.state == uplinkDraining
+		serving = serving || u.works() || u.state == uplinkDraining
 		again = earlier(again, limit)
 	}
 	if !k.closed.IsZero() && !serving {
@@ -256,7 +242,7 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 		return k.epoch.time(retry)
 	}
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
-	u.served, u.needed = sides, make(chan struct{})
+	u.served, u.needed, u.delivered = sides, make(chan struct{}), k.delivered()
 	u.ctx, u.close = context.WithCancel(k.p.running)
 	k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger)
 	k.workers.Go(u.run)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unicode"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -37,6 +38,8 @@ type Publisher struct {
 	tracks  map[string]*Track
 	added   broadcast // a track was added
 	relay   string
+	excused time.Time     // see excuseBacklog
+	crowded time.Time     // until then two copies may be in the line
 	closing chan struct{} // closed by Close
 
 	furthest atomic.Pointer[Count]

@@ -73,6 +73,7 @@ func (u *uplink) announce(stream transport.Stream, r *lite.Reader) error {
 	}
 	u.mu.Lock()
 	u.withdraw = func() error { return u.say(stream, lite.Announce{Suffix: suffix}.Append(nil)) }
+	u.changed.signal() // so that the probe which confirms it goes ahead of any backlog
 	u.mu.Unlock()
 	go u.listTracks(stream, suffix)
 	stream.WhenReadable(func() {
@@ -209,11 +210,16 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 // sendGroup sends g from its first frame, as its frames come, and reports whether
 // it was finished. Every other way out resets the stream.
 func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscription uint64) bool {
+	if now, _ := t.view(g); !t.cfg.State && u.load.spares(now) {
+		return false
+	}
 	stream, err := u.sess.OpenUni(ctx)
 	if err != nil {
 		return false
 	}
 	defer stream.Reset(cancelled)
+	d, announced := &delivery{stream: stream}, u.announcedAt()
+	defer u.load.written(d)
 	for sent := 0; ; {
 		now, changed := t.view(g)
 		if now.aborted {
@@ -224,10 +230,14 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 			if sent == 0 {
 				head = lite.GroupHeader{Subscription: subscription, Seq: media.Seq(g.seq), Birth: u.birth(t, g)}.Append(nil)
 			}
+			if !t.cfg.State && !u.load.write(d, now, later(now.written, announced)) {
+				return false
+			}
 			if stream.SetWriteDeadline(time.Now().Add(keepFor)) != nil ||
 				stream.WriteFrames(head, now.frames[sent:], now.finished) != nil {
 				return false
 			}
+			u.load.written(d)
 			sent = len(now.frames)
 		}
 		if now.finished {

@@ -69,7 +69,8 @@ type outgoing struct {
 	size         int
 	timestamp    int64
 	first, reach time.Duration // the first frame's timestamp, and how far the highest lies beyond it
-	written      time.Time     // its last frame
+	begun        time.Time
+	written      time.Time // its last frame
 	finished     bool
 	aborted      bool
 }
@@ -111,7 +112,7 @@ func (t *Track) Begin(seq uint64) error {
 			t.groups[0] = nil
 			t.groups = t.groups[1:]
 		}
-		t.open, t.next = &outgoing{seq: seq, written: now}, seq+1
+		t.open, t.next = &outgoing{seq: seq, begun: now, written: now}, seq+1
 		t.groups = append(t.groups, t.open)
 		return nil
 	})

@@ -36,13 +36,15 @@ type uplink struct {
 	moved   bool // it follows an earlier one
 	// served has the sides of a partition that the Publisher reached when it was dialled. If there
 	// are any, the channel is announced only once the relay has said that it is on none of them.
-	served []string
-	needed chan struct{} // closed then
-	hop    uint64
-	events chan<- uplinkEvent
-	ctx    context.Context
-	close  context.CancelFunc
-	sess   *session
+	served    []string
+	needed    chan struct{} // closed then
+	delivered time.Time     // earlier uplinks have delivered the groups that were finished by then
+	load      load
+	hop       uint64
+	events    chan<- uplinkEvent
+	ctx       context.Context
+	close     context.CancelFunc
+	sess      *session
 
 	mu        sync.Mutex
 	withdraw  func() error    // announces the end; nil until the channel is announced
@@ -50,7 +52,10 @@ type uplink struct {
 	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
-	isolated  string          // by its last answer, the side on which the relay is cut off from the mesh
+	isolated  bool            // by its last answer, the relay is cut off from part of the mesh
+	reaches   string          // and this is its side
+	heard     time.Time       // its last notice
+	received  time.Time       // it has what was written until then
 	timing    bool            // the relay takes declarations
 	clock     relayClock
 	changed   broadcast
@@ -59,7 +64,10 @@ type uplink struct {
 
 	// These belong to the keeper.
 	state     uplinkState
-	side      string // while it is cut off
+	side      string
+	forgone   []string // other sides, for which the line has no room beside this one
+	behindAt  time.Time
+	leaveBy   time.Time // set if it is sent only the groups that it has begun
 	since     time.Time
 	confirmed time.Time // when the relay was first known to have the announcement
 }
@@ -75,12 +83,14 @@ const (
 	uplinkDown
 	uplinkFinished
 	uplinkNeedless // it would reach nobody that another does not
+	uplinkBehind   // an event only: its media or its probe is waiting for the line
 )
 
 type uplinkEvent struct {
 	uplink *uplink
 	state  uplinkState
 	side   string
+	lag    time.Duration
 	err    error
 }
 
@@ -126,11 +136,15 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 		case lite.NoticeClock:
 			u.mu.Lock()
 			u.answered, u.timing = uint64(n.Seq)+1, u.timing || n.Text == lite.TakesTiming
-			if u.isolated = ""; n.Code == lite.CodeCutOff {
-				u.isolated = n.Text
+			if u.heard = time.Now(); n.Seq > 0 {
+				u.isolated, u.reaches = n.Code == lite.CodeCutOff, n.Text
 			}
 			u.clock.read(n.Now, time.Now())
 			u.changed.signal()
+			u.mu.Unlock()
+		case lite.NoticeHeard:
+			u.mu.Lock()
+			u.heard = time.Now()
 			u.mu.Unlock()
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
@@ -144,6 +158,12 @@ func (u *uplink) announcedAt() time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.announced
+}
+
+func (u *uplink) lastHeard() time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.heard
 }
 
 func (u *uplink) supplying(delta int) {
@@ -164,9 +184,13 @@ func (u *uplink) watch() error {
 		side      string // as last reported
 		announced bool   // a probe has followed the announcement
 		farewell  bool   // and one the end
-		waited    int
+		waited    int    // ticks since that probe,
+		unheard   int    // and since the relay last spoke
+		lastHeard time.Time
+		covered   time.Time // the probe follows what was written until then
 		state     = uplinkDialling
 		closing   = u.p.closing
+		nearest   = u.sess.RTT() // before any queue of its own
 	)
 	if needed = len(u.served) == 0; needed {
 		close(u.needed)
@@ -174,13 +198,20 @@ func (u *uplink) watch() error {
 	for ticked := false; ; {
 		u.mu.Lock()
 		withdraw, supplies, answered, changed := u.withdraw, u.supplies, u.answered, u.changed.wait()
-		isolated := u.isolated
+		isolated, reaches := u.isolated, u.reaches
+		if answered > probe {
+			u.received = covered
+		}
+		if u.heard.After(lastHeard) {
+			lastHeard, unheard = u.heard, 0
+		}
 		u.mu.Unlock()
 
 		next, ask := state, false
 		switch {
 		case answered <= probe:
-			if (state == uplinkUp || state == uplinkCutOff) && time.Duration(waited-silentProbes)*probeInterval >= u.sess.RTT() {
+			overdue := time.Duration(waited-silentProbes)*probeInterval >= u.sess.RTT()
+			if (state == uplinkUp || state == uplinkCutOff) && overdue && !u.p.excuses(unheard) {
 				next = uplinkSilent
 			}
 		case farewell:
@@ -189,7 +220,7 @@ func (u *uplink) watch() error {
 			}
 		case !needed && probe == 0:
 			ask = true // only an answer names the side
-		case !needed && slices.Contains(u.served, isolated):
+		case !needed && slices.Contains(u.served, reaches):
 			next = uplinkNeedless
 		case !needed:
 			needed = true
@@ -205,25 +236,33 @@ func (u *uplink) watch() error {
 				return err
 			}
 			farewell, ask = true, true
-		case isolated != "":
+		case isolated:
 			next, ask = uplinkCutOff, ticked
 		default:
 			next, ask = uplinkUp, ticked
 		}
-		if next != state || next == uplinkCutOff && isolated != side {
-			state, side = next, isolated
+		if next != state || state != uplinkDialling && reaches != side {
+			state, side = next, reaches
 			u.tell(uplinkEvent{uplink: u, state: state, side: side})
+		}
+		lag := u.load.lag(time.Now())
+		covers := time.Now().Add(-lag)
+		if answered <= probe {
+			lag = max(lag, time.Duration(waited)*probeInterval-nearest)
+		}
+		if ticked && announced && lag >= behindAfter {
+			u.tell(uplinkEvent{uplink: u, state: uplinkBehind, lag: lag})
 		}
 		if ask {
 			// The write may wait behind media, and only one is ever outstanding.
-			probe, waited = probe+1, 0
+			probe, waited, covered = probe+1, 0, covers
 			go func(n uint64) { _ = u.sess.probe(n) }(probe) // a failure shows as silence
 		}
 
 		ticked = false
 		select {
 		case <-ticker.C:
-			ticked, waited = true, waited+1
+			ticked, waited, unheard = true, waited+1, unheard+1
 		case <-changed:
 		case <-closing:
 			closing = nil

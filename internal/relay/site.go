@@ -21,10 +21,15 @@ func (r *Relay) newSite(name string) *site.Site {
 func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 	ticker := time.NewTicker(site.TickEvery)
 	defer ticker.Stop()
-	for {
+	sides := time.NewTicker(sideEvery)
+	defer sides.Stop()
+	for alone := false; ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-sides.C:
+			r.updateSide(alone)
+			continue
 		case <-ticker.C:
 		}
 		stats, open := r.hub.Stats(), r.Ready()
@@ -43,13 +48,13 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		}
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.sessions.Shed(s.Shed())
-		alone := len(listed) > 0 && len(links) == 0
-		r.engine.router.post(func(c *core.Router, _ time.Time) {
-			side := ""
-			if alone || c.Routes.CutOff() {
-				side = c.Routes.Side()
-			}
-			r.hub.SetIsolated(side)
-		})
+		alone = len(listed) > 0 && len(links) == 0
 	}
+}
+
+// sideEvery is less than a source takes to ask a second relay for its side, so that two on one side agree by then.
+const sideEvery = 50 * time.Millisecond
+
+func (r *Relay) updateSide(alone bool) {
+	r.engine.router.post(func(c *core.Router, _ time.Time) { r.hub.SetSide(c.Routes.Side(), alone || c.Routes.CutOff()) })
 }

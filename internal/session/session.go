@@ -143,7 +143,7 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.source, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail,
+			Name: req.source, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Heard,
 			Log: srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})
 	}

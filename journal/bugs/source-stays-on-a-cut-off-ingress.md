@@ -6,10 +6,13 @@
 
 **Cause.** A source moved only from a relay that was down, silent or draining.
 
-**Fix.** A relay that has no link, or has just lost sight of half the mesh, says `cut off` in its answers to a source's probes. The library then publishes at a relay on another side too, and keeps the first for that side's viewers until the cut heals.
+**Fix.** A relay that has no link, or has lost sight of two relays or more, says `cut off` in its answers to a source's probes. The library then publishes at a relay on another side too, and keeps the first for that side's viewers until the cut heals.
 The `move` notice would not do: the library would leave the first relay's stock viewers dark, and go back and forth when both are cut off.
 
-**Tests.** `TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo` in `client`; `TestARelayThatReachesHalfTheMeshOrLessIsCutOff` in `internal/core/route`; `TestASourceLeavesNoViewerBehindACut` in `test/e2e`.
+**Tests.** `TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo` in `client`; `TestARelayThatLosesSightOfSeveralIsCutOffUntilTheyAreBack` in `internal/core/route`; `TestASourceLeavesNoViewerBehindACut` in `test/e2e`.
 
 **Cost.** A source sends a copy to each side while the cut lasts. Older libraries and stock publishers ignore the code.
-A source that stays on the larger side does not look for viewers on the smaller, and nor does one that connects over a minute into a cut to a side that has links of its own.
+After two relays are killed for good, sources go on asking their other relays whenever the mesh changes, until their relay restarts.
+A source does not look for the viewers of a single relay that is cut off, and a relay that starts during a cut knows of it only if it has no link.
+
+Counting a relay as cut off for a minute, and only with half the mesh lost, was tried first. A tester found that a longer partition took the source from viewers who had it, and that a smaller side stayed dark.

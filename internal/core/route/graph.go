@@ -85,13 +85,17 @@ func (t *Table) setReachable(n *node, reachable bool) {
 	}
 	n.reachable, n.since = reachable, t.now
 	if reachable {
-		n.wasReachable, t.wasLinked = true, true
+		t.wasLinked = true
+		delete(t.unseen, n.name)
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil
 		t.dropRecords(n)
 		if delete(t.failures, Part{A: n.name}); !n.draining {
 			t.failures.add(Part{A: n.name}, t.now)
+			if !t.Reachable(n.name) {
+				t.unseen.add(n.name, t.now)
+			}
 		}
 	}
 }

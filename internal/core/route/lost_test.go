@@ -31,12 +31,14 @@ func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
 		"publish main@b, finish main@b, wait main@a, lose main@a": true,
 		"publish main@b, finish main@a, lose main@b":              true,
 		// A newcomer may be the finished source again, and a source that is out of reach may be live.
-		"lose main@a, finish spare@b, publish new@b": true,
-		"crash main@a, publish new@b":                true,
-		"crash main@a, publish main@b":               false,
-		"crash main@a, publish new@b, start main@a":  false,
-		"crash main@a, start main@a":                 true,
-		"crash main@a, start main@a, publish new@a":  false,
+		"lose main@a, finish spare@b, publish new@b":  true,
+		"finish spare@b, lose main@a, publish new@a":  false,
+		"finish spare@b, crash main@a, publish new@b": true,
+		"crash main@a, publish new@b":                 true,
+		"crash main@a, publish main@b":                false,
+		"crash main@a, publish new@b, start main@a":   false,
+		"crash main@a, start main@a":                  true,
+		"crash main@a, start main@a, publish new@a":   false,
 	} {
 		m := play(t, events)
 		for _, relay := range []string{"e", "b"} {
@@ -176,7 +178,7 @@ func play(t *testing.T, events string) mesh {
 	return m
 }
 
-func TestARelayThatReachesHalfTheMeshOrLessIsCutOff(t *testing.T) {
+func TestARelayThatLosesSightOfSeveralIsCutOffUntilTheyAreBack(t *testing.T) {
 	m := start(t, "a-b b-t t-c c-d d-e")
 	expect := func(want string) {
 		t.Helper()
@@ -193,14 +195,16 @@ func TestARelayThatReachesHalfTheMeshOrLessIsCutOff(t *testing.T) {
 	expect("")
 	m.Host("t").Crash()
 	m.Run(time.Second)
-	expect("abcde") // neither side has more than half
+	expect("abcde")
+	m.Run(3 * time.Minute)
+	expect("abcde")
 	m.Host("t").Start()
 	m.Run(5 * time.Second)
 	expect("")
 	m.Host("b").Crash()
 	m.Run(2 * time.Minute)
-	if !m.at("a").CutOff() || m.at("t").CutOff() {
-		t.Errorf("a says %v, and t %v", m.at("a").CutOff(), m.at("t").CutOff())
+	if !m.at("a").CutOff() || !m.at("t").CutOff() {
+		t.Errorf("a says %v, and t, on the larger side, %v", m.at("a").CutOff(), m.at("t").CutOff())
 	}
 }
 

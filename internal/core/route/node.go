@@ -38,11 +38,10 @@ func mix(a, b uint64) uint64 {
 type node struct {
 	// The settled graph. Only settle changes these, so queries between two
 	// flushes see one consistent mesh.
-	index        int
-	edges        []edge // links that both ends advertise, in no particular order
-	draining     bool
-	reachable    bool
-	wasReachable bool
+	index     int
+	edges     []edge // links that both ends advertise, in no particular order
+	draining  bool
+	reachable bool
 
 	id          lifeID
 	name        string // empty until its links or its hello arrive

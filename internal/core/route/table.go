@@ -76,6 +76,7 @@ type Table struct {
 	lostChannels missing[string]
 	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
+	unseen       missing[string] // relays that went out of reach without draining, however long ago
 
 	// Work for the next flush.
 	pending  bool
@@ -122,6 +123,7 @@ func New(cfg Config) *Table {
 		lostChannels: missing[string]{},
 		lostSources:  missing[[2]string]{},
 		failures:     missing[Part]{},
+		unseen:       missing[string]{},
 	}
 	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
 	t.name(t.self, cfg.Name, cfg.Incarnation)

@@ -2,9 +2,9 @@ package route
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 )
 
@@ -105,27 +105,17 @@ func (t *Table) Conflicts() []string {
 	return names
 }
 
-// CutOff reports whether this relay has lost every link that it had, or has lately lost sight of as many relays as it still reaches.
-func (t *Table) CutOff() bool {
-	balance := 0
-	for name, lives := range t.byName {
-		switch {
-		case t.Reachable(name):
-			balance++
-		case slices.ContainsFunc(lives, func(n *node) bool { return n.wasReachable && !n.draining }):
-			balance--
-		}
-	}
-	return balance <= 0 || t.wasLinked && !t.Linked()
-}
+// CutOff reports whether this relay has lost every link that it had, or sight of two or more relays that did not drain.
+// A partition may last any time, so it goes on counting those until they are back.
+func (t *Table) CutOff() bool { return len(t.unseen) >= 2 || t.wasLinked && !t.Linked() }
 
-// Side names the set of relays in reach. Those on one side of a partition give the same answer.
+// Side names the set of relays in reach, by their number and the sum of their lives. Those on one side of a partition give the same answer.
 func (t *Table) Side() string {
-	var sum uint64
+	var count, sum uint64
 	for _, n := range t.nodes {
 		if n.reachable {
-			sum += uint64(n.id)
+			count, sum = count+1, sum+uint64(n.id)
 		}
 	}
-	return strconv.FormatUint(sum, 16)
+	return fmt.Sprintf("%d-%x", count, sum)
 }

@@ -42,6 +42,8 @@ const (
 	NoticeSilent
 	// NoticeCount tells a publisher that its channel's sources number their groups far apart: Seq, of the highest count.
 	NoticeCount
+	// NoticeHeard tells a publisher whose probes have stopped coming that its media still does.
+	NoticeHeard
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

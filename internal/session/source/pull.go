@@ -336,6 +336,9 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 		if err != nil {
 			return err
 		}
+		if s.library.Load() {
+			s.Heard()
+		}
 		p.life.tell(func(ingest port.Ingest) {
 			if p.open[seq] == stream {
 				ingest.Frame(p.track, seq, frame)

@@ -45,6 +45,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
+	// Heard is called for each frame from our library.
+	Heard func()
 }
 
 // Session is the publishing half of a session.

@@ -96,15 +96,3 @@ func (s *subscription) forgetAdvice() {
 	}
 	s.advice = advice{}
 }
-
-// SetIsolated names the side of a partition on which the relay is cut off from much of the mesh, or is empty if it is not.
-// Sources are told, so that they publish on another side too.
-func (h *Hub) SetIsolated(side string) { h.side.Store(side) }
-
-// sourceAdvice returns the code and the text for the answer to a probe.
-func (v *Viewer) sourceAdvice() (lite.Code, string) {
-	if side, _ := v.hub.side.Load().(string); side != "" && v.Grant.Publishes() {
-		return lite.CodeCutOff, side
-	}
-	return 0, ""
-}

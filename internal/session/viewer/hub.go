@@ -85,7 +85,7 @@ type trackKey struct{ channel, name string }
 
 // Hub holds the tracks that a relay's viewers watch.
 type Hub struct {
-	side atomic.Value // see SetIsolated
+	side atomic.Pointer[side]
 
 	edge      port.Edge
 	directory *Directory

@@ -53,6 +53,7 @@ type Viewer struct {
 	hub  *Hub
 	rank uint64
 
+	spoke    atomic.Int64 // when a publisher was last answered or told that it is heard, since hub.started
 	notices  atomic.Pointer[outbox]
 	requests atomic.Int32 // streams being served
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A Publisher sends a second copy while it moves, and one to each side of a partition. This file keeps
+// those from filling a line that has room only for one.
+
+const (
+	// behindAfter is how long media or a probe waits before the line is taken to be full.
+	behindAfter = 2 * probeInterval
+	// sideBehindAfter is one uplink's wait for which a side of a partition is given up.
+	sideBehindAfter = time.Second
+	// spentAfter is the age from which a group that waits for the line will miss the default budget.
+	spentAfter = keepFor - 700*time.Millisecond
+	// passedOn is how long a relay takes to pass on what it has received.
+	passedOn = 300 * time.Millisecond
+	// catchUp is how long the backlog of a move or a second copy may take to clear.
+	catchUp = 10 * time.Second
+	// longestGroup is how long a relay may need to get a group that has just begun.
+	longestGroup = 9 * time.Second
+)
+
+func (u *uplink) isCutOff() bool { return u.state == uplinkCutOff }
+func (u *uplink) works() bool    { return u.state == uplinkUp || u.isCutOff() }
+
+// reach is the number of relays on the uplink's side, with which the side's name begins.
+func (u *uplink) reach() int {
+	count, _, _ := strings.Cut(u.side, "-")
+	n, _ := strconv.Atoi(count)
+	return n
+}
+
+// sides returns the sides of a partition that are being served, or for which the line has no room.
+func (k *keeper) sides() (sides []string) {
+	for _, u := range k.uplinks {
+		if u.isCutOff() {
+			sides = append(append(sides, u.side), u.forgone...)
+		}
+	}
+	return sides
+}
+
+// settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
+func (k *keeper) settleSides(now time.Time) {
+	if u := find(k.uplinks, (*uplink).isCutOff); u != nil && (k.current == nil || !k.current.works()) {
+		if k.current != nil {
+			k.current.since = now
+		}
+		k.use(u)
+	}
+	for _, u := range slices.Clone(k.uplinks) {
+		beside := func(other *uplink) bool { return other != u && other.works() && other.side == u.side }
+		if u != k.current && u.isCutOff() && slices.ContainsFunc(k.uplinks, beside) {
+			k.needless[u.relay] = u.side
+			k.remove(u, now)
+		}
+	}
+}
+
+// spokeWithin tells a relay that is getting a backlog from one that has stopped.
+func (u *uplink) spokeWithin(d time.Duration, now time.Time) bool { return now.Sub(u.lastHeard()) < d }
+
+// lighten sends less, since an uplink is behind by lag.
+func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
+	behind.behindAt = now
+	if behind.moved && now.Sub(behind.announcedAt()) < resendRecent { // what it sends again holds up the group in progress
+		behind.load.relieve(relief{finishedBy: behind.delivered, spentBy: now.Add(-spentAfter)})
+	}
+	for _, u := range slices.Clone(k.uplinks) {
+		kept := k.current
+		if kept == nil || !kept.works() || u == kept || u.confirmed.IsZero() {
+			continue
+		}
+		if u.spokeWithin(behindAfter, now) || kept.spokeWithin(behindAfter, now) {
+			k.p.excuseBacklog(now, true)
+		}
+		switch {
+		case u.isCutOff():
+			// One alone may be behind for a moment on any line, as a new one is by the groups that it sends again.
+			both := now.Sub(earlier(u.behindAt, kept.behindAt)) < behindAfter && !u.behindAt.IsZero() && !kept.behindAt.IsZero()
+			if both || lag >= sideBehindAfter && behind.spokeWithin(behindAfter, now) {
+				k.forgoSmallerSide(u, now)
+			}
+		case !u.leaveBy.IsZero() || !kept.spokeWithin(behindAfter, now):
+		case u.state == uplinkDraining && u.spokeWithin(sideBehindAfter, now):
+			u.leaveBy = now.Add(longestGroup) // each group goes to one of the two
+			u.load.relieve(relief{begunSince: now})
+			kept.load.relieve(relief{begunBy: now})
+		case u.state == uplinkSilent:
+			k.down(u, errSilent, now)
+		default:
+			k.remove(u, now)
+		}
+	}
+}
+
+func (k *keeper) forgoSmallerSide(u *uplink, now time.Time) {
+	kept := k.current
+	if kept.isCutOff() && u.reach() > kept.reach() {
+		kept, u = u, kept
+		k.use(kept)
+	}
+	k.p.cfg.Logger.Warn("the line has no room for a copy to each side of the cut; leaving the smaller", "relay", withoutQuery(u.relay))
+	kept.forgone = append(append(kept.forgone, u.side), u.forgone...)
+	k.remove(u, now)
+}
+
+// delivered returns a time by which every finished group has gone into the mesh, as far as is known.
+// A relay that is cut off has been so for a while before it says it.
+func (k *keeper) delivered() (at time.Time) {
+	for _, u := range slices.Concat(k.uplinks, k.past) {
+		u.mu.Lock()
+		received, isolated := u.received, u.isolated
+		u.mu.Unlock()
+		if isolated && time.Since(received) < keepFor && !u.confirmed.IsZero() {
+			return time.Time{}
+		}
+		if !u.confirmed.IsZero() && received.Sub(u.confirmed) > keepFor { // before that it may have had a backlog
+			at = later(at, received.Add(-passedOn))
+		}
+	}
+	return at
+}
+
+// excuseBacklog has probes that wait behind media count as answered for a while, if the relay is getting that media.
+// At other times such a relay is left, since the path to another may be wider.
+func (p *Publisher) excuseBacklog(now time.Time, crowded bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.excused = now.Add(catchUp); crowded {
+		p.crowded = now.Add(sideBehindAfter)
+	}
+}
+
+// excuses reports whether an overdue probe is put down to the Publisher's own backlog, when the relay
+// has said nothing for so many intervals. Another copy's burst can keep everything from it for a while.
+func (p *Publisher) excuses(unheard int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	return now.Before(p.excused) && unheard <= silentProbes || now.Before(p.crowded) && unheard <= 2*silentProbes
+}

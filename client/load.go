@@ -1,0 +1,80 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// load is the media that an uplink has under way, and what it has been relieved of. State tracks are no part of it.
+type load struct {
+	mu      sync.Mutex
+	sending map[*delivery]struct{}
+	relief  relief
+}
+
+// relief names groups that an uplink need not send. Each time may be zero.
+type relief struct {
+	finishedBy time.Time // an earlier uplink has delivered these
+	spentBy    time.Time // finished groups that were begun by then would arrive stale
+	begunBy    time.Time // an earlier one is delivering these
+	begunSince time.Time // a later one will deliver these
+}
+
+func (r relief) covers(g outgoing) bool {
+	spent := g.begun.Before(r.spentBy) && g.written.Sub(g.begun) < spentAfter // a longer one's viewers have a longer budget
+	return g.finished && (spent || g.written.Before(r.finishedBy)) || g.begun.Before(r.begunBy) || !r.begunSince.IsZero() && !g.begun.Before(r.begunSince)
+}
+
+// delivery is a group whose frames are being written.
+type delivery struct {
+	stream  transport.SendStream
+	group   outgoing  // as it was last seen
+	waiting time.Time // since when the frames that are being written could have gone
+}
+
+func (l *load) spares(g outgoing) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.relief.covers(g)
+}
+
+// write notes that g's frames are being written, and reports whether they are still to be.
+func (l *load) write(d *delivery, g outgoing, since time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sending == nil {
+		l.sending = map[*delivery]struct{}{}
+	}
+	d.group, d.waiting, l.sending[d] = g, since, struct{}{}
+	return !l.relief.covers(g)
+}
+
+func (l *load) written(d *delivery) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.sending, d)
+}
+
+// lag returns how long the oldest of the writes has been waiting for the line.
+func (l *load) lag(now time.Time) (lag time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for d := range l.sending {
+		lag = max(lag, now.Sub(d.waiting))
+	}
+	return lag
+}
+
+// relieve adds to the groups that need not be sent, and gives up any that are being written.
+func (l *load) relieve(r relief) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.relief = relief{later(l.relief.finishedBy, r.finishedBy), later(l.relief.spentBy, r.spentBy), later(l.relief.begunBy, r.begunBy), earlier(l.relief.begunSince, r.begunSince)}
+	for d := range l.sending {
+		if l.relief.covers(d.group) {
+			d.stream.Reset(cancelled)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+// heardEvery is longer than a publisher leaves between probes.
+const heardEvery = 300 * time.Millisecond
+
+// side is a relay's part of the mesh.
+type side struct {
+	name   string
+	cutOff bool
+}
+
+// SetSide names the part of the mesh that the relay reaches, and says whether it is cut off from another.
+// Sources are told, so that they publish there too.
+func (h *Hub) SetSide(name string, cutOff bool) { h.side.Store(&side{name, cutOff}) }
+
+// sourceAdvice returns the code and the text for the answer to a probe.
+func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
+	v.spoke.Store(int64(time.Since(v.hub.started)))
+	s := v.hub.side.Load()
+	if s == nil || !v.Grant.Publishes() {
+		return 0, ""
+	}
+	if s.cutOff {
+		code = lite.CodeCutOff
+	}
+	return code, s.name
+}
+
+// Heard says that a frame has come from the session. A publisher whose probes wait behind its media is told.
+func (v *Viewer) Heard() {
+	now, last := int64(time.Since(v.hub.started)), v.spoke.Load()
+	if now-last >= int64(heardEvery) && v.spoke.CompareAndSwap(last, now) {
+		v.notify(&lite.Notice{Kind: lite.NoticeHeard}, time.Time{}, time.Time{})
+	}
+}
