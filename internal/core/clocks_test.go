@@ -334,3 +334,14 @@ func TestAStandbysBacklogDisturbsNoSourceThatOnceWasLate(t *testing.T) {
 	m.run(time.Minute)
 	s.wantUnbroken(t, 0)
 }
+
+// The source has no timestamps, but a period in its URL. Its first groups are a backlog.
+func TestABacklogsPaceDoesNotOutvoteADeclaredPeriod(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{declared: byURL, unstamped: true, sent: func(at time.Duration) time.Duration { return max(at, 30*time.Second+(at-24*time.Second)/5) }})
+	s := m.view("video", media.DefaultBudget)
+	m.run(20 * time.Second)
+	s.groups, s.times, s.signals = nil, nil, nil
+	m.run(10 * time.Second)
+	s.wantUnbroken(t, 0)
+}

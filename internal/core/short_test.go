@@ -86,6 +86,24 @@ func TestAShortGroupAmongASourcesFirstIsTakenFromTheStandby(t *testing.T) {
 	}
 }
 
+// Both sources are first asked in mid-group, which shows no period without timestamps.
+func TestAShortGroupAfterOneThatWasJoinedIsTakenFromTheStandby(t *testing.T) {
+	for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 80 * time.Millisecond, 400 * time.Millisecond} {
+		for _, frames := range []int{13, 30} {
+			t.Run(fmt.Sprintf("skew %v/%d frames", skew, frames), func(t *testing.T) {
+				m := pair(t)
+				asked := heldUp(0, 24700*time.Millisecond)
+				m.airVideo("in1", "main", 0, programme{unstamped: true, sent: asked, frames: cutting(13, frames)})
+				m.airVideo("in2", "backup", 100, programme{unstamped: true, sent: func(at time.Duration) time.Duration { return asked(at + skew) }})
+				s := m.view("video", media.DefaultBudget)
+				m.run(12 * time.Second)
+				s.wantOnlyWholeGroups(t)
+				s.wantUnbroken(t, 0)
+			})
+		}
+	}
+}
+
 func TestAJoinerIsNotStartedOnAShortFirstGroup(t *testing.T) {
 	for _, after := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond, 1100 * time.Millisecond, 1600 * time.Millisecond} {
 		for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 400 * time.Millisecond} {

@@ -15,7 +15,7 @@ A change of scene, a rest and the track's end each look different, and the group
 A source that means to finish a group early, and begins the next on the same grid, loses at most one group in eight.
 
 **Still open.** A short group passes if it is among its source's first three, follows another within seven, lacks one frame, comes in batches, or is followed by silence. Nothing then says how long it should be.
-With a standby, one of the first three passes only if it has one frame or lacks less than about 0.3 s, or the source has no timestamps. Declare `frames`, or publish with the Go library or `hitless publish`.
+With a standby, one of the first three passes only if it has one frame or lacks less than about 0.3 s. Declare `frames`, or publish with the Go library or `hitless publish`.
 `TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped` is marked as expected to fail.
 
 **Tried.** Skipping all that falls short of an exact count would lose the last words before a mute, the last picture before a screen goes still and a programme's last group.

@@ -27,6 +27,7 @@ const (
 type Track struct {
 	Info     media.Info
 	Gap      time.Duration    // see wire.Report
+	Declared time.Duration    // the period, while the source's word for it is believed
 	Siblings iter.Seq[*Track] // all the source's tracks
 
 	timing    media.Timing
@@ -188,6 +189,7 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	if k.events() {
 		k.clock.early.owed = 0 // the silences were rests
 	}
+	k.clock.early.period = max(k.clock.early.period, k.Declared)
 	born := k.clock.finish(cmp.Or(g.ended, now), g, &k.cadence)
 	k.clock.lag = lag
 	k.publishCadence()

@@ -196,9 +196,14 @@ func (k *track) birth(g *group, guessed time.Time) time.Time {
 	if k.feed.HoldsState() {
 		return g.begun // its timestamps need not be times at all
 	}
-	// Timestamps that run slower than the period have a wrong timescale, and would make each group seem later than the last.
+	// Timestamps that run slower than the period have a wrong timescale, and arrivals that do were a backlog's.
+	// Either would make each group seem later than the last.
 	d, estimate := &k.declared, k.guess.Timing()
-	offRate := estimate.Steady && !k.report.Unstamped && estimate.Period < d.Period-d.Period/100
+	slack := d.Period / 100
+	if k.report.Unstamped {
+		slack = d.Period / 10
+	}
+	offRate := estimate.Steady && estimate.Period < d.Period-slack
 	if born := d.timetable.Born(g.seq); k.dated(g) || d.believed() && (offRate || born.Before(guessed)) {
 		return born
 	}
@@ -313,6 +318,9 @@ func (k *track) noteSlip() {
 // reportTiming brings the report's period up to date, and says whether it has changed.
 func (k *track) reportTiming() bool {
 	timing := k.declared.timing(k.guess.Timing())
+	if k.guess.Declared = 0; k.declared.believed() {
+		k.guess.Declared = k.declared.Period
+	}
 	changed := timing != k.report.Timing
 	k.report.Timing = timing
 	return changed

@@ -219,7 +219,7 @@ func (s *Splicer) better(c *candidate, g *feed.Copy, from *candidate, best *feed
 // short reports whether a copy was finished early. An ingress can't tell until
 // it has seen a few of its source's groups.
 func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
-	return g.Short || g.Whole && (s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames || s.outlasted.is(g))
+	return g.Short || g.Whole && (s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames || s.outlasted.is(g) && !s.matched(g))
 }
 
 // usualBudget is the budget that waits go by, from a group's birth. One viewer's long budget doesn't make the rest wait.

@@ -1,7 +1,6 @@
 package splice
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,12 +35,15 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 			continue
 		}
 		// Its reports don't say when a group begins that follows a whole one. A period says so only of several frames.
-		period := cmp.Or(c.report.Period, from.report.Period) // one without timestamps has none after a group that it joined
-		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (period == 0 || len(g.Frames) < 2) {
+		follows := c.report.Whole && c.report.Head+1 == g.Seq
+		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (c.report.Period == 0 && !follows || len(g.Frames) < 2) {
 			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(g.Born) < unknownSkew // it may have yet to begin
 			continue
 		}
-		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, period))
+		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, c.report.Period))
+		if follows && c.report.Period == 0 {
+			theirs = c.doneAt // without timestamps, a group that was joined shows no period
+		}
 		if theirs.Sub(g.Born).Abs() > unknownSkew || c.report.Period > 0 && c.report.Period < playTime(from, g)+lateAllowance {
 			continue // its dates are still too rough, or its groups are no longer
 		}
@@ -57,6 +59,14 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 		waits = waits || !done
 	}
 	return waits && !s.nearlyStale(now, s.bornOf(from, g))
+}
+
+// matched reports whether another source's whole copy of g has come, and has no more frames.
+func (s *Splicer) matched(g *feed.Copy) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		theirs := c.hold.Copy(g.Seq)
+		return theirs != nil && theirs.Whole && theirs.Life != g.Life && len(theirs.Frames) <= len(g.Frames)
+	})
 }
 
 // hasNoMore reports whether c has had time to bring what its source has of a group, and that is no more than another's copy.

@@ -158,7 +158,8 @@ func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
 			lead = max(lead, g.Born.Sub(s.edge.project(k.mark, g.Seq)))
 		}
 		lead = min(lead, unknownSkew)
-		if c.skew == unknownSkew && c.clock != nil && c.report.Whole && (s.edge.steady || c.done == g.Seq) { // until the period is sure, other groups tell nothing
+		joined := c.clock != nil && c.clock.first.seq == g.Seq && len(g.Frames) < 2                                     // every source sends its latest frame when it is asked
+		if c.skew == unknownSkew && c.clock != nil && c.report.Whole && (s.edge.steady || c.done == g.Seq && !joined) { // until the period is sure, other groups tell nothing
 			c.skew = lead
 		}
 		c.skew = max(lead, c.skew-min(s.edge.period/10, c.skew))
