@@ -15,4 +15,5 @@
 **Cost.** More trials in a full port's first 30 s, each of which can cost some viewers a packet.
 
 **What is left.** Of seeds 500 to 999, one fails: 934 fills a port that drops early to 86% with half of the lines poor, and three viewers freeze when a neighbour dies. Nobody skips.
+`TestAPortThatDropsEarlyAndHasManyPoorLinesIsNotFilledTooFar` shows it, and is marked as expected to fail.
 `Pack` still books one batch for a library viewer's second copy on QUIC.

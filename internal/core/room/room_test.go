@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
 )
 
@@ -30,44 +31,53 @@ func TestARelayThatIsOfferedTooMuchFillsUpAndSurvivesEachFault(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 1))
-			w := newWorld(drawMachine(random), seed)
-			spread := []time.Duration{time.Second, 5 * time.Second, 20 * time.Second}[random.IntN(3)]
-			w.run(period)
-			w.offer(w.carries()*3/2, viewer{}, spread)
-			w.run(spread + 8*time.Second)
-			w.offer(w.carries()/2, viewer{}, 10*time.Second) // those who were refused ask again
-			w.run(14 * time.Second)
-			check := func(when string, mayFreeze bool) {
-				if froze, skipped := w.harm(); froze > 0 && !mayFreeze || skipped > 0 {
-					t.Errorf("%+v, joining over %v, %.2f full: %d froze and %d skipped %s", w.machine, spread, w.use(), froze, skipped, when)
-				}
-			}
-			least := 0.66
-			if w.queue < room.QueueAllowance {
-				least = 0.55 - w.poor*0.6 // only loss tells of such a port, and poor lines mask that
-			}
-			if use := w.use(); use < least || use > 0.87 {
-				t.Errorf("%+v, joining over %v: it is %.2f full", w.machine, spread, use)
-			}
-			check("without a fault", false)
-
-			w.strike(0)
-			w.run(4 * period)
-			check("when the hottest source stalled", false)
-
-			w.strike(0, 1, 2, 3, 4, 5, 6, 7)
-			w.run(4 * period)
-			check("when every source stalled", true)
-
-			w.refused = 0
-			w.offer(len(w.viewers)/10, viewer{mover: true}, 300*ms)
-			if w.run(4 * period); w.refused > 0 {
-				t.Errorf("%+v, %.2f full: %d of a dead neighbour's viewers were refused", w.machine, w.use(), w.refused)
-			}
-			check("when a neighbour died", false)
+			fillsUpAndSurvivesEachFault(t, seed)
 		})
 	}
+}
+
+func TestAPortThatDropsEarlyAndHasManyPoorLinesIsNotFilledTooFar(t *testing.T) {
+	knownbug.Always(t, `\d+ froze and 0 skipped when a neighbour died`)
+	fillsUpAndSurvivesEachFault(t, 934)
+}
+
+func fillsUpAndSurvivesEachFault(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	w := newWorld(drawMachine(random), seed)
+	spread := []time.Duration{time.Second, 5 * time.Second, 20 * time.Second}[random.IntN(3)]
+	w.run(period)
+	w.offer(w.carries()*3/2, viewer{}, spread)
+	w.run(spread + 8*time.Second)
+	w.offer(w.carries()/2, viewer{}, 10*time.Second) // those who were refused ask again
+	w.run(14 * time.Second)
+	check := func(when string, mayFreeze bool) {
+		if froze, skipped := w.harm(); froze > 0 && !mayFreeze || skipped > 0 {
+			t.Errorf("%+v, joining over %v, %.2f full: %d froze and %d skipped %s", w.machine, spread, w.use(), froze, skipped, when)
+		}
+	}
+	least := 0.66
+	if w.queue < room.QueueAllowance {
+		least = 0.55 - w.poor*0.6 // only loss tells of such a port, and poor lines mask that
+	}
+	if use := w.use(); use < least || use > 0.87 {
+		t.Errorf("%+v, joining over %v: it is %.2f full", w.machine, spread, use)
+	}
+	check("without a fault", false)
+
+	w.strike(0)
+	w.run(4 * period)
+	check("when the hottest source stalled", false)
+
+	w.strike(0, 1, 2, 3, 4, 5, 6, 7)
+	w.run(4 * period)
+	check("when every source stalled", true)
+
+	w.refused = 0
+	w.offer(len(w.viewers)/10, viewer{mover: true}, 300*ms)
+	if w.run(4 * period); w.refused > 0 {
+		t.Errorf("%+v, %.2f full: %d of a dead neighbour's viewers were refused", w.machine, w.use(), w.refused)
+	}
+	check("when a neighbour died", false)
 }
 
 func TestViewersOfWholeGroupsCountAtTheirBurst(t *testing.T) {
