@@ -48,10 +48,7 @@ func (k *keeper) sides() (sides []string) {
 // settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
 func (k *keeper) settleSides(now time.Time) {
 	if u := find(k.uplinks, (*uplink).isCutOff); u != nil && (k.current == nil || !k.current.works()) {
-		if k.current != nil {
-			k.current.since = now
-		}
-		k.use(u)
+		k.turnTo(u, now)
 	}
 	for _, u := range slices.Clone(k.uplinks) {
 		beside := func(other *uplink) bool { return other != u && other.works() && other.side == u.side }
@@ -103,7 +100,7 @@ func (k *keeper) forgoSmallerSide(u *uplink, now time.Time) {
 	kept := k.current
 	if kept.isCutOff() && u.reach() > kept.reach() {
 		kept, u = u, kept
-		k.use(kept)
+		k.turnTo(kept, now)
 	}
 	k.p.cfg.Logger.Warn("the line has no room for a copy to each side of the cut; leaving the smaller", "relay", withoutQuery(u.relay))
 	kept.forgone = append(append(kept.forgone, u.side), u.forgone...)

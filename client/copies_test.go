@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // publishOverLine publishes 1 Mbit/s, in frames of 40 ms, over one uplink for all its connections.
@@ -87,6 +88,23 @@ func TestAPublisherDoesNotFillANarrowUplinkWithItsOwnCopies(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Finding the relay silent takes a second, and what it may have missed has to cross the line again.
+func TestAMoveOnANarrowUplinkResumesWithin3s(t *testing.T) {
+	knownbug.Always(t, `the group in progress came after [34]\.`)
+	inWorld(t, 2, func(w *world) {
+		w.publishOverLine(1500)
+		w.until(12100 * time.Millisecond)
+		w.relays[0].freeze(time.Minute)
+		fault := time.Now()
+		for !strings.Contains(w.relays[1].received(), "6:50") && time.Since(fault) < 10*time.Second {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if took := time.Since(fault); took > 3*time.Second {
+			t.Errorf("the group in progress came after %v", took)
+		}
+	})
 }
 
 func TestAHiccupDoesNotCostAPublisherASideOfACut(t *testing.T) {

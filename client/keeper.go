@@ -66,6 +66,18 @@ func (k *keeper) run() {
 	}
 }
 
+// turnTo makes u the current uplink. The last one lingers from now.
+func (k *keeper) turnTo(u *uplink, now time.Time) {
+	if k.current == u {
+		return
+	}
+	k.p.cfg.Logger.Info("publishing", "relay", withoutQuery(u.relay), "channel", k.p.cfg.Channel, "source", k.p.cfg.Source)
+	if k.current != nil {
+		k.current.since = now
+	}
+	k.use(u)
+}
+
 func (k *keeper) use(u *uplink) {
 	k.current = u
 	k.p.mu.Lock()
@@ -109,13 +121,7 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 				return // it lingers. After a short cut, as while a neighbour restarts, the Publisher stays where it was.
 			}
 		}
-		if k.current != u {
-			log.Info("publishing", "channel", k.p.cfg.Channel, "source", k.p.cfg.Source)
-			if k.current != nil {
-				k.current.since = now
-			}
-		}
-		k.use(u)
+		k.turnTo(u, now)
 		k.connected, k.rejecters, k.nextDial = true, nil, now
 		for _, other := range slices.Clone(k.uplinks) {
 			if other.state == uplinkDialling {

@@ -12,4 +12,6 @@ Sending one copy always was not tried: on a line with room, the overlap lets edg
 **Tests.** `TestAPublisherDoesNotFillANarrowUplinkWithItsOwnCopies`, `TestAPublisherServesBothSidesOfACutIfItsUplinkHasRoom` and `TestAHiccupDoesNotCostAPublisherASideOfACut` in `client`.
 
 **Cost.** A notice, `heard`, and a reading of the clock for each frame from our library. On a narrow uplink the smaller side of a cut loses that source, and a drain may take 9 s in place of 6.
-A move on such a line can still take over 3 s, since the open group has to be sent again.
+
+**Still open.** After a pause or a cut on such a line, viewers resume in 3.5 to 4.8 s, since the open group has to be sent again. Leaving it out brings the next no sooner.
+`TestAMoveOnANarrowUplinkResumesWithin3s` is marked as expected to fail.
