@@ -55,9 +55,14 @@ func (s *Splicer) mayLack(c *candidate) bool {
 	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && (g == nil || g.Dead)
 }
 
-// othersAreReady reports whether a joiner would wait for c's first group while another standby has one.
+// othersAreReady reports whether viewers would wait for c's group while another standby has it, or a joiner while one has any.
 func (s *Splicer) othersAreReady(c *candidate) bool {
-	return !s.output.started && !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+	if next := s.output.next; s.output.started {
+		return !c.finished(next) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+			return other.source != s.active.source && other.source != c.source && other.healthy() && other.finished(next) && !s.mayLack(other)
+		})
+	}
+	return !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
 		return other != s.active && other.healthy() && other.report.Whole
 	})
 }
