@@ -129,23 +129,50 @@ var withoutACount = map[string]programme{"undeclared": {}, "no timestamps": {uns
 func TestAnUndeclaredLoneSourcesShortGroupIsSkipped(t *testing.T) {
 	for name, p := range withoutACount {
 		for _, frames := range []int{1, 15, 46} {
-			for _, crashes := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s/%d frames/crashes=%v", name, frames, crashes), func(t *testing.T) {
-					m := pair(t)
-					p.frames = cutting(22, frames)
-					e := m.airVideo("in1", "main", 0, p)
-					s := m.view("video", media.DefaultBudget)
-					if m.run(23900 * time.Millisecond); crashes {
-						e.leave(false)
-						m.airVideo("in1", "main", 0, p)
-					}
-					m.run(8 * time.Second)
-					s.wantOnlyWholeGroups(t)
-					s.wantUnbroken(t, 1)
-				})
-			}
+			t.Run(fmt.Sprintf("%s/%d frames", name, frames), func(t *testing.T) {
+				m := pair(t)
+				p.frames = cutting(22, frames)
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				m.run(32 * time.Second)
+				s.wantOnlyWholeGroups(t)
+				s.wantUnbroken(t, 1)
+			})
 		}
 	}
+}
+
+// Such are a screen that often goes still, captions, and sound that is muted between words.
+func TestASourceThatOftenFinishesGroupsEarlyIsBelieved(t *testing.T) {
+	for name, c := range map[string]struct {
+		period      time.Duration
+		every, lost int
+	}{
+		"every 20 s":               {2 * time.Second, 10, 2},
+		"sound in groups of 0.2 s": {200 * time.Millisecond, 100, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, programme{period: c.period, gap: 20 * time.Millisecond, frames: func(n int) int {
+				if n%c.every == 0 {
+					return 3
+				}
+				return int(c.period / (20 * time.Millisecond))
+			}})
+			s := m.view("video", media.DefaultBudget)
+			m.run(400 * time.Second)
+			s.wantUnbroken(t, c.lost)
+		})
+	}
+}
+
+func TestRareShortGroupsOfAnUndeclaredSourceAreAllSkipped(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{frames: func(n int) int { return cutting(22, 15)(n % 90) }})
+	s := m.view("video", media.DefaultBudget)
+	m.run(600 * time.Second)
+	s.wantOnlyWholeGroups(t)
+	s.wantUnbroken(t, 4)
 }
 
 func TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped(t *testing.T) {
@@ -162,7 +189,7 @@ func TestAGroupThatIsMeantToBeShortIsDelivered(t *testing.T) {
 	cut := cutting(22, 15)
 	for name, c := range map[string]struct {
 		programme
-		ends bool
+		leaves, clean bool
 	}{
 		"a change of scene": {programme: programme{frames: cut, begins: func(n int) time.Duration {
 			return stepAt(46*time.Second, -1400*time.Millisecond)(time.Duration(n) * 2 * time.Second)
@@ -176,15 +203,16 @@ func TestAGroupThatIsMeantToBeShortIsDelivered(t *testing.T) {
 			}
 			return cut(n)
 		}}},
-		"a count that varies":    {programme: programme{frames: func(n int) int { return []int{50, 50, 15, 50, 30}[n%5] }}},
-		"the end of a programme": {programme: programme{frames: cut}, ends: true},
+		"a count that varies":       {programme: programme{frames: func(n int) int { return []int{50, 50, 15, 50, 30}[n%5] }}},
+		"the end of a programme":    {programme: programme{frames: cut}, leaves: true, clean: true},
+		"the last before a hang-up": {programme: programme{frames: cut}, leaves: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := pair(t)
 			e := m.airVideo("in1", "main", 0, c.programme)
 			s := m.view("video", media.DefaultBudget)
-			if m.run(23 * time.Second); c.ends {
-				e.leave(true)
+			if m.run(23 * time.Second); c.leaves {
+				e.leave(c.clean)
 			}
 			m.run(1500 * time.Millisecond)
 			if !slices.ContainsFunc(s.groups, func(g *media.Group) bool { return g.Seq == 1022 }) || s.skipped() > 0 {

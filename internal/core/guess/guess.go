@@ -43,6 +43,7 @@ type Track struct {
 	clock     clock
 	debt      debt
 	slowing   slowing
+	habit     habit
 	sparse    bool // see noteRest
 }
 

@@ -5,14 +5,32 @@ import "time"
 // A group that its source finishes well short of a count that never varies may have been cut, or be the last before a
 // change of scene, a rest or the end. What follows tells which, so its End waits until it would have come with all its frames.
 
-// alikeGroups in a row show that a count doesn't vary.
-const alikeGroups = 3
+const (
+	// alikeGroups in a row show that a count doesn't vary.
+	alikeGroups = 3
+	// A source that has finished two groups early within habitLasts means to: its picture goes still, or its sound pauses.
+	habitLasts = 5 * time.Minute
+)
+
+// habit holds when the last two short groups were finished, the later first.
+type habit [2]time.Time
+
+// note takes a short group, and reports whether such groups are usual.
+func (h *habit) note(now time.Time) (usual bool) {
+	usual = !h[1].IsZero() && now.Sub(h[1]) < habitLasts
+	*h = habit{now, h[0]}
+	return usual
+}
 
 // AwaitTail takes the end of a group that nothing else vouches for, before the next has a frame.
 func (k *Track) AwaitTail(now time.Time, g *Group) {
 	n := &k.cadence
+	if g.opening || g.frames == 0 || g.frames+1 >= n.frames || k.habit.note(now) {
+		return
+	}
 	fixed := n.steady && n.frames > fewFrames && len(n.counts) >= alikeGroups && n.alike() == len(n.counts)
-	if !fixed || g.opening || g.frames == 0 || g.frames+1 >= n.frames || g.seq != k.clock.seq {
+	// Brief groups are sound's. After almost any mute, the next begins about where it would have.
+	if !fixed || n.period < minNumberPeriod || g.seq != k.clock.seq {
 		return
 	}
 	// One that is finished only when the next is due had a still picture, or dropped frames. Batches would wait too long.
@@ -28,9 +46,6 @@ func (g *Group) leavesHole(next *Group) bool {
 	slack := g.usual / 20
 	return g.usual > 0 && (next.first-g.first-g.usual).Abs() <= slack && next.first-g.last > g.length()/time.Duration(g.frames)+slack
 }
-
-// SourceLost says that the source has gone without finishing its track.
-func (g *Group) SourceLost() { g.cut = g.usual > 0 }
 
 // Cut reports whether what followed g has shown that it lacks its end.
 func (g *Group) Cut() bool { return g.cut }

@@ -93,9 +93,6 @@ func (k *track) start(now time.Time, info media.Info) {
 // over ends the subscription, or says that there is no source to ask.
 func (k *track) over(now time.Time, clean bool) {
 	for _, g := range slices.Clone(k.open) {
-		if !clean {
-			g.guess.SourceLost()
-		}
 		k.giveUp(now, g)
 	}
 	clean = clean || k.rest > 0

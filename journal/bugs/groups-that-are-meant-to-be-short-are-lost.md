@@ -1,0 +1,23 @@
+# Groups that an undeclared source means to be short are lost
+
+**Found by** a tester who read the fix for [short groups](undeclared-short-group-passes-for-whole.md), which caused it. It was never released.
+
+**How it showed.** Stock `@moq/net` sources sent 13 kinds of track and six kinds of ending to this build and to the last release, on lite-04 and lite-05.
+Only this build lost groups, and only from sources that finish a group straight after its last frame:
+
+- a programme's last group, if the publisher then hung up without finishing its track;
+- the last sound before each brief mute, in groups of 0.1, 0.2 and 1 s;
+- a screen's last pictures before it went still, and short captions, every time that the next group began on the usual grid.
+
+Variable frame rates and changes of scene lost nothing. Nor did a source that finishes a group when it begins the next, as moq's browser publisher does.
+
+**Cause.** `guess/tail.go` took a hang-up for proof of a cut, though a source that dies finishes no group. It also forgot after seven groups that the source's count varies.
+
+**Fix.** A hang-up cuts nothing. Nor is a group cut on a track whose period is under 250 ms, or if two others were short within 5 minutes.
+
+**Tests.** `TestAGroupThatIsMeantToBeShortIsDelivered`, `TestASourceThatOftenFinishesGroupsEarlyIsBelieved` and `TestRareShortGroupsOfAnUndeclaredSourceAreAllSkipped` in `internal/core`.
+
+**Cost.** A lone source's group that really was cut passes for whole in those three cases.
+
+**What is left.** Two such groups are lost before the source is believed, and every one if they are more than 2.5 minutes apart. Their frames and times are exactly those of a group that was cut,
+and a wrong group counts for worse than a skipped one. That is why the rule was narrowed and not undone.
