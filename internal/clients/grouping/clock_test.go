@@ -32,8 +32,13 @@ func onTheClock(t *testing.T, fps int64, began time.Duration, joins int, byGroup
 	if !byGroup {
 		fragments = slices.Collect(slices.Chunk(slices.Concat(fragments...), 1))
 	}
+	return cutPictures(t, fragments)
+}
+
+func cutPictures(t *testing.T, fragments [][]fmp4.Sample) *recorder {
+	t.Helper()
 	cutter, video := New(2*time.Second, slog.New(slog.DiscardHandler)), &recorder{fragment: new(int)}
-	cutter.AddTrack(track, "video", video)
+	cutter.AddTrack(fragments[0][0].Track, "video", video)
 	for _, samples := range fragments {
 		*video.fragment++
 		if err := cutter.Write(samples); err != nil {
@@ -61,6 +66,49 @@ func TestKeyframesOnTheClockCostNoGroupAtAFractionalRate(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// x264 makes a keyframe of a scene cut, and then of the forced picture beside it too.
+func TestASceneCutBesideABoundaryCostsNoPicture(t *testing.T) {
+	for _, frame := range []int64{5005, 4800, 4004, 2400, 2002, 2000} {
+		for _, phase := range []int64{0, 10, 21, 700} {
+			for _, away := range []int{-2, -1, 1} {
+				t.Run(fmt.Sprintf("%d ticks, %d ms, %d pictures away", frame, phase, away), func(t *testing.T) {
+					track := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}
+					var samples []fmp4.Sample
+					var forced []int
+					for at := int64(0); at < 121*120_000; at += frame {
+						key := at >= int64(len(forced))*240_000
+						if key {
+							forced = append(forced, len(samples))
+						}
+						samples = append(samples, fmp4.Sample{Track: track, DTS: (1_000_000+phase)*120 + at, Duration: uint32(frame), Key: key})
+					}
+					for n := 2; n < 60; n += 3 {
+						samples[forced[n]+away].Key = true
+					}
+					video := cutPictures(t, slices.Collect(slices.Chunk(samples, 1)))
+					if got := len(slices.Concat(video.groups...)); len(video.lacks(60)) > 0 || got != forced[60] {
+						t.Errorf("%d pictures of %d, and groups %v are missing", got, forced[60], video.lacks(60))
+					}
+				})
+			}
+		}
+	}
+}
+
+// RTMP's times are whole milliseconds, so a group can seem to be a whole picture short.
+func TestAShortGroupFromRTMPDoesNotWaitForTheNextFragment(t *testing.T) {
+	t.Parallel()
+	flv := ffmpegtest.Output(t, "-f lavfi -i color=s=32x32:r=60000/1001 -t 100"+x264+"-bf 0"+forced+"-output_ts_offset 1000.5 -f flv -")
+	movie, _ := ffmpegtest.Filter(t, flv, "-copyts -i - -c copy -avoid_negative_ts disabled -use_editlist 0"+byGroup)
+	tracks, _, err := cut(movie, 2*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if video := tracks[0]; len(video.lacks(49)) > 0 || video.late > 0 {
+		t.Errorf("groups %v are missing, and %d waited", video.lacks(49), video.late)
 	}
 }
 

@@ -49,6 +49,7 @@ type Cutter struct {
 	grid   grid
 	locked bool
 	drift  time.Duration // how far the grid has followed the keyframes
+	backed bool          // it has just followed one that came early
 	made   int           // groups, of all tracks
 
 	// While the grid is being found.
@@ -81,6 +82,7 @@ type track struct {
 	wobbles  [2]int        // changes by less than a frame in the time between samples, likewise
 	step     time.Duration // that time, before the latest sample
 	reorders bool          // it has B-frames
+	predicts bool          // not every picture is a keyframe
 
 	rate   rate   // of pictures
 	filler filler // of sound
@@ -163,6 +165,7 @@ func (t *track) measure(s fmp4.Sample) {
 		t.wobbles[0]++
 	}
 	t.seen, t.dts, t.step, t.last, t.reorders = true, dts, step, length, t.reorders || s.Offset != 0
+	t.predicts = t.predicts || !s.Key
 	t.frame += (min(length, 2*t.frame+time.Millisecond) - t.frame) / 8
 }
 
@@ -208,7 +211,7 @@ func wholeGroup(samples []fmp4.Sample, t *track, c *Cutter) bool {
 		return false // its duration is that of an earlier picture
 	}
 	short := c.grid.boundary(t.seq+1) - end
-	if t.video && t.last <= c.length/20 && short < t.last-time.Millisecond {
+	if t.video && t.last <= c.length/20 && short < min(t.frame, t.last+rounding)-time.Millisecond {
 		return began // frames don't divide the group, and this one has one fewer
 	}
 	return began && (short <= rounding || (t.openEnded() || !t.video && c.lead != nil) && short <= min(maxReorder, c.length/4))
@@ -281,8 +284,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	pts := s.PTS()
 	seq := c.grid.nearest(pts)
 	off, tol := pts-c.grid.boundary(seq), tolerance(t.gap(c.length), c.length)
-	if t == c.lead && s.Key && seq == t.seq+1 && c.follows(t, pts, off) {
-		c.grid.seq, c.grid.start, off = seq, pts, 0
+	if t == c.lead && s.Key && seq == t.seq+1 {
+		c.backed = false
+		if c.follows(t, pts, off) {
+			c.grid.seq, c.grid.start, c.backed, off = seq, pts, off < -t.frame/2, 0
+		}
 	}
 	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
 	sceneCut := t.open && off < -t.early() && c.grid.start%c.grid.length == 0
@@ -297,6 +303,12 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		}
 		if err := t.begin(seq, s); err != nil {
 			return err
+		}
+	case s.Key && seq == t.seq && t.open && off.Abs() <= tol && t.predicts:
+		// The keyframe before may have been a scene cut, and then the group lasts its length from this one.
+		t.start, t.startDTS = pts, s.Track.Time(s.DTS)
+		if t == c.lead && c.backed {
+			c.grid.start, c.drift, c.backed = pts, c.drift+off, false
 		}
 	case t.adjacent, t.open && pts > c.grid.boundary(t.seq+1)+tol:
 		return c.missed(t, s)
