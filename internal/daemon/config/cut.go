@@ -126,7 +126,11 @@ func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 	s, _ := m.Settings(relay)
 	revoked := auth.RevokedIDs(s.RevokedTokens)
 	lifts := func(before, after []entry) bool {
-		for _, value := range slices.Backward(valuesOf(before, revokedKey)) {
+		listed := valuesOf(before, revokedKey)
+		for i, value := range slices.Backward(listed) {
+			if slices.Index(listed, value) < i {
+				continue // what is left may be its first mention
+			}
 			if slices.Contains(valuesOf(after, revokedKey), value) {
 				break
 			}

@@ -62,6 +62,14 @@ func TestNoFirstPartOfAFileCostsAPeerOrARevocation(t *testing.T) {
 	}
 }
 
+func TestARevocationThatIsListedTwiceVouchesForNothingBetween(t *testing.T) {
+	whole := orders[3] + "    - FIRST\n"
+	half, _, _ := strings.Cut(whole, "    - SECOND")
+	if mustParse(t, half).CheckWhole(mustParse(t, whole), "a") == nil {
+		t.Errorf("taken:\n%s", half)
+	}
+}
+
 func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 	dropC := []string{"  c: {address: 'c:1'}\n", "", "  - between: [b, c]\n  - between: [a, c]\n", ""}
 	for name, c := range map[string]struct {

@@ -42,7 +42,9 @@ func TestSamplesSurviveTheRoundTrip(t *testing.T) {
 		got[i] = got[i].On(testVideo)
 	}
 	want := slices.Clone(testSamples)
-	want[0] = want[0].On(r.Tracks[0]).SelfContained().On(testVideo)
+	// The keyframe gains its parameter sets, after its delimiter.
+	sets, key := testVideo.Codec.(*codecs.H264), testSamples[0].Data
+	want[0].Data = slices.Concat(key[:6], []byte{0, 0, 0, byte(len(sets.SPS))}, sets.SPS, []byte{0, 0, 0, byte(len(sets.PPS))}, sets.PPS, key[6:])
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
