@@ -8,6 +8,9 @@
 
 **Fix.** So short a proof only gives up a first or stale group. A hole after a group that will come needs a backlog that has lasted for the budget.
 
-**Test.** `starved-edge-sheds-no-group.yaml` in the simulator.
+Marking sparse frames brought it back in another form, with seed 830002493: every batch was read late, and the idle time between them counted towards the proof and against the rate.
+A backlog now starts anew when a mark was queued after the last frame had come.
+
+**Tests.** `starved-edge-sheds-no-group.yaml` and `idle-time-is-no-backlog.yaml` in the simulator.
 
 **Cost.** A link that really is too narrow begins to shed up to 4 s after a feed opens.

@@ -169,7 +169,7 @@ faults:
 	}
 }
 
-// One or two in a hundred fail, for the known bug above.
+// About two in a hundred fail, for the known bug above.
 func TestMostSeedsWithANarrowLinkPass(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it needs many seeds")

@@ -86,6 +86,9 @@ type sample struct {
 // marked takes a Mark from upstream.
 func (f *Feed) marked(now time.Time, m wire.Mark) {
 	if f.timed = f.asked.Timed; f.timed {
+		if m.Due.After(f.backlog.arrived) {
+			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link
+		}
 		f.backlog.mark, f.backlog.arrived, f.backlog.blind = m, now, false
 	}
 }
