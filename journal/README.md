@@ -92,10 +92,12 @@ Those that are still open are under [known issues](../README.md#known-issues).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
+- [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
+- [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd takes up to 29 s to find a relay that has returned](bugs/crowd-is-slow-to-find-a-relay-that-returns.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
 - [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
@@ -103,21 +105,31 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
 - [A feed that is away for 10 s ends the publisher](bugs/feed-outage-ends-the-publisher.md)
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
+- [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
 - [A full core that slows makes its viewers skip, and refuses movers](bugs/full-core-that-slows-breaks-the-promises.md)
 - [A group is delivered as whole with frames missing and others doubled](bugs/group-with-frames-missing-and-doubled.md)
+- [A group is skipped on a link that was narrow a while ago](bugs/recovered-link-is-denied-a-hedge.md)
 - [A group that is known to be short is delivered as whole](bugs/short-group-is-delivered-as-whole.md)
+- [A group that the main source's feed damaged is delivered, though the standby has it whole](bugs/lost-datagram-spoils-a-group.md)
 - [A group that was cut holds up the next for 1 s](bugs/cut-group-holds-up-the-next.md)
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
+- [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
 - [A joiner with a budget of 3 s lets a whole, fresh group go stale](bugs/joiner-lets-a-fresh-group-go-stale.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
+- [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
 - [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
+- [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
+- [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
+- [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
+- [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
+- [A publisher sends a copy to every relay that is cut off, and replaces itself without end](bugs/publisher-sends-a-copy-to-every-relay-that-is-cut-off.md)
 - [A publisher that has moved does not end its channel](bugs/publisher-that-has-moved-never-ends.md)
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
@@ -126,74 +138,95 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
+- [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
+- [A restart during an ingress's outage keeps a channel from ever ending](bugs/restart-during-an-outage-keeps-a-channel-from-ending.md)
 - [A rise in the round trip starves a QUIC viewer](bugs/a-rise-in-the-round-trip-starves-a-quic-viewer.md)
+- [A scene cut just before a boundary costs a group, and two end the publisher](bugs/scene-cut-beside-a-boundary-ends-the-publisher.md)
 - [A second relay with a name in use raises no alert](bugs/name-conflict-raises-no-alert.md)
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
+- [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
 - [A slow source without timestamps is served however late it runs](bugs/slow-source-without-timestamps-is-served-stale.md)
-- [A small leap in the timestamps hides that much of an undeclared source's lateness (open)](bugs/leap-hides-an-undeclared-sources-lateness.md)
+- [A small leap in the timestamps hides that much of an undeclared source's lateness](bugs/leap-hides-an-undeclared-sources-lateness.md)
 - [A small port is overfilled, and its viewers skip with no fault](bugs/small-port-is-overfilled.md)
+- [A small port that a crowd has overfilled stays dark for everybody](bugs/overfilled-port-never-recovers.md)
 - [A source of many channels never catches up on TLS](bugs/a-source-of-many-channels-never-catches-up-on-tls.md)
 - [A source stays on an ingress that is cut off, and the channel is dark](bugs/source-stays-on-a-cut-off-ingress.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
-- [A standby that is numbered a few groups ahead takes a healthy channel off the air](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
+- [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
-- [A starved edge is slow to leave a source that sends whole groups (open)](bugs/starved-edge-is-slow-to-leave-a-batching-source.md)
+- [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
+- [A starved edge is slow to leave a source that sends whole groups](bugs/starved-edge-is-slow-to-leave-a-batching-source.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
+- [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
 - [A stock viewer with a long budget has no signal for 20 s when its line collapses](bugs/long-budget-puts-off-the-signal.md)
 - [A switch blames the wrong relay or link, or forgets which it was](bugs/switch-blames-the-wrong-part.md)
 - [A token with `"exp": null` never expires](bugs/token-with-null-expiry-never-expires.md)
 - [A track marked `State` goes stale unless the relays know its name](bugs/state-track-goes-stale-under-another-name.md)
+- [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
+- [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
 - [A whole group is reset as `cut`, and sent again, for a fault in the next](bugs/whole-group-is-cut-for-a-fault-in-the-next.md)
+- [A wrong guess outvotes a declared period, and makes groups stale](bugs/guess-outvotes-a-declared-period.md)
 - [After a channel that was too big for the line, the next takes up to 20 s](bugs/next-channel-is-slow-after-one-too-big-for-the-line.md)
 - [After a move, the Go library gives timestamps with the wrong timescale](bugs/wrong-timescale-after-a-move.md)
 - [After a site goes silent, the later dials come too late](bugs/late-dials-after-a-site-goes-silent.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
+- [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
-- [An undeclared source's short group passes for whole if no standby has more (open)](bugs/undeclared-short-group-passes-for-whole.md)
+- [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
+- [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
+- [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
+- [Groups that an undeclared source means to be short are lost](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)
+- [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
 - [On QUIC only a name's first address is dialled](bugs/on-quic-only-a-names-first-address-is-dialled.md)
 - [On QUIC, a source's clean exit becomes a loss](bugs/clean-exit-on-quic-becomes-a-loss.md)
 - [On a full port, other channels' stalls make untouched viewers skip](bugs/untouched-viewers-skip-on-a-full-port.md)
+- [On many cores a crowd slips past the slow start, and overfills the port](bugs/crowd-slips-past-the-slow-start-on-many-cores.md)
 - [Once the earlier source has gone, slow readers get groups up to 0.5 s over their budget](bugs/groups-over-budget-after-the-earlier-source-has-gone.md)
 - [One damaged fragment can exhaust a relay's memory](bugs/damaged-fragment-exhausts-memory.md)
 - [One feed too many closes a gateway's link, for every channel](bugs/one-feed-too-many-closes-a-link.md)
 - [One high group number crashes every edge that has a viewer of the channel](bugs/high-group-number-crashes-the-edge.md)
+- [One lost keyframe also costs the group before it, picture and sound](bugs/lost-keyframe-costs-the-group-before.md)
 - [One publisher's catalogs stall other channels](bugs/catalogs-stall-other-channels.md)
 - [One relay with old keys stops a source, or a viewer, whose own relay restarts](bugs/one-relay-with-old-keys-stops-a-client.md)
 - [One session that reads nothing takes every seat](bugs/session-that-reads-nothing-takes-every-seat.md)
+- [One source at two relays passes for a pair](bugs/one-source-at-two-relays-passes-for-a-pair.md)
 - [One source's unfinished frames run a relay out of memory](bugs/unfinished-frames-exhaust-memory.md)
 - [One stopped track hides a live channel for five minutes](bugs/stopped-track-hides-a-live-channel.md)
 - [One token keeps every other source out of a relay](bugs/one-token-keeps-other-sources-out.md)
 - [One viewer's long budget keeps the other viewers dark](bugs/long-budget-keeps-other-viewers-dark.md)
 - [One viewer's loop of subscribing and leaving runs a relay out of memory](bugs/subscribe-loop-exhausts-memory.md)
+- [Pings and tiny frames run a relay out of memory](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
+- [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
+- [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
@@ -215,11 +248,15 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
+- [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)
 - [With groups of over 4 s, the signal comes after more than 10 s](bugs/long-groups-get-a-late-signal.md)
+- [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
 - [`hitless check --strict` passes a mesh that is too wide for a route](bugs/check-passes-a-mesh-too-wide-for-a-route.md)
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
+- [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
+- [`unavailable` comes twice, with nothing between](bugs/unavailable-comes-twice.md)
 - [hls.js stops at a failover from AAC to Opus](bugs/hls-js-stops-at-a-new-sound-codec.md)
