@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -84,6 +85,22 @@ func (l *line) carry(c net.Conn) net.Conn {
 }
 
 func TestAChannelThatFitsPlaysSoonAfterOneThatWasTooBigForTheLine(t *testing.T) {
+	stepDown(t, "kbit/6000", func(v *viewing, at time.Duration) { v.expect(at, "unavailable") })
+}
+
+func TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine(t *testing.T) {
+	knownbug.Sometimes(t, `8 s after a change`)
+	stepDown(t, "kbit/1800", func(v *viewing, at time.Duration) {
+		v.w.until(at)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.story = nil
+	})
+}
+
+// stepDown changes from a channel to one of half the line's speed. Until then, watch runs the world.
+func stepDown(t *testing.T, from string, watch func(v *viewing, until time.Duration)) {
+	t.Helper()
 	for at := 20 * time.Second; at < 36*time.Second; at += 1300 * time.Millisecond {
 		inWorld(t, 4, func(w *world) {
 			l := &line{kbit: 2000}
@@ -102,8 +119,8 @@ func TestAChannelThatFitsPlaysSoonAfterOneThatWasTooBigForTheLine(t *testing.T) 
 			}
 			defer watcher.Close()
 			v := &viewing{Watcher: watcher, w: w}
-			v.subscribe("kbit/6000", "video", client.SubscribeOptions{})
-			v.expect(at, "unavailable")
+			v.subscribe(from, "video", client.SubscribeOptions{})
+			watch(v, at)
 			v.sub.Close()
 			v.subscribe("kbit/1000", "video", client.SubscribeOptions{})
 			w.until(at + 8*time.Second)

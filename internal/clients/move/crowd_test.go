@@ -198,3 +198,50 @@ func TestAJammedLineIsAskedForFewerCopies(t *testing.T) {
 	}
 	w.share("jam")
 }
+
+// watchMore adds media tracks to the channel.
+func (w *world) watchMore(tracks int) {
+	for i := range tracks {
+		w.tell(move.Event{Kind: move.Watch, Sub: catalog + 1 + i, Channel: "tv", Budget: 4000})
+	}
+}
+
+// Each track has a contest when it moves, on any line.
+func TestAViewerOfManyTracksTakesNoMoveForAJam(t *testing.T) {
+	for _, tracks := range []int{1, 3, 8} {
+		for position := move.Time(20); position < period; position += 100 {
+			w := newWorld(t, "abcdef", "abcdef", inOrder)
+			w.ahead, w.size, w.line = true, 400_000, 24_000*tracks
+			w.watch()
+			w.watchMore(tracks - 1)
+			w.until(6000 + position)
+			w.pause("ab", forever)
+			w.until(14_000 + position)
+			w.each("cd", func(r *relay) { r.cutOff = true })
+			w.until(25_000)
+			if got := len(w.story) + len(w.others); got != 13*tracks {
+				t.Errorf("%d tracks, at %d: %d groups of %d", tracks, position, got, 13*tracks)
+			}
+			if tracks == 3 && position == 1020 {
+				w.share("no-jam")
+			}
+		}
+	}
+}
+
+func TestAllTracksLeaveASilentRelayTogetherAfterAJam(t *testing.T) {
+	w := newWorld(t, "abcd", "abcd", inOrder)
+	w.size, w.line = 1_500_000, 2500
+	w.watch()
+	w.until(22_000)
+	w.line = 1e6
+	w.watchMore(3)
+	w.until(25_000)
+	_, home, _ := strings.Cut(w.story[len(w.story)-1], "@")
+	w.pause(home, forever)
+	had := len(w.story) + len(w.others)
+	if w.until(27_900); len(w.story)+len(w.others) != had+4 {
+		t.Errorf("got %v and %v", w.story, w.others)
+	}
+	w.share("jam-tracks")
+}

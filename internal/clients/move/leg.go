@@ -216,7 +216,7 @@ func (l *leg) step() Time {
 			return at
 		}
 		start := s.start()
-		l.asking, l.sent, l.bounded, p.jam.asked = true, p.now, start != 0, p.now
+		l.asking, l.sent, l.bounded, s.asked = true, p.now, start != 0, p.now
 		p.act(Action{Kind: Subscribe, Sub: s.id, Conn: c.id, Seq: start})
 		c.ask()
 	}

@@ -11,35 +11,24 @@ const (
 	contest Time = 100
 	// lookEvery is how often copies are compared, since their bytes raise no Tick.
 	lookEvery Time = 50
-	// The line is jammed by so many contests, each within jamMemory of the last.
+	// So many contests in one search jam the line, for jamMemory.
 	jamContests      = 3
 	jamMemory   Time = 15_000
-	// A second relay is then asked only every jamWait, or when the line has been quiet for jamQuiet.
+	// Each track then asks a second relay only every jamWait, or when the line has been quiet for jamQuiet.
 	jamWait, jamQuiet Time = 8000, 2000
 )
 
 // jam knows a line that is full of copies. What a loser had sent still has to pass, so the
 // winner seems silent or late, and asking more relays for that would keep the line full.
+// Contests of different tracks or searches don't add up: on a wide line each move has one, and a group ends it.
 type jam struct {
-	contests  int
-	contested Time // the last
-	asked     Time // when the last request was sent
-	fed       Time // and the last bytes came
+	until Time
+	fed   Time // when the last bytes came
 }
 
-func (j *jam) contest(now Time) {
-	if now-j.contested >= jamMemory {
-		j.contests = 0
-	}
-	j.contests, j.contested = j.contests+1, now
-}
-
-// freeAt returns when a subscription that has a request may make another.
-func (j *jam) freeAt() Time {
-	if j.contests < jamContests {
-		return longAgo
-	}
-	return min(j.asked+jamWait, max(j.asked, j.fed)+jamQuiet, j.contested+jamMemory)
+// freeAt returns when a subscription that has a request, and last made one at asked, may make another.
+func (j *jam) freeAt(asked Time) Time {
+	return min(asked+jamWait, max(asked, j.fed)+jamQuiet, j.until)
 }
 
 // lineFreeAt returns when a request would no longer compete with a copy that is doing well.
@@ -51,7 +40,7 @@ func (s *subscription) lineFreeAt() Time {
 			at = max(at, l.fed+lineGap)
 		}
 		if l.asking && !l.leaving() {
-			at = max(at, s.p.jam.freeAt())
+			at = max(at, s.p.jam.freeAt(s.asked))
 		}
 	}
 	return at
@@ -89,7 +78,9 @@ func (s *subscription) shareLine() Time {
 	for _, l := range without(rivals, best) {
 		l.close()
 	}
-	s.p.jam.contest(now)
+	if s.contests++; s.contests >= jamContests {
+		s.p.jam.until = now + jamMemory
+	}
 	s.contested = Never
 	return now + lookEvery
 }

@@ -51,7 +51,8 @@ func New(cfg Config) *Policy {
 	roster := NewRoster(cfg.Relays, cfg.Seed)
 	return &Policy{
 		cfg: cfg, roster: roster, random: &roster.random,
-		crowding: newCrowding(longAgo), budget: budget{crowd: unknownCrowd}, spares: spares{at: Never}, wake: Never, awake: longAgo,
+		crowding: newCrowding(longAgo), budget: budget{crowd: unknownCrowd}, jam: jam{until: longAgo},
+		spares: spares{at: Never}, wake: Never, awake: longAgo,
 	}
 }
 

@@ -33,6 +33,7 @@ type search struct {
 	tries        int
 	lastTry      Time
 	contested    Time     // since when copies have shared the line
+	contests     int      // how often they have
 	renumbered   Time     // when a relay first said that
 	rejecters    []string // relays that reject the token
 }

@@ -38,6 +38,7 @@ type subscription struct {
 	deadline     Time // of the Unavailable signal
 	lastDeadline Time // as it was before the last group
 	due          Time // of the next group, by the last relay's promise
+	asked        Time // when the last request was sent
 	over         bool
 
 	legs []*leg

@@ -137,7 +137,7 @@ export class Leg {
       const at = Math.max(this.#retry, lineFreeAt(sub));
       if (p.now < at) return at;
       [request.asking, request.sent, request.bounded] = [true, p.now, sub.start !== 0];
-      p.jam.asked = p.now;
+      sub.asked = p.now;
       p.act({ kind: "subscribe", sub: sub.id, conn: conn.id, seq: sub.start });
       conn.ask();
     }

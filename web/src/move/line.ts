@@ -10,21 +10,13 @@ const [jamWait, jamQuiet] = [8000, 2000];
 
 /** Knows a line that is full of copies. */
 export class Jam {
-  /** When the last request was sent, and the last bytes came. */
-  asked: Time = 0;
+  until: Time = longAgo;
+  /** When the last bytes came. */
   fed: Time = 0;
-  #contests = 0;
-  #contested: Time = 0;
 
-  contest(now: Time): void {
-    if (now - this.#contested >= jamMemory) this.#contests = 0;
-    [this.#contests, this.#contested] = [this.#contests + 1, now];
-  }
-
-  /** When a subscription that has a request may make another. */
-  get freeAt(): Time {
-    if (this.#contests < jamContests) return longAgo;
-    return Math.min(this.asked + jamWait, Math.max(this.asked, this.fed) + jamQuiet, this.#contested + jamMemory);
+  /** When a subscription that has a request, and last made one at `asked`, may make another. */
+  freeAt(asked: Time): Time {
+    return Math.min(asked + jamWait, Math.max(asked, this.fed) + jamQuiet, this.until);
   }
 }
 
@@ -32,7 +24,7 @@ export class Jam {
 export function lineFreeAt(sub: Subscription): Time {
   const sending = sub.legs.filter((leg) => leg.request.bytes > 0 && !leg.failing && (!sub.between || !leg.leaving));
   const second = sub.legs.some((leg) => leg.request.asking && !leg.leaving);
-  return Math.max(second ? sub.p.jam.freeAt : longAgo, ...sending.map(({ request }) => request.fed + lineGap));
+  return Math.max(second ? sub.p.jam.freeAt(sub.asked) : longAgo, ...sending.map(({ request }) => request.fed + lineGap));
 }
 
 /** Drops all but the best of the legs that are sending at once, and returns when to look again. */
@@ -50,7 +42,7 @@ export function shareLine({ p: { now, jam }, legs, search }: Subscription): Time
     if (now < search.contested + contest) return search.contested + contest;
     const [best] = rivals.toSorted((a, b) => b.standing - a.standing || b.request.bytes - a.request.bytes);
     for (const leg of rivals) if (leg !== best) leg.close();
-    jam.contest(now);
+    if (++search.contests >= jamContests) jam.until = now + jamMemory;
   }
   search.contested = never;
   return now + lookEvery;

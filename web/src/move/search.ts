@@ -29,6 +29,8 @@ export class Search {
   lastTry: Time = longAgo;
   /** Since when copies have shared the line. */
   contested: Time = never;
+  /** How often they have. */
+  contests = 0;
   /** When a relay first said that. */
   renumbered: Time = never;
   readonly rejecters = new Set<string>();

@@ -39,6 +39,8 @@ export class Subscription {
   lastDeadline: Time = 0;
   /** Of the next group, by the last relay's promise. */
   due: Time = longAgo;
+  /** When the last request was sent. */
+  asked: Time = 0;
   legs: Leg[] = [];
   search = new Search();
 
