@@ -8,12 +8,12 @@
 
 **Cause.** Blocked viewers make too few probes to show the port. Every newcomer had a seat, and nobody was ever turned out.
 
-**Fix.** If most viewers lose two groups running, under twice any load that has been carried, the port is taken for half of that load. Recent viewers who keep losing groups are ended with `overloaded`
-until the rest fit (`room/collapse.go`). In drills at 50 and 100 Mbit/s, on TLS and QUIC and with stock viewers, 11 to 28 viewers then played on, from 8 to 20 s after the crowd came.
+**Fix.** If most viewers keep losing groups, under twice any load that has been carried, [a trial](slow-lines-are-taken-for-a-full-port.md) finds how many the port carries. Recent viewers who keep losing groups are ended with `overloaded`
+until the rest fit (`room/collapse.go`). In five drills at 50 and 100 Mbit/s, on TLS and QUIC and with stock viewers, 11 to 30 viewers then played on, from 8 to 18 s after the crowd came.
 
 **Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain`, in `internal/session/viewer`. `TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried` is ordinary use.
 
-**Cost.** Admitted viewers are turned out, those who came just before the crowd too. A fresh audience whose own lines nearly all fail is taken for a full port, until trials raise the rate.
+**Cost.** Admitted viewers are turned out, those who came just before the crowd too.
 
 **What failed.** Counting a joiner's first lost group made 40 viewers on lossy lines pass for a collapse of 1 Gbit/s. And those who were turned out came back as movers, who were allowed four times an untested rate.
 

@@ -158,25 +158,6 @@ func (s *subscription) refuse() {
 	s.fail(lite.CodeOverloaded, "this relay is full")
 }
 
-// turnedOut follows a group that was given up. It ends a subscription that was one of a crowd too many for the port.
-func (s *subscription) turnedOut() (out bool) {
-	const probation = 30 * time.Second
-	// A joiner's first group is often too old for a good line.
-	if !s.admitted || s.cursor.failures < 2 || s.relayStarved() {
-		return false
-	}
-	s.viewer.hub.meter.locked(func(r *room.Room, now time.Time) {
-		if out = r.GaveUp(now) && now.Sub(s.admittedAt) < probation; out {
-			r.Leave(&s.seat)
-		}
-	})
-	if out {
-		s.admitted, s.roomBy = false, time.Now()
-		s.refuse()
-	}
-	return out
-}
-
 // isMover reports whether the viewer was watching already, here or on another relay.
 func (s *subscription) isMover() bool {
 	return s.terms.Start != 0 || s.viewer.Mover || s.viewer.admitted.Load()

@@ -1,6 +1,7 @@
 package viewer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,19 +10,24 @@ import (
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
-// shareAPort has 30 viewers ask at once, and plays groups 1 to 14. For each, those who are in share a port that carries so many.
+// shareAPort has 30 viewers ask at once, and plays groups 1 to 14. For each, those who are in, and whose lines have been
+// given a group since the last or are still full, share a port that carries so many. Others watch outside it.
 // It returns how many are left, and how many of those had the last three groups.
-func shareAPort(t *testing.T, carries func(seq media.Seq) float64) (in, playing int) {
+func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64) (in, playing int) {
 	t.Helper()
 	inRig(t, viewer.Options{CPU: func() time.Duration { return 0 }}, func(r *rig) {
 		sink := r.sink("video")
 		play(sink, 0, 0)
+		for range outside {
+			r.connect(10, false).ask(1, 1, lite.Terms{})
+		}
 		controls := map[*client]*stream{}
 		for range 30 {
 			c := r.connect(carries(0)/30, false)
 			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 			controls[c] = c.ask(1, 1, lite.Terms{})[0]
 		}
+		opened := map[*client]int{}
 		for seq := media.Seq(1); seq <= 14; seq++ {
 			g := open(sink, seq, frames)
 			for c, control := range controls {
@@ -31,8 +37,17 @@ func shareAPort(t *testing.T, carries func(seq media.Seq) float64) (in, playing 
 					controls[c] = c.ask(1, 1, lite.Terms{})[0]
 				}
 			}
+			busy := 0
 			for c := range controls {
-				c.setLine(carries(seq) / float64(len(controls)))
+				c.mu.Lock()
+				if len(c.opened) > opened[c] || time.Until(c.drained) > period/10 {
+					busy++
+				}
+				opened[c] = len(c.opened)
+				c.mu.Unlock()
+			}
+			for c := range controls {
+				c.setLine(carries(seq) / float64(max(busy, 1)))
 			}
 			sink.Deliver(g)
 		}
@@ -47,14 +62,14 @@ func shareAPort(t *testing.T, carries func(seq media.Seq) float64) (in, playing 
 }
 
 func TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain(t *testing.T) {
-	if in, playing := shareAPort(t, func(media.Seq) float64 { return 12 }); playing < 3 || playing < in {
+	if in, playing := shareAPort(t, 0, func(media.Seq) float64 { return 12 }); playing < 3 || playing < in {
 		t.Errorf("%d are in, of whom %d play", in, playing)
 	}
 }
 
 func TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried(t *testing.T) {
 	for name, bad := range map[string][2]media.Seq{"the first group": {0, 0}, "four later groups": {4, 7}} {
-		in, playing := shareAPort(t, func(seq media.Seq) float64 {
+		in, playing := shareAPort(t, 0, func(seq media.Seq) float64 {
 			if seq >= bad[0] && seq <= bad[1] {
 				return 20
 			}
@@ -63,5 +78,51 @@ func TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried(t *testi
 		if in != 30 || playing != 30 {
 			t.Errorf("after a slow line for %s, %d are in, of whom %d play", name, in, playing)
 		}
+	}
+}
+
+func TestViewersWhoseOwnLinesAreTooSlowAreNotTakenForAFullPort(t *testing.T) {
+	for name, audience := range map[string]struct {
+		sessions, screens, good int
+		line                    float64 // in bitrates
+	}{
+		"a wall of screens":       {sessions: 1, screens: 12, line: 0.4},
+		"many slow lines":         {sessions: 20, screens: 1, line: 0.4},
+		"slow lines and a better": {sessions: 20, screens: 1, line: 0.4, good: 1},
+	} {
+		inRig(t, viewer.Options{CPU: func() time.Duration { return 0 }}, func(r *rig) {
+			sink := r.sink("video")
+			play(sink, 0, 0)
+			var controls []*stream
+			join := func(line float64, screens int) *client {
+				c := r.connect(line, false)
+				c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 1000, Path: lite.NoticePath, Track: lite.NoticeTrack})
+				controls = append(controls, c.ask(1, screens, lite.Terms{})...)
+				return c
+			}
+			for range audience.sessions {
+				join(audience.line, audience.screens)
+			}
+			for range audience.good {
+				join(10, 1)
+			}
+			play(sink, 1, 6)
+			newcomer := join(10, 1)
+			play(sink, 7, 16)
+			sleep(period)
+			if got := len(newcomer.finished(7)); got != 10 {
+				t.Errorf("%s: a newcomer on a good line had %d of 10 groups", name, got)
+			}
+			if slices.ContainsFunc(controls, func(s *stream) bool { return s.ending() == "overloaded" }) {
+				t.Errorf("%s: somebody was turned out", name)
+			}
+		})
+	}
+}
+
+// One line that many share is a port to them, but not to the relay.
+func TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays(t *testing.T) {
+	if in, _ := shareAPort(t, 1, func(media.Seq) float64 { return 12 }); in != 30 {
+		t.Errorf("%d of 30 are in", in)
 	}
 }

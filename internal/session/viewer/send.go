@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
-	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -126,6 +125,9 @@ func (s *subscription) send(v *view) (more bool) {
 	}
 	if s.track.isState && s.joining && s.isMover() && (v.condition == port.CutOff || v.condition == port.Unavailable) {
 		return false // it may have seen a change that this relay has missed
+	}
+	if s.sitsOut(v) {
+		return false
 	}
 	if g := s.pick(v); g != nil {
 		s.sendWhole(g, v)
@@ -313,7 +315,7 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 	if s.delivery != early && !headStart && !paused && !s.relayStarved() {
 		s.noteLineTime(took)
 	}
-	s.viewer.hub.meter.locked(func(r *room.Room, _ time.Time) { r.Finished(8 * float64(g.Size)) })
+	s.noteFinished(g)
 	s.pass(g.Seq)
 }
 
@@ -340,7 +342,7 @@ func (s *subscription) giveUp(seq media.Seq, why error) {
 	s.cursor.failures++
 	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
 	s.cursor.again, s.cursor.stalled = s.delivery == early, time.Now()
-	if s.turnedOut() {
+	if s.turnedOut(&v, why) {
 		return
 	}
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > s.longestWait()-time.Second {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -70,7 +71,8 @@ type Viewer struct {
 	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
 	paidUntil  atomic.Pointer[time.Time] // see subscription.leave
 
-	keptSeats sync.Map // of *keptSeat, by trackKey
+	keptSeats sync.Map   // of *keptSeat, by trackKey
+	loser     room.Loser // guarded by the meter
 
 	guesser   guesser       // guarded by Hub.mu
 	listeners []*listener   // guarded by Directory.mu

@@ -1,0 +1,20 @@
+# A few viewers on slow lines shut a nearly empty relay to everybody
+
+**How it showed.** 14 viewers on lines of 800 kbit/s asked for 2 Mbit/s, at a relay on loopback where two others played. All 14 were ended with `overloaded`, and so were 30 newcomers on perfect lines,
+for the remaining 20 s of the drill. One session of twelve screens on a slow line was turned out in the same way, and made the others' groups 0.75 s late. The released relay served all who could play.
+
+**Found by** a tester who read the fix for [an overfilled port](overfilled-port-never-recovers.md), which caused it.
+
+**Cause.** Lost groups were taken for proof of a full port, whoever lost them and whoever played meanwhile. A relay's first audience is always twice what it has carried.
+
+**Fix.** They are now only a reason for a trial. Some of the sessions that lose their groups anyway are sent none, and the rate is cut only if the others then play. There is no trial for fewer than eight sessions,
+while anybody else plays such groups steadily, or with `egress`. Groups are weighed by their bits, so that sound hides nothing. In those drills, and with 30 slow viewers alone on every transport, nobody was then refused.
+
+**Tests.** `TestViewersWhoseOwnLinesAreTooSlowAreNotTakenForAFullPort` and `TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays`, in `internal/session/viewer`.
+
+**Cost.** Stock viewers on a port that really is overfilled play again after 14 to 18 s, where one drill had shown 8. A viewer whose line heals while it is left out waits for the trial's end, up to 18 s.
+
+**What failed.** Any one finished group as a sign that the port is well: on a full port some are lucky, which put the trial off by 18 s. And stock viewers subscribe anew after each signal,
+so losses are remembered for the session, and a group that is given up as hopeless counts at once.
+
+**What is left.** If a relay's whole audience is behind one slow line, that line is its port as far as it can tell. So it is if all their lines heal just during a trial.
