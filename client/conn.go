@@ -37,7 +37,7 @@ func (w *Watcher) dial(a move.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &conn{w: w, id: a.Conn, relay: a.Relay, cancel: cancel}
 	w.conns = append(w.conns, c)
-	params := url.Values{"near": {"1"}}
+	params := url.Values{"near": {"1"}, "others": {w.others(a.Relay).String()}}
 	if a.Name != "" {
 		params.Set("standby", a.Name)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 const (
@@ -156,7 +158,8 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 	if k.roster.News(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now)) {
 		k.p.cfg.Logger.Warn("lost a relay, or cannot reach it; still trying", "relay", withoutQuery(u.relay), "error", err)
 	}
-	k.roster.Failed(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now), refused || turnedAway(err))
+	// A source's hello is refused only for the moment, in a crowd's rush, and its viewers are waiting.
+	k.roster.Failed(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now), turnedAway(err) && !errors.Is(err, transport.ErrBusy))
 	k.nextDial = now
 	if !refused {
 		return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -30,10 +31,29 @@ func (c *conn) referral(text string) move.Event {
 	return e
 }
 
+// others returns where the viewer could go from relay. That relay admits no more viewers than those could take in time.
+func (w *Watcher) others(relay string) lite.Others {
+	others, most := lite.Others{Public: !w.cfg.ListedOnly}, lite.MaxOthers
+	if w.cfg.InOrder {
+		most = 1 // no referral changes which is next
+	}
+	own, _ := url.Parse(relay) // it is listed, or made from one that is
+	next := slices.Index(w.order, relay) + 1
+	for _, other := range slices.Concat(w.order[next:], w.order[:next]) {
+		u, _ := url.Parse(other)
+		if address := addressOf(u); address != addressOf(own) && !slices.Contains(others.Listed, address) {
+			if others.Listed = append(others.Listed, address); len(others.Listed) == most {
+				break
+			}
+		}
+	}
+	return others
+}
+
 // template returns the URL whose transport, path and query serve for c's unlisted neighbours.
 func (w *Watcher) template(c *conn) string {
 	u, _ := url.Parse(c.relay) // it has been dialled
-	return cmp.Or(w.listed[addressOf(u)], w.first)
+	return cmp.Or(w.listed[addressOf(u)], w.order[0])
 }
 
 // withAddress returns relay with another HOST:PORT, or "" if that is none.

@@ -82,7 +82,7 @@ type SubscribeOptions struct {
 type Watcher struct {
 	cfg WatcherConfig
 	epoch
-	first  string            // of the relays
+	order  []string          // the relays, as they are first tried
 	listed map[string]string // their URLs, by HOST:PORT
 
 	mu      sync.Mutex
@@ -115,7 +115,7 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 	case cfg.NoSpare:
 		rules.Spare = move.SpareNever
 	}
-	w := &Watcher{cfg: cfg, epoch: newEpoch(cfg.clocks), first: relays[0], listed: byAddress(relays), policy: move.New(rules)}
+	w := &Watcher{cfg: cfg, epoch: newEpoch(cfg.clocks), order: relays, listed: byAddress(relays), policy: move.New(rules)}
 	w.now, w.wall = w.clocks.read()
 	w.timer = time.AfterFunc(time.Hour, func() { w.update(func(time.Time) { w.alarm = time.Time{} }) })
 	w.update(func(time.Time) { w.tell(move.Event{Kind: move.Connect}) })

@@ -126,6 +126,9 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	if r.full {
 		conf = (&transport.HandshakeQueue{Busy: func(transport.Purpose) bool { return true }, OnRefusal: func() {}}).Guard(conf)
 	}
+	if r.busy {
+		conf = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, transport.ErrBusy }}
+	}
 	go func() {
 		sock := socket.New(far)
 		conn := tls.Server(sock, conf)
@@ -154,7 +157,8 @@ type relay struct {
 	conns   []net.Conn
 	chunks  int // the reads that the network holds of each; 0 means 256
 	rejects bool
-	full    bool // it refuses handshakes
+	full    bool // it refuses viewers' handshakes
+	busy    bool // and here anybody's
 
 	sinks     map[*demand]bool
 	condition port.Condition

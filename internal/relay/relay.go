@@ -96,7 +96,7 @@ func Start(cfg Config) (*Relay, error) {
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
 		Handler: r.withReadiness(hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)),
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
-		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal,
+		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal, TurnAway: r.sessions.TurnAway,
 	})
 	if err != nil {
 		r.links.Close()

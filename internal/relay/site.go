@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
@@ -35,9 +36,10 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		stats, open := r.hub.Stats(), r.Ready()
 		moverFiles, spareFiles := r.sessions.FileUse()
 		self := site.Member{
-			Address: cfg.Address, Public: cfg.PublicAddress, Viewers: stats.Viewers, Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
+			Address: cfg.Address, Public: cfg.PublicAddress, Cores: runtime.GOMAXPROCS(0),
+			Viewers: stats.Viewers, Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1,
-			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
+			Newcomers: open && !r.hub.ClosedToNewcomers(), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
 		}
 		links := map[string]time.Duration{}
 		listed := r.links.Links()
@@ -47,6 +49,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 			}
 		}
 		s.Tick(time.Now(), self, links, r.hub.Popular)
+		r.hub.SetNeighbours(s.Neighbours())
 		r.sessions.Shed(s.Shed())
 		alone = len(listed) > 0 && len(links) == 0
 	}

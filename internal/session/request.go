@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/source"
 )
@@ -24,6 +25,7 @@ type request struct {
 	purpose  string
 	standby  string
 	near     bool
+	others   *lite.Others
 	declared source.Declarations
 }
 
@@ -61,6 +63,13 @@ func parseRequest(target string) (request, error) {
 	r.ahead, r.near = query.Get("ahead") == "1", query.Get("near") == "1"
 	if r.standby = strings.Clone(query.Get("standby")); len(r.standby) > media.MaxName {
 		return request{}, fmt.Errorf("standby= must be a relay's name, of at most %d bytes", media.MaxName)
+	}
+	if query.Has("others") {
+		others, err := lite.ParseOthers(query.Get("others"))
+		if err != nil {
+			return request{}, err
+		}
+		r.others = &others
 	}
 	// delivery=stream sends frames as they come. It is off because a failover can then withdraw them,
 	// and a stock player with its default buffer gained nothing: 3.2 s to the screen either way. It is

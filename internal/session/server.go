@@ -87,11 +87,25 @@ func (srv *Server) Guard(conf *tls.Config) *tls.Config {
 }
 
 func (srv *Server) busy(p transport.Purpose) bool {
-	if p == transport.Spare {
-		return !srv.WantsSpares()
-	}
 	// A draining relay says that instead, as it will soon be back.
-	return srv.hub.Busy(p == transport.Move) || srv.count() >= MaxSessions
+	switch {
+	case p == transport.Spare:
+		return !srv.WantsSpares()
+	case srv.count() >= MaxSessions:
+		return true
+	case p == transport.Move:
+		return srv.hub.Busy(true)
+	}
+	return srv.hub.ClosedToNewcomers()
+}
+
+// TurnAway reports whether a newcomer is to be refused at its first packet, and counts it if so.
+func (srv *Server) TurnAway() bool {
+	busy := srv.busy(transport.Join)
+	if busy {
+		srv.hub.CountEarlyRefusal()
+	}
+	return busy
 }
 
 // WantsSpares reports whether the relay would keep another spare, open files aside.

@@ -20,8 +20,14 @@ var ErrBusy = errors.New("the relay is too busy to take this connection")
 // busyAlert is internal_error, which crypto/tls sends for any refused hello.
 const busyAlert = tls.AlertError(80)
 
+// busyRecord is that alert, as a fatal one in a record of its own.
+var busyRecord = []byte{21, 3, 3, 0, 2, 2, byte(busyAlert)}
+
 // refusedAsBusy recognises a HandshakeQueue's refusal, and a QUIC listener's.
 func refusedAsBusy(err error) bool {
+	if refusedEarly(err) {
+		return true
+	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok {
 		const cryptoError = 0x100
 		return e.Remote && (e.ErrorCode == quic.ConnectionRefused || e.ErrorCode == cryptoError+quic.TransportErrorCode(busyAlert))

@@ -10,6 +10,8 @@ import (
 // nothing to hold open, so when there are too many the oldest goes and the newest is
 // served. Making the newest wait would let silent connections lock everybody out.
 type pending struct {
+	farewell []byte // is written to a connection that has to go
+
 	mu    sync.Mutex
 	conns list.List // of net.Conn, oldest first
 }
@@ -45,6 +47,9 @@ func (p *pending) evict() bool {
 	}
 	conn := p.conns.Remove(oldest).(net.Conn)
 	p.mu.Unlock()
+	if p.farewell != nil {
+		_, _ = conn.Write(p.farewell) // the relay has sent it nothing, so this cannot wait
+	}
 	_ = conn.Close()
 	return true
 }

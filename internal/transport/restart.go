@@ -40,12 +40,14 @@ type resetter struct {
 	key    quic.StatelessResetKey
 	tokens hash.Hash // as quic-go derives those that it gives to clients
 	limit  *rate.Limiter
+
+	turnAway func() bool // Config.TurnAway
 }
 
 // newResetters keys resets by the sockets' address too: a process that is started beside
 // another with the same secret must not hand out the tokens of the other's connections.
-func newResetters(conns []*net.UDPConn, secret []byte) (all []*resetter) {
-	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate)}
+func newResetters(conns []*net.UDPConn, secret []byte, turnAway func() bool) (all []*resetter) {
+	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate), turnAway: turnAway}
 	_, _ = rand.Read(shared.mark[:])
 	if secret == nil {
 		secret = []byte(rand.Text())
@@ -77,12 +79,14 @@ func (c connectionIDs) GenerateConnectionID() (quic.ConnectionID, error) {
 	return quic.ConnectionIDFromBytes(id[:]), nil
 }
 
-// ReadBatch is how quic-go reads. It gets a packet for another life or socket as an empty one.
+// ReadBatch is how quic-go reads. It gets a packet for another life or socket, or one that has been refused, as an empty one.
 func (r *resetter) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
 	n, err := r.UDP.ReadBatch(batch, flags)
 	for i := range max(n, 0) {
 		m := &batch[i]
 		switch p := m.Buffers[0][:m.N]; {
+		case r.refuseNewcomer(p, m):
+			m.N = 0
 		case len(p) <= leastReset || p[0]&headerForm != shortHeader:
 		case !bytes.HasPrefix(p[1:], r.mark[:]):
 			m.N = 0

@@ -51,6 +51,7 @@ type callerKey struct{}
 
 func serveTCP(l *Listener, listener net.Listener) *tcpServer {
 	t := &tcpServer{Listener: l, listener: listener, http: serveHTTP(l, listener.Addr())}
+	t.silent.farewell = busyRecord // a hello may be on its way, and its client must hear why it has no answer
 	t.tls = l.cfg.TLS.Clone()
 	t.tls.NextProtos = append(slices.Clone(served), "h2", "http/1.1")
 	t.tls.DynamicRecordSizingDisabled = true

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -114,4 +115,19 @@ func TestBothEndsAskForBBR(t *testing.T) {
 		t.Fatal(err)
 	}
 	check("client", conn)
+}
+
+func TestAClientThatIsEvictedJustBeforeItsHelloHearsThatTheRelayIsBusy(t *testing.T) {
+	l, err := Listen("127.0.0.1:0", Config{Dev: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	conn := dialTCP(t, l.Addr())
+	for !l.tcp.silent.evict() { // until it has been accepted
+		time.Sleep(time.Millisecond)
+	}
+	if err := tls.Client(conn, &tls.Config{InsecureSkipVerify: true}).Handshake(); !refusedAsBusy(err) {
+		t.Errorf("its handshake ended with %v", err)
+	}
 }

@@ -14,7 +14,7 @@ mesh:
 channels:
   - {name: tv, count: 8, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100, skew: -200ms..200ms}]}
 viewers:
-  - {name: staying, count: 3000, at: [edge], fallback: [edge-b], zipf: 0.8, hot: 40%, join: 3s..9s}
+  - {name: staying, count: 3000, at: [edge], fallback: [edge], zipf: 0.8, hot: 40%, join: 3s..9s}
   - {name: moving, count: 750, at: [edge-b], fallback: [edge], zipf: 0.8, hot: 40%, join: 3s..9s}
 faults:
   - {name: neighbour dies, do: kill, relays: [edge-b], at: 18s, position: 2%}

@@ -162,7 +162,7 @@ func TestCrowds(t *testing.T) {
 		t.Skip("needs -faults")
 	}
 	meshtest.Binary(t)
-	t.Setenv("GOMAXPROCS", "2") // for the relays, which judge their load by their cores
+	t.Setenv("GOMAXPROCS", "4") // for the relays, which admit by their cores; on fewer, two of them have no room to move two crowds
 	for i, s := range crowdScenarios {
 		t.Run(s.name, func(t *testing.T) {
 			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags, site: strings.HasPrefix(s.name, "site-")}, *seed<<8+uint64(i), func(w *world) {

@@ -2,7 +2,7 @@ import type * as Moq from "@moq/net";
 import type { Clock } from "./clock.ts";
 import { type Action, type Event, never } from "./move/event.ts";
 import { Policy } from "./move/policy.ts";
-import { referral } from "./referral.ts";
+import { others, referral } from "./referral.ts";
 import { Request, type Whole } from "./request.ts";
 import { Session } from "./session.ts";
 import { after } from "./timer.ts";
@@ -146,10 +146,11 @@ export class Driver {
   }
 
   #dial({ conn, relay, purpose, name }: Action & { kind: "dial" }): void {
-    const { dial, now, offline, relays, listedOnly } = this.#settings;
+    const { dial, now, offline, relays, inOrder, listedOnly } = this.#settings;
     const url = new URL(relay);
     url.searchParams.set("ahead", "1");
     url.searchParams.set("near", "1");
+    url.searchParams.set("others", others(relay, relays, inOrder, listedOnly));
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
     if (name) url.searchParams.set("standby", name);

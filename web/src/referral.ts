@@ -17,3 +17,20 @@ export function referral(text: string, from: string, listed: string[], listedOnl
   });
   return { kind: "referral", name, near, shed: advice.includes("s") };
 }
+
+/** How many addresses `others=` may list. */
+const maxOthers = 16;
+
+/** Says where the viewer could go from a relay, which admits no more viewers than those could take in time. */
+export function others(relay: string, listed: string[], inOrder: boolean, listedOnly: boolean): string {
+  const next = listed.indexOf(relay) + 1;
+  const addresses = new Set([...listed.slice(next), ...listed.slice(0, next)].map(addressOf));
+  addresses.delete(addressOf(relay));
+  // No referral changes which is next in an application's own order.
+  return [...(listedOnly ? [] : ["*"]), ...[...addresses].slice(0, inOrder ? 1 : maxOthers)].join(",");
+}
+
+function addressOf(relay: string): string {
+  const { protocol, hostname, port } = new URL(relay);
+  return `${hostname}:${port || (protocol === "ws:" ? "80" : "443")}`;
+}

@@ -7,7 +7,7 @@ import type { Clock } from "../src/clock.ts";
 import { Driver } from "../src/driver.ts";
 import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
-import { referral } from "../src/referral.ts";
+import { others, referral } from "../src/referral.ts";
 import type { WatchOptions } from "../src/watch.ts";
 import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 
@@ -28,7 +28,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
     dial: (url) => {
       if (state.offline) return Promise.reject(new Error("no network"));
       const relay = fakeRelay(() => state.now);
-      state.dialled.push(url.host + url.search.replace("&ahead=1&near=1", ""));
+      state.dialled.push(url.host + url.search.replace(/&ahead=1&near=1&others=[^&]+/, ""));
       relays.set(url.host, relay);
       return Promise.resolve(relay.connection);
     },
@@ -73,6 +73,16 @@ test("a group that a dead connection cut short is not delivered, and the next re
   await send("y", 8);
   assert.equal(story(), "7@x 8@y");
   assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move"]);
+});
+
+test("a relay is told where the viewer could go from it", () => {
+  const listed = ["wss://a/", "https://b:4443/?jwt=t", "wss://b:4443/", "ws://c/"];
+  assert.equal(others("wss://b:4443/", listed, false, false), "*,c:80,a:443");
+  assert.equal(others("wss://a/", listed, true, true), "b:4443");
+  assert.equal(others("wss://unlisted/", listed, true, false), "*,a:443");
+  assert.equal(others("wss://a/", ["wss://a/"], false, true), "");
+  const many = Array.from({ length: 60 }, (_, i) => `wss://r${i}/`);
+  assert.equal(others("wss://r0/", many, false, true).split(",").length, 16);
 });
 
 test("groups come in order, once vouched for, and a reset one is passed over", async (t) => {

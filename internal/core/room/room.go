@@ -130,11 +130,15 @@ type Room struct {
 	bursts                bursts
 	ramp                  ramp
 	collapse              collapse
+	exodus                exodus
 }
 
 // New returns the Room of a relay that starts at now.
 func New(cfg Config, now time.Time) *Room {
-	return &Room{cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, port: port{began: now}}
+	return &Room{
+		cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, port: port{began: now},
+		exodus: exodus{leavers: map[*Leaver][]string{}, asked: map[string]time.Duration{}},
+	}
 }
 
 // count adds n viewers of one price to the load.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -32,6 +34,16 @@ func (s *Site) Refer(newcomer bool) (lite.Referral, bool) {
 		target = slices.IndexFunc(near, v.sheds)
 	}
 	return v.referral(near, target), len(near) > 0
+}
+
+// Neighbours returns the near relays that viewers can find, by name.
+func (s *Site) Neighbours() (near []room.Neighbour) {
+	for _, m := range s.heard.Load().members {
+		if m.Address != "" {
+			near = append(near, room.Neighbour{Address: strings.ToLower(m.Address), Public: m.Public, Cores: max(m.Cores, 0)})
+		}
+	}
+	return near
 }
 
 // Shed returns a referral for each viewer that should leave in this tick, to even the load.

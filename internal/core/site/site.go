@@ -35,6 +35,7 @@ type Member struct {
 	Name    string `json:"name"`
 	Address string `json:"address,omitempty"` // HOST:PORT for viewers
 	Public  bool   `json:"public,omitempty"`  // viewers may go there though they don't list it
+	Cores   int    `json:"cores,omitempty"`
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
 
@@ -182,7 +183,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 // differs reports whether a change is worth telling. Counts wobble, and a steady site should be quiet.
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y)/50 }
-	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
+	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Cores != b.Cores || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 

@@ -98,7 +98,11 @@ func (s *subscription) takeSeat(v *view, mover, paced bool) (patience time.Durat
 	price := t.price(v, hub.started)
 	price.Untimed = s.terms.Start == 0 && s.viewer.admitted.Load()
 	strained := hub.lagging(mover) || !s.viewer.admitted.Load() && hub.memory.left(mover) < 0
+	first := !s.viewer.admitted.Load()
 	hub.meter.locked(func(r *room.Room, now time.Time) {
+		if first && !mover && !r.CouldMove(&s.viewer.leaver) {
+			return
+		}
 		if paced {
 			patience = r.Patience(now)
 		}
@@ -108,7 +112,9 @@ func (s *subscription) takeSeat(v *view, mover, paced bool) (patience time.Durat
 		if s.track.classes[t] == nil {
 			s.track.classes[t] = new(room.Class)
 		}
-		s.seat, s.admitted = r.Admit(s.track.classes[t], price, mover, now)
+		if s.seat, s.admitted = r.Admit(s.track.classes[t], price, mover, now); s.admitted && first {
+			s.viewer.countLeaver(r)
+		}
 	})
 	return patience
 }
@@ -202,10 +208,15 @@ func (h *Hub) CountRefusal() {
 	h.countRefusal(transport.TLS)
 }
 
-func (h *Hub) countRefusal(kind transport.Kind) {
+// CountEarlyRefusal counts a client that was refused at its first packet, which costs next to nothing.
+func (h *Hub) CountEarlyRefusal() {
 	h.refused.Add(1)
-	h.meter.arrived(kind, refusalCost, quicRefusalCost)
 	h.meter.locked((*room.Room).Refused)
+}
+
+func (h *Hub) countRefusal(kind transport.Kind) {
+	h.meter.arrived(kind, refusalCost, quicRefusalCost)
+	h.CountEarlyRefusal()
 }
 
 // HandshakePause is how long each core should rest between handshakes.

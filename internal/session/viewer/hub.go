@@ -70,6 +70,7 @@ type Stats struct {
 	Window        time.Duration // the longest that a whole group has lately waited for its turn
 	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
 	MemoryUse     float64       // share of Options.Memory that is held
+	MoveUse       float64       // see room.Room.MoveUse
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
@@ -156,9 +157,13 @@ func (h *Hub) Stats() Stats {
 	h.mu.Unlock()
 	var f room.Figures
 	h.meter.locked(func(r *room.Room, now time.Time) { f = r.Figures(now) })
+	// Newcomers are refused at about four fifths of the room by the other measures, and so by this one.
+	const newcomersShare = 0.8
+	moveUse := h.moveUse()
 	return Stats{
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks, Spares: h.spares.count(),
-		Headroom: h.left(true), MemoryUse: h.memory.used(), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
+		Headroom: min(h.left(true), max(1-newcomersShare*moveUse, 0)), MoveUse: moveUse,
+		MemoryUse: h.memory.used(), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	Spare   bool   // and that it keeps this session in case that one fails
 	Standby string // the name of that relay, if it wants to be told when it falls silent
 	Near    bool   // it wants to be told of the relays near this one
+	// Others is where it could move to, if it has said.
+	Others *lite.Others
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
@@ -64,6 +66,7 @@ type Viewer struct {
 	unread  atomic.Int64 // bit/s; see maxUnread
 	largest atomic.Int64 // bit/s, of any seat that it has had
 	began   time.Time
+	leaver  room.Leaver
 
 	linePace atomic.Pointer[float64] // seconds a byte, for the last large group of a stock viewer on QUIC
 
@@ -89,6 +92,7 @@ type Viewer struct {
 func (h *Hub) NewViewer(cfg Config) *Viewer {
 	h.meter.arrived(cfg.Session.Kind(), joinCost, quicJoinCost)
 	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1), began: time.Now()}
+	v.leaver = v.asLeaver()
 	h.memory.count(cfg.Session)
 	v.pace, v.updatePace = rate.NewLimiter(requestsPerSecond, requestBurst), rate.NewLimiter(requestsPerSecond, requestBurst)
 	if v.Spare {

@@ -1,0 +1,105 @@
+package room_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+)
+
+const onTLS, onQUIC = time.Millisecond, 2300 * time.Microsecond
+
+func siteOf(relays, cores int, public bool) (near []room.Neighbour, addresses []string) {
+	for i := range relays {
+		addresses = append(addresses, fmt.Sprint("r", i, ":1"))
+		near = append(near, room.Neighbour{Address: addresses[i], Public: public, Cores: cores})
+	}
+	return near, addresses
+}
+
+// offer returns those of so many viewers that are admitted.
+func offer(r *room.Room, viewers int, leaver func(i int) room.Leaver) (in []*room.Leaver) {
+	for i := range viewers {
+		if l := leaver(i); r.CouldMove(&l) {
+			r.AddLeaver(&l)
+			in = append(in, &l)
+		}
+	}
+	return in
+}
+
+func TestARelayAdmitsOnlyAsManyAsCouldMoveInTime(t *testing.T) {
+	const offered = 30_000
+	private, listed := siteOf(4, 2, false)
+	public, _ := siteOf(2, 2, true)
+	many, _ := siteOf(20, 2, true)
+	for name, c := range map[string]struct {
+		near []room.Neighbour
+		room.Leaver
+		want int
+	}{
+		"no other relay":                    {nil, room.Leaver{Public: true}, offered},
+		"neighbours that it may not use":    {private, room.Leaver{Public: true}, offered},
+		"a stock viewer":                    {public, room.Leaver{}, offered},
+		"an idle twin among ingresses":      {private, room.Leaver{Listed: listed[:1]}, 1000},
+		"the same on QUIC":                  {private, room.Leaver{Listed: listed[:1], Handshake: onQUIC}, 435},
+		"relays elsewhere":                  {private, room.Leaver{Listed: []string{"far:1", "farther:1"}}, 1000},
+		"a twin, and relays elsewhere":      {private, room.Leaver{Listed: []string{"far:1", "farther:1", listed[0]}}, 1000},
+		"two public neighbours":             {public, room.Leaver{Public: true}, 2000},
+		"one of them is small":              {[]room.Neighbour{public[0], {Address: "small:1", Public: true, Cores: 1}}, room.Leaver{Public: true}, 1000},
+		"one has not told its cores":        {[]room.Neighbour{{Address: "old:1", Public: true}}, room.Leaver{Public: true}, 1000},
+		"a library that names none":         {private, room.Leaver{Any: true}, 4000},
+		"more than could leave at one time": {many, room.Leaver{Public: true}, 10_000},
+	} {
+		r := room.New(room.Config{Cores: 2}, time.Now())
+		r.SetNeighbours(c.near)
+		c.Handshake = max(c.Handshake, onTLS)
+		in := offer(r, offered, func(int) room.Leaver { return c.Leaver })
+		if full := r.MoveUse() >= 1; len(in) != c.want || full != (c.want < offered) {
+			t.Errorf("%s: %d are in, not %d, at a use of %.2f", name, len(in), c.want, r.MoveUse())
+		}
+		for _, l := range in {
+			r.RemoveLeaver(l)
+		}
+		if use := r.MoveUse(); use != 0 {
+			t.Errorf("%s: the use is %v once all have left", name, use)
+		}
+	}
+}
+
+func TestTheRoomToMoveFollowsTheSite(t *testing.T) {
+	near, _ := siteOf(4, 1, true)
+	r := room.New(room.Config{Cores: 1}, time.Now())
+	offer(r, 1000, func(int) room.Leaver { return room.Leaver{Public: true, Handshake: onTLS} })
+	for _, step := range []struct {
+		alive int
+		want  float64
+	}{{0, 0}, {4, 0.5}, {1, 2}, {2, 1}} {
+		if r.SetNeighbours(near[:step.alive]); math.Abs(r.MoveUse()-step.want) > 1e-6 {
+			t.Errorf("with %d neighbours the use is %v, not %v", step.alive, r.MoveUse(), step.want)
+		}
+	}
+}
+
+func TestTheReferenceDeploymentHasRoomToMove(t *testing.T) {
+	const viewers = 25_000
+	for cores, quicPercent := range map[int]int{8: 36, 16: 100} {
+		for _, public := range []bool{false, true} {
+			near, addresses := siteOf(11, cores, public)
+			r := room.New(room.Config{Cores: cores}, time.Now())
+			r.SetNeighbours(near)
+			in := offer(r, viewers, func(i int) room.Leaver {
+				l := room.Leaver{Listed: addresses[i%11:][:1], Public: true, Handshake: onTLS}
+				if i%100 < quicPercent {
+					l.Handshake = onQUIC
+				}
+				return l
+			})
+			if len(in) < viewers {
+				t.Errorf("%d cores, public %v: only %d are in", cores, public, len(in))
+			}
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package viewer
+
+import (
+	"context"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+)
+
+// asLeaver describes the viewer's move to another relay. A stock viewer has nowhere to go.
+func (v *Viewer) asLeaver() room.Leaver {
+	l := room.Leaver{Handshake: joinCost, Any: v.Near && v.Others == nil}
+	if v.Others != nil {
+		l.Listed, l.Public = v.Others.Listed, v.Others.Public
+	}
+	if isQUIC(v.Session.Kind()) {
+		l.Handshake += quicJoinCost
+	}
+	return l
+}
+
+// countLeaver follows the session's first seat, under the same lock.
+func (v *Viewer) countLeaver(r *room.Room) {
+	r.AddLeaver(&v.leaver)
+	context.AfterFunc(v.Session.Context(), func() {
+		v.hub.meter.locked(func(r *room.Room, _ time.Time) { r.RemoveLeaver(&v.leaver) })
+	})
+}
+
+// SetNeighbours takes the relays of the site that are alive.
+func (h *Hub) SetNeighbours(near []room.Neighbour) {
+	h.meter.locked(func(r *room.Room, _ time.Time) { r.SetNeighbours(near) })
+}
+
+func (h *Hub) moveUse() (use float64) {
+	h.meter.locked(func(r *room.Room, _ time.Time) { use = r.MoveUse() })
+	return use
+}
+
+// ClosedToNewcomers is Busy for a library's newcomer, who also needs room at the relay that it would move to.
+// Its hello does not say which that is.
+func (h *Hub) ClosedToNewcomers() bool { return h.moveUse() >= 1 || h.Busy(false) }

@@ -1,0 +1,45 @@
+package viewer_test
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestNewcomersAreRefusedOnceATwinCouldNotTakeThemInTime(t *testing.T) {
+	inRig(t, viewer.Options{Egress: egressFor(10_000 * bitrate)}, func(r *rig) {
+		r.hub.SetNeighbours([]room.Neighbour{{Address: "twin:1", Cores: 1}})
+		play(r.sink("video"), 0, 0)
+		library := viewer.Config{Ahead: true, Others: &lite.Others{Listed: []string{"twin:1"}}}
+		var in []*client
+		gets := func(cfg viewer.Config) string {
+			c := r.connectAs(0, cfg)
+			control := c.subscribe("video", lite.Terms{})
+			if sleep(10 * ms); control.ending() == "" {
+				in = append(in, c)
+			}
+			return control.ending()
+		}
+		for range 520 {
+			gets(library)
+		}
+		if s := r.hub.Stats(); len(in) != 500 || !r.hub.ClosedToNewcomers() || s.MoveUse != 1 || s.Headroom > 0.2 {
+			r.Fatalf("%d are in: %+v", len(in), s)
+		}
+		in[0].Close(0, "")
+		if sleep(0); r.hub.ClosedToNewcomers() || gets(library) != "" || gets(library) != "overloaded" {
+			r.Error("one who left did not make room for one")
+		}
+
+		mover := library
+		mover.Mover = true
+		if moved, stock, zap := gets(mover), gets(viewer.Config{}), in[1].subscribe("video", lite.Terms{}).ending(); moved+stock+zap != "" {
+			r.Errorf("a mover got %q, a stock viewer %q, and a change of channel %q", moved, stock, zap)
+		}
+		if r.hub.Busy(true) || !r.hub.AdmitPlayer() || !r.hub.WantsSpares() {
+			r.Error("movers, HLS or spares are kept out")
+		}
+	})
+}

@@ -1,0 +1,21 @@
+# A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores
+
+**Found by** a tester of crowded relays.
+
+**How it showed.** Three relays of one core had 3,000 thin viewers each. When one paused just after a delivery, 750 to 1,700 resumed late; when one crashed under QUIC, about 2,000.
+
+**Cause.** A viewer then has 280 to 660 ms to move, in which a core takes 350 to 800 handshakes. Admission kept room for the movers' sends, and none for their handshakes.
+
+**Fix.** A relay counts each viewer's handshake towards the relays that it would go to, and refuses newcomers at 0.5 s of one's cores (`room/exodus.go`). Only the viewer knows its list, so both libraries
+now send `others=`, and relays tell each other their cores. A first patch divided by the neighbours that had viewers, or else by ten. That missed an idle twin and one over 15 ms away,
+and capped a relay whose viewers have nowhere to go. Dividing by all neighbours would count ingresses that no viewer lists.
+
+Three ways to make the move quicker lost on the same load: a question in mid-period, spares for all, and no rest between movers' handshakes.
+
+**Test.** `TestARelayAdmitsOnlyAsManyAsCouldMoveInTime` and `TestTheReferenceDeploymentHasRoomToMove` in `internal/core/room`, `TestNewcomersAreRefusedOnceATwinCouldNotTakeThemInTime` in
+`internal/session/viewer`, and `TestARelayLearnsWhereItsViewerWouldGo` in `client`, all in virtual time.
+
+**Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC. A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
+`scenarios/scale/region-small.yaml` offers more than its relays now take. The crowds of `test/promises` have relays of four cores, not two, and in `scenarios/fanout/dead-neighbour.yaml` those who stay list no other relay.
+
+**Limits.** Movers are let in past the limit. A handshake's cost is a constant, so much slower cores need longer.

@@ -1,0 +1,15 @@
+# Stock viewers are cut off without a refusal by a relay that is out of files
+
+**Found by** a rerun of the drill for [the peers of such a relay](a-relay-that-is-out-of-files-stops-answering-its-peers.md).
+
+**How it showed.** An edge had 2,048 files, and 3,400 more stock viewers kept asking. The drill found that they had neither a group nor a signal.
+
+**Cause.** There were two. The relay closes the oldest connection that has sent no hello when it needs a file, and in a rush that one is milliseconds old: 2,200 viewers only ever saw their connections end.
+The rest had the TLS alert that is a relay's refusal, and the drill's stock player recorded that as a lost connection.
+
+**Fix.** The relay writes the alert before it closes such a connection. The drill records the alert as a refusal, which is still a breach unless the scenario has `over_capacity`.
+A source may now hear it too, so a publisher tries again within 1 s after that alert, not 8.
+
+**Test.** `TestAClientThatIsEvictedJustBeforeItsHelloHearsThatTheRelayIsBusy` in `internal/transport`, and `TestAPublisherIsBackSoonAfterItsRelayHadNoTimeForHandshakes` in `client`.
+
+**Limits.** A stock player sees a failed handshake, not `overloaded`. Saying that takes a handshake, and this crowd dials 4,000 times a second.
