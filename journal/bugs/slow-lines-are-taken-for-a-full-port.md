@@ -17,4 +17,4 @@ while anybody else plays such groups steadily, or with `egress`. Groups are weig
 **What failed.** Any one finished group as a sign that the port is well: on a full port some are lucky, which put the trial off by 18 s. And stock viewers subscribe anew after each signal,
 so losses are remembered for the session, and a group that is given up as hopeless counts at once.
 
-**What is left.** If a relay's whole audience is behind one slow line, that line is its port as far as it can tell. So it is if all their lines heal just during a trial.
+**What is left.** If a relay's whole audience is behind one slow line, that line is its port as far as it can tell.

@@ -8,7 +8,8 @@ import (
 // A crowd can be in before a small port has shown its rate. So many then share the port that no group gets through
 // and too few probes are made, which would last for as long as they stay. Viewers whose own lines are too slow look
 // the same. So some of those who lose their groups anyway are sent none for a while, which helps the others only if
-// they share a port. If it does, the rate is cut, and the newcomers beyond it are turned out.
+// they share a port, or if an outage ends just then. So all are then sent groups again. If they lose those, the rate
+// is cut, and the newcomers beyond it are turned out.
 
 // settling is how long it takes for the groups that were under way to be lost, and for the next to arrive.
 const settling = 5 * time.Second
@@ -42,7 +43,8 @@ type collapse struct {
 	rank    float64 // the last that was given
 
 	leftOut  float64   // the share of the losers who are sent nothing, during a trial and just after one that succeeded
-	triedAt  time.Time // when that last grew
+	helped   float64   // what that was when the rest played, while all are sent groups again
+	triedAt  time.Time // when either last changed
 	failedAt time.Time // when a trial last helped nobody
 	at       time.Time // and when one last did
 }
@@ -77,7 +79,7 @@ func (r *Room) GaveUp(l *Loser, bits float64, now time.Time) (turnOut bool) {
 			c.losers++
 		}
 	}
-	return now.Sub(c.at) < settling && r.leastPort(newcomerLimits, 0) > r.port.trusted()
+	return now.Sub(c.at) < settling && r.LeavesOut(l, bits, now) && r.leastPort(newcomerLimits, 0) > r.port.trusted()
 }
 
 // LeavesOut reports whether a session should be sent no group of so many bits just now.
@@ -89,10 +91,18 @@ func (r *Room) LeavesOut(l *Loser, bits float64, now time.Time) bool {
 func (r *Room) checkCollapse(span float64, now time.Time) {
 	const mostLeftOut = 7.0 / 8
 	c := &r.collapse
-	switch tried := r.mean.bits * (1 - c.leftOut); {
+	switch {
 	case now.Sub(c.at) < settling:
 	case c.leftOut > 0 && c.at.After(c.triedAt):
 		c.leftOut = 0
+	case c.helped > 0 && c.losers >= witnesses && c.lost > c.finished/2:
+		c.leftOut, c.helped = c.helped, 0
+		r.port.cut(lowest(r.port.rate, max(r.mean.bits*(1-c.leftOut), c.carried/newcomerLimits.mean)), now)
+		c.at, r.filled = now, 0
+	case c.helped > 0:
+		if now.Sub(c.triedAt) > 2*settling {
+			c.helped = 0
+		}
 	case c.leftOut == 0 && c.lost*witnesses <= c.finished:
 		c.carried = max(c.carried, c.finished/span)
 	case c.leftOut == 0:
@@ -100,8 +110,7 @@ func (r *Room) checkCollapse(span float64, now time.Time) {
 			c.leftOut, c.triedAt = 0.5, now
 		}
 	case c.regainers >= witnesses/2 && c.regained > 2*c.lost:
-		r.port.cut(lowest(r.port.rate, max(tried, c.carried/newcomerLimits.mean)), now)
-		c.at, r.filled = now, 0
+		c.helped, c.leftOut, c.triedAt = c.leftOut, 0, now
 	case now.Sub(c.triedAt) < settling:
 	case c.leftOut < mostLeftOut:
 		c.leftOut, c.triedAt = (1+c.leftOut)/2, now

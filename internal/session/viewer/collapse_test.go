@@ -126,3 +126,17 @@ func TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays(t *testin
 		t.Errorf("%d of 30 are in", in)
 	}
 }
+
+func TestAnOutageThatEndsDuringATrialTurnsNobodyOut(t *testing.T) {
+	for last := range media.Seq(8) {
+		in, playing := shareAPort(t, 0, func(seq media.Seq) float64 {
+			if seq <= last {
+				return 12
+			}
+			return 300
+		})
+		if in != 30 || playing != 30 {
+			t.Errorf("after a slow network up to group %d, %d are in, of whom %d play", last, in, playing)
+		}
+	}
+}
