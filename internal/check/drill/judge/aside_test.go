@@ -140,6 +140,20 @@ func TestRefusalsAreBreachesUnlessDeclared(t *testing.T) {
 	}
 }
 
+func TestANewcomerWhoAsksARelayThatHasStoppedHasNotGotIn(t *testing.T) {
+	for faults, owed := range map[string]bool{"": true, "  - {do: pause, relays: [edge], at: 20500ms}\n": false} {
+		r := perfect(t, faults)
+		r.plan.OverCapacity = true
+		r.drop(0, 30)
+		r.add(record.Refused, 4600*ms)
+		r.add(record.Unavailable, 12500*ms)
+		r.add(record.Asked, 21*time.Second)
+		if report := r.verdict(); (breached(report) != "") != owed {
+			t.Errorf("want a breach %v:\n%v", owed, report)
+		}
+	}
+}
+
 func TestTimelineShowsWhenAndWhere(t *testing.T) {
 	r := perfect(t, "  - {name: crash, do: kill, relays: [edge], at: 20500ms}\n")
 	for i := r.index(10); i < len(r.Events); i++ {

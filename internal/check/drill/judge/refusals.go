@@ -30,7 +30,10 @@ func (t *trial) checkRefusals() {
 		return
 	}
 	t.admitted = t.To
-	if i := slices.IndexFunc(t.Events[last:], func(e record.Event) bool { return e.Kind == record.Asked || e.Kind == record.Delivered }); i >= 0 {
+	gotIn := func(e record.Event) bool { // a relay that has stopped can't refuse, nor has it let anybody in
+		return e.Kind == record.Delivered || e.Kind == record.Asked && t.relayRuns(int(e.Relay), e.At, e.At+inFlight)
+	}
+	if i := slices.IndexFunc(t.Events[last:], gotIn); i >= 0 {
 		t.admitted = t.Events[last+i].At
 	}
 	t.asked = t.admitted
