@@ -73,7 +73,12 @@ func (s *source) effect(f *plan.Fault) effect {
 		return effect{func() { s.offline++; s.leave(false) }, func() { s.offline-- }}
 	case scenario.Move:
 		home, to := s.host, s.relays[s.plan.RelayIndex(f.To)]
-		return effect{func() { s.leave(false); s.host = to }, func() { s.leave(false); s.host = home }}
+		return effect{func() { s.leave(false); s.host = to }, func() {
+			s.leave(false)
+			if s.FaultAt(f.Undo, scenario.Move) == nil { // the next may have begun at this very moment
+				s.host = home
+			}
+		}}
 	case scenario.Stall, scenario.Pause: // the model has no keep-alives to tell them apart
 		stalled := &s.stalled
 		if t >= 0 {
