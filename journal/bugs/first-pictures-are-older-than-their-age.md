@@ -6,8 +6,8 @@
 
 **Cause.** A single frame was taken to cover its period only once four of them had shown the track to be steady, since captions cover no time.
 
-**Fix.** Video does so as soon as it has a period.
+**Fix.** Video and sound do so as soon as they have a period. Sound was left out at first, and a sweep found one of its frames of 1 s that was 4.03 s old.
 
-**Test.** `TestTheFirstSinglePicturesAreAsOldAsTheTimeThatTheyCover` in `internal/core`.
+**Test.** `TestTheFirstSinglePicturesAreAsOldAsTheTimeThatTheyCover` in `internal/core`, and the simulator's `first-frames-of-sound-cover-their-period`.
 
 **Cost.** None.

@@ -10,25 +10,29 @@ import (
 // maxParsed bounds the catalog that is read under the engine's lock.
 const maxParsed = 256 << 10
 
-// kinds says which of a channel's tracks are video. The catalog is read only when a track falls silent.
+// kinds says which of a channel's tracks are video or sound. The catalog is read only when that is asked.
 type kinds struct {
-	latest, parsed *feed.Copy      // of the catalog, if it is watched here
-	video          map[string]bool // for each track that it lists
+	latest, parsed *feed.Copy        // of the catalog, if it is watched here
+	listed         map[string]string // the kind of each track in it
 }
 
-// isVideo goes by the catalog, or by the name of a track that this doesn't list.
-func (k *kinds) isVideo(track string) bool {
+func (k *kinds) isVideo(track string) bool { return k.is(track, "video") }
+
+func (k *kinds) isMedia(track string) bool { return k.is(track, "video") || k.is(track, "audio") }
+
+// is goes by the catalog, or by the name of a track that this doesn't list.
+func (k *kinds) is(track, kind string) bool {
 	if k.latest != k.parsed {
 		k.parse()
 	}
-	if video, listed := k.video[track]; listed {
-		return video
+	if its, listed := k.listed[track]; listed {
+		return its == kind
 	}
-	return strings.HasPrefix(track, "video")
+	return strings.HasPrefix(track, kind)
 }
 
 func (k *kinds) parse() {
-	k.parsed, k.video = k.latest, map[string]bool{}
+	k.parsed, k.listed = k.latest, map[string]string{}
 	_, text, _ := k.latest.Frames[0].Split()
 	if len(text) > maxParsed {
 		return
@@ -38,9 +42,9 @@ func (k *kinds) parse() {
 		return
 	}
 	for name := range c.Audio.Renditions {
-		k.video[name] = false
+		k.listed[name] = "audio"
 	}
 	for name := range c.Video.Renditions {
-		k.video[name] = true
+		k.listed[name] = "video"
 	}
 }
