@@ -171,7 +171,8 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
-		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.usualBudget()-s.lineMargin()-lastCall)) {
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.usualBudget()-s.lineMargin()-lastCall)) ||
+			c == s.active && s.outpaced(now, other, s.output.frames) {
 			return true
 		}
 	}

@@ -119,6 +119,20 @@ func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
 	return c.heard
 }
 
+// outpaced reports whether the active route's copy of the next group, at its pace so far, will lack some of so many frames when the
+// longest grace is over, going by a rival that has finished it. Nothing else shows a slow source that has neither timestamps nor a period yet.
+func (s *Splicer) outpaced(now time.Time, rival *candidate, frames int) bool {
+	c, seq := s.active, s.output.next
+	g := c.hold.Copy(seq)
+	young := s.output.started && !c.report.Steady && now.Sub(s.edge.since) < countLasts
+	if !young || !c.report.Unstamped || rival.source == c.source || rival.done != seq || g == nil || g.Whole || len(g.Frames) < 2 || len(g.Frames) >= frames {
+		return false
+	}
+	ends := g.Born.Add(playTime(c, g) / time.Duration(len(g.Frames)-1) * time.Duration(frames-1))
+	lead := min(max(s.reported(rival, seq).Sub(g.Born), 0), maxSkew)
+	return ends.Sub(rival.doneAt)+lead > playersWait
+}
+
 // playTime returns how far a copy's timestamps have got beyond its first.
 func playTime(c *candidate, g *feed.Copy) time.Duration {
 	return time.Duration(min(float64(g.Reach)/float64(max(c.report.Timescale, 1))*float64(time.Second), float64(forever)))

@@ -77,7 +77,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if cause == causeLate && s.onlyShortOfBudget(now, theirs.Seq, earliest) {
 		return true
 	}
-	if !transient(cause) || !s.output.started || s.nearlyStale(now, earliest) {
+	if !transient(cause) || !s.output.started || s.nearlyStale(now, earliest) || s.outpaced(now, rival, min(len(theirs.Frames), s.output.frames)) {
 		return false
 	}
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
