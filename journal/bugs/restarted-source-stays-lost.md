@@ -12,3 +12,10 @@ It took a standby that had finished earlier, or a source on QUIC.
 **Tests.** `TestEveryRelayTellsALossFromAFinish` in `internal/core/route`; `TestASourceThatIsRestartedQuicklyStillEndsTheChannel` in `internal/core`.
 
 **Cost.** None. A quick restart at another relay or cost still leaves a loss, since it looks like a standby. A fixed name has neither fault.
+
+**What no relay can know.** Two cases give `unavailable` where `ended` would be right. Each looks, message for message, like one in which `ended` would be wrong:
+
+| A source with no fixed name | looks like |
+|---|---|
+| returns at another relay, while its ingress stays dead | a new standby, while the first source is live behind a cut |
+| dies silently, and is back at another relay or cost before its ingress notices | a standby that started just before the first source crashed |

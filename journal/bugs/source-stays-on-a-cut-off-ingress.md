@@ -16,3 +16,6 @@ After two relays are killed for good, sources go on asking their other relays wh
 A source does not look for the viewers of a single relay that is cut off, and a relay that starts during a cut knows of it only if it has no link.
 
 Counting a relay as cut off for a minute, and only with half the mesh lost, was tried first. A tester found that a longer partition took the source from viewers who had it, and that a smaller side stayed dark.
+
+**What no relay can know.** A stock publisher has one connection, and doesn't say whether it has another address. Its relay could only close that connection. But a cut looks the same from there as the death of every relay beyond it,
+and then closing it would darken the only viewers that are left. So it serves its own relay's side.
