@@ -50,6 +50,14 @@ func (k *keeper) settleSides(now time.Time) {
 	if u := find(k.uplinks, (*uplink).isCutOff); u != nil && (k.current == nil || !k.current.works()) {
 		k.turnTo(u, now)
 	}
+	// The mesh changed while the current one was dialled, and its relay has not seen what the first has lost.
+	if c := k.current; c != nil && c.state == uplinkUp && now.Sub(c.confirmed) < linger {
+		if first := find(k.uplinks, func(u *uplink) bool { return u.isCutOff() && u.side == c.side && u.dialled.Before(c.dialled) }); first != nil {
+			k.turnTo(first, now)
+			k.needless[c.relay] = c.side
+			k.remove(c, now)
+		}
+	}
 	for _, u := range slices.Clone(k.uplinks) {
 		beside := func(other *uplink) bool { return other != u && other.works() && other.side == u.side }
 		if u != k.current && u.isCutOff() && slices.ContainsFunc(k.uplinks, beside) {
@@ -81,7 +89,7 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 			// One alone may be behind for a moment on any line, as a new one is by the groups that it sends again.
 			both := now.Sub(earlier(u.behindAt, kept.behindAt)) < behindAfter && !u.behindAt.IsZero() && !kept.behindAt.IsZero()
 			if both || lag >= sideBehindAfter && behind.spokeWithin(behindAfter, now) {
-				k.forgoSmallerSide(u, now)
+				k.forgoSide(u, now)
 			}
 		case !u.leaveBy.IsZero() || !kept.spokeWithin(behindAfter, now):
 		case u.state == uplinkDraining && u.spokeWithin(sideBehindAfter, now):
@@ -96,13 +104,20 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 	}
 }
 
-func (k *keeper) forgoSmallerSide(u *uplink, now time.Time) {
+// forgoSide gives up u's side or the current one: the newer if it has another source, or else the smaller.
+func (k *keeper) forgoSide(u *uplink, now time.Time) {
 	kept := k.current
-	if kept.isCutOff() && u.reach() > kept.reach() {
+	turn := kept.isCutOff() && u.reach() > kept.reach()
+	if kept.dialled.After(u.dialled) {
+		turn = turn || kept.isPreceded()
+	} else {
+		turn = turn && !u.isPreceded()
+	}
+	if turn {
 		kept, u = u, kept
 		k.turnTo(kept, now)
 	}
-	k.p.cfg.Logger.Warn("the line has no room for a copy to each side of the cut; leaving the smaller", "relay", withoutQuery(u.relay))
+	k.p.cfg.Logger.Warn("the line has no room for a copy to each side of the cut; leaving this one", "relay", withoutQuery(u.relay))
 	kept.forgone = append(append(kept.forgone, u.side), u.forgone...)
 	k.remove(u, now)
 }

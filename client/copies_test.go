@@ -143,6 +143,7 @@ func TestAPublisherThatHasUsedASecondRelayIsStillReplaced(t *testing.T) {
 		go w.encode(track, 10)
 		w.until(3 * time.Second)
 		w.relays[0].hub.SetSide("1-west", true)
+		w.relays[1].hub.SetSide("1-east", false)
 		w.until(6 * time.Second)
 		w.relays[0].hub.SetSide("2-all", false)
 		w.until(20 * time.Second)

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ type uplink struct {
 	described map[*Track]bool // its info has been sent since it was last subscribed to
 	isolated  bool            // by its last answer, the relay is cut off from part of the mesh
 	reaches   string          // and this is its side
+	preceded  bool            // that side has a source of the channel that was there first
 	heard     time.Time       // its last notice
 	received  time.Time       // it has what was written until then
 	timing    bool            // the relay takes declarations
@@ -94,7 +96,10 @@ type uplinkEvent struct {
 	err    error
 }
 
-var errNotAsked = errors.New("the relay has not asked for this channel")
+var (
+	errNotAsked = errors.New("the relay has not asked for this channel")
+	errStarting = errors.New("the relay has only just started")
+)
 
 func (u *uplink) report(state uplinkState, err error) {
 	u.tell(uplinkEvent{uplink: u, state: state, err: err})
@@ -146,6 +151,10 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.mu.Lock()
 			u.heard = time.Now()
 			u.mu.Unlock()
+		case lite.NoticePreceded:
+			u.mu.Lock()
+			u.preceded = n.Frames > 0
+			u.mu.Unlock()
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:
@@ -164,6 +173,12 @@ func (u *uplink) lastHeard() time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.heard
+}
+
+func (u *uplink) isPreceded() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.preceded
 }
 
 func (u *uplink) supplying(delta int) {
@@ -222,6 +237,10 @@ func (u *uplink) watch() error {
 			ask = true // only an answer names the side
 		case !needed && slices.Contains(u.served, reaches):
 			next = uplinkNeedless
+		case !needed && reaches == "": // an older relay names none, and is most likely on the same
+			next, reaches = uplinkNeedless, u.served[0]
+		case !needed && strings.HasPrefix(reaches, "0-"):
+			return errStarting
 		case !needed:
 			needed = true
 			close(u.needed)

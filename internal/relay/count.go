@@ -31,3 +31,8 @@ func (e *engine) Furthest(channel string) (media.Seq, bool) {
 	}
 	return media.Seq(min(furthest.At, 1<<61)), slices.ContainsFunc(counts, func(c health.Count) bool { return furthest.Apart(c) > farBehind.Seconds() })
 }
+
+// Preceded implements port.Partners.
+func (e *engine) Preceded(channel, source string) bool {
+	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })
+}

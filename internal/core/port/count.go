@@ -7,3 +7,9 @@ type Counts interface {
 	// Furthest returns the group that a channel's highest count has reached, if another of its sources is far behind that.
 	Furthest(channel string) (media.Seq, bool)
 }
+
+// Partners is an Origin that also knows which other sources are in the relay's reach.
+type Partners interface {
+	// Preceded reports whether a local source's channel has another, which was there before it.
+	Preceded(channel, source string) bool
+}

@@ -229,6 +229,36 @@ func TestRelaysAgreeOnTheirSideOfACut(t *testing.T) {
 	}
 }
 
+func TestARelayThatHasJustStartedIsNoSideOfItsOwn(t *testing.T) {
+	m := start(t, "a-b b-c")
+	m.Host("c").Crash()
+	m.Run(5 * time.Second)
+	m.Host("c").Start()
+	for range 80 {
+		if side := m.at("c").Side(); side != "0-0" && side != m.at("a").Side() {
+			t.Fatalf("at %v its side is %s, and its neighbours' %s", m.Elapsed(), side, m.at("a").Side())
+		}
+		m.Run(50 * time.Millisecond)
+	}
+	if side := m.at("c").Side(); !strings.HasPrefix(side, "3-") {
+		t.Errorf("its side is still %s", side)
+	}
+}
+
+func TestASourceIsPrecededByAnotherThatWasInReachFirst(t *testing.T) {
+	for events, want := range map[string]bool{
+		"publish main@b":                                true,
+		"lose spare@b, publish main@b":                  false, // its own copy does not count
+		"lose spare@b, publish main@b, publish spare@b": false,
+		"publish main@b, lose spare@b":                  false,
+		"lose main@a":                                   false,
+	} {
+		if got := play(t, events).at("b").Preceded("c", "main"); got != want {
+			t.Errorf("%s: b says %v", events, got)
+		}
+	}
+}
+
 func TestARelayThatWasAlwaysAloneIsNotCutOff(t *testing.T) {
 	table := route.New(route.Config{Name: "a", Incarnation: 1})
 	if table.Tick(time.Now()); table.CutOff() {

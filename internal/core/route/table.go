@@ -89,6 +89,7 @@ type Table struct {
 
 	flushDebt time.Time // when the flush allowance is whole again
 	nextTidy  time.Time
+	started   time.Time // the first tick
 	ready     bool
 	stats     Stats
 }
@@ -275,7 +276,9 @@ func (t *Table) SetDraining(now time.Time) {
 
 // Tick lets time pass. Call it every 10 to 50 ms.
 func (t *Table) Tick(now time.Time) {
-	t.now = now
+	if t.now = now; t.started.IsZero() {
+		t.started = now
+	}
 	t.chaseWanted()
 	if !now.Before(t.nextTidy) {
 		t.nextTidy = now.Add(tidyEvery)

@@ -109,13 +109,27 @@ func (t *Table) Conflicts() []string {
 // A partition may last any time, so it goes on counting those until they are back.
 func (t *Table) CutOff() bool { return len(t.unseen) >= 2 || t.wasLinked && !t.Linked() }
 
+// joinWithin is how long a relay that has started takes to link, and the others to tell their sources that it has.
+const joinWithin = 3 * time.Second
+
 // Side names the set of relays in reach, by their number and the sum of their lives. Those on one side of a partition give the same answer.
+// A relay that has just started counts none, since it would pass for a side of its own.
 func (t *Table) Side() string {
 	var count, sum uint64
+	joined := !t.started.IsZero() && t.now.Sub(t.started) >= joinWithin
 	for _, n := range t.nodes {
-		if n.reachable {
+		if joined && n.reachable {
 			count, sum = count+1, sum+uint64(n.id)
 		}
 	}
 	return fmt.Sprintf("%d-%x", count, sum)
+}
+
+// Preceded reports whether a local source's channel has another source in reach, which was there before it.
+// Of two that come together, only one is preceded.
+func (t *Table) Preceded(channel, source string) bool {
+	own := t.self.records.all[sourceKey{channel, source}]
+	return own != nil && slices.ContainsFunc(t.channels[channel].records, func(r *record) bool {
+		return r.source != source && r.listed.Before(own.listed)
+	})
 }

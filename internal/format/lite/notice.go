@@ -44,6 +44,8 @@ const (
 	NoticeCount
 	// NoticeHeard tells a publisher whose probes have stopped coming that its media still does.
 	NoticeHeard
+	// NoticePreceded tells a publisher whether the relay reaches a source of its channel that was there before it: Frames, 1 or 0.
+	NoticePreceded
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
@@ -22,10 +23,10 @@ func (h *Hub) SetSide(name string, cutOff bool) { h.side.Store(&side{name, cutOf
 // sourceAdvice returns the code and the text for the answer to a probe.
 func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
 	v.spoke.Store(int64(time.Since(v.hub.started)))
-	s := v.hub.side.Load()
-	if s == nil || !v.Grant.Publishes() {
+	if !v.Grant.Publishes() {
 		return 0, ""
 	}
+	s := cmp.Or(v.hub.side.Load(), &side{name: "0-0"}) // it has only just started
 	if s.cutOff {
 		code = lite.CodeCutOff
 	}
@@ -38,4 +39,13 @@ func (v *Viewer) Heard() {
 	if now-last >= int64(heardEvery) && v.spoke.CompareAndSwap(last, now) {
 		v.notify(&lite.Notice{Kind: lite.NoticeHeard}, time.Time{}, time.Time{})
 	}
+}
+
+// TellPreceded tells a publisher whether the relay's side has a source of its channel that was there before it.
+func (v *Viewer) TellPreceded(path string, preceded bool) {
+	n := lite.Notice{Kind: lite.NoticePreceded, Path: path}
+	if preceded {
+		n.Frames = 1
+	}
+	v.notify(&n, time.Time{}, time.Time{})
 }
