@@ -349,3 +349,23 @@ func TestShortGroupsCatchUpFromABacklogThatIsNearlyStale(t *testing.T) {
 		}
 	})
 }
+
+// Two quick captions make a track's period seem short, though few groups are waiting.
+func TestAMoverGetsEveryCaptionThatCanArriveInTime(t *testing.T) {
+	for _, rtt := range []time.Duration{40 * ms, 120 * ms, 200 * ms} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, c := r.sinkWith("captions", 50*ms), r.connect(0, false)
+			c.rtt = rtt
+			caption := media.Frame(media.AppendFrame(nil, 0, []byte("words")))
+			for seq, pause := range []time.Duration{time.Second, 50 * ms, 1750 * ms} {
+				sink.Deliver(&media.Group{Seq: media.Seq(seq), Born: time.Now(), Frames: []media.Frame{caption}, Size: len(caption)})
+				sleep(pause)
+			}
+			c.subscribe("captions", lite.Terms{Start: lite.At(0)})
+			sleep(2 * time.Second)
+			if got := c.finished(0); len(got) != 3 {
+				r.Errorf("with a round trip of %v it got %v", rtt, got)
+			}
+		})
+	}
+}

@@ -173,8 +173,10 @@ func (s *subscription) pick(v *view) *media.Group {
 			need = c.pace * float64(g.Size)
 		}
 		// Groups shorter than a round trip catch up only by sharing one, which takes time to spare.
+		// A few can have one each: captions come in bursts that look like such a track.
 		if trip := max(s.rtt, c.confirmed); i < len(groups)-1 && v.period > 0 && v.period < 2*trip {
-			need = max(need, min((creditRounds+2)*trip, s.terms.MaxLatency/2).Seconds())
+			trips := min(len(groups)-i, creditRounds+2)
+			need = max(need, min(time.Duration(trips)*trip, s.terms.MaxLatency/2).Seconds())
 		}
 		if !c.placed && v.wholeAt.Before(s.since) {
 			need = joinSlack.Seconds()
