@@ -131,7 +131,9 @@ func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 			if slices.Index(listed, value) < i {
 				continue // what is left may be its first mention
 			}
-			if slices.Contains(valuesOf(after, revokedKey), value) {
+			// What is left may also be the start of an earlier entry, as user-1 is of user-12.
+			stump := bytes.HasSuffix(m.text, []byte(value)) && slices.ContainsFunc(listed[:i], func(e string) bool { return strings.HasPrefix(e, value) })
+			if !stump && slices.Contains(valuesOf(after, revokedKey), value) {
 				break
 			}
 			for id := range auth.RevokedIDs([]string{value}) {

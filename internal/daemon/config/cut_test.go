@@ -70,6 +70,17 @@ func TestARevocationThatIsListedTwiceVouchesForNothingBetween(t *testing.T) {
 	}
 }
 
+func TestARevocationThatIsCutShortDoesNotPassForALaterOne(t *testing.T) {
+	inForce := mustParse(t, orders[3]+"    - FIR\n")
+	half, _, _ := strings.Cut(orders[3], "ST\n")
+	if mustParse(t, half).CheckWhole(inForce, "a") == nil {
+		t.Errorf("taken:\n%s", half)
+	}
+	if err := mustParse(t, half+"\n").CheckWhole(inForce, "a"); err != nil {
+		t.Errorf("with its line ended: %v", err)
+	}
+}
+
 func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 	dropC := []string{"  c: {address: 'c:1'}\n", "", "  - between: [b, c]\n  - between: [a, c]\n", ""}
 	for name, c := range map[string]struct {
