@@ -72,7 +72,7 @@ func TestKeyframesOnTheClockCostNoGroupAtAFractionalRate(t *testing.T) {
 // x264 makes a keyframe of a scene cut, and then of the forced picture beside it too.
 func TestASceneCutBesideABoundaryCostsNoPicture(t *testing.T) {
 	for _, frame := range []int64{5005, 4800, 4004, 2400, 2002, 2000} {
-		for _, phase := range []int64{0, 10, 21, 700} {
+		for _, phase := range []int64{0, 10, 20, 21, 40, 700} {
 			for _, away := range []int{-2, -1, 1} {
 				t.Run(fmt.Sprintf("%d ticks, %d ms, %d pictures away", frame, phase, away), func(t *testing.T) {
 					track := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}
@@ -93,6 +93,25 @@ func TestASceneCutBesideABoundaryCostsNoPicture(t *testing.T) {
 						t.Errorf("%d pictures of %d, and groups %v are missing", got, forced[60], video.lacks(60))
 					}
 				})
+			}
+		}
+	}
+}
+
+// If it waited for the next keyframe, the input's last group would be lost.
+func TestAGroupWhoseSecondPictureIsASceneCutEndsAtItsLastPicture(t *testing.T) {
+	for _, perGroup := range []int64{48, 50, 60, 120} {
+		for _, phase := range []int64{0, 10, 40, 700} {
+			track := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}
+			frame := 240_000 / perGroup
+			var samples []fmp4.Sample
+			for n := range 5 * perGroup {
+				key := n%perGroup == 0 || n == 4*perGroup+1
+				samples = append(samples, fmp4.Sample{Track: track, DTS: (1_000_000+phase)*120 + n*frame, Duration: uint32(frame), Key: key})
+			}
+			video := cutPictures(t, slices.Collect(slices.Chunk(samples, 1)))
+			if got := len(slices.Concat(video.groups...)); got != len(samples) {
+				t.Errorf("%d pictures a group, %d ms after the clock: %d of %d were published", perGroup, phase, got, len(samples))
 			}
 		}
 	}

@@ -89,6 +89,7 @@ type track struct {
 
 	open     bool
 	adjacent bool  // the last sample finished a group
+	punctual bool  // the latest group began a whole group after the one before, so not at a scene cut
 	seq      int64 // of the latest group
 	start    time.Duration
 	startDTS time.Duration
@@ -176,6 +177,9 @@ func (t *track) early() time.Duration {
 	}
 	return slack
 }
+
+// even reports whether the track's pictures are evenly spaced.
+func (t *track) even() bool { return t.early() == slack && t.changes[0]+t.changes[1] < variableChanges }
 
 // gap is how long after a boundary the track's first frame may come.
 func (t *track) gap(length time.Duration) time.Duration {
@@ -301,10 +305,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		if t.open && seq > t.seq+1 {
 			t.abort() // its end was lost with the groups between
 		}
+		t.punctual = t.seq >= 0 && seq == t.seq+1 && t.even() && pts-t.start > c.length-t.frame/2
 		if err := t.begin(seq, s); err != nil {
 			return err
 		}
-	case s.Key && seq == t.seq && t.open && off.Abs() <= tol && t.predicts:
+	case s.Key && seq == t.seq && t.open && off.Abs() <= tol && t.predicts && !t.punctual:
 		// The keyframe before may have been a scene cut, and then the group lasts its length from this one.
 		t.start, t.startDTS = pts, s.Track.Time(s.DTS)
 		if t == c.lead && c.backed {
@@ -346,7 +351,7 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 // as at 29.97 a second, each group is a part of a frame too long or too short. Keyframes that stay on the clock need no help.
 func (c *Cutter) follows(t *track, pts, off time.Duration) bool {
 	excess := pts - t.start - c.length
-	if t.early() != slack || t.changes[0]+t.changes[1] >= variableChanges || excess.Abs() > t.frame-time.Millisecond ||
+	if !t.even() || excess.Abs() > t.frame-time.Millisecond ||
 		c.grid.start%c.length == 0 && off <= t.frame+rounding {
 		return false
 	}
