@@ -11,5 +11,5 @@
 **Tests.** `TestTheRecipesPublishNoGroupThatLostADatagram` and `TestAReceiverDropsTheGroupsThatItsFeedDamaged` in `internal/clients/grouping`.
 
 **Cost.** A pipeline that was copied from the old recipes has to be edited. ffmpeg cannot tell where a picture in MPEG-TS ends, so it also drops the one before a loss that begins exactly between two,
-and the one before a splice that resets the continuity counters unmarked: 20 segments joined end to end lost 18 pictures of 1,000, and none with `+initial_discontinuity` at the sender.
+and the one before [a splice that resets the continuity counters unmarked](unmarked-splice-costs-a-picture.md).
 A dropped picture that leaves no trace [can still pass](group-that-lost-pictures-is-published-as-whole.md) without `--frame-rate constant`.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -72,6 +73,26 @@ func TestTheRecipesPublishNoGroupThatLostADatagram(t *testing.T) {
 	if tracks := receiveTS(t, input, "COPY"); !slices.Equal(tracks[0].lacks(4), []uint64{2}) || len(tracks[1].lacks(4)) > 0 {
 		t.Errorf("the picture lacks groups %v, and the sound %v", tracks[0].lacks(4), tracks[1].lacks(4))
 	}
+}
+
+// Each segment's continuity counters start at 0, which ffmpeg takes for a loss within the picture before.
+func TestTheRecipesLoseNoPictureAtASplice(t *testing.T) {
+	pictures := func(t *testing.T, options string) {
+		var input []byte
+		for from := 1000.0; from < 1010; from += 2 {
+			input = append(input, feed(t, "96x64", 2, from, "-c:a mp2 -f mpegts "+options)...)
+		}
+		if video := receiveTS(t, input, "COPY")[0]; len(video.groups) < 4 {
+			t.Errorf("only %d groups were made", len(video.groups))
+		} else if got := len(slices.Concat(video.groups[:4]...)); got != 200 {
+			t.Errorf("four groups have %d pictures of 200", got)
+		}
+	}
+	t.Run("marked", func(t *testing.T) { pictures(t, "-mpegts_flags +initial_discontinuity") })
+	t.Run("unmarked", func(t *testing.T) {
+		knownbug.Always(t, `four groups have 19\d pictures of 200`)
+		pictures(t, "")
+	})
 }
 
 func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
