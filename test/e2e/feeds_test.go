@@ -125,7 +125,8 @@ func TestWatchPlaysOnWhenTheEncoderSendsAnotherHeader(t *testing.T) {
 	s := newStudio(t)
 	part := func(from int, sound string) string {
 		cmd := ffmpegtest.Command(t, testCard+encode+fmt.Sprintf("-tune zerolatency -t 4 %s -output_ts_offset %d ", sound, from)+ffmpegtest.Recipe(t, "MP4")+"-")
-		return "'" + strings.Join(cmd.Args, "' '") + "'"
+		// Each starts by the clock. One after another, their starts and exits would add up to a source that is late.
+		return fmt.Sprintf(" <(sleep %d; exec '%s')", from-100000, strings.Join(cmd.Args, "' '"))
 	}
 	path := filepath.Join(t.TempDir(), "watched.mp4")
 	file, err := os.Create(path)
@@ -136,7 +137,7 @@ func TestWatchPlaysOnWhenTheEncoderSendsAnotherHeader(t *testing.T) {
 	cmd := s.Command("watch", "--relay", s.Relay("edge").URL(), "tv")
 	cmd.Stdout = file
 	watch := s.Exec("watch", cmd)
-	s.pipe("main", 0, exec.Command("sh", "-c", part(100000, "-ac 6")+";"+part(100004, "-ac 2 -ar 44100")+";"+part(100008, "-ac 2 -ar 44100")))
+	s.pipe("main", 0, exec.Command("bash", "-c", "exec cat"+part(100000, "-ac 6")+part(100004, "-ac 2 -ar 44100")+part(100008, "-ac 2 -ar 44100")))
 	awaitOutput(t, watch, `format has changed.*44100`)
 	s.groupsOf("audio")() // by then it has written the group that it logged
 	if err := watch.Stop(meshtest.Context(t)); err != nil {
