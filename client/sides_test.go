@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/session"
 )
 
@@ -63,4 +65,19 @@ func TestAPublisherStaysWhenAnotherOfItsRelaysStarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The channel has no other source, and its only viewer is at the relay that is cut off.
+func TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone(t *testing.T) {
+	knownbug.Always(t, `the viewer's relay lacks groups \[\d`)
+	inWorld(t, 2, func(w *world) {
+		w.publishOverLine(1500)
+		w.view(client.WatcherConfig{}, "video", client.SubscribeOptions{})
+		w.until(10 * time.Second)
+		w.relays[0].hub.SetSide("1-west", true)
+		w.relays[1].hub.SetSide("2-east", false)
+		if late := w.lateGroups(4, 9, w.relays[0]); len(late) > 0 {
+			t.Errorf("the viewer's relay lacks groups %v", late)
+		}
+	})
 }
