@@ -34,6 +34,9 @@ func (s *subscription) judge(v *view) {
 			return
 		}
 		s.track.hub.skipped.Add(s.track.hub.directory.outages.tell(s.track.key, budget, time.Now()))
+		if s.joining {
+			s.viewer.pauseWait(s.track.key, s.wanted)
+		}
 		s.fail(lite.CodeUnavailable, v.detail)
 	case v.condition == port.TooLong:
 		// The core says nothing more if a larger budget is still too short.

@@ -28,7 +28,7 @@ var errTooSlow = errors.New("the viewer's line is too slow for this track")
 // cursor is how far a subscription has got.
 type cursor struct {
 	next   media.Seq // the lowest number that may still be sent
-	placed bool      // false until next means something: a joiner starts at the newest group
+	placed bool      // false until next means something: see joinAt
 
 	opened  lite.Bound // the last group that had a stream
 	awaited lite.Bound // the one after the last that was finished, or the first that was asked for
@@ -157,7 +157,7 @@ func (s *subscription) pick(v *view) *media.Group {
 		return nil
 	}
 	if !c.placed {
-		groups = groups[len(groups)-1:]
+		groups = s.joinAt(groups, v)
 	}
 	now := time.Now()
 	for i, g := range groups {

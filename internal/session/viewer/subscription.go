@@ -52,6 +52,7 @@ type subscription struct {
 	hold        hold
 	terms       lite.Terms
 	epoch       uint64
+	wanted      time.Time // it first asked for the track, perhaps in an earlier request
 	since       time.Time // it subscribed, or last had a group to send
 	served      time.Time // it subscribed, or last had a group finished
 	rtt         time.Duration
@@ -88,7 +89,7 @@ type subscription struct {
 func newSubscription(v *Viewer, held hold, control transport.Stream, m lite.Subscribe) *subscription {
 	s := &subscription{
 		viewer: v, track: held.track, control: control, id: m.ID, path: m.Path,
-		joining: true, hold: held, epoch: held.look().epoch, since: time.Now(), served: time.Now(),
+		joining: true, hold: held, epoch: held.look().epoch, since: time.Now(), served: time.Now(), wanted: v.resumeWait(held.key),
 	}
 	switch {
 	case v.Stream || held.isState:

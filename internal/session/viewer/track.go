@@ -58,6 +58,7 @@ type view struct {
 	epoch     uint64        // rises when the numbering changes
 
 	period       time.Duration // of the groups; 0 until it is known
+	steady       bool          // they keep to it
 	unstamped    bool          // the latest one's frames bear their arrival times
 	wholeAt      time.Time     // when the latest group came
 	usuallyWhole time.Time     // and when it would have come without a fault, if that is earlier
@@ -210,7 +211,7 @@ func (t *track) Deliver(g *media.Group) {
 		t.rhythm.observe(g, previous, t.source.Period, v.info, now)
 		v.wholeAt, v.period, v.due, v.rate = now, t.rhythm.period, t.rhythm.due, t.rhythm.rate
 		t.period.Store(int64(v.period))
-		v.unstamped = t.source.Unstamped
+		v.steady, v.unstamped = t.source.Steady, t.source.Unstamped
 		v.groups = append(t.dropOld(now, v.groups), g)
 		t.noteGap(v.groups, previous)
 	})

@@ -76,6 +76,7 @@ type Viewer struct {
 
 	keptSeats sync.Map   // of *keptSeat, by trackKey
 	loser     room.Loser // guarded by the meter
+	waits     waits
 
 	guesser   guesser       // guarded by Hub.mu
 	listeners []*listener   // guarded by Directory.mu
@@ -203,7 +204,8 @@ func (v *Viewer) awaitInfo(m lite.TrackRequest) (media.Info, lite.Code) {
 		return media.Info{}, code
 	}
 	defer held.release()
-	asked := time.Now()
+	asked, wanted := time.Now(), v.resumeWait(held.key)
+	defer v.pauseWait(held.key, wanted)
 	timeout := time.NewTimer(infoTimeout)
 	defer timeout.Stop()
 	for {

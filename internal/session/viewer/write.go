@@ -48,6 +48,9 @@ func (s *subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 		s.markFirst(seq)
 		s.dropBefore(seq)
 		c.opened = lite.At(seq)
+		if s.joining {
+			s.viewer.endWait(s.track.key)
+		}
 		s.joining, s.since = false, time.Now()
 		c.placed, c.next, c.seq = true, seq, seq
 		stream, err := s.open(deadline)

@@ -1,0 +1,74 @@
+package viewer
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A joiner starts at the newest group. But one who was waiting for a track, such as captions, must not miss
+// the start of a burst, and its wait can span several requests: stock clients subscribe only once they
+// have the track's info, which comes with its first group, and any client asks again after `unavailable`.
+
+// sameWait is how soon after one request another goes on with its wait.
+const sameWait = 2 * time.Second
+
+// waits remembers since when a session has wanted the tracks that it is about to ask for again.
+type waits struct {
+	mu     sync.Mutex
+	first  time.Time // its first request for a track
+	tracks map[trackKey]wait
+}
+
+type wait struct{ since, paused time.Time }
+
+// pauseWait notes that a request has ended without a group.
+func (v *Viewer) pauseWait(key trackKey, since time.Time) {
+	w, now := &v.waits, time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tracks == nil {
+		w.tracks = map[trackKey]wait{}
+	}
+	maps.DeleteFunc(w.tracks, func(_ trackKey, old wait) bool { return now.Sub(old.paused) > sameWait })
+	w.tracks[key] = wait{since, now}
+}
+
+// resumeWait returns since when the session has wanted a track that it asks for now.
+func (v *Viewer) resumeWait(key trackKey) time.Time {
+	w, now := &v.waits, time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.first.IsZero() {
+		w.first = now
+	}
+	switch last, ok := w.tracks[key]; {
+	case ok && now.Sub(last.paused) <= sameWait:
+		return last.since
+	case v.Mover && now.Sub(w.first) <= sameWait: // it waited at another relay, which may have failed that long ago
+		return now.Add(-room.ResumeWithin)
+	}
+	return now
+}
+
+// endWait follows a track's first group.
+func (v *Viewer) endWait(key trackKey) {
+	w := &v.waits
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if delete(w.tracks, key); len(w.tracks) == 0 {
+		w.tracks = nil
+	}
+}
+
+// joinAt returns the groups from a joiner's first on. A track that keeps time, or has large groups, is always joined at the newest.
+func (s *subscription) joinAt(groups []*media.Group, v *view) []*media.Group {
+	i := len(groups) - 1
+	for !v.steady && i > 0 && groups[i-1].Size <= smallGroup && !groups[i-1].Born.Before(s.wanted) {
+		i--
+	}
+	return groups[i:]
+}

@@ -1,0 +1,78 @@
+package viewer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst(t *testing.T) {
+	const rtt = 120 * ms
+	burst := func(sink port.Sink) {
+		caption := media.Frame(media.AppendFrame(nil, 0, []byte("words")))
+		for seq := range media.Seq(3) {
+			sink.Deliver(&media.Group{Seq: seq + 1, Born: time.Now(), Frames: []media.Frame{caption}, Size: len(caption)})
+		}
+		sleep(rtt)
+	}
+	askInfo := func(c *client) {
+		c.TrackInfo(&stream{client: c}, lite.TrackRequest{Path: "news", Track: "captions"})
+	}
+	all, newest := []media.Seq{1, 2, 3}, []media.Seq{3}
+	for name, c := range map[string]struct {
+		mover  bool
+		period time.Duration
+		before func(*client, port.Sink) // it subscribes
+		want   []media.Seq
+	}{
+		"it asked for the info": {want: all, before: func(c *client, sink port.Sink) {
+			askInfo(c)
+			burst(sink)
+		}},
+		"it was told unavailable": {want: all, before: func(c *client, sink port.Sink) {
+			sink.Signal(port.Unavailable, "")
+			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 9, Path: "news", Track: "captions"})
+			sleep(3*time.Second + rtt)
+			sink.Signal(port.Flowing, "")
+			burst(sink)
+		}},
+		"it waited at another relay": {mover: true, want: all, before: func(_ *client, sink port.Sink) { burst(sink) }},
+		"it did not wait":            {want: newest, before: func(_ *client, sink port.Sink) { burst(sink) }},
+		"it had given up": {want: newest, before: func(c *client, sink port.Sink) {
+			askInfo(c)
+			sleep(3 * time.Second)
+			burst(sink)
+		}},
+		"it has had them": {want: newest, before: func(c *client, sink port.Sink) {
+			askInfo(c)
+			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 9, Path: "news", Track: "captions"})
+			burst(sink)
+			sleep(time.Second)
+		}},
+		"it moved long ago": {mover: true, want: newest, before: func(c *client, sink port.Sink) {
+			askInfo(c)
+			sleep(3 * time.Second)
+			burst(sink)
+		}},
+		"the track keeps time": {period: 20 * ms, want: newest, before: func(c *client, sink port.Sink) {
+			askInfo(c)
+			burst(sink)
+		}},
+	} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, client := r.sinkWith("captions", c.period), r.connectAs(0, viewer.Config{Mover: c.mover})
+			client.rtt = rtt
+			c.before(client, sink)
+			client.subscribe("captions", lite.Terms{})
+			sleep(2 * time.Second)
+			if got := client.finished(0); !slices.Equal(got, c.want) {
+				r.Errorf("%s: it got %v, want %v", name, got, c.want)
+			}
+		})
+	}
+}
