@@ -131,8 +131,8 @@ func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 			if slices.Index(listed, value) < i {
 				continue // what is left may be its first mention
 			}
-			// What is left may also be the start of an earlier entry, as user-1 is of user-12.
-			stump := bytes.HasSuffix(m.text, []byte(value)) && slices.ContainsFunc(listed[:i], func(e string) bool { return strings.HasPrefix(e, value) })
+			// Or the start of another entry: a new user-12 if it is user-1, or an earlier one of several lines.
+			stump := bytes.HasSuffix(m.text, []byte(value)) || slices.ContainsFunc(listed[:i], func(e string) bool { return strings.HasPrefix(e, value+" ") })
 			if !stump && slices.Contains(valuesOf(after, revokedKey), value) {
 				break
 			}

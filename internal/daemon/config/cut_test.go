@@ -81,6 +81,18 @@ func TestARevocationThatIsCutShortDoesNotPassForALaterOne(t *testing.T) {
 	}
 }
 
+func TestTheStartOfANewOrFoldedRevocationDoesNotPassForALaterOne(t *testing.T) {
+	head, _, _ := strings.Cut(orders[3], "    - FIRST")
+	for inForce, half := range map[string]string{
+		"    - FIRST\n    - user-1\n":               "    - user-1", // of user-12, which is being added in front
+		"    - user-1\n      FIRST\n    - user-1\n": "    - user-1\n",
+	} {
+		if mustParse(t, head+half).CheckWhole(mustParse(t, head+inForce), "a") == nil {
+			t.Errorf("%q was taken in place of %q", half, inForce)
+		}
+	}
+}
+
 func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 	dropC := []string{"  c: {address: 'c:1'}\n", "", "  - between: [b, c]\n  - between: [a, c]\n", ""}
 	for name, c := range map[string]struct {
