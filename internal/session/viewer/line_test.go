@@ -156,8 +156,8 @@ func TestJoinerOnATightLineLosesNoGroupThatItCouldHaveHad(t *testing.T) {
 		sink, c := r.sink("video"), r.connect(1.2, false)
 		play(sink, 0, 0)
 		time.AfterFunc(1500*ms, func() {
-			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 1, Path: "news", Track: "video"})
 			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 1, Path: "news", Track: "video"})
 		})
 		play(sink, 1, 3)
 		sleep(period)
