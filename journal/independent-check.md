@@ -40,10 +40,10 @@ breaches of each promise, and five flawed groups.
 | P5 | No loops, dead routes or oscillation | `/routes` of each relay four times a second; at most three changes of source between faults. A takeover within a group would show under P1. |
 | | Every relay knows a declared source's health | In those samples, one with a track that has been silent for 8 s is not `working`, and one that has been on time for 8 s is neither `stalled` nor `contradicted`. |
 
-A finding about time is void if the recorder's own timers or readers ran 100 ms late near it. So is one about a stock viewer's order on QUIC.
+A finding about time is void if the recorder's own timers or readers ran 100 ms late near it.
 
 Not checked: HLS, the browser library, tokens, lines under four times the bitrate, loss on TCP, a full network, real bitrates under a crowd, wrong wall clocks, loops
-briefer than a sample, the order of groups that a stock viewer on QUIC finishes within 100 ms, and the targets. A skip or a freeze that P2
+briefer than a sample, and the targets. A skip or a freeze that P2
 allows is printed, as `target`. A stock viewer on QUIC whose relay was down for over 5 s is owed nothing on that connection for 6 s more.
 
 The documents promise more than those five. This says where each claim is tested.
@@ -55,7 +55,7 @@ The documents promise more than those five. This says where each claim is tested
 | A relay with room admits newcomers and movers; its own pause is no load | deployment, moq-lite | `TestCrowds` |
 | A full relay refuses before the key exchange, by purpose, and never a source; a draining one says that it drains | deployment | `internal/transport`'s tests; `survivor-is-too-small`, `chain-drains` |
 | Advice to move comes when a group is due, and is taken back | moq-lite | `edge-is-cut-off`, for its effect on viewers; `client`'s tests |
-| Groups finish in order on the wire | moq-lite | Exactly on QMux, by the rank of each FIN. On QUIC with loss, only in drills. |
+| Groups finish in order on the wire | moq-lite | Exactly: on QMux by the rank of each FIN, and on QUIC by the packet that made each group whole. |
 | Hedges are rationed; ages keep a margin for a source not yet seen | architecture | The simulator, `faults/tight-links.yaml`; here only through P2 and P3 |
 | Memory and goroutines don't grow | drills | `scenarios/soak.yaml` |
 | A drain, a rolling restart, or a change of the mesh file or credentials costs nothing | deployment | `test/e2e`, `rolling-restart.yaml` |

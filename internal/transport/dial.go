@@ -63,6 +63,8 @@ type Dialer struct {
 	// StockWindows advertises the small QMux flow-control windows of the stock
 	// browser client.
 	StockWindows bool
+	// RankFinishes gives streams on QUIC a FinishRank, which is too costly for any but a check.
+	RankFinishes bool
 	// NetDial makes the connections for tls, ws and wss. Nil uses net.Dialer.
 	NetDial func(ctx context.Context, network, addr string) (net.Conn, error)
 
@@ -252,6 +254,9 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 		// those packets correct a round trip that a slow handshake overstated.
 		conf.MaxIdleTimeout, conf.KeepAlivePeriod = stockIdle, stockIdle/2
 		conf.RequireStreamCreditRelease = t.url.Scheme == "https"
+	}
+	if d.RankFinishes {
+		conf.Tracer = quicmux.RankFinishes
 	}
 	addrs, err := resolve(ctx, t.addr)
 	if err != nil {

@@ -172,12 +172,7 @@ func (c *hearing) order() {
 			continue
 		}
 		if n := len(c.groups); n > 0 && e.Seq <= c.groups[n-1].Seq {
-			find := c.find
-			// QUIC doesn't tell the order of the wire, so the recorder's own is all there is.
-			if c.w.Stock && slices.Contains(udpSchemes, c.w.Scheme) && !slices.ContainsFunc(c.groups, func(o Event) bool { return o.Seq == e.Seq }) {
-				find = c.findTimed
-			}
-			find("P1", e.At, "group %d after %d", e.Seq, c.groups[n-1].Seq)
+			c.find("P1", e.At, "group %d after %d", e.Seq, c.groups[n-1].Seq)
 		}
 		c.groups = append(c.groups, e)
 	}

@@ -99,7 +99,7 @@ type Event struct {
 	Life   int // index in Record.Lives
 	Slot   int
 	Relay  string // that delivered it
-	Rank   uint64 // of its end on the wire, if the transport tells
+	Rank   uint64 // of its end on the wire, for a stock viewer
 	Flaw   string // what is wrong with its frames
 }
 

@@ -213,27 +213,23 @@ func (s *stockViewer) group(stream transport.RecvStream) {
 	var watch *Watch
 	s.locked(func() { watch = s.watches[header.Subscription] })
 	e := inspect(watch.Track, frames)
-	e.Seq, e.Relay = uint64(header.Seq), watch.Relays[0]
-	if ranked, ok := stream.(interface{ FinishRank() uint64 }); ok {
-		e.Rank = ranked.FinishRank()
-	}
+	e.Seq, e.Relay, e.Rank = uint64(header.Seq), watch.Relays[0], stream.FinishRank()
 	s.note(watch, at, e)
 }
 
-// sortBursts puts a stock viewer's groups in the order of the wire. QUIC doesn't
-// tell it, so there groups that finished within 100 ms count as in order.
-// It returns the times in which a known order shows that a reader was later than that.
+// sortBursts puts a stock viewer's groups in the order of the wire. Those that one QUIC packet finished count as in order.
+// It returns the times in which that order shows that a reader was over 100 ms late.
 func sortBursts(events []Event) (late []Span) {
 	// Readers take the time first, and then queue to write it down.
 	slices.SortStableFunc(events, func(a, b Event) int { return int(a.At - b.At) })
 	for i := range events {
 		for j := i; j > 0; j-- {
 			a, b := events[j-1], events[j]
-			swapped := a.Rank > b.Rank || a.Rank == 0 && a.Seq > b.Seq && (b.At-a.At).Abs() <= tolerance
+			swapped := a.Rank > b.Rank || a.Rank == b.Rank && a.Seq > b.Seq
 			if a.Signal != "" || b.Signal != "" || !swapped {
 				break
 			}
-			if a.Rank > 0 && b.At-a.At > tolerance {
+			if b.At-a.At > tolerance {
 				late = append(late, Span{a.At, b.At})
 			}
 			events[j-1], events[j] = b, a

@@ -3,6 +3,7 @@ package promises
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestAHiccupExcusesOnlyWhatHappensNearIt(t *testing.T) {
@@ -47,6 +48,24 @@ func TestAVoidRunFailsAFullCheck(t *testing.T) {
 		v := &verdict{TB: t}
 		if report(v, "planted", &Record{}, []Finding{{Promise: "P2", Void: true}}); v.failed != full {
 			t.Errorf("with -faults=%v, failed is %v", full, v.failed)
+		}
+	}
+}
+
+func TestAStockViewersOrderIsThatOfTheWire(t *testing.T) {
+	for name, c := range map[string]struct {
+		ranks  [2]uint64     // of groups 1 and 2
+		late   time.Duration // how long after the second the first was read
+		sorted bool
+	}{
+		"a late reader":         {[2]uint64{7, 8}, 700 * time.Millisecond, true},
+		"one packet":            {[2]uint64{7, 7}, time.Millisecond, true},
+		"swapped by an instant": {[2]uint64{8, 7}, time.Millisecond, false},
+		"swapped, read in turn": {[2]uint64{8, 7}, -time.Millisecond, false},
+	} {
+		events := []Event{{Seq: 1, Rank: c.ranks[0], At: sec + c.late}, {Seq: 2, Rank: c.ranks[1], At: sec}}
+		if late := sortBursts(events); (events[0].Seq == 1) != c.sorted || len(late) > 0 != (c.late > tolerance) {
+			t.Errorf("%s: %+v, late in %v", name, events, late)
 		}
 	}
 }

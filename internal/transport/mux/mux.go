@@ -161,7 +161,8 @@ type RecvStream interface {
 	// session. A relay otherwise stops reading a session while a stream's reader lags.
 	Postpone()
 	// FinishRank is the place of the stream's FIN among those that the session has
-	// received, from 1. It is 0 before the FIN, and on QUIC, where it is not known.
+	// received, from 1. It is 0 before the FIN. On QUIC it is 0 unless the dialer asked for
+	// ranks, and streams that one packet finished share theirs.
 	FinishRank() uint64
 	// Stop discards what is unread, asks the peer to reset its side, and fails a
 	// Read in progress. It may be called at any time, and does not block.

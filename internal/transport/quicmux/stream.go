@@ -34,6 +34,7 @@ type (
 		io.Reader
 		SetReadDeadline(t time.Time) error
 		CancelRead(code C)
+		StreamID() quic.StreamID
 	}
 	bothSides[C code] interface {
 		sendSide[C]
@@ -366,7 +367,12 @@ func (r *receiver[C]) WhenReadable(f func()) {
 // Postpone does nothing: no stream holds up another.
 func (r *receiver[C]) Postpone() {}
 
-func (r *receiver[C]) FinishRank() uint64 { return 0 }
+func (r *receiver[C]) FinishRank() uint64 {
+	if r.err != io.EOF { //nolint:errorlint // only a bare EOF is a FIN
+		return 0
+	}
+	return r.session.finishRank(r.str.StreamID())
+}
 
 func (r *receiver[C]) SetReadDeadline(t time.Time) error { return r.str.SetReadDeadline(t) }
 
