@@ -8,7 +8,7 @@ About 2 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4. Most of tho
 - The source sends a whole group at once, or one or two frames a second. The last of it then needs most of a period on the link, and a relay that has just started holds 500 ms of the budget back. Backlogs also show late in so few frames.
   A frame's own time on the line is not seen as a backlog at all, so hedges go on sharing the link, and such a track can lose most of its groups for good.
 - A joiner, or a link that has come back, is sent an old group first, which turns out to be too late.
-- Two edges behind the link take different sources. They agree on one only once groups are shed.
+- Two edges behind the link take different sources. Unless [one is joining](joiner-makes-another-edge-skip-on-a-narrow-link.md), they agree on one only once groups are shed.
 - The active path is too slow as well, and the search for another keeps starting copies on the narrow one.
 
 **Cause.** The standby's copy needs 1.82 s of such a link, and can be asked for only once the fault shows: after 0.2 s for a stall, and 1.1 s for a source that slows.

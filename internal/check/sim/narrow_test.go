@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,5 +186,64 @@ func TestMostSeedsWithANarrowLinkPass(t *testing.T) {
 	}
 	if len(failed) > 5 {
 		t.Errorf("these fail with -narrow: %v", failed)
+	}
+}
+
+// secondEdge joins behind a narrow link while the first is on the standby, and the better source is back.
+func secondEdge(percent int, join time.Duration) string {
+	return fmt.Sprintf(`
+duration: 60s
+mesh: {links: [{between: [edge, near, gateway, a], rtt: 20ms}, {between: [gateway, b], rtt: 20ms}, {between: [second, near], rtt: 20ms}]}
+channels:
+  - {path: news/one, bitrate: 1Mbit, frames: 50, keyframe: 1, sources: [{name: main, at: [a]}, {name: spare, at: [b], cost: 100, skew: 160ms}]}
+viewers: [{at: [edge], join: 1s}, {at: [second], join: %v}]
+faults:
+  - {do: slow, links: [[near, gateway]], rate: %dkbit, at: 6s}
+  - {do: kill, sources: {name: main}, at: 14.9s, for: 4.1s}`, join, 10*percent)
+}
+
+func TestAJoinerTakesTheSourceThatCrossesANarrowLinkAlready(t *testing.T) {
+	for _, percent := range []int{115, 145, 175} {
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			t.Parallel()
+			for _, join := range []time.Duration{25 * time.Second, 25400 * ms, 25950 * ms} {
+				pass(t, secondEdge(percent, join))
+			}
+		})
+	}
+}
+
+// The first edge's copy has its fair share of the link, and so no backlog by which the joiner could know of it.
+func TestAJoinerSkipsNothingBehindALinkOfNearlyTwoCopies(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P2 at .*viewer 1 .*skipped with no failover`)
+	if r, err := Run("joiner", secondEdge(198, 25500*ms), nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+func TestADipOfAWideLinkSlowsNoLaterFailover(t *testing.T) {
+	for _, link := range []string{"edge, near", "near, gateway"} {
+		t.Run(link, func(t *testing.T) {
+			t.Parallel()
+			for _, at := range []time.Duration{22100 * ms, 22600 * ms, 23100 * ms} {
+				hit := func(rate string) float64 {
+					r := pass(t, fmt.Sprintf(`
+duration: 40s
+mesh: {links: [{between: [edge, near, gateway, a], rtt: 20ms}, {between: [gateway, b], rtt: 20ms}]}
+channels:
+  - {path: news/one, bitrate: 1Mbit, frames: 50, keyframe: 3, sources: [{name: main, at: [a]}, {name: spare, at: [b], cost: 100, skew: 100ms}]}
+viewers: [{at: [edge], join: 1s}]
+faults:
+  - {do: slow, links: [[%s]], rate: %s, at: 8.2s, for: 1500ms}
+  - {%s, at: %v}`, link, rate, sourceSlows, at))
+					hits := judge.Verdict(r.Plan, r.Record).Hits
+					return hits[slices.IndexFunc(hits, func(h judge.Hit) bool { return h.Fault == "slow (line 9)" })].Max
+				}
+				if usual, dipped := hit("100Mbit"), hit("500kbit"); dipped > usual+50 {
+					t.Errorf("a source that slows at %v costs %.0f ms, but %.0f ms after a dip", at, usual, dipped)
+				}
+			}
+		})
 	}
 }

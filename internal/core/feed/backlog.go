@@ -23,6 +23,8 @@ const (
 
 	// It is none if they come at this many times the bitrate, which leaves room for a second copy.
 	roomyCopies = 2.5
+	// A backlog that drains faster still, by this much of the track, shows that the whole path has such room.
+	surgeProof = 200 * time.Millisecond
 
 	// The rate is the better of two, each taken over one to two of these. The
 	// short one sees a link recover, and the long one overlooks another feed's burst.
@@ -52,6 +54,10 @@ type backlog struct {
 	own         int     // of its own frames
 	roomy       bool    // they wait, but come so fast that it is no backlog
 	short, long window
+
+	frameAt time.Time     // of the latest frame
+	surplus time.Duration // of the track, that has drained beyond roomyCopies
+	surged  time.Time     // when that was last proof of room
 
 	lastSize, lastFrames int       // of the latest whole group,
 	lastAt               time.Time // and when that came
@@ -105,6 +111,7 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 	if c != nil && b.omit.Has(c.Seq) {
 		b.held += size
 	}
+	f.noteSurge(now, size)
 	b.arrived, b.came, b.own = now, f.link.came, b.own+size
 	switch here := (sample{now, b.bytes, b.own}); {
 	case wait < leastWait:
@@ -128,6 +135,24 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 	}
 	f.publish()
 }
+
+// noteSurge takes a frame's size. An idle link may let a burst through, however narrow it is, and a
+// feed's first frames may come from a cache on the way. So neither counts.
+func (f *Feed) noteSurge(now time.Time, size int) {
+	b := &f.backlog
+	if queue := b.worst(f.upstream.Backlog); b.mark.Size == 0 || queue.Wait == 0 && !queue.Blind || now.Sub(f.carried) < shortWindow {
+		b.surplus = 0
+	} else {
+		brought := float64(f.upstream.Period) * float64(size) / float64(b.mark.Size)
+		b.surplus = time.Duration(max(float64(b.surplus)+brought-roomyCopies*float64(now.Sub(b.frameAt)), 0))
+	}
+	if b.frameAt = now; b.surplus > surgeProof {
+		b.surged = now
+	}
+}
+
+// Surged returns when a backlog last drained so fast that the feed's path has room for a second copy.
+func (h Hold) Surged() time.Time { return h.backlog.surged }
 
 // opening reports whether no whole group has come since the feed began to carry.
 func (f *Feed) opening() bool { return f.backlog.lastAt.Before(f.carried) }

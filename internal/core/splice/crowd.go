@@ -156,11 +156,19 @@ func (s *Splicer) crowdsHedge(now time.Time, c *candidate) bool {
 	})
 }
 
-// crossesAnyway reports whether another edge is fetching c over the link that sheds the active route's groups. One of
-// the two must change, and every edge goes by the same order.
-func (s *Splicer) crossesAnyway(c *candidate) bool {
+// crossesAnyway reports whether another edge is fetching c over the link where the active route's frames wait, and this edge
+// should change to it. A joiner does so at once, since it has nothing to lose and the other has viewers who play.
+// Otherwise it is when the link sheds groups, and every edge goes by the same order.
+func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 	a := s.active
-	return a.report.Backlog.Shed && !c.want.Carry && c.live() && c.aligned() && s.trails(c) <= unknownSkew && a.queuesWith(c) && c.queuesWith(a) && c.key() < a.key()
+	switch {
+	case c.want.Carry || !c.live() || !c.aligned() || s.trails(c) > unknownSkew || !a.queuesWith(c) || !c.queuesWith(a):
+		return false
+	case !s.output.started && c.healthy() && s.trails(c) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
+		return now.Sub(c.heard) > answerWithin // or else the backlog may be that of its own hedge
+	default:
+		return a.report.Backlog.Shed && c.key() < a.key()
+	}
 }
 
 // bringsOld reports whether c's backlog has much left of a group that has been settled without it.
@@ -183,6 +191,9 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.failover.narrow = narrow{c.link(b.Link), now.Add(narrowFor)}
 		}
 	}
+	if now.Sub(a.hold.Surged()) < longBacklog && a.crosses(s.failover.narrow.link) {
+		s.failover.narrow = narrow{} // it only dipped
+	}
 	for _, c := range s.candidates {
 		switch {
 		case c == s.failback.successor && a.queuesWith(c):
@@ -194,7 +205,7 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.promote(now, c, causeReroute)
 			s.host.Wake(s)
 			return true
-		case c != a && s.switchFrom == nil && s.crossesAnyway(c):
+		case c != a && s.switchFrom == nil && s.crossesAnyway(now, c):
 			s.promote(now, c, causeLate)
 			s.host.Wake(s)
 			return true
