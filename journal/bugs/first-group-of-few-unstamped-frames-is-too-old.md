@@ -1,11 +1,17 @@
-# A first group of few frames without timestamps is served too old (open)
+# A first group of few frames without timestamps is served too old
 
-**How it shows.** In the simulator, with crowded and mixed seed 770003775. The only source declares nothing, has no timestamps and sends two frames a group. With no fault, a viewer who joins in its second group gets the first at an age of 4.16 s.
+**How it showed.** In the simulator, with crowded and mixed seed 770003775. The only source declares nothing, has no timestamps and sends two frames a group. With no fault, a viewer who joined in its second group got the first at an age of 4.16 s.
 
 **Found by** a sweep of fresh seeds.
 
-**Cause.** Not traced. The age counts the second that the first frame covers, which the edge probably does not know yet.
+**Cause.** The group was under way when its ingress asked for it. Its frames came at once, or nearly, and were too few to show how long they had taken, so it was dated by its arrival.
 
-**Test.** `TestAJoinerGetsNoOldFirstGroupOfFewUnstampedFrames` in the simulator, expected to fail.
+**Fix.** Until a video or sound track without timestamps is steady, a joiner passes over a group of two to four frames if a later one is whole (`afterUndated` in `splice/deliver.go`).
 
-**Tried.** Nothing yet.
+**Tests.** The simulator's `first-group-of-two-unstamped-frames` and `first-of-two-unstamped-frames-waited`.
+
+**Cost.** Such a joiner starts with one group in hand, not two. The group's date is still too late for a viewer who comes before the next is whole.
+
+**Tried.** Passing over only groups whose frames came too close together, by the period or the next date. Both may rest on that very group.
+
+**Not tried.** Dropping the group at the ingress would also drop a track's first caption of two frames.

@@ -6,15 +6,13 @@ import (
 	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
-// The last source sends single frames without timestamps, and falls 4 s behind. A viewer then joins at another edge.
-func TestAJoinerGetsNoOldGroupFromALateSourceOfSingleFrames(t *testing.T) {
+// The only source sends single frames without timestamps, and falls 4 s behind.
+func TestALateLoneSourceOfSingleFramesIsNotTakenToHaveRested(t *testing.T) {
 	knownbug.Always(t, `P3 at .*was delivered at the age of`)
 	if r, err := Run("scenario", `
 mesh:
   links:
-    - {between: [r1, r0], rtt: 22ms}
-    - {between: [r2, r0]}
-    - {between: [r3, r1], rtt: 14ms}
+    - {between: [r3, r1], rtt: 12ms}
 channels:
   - path: news/one
     bitrate: 4.096kbit
@@ -23,37 +21,10 @@ channels:
     keyframe: 1
     sources:
       - {name: main, at: [r3], guessed: true, unstamped: true}
-      - {name: third, at: [r2]}
 viewers:
-  - {at: [r0], join: 1.654s}
-  - {at: [r1], join: 24.573s}
+  - {at: [r1], join: 543ms}
 faults:
-  - {do: omit, sources: {name: third, track: video}, at: 13.88s}
-  - {do: lag, sources: {name: main}, at: 20.292s, for: 9.317s, by: 4.349s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
-}
-
-// The only source declares nothing, has no timestamps and sends two frames a group. A viewer joins in its second group.
-func TestAJoinerGetsNoOldFirstGroupOfFewUnstampedFrames(t *testing.T) {
-	knownbug.Always(t, `P3 at .*was delivered at the age of`)
-	if r, err := Run("scenario", `
-mesh:
-  links:
-    - {between: [r2, r1], rtt: 14ms}
-    - {between: [r3, r2], rtt: 14ms}
-channels:
-  - path: news/one
-    bitrate: 2.048kbit
-    group: 2s
-    frames: 2
-    keyframe: 1
-    sources:
-      - {name: spare, at: [r1], guessed: true, unstamped: true}
-viewers:
-  - {at: [r1], join: 1.11s}
-  - {at: [r3], join: 3.134s}
+  - {do: lag, sources: {name: main}, at: 10.545s, for: 20.299s, by: 3.902s}
 `, nil); err != nil || r.Breach != nil {
 		t.Error(err, r.Breach)
 	}

@@ -144,8 +144,11 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 // startOn returns the lowest number that c may supply. A joiner starts after any hole in a cache, which would be a skip.
 func (s *Splicer) startOn(c *candidate) media.Seq {
 	start := s.output.next
-	if s.output.started || !s.edge.steady {
+	if s.output.started {
 		return start
+	}
+	if !s.edge.steady {
+		return max(start, s.afterUndated(c))
 	}
 	later := false
 	for _, g := range c.hold.Copies() {
@@ -154,6 +157,19 @@ func (s *Splicer) startOn(c *candidate) media.Seq {
 				start = g.Seq
 			}
 			later = true
+		}
+	}
+	return start
+}
+
+// afterUndated returns the number after any group of c's that may be far older than its date, if a later one is whole.
+// A group may have been under way when its ingress asked for it, and a few frames without timestamps don't show for how long.
+func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
+	const fewFrames = 4
+	for _, g := range c.hold.Copies() {
+		few := len(g.Frames) > 1 && len(g.Frames) <= fewFrames
+		if few && g.Whole && c.report.Unstamped && c.finished(g.Seq+1) && s.channel.kinds.isMedia(s.track) {
+			start = g.Seq + 1
 		}
 	}
 	return start

@@ -1,0 +1,16 @@
+# The first group's first frame reaches the ingress late. A viewer joins when the next group is whole.
+mesh:
+  links:
+    - {between: [r2, r1], rtt: 14ms}
+    - {between: [r3, r2], rtt: 14ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: spare, at: [r1], guessed: true, unstamped: true}
+viewers:
+  - {at: [r1], join: 618ms}
+  - {at: [r3], join: 3.134s}
