@@ -1,4 +1,4 @@
-# A first group of few frames without timestamps is served too old
+# A first group of few frames without timestamps is served too old (partly open)
 
 **How it showed.** In the simulator, with crowded and mixed seed 770003775. The only source declares nothing, has no timestamps and sends two frames a group. With no fault, a viewer who joined in its second group got the first at an age of 4.16 s.
 
@@ -10,7 +10,10 @@
 
 **Tests.** The simulator's `first-group-of-two-unstamped-frames` and `first-of-two-unstamped-frames-waited`.
 
-**Cost.** Such a joiner starts with one group in hand, not two. The group's date is still too late for a viewer who comes before the next is whole.
+**Cost.** Such a joiner starts with one group in hand, not two.
+
+**Still open.** The group's date is still too late for a viewer who comes before the next is whole. One who came just before got it at 4.005 s, and 6 of 1,500 nearby scenarios fail.
+`TestAJoinerGetsNoOldFirstGroupJustBeforeTheSecond` is marked as expected to fail.
 
 **Tried.** Passing over only groups whose frames came too close together, by the period or the next date. Both may rest on that very group.
 

@@ -157,3 +157,27 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The only source sends two frames a group, without timestamps. A viewer joins just before its second group is whole.
+func TestAJoinerGetsNoOldFirstGroupJustBeforeTheSecond(t *testing.T) {
+	knownbug.Always(t, `P3 at .*was delivered at the age of`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r2, r1], rtt: 14ms}
+    - {between: [r3, r2], rtt: 14ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: spare, at: [r1], guessed: true, unstamped: true}
+viewers:
+  - {at: [r1], join: 1.11s}
+  - {at: [r3], join: 2.977s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
