@@ -1,7 +1,7 @@
 # A new count behind a long link changes source twice too often (open)
 
 **How it shows.** In the simulator, with mixed seed 730017523. The viewer has a budget of 10 s, its edge is behind a link that has become 295 ms longer, and the undeclared source in use starts again with other numbers.
-The edge takes the other source, goes back to the first as "late", leaves that as "silent" 300 ms later, and fails back after 11 s. That is one more change than P5's check allows. Version 9e1a9ae does the same.
+The edge takes the other source, goes back to the first as "late", leaves that as "silent" 300 ms later, and fails back after 11 s. That is one more change than P5's check allows. It is older than the fixes for narrow links.
 
 **Found by** a sweep of fresh seeds.
 
