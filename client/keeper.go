@@ -183,7 +183,7 @@ func (k *keeper) replacedItself(u *uplink) bool {
 	working := later(u.announced, u.received.Add(-passedOn)) // it still had the name then
 	u.mu.Unlock()
 	other := find(slices.Concat(k.uplinks, k.past), func(other *uplink) bool {
-		return !other.announcedAt().IsZero() && (other.confirmed.IsZero() || other.confirmed.After(working))
+		return !other.yields() && !other.announcedAt().IsZero() && (other.confirmed.IsZero() || other.confirmed.After(working))
 	})
 	k.past = without(k.past, other) // it can do so only once
 	return other != nil

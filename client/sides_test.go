@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +83,48 @@ func TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone(t *testing.T) 
 			t.Errorf("the viewer's relay lacks groups %v", late)
 		}
 	})
+}
+
+// Each of a pair is at its own relay, and lists the other's.
+func TestACutEndsNeitherOfTwoPublishersWithOneName(t *testing.T) {
+	for name, then := range map[string]func(w *world, west, east *client.Publisher){
+		"it heals": func(w *world, west, east *client.Publisher) {
+			w.all(func(r *relay) { r.hub.SetSide("2-all", false) })
+			w.until(19900 * time.Millisecond)
+			for i, p := range []*client.Publisher{west, east} {
+				if w.expectReceived(i, "0:4 1:4 2:4 3:4 4:4 5:4 6:4 7:4 8:4 9:4"); p.Err() != nil {
+					w.t.Error(p.Err())
+				}
+			}
+		},
+		"one dies": func(w *world, west, east *client.Publisher) {
+			east.Abort()
+			w.until(13900 * time.Millisecond)
+			if got := w.relays[1].received(); !strings.HasSuffix(got, "5:4 6:4") || west.Err() != nil {
+				w.t.Errorf("its relay received %q, and the other says %v", got, west.Err())
+			}
+		},
+		"one is replaced": func(w *world, west, east *client.Publisher) {
+			newer, _ := w.publisher()
+			if w.until(15 * time.Second); !errors.Is(west.Err(), client.ErrReplaced) || east.Err() != nil || newer.Err() != nil {
+				w.t.Errorf("it says %v, its partner %v, and the newer %v", west.Err(), east.Err(), newer.Err())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				reversed := w.mesh()
+				slices.Reverse(reversed.Relays)
+				west, first := w.publisher()
+				east, second := w.publisherThrough(reversed)
+				go w.encode(first, 10)
+				go w.encode(second, 10)
+				w.until(3 * time.Second)
+				w.relays[0].hub.SetSide("1-west", true)
+				w.relays[1].hub.SetSide("1-east", true)
+				w.until(11 * time.Second)
+				then(w, west, east)
+			})
+		})
+	}
 }

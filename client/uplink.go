@@ -112,9 +112,15 @@ func (u *uplink) tell(e uplinkEvent) {
 	}
 }
 
+// yields reports whether the uplink is only a copy for another side of a cut, which needs none if a source of the same name is sending there.
+func (u *uplink) yields() bool { return len(u.served) > 0 }
+
 func (u *uplink) run() {
 	cfg := &u.p.cfg
 	params := url.Values{"source": {cfg.Source}, "cost": {strconv.FormatUint(uint64(cfg.Cost), 10)}}
+	if u.yields() {
+		params.Set("yield", "1")
+	}
 	sess, err := cfg.connect(u.ctx, u.relay, transport.Publish, false, params)
 	if err != nil {
 		u.report(uplinkDown, err)

@@ -343,15 +343,20 @@ type life struct {
 	frames map[media.Seq]int
 	log    []string
 	births []time.Time
+	left   bool
 }
 
 func (r *relay) Attach(_, name string, _ uint32, p port.Puller) (port.Ingest, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, old := range r.lives {
-		if old.name == name {
-			old.puller.Replaced()
+		if old.name != name {
+			continue
 		}
+		if p.(port.Yielder).Yields() && !old.left {
+			return nil, port.ErrNameInUse
+		}
+		old.puller.Replaced()
 	}
 	l := &life{r: r, name: name, puller: p, frames: map[media.Seq]int{}}
 	r.lives = append(r.lives, l)
@@ -380,6 +385,7 @@ func (l *life) End(_ string, seq media.Seq) {
 }
 
 func (l *life) Leave(clean bool) {
+	l.r.with(func() { l.left = true })
 	l.note("%s", map[bool]string{true: "finished", false: "lost"}[clean])
 }
 

@@ -19,6 +19,7 @@ type request struct {
 	path     string
 	token    string
 	source   string
+	yields   bool
 	cost     uint32
 	stream   bool
 	ahead    bool
@@ -45,6 +46,7 @@ func parseRequest(target string) (request, error) {
 	if len(r.source) > media.MaxName || !utf8.ValidString(r.source) || strings.ContainsFunc(r.source, unicode.IsControl) {
 		return request{}, fmt.Errorf("source= must be text of at most %d bytes", media.MaxName)
 	}
+	r.yields = query.Get("yield") == "1"
 	if query.Has("cost") {
 		cost, err := strconv.ParseUint(query.Get("cost"), 10, 32)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/source"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -143,7 +144,7 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.source, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Heard,
+			Name: req.source, Yields: req.yields, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Heard,
 			Log: srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})
 	}
@@ -206,6 +207,9 @@ func (s *session) fail(err error) {
 	srv := s.server
 	code, counter := lite.CodeProtocol, &srv.malformed
 	switch {
+	case errors.Is(err, port.ErrNameInUse): // it asked for this, and will ask again
+		s.conn.Close(transport.Code(lite.CodeNameInUse), port.ErrNameInUse.Error())
+		return
 	case errors.Is(err, auth.ErrUnauthorized):
 		code, counter = lite.CodeUnauthorized, &srv.unauthorized
 	case errors.Is(err, source.ErrLimit), errors.Is(err, lite.ErrFrameTooLarge):

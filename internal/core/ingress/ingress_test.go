@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -276,6 +277,22 @@ func TestReplacedSourceCannotFinishItsGroup(t *testing.T) {
 	b.group(12, 12*period, interval)
 	if g := b.hold.Copy(12); !g.Whole || len(g.Frames) != frames || g.Life == half.Life {
 		t.Fatalf("the new life's copy is whole %v, with %d frames", g.Whole, len(g.Frames))
+	}
+}
+
+type yielding struct{ *bench }
+
+func (yielding) Yields() bool { return true }
+
+func TestASourceThatYieldsReplacesOnlyOneThatHasStopped(t *testing.T) {
+	b := newBench(t)
+	b.play(10, 14)
+	if _, err := b.table.Attach(b.now, "news", "main", 0, yielding{b}); !errors.Is(err, port.ErrNameInUse) || b.replaced != 0 {
+		t.Fatalf("beside one that is sending it gets %v, and replaces %d", err, b.replaced)
+	}
+	b.wait(2 * time.Second)
+	if _, err := b.table.Attach(b.now, "news", "main", 0, yielding{b}); err != nil || b.replaced != 1 {
+		t.Fatalf("beside one that has stopped it gets %v, and replaces %d", err, b.replaced)
 	}
 }
 

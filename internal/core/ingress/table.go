@@ -95,6 +95,9 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	}
 	s := &Source{table: t, key: sourceKey{channel, name}, cost: cost, came: now, unnamed: unnamed, puller: p, declared: map[string]media.Declaration{}}
 	old := t.sources[s.key]
+	if y, ok := p.(port.Yielder); ok && y.Yields() && old != nil && !old.stopped(now) {
+		return nil, port.ErrNameInUse
+	}
 	if old == nil && len(t.sources)+t.cfg.Elsewhere() >= MaxSources {
 		return nil, fmt.Errorf("%w: a relay takes %d", ErrTooMany, MaxSources)
 	}

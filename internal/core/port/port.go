@@ -10,6 +10,7 @@
 package port
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -43,6 +44,14 @@ type Puller interface {
 	// Replaced says that a newer connection took this source's name.
 	Replaced()
 }
+
+// Yielder is a Puller that may leave its name to a source that has it and is sending. Attach then gives ErrNameInUse.
+type Yielder interface {
+	Yields() bool
+}
+
+// ErrNameInUse refuses a source that yields.
+var ErrNameInUse = errors.New("another source has this name at the relay")
 
 // Ingest takes one source's data. A track's Info comes before its groups.
 // Groups may overlap and arrive out of order. The core keeps each frame.

@@ -27,6 +27,7 @@ const (
 	CodeCutOff      Code = 72 // the relay has lost its paths to the sources; in notices only
 	CodeEnded       Code = 73 // every source finished; in notices, and in place of track info
 	CodeSpare       Code = 74 // in a group's notice, keep a spare connection; in the first clock notice, this is one
+	CodeNameInUse   Code = 75 // a source that yields found its name taken
 )
 
 // closingCodes are the numbers that moq-lite registers for closing a session.
@@ -55,7 +56,7 @@ var codeNames = map[Code]string{
 	CodeNotFound: "not found", CodeProtocol: "protocol violation", CodeUnsupported: "unsupported",
 	CodeUnavailable: "unavailable", CodeRenumbered: "renumbered", CodeTooLong: "too long",
 	CodeOverloaded: "overloaded", CodeCut: "cut", CodeReplaced: "replaced", CodeDraining: "draining",
-	CodeLimit: "limit", CodeCutOff: "cut off", CodeEnded: "ended", CodeSpare: "spare",
+	CodeLimit: "limit", CodeCutOff: "cut off", CodeEnded: "ended", CodeSpare: "spare", CodeNameInUse: "name in use",
 }
 
 func (c Code) String() string {

@@ -141,6 +141,9 @@ func (l *life) Release(track string) {
 	}
 }
 
+// Yields implements port.Yielder.
+func (l *life) Yields() bool { return l.session.Yields }
+
 // Replaced implements port.Puller.
 func (l *life) Replaced() {
 	l.cancel(errReplaced)

@@ -37,6 +37,7 @@ type Config struct {
 	Grant   auth.Grant
 	Origin  port.Origin
 	Name    string // of the source; may be empty
+	Yields  bool   // it replaces no source of that name that is sending
 	Cost    uint32
 	Hop     uint64 // this relay's id in announcements
 	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.
