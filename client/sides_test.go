@@ -128,3 +128,17 @@ func TestACutEndsNeitherOfTwoPublishersWithOneName(t *testing.T) {
 		})
 	}
 }
+
+func TestAPublisherTakesItsRelayForNoNewSideWhenThatWakes(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.all(func(r *relay) { r.hub.SetSide("3-rest", true) })
+		_, track := w.publisher()
+		go w.encode(track, 10)
+		w.until(5 * time.Second)
+		w.relays[0].hub.SetSide("0-0", true)
+		w.until(8 * time.Second)
+		if got := w.relays[1].received(); got != "" {
+			t.Errorf("the second relay received %q", got)
+		}
+	})
+}

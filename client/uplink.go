@@ -98,7 +98,7 @@ type uplinkEvent struct {
 
 var (
 	errNotAsked = errors.New("the relay has not asked for this channel")
-	errStarting = errors.New("the relay has only just started")
+	errStarting = errors.New("the relay has only just started or woken")
 )
 
 func (u *uplink) report(state uplinkState, err error) {
@@ -228,6 +228,10 @@ func (u *uplink) watch() error {
 		}
 		u.mu.Unlock()
 
+		joining := strings.HasPrefix(reaches, "0-")
+		if joining && side != "" {
+			reaches = side // it has woken, and is most likely where it was
+		}
 		next, ask := state, false
 		switch {
 		case answered <= probe:
@@ -245,7 +249,7 @@ func (u *uplink) watch() error {
 			next = uplinkNeedless
 		case !needed && reaches == "": // an older relay names none, and is most likely on the same
 			next, reaches = uplinkNeedless, u.served[0]
-		case !needed && strings.HasPrefix(reaches, "0-"):
+		case !needed && joining:
 			return errStarting
 		case !needed:
 			needed = true

@@ -59,5 +59,5 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 const sideEvery = 50 * time.Millisecond
 
 func (r *Relay) updateSide(alone bool) {
-	r.engine.router.post(func(c *core.Router, _ time.Time) { r.hub.SetSide(c.Routes.Side(), alone || c.Routes.CutOff()) })
+	r.engine.router.post(func(c *core.Router, now time.Time) { r.hub.SetSide(c.Routes.Side(now), alone || c.Routes.CutOff()) })
 }

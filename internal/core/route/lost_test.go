@@ -224,7 +224,7 @@ func TestRelaysAgreeOnTheirSideOfACut(t *testing.T) {
 	m := start(t, "a-b b-t t-c c-d")
 	m.Host("t").Crash()
 	m.Run(2 * time.Second)
-	if a, b, c, d := m.at("a").Side(), m.at("b").Side(), m.at("c").Side(), m.at("d").Side(); a != b || c != d || a == c {
+	if a, b, c, d := m.at("a").Side(m.Now()), m.at("b").Side(m.Now()), m.at("c").Side(m.Now()), m.at("d").Side(m.Now()); a != b || c != d || a == c {
 		t.Errorf("the sides are %s, %s, %s and %s", a, b, c, d)
 	}
 }
@@ -234,13 +234,28 @@ func TestARelayThatHasJustStartedIsNoSideOfItsOwn(t *testing.T) {
 	m.Host("c").Crash()
 	m.Run(5 * time.Second)
 	m.Host("c").Start()
+	m.expectNoSideOfItsOwn(t)
+}
+
+func TestARelayThatHasJustWokenIsNoSideOfItsOwn(t *testing.T) {
+	m := start(t, "a-b b-c")
+	m.Run(5 * time.Second)
+	m.Host("c").Pause()
+	m.Run(5 * time.Second)
+	m.Host("c").Wake()
+	m.expectNoSideOfItsOwn(t)
+}
+
+// expectNoSideOfItsOwn follows c while it joins a and b.
+func (m mesh) expectNoSideOfItsOwn(t *testing.T) {
+	t.Helper()
 	for range 80 {
-		if side := m.at("c").Side(); side != "0-0" && side != m.at("a").Side() {
-			t.Fatalf("at %v its side is %s, and its neighbours' %s", m.Elapsed(), side, m.at("a").Side())
+		if side := m.at("c").Side(m.Now()); side != "0-0" && side != m.at("a").Side(m.Now()) {
+			t.Fatalf("at %v its side is %s, and its neighbours' %s", m.Elapsed(), side, m.at("a").Side(m.Now()))
 		}
 		m.Run(50 * time.Millisecond)
 	}
-	if side := m.at("c").Side(); !strings.HasPrefix(side, "3-") {
+	if side := m.at("c").Side(m.Now()); !strings.HasPrefix(side, "3-") {
 		t.Errorf("its side is still %s", side)
 	}
 }

@@ -89,7 +89,8 @@ type Table struct {
 
 	flushDebt time.Time // when the flush allowance is whole again
 	nextTidy  time.Time
-	started   time.Time // the first tick
+	started   time.Time // the first tick, or the first after a pause
+	ticked    time.Time
 	ready     bool
 	stats     Stats
 }
@@ -276,9 +277,10 @@ func (t *Table) SetDraining(now time.Time) {
 
 // Tick lets time pass. Call it every 10 to 50 ms.
 func (t *Table) Tick(now time.Time) {
-	if t.now = now; t.started.IsZero() {
+	if t.paused(now) {
 		t.started = now
 	}
+	t.now, t.ticked = now, now
 	t.chaseWanted()
 	if !now.Before(t.nextTidy) {
 		t.nextTidy = now.Add(tidyEvery)

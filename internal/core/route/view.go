@@ -109,14 +109,21 @@ func (t *Table) Conflicts() []string {
 // A partition may last any time, so it goes on counting those until they are back.
 func (t *Table) CutOff() bool { return len(t.unseen) >= 2 || t.wasLinked && !t.Linked() }
 
-// joinWithin is how long a relay that has started takes to link, and the others to tell their sources that it has.
-const joinWithin = 3 * time.Second
+const (
+	// joinWithin is how long a relay that has started takes to link, and the others to tell their sources that it has.
+	joinWithin = 3 * time.Second
+	// pausedAfter is the gap between ticks in which a relay's peers may have dropped it.
+	pausedAfter = time.Second
+)
+
+// paused reports whether the relay has not been running until now.
+func (t *Table) paused(now time.Time) bool { return now.Sub(t.ticked) >= pausedAfter }
 
 // Side names the set of relays in reach, by their number and the sum of their lives. Those on one side of a partition give the same answer.
-// A relay that has just started counts none, since it would pass for a side of its own.
-func (t *Table) Side() string {
+// A relay that has just started or woken counts none, since it would pass for a side of its own.
+func (t *Table) Side(now time.Time) string {
 	var count, sum uint64
-	joined := !t.started.IsZero() && t.now.Sub(t.started) >= joinWithin
+	joined := !t.paused(now) && now.Sub(t.started) >= joinWithin
 	for _, n := range t.nodes {
 		if joined && n.reachable {
 			count, sum = count+1, sum+uint64(n.id)
