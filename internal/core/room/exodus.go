@@ -24,7 +24,8 @@ const (
 type Neighbour struct {
 	Address string
 	Public  bool
-	Cores   int // 0 if it has not said
+	Cores   int  // 0 if it has not said
+	Lost    bool // nobody hears it any more, so no room need be kept at it
 }
 
 // Leaver is a viewer who would move if its relay failed. The libraries try a neighbour
@@ -47,14 +48,26 @@ type exodus struct {
 // destinations returns the relays to which l is equally likely to go first.
 func (e *exodus) destinations(l *Leaver) (to []string) {
 	for _, n := range e.near {
-		if l.Any || l.Public && n.Public || slices.Contains(l.Listed, n.Address) {
+		if !n.Lost && (l.Any || l.Public && n.Public || slices.Contains(l.Listed, n.Address)) {
 			to = append(to, n.Address)
 		}
 	}
-	if to == nil && len(l.Listed) > 0 && (len(e.asked) < maxStrangers || e.asked[l.Listed[0]] > 0) {
-		return l.Listed[:1]
+	if to != nil {
+		return to
 	}
-	return to
+	next := slices.IndexFunc(l.Listed, func(address string) bool { return !e.neighbour(address).Lost })
+	if next < 0 || len(e.asked) >= maxStrangers && e.asked[l.Listed[next]] == 0 {
+		return nil
+	}
+	return l.Listed[next:][:1]
+}
+
+// neighbour returns the zero value for a relay outside the site.
+func (e *exodus) neighbour(address string) Neighbour {
+	if i := slices.IndexFunc(e.near, func(n Neighbour) bool { return n.Address == address }); i >= 0 {
+		return e.near[i]
+	}
+	return Neighbour{}
 }
 
 // count shares a handshake among destinations. A negative one is taken back.
@@ -69,7 +82,7 @@ func (e *exodus) count(handshake time.Duration, to []string) {
 	}
 }
 
-// SetNeighbours takes the relays of the site that are alive.
+// SetNeighbours takes the relays of the site.
 func (r *Room) SetNeighbours(near []Neighbour) {
 	e := &r.exodus
 	if slices.Equal(e.near, near) {
@@ -111,9 +124,7 @@ func (r *Room) MoveUse() (use float64) {
 
 // moveUseAt takes a destination that has not said how many cores it has to be like this relay.
 func (r *Room) moveUseAt(address string) float64 {
-	e, cores := &r.exodus, r.cfg.Cores
-	if i := slices.IndexFunc(e.near, func(n Neighbour) bool { return n.Address == address }); i >= 0 {
-		cores = cmp.Or(e.near[i].Cores, cores)
-	}
+	e := &r.exodus
+	cores := cmp.Or(e.neighbour(address).Cores, r.cfg.Cores)
 	return max(e.asked[address].Seconds()/float64(cores), e.total.Seconds()/widestSpread/float64(r.cfg.Cores)) / moveTime.Seconds()
 }

@@ -34,6 +34,7 @@ func TestARelayAdmitsOnlyAsManyAsCouldMoveInTime(t *testing.T) {
 	const offered = 30_000
 	private, listed := siteOf(4, 2, false)
 	public, _ := siteOf(2, 2, true)
+	lost := []room.Neighbour{{Address: "lost:1", Public: true, Cores: 1, Lost: true}}
 	many, _ := siteOf(20, 2, true)
 	for name, c := range map[string]struct {
 		near []room.Neighbour
@@ -44,7 +45,9 @@ func TestARelayAdmitsOnlyAsManyAsCouldMoveInTime(t *testing.T) {
 		"neighbours that it may not use":    {private, room.Leaver{Public: true}, offered},
 		"a stock viewer":                    {public, room.Leaver{}, offered},
 		"an idle twin among ingresses":      {private, room.Leaver{Listed: listed[:1]}, 1000},
-		"the same on QUIC":                  {private, room.Leaver{Listed: listed[:1], Handshake: onQUIC}, 435},
+		"a dead twin":                       {lost, room.Leaver{Listed: []string{"lost:1"}, Public: true}, offered},
+		"and a relay elsewhere":             {lost, room.Leaver{Listed: []string{"lost:1", "far:1"}}, 1000},
+		"a twin on QUIC":                    {private, room.Leaver{Listed: listed[:1], Handshake: onQUIC}, 435},
 		"relays elsewhere":                  {private, room.Leaver{Listed: []string{"far:1", "farther:1"}}, 1000},
 		"a twin, and relays elsewhere":      {private, room.Leaver{Listed: []string{"far:1", "farther:1", listed[0]}}, 1000},
 		"two public neighbours":             {public, room.Leaver{Public: true}, 2000},

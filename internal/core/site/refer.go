@@ -36,11 +36,14 @@ func (s *Site) Refer(newcomer bool) (lite.Referral, bool) {
 	return v.referral(near, target), len(near) > 0
 }
 
-// Neighbours returns the near relays that viewers can find, by name.
+// Neighbours returns the near relays that viewers can find, and then those that have fallen silent and not returned.
 func (s *Site) Neighbours() (near []room.Neighbour) {
-	for _, m := range s.heard.Load().members {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	alive := s.heard.Load().members
+	for i, m := range slices.Concat(alive, s.lost) {
 		if m.Address != "" {
-			near = append(near, room.Neighbour{Address: strings.ToLower(m.Address), Public: m.Public, Cores: max(m.Cores, 0)})
+			near = append(near, room.Neighbour{Address: strings.ToLower(m.Address), Public: m.Public, Cores: max(m.Cores, 0), Lost: i >= len(alive)})
 		}
 	}
 	return near

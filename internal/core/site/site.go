@@ -75,7 +75,8 @@ type Site struct {
 	self     Member // as last reported
 	tracksAt time.Time
 	peers    map[string]*peer
-	changed  bool // since the last report
+	changed  bool     // since the last report
+	lost     []Member // as they were before they fell silent, the latest last
 }
 
 // view is the site at one moment. It is never changed.
@@ -249,9 +250,11 @@ func (s *Site) review() {
 		}
 	}
 	members := slices.SortedFunc(maps.Values(heard), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	s.lost = slices.DeleteFunc(s.lost, func(m Member) bool { return heard[m.Name].Name != "" })
 	for _, before := range s.heard.Swap(&view{s.self, members}).members {
 		_, still := heard[before.Name]
 		if m, gone := silent[before.Name]; gone && !still {
+			s.lost = append(s.lost[max(len(s.lost)-maxMembers, 0):], before)
 			// Its viewers spread over the whole site, and a track that brings none here would be fetched in vain.
 			s.cfg.OnSilence(m.Name, slices.DeleteFunc(slices.Clone(m.Tracks), func(t Track) bool { return t.Viewers <= len(members) }))
 		}

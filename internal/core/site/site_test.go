@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/core/site"
 	"github.com/hitless/hitless/internal/format/lite"
 )
@@ -232,4 +233,26 @@ func TestRelayWhoseLinksReturnIsNamedAgain(t *testing.T) {
 	m.run(time.Second)
 	m.expectNear("g", "abh")
 	m.expectNear("a", "bgh")
+}
+
+func TestANeighbourIsLostFromItsSilenceUntilItIsHeardAgain(t *testing.T) {
+	m := newMesh(t, "ab")
+	m.states["b"].Cores = 8
+	m.run(time.Second)
+	expect := func(lost bool) {
+		t.Helper()
+		near := slices.DeleteFunc(m.sites["a"].Neighbours(), func(n room.Neighbour) bool { return n.Address != "b:1" })
+		if want := (room.Neighbour{Address: "b:1", Cores: 8, Lost: lost}); len(near) != 1 || near[0] != want {
+			t.Errorf("%+v, not %+v", near, want)
+		}
+	}
+	m.paused = "b"
+	m.quiet("g", "b")
+	expect(false)
+	m.quiet("h", "b")
+	m.run(time.Minute)
+	expect(true)
+	m.sites["g"].Quiet("b", false)
+	m.deliver()
+	expect(false)
 }

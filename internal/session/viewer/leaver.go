@@ -27,7 +27,7 @@ func (v *Viewer) countLeaver(r *room.Room) {
 	})
 }
 
-// SetNeighbours takes the relays of the site that are alive.
+// SetNeighbours takes the relays of the site.
 func (h *Hub) SetNeighbours(near []room.Neighbour) {
 	h.meter.locked(func(r *room.Room, _ time.Time) { r.SetNeighbours(near) })
 }
