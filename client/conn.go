@@ -31,7 +31,9 @@ type conn struct {
 	err      error // why it is over, once it is
 }
 
-var purposes = map[move.Purpose]transport.Purpose{move.ToJoin: transport.Join, move.ToMove: transport.Move, move.ToSpare: transport.Spare}
+var purposes = map[move.Purpose]transport.Purpose{
+	move.ToJoin: transport.Join, move.ToRejoin: transport.Join, move.ToMove: transport.Move, move.ToSpare: transport.Spare,
+}
 
 func (w *Watcher) dial(a move.Action) {
 	ctx, cancel := context.WithCancel(context.Background())

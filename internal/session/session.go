@@ -138,7 +138,8 @@ func (s *session) authorize(target string) bool {
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
-		Mover: spare || req.purpose == transport.Move.String(), Spare: spare, Standby: req.standby, Near: req.near, Others: req.others,
+		Mover: spare || req.purpose == transport.Move.String(), Rejoins: req.purpose == "rejoin",
+		Spare: spare, Standby: req.standby, Near: req.near, Others: req.others,
 	})
 	if grant.Publishes() {
 		s.source = source.New(source.Config{

@@ -245,3 +245,17 @@ func TestAllTracksLeaveASilentRelayTogetherAfterAJam(t *testing.T) {
 	}
 	w.share("jam-tracks")
 }
+
+// A catalog needs no seat, so a full relay serves it to a newcomer whose picture it refuses.
+func TestACatalogDoesNotMakeANewcomerAMover(t *testing.T) {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+	w.until(500)
+	w.relay("a").verdict = move.Full
+	w.watch()
+	w.until(6000)
+	if trace := w.trace.String(); w.states == 0 || w.last == 0 || strings.Contains(trace, `"purpose":"move"`) {
+		t.Errorf("it had %d catalogs and played %v:\n%s", w.states, w.story, trace)
+	}
+	w.share("catalog-first")
+}

@@ -153,6 +153,8 @@ const (
 	ToJoin  Purpose = "join"
 	ToMove  Purpose = "move"
 	ToSpare Purpose = "spare"
+	// ToRejoin is ToJoin for a viewer that has a state track's group, and must not be given an older one.
+	ToRejoin Purpose = "rejoin"
 )
 
 // ActionKind says what to do.

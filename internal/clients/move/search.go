@@ -270,6 +270,8 @@ func (s *subscription) dial(relay string) *conn {
 	}
 	if p.crowding.playing(p.now) {
 		purpose = ToMove
+	} else if slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.state }) {
+		purpose = ToRejoin
 	}
 	c := p.dial(relay, purpose, "")
 	c.free = free

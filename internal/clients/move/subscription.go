@@ -129,7 +129,9 @@ func (s *subscription) deliver(seq uint64) {
 // flowing records that l brought a fresh group, and ends the search if it is sound.
 func (s *subscription) flowing(l *leg, born Time) {
 	p := s.p
-	p.crowding = newCrowding(p.now)
+	if !s.state { // which needs no seat, and so gives no claim to the room that is kept for movers
+		p.crowding = newCrowding(p.now)
+	}
 	p.budget.played(p.now, l.conn.crowd)
 	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
 	s.due, s.renumbered = longAgo, Never

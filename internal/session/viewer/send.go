@@ -123,7 +123,7 @@ func (s *subscription) send(v *view) (more bool) {
 		s.abandon(lite.CodeCut)
 		c.again, c.stalled = true, c.wroteAt
 	}
-	if s.track.isState && s.joining && s.isMover() && (v.condition == port.CutOff || v.condition == port.Unavailable) {
+	if s.track.isState && s.joining && (s.isMover() || s.viewer.Rejoins) && (v.condition == port.CutOff || v.condition == port.Unavailable) {
 		return false // it may have seen a change that this relay has missed
 	}
 	if s.sitsOut(v) {

@@ -41,6 +41,7 @@ type Config struct {
 	Ahead   bool   // it keeps a group to itself until that ends, so the bytes may go ahead
 	Mover   bool   // it says that it was watching at another relay
 	Spare   bool   // and that it keeps this session in case that one fails
+	Rejoins bool   // it is no mover, but has had a state track's group at another relay
 	Standby string // the name of that relay, if it wants to be told when it falls silent
 	Near    bool   // it wants to be told of the relays near this one
 	// Others is where it could move to, if it has said.

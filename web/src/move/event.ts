@@ -18,7 +18,7 @@ export type Verdict = "unavailable" | "ended" | "renumbered" | "too-long";
 export type Failure = "lost" | "gone" | "full" | "limit" | "rejected" | "silent" | "unused";
 export type Doubt = "silent" | "cut-off" | "overdue" | "unavailable" | "draining";
 export type Signal = Verdict | "rejected";
-export type Purpose = "join" | "move" | "spare";
+export type Purpose = "join" | "rejoin" | "move" | "spare";
 
 export interface Neighbour {
   relay: string;

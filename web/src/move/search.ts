@@ -183,7 +183,8 @@ function dial(sub: Subscription, relay: string): Conn {
   const free = p.now < p.budget.next;
   p.budget.free.delete(relay);
   if (!free) p.budget.spend(p.now, lastHeard(sub) + timeToLeave(p), p.random);
-  return Object.assign(p.dial(relay, p.crowding.playing(p.now) ? "move" : "join"), { free });
+  const joining = p.subs.some(({ state }) => state) ? "rejoin" : "join";
+  return Object.assign(p.dial(relay, p.crowding.playing(p.now) ? "move" : joining), { free });
 }
 
 /** The earliest that the viewer's relay can have failed. */

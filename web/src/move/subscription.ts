@@ -167,7 +167,8 @@ export class Subscription {
   /** Records that a leg brought a fresh group, and ends the search if it is sound. */
   #flowing(leg: Leg, born: Time): void {
     const { p } = this;
-    p.crowding = new Crowding(p.now);
+    // A state track needs no seat, and so gives no claim to the room that is kept for movers.
+    if (!this.state) p.crowding = new Crowding(p.now);
     p.budget.played(p.now, leg.conn.crowd);
     p.roster.backoff.clear();
     if (this.restful) this.deadline = never;
