@@ -11,3 +11,11 @@
 **Test.** `TestAnOutageThatEndsDuringATrialTurnsNobodyOut`, in `internal/session/viewer`.
 
 **Cost.** A port that really is overfilled stays so for about 6 s longer.
+
+**Open.** A second tester found two cases that remain, with 36 viewers on slow lines at a relay on loopback, of whom 16 heal during a trial.
+
+- The lines that stay slow can supply the losses that confirm the trial. In one drill 8 viewers were turned out and refused for a while (`TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed`).
+- A viewer whose line heals while it is left out gets nothing until the trial ends, which took up to 14 s (`TestALineThatHealsDuringATrialPlaysAtOnce`). The relay learns of a line only by sending on it.
+
+**What failed.** Cutting the rate only if two of those who had played again then lose groups. It cures the first case. But on a port that really is overfilled the lucky keep playing on QUIC,
+so it settled about 15 s later, and carried 133 to 160 groups in three drills in place of 177 to 221.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -139,4 +140,61 @@ func TestAnOutageThatEndsDuringATrialTurnsNobodyOut(t *testing.T) {
 			t.Errorf("after a slow network up to group %d, %d are in, of whom %d play", last, in, playing)
 		}
 	}
+}
+
+// healSome has 36 viewers ask on lines that are too slow. All but 16 heal after some group, and check sees each viewer after group 16.
+func healSome(t *testing.T, check func(r *rig, c *client, turnedOut bool, healedAfter media.Seq)) {
+	t.Helper()
+	const slow = 16
+	for after := range media.Seq(9) {
+		inRig(t, viewer.Options{CPU: func() time.Duration { return 0 }}, func(r *rig) {
+			sink := r.sink("video")
+			play(sink, 0, 0)
+			var clients []*client
+			var controls []*stream
+			for range 36 {
+				c := r.connect(0.4, false)
+				c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+				clients, controls = append(clients, c), append(controls, c.ask(1, 1, lite.Terms{})...)
+			}
+			for seq := media.Seq(1); seq <= 16; seq++ {
+				g := open(sink, seq, frames)
+				for i, c := range clients {
+					if seq == after+1 && i >= slow {
+						c.setLine(10)
+					}
+					if end := controls[i].ending(); end != "" && end != "overloaded" {
+						controls[i] = c.ask(1, 1, lite.Terms{})[0]
+					}
+				}
+				sink.Deliver(g)
+			}
+			sleep(period)
+			for i, c := range clients {
+				healedAfter := after
+				if i < slow {
+					healedAfter = 16
+				}
+				check(r, c, controls[i].ending() == "overloaded", healedAfter)
+			}
+		})
+	}
+}
+
+func TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed(t *testing.T) {
+	knownbug.Sometimes(t, `a viewer was turned out`)
+	healSome(t, func(r *rig, _ *client, turnedOut bool, _ media.Seq) {
+		if turnedOut {
+			r.Error("a viewer was turned out")
+		}
+	})
+}
+
+func TestALineThatHealsDuringATrialPlaysAtOnce(t *testing.T) {
+	knownbug.Sometimes(t, `whose line healed`)
+	healSome(t, func(r *rig, c *client, _ bool, after media.Seq) {
+		if got := c.finished(after + 3); len(got) < 14-int(after) {
+			r.Errorf("a viewer whose line healed after group %d had only %v", after, got)
+		}
+	})
 }
