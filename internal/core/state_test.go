@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
@@ -177,6 +178,23 @@ func TestStateDoesNotGoBackWhereNoMediaIsWatched(t *testing.T) {
 				t.Errorf("once it is back the viewer has %q, after %d more; signals: %v", s.text(), len(s.groups)-seen, s.signals)
 			}
 		})
+	}
+}
+
+// Only its media tells an ingress that a source is paused.
+func TestStateDoesNotGoBackToAPausedSourceWithNoMedia(t *testing.T) {
+	knownbug.Always(t, `the viewer has "version 1"`)
+	m := pair(t)
+	main, backup := m.encode("in1", "news", "main", 0, nil), m.encode("in2", "news", "backup", 100, nil)
+	s := m.watch("edge", "news", catalog.Track)
+	m.run(time.Second)
+	backup.state("+1 .1")
+	backup.gone = true
+	main.state("+1 .1 _ _ +2 .2 _ _")
+	m.run(2 * time.Second)
+	main.leave(false)
+	if m.run(5 * time.Second); s.text() != "version 2" {
+		t.Errorf("the viewer has %q", s.text())
 	}
 }
 

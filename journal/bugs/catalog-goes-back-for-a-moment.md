@@ -23,4 +23,6 @@ Holding back an edge's first catalog from everybody left joiners with none while
 `TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`.
 
 **Cost.** A flag in `Progress`, in protocol version 4. A failover within 1.5 s of a change delays the standby's older catalog by the rest of that time.
-A source that sends no media is never seen to be paused.
+
+**Still open.** A source that sends no media is never seen to be paused, so a channel of state tracks alone can still go back (`TestStateDoesNotGoBackToAPausedSourceWithNoMedia`).
+Our library's probes could supply that fact; it was not tried. A stock publisher sends none.

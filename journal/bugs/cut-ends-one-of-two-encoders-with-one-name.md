@@ -12,5 +12,5 @@ A copy that yields is never taken for the cause of a `replaced`, or the refused 
 
 **Tests.** `TestACutEndsNeitherOfTwoPublishersWithOneName` in `client`; `TestASourceThatYieldsReplacesOnlyOneThatHasStopped` in `internal/core/ingress`.
 
-**Cost.** A URL parameter and a code. Each of such a pair makes a handshake about every second while the cut lasts.
+**Cost.** A URL parameter and a code. Each of such a pair makes a handshake, and may log a line, about every second while the cut lasts.
 One that stalls for a second during a cut is replaced, and exits. A failover to the partner's relay replaces the partner, as in the last release.
