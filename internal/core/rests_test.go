@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -106,6 +107,64 @@ func TestThumbnailsAreNotUnavailableBetweenPictures(t *testing.T) {
 				t.Error("a stall got no signal")
 			}
 		})
+	}
+}
+
+// restingFrames sends a frame each period, and none for a while after 40 s. Its numbers stand still meanwhile.
+func restingFrames(period, rest time.Duration) programme {
+	return programme{unstamped: true, period: period, frames: oneFrame, begins: func(n int) time.Duration {
+		return stepAt(40*time.Second, rest)(time.Duration(n) * period)
+	}}
+}
+
+func TestAPairOfSingleFramesGoesOnAfterARest(t *testing.T) {
+	for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
+		for _, skew := range []time.Duration{0, 300 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%v/skew %v", period, skew), func(t *testing.T) {
+				m := pair(t)
+				p := restingFrames(period, 6*time.Second)
+				m.encode("in1", "news", "main", 0, nil).air("thumbnails", p)
+				p.sent = stepAt(0, skew)
+				m.encode("in2", "news", "backup", 100, nil).air("thumbnails", p)
+				s := m.view("thumbnails", media.DefaultBudget)
+				if m.run(80*time.Second - m.clock()); s.skipped() > 1 || s.longestGap() > 7*time.Second+2*period || s.now != port.Flowing {
+					t.Errorf("%d groups were skipped, and the longest gap was %v; signals: %v", s.skipped(), s.longestGap(), s.signals)
+				}
+			})
+		}
+	}
+}
+
+func TestTheFirstSingleFrameAfterARestIsDelivered(t *testing.T) {
+	knownbug.Always(t, `\d+ groups were skipped`)
+	m := pair(t)
+	m.encode("in1", "news", "main", 0, nil).air("thumbnails", restingFrames(time.Second, 6*time.Second))
+	s := m.view("thumbnails", media.DefaultBudget)
+	if m.run(60*time.Second - m.clock()); s.skipped() > 0 {
+		t.Errorf("%d groups were skipped", s.skipped())
+	}
+}
+
+func TestTheFirstFramesOfSoundAfterAMuteAreDelivered(t *testing.T) {
+	knownbug.Always(t, `\d+ groups were skipped`)
+	m := pair(t)
+	m.encode("in1", "news", "main", 0, nil).air("audio", restingFrames(100*time.Millisecond, 5*time.Second))
+	s := m.view("audio", media.DefaultBudget)
+	if m.run(60*time.Second - m.clock()); s.skipped() > 0 {
+		t.Errorf("%d groups were skipped", s.skipped())
+	}
+}
+
+// The picture is still for 3.4 s, from within a group, and the numbers then go straight on.
+func TestAnUndeclaredScreenGoesOnAfterALongStill(t *testing.T) {
+	knownbug.Always(t, `\d+ groups were skipped`)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{unstamped: true, frames: cutting(22, 15), begins: func(n int) time.Duration {
+		return stepAt(46*time.Second, 2*time.Second)(time.Duration(n) * 2 * time.Second)
+	}})
+	s := m.view("video", media.DefaultBudget)
+	if m.run(90*time.Second - m.clock()); s.skipped() > 0 {
+		t.Errorf("%d groups were skipped", s.skipped())
 	}
 }
 

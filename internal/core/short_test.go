@@ -184,6 +184,30 @@ func TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped(t *testing.T) {
 	s.wantOnlyWholeGroups(t)
 }
 
+func TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes(t *testing.T) {
+	knownbug.Always(t, "delivered with 15 of its 50 frames")
+	m := pair(t)
+	p := programme{frames: cutting(22, 15)}
+	e := m.airVideo("in1", "main", 0, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(23900 * time.Millisecond)
+	e.leave(false)
+	m.airVideo("in1", "main", 0, p)
+	m.run(8 * time.Second)
+	s.wantOnlyWholeGroups(t)
+	s.wantUnbroken(t, 1)
+}
+
+// The picture goes still within two groups, and each is finished straight after its last frame.
+func TestTheFirstGroupsThatAreMeantToBeShortAreDelivered(t *testing.T) {
+	knownbug.Always(t, "groups came and 2 were skipped")
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{frames: func(n int) int { return cutting(2, 15)(n % 20) }})
+	s := m.view("video", media.DefaultBudget)
+	m.run(150 * time.Second)
+	s.wantUnbroken(t, 0)
+}
+
 // Group 1022 has 15 frames, and that is all that there was to send.
 func TestAGroupThatIsMeantToBeShortIsDelivered(t *testing.T) {
 	cut := cutting(22, 15)

@@ -1,4 +1,4 @@
-# Groups that an undeclared source means to be short are lost
+# Groups that an undeclared source means to be short are lost (partly open)
 
 **Found by** a tester who read the fix for [short groups](undeclared-short-group-passes-for-whole.md), which caused it. It was never released.
 
@@ -20,4 +20,4 @@ Variable frame rates and changes of scene lost nothing. Nor did a source that fi
 **Cost.** A lone source's group that really was cut passes for whole in those three cases.
 
 **What is left.** Two such groups are lost before the source is believed, and every one if they are more than 2.5 minutes apart. Their frames and times are exactly those of a group that was cut,
-and a wrong group counts for worse than a skipped one. That is why the rule was narrowed and not undone.
+and a wrong group counts for worse than a skipped one. That is why the rule was narrowed and not undone. `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered` is marked as expected to fail.

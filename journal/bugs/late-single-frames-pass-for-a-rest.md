@@ -1,16 +1,13 @@
-# A late source of single frames passes for one that has rested (partly open)
+# A late source of single frames passes for one that has rested (open)
 
-**How it showed.** In the simulator, with mixed seed 750006480. The last source of a pair sends one frame a group, without timestamps, and falls 4.3 s behind. A viewer who then joined at another edge got groups over 4.5 s old.
+**How it shows.** In the simulator, with mixed seed 750006480. The last source of a pair sends one frame a group, without timestamps, and falls 4.3 s behind. A viewer who then joins at another edge gets groups over 4.5 s old.
+So do the viewers of a lone source.
 
 **Found by** a sweep of fresh seeds.
 
-**Cause.** Such frames that pause and go on at their usual pace were taken to have rested (`guess/slowing.go`). The joiner's edge has no other clock.
+**Cause.** Such frames that pause and go on at their usual pace are taken to have rested (`guess/slowing.go`). The source sends the same bytes at the same times whether it rested or fell behind,
+and the joiner's edge has no other clock. A source that never rests can declare its `period`.
 
-**Fix.** Sources that share their numbers count by the clock. Once an edge has told an ingress that its source has a partner, a pause that the numbers don't show is lateness.
+**Tests.** `TestAJoinerGetsNoOldGroupFromALateSourceOfSingleFrames` and `TestALateLoneSourceOfSingleFramesIsNotTakenToHaveRested` in the simulator, expected to fail.
 
-**Test.** The simulator's `late-single-frames-of-a-pair-are-no-rest`.
-
-**Cost.** A pair of such sources that both rest, with numbers that stand still, counts as late for at least 20 s afterwards.
-
-**Still open.** A source that never had a partner sends the same bytes at the same times whether it rested or fell behind. To call that late would cost a camera that rests 20 s of pictures each time.
-Declare its `period`. `TestALateLoneSourceOfSingleFramesIsNotTakenToHaveRested` in the simulator is marked as expected to fail.
+**Tried.** Taking the pause for lateness if the source has had a partner. That [darkened a sound pair](pair-of-single-frames-goes-dark-after-a-rest.md) after each rest, and was undone.

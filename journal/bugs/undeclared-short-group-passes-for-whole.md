@@ -16,6 +16,6 @@ A source that means to finish a group early, and begins the next on the same gri
 
 **Still open.** A short group passes if it is among its source's first three, follows another within seven or two others within 5 minutes, lacks one frame, comes in batches, is of a period under 250 ms, or is followed by silence or a hang-up. Nothing then says how long it should be.
 With a standby, one of the first three passes only if it has one frame or lacks less than about 0.3 s. Declare `frames`, or publish with the Go library or `hitless publish`.
-`TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped` is marked as expected to fail.
+`TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped` and `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes` are marked as expected to fail.
 
 **Tried.** Skipping all that falls short of an exact count would lose the last words before a mute, the last picture before a screen goes still and a programme's last group.

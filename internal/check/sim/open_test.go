@@ -6,6 +6,35 @@ import (
 	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
+// The last source sends single frames without timestamps, and falls 4 s behind. A viewer then joins at another edge.
+func TestAJoinerGetsNoOldGroupFromALateSourceOfSingleFrames(t *testing.T) {
+	knownbug.Always(t, `P3 at .*was delivered at the age of`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 22ms}
+    - {between: [r2, r0]}
+    - {between: [r3, r1], rtt: 14ms}
+channels:
+  - path: news/one
+    bitrate: 4.096kbit
+    group: 500ms
+    frames: 1
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], guessed: true, unstamped: true}
+      - {name: third, at: [r2]}
+viewers:
+  - {at: [r0], join: 1.654s}
+  - {at: [r1], join: 24.573s}
+faults:
+  - {do: omit, sources: {name: third, track: video}, at: 13.88s}
+  - {do: lag, sources: {name: main}, at: 20.292s, for: 9.317s, by: 4.349s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
 // The only source sends single frames without timestamps, and falls 4 s behind.
 func TestALateLoneSourceOfSingleFramesIsNotTakenToHaveRested(t *testing.T) {
 	knownbug.Always(t, `P3 at .*was delivered at the age of`)

@@ -205,6 +205,17 @@ func TestAGroupThatBothSourcesCutShortWaitsForNoOtherPath(t *testing.T) {
 	}
 }
 
+func TestAGroupThatBothSourcesAreKnownToCutShortHoldsUpNoOther(t *testing.T) {
+	text := diamond{}.with("do: stall, sources: {role: both}, at: 10.2s, for: 1.5s", "do: truncate, finish: true, sources: {role: both}, at: 13.5s")
+	var trace strings.Builder
+	if r, err := Run("scenario", text, &trace); err != nil || r.Breach != nil {
+		t.Fatal(err, r.Breach)
+	}
+	if lines := regexp.MustCompile(`\S+ edge video: group 100000[67]`).FindAllString(trace.String(), -1); len(lines) != 1 || !strings.HasPrefix(lines[0], "16.0") {
+		t.Errorf("the next group ended at 16 s: %q", lines)
+	}
+}
+
 func TestAnEdgeThatIsCutOffSoonSaysSo(t *testing.T) {
 	r := pass(t, diamond{}.with("do: isolate, relays: [edge], at: 12.5s, for: 3s"))
 	if after := r.CutOff - 12500*ms; after <= 0 || after > 500*ms {

@@ -26,9 +26,6 @@ type lag struct {
 // Lag returns how far edges have lately seen a local source behind another.
 func (f *Feed) Lag() time.Duration { return f.lag.now }
 
-// Partnered reports whether an edge has ever found a local source's numbers to be another's too.
-func (f *Feed) Partnered() bool { return f.lag.told > 0 }
-
 // update takes the edges' word, 0 if they have none, and the source's progress.
 func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 	switch {

@@ -25,11 +25,10 @@ const (
 
 // Track estimates for one track of one source, over all its connections. The caller keeps the exported fields up to date.
 type Track struct {
-	Info      media.Info
-	Gap       time.Duration    // see wire.Report
-	Declared  time.Duration    // the period, while the source's word for it is believed
-	Partnered bool             // another source has been seen to share its numbers
-	Siblings  iter.Seq[*Track] // all the source's tracks
+	Info     media.Info
+	Gap      time.Duration    // see wire.Report
+	Declared time.Duration    // the period, while the source's word for it is believed
+	Siblings iter.Seq[*Track] // all the source's tracks
 
 	timing    media.Timing
 	live      bool          // this subscription has begun a group of its present count

@@ -33,23 +33,19 @@ const (
 )
 
 // begin takes a group, and returns how late it is. period is the track's if that is steady, and not a frame of sound's, which has a debt.
-// Sources that share their numbers count by the clock, so those of a partnered one would have moved on during a rest.
-func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration, partnered bool) time.Duration {
+func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration) time.Duration {
 	if s.at.IsZero() || seq > s.seq+maxNumberStep {
 		*s = slowing{seq: seq, at: now, opened: now, first: seq}
 	}
 	if seq <= s.seq {
 		return s.owed + s.unpaid
 	}
-	mayRest := !partnered || period == 0 || s.usual == 0
-	if s.noteSilence(now.Sub(s.at), time.Duration(seq-s.seq)*period); !mayRest {
-		s.unpaid = 0 // it is owed
-	}
+	s.noteSilence(now.Sub(s.at), time.Duration(seq-s.seq)*period)
 	took, due := now.Sub(s.at), time.Duration(seq-s.seq)*s.usual
 	s.seq, s.at = seq, now
 	switch {
 	case s.usual == 0:
-	case mayRest && took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt):
+	case took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt):
 		s.opened, s.first = now, seq
 	case s.owed < lateAt:
 		s.owed, s.since = max(s.owed+took-due-due/numberDrift, 0), now
@@ -101,7 +97,7 @@ func (k *Track) chargeSlowing(now time.Time, g *Group) {
 	if k.cadence.steady && !k.cadence.frameSized() {
 		period = k.cadence.period
 	}
-	if born := now.Add(-k.slowing.begin(now, g.seq, period, k.Partnered)); born.Before(g.born) {
+	if born := now.Add(-k.slowing.begin(now, g.seq, period)); born.Before(g.born) {
 		g.born = born
 	}
 }

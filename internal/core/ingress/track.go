@@ -214,7 +214,6 @@ func (k *track) announce(now time.Time, g *group) {
 		k.declared.renew(d)
 	}
 	k.declared.begin(now, g, k.report.Unstamped)
-	k.guess.Partnered = k.feed.Partnered()
 	born := k.birth(g, k.guess.Begin(now, g.guess))
 	r := &k.report
 	first, retimed := r.Life == 0, k.reportTiming()
