@@ -10,6 +10,9 @@
 now send `others=`, and relays tell each other their cores. A first patch divided by the neighbours that had viewers, or else by ten. That missed an idle twin and one over 15 ms away,
 and capped a relay whose viewers have nowhere to go. Dividing by all neighbours would count ingresses that no viewer lists.
 
+The pause then held in four runs of four, and so did the crash, with nobody frozen; the build before had 1,604 late. A first run of each had one or two false breaches of P4,
+since the judge took a refused newcomer for admitted once it asked a relay that had stopped.
+
 Three ways to make the move quicker lost on the same load: a question in mid-period, spares for all, and no rest between movers' handshakes.
 
 **Test.** `TestARelayAdmitsOnlyAsManyAsCouldMoveInTime` and `TestTheReferenceDeploymentHasRoomToMove` in `internal/core/room`, `TestNewcomersAreRefusedOnceATwinCouldNotTakeThemInTime` in
@@ -18,4 +21,4 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 **Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC. A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
 `scenarios/scale/region-small.yaml` offers more than its relays now take. The crowds of `test/promises` have relays of four cores, not two, and in `scenarios/fanout/dead-neighbour.yaml` those who stay list no other relay.
 
-**Limits.** Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing. A dead relay outside the site is not known to be dead. A handshake's cost is a constant, so much slower cores need longer.
+**Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing. A dead relay outside the site is not known to be dead. A handshake's cost is a constant, so much slower cores need longer.

@@ -9,6 +9,7 @@ Those who were watching skipped 564 to 3,199 groups in three runs of four, with 
 
 **Fix.** A newcomer's first packet has a size of its own. A full relay answers it as it is read, with a Version Negotiation packet that the library takes for a refusal (`transport/earlyrefusal.go`).
 That needs no keys and no state, and every newcomer hears it. An older relay ignores the size, and an older library is refused as before.
+The drill then held in four runs of four with nobody frozen. The build before skipped 758 groups in one run of two. A crowd on TLS held in one run, and so did 3,000 stock viewers, who each cost a handshake; 30 froze then.
 
 | Tried before | Outcome |
 |---|---|

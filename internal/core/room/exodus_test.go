@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
 )
 
@@ -104,5 +105,15 @@ func TestTheReferenceDeploymentHasRoomToMove(t *testing.T) {
 				t.Errorf("%d cores, public %v: only %d are in", cores, public, len(in))
 			}
 		}
+	}
+}
+
+func TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns(t *testing.T) {
+	knownbug.Always(t, "times the time that it has")
+	r := room.New(room.Config{Cores: 1}, time.Now())
+	r.SetNeighbours([]room.Neighbour{{Address: "twin:1", Lost: true}})
+	offer(r, 1500, func(int) room.Leaver { return room.Leaver{Listed: []string{"twin:1"}, Handshake: onTLS} })
+	if r.SetNeighbours([]room.Neighbour{{Address: "twin:1"}}); r.MoveUse() > 1 {
+		t.Errorf("their handshakes would take the twin %.1f times the time that it has", r.MoveUse())
 	}
 }
