@@ -247,3 +247,18 @@ faults:
 		})
 	}
 }
+
+// The joiner's second path to the only source reports the backlog of its first, since they part after the narrow link.
+func TestAJoinerKeepsItsPathToTheOnlySourceBehindANarrowLink(t *testing.T) {
+	t.Parallel()
+	for join := 26100 * ms; join < 28*time.Second; join += 200 * ms {
+		pass(t, fmt.Sprintf(`
+duration: 45s
+mesh: {links: [{between: [a, gateway], rtt: 18ms}, {between: [gateway, near], rtt: 8ms}, {between: [near, edge, side, near], rtt: 12ms}]}
+channels:
+  - {path: news/one, tracks: [video, audio], bitrate: 20.48kbit, frames: 20, keyframe: 1, sources: [{name: main, at: [a], guessed: true}]}
+viewers: [{at: [edge], join: %v}]
+faults:
+  - {do: slow, links: [[gateway, a]], at: 2.4s, rate: 68kbit}`, join))
+	}
+}

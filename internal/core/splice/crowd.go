@@ -157,14 +157,15 @@ func (s *Splicer) crowdsHedge(now time.Time, c *candidate) bool {
 }
 
 // crossesAnyway reports whether another edge is fetching c over the link where the active route's frames wait, and this edge
-// should change to it. A joiner does so at once, since it has nothing to lose and the other has viewers who play.
-// Otherwise it is when the link sheds groups, and every edge goes by the same order.
+// should change to it. A joiner does so at once, since it has nothing to lose and the other has viewers who play. But another
+// path of the same source may only be showing the backlog of the active one. Any other change comes when the link sheds groups,
+// and every edge goes by the same order.
 func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 	a := s.active
 	switch {
 	case c.want.Carry || !c.live() || !c.aligned() || s.trails(c) > unknownSkew || !a.queuesWith(c) || !c.queuesWith(a):
 		return false
-	case !s.output.started && c.healthy() && s.trails(c) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
+	case !s.output.started && c.source != a.source && c.healthy() && s.trails(c) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
 		return now.Sub(c.heard) > answerWithin // or else the backlog may be that of its own hedge
 	default:
 		return a.report.Backlog.Shed && c.key() < a.key()
