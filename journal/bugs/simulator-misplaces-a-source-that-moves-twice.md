@@ -6,8 +6,8 @@
 
 **Cause.** Events at one time run in the order of the file. The end of the earlier move came last, and sent the source home.
 
-**Fix.** The end of a move leaves the source where it is if another move is in force.
+**Fix.** The end of a move leaves the source where it is if another move begins at that moment. Doing so for any move in force was wrong: the judge sends the source home at the end of a move within another.
 
-**Test.** The saved scenario `move-begins-as-another-ends`.
+**Test.** The saved scenarios `move-begins-as-another-ends` and `move-within-another`.
 
 **Cost.** None.

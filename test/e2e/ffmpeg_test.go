@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,6 +48,34 @@ func newStudio(t *testing.T) studio {
 // source pipes an ffmpeg into hitless publish, at the ingress of the same name.
 func (s studio) source(name string, cost int, args string) (encoder, publisher *localmesh.Process) {
 	return s.pipe(name, cost, ffmpegtest.Command(s.t, args))
+}
+
+// pair starts a main source and a standby in step. On a busy machine one ffmpeg can take over half a second longer
+// to load than the other, and a main source that trails by that is rightly never played.
+func (s studio) pair(mainArgs, standbyArgs string) (encoder, publisher *localmesh.Process) {
+	var gates []*os.File
+	start := func(name string, cost int, args string) (encoder, publisher *localmesh.Process) {
+		// -re counts from when the last input is open, and this one has no streams.
+		gate := filepath.Join(s.t.TempDir(), name)
+		if err := syscall.Mkfifo(gate, 0o600); err != nil {
+			s.t.Fatal(err)
+		}
+		encoder, publisher = s.source(name, cost, strings.Replace(args, encode, "-f ffmetadata -i "+gate+" "+encode, 1))
+		meshtest.Eventually(s.t, func() error {
+			file, err := os.OpenFile(gate, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+			if err == nil {
+				gates = append(gates, file)
+			}
+			return err
+		})
+		return encoder, publisher
+	}
+	encoder, publisher = start("main", 0, mainArgs)
+	start("standby", 10, standbyArgs)
+	for _, gate := range gates {
+		gate.Close()
+	}
+	return encoder, publisher
 }
 
 func (s studio) pipe(name string, cost int, ffmpeg *exec.Cmd) (encoder, publisher *localmesh.Process) {
@@ -134,8 +163,7 @@ func TestWatchDecodesWholeAfterTheActiveEncoderIsKilled(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t)
 	args := testCard + encode + "-tune zerolatency " + onUnixTime() + toMP4
-	encoder, publisher := s.source("main", 0, args)
-	s.source("standby", 10, "-re -f lavfi -i smptebars=s=320x180:r=30 "+args[strings.LastIndex(args, "-re "):])
+	encoder, publisher := s.pair(args, "-re -f lavfi -i smptebars=s=320x180:r=30 "+args[strings.LastIndex(args, "-re "):])
 	s.playThrough(encoder.Kill)
 
 	if err := publisher.Wait(meshtest.Context(t)); err == nil || !strings.Contains(publisher.Log(), "the encoder did not finish") {
@@ -147,8 +175,8 @@ func TestUnlikeEncodersSpliceWhenTheActiveOneStalls(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t)
 	offset := onUnixTime()
-	encoder, _ := s.source("main", 0, testCard+encode+"-tune zerolatency -profile:v baseline "+offset+toMP4)
-	s.source("standby", 10, testCard+encode+"-profile:v high -bf 2 -rc-lookahead 2 -refs 3 -video_track_timescale 90000 "+offset+toMP4)
+	encoder, _ := s.pair(testCard+encode+"-tune zerolatency -profile:v baseline "+offset+toMP4,
+		testCard+encode+"-profile:v high -bf 2 -rc-lookahead 2 -refs 3 -video_track_timescale 90000 "+offset+toMP4)
 	s.playThrough(encoder.Pause)
 }
 

@@ -75,7 +75,7 @@ func (s *source) effect(f *plan.Fault) effect {
 		home, to := s.host, s.relays[s.plan.RelayIndex(f.To)]
 		return effect{func() { s.leave(false); s.host = to }, func() {
 			s.leave(false)
-			if s.FaultAt(f.Undo, scenario.Move) == nil { // the next may have begun at this very moment
+			if !slices.ContainsFunc(s.Faults, func(next *plan.Fault) bool { return next.Do == scenario.Move && next.At == f.Undo }) {
 				s.host = home
 			}
 		}}
