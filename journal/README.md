@@ -96,14 +96,20 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
+- [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd takes up to 29 s to find a relay that has returned](bugs/crowd-is-slow-to-find-a-relay-that-returns.md)
+- [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
+- [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
+- [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
 - [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
 - [A feed that is away for 10 s ends the publisher](bugs/feed-outage-ends-the-publisher.md)
+- [A few viewers on slow lines shut a nearly empty relay to everybody](bugs/slow-lines-are-taken-for-a-full-port.md)
+- [A first group of few frames without timestamps is served too old (partly open)](bugs/first-group-of-few-unstamped-frames-is-too-old.md)
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
 - [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
 - [A full core that slows makes its viewers skip, and refuses movers](bugs/full-core-that-slows-breaks-the-promises.md)
@@ -113,19 +119,31 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A group that the main source's feed damaged is delivered, though the standby has it whole](bugs/lost-datagram-spoils-a-group.md)
 - [A group that was cut holds up the next for 1 s](bugs/cut-group-holds-up-the-next.md)
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
+- [A joiner at an isolated ingress starts late (open)](bugs/joiner-at-an-isolated-ingress-starts-late.md)
+- [A joiner behind a narrow link starts late, beside a source with another count (open)](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
+- [A joiner changes path behind a narrow link, and skips a group](bugs/joiner-changes-path-behind-a-narrow-link.md)
 - [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
+- [A joiner loses a whole first group when the standby's report is slow (open)](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
+- [A joiner makes another edge's viewers skip behind a narrow link (partly open)](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
+- [A joiner waits on a count that is too late for its budget, beside a punctual new one (open)](bugs/joiner-waits-on-a-count-that-is-too-late.md)
+- [A joiner waits over 3 s beside a restarted source without timestamps](bugs/joiner-waits-for-a-restarted-source-without-timestamps.md)
 - [A joiner with a budget of 3 s lets a whole, fresh group go stale](bugs/joiner-lets-a-fresh-group-go-stale.md)
+- [A joiner's edge flips between a stalled count and a new one (open)](bugs/joiners-edge-flips-between-two-counts.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
 - [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late source of single frames passes for one that has rested (open)](bugs/late-single-frames-pass-for-a-rest.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
+- [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
+- [A new count behind a long link changes source twice too often (open)](bugs/new-count-behind-a-long-link-changes-source-twice.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
+- [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
@@ -149,11 +167,18 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A small leap in the timestamps hides that much of an undeclared source's lateness](bugs/leap-hides-an-undeclared-sources-lateness.md)
 - [A small port is overfilled, and its viewers skip with no fault](bugs/small-port-is-overfilled.md)
 - [A small port that a crowd has overfilled stays dark for everybody](bugs/overfilled-port-never-recovers.md)
+- [A source leaves a sound relay for one that has just started](bugs/source-moves-to-a-relay-that-has-just-started.md)
+- [A source leaves its side of a cut for one that has its partner](bugs/source-leaves-its-side-of-a-cut-for-its-partners.md)
 - [A source of many channels never catches up on TLS](bugs/a-source-of-many-channels-never-catches-up-on-tls.md)
+- [A source of two frames a group that drops out in its first groups is taken for late (open)](bugs/source-of-few-frames-that-drops-out-early-is-taken-for-late.md)
 - [A source stays on an ingress that is cut off, and the channel is dark](bugs/source-stays-on-a-cut-off-ingress.md)
+- [A source takes a relay that wakes for another side of a cut](bugs/source-takes-a-relay-that-wakes-for-another-side.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
+- [A source that is stalled when it is first heard opens with an old group, which passes for fresh (open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
+- [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
+- [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
@@ -171,9 +196,13 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
+- [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)
+- [A viewer of several tracks takes a move for a jam, and is late for the next](bugs/a-viewer-of-several-tracks-takes-a-move-for-a-jam.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
+- [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
+- [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
 - [A whole group is reset as `cut`, and sent again, for a fault in the next](bugs/whole-group-is-cut-for-a-fault-in-the-next.md)
 - [A wrong guess outvotes a declared period, and makes groups stale](bugs/guess-outvotes-a-declared-period.md)
@@ -186,12 +215,14 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
+- [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
-- [Groups that an undeclared source means to be short are lost](bugs/groups-that-are-meant-to-be-short-are-lost.md)
+- [Groups after an undeclared source's rest are lost (open)](bugs/groups-after-a-rest-are-lost.md)
+- [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
@@ -201,6 +232,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
+- [Many viewers leaving at once darken a site](bugs/many-viewers-leaving-darken-a-site.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
 - [On QUIC only a name's first address is dialled](bugs/on-quic-only-a-names-first-address-is-dialled.md)
 - [On QUIC, a source's clean exit becomes a loss](bugs/clean-exit-on-quic-becomes-a-loss.md)
@@ -225,6 +257,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
+- [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
@@ -240,9 +273,11 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The live page blames links for stalled sources, hides the ends of names, and counts HLS oddly](bugs/live-page-misleads-in-small-ways.md)
 - [The live page leaves dead relays, links and sources out of its totals](bugs/live-page-leaves-the-dead-out-of-its-totals.md)
 - [The nginx recipe drops a player's bookmark](bugs/cache-drops-a-bookmark-with-a-minus-sign.md)
+- [The outside check blames the relay for a late reader on QUIC](bugs/check-blames-the-relay-for-a-late-reader.md)
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
+- [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
