@@ -63,6 +63,9 @@ func withAddress(relay, address string) string {
 		return ""
 	}
 	u.Host = address
+	if _, err := url.Parse(u.String()); err != nil {
+		return ""
+	}
 	return u.String()
 }
 

@@ -59,3 +59,16 @@ func TestAViewerThatIsShedMovesWithoutAHit(t *testing.T) {
 		}
 	})
 }
+
+func TestAReferralThatIsNoAddressIsIgnored(t *testing.T) {
+	for _, address := range []string{"c:https", "c/d:1"} {
+		inWorld(t, 2, func(w *world) {
+			bad := lite.Referral{From: "a", Near: []lite.Neighbour{{Address: address, Public: true, RoomOnTCP: true}}}
+			w.relays[0].serve(viewer.Options{Refer: func(bool) (lite.Referral, bool) { return bad, true }})
+			v := w.view(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{w.relays[0].url(), w.relays[1].url()}, InOrder: true}, NoSpare: true}, "video", client.SubscribeOptions{})
+			w.until(4 * time.Second)
+			w.relays[0].crash()
+			v.expect(6*time.Second, "100@a, 101@a, 102@b")
+		})
+	}
+}
