@@ -33,7 +33,6 @@ type Neighbour struct {
 type Leaver struct {
 	Listed    []string      // its other relays, in order
 	Public    bool          // it may use public neighbours too
-	Any       bool          // it has not said which it may use
 	Handshake time.Duration // of a core
 }
 
@@ -48,7 +47,7 @@ type exodus struct {
 // destinations returns the relays to which l is equally likely to go first.
 func (e *exodus) destinations(l *Leaver) (to []string) {
 	for _, n := range e.near {
-		if !n.Lost && (l.Any || l.Public && n.Public || slices.Contains(l.Listed, n.Address)) {
+		if !n.Lost && (l.Public && n.Public || slices.Contains(l.Listed, n.Address)) {
 			to = append(to, n.Address)
 		}
 	}

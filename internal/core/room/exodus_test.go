@@ -54,7 +54,6 @@ func TestARelayAdmitsOnlyAsManyAsCouldMoveInTime(t *testing.T) {
 		"two public neighbours":             {public, room.Leaver{Public: true}, 2000},
 		"one of them is small":              {[]room.Neighbour{public[0], {Address: "small:1", Public: true, Cores: 1}}, room.Leaver{Public: true}, 1000},
 		"one has not told its cores":        {[]room.Neighbour{{Address: "old:1", Public: true}}, room.Leaver{Public: true}, 1000},
-		"a library that names none":         {private, room.Leaver{Any: true}, 4000},
 		"more than could leave at one time": {many, room.Leaver{Public: true}, 10_000},
 	} {
 		r := room.New(room.Config{Cores: 2}, time.Now())

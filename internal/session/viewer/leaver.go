@@ -9,7 +9,7 @@ import (
 
 // asLeaver describes the viewer's move to another relay. A stock viewer has nowhere to go.
 func (v *Viewer) asLeaver() room.Leaver {
-	l := room.Leaver{Handshake: joinCost, Any: v.Near && v.Others == nil}
+	l := room.Leaver{Handshake: joinCost, Public: v.Near}
 	if v.Others != nil {
 		l.Listed, l.Public = v.Others.Listed, v.Others.Public
 	}

@@ -43,3 +43,16 @@ func TestNewcomersAreRefusedOnceATwinCouldNotTakeThemInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAViewerThatNamesNoOthersCountsOnlyForPublicNeighbours(t *testing.T) {
+	for public, want := range map[bool]float64{false: 0, true: 1.0 / 500} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			r.hub.SetNeighbours([]room.Neighbour{{Address: "ingress:1", Cores: 1, Public: public}})
+			play(r.sink("video"), 0, 0)
+			r.connectAs(0, viewer.Config{Near: true}).subscribe("video", lite.Terms{})
+			if sleep(10 * ms); r.hub.Stats().MoveUse != want {
+				r.Errorf("public %v: the use is %v, not %v", public, r.hub.Stats().MoveUse, want)
+			}
+		})
+	}
+}
