@@ -131,6 +131,8 @@ func (s *subscription) flowing(l *leg, born Time) {
 	p := s.p
 	if !s.state { // which needs no seat, and so gives no claim to the room that is kept for movers
 		p.crowding = newCrowding(p.now)
+	} else if !slices.ContainsFunc(p.subs, func(s *subscription) bool { return !s.state }) {
+		p.crowding = newCrowding(p.crowding.played) // it has all that it wants, so its refusals are over
 	}
 	p.budget.played(p.now, l.conn.crowd)
 	clear(p.roster.backoff) // if this relay fails, every other gets one more chance

@@ -169,6 +169,7 @@ export class Subscription {
     const { p } = this;
     // A state track needs no seat, and so gives no claim to the room that is kept for movers.
     if (!this.state) p.crowding = new Crowding(p.now);
+    else if (p.subs.every(({ state }) => state)) p.crowding = new Crowding(p.crowding.played); // its refusals are over
     p.budget.played(p.now, leg.conn.crowd);
     p.roster.backoff.clear();
     if (this.restful) this.deadline = never;
