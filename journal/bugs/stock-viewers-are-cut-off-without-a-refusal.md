@@ -5,11 +5,13 @@
 **How it showed.** An edge had 2,048 files, and 3,400 more stock viewers kept asking. The drill found that they had neither a group nor a signal.
 
 **Cause.** There were two. The relay closes the oldest connection that has sent no hello when it needs a file, and in a rush that one is milliseconds old: 2,200 viewers only ever saw their connections end.
-The rest had the TLS alert that is a relay's refusal, and the drill's stock player recorded that as a lost connection.
+The rest had the TLS alert that is a relay's refusal, which a stock player cannot tell from a lost connection.
 
-**Fix.** The relay writes the alert before it closes such a connection. The drill records the alert as a refusal, which is still a breach unless the scenario has `over_capacity`.
+**Fix.** The relay writes the alert before it closes such a connection.
 A source may now hear it too, so a publisher tries again within 1 s after that alert, not 8.
 
 **Test.** `TestAClientThatIsEvictedJustBeforeItsHelloHearsThatTheRelayIsBusy` in `internal/transport`, and `TestAPublisherIsBackSoonAfterItsRelayHadNoTimeForHandshakes` in `client`.
 
-**Limits.** A stock player sees a failed handshake, not `overloaded`. Saying that takes a handshake, and this crowd dials 4,000 times a second.
+**Left open.** A stock player sees a failed handshake, not `overloaded`. Saying that takes a handshake, and this crowd dials 4,000 times a second.
+The drill once recorded the alert as a refusal, and then held. A second reader undid that: its judge takes a stock viewer's refusal for a signal, and P4 allows no bare disconnect as one.
+`TestARelayThatIsOutOfFilesTellsEveryStockViewerSo` in `test/e2e` is expected to fail.

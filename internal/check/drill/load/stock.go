@@ -71,8 +71,6 @@ func (p *stockPlayer) play(ctx context.Context, s *record.Subscription) error {
 			}
 		} else if closed, ok := errors.AsType[*transport.SessionError](err); ok && closed.Remote && lite.Code(closed.Code) == lite.CodeOverloaded {
 			kind = record.Refused
-		} else if errors.Is(err, transport.ErrBusy) { // a relay that can spare no handshake refuses the hello
-			kind = record.Refused
 		}
 		p.note(s, p.event(kind), "")
 		if !plan.SleepUntil(ctx, time.Now().Add(stockRetry)) {
@@ -117,7 +115,7 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 func (p *stockPlayer) subscribe(ctx context.Context, s *record.Subscription, start uint64) error {
 	session, err := p.connect(ctx)
 	if err != nil {
-		if _, closed := errors.AsType[*transport.SessionError](err); closed || errors.Is(err, transport.ErrBusy) {
+		if _, closed := errors.AsType[*transport.SessionError](err); closed {
 			return err
 		}
 		return errors.New(err.Error()) // it must not pass for the end of a subscription
