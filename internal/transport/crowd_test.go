@@ -3,9 +3,12 @@ package transport_test
 import (
 	"crypto/tls"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -41,5 +44,31 @@ func TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections(t *testing.T
 			}
 			_ = d.Close()
 		}
+	}
+}
+
+// Browsers, stock clients and the first release's library show no purpose in their first packet, so each still costs a connection.
+func TestAFullRelayPacesItsRefusalsOfOtherClients(t *testing.T) {
+	knownbug.Sometimes(t, "refusals a second") // a busy machine is slow enough by itself
+	const crowd, perSecond = 600, 1000
+	var refused atomic.Int64
+	l, _ := listen(t, transport.Config{TurnAway: func() bool { return true }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		refused.Add(1)
+		return nil, transport.ErrBusy
+	}}})
+	d := transport.Dialer{TLS: insecure, SharedSockets: 4}
+	defer d.Close()
+	began := time.Now()
+	var all sync.WaitGroup
+	for range 20 {
+		all.Go(func() {
+			for range crowd / 20 {
+				_, _ = d.DialFor(t.Context(), "moql://"+l.Addr().String(), transport.Unstated)
+			}
+		})
+	}
+	all.Wait()
+	if rate := float64(refused.Load()) / time.Since(began).Seconds(); rate > perSecond {
+		t.Errorf("the relay built connections for %.0f refusals a second", rate)
 	}
 }

@@ -19,4 +19,6 @@ The drill then held in four runs of four with nobody frozen. The build before sk
 
 **Test.** `TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections` in `internal/transport`. It replaces a marked test that asked for under 1,000 such connections a second, and allows none.
 
+**Left open.** Browsers, stock clients and the first release's library still cost a connection each, at any rate. The older test is kept for them, and is expected to fail: `TestAFullRelayPacesItsRefusalsOfOtherClients`.
+
 **Cost.** Another client whose first QUIC packet has exactly 1,277 bytes would be refused by a full relay, even a source.
