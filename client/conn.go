@@ -78,6 +78,7 @@ func (c *conn) tell(e move.Event) {
 
 func (c *conn) start(sess *session) {
 	c.sess, c.clock.asked = sess, sess.asked
+	c.noteFailed(false)
 	c.trace(Trace{Kind: TraceConnected})
 	c.tell(move.Event{Kind: move.Up})
 	if !sess.asked.After(c.w.woke) {
@@ -118,6 +119,9 @@ func (c *conn) close(a move.Action) {
 		}
 	case a.Cause == move.Full && !a.Optional:
 		c.trace(Trace{Kind: TraceRefused})
+	}
+	if a.Cause != move.Unused {
+		c.noteFailed(a.Cause == move.Gone || a.Cause == move.Lost || a.Cause == move.Silent)
 	}
 	if a.News {
 		c.w.cfg.Logger.Warn("lost a relay, or cannot reach it", "relay", withoutQuery(c.relay), "error", c.err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
 )
 
@@ -29,5 +30,31 @@ func TestARelayLearnsWhereItsViewerWouldGo(t *testing.T) {
 				t.Errorf("%s: the use is %v, not %v", name, use, c.want)
 			}
 		})
+	}
+}
+
+// useBesideADeadTwin returns a relay's room to move that one viewer takes, who tries relay first first.
+func useBesideADeadTwin(t *testing.T, first int) (use float64) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[1].crash()
+		mesh := client.Mesh{Relays: []string{w.relays[first].url(), w.relays[1-first].url()}, InOrder: true}
+		v := w.view(client.WatcherConfig{Mesh: mesh, NoSpare: true}, "video", client.SubscribeOptions{})
+		v.expect(6*time.Second, "100@a, 101@a, 102@a")
+		use = w.relays[0].hub.Stats().MoveUse
+	})
+	return use
+}
+
+func TestAViewerAsksForNoRoomAtARelayThatItFoundDead(t *testing.T) {
+	if use := useBesideADeadTwin(t, 1); use > 0 {
+		t.Errorf("the use is %v", use)
+	}
+}
+
+// A relay knows of a death only if it has heard that neighbour, in its site and under the address that viewers list.
+func TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried(t *testing.T) {
+	knownbug.Always(t, "keeps room at a dead relay")
+	if use := useBesideADeadTwin(t, 0); use > 0 {
+		t.Errorf("it keeps room at a dead relay, and will refuse newcomers from %.0f viewers on", 1/use)
 	}
 }

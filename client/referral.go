@@ -31,7 +31,17 @@ func (c *conn) referral(text string) move.Event {
 	return e
 }
 
+// noteFailed keeps the latest news of c's relay, if that is listed.
+func (c *conn) noteFailed(failed bool) {
+	u, _ := url.Parse(c.relay) // it has been dialled
+	address := addressOf(u)
+	if c.w.failed = without(c.w.failed, address); failed && c.w.listed[address] != "" {
+		c.w.failed = append(c.w.failed, address)
+	}
+}
+
 // others returns where the viewer could go from relay. That relay admits no more viewers than those could take in time.
+// Those that have failed are left out, or the first relay to return from an outage would keep room at the dead.
 func (w *Watcher) others(relay string) lite.Others {
 	others, most := lite.Others{Public: !w.cfg.ListedOnly}, lite.MaxOthers
 	if w.cfg.InOrder {
@@ -41,7 +51,7 @@ func (w *Watcher) others(relay string) lite.Others {
 	next := slices.Index(w.order, relay) + 1
 	for _, other := range slices.Concat(w.order[next:], w.order[:next]) {
 		u, _ := url.Parse(other)
-		if address := addressOf(u); address != addressOf(own) && !slices.Contains(others.Listed, address) {
+		if address := addressOf(u); address != addressOf(own) && !slices.Contains(w.failed, address) && !slices.Contains(others.Listed, address) {
 			if others.Listed = append(others.Listed, address); len(others.Listed) == most {
 				break
 			}

@@ -93,6 +93,7 @@ type Watcher struct {
 	policy  *move.Policy
 	subs    []*Subscription
 	conns   []*conn
+	failed  []string // the relays, by HOST:PORT, that failed and have not answered since
 	lastSub int
 	closed  bool
 

@@ -27,6 +27,10 @@ export class Driver {
   readonly #settings: Settings;
   readonly #tracks = new Map<number, Track>();
   readonly #sessions = new Map<number, Session>();
+  /** The relay of each session. */
+  readonly #relays = new Map<number, string>();
+  /** The relays that failed and have not answered since. No other should keep room for a move to them. */
+  readonly #failed = new Set<string>();
   /** There is none while nothing is watched. */
   #policy: Policy | undefined;
   #lastTrack = 0;
@@ -112,7 +116,14 @@ export class Driver {
     }
   }
 
+  #noteFailed(conn: number, failed: boolean): void {
+    const relay = this.#relays.get(conn) ?? "";
+    if (failed && this.#settings.relays.includes(relay)) this.#failed.add(relay);
+    else this.#failed.delete(relay);
+  }
+
   #handle(event: Event, group?: Whole): void {
+    if (event.kind === "up") this.#noteFailed(event.conn ?? 0, false);
     for (const action of this.#policy?.handle(Math.floor(this.#settings.now()), event) ?? []) {
       if (action.kind === "deliver" && group) {
         this.#tracks.get(action.sub)?.deliver({ ...group, sequence: action.seq }, this.#sessions.get(event.conn ?? 0)?.host ?? "");
@@ -130,6 +141,8 @@ export class Driver {
     } else if (action.kind === "close") {
       session?.close();
       this.#sessions.delete(action.conn);
+      if (action.cause !== "unused") this.#noteFailed(action.conn, ["gone", "lost", "silent"].includes(action.cause));
+      this.#relays.delete(action.conn);
     } else if (action.kind === "ask") {
       session?.ask();
     } else if (action.kind === "subscribe" && session && track) {
@@ -150,7 +163,8 @@ export class Driver {
     const url = new URL(relay);
     url.searchParams.set("ahead", "1");
     url.searchParams.set("near", "1");
-    url.searchParams.set("others", others(relay, relays, inOrder, listedOnly));
+    const working = relays.filter((other) => other === relay || !this.#failed.has(other));
+    url.searchParams.set("others", others(relay, working, inOrder, listedOnly));
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
     if (name) url.searchParams.set("standby", name);
@@ -164,5 +178,6 @@ export class Driver {
       },
     });
     this.#sessions.set(conn, session);
+    this.#relays.set(conn, relay);
   }
 }

@@ -13,7 +13,7 @@ import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 
 /** A viewer of news/video that lists some relays, and has been greeted by the first. */
 async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, reads = true) {
-  const state = { now: 10_000, offline: false, dialled: [] as string[], events: [] as Event[] };
+  const state = { now: 10_000, offline: false, dialled: [] as string[], others: [] as string[], events: [] as Event[] };
   const relays = new Map<string, FakeRelay>();
   let stepped = 0;
   const now: Clock = () => state.now + stepped;
@@ -29,6 +29,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
       if (state.offline) return Promise.reject(new Error("no network"));
       const relay = fakeRelay(() => state.now);
       state.dialled.push(url.host + url.search.replace(/&ahead=1&near=1&others=[^&]+/, ""));
+      state.others.push(url.searchParams.get("others") ?? "");
       relays.set(url.host, relay);
       return Promise.resolve(relay.connection);
     },
@@ -73,6 +74,7 @@ test("a group that a dead connection cut short is not delivered, and the next re
   await send("y", 8);
   assert.equal(story(), "7@x 8@y");
   assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move"]);
+  assert.deepEqual(state.others, ["*,y:80", "*"], "a relay that has failed is nowhere to go");
 });
 
 test("a relay is told where the viewer could go from it", () => {
