@@ -188,8 +188,17 @@ func (c *conn) spoke(promise Time) {
 	case now-promise > outage:
 		c.restored = now
 	case now-c.restored > outage:
-		c.slack = min(max(2*(now-promise), c.slack*63/64), maxSlack)
+		c.slack = min(max(2*(now-c.quietSince(promise)), c.slack*63/64), maxSlack)
 	}
+}
+
+// quietSince returns when the silence before a late word began. One that follows another track's has
+// waited behind bytes, which is no silence. The first of a burst counts whole: its own bytes can overtake it.
+func (c *conn) quietSince(promise Time) Time {
+	if slices.ContainsFunc(c.legs, func(l *leg) bool { return l.promise > c.p.now && l.vouched+lineGap > promise }) {
+		return max(promise, c.fed)
+	}
+	return promise
 }
 
 // check judges whether the relay is silent, and returns when to check again.

@@ -229,6 +229,30 @@ func TestAViewerOfManyTracksTakesNoMoveForAJam(t *testing.T) {
 	}
 }
 
+func TestNoticesThatWaitBehindOtherTracksDoNotDelayAMove(t *testing.T) {
+	leaves := func(tracks int) move.Time {
+		w := newWorld(t, "abcd", "abcd", inOrder)
+		w.serial, w.size, w.line = true, 400_000/tracks, 10_000
+		w.watch()
+		w.watchMore(tracks - 1)
+		w.until(9000)
+		w.pause("a", forever)
+		for at := move.Time(9000); len(w.dials) == 1 && at < 12_000; at += step {
+			w.until(at)
+		}
+		left := w.now - joinsAt
+		w.until(13_000)
+		w.expectPlaying("b", 1000)
+		if tracks == 4 {
+			w.share("queued-notices")
+		}
+		return left
+	}
+	if one, four := leaves(1), leaves(4); four > one+2*step { // a notice comes a step after the last bytes, and slack is twice that
+		t.Errorf("a viewer of four tracks dialled at %d ms, and one of a single track of the same bitrate at %d", four, one)
+	}
+}
+
 func TestAllTracksLeaveASilentRelayTogetherAfterAJam(t *testing.T) {
 	w := newWorld(t, "abcd", "abcd", inOrder)
 	w.size, w.line = 1_500_000, 2500

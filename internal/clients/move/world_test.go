@@ -31,6 +31,7 @@ type world struct {
 	line    int  // bytes a step, shared by all connections
 	browser bool // it hears nothing of a track that it asks a cut-off relay for
 	ahead   bool // groups are sent while they are made
+	serial  bool // a connection carries one group at a time, and the other tracks' notices wait behind it
 
 	busy   bool     // there has been an event in this step
 	dials  []string // "b" or "b:spare"
@@ -185,6 +186,9 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 	for _, q := range slices.Clone(c.requests) {
 		if w.now >= q.since+2*step && w.speak(c, q) {
 			senders = append(senders, func(share int) { w.send(c, q, share) })
+			if w.serial {
+				break
+			}
 		}
 	}
 	return senders

@@ -1,6 +1,6 @@
 import { firstSpacing, largestCrowd } from "./budget.ts";
 import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
-import type { Leg } from "./leg.ts";
+import { type Leg, lineGap } from "./leg.ts";
 import { referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
@@ -112,7 +112,13 @@ export class Conn {
     const { now } = this.#p;
     if (promise === never) return;
     if (now - promise > outage) this.#restored = now;
-    else if (now - this.#restored > outage) this.#slack = Math.min(Math.max(2 * (now - promise), share(this.#slack, 63, 64)), maxSlack);
+    else if (now - this.#restored > outage) this.#slack = Math.min(Math.max(2 * (now - this.#quietSince(promise)), share(this.#slack, 63, 64)), maxSlack);
+  }
+
+  /** When the silence before a late word began. One that follows another track's has waited behind bytes, which is no silence. */
+  #quietSince(promise: Time): Time {
+    const follows = this.legs.some(({ request }) => request.promise > this.#p.now && request.vouched + lineGap > promise);
+    return follows ? Math.max(promise, this.fed) : promise;
   }
 
   /** Judges whether the relay is silent, and returns when to check again. */
