@@ -28,7 +28,7 @@ The table has the groups skipped in each drill, of about 730, on a busy machine.
 
     go test ./test/e2e -v -run TestDrillAViewerOnAModestLineMovesInTime -lines
 
-**Cost.** A viewer of several tracks has only the patience that the first notice of each burst teaches it, as a viewer of one track has. No crowd was drilled with that.
+**Cost.** A viewer of several tracks has only the patience that the first notice of each burst teaches it, as a viewer of one track has. In one drill of `faults/crowd.yaml` with two tracks, 3,000 viewers dialled no more than before. A relay at its capacity was not drilled.
 
 **Tried.** Leaving out the wait behind any bytes gave no skip in four drills, but a late relay's bytes can overtake their own notice, so viewers left relays that were merely late (`TestARelayThatGrowsLateIsNotLeft`).
 Leaving out only the bytes of tracks whose notice had come still skipped 26 to 34. The virtual lines of `client`'s tests do not show the bug.
