@@ -19,6 +19,6 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 `internal/session/viewer`, and `TestARelayLearnsWhereItsViewerWouldGo` in `client`, all in virtual time.
 
 **Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC. A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
-`scenarios/scale/region-small.yaml` offers more than its relays now take. Seven scenarios of `TestCrowds` are expected to fail on relays of two cores, which refuse some of the crowd, so those also run on four. In `scenarios/fanout/dead-neighbour.yaml` those who stay list no other relay.
+`scenarios/scale/region-small.yaml` offers more than its relays now take. Seven scenarios of `TestCrowds` are expected to fail on relays of two cores, which refuse some of the crowd, so those also run on four. `scenarios/fanout/dead-neighbour.yaml` [breaches P4](a-pair-refuses-an-audience-that-it-once-carried.md).
 
 **Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing. A dead relay outside the site is not known to be dead. A handshake's cost is a constant, so much slower cores need longer.
