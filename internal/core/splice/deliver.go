@@ -105,7 +105,8 @@ func (s *Splicer) learnCover() {
 		for _, g := range c.hold.Since(s.output.next) {
 			if n := len(g.Frames); g.Whole && (g.Life == c.report.Life || e.cover == 0) && !s.short(c, g) && (n > 1 || n == 1 && (e.steady || e.period > 0 && s.channel.kinds.isMedia(s.track))) {
 				cover = min(cover, period/time.Duration(n))
-				if !c.report.Unstamped { // times of arrival fill the period whenever a source is held up
+				// Times of arrival fill the period whenever a source is held up. An earlier life's timescale is not known.
+				if !c.report.Unstamped && g.Life == c.report.Life {
 					cover = min(cover, max(period-playTime(c, g), 0))
 				}
 			}
