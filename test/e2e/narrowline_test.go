@@ -13,7 +13,7 @@ func TestDrillAViewerOnAModestLineMovesInTime(t *testing.T) {
 	if !*lineDrills {
 		t.Skip("run with -lines")
 	}
-	for _, name := range []string{"several-tracks", "narrow-move"} {
+	for _, name := range []string{"several-tracks", "narrow-move", "lossy-move"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			knownbug.Sometimes(t, `P2 BREACHED\s+\d+ after pause`)
