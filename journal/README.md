@@ -134,6 +134,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
 - [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late or slow source without timestamps is served over the budget (open)](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
 - [A late source of single frames passes for one that has rested (open)](bugs/late-single-frames-pass-for-a-rest.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
@@ -216,6 +217,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [After a channel that was too big for the line, the next takes up to 20 s](bugs/next-channel-is-slow-after-one-too-big-for-the-line.md)
 - [After a move, the Go library gives timestamps with the wrong timescale](bugs/wrong-timescale-after-a-move.md)
 - [After a site goes silent, the later dials come too late](bugs/late-dials-after-a-site-goes-silent.md)
+- [After both relays of a pair pause, half of their viewers stay dark (open)](bugs/earlier-viewers-stay-dark-after-both-relays-pause.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
@@ -288,6 +290,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The source changes once too often after several faults (open)](bugs/source-changes-once-too-often-after-faults.md)
+- [Three outages that were each seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
