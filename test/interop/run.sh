@@ -26,9 +26,10 @@ run() {
     --test-concurrency="$(($(nproc) > $1 ? $(nproc) / $1 : 1))"
 }
 
-# A test plays in real time, and keeps two cores busy while it starts its mesh and browser. Files
+# A test plays in real time, and keeps two cores busy while it starts its mesh and browser. The first
+# all start together, and a shared host may withhold a quarter of the cores, so each gets six. Files
 # that start several tests at once go afterwards, since they would starve the players of the others.
 failed=0
-{ grep -L 'concurrency:' "$@" || true; } | run 3 || failed=1
+{ grep -L 'concurrency:' "$@" || true; } | run 6 || failed=1
 { grep -l 'concurrency:' "$@" || true; } | run 8 || failed=1
 exit "$failed"
