@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -45,6 +44,5 @@ func TestTheFirstCaptionsAllComeToAViewerWhoWaited(t *testing.T) {
 }
 
 func TestTheFirstCaptionsAllComeAsTheRelayCrashes(t *testing.T) {
-	knownbug.Always(t, `of three captions at`)
 	firstBurst(t, (*relay).crash)
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -55,6 +57,9 @@ func (w *Watcher) dial(a move.Action) {
 	if a.Purpose != move.ToJoin {
 		params.Set("purpose", string(a.Purpose))
 	}
+	if waited := w.longestWait(); waited > 0 {
+		params.Set("waited", strconv.FormatInt(waited.Milliseconds(), 10))
+	}
 	go func() {
 		defer cancel()
 		sess, err := w.cfg.connect(ctx, a.Relay, purposes[a.Purpose], a.Hurry, params)
@@ -69,6 +74,17 @@ func (w *Watcher) dial(a move.Action) {
 			}
 		})
 	}()
+}
+
+// longestWait returns how long a subscription has gone without its first group. It has no number to start from.
+func (w *Watcher) longestWait() time.Duration {
+	var longest time.Duration
+	for _, s := range w.subs {
+		if !s.since.IsZero() {
+			longest = max(longest, w.now.Sub(s.since))
+		}
+	}
+	return min(longest, media.MaxBudget).Truncate(time.Millisecond)
 }
 
 func (c *conn) tell(e move.Event) {

@@ -28,6 +28,7 @@ type Subscription struct {
 
 	// The rest belongs to the Watcher's lock.
 	id       int
+	since    time.Time // when it began; zero once it has had a group
 	requests []*request
 	next     uint64  // above the last number delivered
 	state    []Frame // the last group of a state track; nil on other tracks

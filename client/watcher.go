@@ -148,7 +148,7 @@ func (w *Watcher) Subscribe(channel, track string, opts SubscribeOptions) (*Subs
 			err = fmt.Errorf("already subscribed to track %q of %q", track, channel)
 		default:
 			w.lastSub++
-			s.id, w.subs = w.lastSub, append(w.subs, s)
+			s.id, s.since, w.subs = w.lastSub, w.now, append(w.subs, s)
 			w.tell(move.Event{Kind: move.Watch, Sub: s.id, Channel: channel, Budget: millis(s.budget), Seq: opts.Start, Early: s.early})
 		}
 	})
@@ -242,6 +242,7 @@ func (w *Watcher) tell(e move.Event) {
 		case move.Unsubscribe:
 			find(s.requests, func(r *request) bool { return r.conn == c }).close()
 		case move.Deliver:
+			s.since = time.Time{}
 			s.deliver(a.Seq)
 		case move.Signal:
 			s.signal(a.Cause)

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -24,6 +25,7 @@ type request struct {
 	stream   bool
 	ahead    bool
 	purpose  string
+	waited   time.Duration
 	standby  string
 	near     bool
 	others   *lite.Others
@@ -53,6 +55,13 @@ func parseRequest(target string) (request, error) {
 			return request{}, errors.New("cost= must be a whole number from 0 to 4294967295")
 		}
 		r.cost = uint32(cost)
+	}
+	if query.Has("waited") {
+		waited, err := strconv.ParseUint(query.Get("waited"), 10, 32)
+		if err != nil {
+			return request{}, errors.New("waited= must be a whole number of milliseconds")
+		}
+		r.waited = time.Duration(waited) * time.Millisecond
 	}
 	if r.declared, err = source.ParseDeclarations(query); err != nil {
 		return request{}, err

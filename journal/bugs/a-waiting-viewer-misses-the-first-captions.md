@@ -11,9 +11,9 @@ only once they have the track's info, which the relay has only with the first gr
 **Fix.** On a track that keeps no time, a joiner also gets the small groups that began while it waited. The session remembers the wait for 2 s after a track request or an `unavailable`.
 A mover's first requests count as having waited for as long as a move may take. The relay does all of this, so it holds for stock clients too.
 
-**Tests.** `TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst` in `internal/session/viewer`, and `TestTheFirstCaptionsAllComeToAViewerWhoWaited` in `client`.
+A viewer that had had no group was still a newcomer to the next relay, and got only the last caption if its own crashed just as a burst came. It cannot name a start group, or call itself a mover and take the room of those who were watching.
+So both libraries say in the URL how long they have `waited`.
 
-**Cost.** A mover with no start group may be sent fresh captions from just before it first subscribed.
+**Tests.** `TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst` in `internal/session/viewer`, `TestTheFirstCaptionsAllCome*` in `client`, and "a viewer that has had no group..." in `web/test/driver.test.ts`.
 
-**Open.** A viewer that has had no group of any track is a newcomer to the next relay. If its relay crashes in its first 3 s, just as a burst comes, it gets only the last caption
-(`TestTheFirstCaptionsAllComeAsTheRelayCrashes`). Later it has asked a second relay already. It cannot name a start group or call itself a mover, since relays would then give it the room that they keep for those who were watching.
+**Cost.** A mover with no start group may be sent fresh captions from just before it first subscribed. A relay of the last release ignores `waited`.

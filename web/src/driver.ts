@@ -6,7 +6,7 @@ import { others, referral } from "./referral.ts";
 import { Request, type Whole } from "./request.ts";
 import { Session } from "./session.ts";
 import { after } from "./timer.ts";
-import { Track, type Watch, type WatchOptions } from "./watch.ts";
+import { maxBudget, Track, type Watch, type WatchOptions } from "./watch.ts";
 
 export interface Settings {
   /** URLs, in this viewer's order of preference. */
@@ -167,6 +167,9 @@ export class Driver {
     url.searchParams.set("others", others(relay, working, inOrder, listedOnly));
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
+    // A track that has had no group has no number to start from.
+    const waited = Math.max(0, ...[...this.#tracks.values()].map(({ since }) => (since === undefined ? 0 : Math.floor(now() - since))));
+    if (waited > 0) url.searchParams.set("waited", String(Math.min(waited, maxBudget)));
     if (name) url.searchParams.set("standby", name);
     const session = new Session(url.host, (signal) => dial(url, signal), now, {
       tell: (event) => this.tell({ ...event, conn }),

@@ -21,7 +21,7 @@ export interface Watch extends AsyncIterable<Event> {
 }
 
 const defaultBudget = 4000;
-const maxBudget = 30_000;
+export const maxBudget = 30_000;
 
 const usualDetails: Partial<Record<Signal, string>> = {
   unavailable: "no group has come within its budget for 8 s",
@@ -39,6 +39,9 @@ export class Track implements Watch {
   /** The latest words for each signal. */
   readonly details = new Map<Signal, string>();
 
+  /** When it began; undefined once it has had a group. */
+  since: number | undefined;
+
   readonly #inbox: Inbox;
   readonly #onClose: () => void;
   #last: Frame[] | undefined;
@@ -49,6 +52,7 @@ export class Track implements Watch {
       throw new RangeError(`budget must be a whole number of milliseconds from 1 to ${maxBudget}, not ${budget}`);
     }
     [this.channel, this.name, this.budget, this.kind, this.#onClose] = [channel, name, budget, kind, onClose];
+    this.since = now();
     this.#inbox = new Inbox(now, kind === "state" ? undefined : budget, onDrop);
   }
 
@@ -72,6 +76,7 @@ export class Track implements Watch {
   }
 
   deliver(group: Whole, relay: string): void {
+    this.since = undefined;
     if (this.kind === "state") this.#last = group.frames;
     this.details.clear();
     this.#inbox.push({ ...group, type: "group", relay });

@@ -77,6 +77,15 @@ test("a group that a dead connection cut short is not delivered, and the next re
   assert.deepEqual(state.others, ["*,y:80", "*"], "a relay that has failed is nowhere to go");
 });
 
+test("a viewer that has had no group tells the next relay how long it has waited", async (t) => {
+  const { state, wait, welcome, video, notices } = await scene(t, "x y", { kind: "sparse" });
+  await wait(400);
+  video.close();
+  notices.close();
+  await welcome("y");
+  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&waited=400"]);
+});
+
 test("a relay is told where the viewer could go from it", () => {
   const listed = ["wss://a/", "https://b:4443/?jwt=t", "wss://b:4443/", "ws://c/"];
   assert.equal(others("wss://b:4443/", listed, false, false), "*,c:80,a:443");

@@ -44,6 +44,8 @@ type Config struct {
 	Rejoins bool   // it is no mover, but has had a state track's group at another relay
 	Standby string // the name of that relay, if it wants to be told when it falls silent
 	Near    bool   // it wants to be told of the relays near this one
+	// Waited is how long it had wanted a track, without a group of it, when it dialled.
+	Waited time.Duration
 	// Others is where it could move to, if it has said.
 	Others *lite.Others
 	// Fail closes the session for something that the peer sent.

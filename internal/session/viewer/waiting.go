@@ -48,8 +48,12 @@ func (v *Viewer) resumeWait(key trackKey) time.Time {
 	switch last, ok := w.tracks[key]; {
 	case ok && now.Sub(last.paused) <= sameWait:
 		return last.since
-	case v.Mover && now.Sub(w.first) <= sameWait: // it waited at another relay, which may have failed that long ago
-		return now.Add(-room.ResumeWithin)
+	case now.Sub(w.first) > sameWait:
+		return now
+	case v.Mover: // it waited at another relay, which may have failed that long ago
+		return now.Add(-max(room.ResumeWithin, v.Waited))
+	case v.Waited > 0:
+		return v.began.Add(-v.Waited)
 	}
 	return now
 }
