@@ -43,8 +43,8 @@ JSON takes several times the bytes of a packed form. It was kept because a newer
 ## Comparing counts without a clock
 
 A record can't carry the latest group number, or it would change every 2 s. It carries the number at one moment, and routing carries the record's age. Two
-relays' clocks then drift apart for as long as a record stands, so the tolerance grows by 200 ppm of its age. A daily refresh would bound that, but a
-quiet mesh would no longer be silent. After three months the tolerance is 26 minutes, which still catches a wrap or a restart from 0.
+relays' clocks then drift apart for as long as a record stands, so the tolerance grows by 200 ppm of its age. Records at first stood for ever, so that a
+quiet mesh was silent. That [hid a standby that was seconds late](bugs/status-misses-a-standby-that-is-seconds-late.md), and they are now renewed every 10 minutes.
 
 ## Results
 

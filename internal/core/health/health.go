@@ -1,11 +1,18 @@
 // Package health is the record that an ingress keeps of each of its sources, and that
-// every relay holds a copy of. A record changes only when the source's condition does.
+// every relay holds a copy of. A record changes when the source's condition does, and after Renewal.
 package health
 
 import (
 	"encoding/json"
 	"math"
 	"time"
+)
+
+const (
+	// Renewal is how long a record with a count stands. Each relay ages it by its own clock, and clocks part.
+	Renewal = 10 * time.Minute
+	// LeastSlack is the Slack of a track that keeps good time.
+	LeastSlack = 200 * time.Millisecond
 )
 
 // Record is the condition of one source. It has no tracks if the source has no catalog and declares none.

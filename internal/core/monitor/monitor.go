@@ -35,6 +35,7 @@ type sourceKey struct{ channel, name string }
 // Table monitors the sources that publish at this relay.
 type Table struct {
 	cfg     Config
+	now     time.Time // of the latest Tick
 	sources map[sourceKey]*source
 	queue   []*source // by the time of their next review
 	urgent  []*source // whose tracks have just become known
@@ -71,6 +72,7 @@ func (t *Table) Remove(now time.Time, channel, name string) {
 
 // Tick reviews the sources that are due. The feeds' Flush must follow.
 func (t *Table) Tick(now time.Time) {
+	t.now = now
 	t.readWaiting(now)
 	urgent := t.urgent
 	t.urgent = nil

@@ -134,6 +134,46 @@ func TestATrackThatStopsOrFallsBehindHasStalledUntilItKeepsUp(t *testing.T) {
 	b.expect("audio video")
 }
 
+func TestATrackWhoseGroupsEndOverTheBudgetHasStalled(t *testing.T) {
+	b := newBench(t)
+	b.describe(twoKinds)
+	b.play(9, 1900*time.Millisecond, "video", "audio")
+	b.expect("audio video")
+	b.play(4, 2100*time.Millisecond, "video", "audio")
+	b.expect("audio! video!")
+}
+
+func (b *bench) count() health.Count {
+	record, _ := health.Decode(b.records[len(b.records)-1])
+	return record.Tracks[0].Count
+}
+
+func TestAGoodCountHasLittleSlackAndIsRenewed(t *testing.T) {
+	b := newBench(t)
+	b.describe(twoKinds)
+	b.play(2, 0, "video", "audio")
+	before := len(b.records)
+	b.play(int(time.Hour/period), 0, "video", "audio")
+	if told := len(b.records) - before; told != int(time.Hour/health.Renewal) || b.count().Slack != health.LeastSlack {
+		t.Errorf("%d records in an hour, the last with %+v", told, b.count())
+	}
+}
+
+func TestARoughCountIsToldSeldomAndSaysHowRoughItIs(t *testing.T) {
+	b := newBench(t)
+	b.describe(twoKinds)
+	for range 10 * time.Minute / (2 * period) {
+		b.play(1, 0, "video", "audio")
+		b.play(1, 700*time.Millisecond, "video", "audio")
+	}
+	if len(b.records) > 6 || b.count().Slack < 700*time.Millisecond {
+		t.Errorf("told %q", b.records)
+	}
+	if b.play(int(health.Renewal/period), 0, "video", "audio"); b.count().Slack != health.LeastSlack {
+		t.Errorf("once it keeps time, it has %+v", b.count())
+	}
+}
+
 func TestATrackThatNeverStartsHasStalled(t *testing.T) {
 	b := newBench(t)
 	b.describe(twoKinds)

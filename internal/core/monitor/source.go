@@ -82,7 +82,7 @@ func (s *source) review(now time.Time) {
 		}
 		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Language: s.spoken[k.name], Stalled: k.stalled(now)}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
-			t.Count, t.Starting = k.count(now, t.Guessed), !k.begun
+			t.Count, t.Starting = k.count(now, s.toldCount(k.name), now.Sub(s.told)), !k.begun
 		}
 		record.Tracks = append(record.Tracks, t)
 	}
@@ -92,15 +92,24 @@ func (s *source) review(now time.Time) {
 	}
 }
 
+func (s *source) toldCount(track string) health.Count {
+	for _, t := range s.record.Tracks {
+		if t.Name == track {
+			return t.Count
+		}
+	}
+	return health.Count{}
+}
+
 // isNews reports whether a record says anything that relays can't work out from the last.
 func (s *source) isNews(now time.Time, record health.Record) bool {
 	if s.told.IsZero() {
 		return true // a source with no record passes for a standby
 	}
+	age := now.Sub(s.told)
 	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
-		expected := was.Count.After(now.Sub(s.told))
 		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
-		sameCount := is.Count.Period == 0 || expected.Period > 0 && expected.Apart(is.Count) <= expected.Slack.Seconds()
+		sameCount := is.Count.Period == 0 || age < health.Renewal && foretells(was.Count, age, is.Count)
 		was.Count = is.Count
 		return sameCount && was == is
 	})
@@ -140,7 +149,7 @@ func (s *source) holdTracks(now time.Time, declared []string) {
 	})
 	for i, name := range names {
 		if i == len(s.tracks) || s.tracks[i].name != name {
-			k := &track{name: name, born: now}
+			k := &track{table: s.table, name: name, born: now}
 			k.hold = s.hold(now, name, media.DefaultBudget, k)
 			s.tracks = slices.Insert(s.tracks, i, k)
 		}

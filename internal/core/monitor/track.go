@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,17 +16,20 @@ const (
 	// unknownPeriod stands in for a period that the ingress has yet to learn: the longest
 	// with which a group can still be delivered within the default budget.
 	unknownPeriod = media.DefaultBudget
-	// A track's count is told again once it is this far out. An encoder's clock takes hours to
-	// drift by a second. A guessed period may be a thousandth out, and gets as long.
-	declaredSlack = time.Second
-	guessedSlack  = 10 * time.Second
+	// A count that strays within steadyFor of being told gets twice the slack, up to mostSlack,
+	// so that a track which keeps rough time is not told again and again.
+	steadyFor = time.Minute
+	mostSlack = 10 * time.Second
+	// longGroupSpare is how late a group may end if it is too long for the default budget to leave as much.
+	longGroupSpare = 2 * time.Second
 )
 
 // track follows one media track of a source.
 type track struct {
+	table *Table
 	name  string
 	hold  feed.Hold
-	born  time.Time // of the latest whole group, or when the track was first asked for
+	born  time.Time // of the latest group that was whole in time, or when the track was first asked for
 	begun bool      // it has had a whole group
 }
 
@@ -44,7 +48,8 @@ func (k *track) Changed() {
 }
 
 func (k *track) noteWhole(born time.Time) {
-	if k.begun = true; born.After(k.born) {
+	fresh := k.table.now.Sub(born) <= max(media.DefaultBudget, k.period()+longGroupSpare)
+	if k.begun = true; fresh && born.After(k.born) {
 		k.born = born
 	}
 }
@@ -55,21 +60,30 @@ func (*track) Heard(time.Time) {}
 // stalled reports whether the group after its latest is a whole budget
 // overdue. That covers a source that is silent, slow, late, or never finishes a group.
 func (k *track) stalled(now time.Time) bool {
-	period := min(k.hold.Report().Period, media.MaxBudget)
-	if period == 0 {
-		period = unknownPeriod
-	}
-	return now.Sub(k.born) > 2*period+media.DefaultBudget
+	return now.Sub(k.born) > 2*k.period()+media.DefaultBudget
 }
 
-func (k *track) count(now time.Time, guessed bool) health.Count {
+func (k *track) period() time.Duration {
+	return cmp.Or(min(k.hold.Report().Period, media.MaxBudget), unknownPeriod)
+}
+
+// count returns the track's count, given the last that was told and how long ago that was.
+func (k *track) count(now time.Time, told health.Count, age time.Duration) health.Count {
 	r := k.hold.Report()
 	if r.State != wire.Live || !r.Steady || r.Period == 0 {
 		return health.Count{}
 	}
-	c := health.Count{At: float64(r.Head), Period: r.Period, Slack: declaredSlack}.After(now.Sub(r.Born))
-	if c.At = math.Round(c.At*100) / 100; guessed { // more digits would only lengthen the record
-		c.Slack = guessedSlack
+	c := health.Count{At: float64(r.Head), Period: r.Period, Slack: health.LeastSlack}.After(now.Sub(r.Born))
+	c.At = math.Round(c.At*100) / 100 // more digits would only lengthen the record
+	if told.Period > 0 && age < health.Renewal {
+		if c.Slack = told.Slack; age < steadyFor && !foretells(told, age, c) {
+			c.Slack = min(2*told.Slack, mostSlack)
+		}
 	}
 	return c
+}
+
+// foretells reports whether a count that was told some time ago is within its slack of the present one.
+func foretells(told health.Count, age time.Duration, present health.Count) bool {
+	return told.Period > 0 && told.After(age).Apart(present) <= told.Slack.Seconds()
 }

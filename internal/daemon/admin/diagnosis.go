@@ -15,7 +15,7 @@ import (
 const (
 	// countsAgree is how far apart two aligned counts can seem, besides their own slack: the
 	// sources' skew, and the time that their records spent on links.
-	countsAgree = 1500 * time.Millisecond
+	countsAgree = time.Second
 	// clockError is how fast two relays' clocks may part, while each ages a record.
 	clockError = 200e-6
 	// maxCompared is how many of a channel's sources, best first, are compared with each other. A real

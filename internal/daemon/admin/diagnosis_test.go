@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -88,14 +87,18 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 }
 
 func TestAStandbyThatIsTooLateToUseIsARiskWhereNobodyWatches(t *testing.T) {
-	knownbug.Always(t, `2.6 s late raises \[\]`)
-	var pair []status.Route
-	for source, at := range map[string]float64{"main": 1000, "backup": 998.7} {
-		video := health.Track{Name: "video", Count: health.Count{At: at, Period: 2 * time.Second, Slack: time.Second}}
-		pair = append(pair, status.Route{Channel: "c", Source: source, Record: health.Record{Tracks: []health.Track{video}}.Encode(), Recorded: time.Now()})
-	}
-	if risks := getStatus(t, fakeRelay{routes: pair}, "").Channels[0].Risks; len(risks) == 0 {
-		t.Errorf("a standby that is 2.6 s late raises %v", risks)
+	// Each count may be out by its slack, and both records are as old as they get.
+	const out = 2 * health.LeastSlack
+	for late, want := range map[time.Duration]string{650*time.Millisecond + out: "[]", 2*time.Second - out: "[misaligned]"} {
+		var pair []status.Route
+		for source, behind := range map[string]time.Duration{"main": 0, "backup": late} {
+			video := health.Track{Name: "video", Count: health.Count{At: 1000, Period: 2 * time.Second, Slack: health.LeastSlack}.After(-behind)}
+			record := health.Record{Tracks: []health.Track{video}}.Encode()
+			pair = append(pair, status.Route{Channel: "c", Source: source, Record: record, Recorded: time.Now().Add(-health.Renewal)})
+		}
+		if risks := getStatus(t, fakeRelay{routes: pair}, "").Channels[0].Risks; fmt.Sprint(risks) != want {
+			t.Errorf("a standby that seems %v late raises %v", late, risks)
+		}
 	}
 }
 
