@@ -145,7 +145,7 @@ func TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource(t *testing.T) {
 			for _, restarts := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%s/%d/restarts=%v", name, ahead, restarts), func(t *testing.T) {
 					if !restarts && ahead > 0 {
-						knownbug.Always(t, "unavailable") // it looks just like the next test's standby, and freshness wins
+						knownbug.Always(t, "were skipped") // it looks just like the next test's standby, and freshness wins
 					}
 					m, _, backup, s := begin(t, restarts)
 					m.link("in1", "in2")
@@ -165,6 +165,32 @@ func TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource(t *testing.T) {
 					t.Errorf("playback stopped for %v", s.longestGap())
 				}
 			})
+		}
+	}
+}
+
+// Viewers have moved to a first standby that is numbered ahead. The main source has kept pace for over 20 s, so it is served even if it is late.
+func TestASourceThatKeptPaceIsServedSoonAfterAStandbyThatLedItStops(t *testing.T) {
+	for name, d := range declarations {
+		for _, ahead := range []int{1, 2, 3, 20} {
+			for _, alone := range []time.Duration{9 * time.Second, 25 * time.Second} {
+				t.Run(fmt.Sprintf("%s/%d/alone for %v", name, ahead, alone), func(t *testing.T) {
+					m := pair(t)
+					m.airVideo("in1", "main", 0, programme{declared: d})
+					s := m.view("video", media.DefaultBudget)
+					m.run(alone)
+					backup := m.airVideo("in2", "backup", 100, programme{declared: d, ahead: ahead})
+					m.run(6 * time.Second)
+					backup.leave(false)
+					m.run(2 * time.Second)
+					s.groups, s.times = nil, nil
+					m.run(8 * time.Second)
+					// One that has not kept pace for so long may be a backlog.
+					if served, want := len(s.groups) >= 2, alone > 20*time.Second; served != want && (want || ahead > 1) {
+						t.Errorf("%d groups came from 2 to 10 s after the standby stopped; signals: %v", len(s.groups), s.signals)
+					}
+				})
+			}
 		}
 	}
 }

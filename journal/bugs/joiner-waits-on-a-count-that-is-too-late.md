@@ -1,4 +1,4 @@
-# A joiner waits on a count that is too late for its budget, beside a punctual new one (open)
+# A joiner waits on a count that is too late for its budget, beside a punctual new one
 
 **Found by** a sweep of the simulator, with undeclared sources.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A joiner passes over a count that has only just started, while another source keeps up. The source that was 1.2 s late counted as keeping up, though none of its groups was fresh enough for this viewer.
 
-**Not tried.** The choice of count would have to go by the budget. It is shared by all of an edge's viewers, so one short budget would then renumber the track for those who come later.
+**Fix.** A source doesn't keep up for a group and 1 s after it has finished one that was already too old for the longest budget at the edge (`failsJoiner` in `splice/count.go`).
 
-**Test.** `TestAJoinerTakesANewCountIfTheOldIsTooLateForIt` in `internal/check/sim` is marked as expected to fail.
+**Test.** `TestAJoinerTakesANewCountIfTheOldIsTooLateForIt` in `internal/check/sim`.
+
+**Cost.** Viewers who join that edge later get the new count too, though their budgets may allow the old.
+
+**Tried.** Going by the copy in the cache. That is dropped at the budget's age, so the edge went back to the old count just before the new one's group was whole.

@@ -1,9 +1,19 @@
-# The source changes once too often after several faults (open)
+# The source changes once too often after several faults
 
 **Found by** a sweep of 100,000 fresh seeds with `-crowded`. The last release passes the first case.
 
-**How it shows.** After faults that come close together, the source changes four times with no fault in between, where the judge allows three.
+**How it showed.** After faults that come close together, the source changes four times with no fault in between, where the judge allows three.
 
-**Cause.** Not known, and no fix has been tried.
+**Cause.** There were two.
 
-**Test.** `TestThreeSourcesSettleAfterTwoDrains` and `TestSourcesSettleLongAfterTheLastFault` in `internal/check/sim`, marked as expected to fail.
+- Each source was behind a link that carries 90% of it. The standby had just taken over and lacked one frame of a group, when the last of the other's copy came out of the sockets and took the viewers back.
+- The judge missed two faults. In the simulator a drained relay exits after 3 s and its sources are cut off. Of the four changes, two followed those exits, one a truncated group, and one was the failback.
+
+**Fix.** When a group is too late for players either way, a route that is still sending keeps it if it lacks 190 ms or less (`aboutToFinish` in `splice/verdict.go`).
+The judge's count starts again when the source in use loses its ingress at the end of a simulated drain, as it does for a kill.
+
+**Tests.** `TestSourcesSettleLongAfterTheLastFault` and `TestThreeSourcesSettleAfterTwoDrains` in `internal/check/sim`.
+
+**Cost.** Such a group can come up to 190 ms later than the standby's copy.
+
+**What is left.** Of 200 scenarios near the first, 58 failed and 7 do. Where every link is too narrow, each sheds a group now and then, and the edge takes that one from the other source. It could change less often only by skipping.

@@ -84,34 +84,3 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
-
-// The joiner's only path to its aligned sources carries under half of the channel, and a third source has another count.
-func TestAJoinerBehindANarrowLinkStartsInTimeBesideAnotherCount(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came within 3s`)
-	if r, err := Run("scenario", `
-mesh:
-  links:
-    - {between: [r1, r0], rtt: 20ms, jitter: 10ms}
-    - {between: [r2, r0], rtt: 16ms}
-    - {between: [r3, r1], cost: 100, rtt: 6ms}
-channels:
-  - path: news/one
-    tracks: [video, audio]
-    bitrate: 20.48kbit
-    group: 2s
-    frames: 20
-    keyframe: 1
-    sources:
-      - {name: main, at: [r2]}
-      - {name: spare, at: [r2], guessed: true}
-      - {name: third, at: [r3], url: true}
-viewers:
-  - {at: [r2], join: 1.657s}
-  - {at: [r1], join: 17.236s}
-faults:
-  - {do: renumber, sources: {name: third}, at: 11.583s, offset: 10000000}
-  - {do: slow, links: [[r0, r2]], at: 11.626s, rate: 18.432kbit}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
-}

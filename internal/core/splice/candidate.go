@@ -46,6 +46,7 @@ type candidate struct {
 	clock        *clock      // of report.Life
 	done         media.Seq   // the highest group finished, if doneAt is set
 	doneAt       time.Time   // when we learnt that
+	tooOldAt     time.Time   // when it last finished a group that was already too old for the budget
 	alignedAt    time.Time   // when its numbers last counted
 	healthySince time.Time   // working without a break since then; zero if not working
 
@@ -242,6 +243,9 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
 	if s.settledAtStart && (c.role == planned || c == s.active) {
 		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
+		if c.clock != nil && now.Sub(c.clock.reinstated) < countLasts {
+			want.Lag = max(want.Lag, wire.NoLag) // its ingress would remember the lag for that long
+		}
 		if c.aligned() {
 			c.alignedAt = now
 		}

@@ -202,7 +202,11 @@ func (s *Splicer) bringsGroup(now time.Time, c *candidate, by time.Time) bool {
 	if g := s.offered(now, c, false); g != nil {
 		return s.dueBy(c, g.Born).Before(by)
 	}
-	return s.edge.steady && c.want.Carry && s.dueBy(c, s.reported(c, c.inProgress())).Before(by) // its frames follow its report
+	seq := c.inProgress()
+	if r := &c.report; r.Whole && r.Head >= s.output.next && c.hold.Copy(r.Head) == nil && s.fresh(now, s.edge.born(r.Head, r.Born)) {
+		seq = r.Head // it was finished before the request got there
+	}
+	return s.edge.steady && c.want.Carry && s.dueBy(c, s.reported(c, seq)).Before(by) // its frames follow its report
 }
 
 // routeIsComing reports whether a way to a source is opening, and is two round trips at most from supplying the track.

@@ -27,7 +27,7 @@ const (
 // align forgets old counts, and decides whose numbers count.
 func (s *Splicer) align(now time.Time) {
 	e := &s.edge
-	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) })
+	e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool { return s.expired(now, k) || s.reinstate(now, k) })
 	e.noteAgreement()
 	if s.output.started {
 		s.compareCounts(s.output.last, s.output.count, farFromHistory)
@@ -51,12 +51,9 @@ func (s *Splicer) align(now time.Time) {
 // The mark lasts only while the other supplies, so the newcomer still stands by.
 func (s *Splicer) outvote(now time.Time, own *clock) {
 	e := &s.edge
-	lead := func(k, other *clock) time.Duration {
-		return other.born.Sub(k.born) + periods(other.seq, k.seq, other.period)
-	}
 	for _, k := range e.clocks {
 		k.witnessed = k.witnessed || slices.ContainsFunc(e.clocks, func(other *clock) bool {
-			return other.source.name != k.source.name && other.steady && k.steady && lead(k, other).Abs() <= inStep
+			return other.source.name != k.source.name && other.steady && k.steady && k.leads(other).Abs() <= inStep
 		})
 	}
 	supplies := slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.clock == own && c.live() && !c.report.Stray })
@@ -68,9 +65,12 @@ func (s *Splicer) outvote(now time.Time, own *clock) {
 		if k == nil || k.source.name == own.source.name {
 			continue
 		}
+		if k.appeared.Equal(now) && s.output.started && s.active.clock == own && s.active.report.Lag <= inStep {
+			k.found, own.found = own, nil
+		}
 		// Another edge may have seen it late. Its dates stay too early for a while after its period is right.
-		k.hurried = (k.quicker(own) && (k.wasLate || c.stray()) || k.hurried && lead(k, own) > outvoteLead) && !k.outruns(own)
-		if own.wasLate || k.witnessed || lead(k, own) <= outvoteLead {
+		k.hurried = (k.quicker(own) && (k.wasLate || c.stray()) || k.hurried && k.leads(own) > outvoteLead) && !k.outruns(own)
+		if own.wasLate || k.witnessed || k.leads(own) <= outvoteLead {
 			continue
 		}
 		k.outvoted = k.outvoted || own.witnessed && k.appeared.After(own.appeared) || c.report.Stray
@@ -78,6 +78,27 @@ func (s *Splicer) outvote(now time.Time, own *clock) {
 	for _, k := range e.clocks {
 		k.misaligned = k.misaligned || k != own && (k.outvoted && !k.witnessed && !own.wasLate || k.hurried)
 	}
+}
+
+// reinstate gives the live edge back to the source that had it before a newcomer came with a lead, and reports whether it did.
+// The newcomer has stopped, and no source ever bore it out. So either its numbers were wrong, or the other is a last
+// source that is late for good. That one is served once it has kept pace for countLasts, which it has done already.
+func (s *Splicer) reinstate(now time.Time, newcomer *clock) bool {
+	own := newcomer.found
+	if own == nil || newcomer.witnessed || newcomer.misaligned || !own.steady || newcomer.appeared.Sub(own.onPace.born) < countLasts {
+		return false
+	}
+	stopped := func(k *clock) bool { return now.Sub(k.progress) > own.period+workingSlack }
+	if !stopped(newcomer) || stopped(own) || newcomer.leads(own) <= outvoteLead {
+		return false
+	}
+	own.reinstated = now
+	return true
+}
+
+// leads returns how much sooner than another k begins a group.
+func (k *clock) leads(other *clock) time.Duration {
+	return other.born.Sub(k.born) + periods(other.seq, k.seq, other.period)
 }
 
 // quicker reports whether k's period is by times of arrival, and markedly shorter than another's.
@@ -183,7 +204,7 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 	}
 	keepsUp := func(c *candidate) bool {
 		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first.seq || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
-		return inTime && s.progressing(now, c) && s.delay(now, c)+c.report.Lag < workingSlack
+		return inTime && s.progressing(now, c) && c.ownDelay(now)+c.report.Lag < workingSlack && !s.failsJoiner(now, c)
 	}
 	trusted := s.candidates
 	for _, astray := range []func(*candidate) bool{(*candidate).stray, restarted, func(c *candidate) bool { return !keepsUp(c) }} {
@@ -192,6 +213,25 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		}
 	}
 	return trusted
+}
+
+// failsJoiner reports whether c has shown that viewers would wait too long for a first group, however punctual its reports are.
+// Either its latest group was too old for their budget as soon as it was whole, or they have waited for a group behind a full link.
+func (s *Splicer) failsJoiner(now time.Time, c *candidate) bool {
+	if now.Sub(c.tooOldAt) < c.report.Period+workingSlack {
+		return true
+	}
+	n := s.failover.narrow
+	return now.Before(n.until) && c.crosses(n.link) && s.passed(now, s.condition.since.Add(max(c.report.Period, guessedPeriod)+lastCall))
+}
+
+// ownDelay is Splicer.delay by the source's own period. The track's depends on the count that is chosen, so that choice can't go by it.
+func (c *candidate) ownDelay(now time.Time) time.Duration {
+	r := &c.report
+	if !r.Steady {
+		return 0
+	}
+	return max(c.lateBy, now.Sub(r.Born.Add(periods(r.Head, c.inProgress()+1, r.Period)+c.transit)))
 }
 
 func (c *candidate) stray() bool { return c.live() && c.report.Stray }

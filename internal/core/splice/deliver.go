@@ -137,6 +137,8 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		case g.Whole && s.output.started && g.Seq >= s.output.stale:
 			s.output.stale = g.Seq + 1
 			s.host.Counters.Stale++
+		case g.Whole && g.Seq == c.done && c.trying.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, g)):
+			c.tooOldAt = c.doneAt
 		}
 	}
 	return nil
@@ -213,6 +215,8 @@ func (s *Splicer) causeToLeave(now time.Time, rival *candidate, theirs *feed.Cop
 		return cause
 	case s.offered(now, s.active, true) != nil:
 		return causeIncomplete // it has a later group, or a shorter copy
+	case theirs.Grew.Before(s.pauses.latest) && now.Sub(s.output.at) > s.edge.period+hopelessAfter && s.cannotWaitToRead(now):
+		return causeLate // a starved relay that waits to be sure may not run again in time
 	case !s.output.started && s.passed(now, s.created.Add(workingSlack)) && now.Sub(s.bornOf(rival, theirs)) < media.DefaultBudget:
 		return causeLate // a joiner who has waited takes the first whole group that is not old
 	case s.switchFrom != nil && s.active.finished(theirs.Seq) && s.passed(now, s.lastFrame(s.active).Add(slowAllowance)):

@@ -45,7 +45,10 @@ type clock struct {
 	source     sourceID
 	life       wire.Life
 	first      mark
+	onPace     mark // since which it has neither gained nor lost time
 	appeared   time.Time
+	found      *clock // the live edge when it appeared; see Splicer.reinstate
+	reinstated time.Time
 	leeway     time.Duration // see wire.Report
 	progress   time.Time     // when seq last rose, or was finished
 	whole      bool
@@ -107,6 +110,9 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
 		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > outvoteLead
+		if !r.Steady || k.born.Sub(k.onPace.born.Add(periods(k.onPace.seq, k.seq, r.Period))).Abs() > inStep {
+			k.onPace = k.mark
+		}
 	}
 	return k
 }

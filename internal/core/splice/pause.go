@@ -69,7 +69,10 @@ func (s *Splicer) cannotWaitToRead(now time.Time) bool {
 		return false
 	}
 	g, after := c.hold.Copy(next), now.Add(s.pauses.length)
-	return g != nil && !g.Whole && s.nearlyStale(after, s.bornOf(c, g)) && s.late(after, c)
+	if g != nil && g.Whole {
+		return false
+	}
+	return (g != nil && s.nearlyStale(after, s.bornOf(c, g)) || after.Sub(s.output.at) > s.edge.period+longestWait-lastCall) && s.late(after, c)
 }
 
 // fallsBehind reports whether the next group is long overdue at a relay that keeps being

@@ -90,6 +90,9 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if rival.source == c.source {
 		return false // viewers get the same bytes either way
 	}
+	if s.aboutToFinish(now, rival, earliest) {
+		return true
+	}
 	grace := shortGrace
 	if now.Sub(c.heard) < shortGrace || s.wary(now) {
 		grace = longGrace
@@ -101,6 +104,16 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	born, known := s.began(c, s.awaited(c))
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait)) &&
 		now.Before(s.finishedAt(rival, theirs.Seq).Add(longestWait))
+}
+
+// aboutToFinish reports whether the active route is working through a backlog, and may be only a moment behind a rival with a group
+// that is too late for players either way. A rival that is really ahead takes the group a moment later, or the next.
+func (s *Splicer) aboutToFinish(now time.Time, rival *candidate, born time.Time) bool {
+	c, waited := s.active, now.Sub(s.output.at)
+	if !s.edge.steady || now.Sub(c.heard) > c.tolerated() || s.output.at.Before(s.dueBy(rival, born).Add(playersWait-s.edge.period)) {
+		return false
+	}
+	return waited < gapAllowance || waited < s.edge.period+shortGrace && s.lacks(c) <= shortGrace
 }
 
 // onlyShortOfBudget reports whether the active route counts as late merely because the budget is short:

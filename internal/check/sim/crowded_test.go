@@ -1,14 +1,9 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 // A source that sends whole groups skips one, and the edge is starved just as it is due.
 func TestAStarvedEdgeResumesInTimeAfterABatchingSourceSkipsAGroup(t *testing.T) {
-	knownbug.Always(t, `P2 at .*came within 3s`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -36,7 +31,6 @@ faults:
 
 // Each source stops offering the track in turn, and the link to the standby has lengthened.
 func TestAChannelIsNotWithdrawnWhileAStandbyThatIsBackHasAGroup(t *testing.T) {
-	knownbug.Always(t, `P4 at .*though a source counted`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -65,7 +59,6 @@ faults:
 
 // Both ingresses drain, one after the other.
 func TestThreeSourcesSettleAfterTwoDrains(t *testing.T) {
-	knownbug.Always(t, `P5 at .*changed 4 times`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -95,7 +88,6 @@ faults:
 
 // The last change of source comes long after the last fault.
 func TestSourcesSettleLongAfterTheLastFault(t *testing.T) {
-	knownbug.Always(t, `P5 at .*changed 4 times`)
 	if r, err := Run("scenario", `
 mesh:
   links:
