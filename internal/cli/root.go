@@ -25,6 +25,7 @@ func commands() []*cobra.Command {
 		newDemo(),
 		newDrill(),
 		newInit(),
+		newMend(),
 		newPublish(),
 		newRelay(),
 		newRoutes(),

@@ -10,6 +10,6 @@
 
 **Tests.** `TestTheRecipesPublishNoGroupThatLostADatagram` and `TestAReceiverDropsTheGroupsThatItsFeedDamaged` in `internal/clients/grouping`.
 
-**Cost.** A pipeline that was copied from the old recipes has to be edited. ffmpeg cannot tell where a picture in MPEG-TS ends, so it also drops the one before a loss that begins exactly between two,
+**Cost.** A pipeline that was copied from the old recipes has to be edited. ffmpeg cannot tell where a picture in MPEG-TS ends, so without `hitless mend` it also drops the one before a loss that begins exactly between two,
 and the one before [a splice that resets the continuity counters unmarked](unmarked-splice-costs-a-picture.md).
-A dropped picture that leaves no trace [can still pass](group-that-lost-pictures-is-published-as-whole.md) without `--frame-rate constant`.
+A dropped picture that leaves no trace [can still pass](group-that-lost-pictures-is-published-as-whole.md) without that or `--frame-rate constant`.

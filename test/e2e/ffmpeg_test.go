@@ -79,15 +79,31 @@ func (s studio) pair(mainArgs, standbyArgs string) (encoder, publisher *localmes
 }
 
 func (s studio) pipe(name string, cost int, ffmpeg *exec.Cmd) (encoder, publisher *localmesh.Process) {
+	publish := s.Command("publish", "--relay", s.Relay(name).URL(), "--source", name, "--cost", fmt.Sprint(cost), "tv")
+	defer s.join(ffmpeg, publish)()
+	return s.Exec(name+"-ffmpeg", ffmpeg), s.Exec(name+"-publish", publish)
+}
+
+// join puts a pipe between two commands. Call release once both have started.
+func (s studio) join(from, to *exec.Cmd) (release func()) {
 	r, w, err := os.Pipe()
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	defer r.Close()
-	defer w.Close()
-	publish := s.Command("publish", "--relay", s.Relay(name).URL(), "--source", name, "--cost", fmt.Sprint(cost), "tv")
-	ffmpeg.Stdout, publish.Stdin = w, r
-	return s.Exec(name+"-ffmpeg", ffmpeg), s.Exec(name+"-publish", publish)
+	from.Stdout, to.Stdin = w, r
+	return func() { _, _ = r.Close(), w.Close() }
+}
+
+// receiveTS starts the manual's receiver of MPEG-TS, and returns the ffmpeg that writes its MP4.
+func (s studio) receiveTS(name string, cost int, url, output string) *localmesh.Process {
+	raw, mend := ffmpegtest.Command(s.t, "-f data -i "+url+ffmpegtest.Recipe(s.t, "RAW")+"-"), s.Command("mend")
+	ffmpeg := ffmpegtest.Command(s.t, ffmpegtest.Recipe(s.t, "TS")+"-i -"+output)
+	defer s.join(raw, mend)()
+	defer s.join(mend, ffmpeg)()
+	s.Exec(name+"-raw", raw)
+	s.Exec(name+"-mend", mend)
+	encoder, _ := s.pipe(name, cost, ffmpeg)
+	return encoder
 }
 
 var soundIsWatched = regexp.MustCompile(`(?m)^hitless_subscriptions [4-9]$`) // the test's video, and three tracks
@@ -213,15 +229,13 @@ func TestTheRecipesForContributionFeedsMakeAPair(t *testing.T) {
 				outputs = append(outputs, fmt.Sprintf("[f=fifo:fifo_format=%s:attempt_recovery=1:recover_any_error=1:"+
 					"recovery_wait_time=0.2:drop_pkts_on_overflow=1:queue_size=600:onfail=ignore]"+c.send, c.format, addr))
 				url, listen := strings.CutSuffix(fmt.Sprintf(c.listen, addr), " -listen")
-				input := ffmpegtest.Recipe(t, "TS") + "-i " + url
-				if listen {
-					input = "-listen 1 -analyzeduration 2500000 -copyts -i " + url
-				}
+				output := ffmpegtest.Recipe(t, c.recipe) + "-threads 1 -"
 				return func() *localmesh.Process {
-					ffmpeg, _ := s.source(name, cost, input+ffmpegtest.Recipe(t, c.recipe)+"-threads 1 -")
-					if listen {
-						awaitListener(t, addr)
+					if !listen {
+						return s.receiveTS(name, cost, url, output)
 					}
+					ffmpeg, _ := s.source(name, cost, "-listen 1 -analyzeduration 2500000 -copyts -i "+url+output)
+					awaitListener(t, addr)
 					return ffmpeg
 				}
 			}

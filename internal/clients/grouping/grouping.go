@@ -336,6 +336,7 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	if err := t.out.Write(s); err != nil {
 		return err
 	}
+	t.rate.skip = t.rate.skip || s.Break
 	if c.replaying && t == c.lead {
 		return nil
 	}

@@ -15,9 +15,9 @@ const (
 	// ConstantRate takes each gap for a loss.
 	// In 168 runs with losses it let no short group pass, and AutoRate 92. It is off because
 	// it would take a feed with uneven pictures off the air. Turn it on for an encoder that
-	// never skips a picture. See journal/bugs/group-that-lost-pictures-is-published-as-whole.md.
+	// never skips a picture, unless hitless mend marks its losses. See journal/bugs/group-that-lost-pictures-is-published-as-whole.md.
 	ConstantRate
-	// VariableRate takes each gap for the encoder's own, unless the codec shows otherwise.
+	// VariableRate takes each gap for the encoder's own, unless the codec or the feed shows otherwise.
 	// It saves the up to two groups that AutoRate drops when a moving screen goes still. It is
 	// off because losses then pass for whole. Turn it on for screens and slides. See the same entry.
 	VariableRate
@@ -32,7 +32,7 @@ const (
 )
 
 // rate tells pictures that the input has lost from those that were never made.
-// Both leave a gap between decode times, so it goes by the operator's word, the codec's count, or the past.
+// Both leave a gap between decode times, so it goes by the operator's word, a count that the codec or the feed keeps, or the past.
 type rate struct {
 	declared   FrameRate
 	references fmp4.References
@@ -53,7 +53,7 @@ type rate struct {
 type signs struct {
 	gap   bool // at a constant rate
 	pause bool // a step with room for another picture
-	skip  bool // in the codec's count, which without a pause is the encoder's own doing
+	skip  bool // in the codec's count or the feed's, which without a pause is the encoder's own doing or a splice
 }
 
 // picture takes a track's next sample, and the length that its samples have had.

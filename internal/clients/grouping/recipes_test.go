@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -15,14 +16,19 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/mpegts"
 )
 
 // receiveTS is the manual's receiver of MPEG-TS.
 func receiveTS(t *testing.T, input []byte, recipe string) []*recorder {
 	t.Helper()
-	movie, _ := ffmpegtest.Filter(t, input, "-loglevel fatal"+ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, recipe)+"-")
+	raw, _ := ffmpegtest.Filter(t, input, "-f data -i -"+ffmpegtest.Recipe(t, "RAW")+"-")
+	var mended bytes.Buffer
+	if err := mpegts.Mend(&mended, bytes.NewReader(raw)); err != nil {
+		t.Fatal(err)
+	}
+	movie, _ := ffmpegtest.Filter(t, mended.Bytes(), "-loglevel fatal"+ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, recipe)+"-")
 	tracks, _, err := cut(movie, 2*time.Second)
 	if !errors.Is(err, fmp4.ErrCutOff) {
 		t.Fatal(err)
@@ -56,20 +62,7 @@ func TestTheRecipesFollowSoundToAnotherPID(t *testing.T) {
 
 func TestTheRecipesPublishNoGroupThatLostADatagram(t *testing.T) {
 	t.Parallel()
-	const packetSize, pictures = 188, 256
-	var input []byte
-	picture, part := 0, 0
-	for packet := range slices.Chunk(feed(t, "320x180", 9, 1000, "-c:a mp2 -f mpegts"), packetSize) {
-		if int(packet[1]&0x1f)<<8|int(packet[2]) == pictures {
-			if part++; packet[1]&0x40 != 0 {
-				picture, part = picture+1, 0
-			}
-			if isThirdKeyframe := picture == 101; isThirdKeyframe && part >= 3 && part < 10 {
-				continue
-			}
-		}
-		input = append(input, packet...)
-	}
+	input := lose(feed(t, "320x180", 9, 1000, "-c:a mp2 -f mpegts"), func(picture, part int) bool { return picture == 100 && part >= 3 && part < 10 })
 	if tracks := receiveTS(t, input, "COPY"); !slices.Equal(tracks[0].lacks(4), []uint64{2}) || len(tracks[1].lacks(4)) > 0 {
 		t.Errorf("the picture lacks groups %v, and the sound %v", tracks[0].lacks(4), tracks[1].lacks(4))
 	}
@@ -89,10 +82,7 @@ func TestTheRecipesLoseNoPictureAtASplice(t *testing.T) {
 		}
 	}
 	t.Run("marked", func(t *testing.T) { pictures(t, "-mpegts_flags +initial_discontinuity") })
-	t.Run("unmarked", func(t *testing.T) {
-		knownbug.Always(t, `four groups have 19\d pictures of 200`)
-		pictures(t, "")
-	})
+	t.Run("unmarked", func(t *testing.T) { pictures(t, "") })
 }
 
 func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
@@ -101,7 +91,8 @@ func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
 		t.Fatal(err)
 	}
 	words := func(text string) string { return strings.Join(strings.Fields(strings.ReplaceAll(text, `\`, "")), " ") }
-	if want := words(ffmpegtest.Recipe(t, "TS") + "-i udp://0.0.0.0:5000" + ffmpegtest.Recipe(t, "COPY")); !strings.Contains(words(string(settings)), want) {
+	if want := words("ffmpeg -f data -i udp://0.0.0.0:5000" + ffmpegtest.Recipe(t, "RAW") + "- | /usr/bin/hitless mend | ffmpeg" +
+		ffmpegtest.Recipe(t, "TS") + "-i -" + ffmpegtest.Recipe(t, "COPY")); !strings.Contains(words(strings.ReplaceAll(string(settings), "-nostdin -v warning", "")), want) {
 		t.Errorf("publish.env lacks %s", want)
 	}
 }

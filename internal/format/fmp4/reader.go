@@ -118,7 +118,7 @@ func (r *Reader) Next() ([]Sample, error) {
 				samples, err := parseFragments(fragment, start, r.Tracks)
 				for i := 0; err == nil && i < len(samples); i++ {
 					id := samples[i].Track.ID
-					samples[i], r.sets[id] = samples[i].withSets(r.sets[id])
+					samples[i], r.sets[id] = samples[i].takeBreak().withSets(r.sets[id])
 					err = r.timings[id].repair(&samples[i])
 				}
 				return samples, err

@@ -47,6 +47,7 @@ type Sample struct {
 	Offset   int32 // presentation time less DTS
 	Duration uint32
 	Key      bool
+	Break    bool // the feed may have lost what follows; see BreakUnit
 	Data     []byte
 }
 

@@ -1,0 +1,84 @@
+package grouping
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+)
+
+// lose returns MPEG-TS without some packets of its pictures, both of which count from 0.
+func lose(input []byte, lost func(picture, part int) bool) (rest []byte) {
+	const packetSize, pictures = 188, 256
+	picture, part := -1, 0
+	for packet := range slices.Chunk(input, packetSize) {
+		if int(packet[1]&0x1f)<<8|int(packet[2]) == pictures {
+			if part++; packet[1]&0x40 != 0 {
+				picture, part = picture+1, 0
+			}
+			if lost(picture, part) {
+				continue
+			}
+		}
+		rest = append(rest, packet...)
+	}
+	return rest
+}
+
+// None of these losses shows in the codec's own count, or to one who goes by the rate so far.
+func TestTheRecipesPublishNoGroupThatLostAPicture(t *testing.T) {
+	const x265 = " -c:v libx265 -preset ultrafast -x265-params log-level=error:pools=1:frame-threads=1:open-gop=0:scenecut=0:keyint=50:"
+	for codec, encoder := range map[string]string{
+		"H.264":           x264 + "-tune zerolatency -g 50 -sc_threshold 0",
+		"H.264, B-frames": x264 + "-bf 3 -x264-params b-adapt=0 -g 50 -sc_threshold 0",
+		"H.265":           x265 + "bframes=0",
+		"H.265, B-frames": x265 + "bframes=3",
+	} {
+		t.Run(codec, func(t *testing.T) {
+			t.Parallel()
+			input := ffmpegtest.Output(t, "-f lavfi -i testsrc2=s=160x120:r=25,noise=alls=12:allf=t"+sound+"-t 15"+encoder+" -crf 18 -c:a mp2 -output_ts_offset 1000 -muxdelay 0 -f mpegts -")
+			whole := receiveTS(t, input, "COPY")[0]
+			for name, c := range map[string]struct {
+				lost    func(picture, part int) bool
+				dropped []uint64
+			}{
+				"the start of a group's last": {func(n, part int) bool { return n == 199 && part == 0 }, []uint64{3}},
+				"the end of a group's last":   {func(n, part int) bool { return n == 199 && part > 0 && part < 8 }, []uint64{3}},
+				"one in each of five groups":  {func(n, part int) bool { return n < 250 && n%50 == 24 && part == 1 }, []uint64{0, 1, 2, 3, 4}},
+				"the start of a keyframe":     {func(n, part int) bool { return n == 200 && part < 7 }, []uint64{4}},
+				"the middle of a keyframe":    {func(n, part int) bool { return n == 200 && part == 2 }, []uint64{4}},
+			} {
+				video := receiveTS(t, lose(input, c.lost), "COPY")[0]
+				if !slices.Equal(video.lacks(7), c.dropped) {
+					t.Errorf("%s: groups %v were dropped, want %v", name, video.lacks(7), c.dropped)
+				} else if err := video.within(whole); err != nil {
+					t.Errorf("%s: %v", name, err)
+				}
+			}
+		})
+	}
+}
+
+// within checks that each group has samples of the same times and sizes as in whole.
+func (r *recorder) within(whole *recorder) error {
+	for i, seq := range r.seqs {
+		want := whole.groups[slices.Index(whole.seqs, seq)]
+		for n, s := range want {
+			// H.265's samples may end in a zero of padding.
+			if len(r.groups[i]) != len(want) || r.groups[i][n].PTS() != s.PTS() || len(r.groups[i][n].Data) != len(s.Data) && len(r.groups[i][n].Data) != len(bytes.TrimSuffix(s.Data, []byte{0})) {
+				return fmt.Errorf("group %d differs at sample %d", seq, n)
+			}
+		}
+	}
+	return nil
+}
+
+func TestTheRecipesTakeAnEncodersOwnPauseForNoLoss(t *testing.T) {
+	t.Parallel()
+	input := feed(t, "96x64", 11, 1000, "-vf select='1-eq(n,199)-between(n,70,90)' -fps_mode vfr -g 999"+forced+"-c:a mp2 -f mpegts")
+	if video := receiveTS(t, input, "COPY")[0]; len(video.lacks(5)) > 0 {
+		t.Errorf("groups %v were dropped", video.lacks(5))
+	}
+}

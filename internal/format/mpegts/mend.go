@@ -1,0 +1,110 @@
+// Package mpegts passes on what MPEG-TS's continuity counters know of a feed's losses, which ffmpeg would keep to itself.
+//
+// At a jump in a counter, ffmpeg drops the picture that it is collecting, even a whole one before a
+// splice. Nor does its MP4 tell a picture that was lost from one that was never made.
+package mpegts
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// maxStray is how many bytes may pass without a packet among them.
+const maxStray = 64 << 10
+
+var errNotTS = errors.New("the input is not MPEG-TS in packets of 188 bytes")
+
+// Mend copies a feed until it ends. Where the counter of an H.264 or H.265 stream jumps, it hides the jump if
+// the picture before is whole, and adds a fmp4.BreakUnit. Otherwise it changes only those streams' counters.
+func Mend(out io.Writer, in io.Reader) error {
+	r, w := bufio.NewReader(in), bufio.NewWriter(out)
+	streams := map[int]*stream{}
+	for stray := 0; stray < maxStray; {
+		// A sync byte may be chance, unless a packet has just ended or another follows.
+		size := packetSize + min(stray, 1)
+		if r.Buffered() < size || stray > 0 {
+			if err := w.Flush(); err != nil {
+				return err
+			}
+		}
+		next, err := r.Peek(size)
+		switch {
+		case errors.Is(err, io.EOF) && stray >= packetSize:
+			return errNotTS
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return fmt.Errorf("reading the feed: %w", err)
+		case next[0] != syncByte, stray > 0 && next[packetSize] != syncByte:
+			_, _ = r.Discard(1)
+			stray++
+			continue
+		}
+		p := packet(next)
+		_, _ = r.Discard(packetSize)
+		stray = 0
+		if streams[p.pid()] == nil && p.opensPicture() {
+			streams[p.pid()] = &stream{in: p.counter() - 1, out: p.counter() - 1}
+		}
+		if s := streams[p.pid()]; s != nil {
+			s.pass(w, p)
+		} else {
+			p.write(w)
+		}
+	}
+	return errNotTS
+}
+
+// stream is a PID that has carried H.264 or H.265.
+type stream struct {
+	in, out  byte   // the latest counter that was read, and that was written
+	last     packet // with a payload
+	pictures bool   // it still carries them
+	loose    bool   // it has had stuffing within a picture, so stuffing shows no end
+	broken   bool   // the start of the picture that is coming has been lost
+}
+
+func (s *stream) pass(w *bufio.Writer, p packet) {
+	switch {
+	case p.damaged(), p == s.last && p.hasPayload(): // a packet may be sent twice
+		return
+	case !p.hasPayload():
+		if p.discontinuity() {
+			s.in = p.counter()
+		}
+		p.counted(s.out).write(w)
+		return
+	}
+	jumped := (p.counter()-s.in)&counterMask != 1 && !p.discontinuity()
+	s.loose = s.loose || !jumped && !p.starts() && s.last.stuffed()
+	if jumped && !s.broken {
+		s.broken = s.pictures
+		if !s.pictures || s.loose || !s.last.stuffed() {
+			s.out++ // ffmpeg must see this jump, and drop what it has in hand
+		}
+		if s.pictures {
+			s.out++
+			breakPacket(p.pid()).counted(s.out).write(w)
+		}
+	}
+	if s.in, s.last = p.counter(), p; p.starts() {
+		s.broken, s.pictures = false, p.opensPicture()
+	}
+	if !s.broken {
+		s.out++
+		p.counted(s.out).write(w)
+	}
+}
+
+// breakPacket has no time and no delimiter, so ffmpeg adds its unit to the last picture that it has kept.
+func breakPacket(pid int) packet {
+	pes := append([]byte{0, 0, 1, firstVideoID, 0, 0, 0x80, 0, 0, 0, 0, 1}, fmp4.BreakUnit...)
+	stuffing := packetSize - headerSize - 2 - len(pes)
+	head := []byte{syncByte, startFlag | byte(pid>>8), byte(pid), fieldFlag | payloadFlag, byte(1 + stuffing), 0}
+	return packet(bytes.Join([][]byte{head, bytes.Repeat([]byte{0xff}, stuffing), pes}, nil))
+}

@@ -1,0 +1,104 @@
+package mpegts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// packets makes a stream from words, each a letter and a counter: s starts a picture, m is in its middle,
+// e ends it with stuffing, p has a clock and no stuffing, x is damaged, d starts one after a marked
+// discontinuity, c has only a clock, and a starts a block of sound on the same PID.
+func packets(words string) (out []byte) {
+	for word := range strings.FieldsSeq(words) {
+		var kind, n byte
+		_, _ = fmt.Sscanf(word, "%c%d", &kind, &n)
+		picture := "\x00\x00\x01\xe0\x00\x00\x80\x00\x00\x00\x00\x00\x01\x09"
+		head := map[byte]string{
+			's': "\x41\x00\x10" + picture, 'm': "\x01\x00\x10", 'e': "\x01\x00\x30\x02\x00\xff", 'p': "\x01\x00\x30\x07\x10",
+			'x': "\x81\x00\x10", 'd': "\x41\x00\x30\x01\x80" + picture, 'c': "\x01\x00\x20\xb7\x10", 'a': "\x41\x00\x10\x00\x00\x01\xc0",
+		}[kind]
+		p := packet(append([]byte("G"+head), bytes.Repeat([]byte{kind}, packetSize)...)).counted(n)
+		out = append(out, p[:]...)
+	}
+	return out
+}
+
+// spell is the reverse, with b for a break.
+func spell(stream []byte) string {
+	var words []string
+	for p := range slices.Chunk(stream, packetSize) {
+		kind := p[packetSize-1]
+		if bytes.HasSuffix(p, []byte(fmp4.BreakUnit)) {
+			kind = 'b'
+		}
+		words = append(words, fmt.Sprintf("%c%d", kind, packet(p).counter()))
+	}
+	return strings.Join(words, " ")
+}
+
+func TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture(t *testing.T) {
+	for name, c := range map[string]struct{ in, want string }{
+		"no jump":                   {"s14 m15 c15 e0 s1", "s14 m15 c15 e0 s1"},
+		"a splice":                  {"s4 e5 s0 e1", "s4 e5 b6 s7 e8"},
+		"a marked splice":           {"s4 m5 d0 e1", "s4 m5 d6 e7"},
+		"a picture's start":         {"s4 e5 m8 m10 e11 s12", "s4 e5 b6 s7"},
+		"its middle":                {"s4 m5 e8 s9", "s4 m5 b7 s8"},
+		"its end":                   {"s4 m5 s9", "s4 m5 b7 s8"},
+		"its end, after a clock":    {"s4 p5 s9", "s4 p5 b7 s8"},
+		"stuffing within a picture": {"s4 e5 m6 e7 m10 s11", "s4 e5 m6 e7 b9 s10"},
+		"a damaged packet":          {"s4 x5 e6 s7", "s4 b6 s7"},
+		"a packet sent twice":       {"s4 m5 m5 e6", "s4 m5 e6"},
+		"sound":                     {"a4 e5 a9", "a4 e5 a9"},
+		"sound on the same PID":     {"s3 a4 m5 m9 a10", "s3 a4 m5 m7 a8"},
+		"a join within a picture":   {"m3 e4 s5", "m3 e4 s5"},
+	} {
+		var out bytes.Buffer
+		if err := Mend(&out, bytes.NewReader(packets(c.in))); err != nil || spell(out.Bytes()) != c.want {
+			t.Errorf("%s: got %s and %v, want %s", name, spell(out.Bytes()), err, c.want)
+		}
+	}
+}
+
+func TestStrayBytesAreSkippedAndOtherInputIsRefused(t *testing.T) {
+	var out bytes.Buffer
+	in := slices.Concat([]byte("a stray G"), packets("s1 m2"), []byte("more"), packets("e3 s4"))
+	if err := Mend(&out, bytes.NewReader(in)); err != nil || spell(out.Bytes()) != "s1 m2 e3 s4" {
+		t.Errorf("got %s and %v", spell(out.Bytes()), err)
+	}
+	for _, size := range []int{500, 100_000} {
+		if err := Mend(io.Discard, bytes.NewReader(make([]byte, size))); !errors.Is(err, errNotTS) {
+			t.Errorf("%d zeros gave %v", size, err)
+		}
+	}
+}
+
+func TestNoPacketWaitsForTheNext(t *testing.T) {
+	in, feed := io.Pipe()
+	mended, out := io.Pipe()
+	go func() { out.CloseWithError(Mend(out, in)) }()
+	defer feed.Close()
+	for _, word := range []string{"s1", "e2"} {
+		_, _ = feed.Write(packets(word))
+		got := make([]byte, packetSize)
+		if _, err := io.ReadFull(mended, got); err != nil || spell(got) != word {
+			t.Fatalf("got %s and %v, want %s", spell(got), err, word)
+		}
+	}
+}
+
+func FuzzMend(f *testing.F) {
+	f.Add(packets("s4 p5 c5 x6 e8 d0 a1"))
+	f.Fuzz(func(t *testing.T, in []byte) {
+		var out bytes.Buffer
+		if _ = Mend(&out, bytes.NewReader(in)); out.Len()%packetSize != 0 {
+			t.Errorf("%d bytes came out", out.Len())
+		}
+	})
+}

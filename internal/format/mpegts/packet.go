@@ -1,0 +1,79 @@
+package mpegts
+
+import (
+	"bufio"
+	"bytes"
+)
+
+// The layout is in ITU-T H.222.0, 2.4.3.
+const (
+	packetSize, headerSize = 188, 4
+	syncByte               = 0x47
+
+	errorFlag, startFlag                = 0x80, 0x40       // in byte 1
+	fieldFlag, payloadFlag, counterMask = 0x20, 0x10, 0x0f // in byte 3
+	discontinuityFlag                   = 0x80             // in the adaptation field
+
+	firstVideoID = 0xe0 // of 16
+)
+
+type packet [packetSize]byte
+
+func (p packet) pid() int         { return int(p[1]&0x1f)<<8 | int(p[2]) }
+func (p packet) counter() byte    { return p[3] & counterMask }
+func (p packet) damaged() bool    { return p[1]&errorFlag != 0 }
+func (p packet) starts() bool     { return p[1]&startFlag != 0 }
+func (p packet) hasPayload() bool { return p[3]&payloadFlag != 0 }
+
+func (p packet) counted(n byte) packet {
+	p[3] = p[3]&^counterMask | n&counterMask
+	return p
+}
+
+// write leaves an error for the writer's Flush.
+func (p packet) write(w *bufio.Writer) { _, _ = w.Write(p[:]) }
+
+// parts returns the adaptation field with its length, and the payload.
+func (p packet) parts() (field, payload []byte) {
+	end := headerSize
+	if p[3]&fieldFlag != 0 {
+		end = min(end+1+int(p[end]), packetSize)
+	}
+	return p[headerSize:end], p[end:]
+}
+
+func (p packet) discontinuity() bool {
+	field, _ := p.parts()
+	return len(field) > 1 && field[1]&discontinuityFlag != 0
+}
+
+// stuffed reports whether the packet has room to spare, as most muxers leave only in the last of a picture.
+func (p packet) stuffed() bool {
+	field, _ := p.parts()
+	if len(field) < 2 || field[1] == 0 {
+		return len(field) > 0
+	}
+	used, flags := 2, field[1]
+	for flag, size := range map[byte]int{0x10: 6, 0x08: 6, 0x04: 1} { // two clocks, and a countdown
+		if flags&flag != 0 {
+			used += size
+		}
+	}
+	for _, flag := range []byte{0x02, 0x01} { // private data and an extension, each with its length
+		if flags&flag != 0 && used < len(field) {
+			used += 1 + int(field[used])
+		}
+	}
+	return used < len(field)
+}
+
+// opensPicture reports whether the packet begins a picture of H.264 or H.265, with the delimiter that MPEG-TS requires.
+func (p packet) opensPicture() bool {
+	const fixed = 9 // bytes of PES header, the last of which counts the rest
+	_, pes := p.parts()
+	if !p.starts() || p.damaged() || len(pes) < fixed || !bytes.HasPrefix(pes, []byte{0, 0, 1}) || pes[3]&0xf0 != firstVideoID {
+		return false
+	}
+	unit := bytes.TrimLeft(pes[min(fixed+int(pes[fixed-1]), len(pes)):], "\x00")
+	return bytes.HasPrefix(unit, []byte{1, 0x09}) || bytes.HasPrefix(unit, []byte{1, 0x46})
+}
