@@ -180,6 +180,27 @@ func TestATokenIsRevokedHoweverItIsPasted(t *testing.T) {
 	}
 }
 
+// Most JWT libraries write no kid unless they are told to.
+func TestATokenWithoutAKeyIDOutlivesANewKey(t *testing.T) {
+	m := newMesh(t, "a")
+	sign := func(m Mesh) string {
+		key := must(loadKeys(m.Path(SigningKeyFile)))[0]
+		return must(jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"put": ""}).SignedString(key.Key))
+	}
+	before := sign(m)
+	check(t, m.AddTokenKey())
+	check(t, m.IssueRelay("a", nil))
+	s := must(Load(options(m, "a")))
+	for _, token := range []string{before, sign(m)} {
+		if _, err := s.Authorize("/", token); err != nil {
+			t.Error(err)
+		}
+	}
+	if _, err := s.Authorize("/", sign(newMesh(t, "a"))); !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		t.Errorf("another mesh's token got %v", err)
+	}
+}
+
 // JSON may have spaces, so not every issuer's tokens start with "eyJ".
 func TestATokenIsRevokedAndHiddenHoweverItsIssuerSpacesItsJSON(t *testing.T) {
 	m := newMesh(t, "a")

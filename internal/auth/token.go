@@ -156,19 +156,7 @@ func (c *credentials) verify(token string) (*verified, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
-	keys := c.keys
-	var key *tokenKey
-	claims := new(payload)
-	_, err := jwt.ParseWithClaims(token, claims, func(t *jwt.Token) (any, error) {
-		id, _ := t.Header["kid"].(string)
-		for i, k := range keys {
-			if k.Algorithm == t.Method.Alg() && (k.KeyID == id || len(keys) == 1 && (id == "" || k.KeyID == "")) {
-				key = &keys[i]
-				return key.verifier().Key, nil
-			}
-		}
-		return nil, errUnknownKey
-	})
+	claims, key, err := c.parse(token)
 	if err != nil {
 		// The parser's own messages may quote parts of the token.
 		for _, known := range []error{errUnknownKey, jwt.ErrTokenExpired, jwt.ErrTokenNotValidYet, jwt.ErrTokenSignatureInvalid} {
@@ -186,6 +174,27 @@ func (c *credentials) verify(token string) (*verified, error) {
 		return nil, errBeyondScope
 	}
 	return v, c.honours(v)
+}
+
+// parse finds the key that signed a token. Where the token or a key has no kid, only trying tells.
+func (c *credentials) parse(token string) (*payload, *tokenKey, error) {
+	claims := new(payload)
+	t, _, err := jwt.NewParser().ParseUnverified(token, claims)
+	if err != nil {
+		return nil, nil, err
+	}
+	id, _ := t.Header["kid"].(string)
+	err = errUnknownKey
+	for i, k := range c.keys {
+		if k.Algorithm != t.Method.Alg() || k.KeyID != id && k.KeyID != "" && id != "" {
+			continue
+		}
+		_, err = jwt.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return k.verifier().Key, nil })
+		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+			return claims, &c.keys[i], err
+		}
+	}
+	return nil, nil, err
 }
 
 // honours returns why a token is no good under these credentials, which may be
