@@ -47,6 +47,7 @@ func Judge(r *Record) []Finding {
 		c.order()
 		if w.Track == Catalog {
 			c.state()
+			c.changes()
 		} else {
 			c.gather()
 			c.playback()
@@ -125,7 +126,7 @@ func (c *hearing) gather() {
 			redated := !fresh && s.Steadily <= paced.From && c.alone(l, paced)
 			window := Span{s.To - resume, s.To + margin}
 			if (fresh || redated) && max(s.Steadily, l.Counts) <= window.From && l.To > s.To+crossing &&
-				c.r.connected(l.Relay, c.open(window), window) && !anyOverlaps(c.w.Away, window) && !c.stranded(s.To) {
+				c.r.reaches(l, c.open(window), window) && !anyOverlaps(c.w.Away, window) && !c.stranded(s.To) {
 				c.owed[s.Slot] = max(c.owed[s.Slot], s.To)
 			}
 		}
@@ -187,6 +188,28 @@ func (c *hearing) state() {
 		played := slices.DeleteFunc(slices.Clone(w.Events), func(e Event) bool { return e.Signal != "" || !c.w.has(e.At) })
 		if len(played) > 0 && played[len(played)-1].At > played[0].At+resume {
 			c.findTimed("P4", played[0].At+resume, "media plays, but no catalog came")
+			return
+		}
+	}
+}
+
+// changes checks that a viewer's catalog never goes back, and ends as the latest that a source in its reach has.
+func (c *hearing) changes() {
+	held := 0
+	for _, e := range c.groups {
+		if e.Slot < held {
+			c.find("P1", e.At, "catalog %d after %d", e.Slot, held)
+		}
+		held = e.Slot
+	}
+	lately := Span{c.w.To - patience, c.w.To}
+	if len(c.groups) == 0 || c.w.From > lately.From || anyOverlaps(c.w.Away, lately) {
+		return
+	}
+	for _, l := range c.lives() {
+		all := l.Sent[Catalog]
+		if n := len(all) - 1; n > 0 && all[n].Slot > held && all[n].To < lately.From && l.To > lately.To && c.r.reaches(l, c.w.Relays, lately) {
+			c.findTimed("P1", c.w.To, "it kept catalog %d, though %s sent %d at %.2f", held, l.Name, all[n].Slot, all[n].To.Seconds())
 			return
 		}
 	}

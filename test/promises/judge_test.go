@@ -71,6 +71,16 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			signal(w, at, Overloaded)
 		}
 	}
+	catalogs := func(slots ...int) func(*Record, *Watch) {
+		return func(r *Record, w *Watch) {
+			r.Lives[0].Sent[Catalog] = []Sent{{}, {Slot: 1, Span: Span{sec, sec}}}
+			state := &Watch{Viewer: "v", Channel: "c", Track: Catalog, Relays: w.Relays, Span: w.Span}
+			for i, slot := range slots {
+				state.Events = append(state.Events, Event{At: Time(i+2) * sec, Seq: uint64(i), Slot: slot})
+			}
+			r.Watches = append(r.Watches, state)
+		}
+	}
 	reported := func(r *Record, health string) {
 		r.Lives[1].Declared = true
 		r.Routes = []Route{{At: 20 * sec, Channel: "c", Source: "backup", Health: health, Hops: []string{"edge", "backup"}}}
@@ -191,6 +201,9 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"no catalog", "P4", func(r *Record, w *Watch) {
 			r.Watches = append(r.Watches, &Watch{Viewer: "v", Channel: "c", Track: Catalog, Span: w.Span})
 		}},
+		{"a catalog that changes", "", catalogs(0, 1)},
+		{"one that stays old", "P1", catalogs(0)},
+		{"one that goes back for a while", "P1", catalogs(1, 0, 1)},
 		{"a connection that a restart resets", "", lingers(13 * sec)},
 		{"one that is left to time out", "P4", lingers(14 * sec)},
 		{"oscillation", "P5", func(_ *Record, w *Watch) { w.Events[3].Life, w.Events[6].Life = 1, 1 }},

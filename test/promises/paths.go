@@ -37,6 +37,11 @@ func (r *Record) connected(ingress string, relays []string, s Span) bool {
 	return slices.ContainsFunc(relays, func(relay string) bool { _, ok := hops[relay]; return ok })
 }
 
+// reaches is connected for any of the relays that a source lists.
+func (r *Record) reaches(l *Life, relays []string, s Span) bool {
+	return r.connected(l.Relay, relays, s) || l.Spare != "" && r.connected(l.Spare, relays, s)
+}
+
 // between lists the relays and links on the shortest paths that worked throughout s.
 func (r *Record) between(ingress, edge string, s Span) (parts []string) {
 	down, up := r.distances(ingress, s), r.distances(edge, s)
@@ -66,9 +71,10 @@ func (c *hearing) touches(f Fault) bool {
 	}
 	for _, e := range c.groups[next-1 : min(next+1, len(c.groups))] {
 		l := c.r.Lives[e.Life]
-		used := []string{l.Name, l.Relay, e.Relay}
+		used := []string{l.Name, l.Relay, l.Spare, e.Relay}
 		for _, since := range []Time{1, detour} {
-			used = append(used, c.r.between(l.Relay, e.Relay, Span{f.At - since, f.At - 1})...)
+			before := Span{f.At - since, f.At - 1}
+			used = slices.Concat(used, c.r.between(l.Relay, e.Relay, before), c.r.between(l.Spare, e.Relay, before))
 		}
 		if slices.ContainsFunc(f.Struck, func(part string) bool { return slices.Contains(used, part) }) {
 			return true

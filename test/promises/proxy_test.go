@@ -22,8 +22,9 @@ func (l *wire) arrival(size int) time.Time {
 // proxy is a TCP line with a delay and a rate. A frozen direction keeps its bytes, as TCP
 // does through a partition, and passes them on when it thaws.
 type proxy struct {
-	addr   string
-	frozen [2]atomic.Bool // towards the target, and back
+	addr    string
+	frozen  [2]atomic.Bool // towards the target, and back
+	perByte atomic.Int64   // a time.Duration
 }
 
 func (w *world) newProxy(target string, delay, perByte time.Duration) *proxy {
@@ -31,6 +32,7 @@ func (w *world) newProxy(target string, delay, perByte time.Duration) *proxy {
 	w.must(err)
 	context.AfterFunc(w.ctx, func() { l.Close() })
 	p := &proxy{addr: l.Addr().String()}
+	p.perByte.Store(int64(perByte))
 	go func() {
 		for {
 			near, err := l.Accept()
@@ -42,8 +44,8 @@ func (w *world) newProxy(target string, delay, perByte time.Duration) *proxy {
 				near.Close()
 				continue
 			}
-			go pipe(w.ctx, near, far, wire{delay: delay, perByte: perByte}, &p.frozen[0])
-			go pipe(w.ctx, far, near, wire{delay: delay, perByte: perByte}, &p.frozen[1])
+			go p.pipe(w.ctx, near, far, wire{delay: delay}, &p.frozen[0])
+			go p.pipe(w.ctx, far, near, wire{delay: delay}, &p.frozen[1])
 		}
 	}()
 	return p
@@ -54,7 +56,7 @@ func (p *proxy) freeze(out, back bool) {
 	p.frozen[1].Store(back)
 }
 
-func pipe(ctx context.Context, from, to net.Conn, line wire, frozen *atomic.Bool) {
+func (p *proxy) pipe(ctx context.Context, from, to net.Conn, line wire, frozen *atomic.Bool) {
 	type chunk struct {
 		due  time.Time
 		data []byte // empty at the end
@@ -63,10 +65,10 @@ func pipe(ctx context.Context, from, to net.Conn, line wire, frozen *atomic.Bool
 	go func() {
 		defer close(chunks)
 		buf := make([]byte, 32<<10)
-		if line.perByte > 0 {
-			buf = buf[:4<<10] // a chunk arrives all at once
-		}
 		for {
+			if line.perByte = time.Duration(p.perByte.Load()); line.perByte > 0 {
+				buf = buf[:4<<10] // a chunk arrives all at once
+			}
 			n, err := from.Read(buf)
 			chunks <- chunk{line.arrival(n), append([]byte(nil), buf[:n]...)}
 			if err != nil {

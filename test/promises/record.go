@@ -54,6 +54,7 @@ const Restart = "restart"
 // Life is a source, from its start to its end.
 type Life struct {
 	Channel, Name, Relay string
+	Spare                string // a second relay that it lists, and moves to
 	Span
 	Clean    bool
 	Skew     Time // how far its encoder runs behind the programme, when nothing holds it up

@@ -74,6 +74,7 @@ type source struct {
 	first   uint64
 	cancel  context.CancelFunc
 	encoder sync.WaitGroup
+	catalog outlet
 	hangUp  func(clean bool)
 	redial  func() // breaks a stock source's connection; guarded by the world's lock
 
@@ -82,6 +83,7 @@ type source struct {
 	skipTo   Time // what was due before this is dropped
 	stopAt   Time // no group that is due after this begins
 	steadily Time
+	shorten  bool // its next group of video is finished half way
 }
 
 func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
@@ -103,11 +105,8 @@ func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
 		connect = s.publishLibrary
 	}
 	add := connect(cost)
-	catalog := add(Catalog)
-	w.locked(func() { life.Sent[Catalog] = []Sent{{}} })
-	w.must(catalog.Begin(0))
-	w.must(catalog.Write(0, label{life: s.id, count: 1}.payload(Catalog, 200)))
-	w.must(catalog.Finish())
+	s.catalog = add(Catalog)
+	s.describe()
 	for track, frames := range ch.tracks() {
 		out := add(track)
 		s.encoder.Go(func() { s.encode(ctx, track, frames, out) })
@@ -115,11 +114,29 @@ func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
 	return s
 }
 
-func (s *source) url() string { return s.ch.scheme + "://" + s.w.mesh.Relay(s.life.Relay).Addr + "/" }
+// describe sends the source's next catalog.
+func (s *source) describe() {
+	var slot int
+	s.w.locked(func() {
+		slot = len(s.life.Sent[Catalog])
+		s.life.Sent[Catalog] = append(s.life.Sent[Catalog], Sent{Slot: slot, Span: Span{s.w.now(), s.w.now()}})
+	})
+	s.w.must(s.catalog.Begin(uint64(slot)))
+	s.w.must(s.catalog.Write(0, label{life: s.id, slot: slot, count: 1}.payload(Catalog, 200)))
+	s.w.must(s.catalog.Finish())
+}
+
+func (s *source) url(relay string) string {
+	return s.ch.scheme + "://" + s.w.mesh.Relay(relay).Addr + "/"
+}
 
 func (s *source) publishLibrary(cost uint32) func(string) outlet {
+	relays := []string{s.url(s.life.Relay)}
+	if s.life.Spare != "" {
+		relays = append(relays, s.url(s.life.Spare))
+	}
 	p, err := client.NewPublisher(client.PublisherConfig{
-		Mesh:    client.Mesh{Relays: []string{s.url()}, TLS: anyCertificate},
+		Mesh:    client.Mesh{Relays: relays, InOrder: len(relays) > 1, TLS: anyCertificate},
 		Channel: s.ch.name, Source: s.life.Name, Cost: cost,
 	})
 	s.w.must(err)
@@ -179,6 +196,14 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 				stamp = s.ch.stamp(moment{stamp, Time(i) * gap, now - s.life.From, slot*frames + i})
 			}
 			_ = out.Write(stamp.Microseconds(), label{s.id, slot, i, count}.payload(track, size))
+			if track == "video" && i == count/2 && s.cutsShort() {
+				if s.ch.library && s.ch.declares {
+					out.Abort() // it has declared that it finishes only whole groups
+				} else {
+					_ = out.Finish()
+				}
+				break
+			}
 			if i == count-1 {
 				s.w.locked(func() {
 					sent.To, sent.Steadily = now, s.steadily
@@ -193,6 +218,11 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 			return
 		}
 	}
+}
+
+func (s *source) cutsShort() (cuts bool) {
+	s.w.locked(func() { cuts, s.shorten = s.shorten, false })
+	return cuts
 }
 
 // await waits for a frame's turn, and reports whether its group is still wanted.
@@ -222,6 +252,7 @@ func (s *source) disturb(change func()) {
 
 func (s *source) stall()      { s.disturb(func() { s.stalled[""] = true }) }
 func (s *source) stallVideo() { s.disturb(func() { s.stalled["video"] = true }) }
+func (s *source) short()      { s.disturb(func() { s.shorten = true }) }
 func (s *source) backlog()    { s.disturb(func() { clear(s.stalled); s.lag = 0 }) }
 func (s *source) jump()       { s.disturb(func() { clear(s.stalled); s.lag, s.skipTo = 0, s.w.now() }) }
 

@@ -128,7 +128,7 @@ func (s *source) publishStock(cost uint32) func(string) outlet {
 		}
 		cancel()
 	}
-	url := fmt.Sprintf("%s?source=%s&cost=%d", s.url(), s.life.Name, cost)
+	url := fmt.Sprintf("%s?source=%s&cost=%d", s.url(s.life.Relay), s.life.Name, cost)
 	if s.ch.declares {
 		for track, frames := range s.ch.tracks() {
 			url += fmt.Sprintf("&period.%s=%v&frames.%[1]s=%[3]d", track, Time(frames)*frameGap, frames)

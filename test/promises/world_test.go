@@ -47,6 +47,7 @@ type cast struct {
 	viewers  []viewer
 	flags    map[string][]string // by relay
 	site     bool                // the relays are near each other, and the edges have public addresses
+	spare    string              // a second relay for the main source, which must then be our library
 	old      []string            // relays that start as the older release
 	knownBug string              // what the run may fail with; see knownbug.Sometimes
 }
@@ -57,6 +58,7 @@ type world struct {
 	ctx      context.Context
 	layout   layout
 	site     bool
+	spare    string
 	mixed    bool // some relays are of an older release
 	mesh     *meshtest.Mesh
 	epoch    time.Time
@@ -88,7 +90,7 @@ func (w *world) must(err error) {
 func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *Record {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	w := &world{t: t, ctx: ctx, layout: l, site: c.site, mixed: len(c.old) > 0, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
+	w := &world{t: t, ctx: ctx, layout: l, site: c.site, spare: c.spare, mixed: len(c.old) > 0, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
 	w.rec.Down, w.rec.Running, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
 	delay := 10 * time.Millisecond
 	if c.site {
@@ -265,7 +267,10 @@ func (w *world) start(name string) {
 
 func (w *world) startAs(life Life, first func(*channel) uint64) {
 	w.fault(true, "start", life.Name)
-	life.Relay = map[string]string{"main": w.layout.main, "backup": w.layout.backup}[life.Name]
+	life.Relay = cmp.Or(life.Relay, map[string]string{"main": w.layout.main, "backup": w.layout.backup}[life.Name])
+	if life.Name == "main" {
+		life.Spare = w.spare
+	}
 	w.sources[life.Name] = nil
 	for _, ch := range w.channels {
 		life := life
