@@ -1,6 +1,5 @@
 about: >
   Library viewers of a lone source, on a wide line with 1% loss, have to move twice.
-  It breaches P2 at the pauses, which is a known issue.
 duration: 60s
 mesh:
   relays: [in-a, a, b, c]

@@ -1,6 +1,6 @@
 about: >
   Library viewers of four tracks, on lines of three times their bitrate, have to move four times.
-  It breaches P2 at the pauses, which is a known issue: the next relay does not bring the group in time.
+  The third fault cuts a group off on the line, too late to fetch it again, so that one is skipped.
 duration: 50s
 mesh:
   relays: [in-a, a, b, c, d]

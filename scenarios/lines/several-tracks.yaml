@@ -1,6 +1,5 @@
 about: >
   Library viewers of four tracks, on lines of five times their bitrate, have to move four times.
-  It sometimes breaches P2 at the pauses, which is a known issue: the next relay does not bring the group in time.
 duration: 50s
 mesh:
   relays: [in-a, a, b, c, d]

@@ -279,8 +279,12 @@ func (c *conn) silentAt() Time {
 	if due == Never {
 		return Never
 	}
+	slack := c.slack
+	if heard < due { // else its words may be waiting behind its bytes
+		slack = min(slack, max(c.leaveBy()-due-silenceGrace, 0))
+	}
 	// It may have died just after it was last heard, and a move has to end in time.
-	due = min(due+silenceGrace+c.slack, max(heard+p.timeToLeave(), due+silenceGrace/2))
+	due = min(due+silenceGrace+slack, max(heard+p.timeToLeave(), due+silenceGrace/2))
 	if c.fed < c.suspected { // two witnesses need no grace
 		due = min(due, max(c.suspected, min(promise, c.suspected+c.roundTrip+suspectGrace)))
 	}

@@ -51,6 +51,7 @@ type request struct {
 	floor   uint64 // the relay is done with the groups below
 	owes    bool   // it has vouched for a group that has not all come
 	vouched Time   // when it last vouched for one
+	written Time   // and when it wrote that; Never if that was for an earlier group
 	expects Time   // when to ask whether it lives, unless bytes come first
 	recheck Time   // if it lasts until then, an old state that it brought means that the channel is back
 
@@ -62,7 +63,7 @@ type request struct {
 }
 
 func noRequest() request {
-	return request{promise: Never, expects: Never, recheck: Never, fed: longAgo}
+	return request{promise: Never, written: Never, expects: Never, recheck: Never, fed: longAgo}
 }
 
 // doubt returns why another relay should be tried, or "".
@@ -101,6 +102,8 @@ func (l *leg) handle(e Event) {
 		l.owes, l.excused = false, max(l.excused, now+s.period) // its source failed, or the line is slow
 	case Group:
 		l.owes, l.floor, l.pause, l.lastPause = false, max(l.floor, e.Seq+1), 0, l.pause
+		s.crossing.crossed(l)
+		l.written = Never
 		s.arrived(l, e)
 	case Closing:
 		l.promise, l.answered = Never, min(l.answered, now)
@@ -146,6 +149,7 @@ func (l *leg) notice(e Event) {
 		}
 	case Vouched:
 		l.owes, l.vouched, l.conn.crowded = l.owes || e.Seq >= l.floor, now, e.Spare
+		l.written = e.At
 	case Alive:
 		l.excuse(e, promised)
 		l.proven = l.proven || s.sparse && l.verdict == ""
@@ -257,14 +261,14 @@ func (l *leg) judgeDelay() Time {
 	return limit
 }
 
-// checkUp returns when to ask whether the relay lives. With a tight budget, a death that
-// shows only when the group is due costs that group. The next one makes up for a late
+// checkUp returns when to ask whether the relay lives. With a tight budget or a slow move, a death
+// that shows only when the group is due costs that group. The next one makes up for a late
 // death in time, so one question rules out an early one. That is cheaper than less
 // patience, which would cost dials.
 func (l *leg) checkUp() Time {
 	s := l.sub
 	early := l.promise + s.period - resumeWithin
-	if l.promise == Never || s.budget-s.period >= tight || l.conn.lastHeard() >= early || early >= l.promise {
+	if l.promise == Never || s.budget-s.period >= tight && !l.slowToMove() || l.conn.lastHeard() >= early || early >= l.promise {
 		return Never
 	}
 	return early + checkUpMargin

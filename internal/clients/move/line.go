@@ -11,6 +11,8 @@ const (
 	contest Time = 100
 	// lookEvery is how often copies are compared, since their bytes raise no Tick.
 	lookEvery Time = 50
+	// longestQueue is how long a copy is waited for behind other tracks. After that a mover's would be stale.
+	longestQueue Time = 1000
 	// So many contests in one search jam the line, for jamMemory.
 	jamContests      = 3
 	jamMemory   Time = 15_000
@@ -40,8 +42,22 @@ func (s *subscription) lineFreeAt() Time {
 			at = max(at, l.fed+lineGap)
 		}
 		if l.asking && !l.leaving() {
-			at = max(at, s.p.jam.freeAt(s.asked))
+			at = max(at, s.p.jam.freeAt(s.asked), l.awaited())
 		}
+	}
+	return at
+}
+
+// awaited returns until when the first copy from l's relay may be on its way, though none of it has come: for the
+// time that an answer takes, and while other tracks' bytes show that it may be queued behind them.
+func (l *leg) awaited() Time {
+	c, answer := l.conn, min(l.sub.p.handshake, lineGap)
+	if l.proven || l.failing() || l.fed != longAgo {
+		return longAgo
+	}
+	at := l.sent + answer*3/2
+	if c.fed > l.sent {
+		at = max(at, min(c.fed+max(answer, contest), l.sent+longestQueue))
 	}
 	return at
 }

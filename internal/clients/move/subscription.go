@@ -32,8 +32,9 @@ type subscription struct {
 	period       Time
 	periodTold   bool
 	ages         []Time // at which the last few groups arrived
-	state        bool   // it has had a state track's group
-	between      bool   // a group has been delivered since the last step
+	crossing     crossing
+	state        bool // it has had a state track's group
+	between      bool // a group has been delivered since the last step
 	signalled    Cause
 	deadline     Time // of the Unavailable signal
 	lastDeadline Time // as it was before the last group

@@ -33,13 +33,16 @@ type world struct {
 	ahead   bool // groups are sent while they are made
 	serial  bool // a connection carries one group at a time, and the other tracks' notices wait behind it
 
-	busy   bool     // there has been an event in this step
-	dials  []string // "b" or "b:spare"
-	story  []string // "3@a" or "unavailable"
-	others []string // the same of any second media track
-	last   uint64
-	states int       // deliveries of the state track
-	worst  move.Time // the greatest lateness
+	trip move.Time // is added to each dial twice, and to each question and request once
+
+	busy                bool     // there has been an event in this step
+	dials               []string // "b" or "b:spare"
+	story               []string // "3@a" or "unavailable"
+	others              []string // the same of any second media track
+	last                uint64
+	requests, questions int
+	states              int       // deliveries of the state track
+	worst               move.Time // the greatest lateness
 }
 
 type relay struct {
@@ -166,7 +169,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 	case !c.up && r.refuses != "":
 		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: r.refuses})
 	case !c.up:
-		c.up, c.answer = true, w.now+2*step
+		c.up, c.answer = true, w.now+2*step+w.trip
 		w.tell(move.Event{Kind: move.Up, Conn: c.id})
 	default:
 		c.answer = move.Never
@@ -184,7 +187,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		w.notice(c, move.Event{Kind: move.Alarm})
 	}
 	for _, q := range slices.Clone(c.requests) {
-		if w.now >= q.since+2*step && w.speak(c, q) {
+		if w.now >= q.since+2*step+w.trip && w.speak(c, q) {
 			senders = append(senders, func(share int) { w.send(c, q, share) })
 			if w.serial {
 				break
@@ -233,7 +236,8 @@ func (w *world) speak(c *conn, q *request) bool {
 	}
 	if q.next <= w.newest() && !q.vouched {
 		q.vouched = true
-		say(move.Event{Kind: move.Vouched, Seq: q.next, Spare: r.crowded}, due)
+		written := max(move.Time(q.next+1)*period, q.since+2*step+w.trip, r.thaw) // it may have waited behind other tracks since
+		say(move.Event{Kind: move.Vouched, Seq: q.next, At: written, Spare: r.crowded}, due)
 	} else if w.now >= q.promise {
 		say(move.Event{Kind: move.Alive, Seq: w.newest(), At: w.now, Age: w.now % period}, due)
 	}
@@ -280,7 +284,7 @@ func (w *world) obey(a move.Action, cause move.Event) {
 	}
 	switch a.Kind {
 	case move.Dial:
-		c = &conn{id: id, relay: w.relay(a.Relay), standby: a.Name, spare: a.Purpose == move.ToSpare, answer: w.now + handshake}
+		c = &conn{id: id, relay: w.relay(a.Relay), standby: a.Name, spare: a.Purpose == move.ToSpare, answer: w.now + handshake + 2*w.trip}
 		w.conns, w.dials = append(w.conns, c), append(w.dials, a.Relay+map[bool]string{true: ":spare"}[c.spare])
 	case move.Close:
 		if len(c.requests) > 0 {
@@ -288,8 +292,10 @@ func (w *world) obey(a move.Action, cause move.Event) {
 		}
 		w.conns = slices.DeleteFunc(w.conns, func(other *conn) bool { return other == c })
 	case move.Ask:
-		c.answer = w.now + 2*step
+		w.questions++
+		c.answer = w.now + 2*step + w.trip
 	case move.Subscribe:
+		w.requests++
 		c.requests = append(c.requests, &request{sub: a.Sub, since: w.now, next: a.Seq})
 	case move.Unsubscribe:
 		c.requests = slices.DeleteFunc(c.requests, func(q *request) bool { return q.sub == a.Sub })

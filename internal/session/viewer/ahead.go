@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -116,7 +117,9 @@ func (s *subscription) sendBatch(v *view) (more bool) {
 	}
 	how := leaveOpen
 	// A line that seems slow is timed again with each group, since a crowd may have slowed its first batches.
-	if s.holdsEnds && (s.timings < lineTimings || c.stream == nil && s.line > slowLine/2 && o.cutAt.IsZero()) {
+	// A mover whose group is due already has no time for that.
+	overdue := s.resumesWith(o.seq) && time.Since(o.born) > cmp.Or(v.period, usualPeriod)
+	if s.holdsEnds && !overdue && (s.timings < lineTimings || c.stream == nil && s.line > slowLine/2 && o.cutAt.IsZero()) {
 		how = leaveOpenConfirmed
 	}
 	c.attempt = o.attempt

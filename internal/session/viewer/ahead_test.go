@@ -332,3 +332,21 @@ func TestNobodySkipsOnAFullPortWhereTheStandbyLags(t *testing.T) {
 		}
 	})
 }
+
+// A relay that nobody was watching has to fetch a mover's group, so its first batches go ahead though it is overdue.
+func TestAMoversOverdueGroupWaitsForNoRoundTrip(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sinkWith("video", period), r.connectAs(0, viewer.Config{Ahead: true})
+		play(sink, 0, 0)
+		g := &media.Group{Seq: 1, Born: time.Now(), Source: "main"}
+		sleep(period + 500*ms)
+		c.rtt = 200 * ms
+		c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+		c.subscribe("video", lite.Terms{Start: lite.At(1)})
+		sink.Open(1, g.Born)
+		extend(sink, g, frames, 100*ms/frames)
+		sink.Deliver(g)
+		sleep(time.Second)
+		c.expect("1:fin@4.6s")
+	})
+}

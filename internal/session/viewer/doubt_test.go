@@ -2,6 +2,7 @@ package viewer_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -35,5 +36,22 @@ func TestASlipIsHeldBackFromAGroupThatStartsOutOnTime(t *testing.T) {
 		sink.Deliver(g)
 		sleep(period)
 		slow.expect("")
+	})
+}
+
+// The doubt leaves a mover less time, so it must not cost it a round trip as well.
+func TestDoubtDoesNotHoldUpAMoversFirstGroup(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink := r.sink("video")
+		g := open(sink, 0, frames)
+		g.Doubt = 500 * ms
+		sink.Deliver(g)
+		sleep(600 * ms)
+		mover := r.connect(0, false)
+		mover.rtt = 80 * ms
+		mover.Subscribe(&stream{client: mover}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+		mover.subscribe("video", lite.Terms{Start: lite.At(0)})
+		sleep(time.Second)
+		mover.expect("0:fin@2.6s")
 	})
 }

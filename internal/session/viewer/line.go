@@ -173,10 +173,15 @@ const smallGroup = 16 << 10
 func (s *subscription) trustsLine(g *media.Group) bool {
 	const untried = 250 * time.Millisecond
 	took := s.cursor.took
-	if s.joining && (s.terms.Start != 0 || g.Size <= smallGroup) {
+	if s.resumesWith(g.Seq) || s.joining && g.Size <= smallGroup {
 		took = untried
 	}
 	return s.viewer.notices.Load() != nil && took > 0 && took < time.Until(s.deadline(g.Born))/4
+}
+
+// resumesWith reports whether seq is a mover's first group. Its first bytes may have gone ahead while this relay fetched it.
+func (s *subscription) resumesWith(seq media.Seq) bool {
+	return s.terms.Start != 0 && (s.joining || lite.Bound(s.first.Load()) == lite.At(seq))
 }
 
 // hurries reports whether a group that follows a failover has no time for the round trip that

@@ -256,7 +256,8 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		}
 	}
 	fresh, headStart, began := c.stream == nil, s.hasHeadStart(), time.Now()
-	if !fresh { // it was opened before its dates were known
+	// It was opened before its dates were known. Or a library that has no time to lose will check the doubt itself.
+	if !fresh || s.resumesWith(g.Seq) && s.viewer.notices.Load() != nil {
 		c.doubt = media.Margin(g.Slip, s.terms.MaxLatency, cmp.Or(v.period, usualPeriod))
 	}
 	s.toldDoubt.Store(int64(s.doubtToTell(g, v.period)))

@@ -1,5 +1,6 @@
 import { firstSpacing, largestCrowd } from "./budget.ts";
 import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
+import { leaveBy } from "./haste.ts";
 import { type Leg, lineGap } from "./leg.ts";
 import { referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
@@ -13,7 +14,8 @@ export const silenceGrace = 200;
 const maxSlack = 450;
 const outage = 1000;
 export const resumeWithin = 3000;
-const [moveTime, queuedPerMilli] = [250, 160];
+export const moveTime = 250;
+const queuedPerMilli = 160;
 const [answerGrace, suspectGrace] = [500, 50];
 const maxRoundTrip = 300;
 const [clockRefresh, idleRefresh] = [30_000, 1000];
@@ -33,6 +35,7 @@ export class Conn {
   /** When the open question was sent. */
   asked: Time = never;
   answers = 0;
+  roundTrip: Time = maxRoundTrip;
   silent = false;
   /** It has been silent for so long that a new dial may replace it. */
   expired = false;
@@ -55,7 +58,6 @@ export class Conn {
   #heard: Time;
   #answered: Time = 0;
   #refresh: Time = never;
-  #roundTrip: Time = maxRoundTrip;
   /** When a neighbour said that it had stopped hearing the relay. */
   #suspected: Time = never;
   #slack: Time = 0;
@@ -151,7 +153,7 @@ export class Conn {
       this.expendable = spare;
       p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
     }
-    this.#roundTrip = Math.min(this.#roundTrip, p.now - this.asked);
+    this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);
     [this.asked, this.#answered] = [never, p.now];
     this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : clockRefresh);
     this.answers++;
@@ -182,11 +184,12 @@ export class Conn {
 
   #silentAt(): Time {
     const [p, heard, promise] = [this.#p, this.lastHeard, this.#promise()];
-    let due = Math.max(Math.min(promise, this.asked + answerGrace + this.#roundTrip), heard);
+    let due = Math.max(Math.min(promise, this.asked + answerGrace + this.roundTrip), heard);
     if (due === never) return never;
-    due = Math.min(due + silenceGrace + this.#slack, Math.max(heard + timeToLeave(p), due + silenceGrace / 2));
+    const slack = heard < due ? Math.min(this.#slack, Math.max(leaveBy(this) - due - silenceGrace, 0)) : this.#slack;
+    due = Math.min(due + silenceGrace + slack, Math.max(heard + timeToLeave(p), due + silenceGrace / 2));
     if (this.fed < this.#suspected) {
-      due = Math.min(due, Math.max(this.#suspected, Math.min(promise, this.#suspected + this.#roundTrip + suspectGrace)));
+      due = Math.min(due, Math.max(this.#suspected, Math.min(promise, this.#suspected + this.roundTrip + suspectGrace)));
     }
     return Math.max(due, p.awake);
   }

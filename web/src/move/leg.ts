@@ -1,5 +1,6 @@
 import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
+import { slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { share, without } from "./roster.ts";
 import { leastCrowd, type Subscription } from "./subscription.ts";
@@ -28,6 +29,8 @@ class Request {
   /** It has vouched for a group that has not all come. */
   owes = false;
   vouched = 0;
+  /** When it wrote that; never if that was for an earlier group. */
+  written: Time = never;
   /** When to ask whether it lives, unless bytes come first. */
   expects: Time = never;
   /** If it lasts until then, an old state that it brought means that the channel is back. */
@@ -103,6 +106,8 @@ export class Leg {
     } else if (event.kind === "group") {
       [request.owes, request.floor] = [false, Math.max(request.floor, (event.seq ?? 0) + 1)];
       [request.pause, request.lastPause] = [0, request.pause];
+      sub.crossing.crossed(this);
+      request.written = never;
       sub.arrived(this, event);
     } else if (event.kind === "closing") {
       [request.promise, this.answered] = [never, Math.min(this.answered, now)];
@@ -149,11 +154,11 @@ export class Leg {
     return Math.min(this.#judgeDelay(), request.expects, request.recheck);
   }
 
-  /** When to ask whether the relay lives, if the budget is tight. */
+  /** When to ask whether the relay lives, if the budget is tight or a move is slow. */
   checkUp(): Time {
     const [{ budget, period }, { promise }] = [this.sub, this.request];
     const early = promise + period - resumeWithin;
-    return promise === never || budget - period >= tight || this.conn.lastHeard >= early || early >= promise ? never : early + checkUpMargin;
+    return promise === never || (budget - period >= tight && !slowToMove(this)) || this.conn.lastHeard >= early || early >= promise ? never : early + checkUpMargin;
   }
 
   /** Takes bytes that go ahead for a sign of life. */
@@ -177,6 +182,7 @@ export class Leg {
     if (event.kind === "stay") this.cutOff = never;
     if (event.kind === "opened" && event.held && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + lineGap);
     if (event.kind === "vouched") [request.owes, request.vouched, conn.crowded] = [request.owes || seq >= request.floor, sub.p.now, event.spare ?? false];
+    if (event.kind === "vouched") request.written = event.at ?? 0;
     if (event.kind !== "alive") return;
     this.#excuse(event, promised);
     this.proven ||= sub.sparse && !this.verdict;

@@ -1,10 +1,12 @@
 // Every relay that is asked sends its copy down the viewer's one line, so a search races handshakes but not copies.
 import { longAgo, never, type Time } from "./event.ts";
-import { lineGap } from "./leg.ts";
+import { type Leg, lineGap } from "./leg.ts";
+import { share } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
 
 const contest = 100;
 const lookEvery = 50;
+const longestQueue = 1000;
 const [jamContests, jamMemory] = [3, 15_000];
 const [jamWait, jamQuiet] = [8000, 2000];
 
@@ -23,8 +25,16 @@ export class Jam {
 /** When a request would no longer compete with a copy that is doing well. */
 export function lineFreeAt(sub: Subscription): Time {
   const sending = sub.legs.filter((leg) => leg.request.bytes > 0 && !leg.failing && (!sub.between || !leg.leaving));
-  const second = sub.legs.some((leg) => leg.request.asking && !leg.leaving);
-  return Math.max(second ? sub.p.jam.freeAt(sub.asked) : longAgo, ...sending.map(({ request }) => request.fed + lineGap));
+  const asking = sub.legs.filter((leg) => leg.request.asking && !leg.leaving);
+  return Math.max(asking.length > 0 ? sub.p.jam.freeAt(sub.asked) : longAgo, ...asking.map(awaited), ...sending.map(({ request }) => request.fed + lineGap));
+}
+
+/** Until when the first copy from a leg's relay may be on its way, though none of it has come. */
+function awaited({ sub, conn, request, proven, failing }: Leg): Time {
+  const answer = Math.min(sub.p.handshake, lineGap);
+  if (proven || failing || request.fed !== longAgo) return longAgo;
+  const queued = conn.fed > request.sent ? Math.min(conn.fed + Math.max(answer, contest), request.sent + longestQueue) : longAgo;
+  return Math.max(request.sent + share(answer, 3, 2), queued);
 }
 
 /** Drops all but the best of the legs that are sending at once, and returns when to look again. */

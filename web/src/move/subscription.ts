@@ -1,6 +1,7 @@
 import type { Conn } from "./conn.ts";
 import { Crowding } from "./crowding.ts";
 import { type Event, type Failure, longAgo, never, type Signal, type Time, type Verdict } from "./event.ts";
+import { Crossing } from "./haste.ts";
 import { type Leg, retryInterval } from "./leg.ts";
 import { shareLine } from "./line.ts";
 import { known } from "./near.ts";
@@ -26,6 +27,9 @@ export class Subscription {
 
   /** The lowest number that may be delivered. */
   next: number;
+  /** Of the last group delivered. */
+  lastBorn: Time = longAgo;
+  readonly crossing = new Crossing();
   period: Time = 0;
   periodTold = false;
   /** It has had a state track's group. */
@@ -46,7 +50,6 @@ export class Subscription {
 
   /** This viewer's share of each delay, in thousandths. */
   readonly #spread: number;
-  #lastBorn: Time = longAgo;
   #ages: Time[] = [];
   #over = false;
 
@@ -62,12 +65,12 @@ export class Subscription {
 
   /** The group to ask a relay for, or 0 for its newest. */
   get start(): number {
-    return this.state || (this.signalled && this.#lastBorn !== longAgo) ? 0 : this.next;
+    return this.state || (this.signalled && this.lastBorn !== longAgo) ? 0 : this.next;
   }
 
   /** When the next group would come, if it were as punctual as the last few. */
   get usualArrival(): Time {
-    return this.#ages.length === 0 ? longAgo : this.#lastBorn + this.period + Math.min(...this.#ages);
+    return this.#ages.length === 0 ? longAgo : this.lastBorn + this.period + Math.min(...this.#ages);
   }
 
   /** Whether some relay that has brought groups still seems able to. */
@@ -97,11 +100,11 @@ export class Subscription {
       leg.conn.ask();
       return;
     } else if (seq >= this.next) {
-      if (!this.periodTold && this.#lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.#lastBorn, 0);
-      [this.#ages, this.#lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
+      if (!this.periodTold && this.lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.lastBorn, 0);
+      [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
     } else if (this.signalled) {
-      if (this.#lastBorn !== longAgo && this.next - seq > share(renumberedBeyond, 1, Math.max(this.period || age, 1))) this.#signal("renumbered");
+      if (this.lastBorn !== longAgo && this.next - seq > share(renumberedBeyond, 1, Math.max(this.period || age, 1))) this.#signal("renumbered");
       return;
     }
     this.#flowing(leg, born);

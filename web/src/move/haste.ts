@@ -1,0 +1,44 @@
+// On a long, lossy or narrow line a move takes most of a second, so such a viewer looks for its relay's death sooner. In a crowd it keeps its patience.
+import { type Conn, moveTime, resumeWithin, silenceGrace } from "./conn.ts";
+import { never, type Time } from "./event.ts";
+import type { Leg } from "./leg.ts";
+import { leastCrowd, type Subscription } from "./subscription.ts";
+
+const promiseMargin = 100;
+const longTrip = 50;
+
+/** How long a whole group takes from the relay's notice to the viewer. */
+export class Crossing {
+  /** A connection's first has to start slowly. */
+  first: Time = 0;
+  last: Time = 0;
+
+  /** Takes a group that has just come on a leg. One that went ahead says nothing. */
+  crossed({ request: { written, began }, sub, proven }: Leg): void {
+    if (written === never || began < written - promiseMargin) return;
+    this.last = sub.p.now - written;
+    if (!proven) this.first = this.last;
+  }
+}
+
+function playing({ proven, sub }: Leg): boolean {
+  return proven && sub.period !== 0 && !sub.restful;
+}
+
+/** The time from a dial to a group, if a packet is lost on the way. */
+function moveNeeds({ p, crossing }: Subscription): Time {
+  return moveTime + 2 * p.handshake + Math.max(crossing.first, crossing.last);
+}
+
+/** Whether a move that began when a group was missed would be too late for a death just after the last. */
+export function slowToMove(leg: Leg): boolean {
+  const { sub, conn } = leg;
+  if (conn.crowd >= leastCrowd && (conn.roundTrip < longTrip || sub.p.spares.guards === conn)) return false;
+  return playing(leg) && sub.period + promiseMargin + silenceGrace + moveNeeds(sub) > resumeWithin;
+}
+
+/** The last moment at which a move would bring each track's next group in time. */
+export function leaveBy({ legs, lastHeard, crowd }: Conn): Time {
+  const by = ({ sub }: Leg): Time => Math.min(lastHeard + resumeWithin, sub.lastBorn + sub.period + sub.budget) - moveNeeds(sub);
+  return crowd >= leastCrowd ? never : Math.min(never, ...legs.filter(playing).map(by));
+}
