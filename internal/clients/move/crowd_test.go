@@ -283,3 +283,21 @@ func TestACatalogDoesNotMakeANewcomerAMover(t *testing.T) {
 	}
 	w.share("catalog-first")
 }
+
+// Newcomers have been asking all along, and take what is open to them as soon as a relay returns.
+func TestAViewerThatWasWatchingComesBeforeNewcomersAfterAnOutage(t *testing.T) {
+	for outage := move.Time(5000); outage <= 65_000; outage += 15_000 {
+		w := newWorld(t, "ab", "ab", inOrder)
+		w.watch()
+		w.until(3000)
+		w.each("ab", func(r *relay) { r.refuses = move.Gone })
+		w.until(3000 + outage)
+		w.relay("b").refuses, w.relay("b").onlyMovers = "", true
+		if took := w.resumed(); took > 3000 {
+			t.Errorf("after %d ms: took %d ms", outage, took)
+		}
+		if outage == 20_000 {
+			w.share("before-newcomers")
+		}
+	}
+}

@@ -27,8 +27,7 @@ func newCrowding(played Time) crowding {
 	return crowding{played: played, refused: longAgo, nextDial: longAgo}
 }
 
-// playing reports whether the viewer may still have something to lose. Relays keep
-// room for such viewers.
+// playing reports whether the viewer may still have something to lose.
 func (c *crowding) playing(now Time) bool { return now-c.played < unavailableAfter }
 
 // crowded reports whether the mesh has lately been full, so that dials go one at a time.

@@ -268,7 +268,7 @@ func (s *subscription) dial(relay string) *conn {
 	if p.budget.free = without(p.budget.free, relay); !free {
 		p.budget.spend(p.now, s.lastHeard()+p.timeToLeave(), p.random)
 	}
-	if p.crowding.playing(p.now) {
+	if p.crowding.played != longAgo { // however long it has been dark, it comes before newcomers
 		purpose = ToMove
 	} else if slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.state }) {
 		purpose = ToRejoin

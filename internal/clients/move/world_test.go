@@ -58,6 +58,8 @@ type relay struct {
 	lag      move.Time // of its signs of life, after their promises
 	near     []move.Neighbour
 	shed     bool
+
+	onlyMovers bool // it is too full for anybody else
 }
 
 type conn struct {
@@ -65,6 +67,7 @@ type conn struct {
 	relay    *relay
 	standby  string
 	spare    bool
+	mover    bool
 	up       bool
 	answer   move.Time // when the dial or the question is answered
 	requests []*request
@@ -168,6 +171,8 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 	case w.now < c.answer:
 	case !c.up && r.refuses != "":
 		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: r.refuses})
+	case !c.up && r.onlyMovers && !c.mover:
+		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Full})
 	case !c.up:
 		c.up, c.answer = true, w.now+2*step+w.trip
 		w.tell(move.Event{Kind: move.Up, Conn: c.id})
@@ -284,7 +289,7 @@ func (w *world) obey(a move.Action, cause move.Event) {
 	}
 	switch a.Kind {
 	case move.Dial:
-		c = &conn{id: id, relay: w.relay(a.Relay), standby: a.Name, spare: a.Purpose == move.ToSpare, answer: w.now + handshake + 2*w.trip}
+		c = &conn{id: id, relay: w.relay(a.Relay), standby: a.Name, spare: a.Purpose == move.ToSpare, mover: a.Purpose == move.ToMove, answer: w.now + handshake + 2*w.trip}
 		w.conns, w.dials = append(w.conns, c), append(w.dials, a.Relay+map[bool]string{true: ":spare"}[c.spare])
 	case move.Close:
 		if len(c.requests) > 0 {

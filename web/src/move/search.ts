@@ -184,7 +184,7 @@ function dial(sub: Subscription, relay: string): Conn {
   p.budget.free.delete(relay);
   if (!free) p.budget.spend(p.now, lastHeard(sub) + timeToLeave(p), p.random);
   const joining = p.subs.some(({ state }) => state) ? "rejoin" : "join";
-  return Object.assign(p.dial(relay, p.crowding.playing(p.now) ? "move" : joining), { free });
+  return Object.assign(p.dial(relay, p.crowding.played === longAgo ? joining : "move"), { free });
 }
 
 /** The earliest that the viewer's relay can have failed. */
