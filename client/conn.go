@@ -24,6 +24,7 @@ type conn struct {
 	w      *Watcher
 	id     int
 	relay  string
+	spare  bool               // it was dialled as one
 	cancel context.CancelFunc // of the dial
 
 	sess     *session // nil while dialling
@@ -39,7 +40,7 @@ var purposes = map[move.Purpose]transport.Purpose{
 
 func (w *Watcher) dial(a move.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &conn{w: w, id: a.Conn, relay: a.Relay, cancel: cancel}
+	c := &conn{w: w, id: a.Conn, relay: a.Relay, spare: a.Purpose == move.ToSpare, cancel: cancel}
 	w.conns = append(w.conns, c)
 	params := url.Values{"near": {"1"}, "others": {w.others(a.Relay).String()}}
 	if a.Name != "" {
@@ -100,6 +101,7 @@ func (c *conn) start(sess *session) {
 	if !sess.asked.After(c.w.woke) {
 		c.ask() // the first answer may date from before the sleep
 	}
+	c.w.tellStandings()
 	sess.Accept(c.acceptUni, c.acceptBidi)
 	context.AfterFunc(sess.Context(), func() { c.broke(context.Cause(sess.Context())) })
 }
@@ -147,6 +149,7 @@ func (c *conn) close(a move.Action) {
 		c.sess.close()
 	}
 	c.w.conns = without(c.w.conns, c)
+	c.w.tellStandings()
 	c.trace(Trace{Kind: TraceDisconnected, Err: c.err})
 }
 

@@ -2,12 +2,13 @@ package client_test
 
 import (
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestARelayLearnsWhereItsViewerWouldGo(t *testing.T) {
@@ -51,10 +52,74 @@ func TestAViewerAsksForNoRoomAtARelayThatItFoundDead(t *testing.T) {
 	}
 }
 
-// A relay knows of a death only if it has heard that neighbour, in its site and under the address that viewers list.
-func TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried(t *testing.T) {
-	knownbug.Always(t, "keeps room at a dead relay")
-	if use := useBesideADeadTwin(t, 0); use > 0 {
-		t.Errorf("it keeps room at a dead relay, and will refuse newcomers from %.0f viewers on", 1/use)
+// pastOneCore is more viewers than a twin of one core could shake hands with in time.
+const pastOneCore = 550
+
+// offerToOneCore brings them to the first relay, with twin as their other one, and expects it to keep them all.
+func (w *world) offerToOneCore(twin string) {
+	w.t.Helper()
+	cores := runtime.GOMAXPROCS(1)
+	w.relays[0].serve(viewer.Options{Crowded: 10 * pastOneCore})
+	runtime.GOMAXPROCS(cores)
+	w.until(2 * time.Second)
+	for range pastOneCore {
+		w.view(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{w.relays[0].url(), twin}}}, "video", client.SubscribeOptions{})
+		time.Sleep(15 * time.Millisecond)
 	}
+	time.Sleep(time.Second)
+	if s := w.relays[0].hub.Stats(); s.Viewers != pastOneCore || s.Refused > 0 || s.MoveUse >= 1 {
+		w.t.Errorf("the relay has %+v", s)
+	}
+}
+
+func TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried(t *testing.T) {
+	for _, mute := range []bool{false, true} {
+		inWorld(t, 2, func(w *world) {
+			w.relays[1].crash()
+			w.relays[1].mute = mute
+			w.offerToOneCore(w.relays[1].url())
+		})
+	}
+}
+
+func TestARelayAdmitsMoreViewersThanCouldShakeHandsInTimeByAskingForSpares(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.offerToOneCore(w.relays[1].url())
+		if spares := w.relays[1].hub.Stats().Spares; spares < pastOneCore-500 || spares == pastOneCore {
+			t.Errorf("the twin holds %d spares", spares)
+		}
+	})
+}
+
+func TestASecondNameForARelayKeepsNoNewcomerOutOfIt(t *testing.T) {
+	inWorld(t, 1, func(w *world) { w.offerToOneCore("tls://also-a:1") })
+}
+
+func TestARelayCountsAHandshakeAgainWhenItsViewersSpareIsPutOut(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[0].serve(viewer.Options{Crowded: 1})
+		hub := w.relays[0].hub
+		hub.SetNeighbours([]room.Neighbour{{Address: "b:1", Cores: 1}})
+		w.watch()
+		w.until(6 * time.Second)
+		with := hub.Stats().MoveUse
+		w.relays[1].hub.EvictSpares(true)
+		w.until(7 * time.Second)
+		if without := hub.Stats().MoveUse; with != 0.25/500 || without != 1.0/500 {
+			t.Errorf("the use is %v with a spare, and %v without", with, without)
+		}
+	})
+}
+
+func TestAViewerThatFoundItsTwinDeadCountsAgainOnceThatIsHeard(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[1].crash()
+		w.view(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{w.relays[1].url(), w.relays[0].url()}}}, "video", client.SubscribeOptions{})
+		w.until(6 * time.Second)
+		hub := w.relays[0].hub
+		hub.SetNeighbours([]room.Neighbour{{Address: "b:1", Cores: 1}})
+		if use := hub.Stats().MoveUse; use != 1.0/500 {
+			t.Errorf("the use is %v", use)
+		}
+	})
 }

@@ -41,23 +41,52 @@ func (c *conn) noteFailed(failed bool) {
 }
 
 // others returns where the viewer could go from relay. That relay admits no more viewers than those could take in time.
-// Those that have failed are left out, or the first relay to return from an outage would keep room at the dead.
+// Those that have failed are left out. If all have, they stay for the sake of their return, and the standing says so.
 func (w *Watcher) others(relay string) lite.Others {
-	others, most := lite.Others{Public: !w.cfg.ListedOnly}, lite.MaxOthers
+	most := lite.MaxOthers
 	if w.cfg.InOrder {
 		most = 1 // no referral changes which is next
 	}
+	listed := w.listedBesides(relay)
+	if !w.allFailed(listed) {
+		listed = slices.DeleteFunc(listed, func(address string) bool { return slices.Contains(w.failed, address) })
+	}
+	return lite.Others{Public: !w.cfg.ListedOnly, Listed: listed[:min(len(listed), most)]}
+}
+
+// listedBesides returns the addresses of the list's other relays, from the one after relay on.
+func (w *Watcher) listedBesides(relay string) (addresses []string) {
 	own, _ := url.Parse(relay) // it is listed, or made from one that is
 	next := slices.Index(w.order, relay) + 1
 	for _, other := range slices.Concat(w.order[next:], w.order[:next]) {
 		u, _ := url.Parse(other)
-		if address := addressOf(u); address != addressOf(own) && !slices.Contains(w.failed, address) && !slices.Contains(others.Listed, address) {
-			if others.Listed = append(others.Listed, address); len(others.Listed) == most {
-				break
-			}
+		if address := addressOf(u); address != addressOf(own) && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
 		}
 	}
-	return others
+	return addresses
+}
+
+func (w *Watcher) allFailed(addresses []string) bool {
+	return len(addresses) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return !slices.Contains(w.failed, address) })
+}
+
+// tellStandings follows the start or end of a connection, which can change what a move from each of the others would take.
+func (w *Watcher) tellStandings() {
+	for _, c := range w.conns {
+		if c.sess == nil || c.err != nil || c.spare && len(c.requests) == 0 {
+			continue
+		}
+		standing := lite.Unready
+		if slices.ContainsFunc(w.conns, func(other *conn) bool { return other != c && other.spare && other.sess != nil }) {
+			standing = lite.Ready
+		} else if len(w.failed) > 0 && w.allFailed(w.listedBesides(c.relay)) {
+			standing = lite.Stranded
+		}
+		if c.sess.standing.Swap(uint32(standing)) != uint32(standing) {
+			c.ask()
+		}
+	}
 }
 
 // template returns the URL whose transport, path and query serve for c's unlisted neighbours.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unicode/utf8"
@@ -37,9 +38,10 @@ const (
 // session is a connection to a relay, subscribed to its notices.
 type session struct {
 	transport.Session
-	notices transport.Stream // the subscription; an update on it asks for the clock
-	asked   time.Time        // just before it was sent
-	probing sync.Mutex       // an answer can come before the write that asked has returned
+	notices  transport.Stream // the subscription; an update on it asks for the clock
+	asked    time.Time        // just before it was sent
+	probing  sync.Mutex       // an answer can come before the write that asked has returned
+	standing atomic.Uint32    // a lite.Standing, which each question repeats
 }
 
 // connect opens a session. params add to the query of the relay's URL.
@@ -115,7 +117,7 @@ func (s *session) request(ctx context.Context, message []byte, last bool) (trans
 func (s *session) probe(n uint64) error {
 	s.probing.Lock()
 	defer s.probing.Unlock()
-	return send(s.notices, lite.Terms{Start: lite.At(media.Seq(n))}.Append(nil), false)
+	return send(s.notices, lite.Terms{Priority: uint8(s.standing.Load()), Start: lite.At(media.Seq(n))}.Append(nil), false)
 }
 
 func (s *session) close() { s.Close(cancelled, "") }

@@ -18,7 +18,7 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 **Test.** `TestARelayAdmitsOnlyAsManyAsCouldMoveInTime` and `TestTheReferenceDeploymentHasRoomToMove` in `internal/core/room`, `TestNewcomersAreRefusedOnceATwinCouldNotTakeThemInTime` in
 `internal/session/viewer`, and `TestARelayLearnsWhereItsViewerWouldGo` in `client`, all in virtual time.
 
-**Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC. A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
-`scenarios/scale/region-small.yaml` offers more than its relays now take. Seven scenarios of `TestCrowds` are expected to fail on relays of two cores, which refuse some of the crowd, so those also run on four. `scenarios/fanout/dead-neighbour.yaml` [breaches P4](a-pair-refuses-an-audience-that-it-once-carried.md).
+**Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC, or [four times that with spares](a-pair-refuses-an-audience-that-it-once-carried.md). A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
 
-**Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing. A dead relay outside the site is not known to be dead. A handshake's cost is a constant, so much slower cores need longer.
+**Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing.
+They are asked for spares, which bring the relay back under its limit unless it has more than spares allow. But none can be made before the twin is back, and viewers try it less and less often. A handshake's cost is a constant, so much slower cores need longer.

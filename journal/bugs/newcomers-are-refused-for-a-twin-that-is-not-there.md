@@ -5,14 +5,16 @@
 **How it showed.** Both relays crashed under 1,200 viewers, and one returned. It kept [room to move](crowded-relays-pause-breaks-the-three-seconds.md) at the dead one, and refused some who had been watching until the run ended: 400 breaches of P2.
 Likewise a relay of one core that started while its twin was down let in 218 of 240 viewers on QUIC, at 5% of that core.
 
-**Cause.** A relay keeps room at each address that its viewers list, unless it has heard that neighbour fall silent. It cannot for a twin that has not been up in its life, or is over 15 ms away.
+**Cause.** A relay kept room at each address that its viewers listed, unless it had heard that neighbour fall silent. It cannot for a twin that has not been up in its life, or is over 15 ms away.
 Nor can it if viewers know the twin by another address than its own, as with `public-cert` and no `public-address`.
 
-**Fix.** Both libraries leave out of `others=` the relays that they have found dead, and not heard from since. The scenario then held in one run, and so did a crowded relay's pause, with as many admitted as before.
+**Fix.** Viewers tell their relay when they have found all their other relays dead. Long before the limit it [asks them for spares](a-pair-refuses-an-audience-that-it-once-carried.md), so they do try.
+A first fix only left dead relays out of `others=`, which missed every viewer who had not tried the twin.
 
-**Test.** `TestAViewerAsksForNoRoomAtARelayThatItFoundDead` in `client`, the move in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns`.
+**Test.** `TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried`, `TestAViewerAsksForNoRoomAtARelayThatItFoundDead` and `TestASecondNameForARelayKeepsNoNewcomerOutOfIt` in `client`,
+the standing in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns`. The first was marked as expected to fail with one viewer who set `NoSpare`. It now offers 550 with default settings.
 
-**Cost.** Such a viewer is not counted towards that relay once it returns, so a relay that has taken movers can admit newcomers on top of them.
+**Cost.** Those viewers go on dialling the dead twin, less and less often. A silent one takes them some seconds to find dead, in which a rush is refused.
 
-**Left open.** Viewers who have not tried the dead twin still count, and once they reach the limit every newcomer is refused. A second name for the relay itself counts as a twin too.
-Viewers would have to keep their relay informed, which changes the protocol. `TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried` in `client` is expected to fail.
+**Limits.** Viewers with `NoSpare` never try the twin, and still count. A second name for the relay itself is given spares, and so has a twin's limit of 2,000 viewers a core on TLS.
+It cannot be left out, since it looks the same as a name for several relays that led here by chance.

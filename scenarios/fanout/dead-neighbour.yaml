@@ -1,7 +1,6 @@
 about: >
   A relay dies in the middle of its neighbour's burst, and all its viewers land
   on that neighbour. Run it with bench/pinned-drill 2.
-  It breaches P4, which is a known issue: the pair refuses nearly half of this audience before the fault.
 duration: 36s
 metrics: [hitless_send_window_seconds, hitless_viewers]
 mesh:

@@ -5,11 +5,9 @@ import (
 	"io"
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
@@ -158,12 +156,6 @@ func (w *world) awaitSpares(relay string) {
 	}
 }
 
-// In these an edge of two cores refuses some of the crowd, for want of room to move. So they also run on four.
-var beyondTheRoomToMove = []string{
-	"survivor-streams-over-quic", "second-crowd-at-once", "survivor-is-too-small",
-	"spares-stand-ready", "spares-relay-goes-silent-first", "spares-relay-is-cut-off-first", "spares-relay-restarts-first",
-}
-
 // TestCrowds runs one scenario at a time, since each takes thousands of open files.
 func TestCrowds(t *testing.T) {
 	if !*faults {
@@ -171,25 +163,14 @@ func TestCrowds(t *testing.T) {
 	}
 	meshtest.Binary(t)
 	for i, s := range crowdScenarios {
-		run := func(t *testing.T, name, cores string) {
-			t.Helper()
-			t.Setenv("GOMAXPROCS", cores) // for the relays, which judge their load by their cores
+		t.Run(s.name, func(t *testing.T) {
+			t.Setenv("GOMAXPROCS", "2") // for the relays, which judge their load by their cores
 			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags, site: strings.HasPrefix(s.name, "site-")}, *seed<<8+uint64(i), func(w *world) {
 				w.at(4).gather(8 * sec)
 				s.script(w)
 				sleep(w.ctx, 12*sec)
 			})
-			report(t, "crowd-"+name, r, Judge(r))
-		}
-		refused := slices.Contains(beyondTheRoomToMove, s.name)
-		t.Run(s.name, func(t *testing.T) {
-			if refused {
-				knownbug.Sometimes(t, `P[24] at |spare connections, want`)
-			}
-			run(t, s.name, "2")
+			report(t, "crowd-"+s.name, r, Judge(r))
 		})
-		if name := s.name + "-on-four-cores"; refused {
-			t.Run(name, func(t *testing.T) { run(t, name, "4") })
-		}
 	}
 }

@@ -2,7 +2,7 @@ import type * as Moq from "@moq/net";
 import type { Clock } from "./clock.ts";
 import { type Action, type Event, never } from "./move/event.ts";
 import { Policy } from "./move/policy.ts";
-import { others, referral } from "./referral.ts";
+import { others, referral, Standing, stranded } from "./referral.ts";
 import { Request, type Whole } from "./request.ts";
 import { Session } from "./session.ts";
 import { after } from "./timer.ts";
@@ -31,6 +31,8 @@ export class Driver {
   readonly #relays = new Map<number, string>();
   /** The relays that failed and have not answered since. No other should keep room for a move to them. */
   readonly #failed = new Set<string>();
+  /** The sessions that were dialled as spares. */
+  readonly #spares = new Set<number>();
   /** There is none while nothing is watched. */
   #policy: Policy | undefined;
   #lastTrack = 0;
@@ -122,8 +124,18 @@ export class Driver {
     else this.#failed.delete(relay);
   }
 
+  /** Follows the start or end of a connection, which can change what a move from each of the others would take. */
+  #tellStandings(): void {
+    for (const [conn, session] of this.#sessions) {
+      if (!session.greeted || (this.#spares.has(conn) && session.idle)) continue;
+      if ([...this.#spares].some((spare) => spare !== conn && this.#sessions.get(spare)?.greeted)) session.stand(Standing.ready);
+      else session.stand(stranded(this.#relays.get(conn) ?? "", this.#settings.relays, this.#failed) ? Standing.stranded : Standing.unready);
+    }
+  }
+
   #handle(event: Event, group?: Whole): void {
     if (event.kind === "up") this.#noteFailed(event.conn ?? 0, false);
+    if (event.kind === "clock") this.#tellStandings();
     for (const action of this.#policy?.handle(Math.floor(this.#settings.now()), event) ?? []) {
       if (action.kind === "deliver" && group) {
         this.#tracks.get(action.sub)?.deliver({ ...group, sequence: action.seq }, this.#sessions.get(event.conn ?? 0)?.host ?? "");
@@ -143,6 +155,8 @@ export class Driver {
       this.#sessions.delete(action.conn);
       if (action.cause !== "unused") this.#noteFailed(action.conn, ["gone", "lost", "silent"].includes(action.cause));
       this.#relays.delete(action.conn);
+      this.#spares.delete(action.conn);
+      this.#tellStandings();
     } else if (action.kind === "ask") {
       session?.ask();
     } else if (action.kind === "subscribe" && session && track) {
@@ -163,8 +177,7 @@ export class Driver {
     const url = new URL(relay);
     url.searchParams.set("ahead", "1");
     url.searchParams.set("near", "1");
-    const working = relays.filter((other) => other === relay || !this.#failed.has(other));
-    url.searchParams.set("others", others(relay, working, inOrder, listedOnly));
+    url.searchParams.set("others", others(relay, relays, inOrder, listedOnly, this.#failed));
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
     // A track that has had no group has no number to start from.
@@ -182,5 +195,6 @@ export class Driver {
     });
     this.#sessions.set(conn, session);
     this.#relays.set(conn, relay);
+    if (purpose === "spare") this.#spares.add(conn);
   }
 }

@@ -7,7 +7,7 @@ import type { Clock } from "../src/clock.ts";
 import { Driver } from "../src/driver.ts";
 import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
-import { others, referral } from "../src/referral.ts";
+import { others, referral, Standing } from "../src/referral.ts";
 import type { WatchOptions } from "../src/watch.ts";
 import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 
@@ -64,7 +64,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
 }
 
 test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover", async (t) => {
-  const { state, story, send, welcome, video, notices, say, begin } = await scene(t);
+  const { state, story, send, welcome, relay, video, notices, say, begin } = await scene(t);
   await send("x", 7);
   begin(8, 2);
   await say({ kind: Kind.group, sequence: 8, frames: 3 });
@@ -74,7 +74,8 @@ test("a group that a dead connection cut short is not delivered, and the next re
   await send("y", 8);
   assert.equal(story(), "7@x 8@y");
   assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move"]);
-  assert.deepEqual(state.others, ["*,y:80", "*"], "a relay that has failed is nowhere to go");
+  assert.deepEqual(state.others, ["*,y:80", "*,x:80"]);
+  assert.equal(relay("y").standing(), Standing.stranded, "a relay that has failed is nowhere to go");
 });
 
 test("a viewer that has had no group tells the next relay how long it has waited", async (t) => {
@@ -92,6 +93,7 @@ test("a relay is told where the viewer could go from it", () => {
   assert.equal(others("wss://a/", listed, true, true), "b:4443");
   assert.equal(others("wss://unlisted/", listed, true, false), "*,a:443");
   assert.equal(others("wss://a/", ["wss://a/"], false, true), "");
+  assert.equal(others("wss://a/", listed, false, true, new Set(["ws://c/"])), "b:4443");
   const many = Array.from({ length: 60 }, (_, i) => `wss://r${i}/`);
   assert.equal(others("wss://r0/", many, false, true).split(",").length, 16);
 });
@@ -253,8 +255,8 @@ test("a crowded relay's viewer keeps a spare where it is told, and moves at that
   const { state, story, send, wait, welcome, relay, say } = await scene(t, "x");
   const refer = () => say({ kind: Kind.near, path: "", text: "first \nv:80 pt\nz:4443 ptT" });
   await refer();
-  for (let sequence = 1; sequence <= 120; sequence++) {
-    await send("x", sequence, { code: Code.spare });
+  for (let sequence = 1; sequence <= 200; sequence++) {
+    await send("x", sequence, { code: sequence > 80 ? Code.spare : 0 });
     await wait(100);
   }
   await say({ kind: Kind.clock, path: "", sequence: 3 });
@@ -263,9 +265,22 @@ test("a crowded relay's viewer keeps a spare where it is told, and moves at that
   await welcome("z:4443", Code.spare);
   await relay("z:4443").say({ kind: Kind.silent, path: "" });
   await wait(60);
-  await send("z:4443", 121);
-  assert.match(story(), /120@x 121@z:4443$/);
+  await send("z:4443", 201);
+  assert.match(story(), /200@x 201@z:4443$/);
   assert.equal(state.dialled.length, 2);
+});
+
+test("a relay is told when its viewer has a spare, and when that has gone", async (t) => {
+  const { send, wait, welcome, relay, standing } = await scene(t);
+  await send("x", 1, { code: Code.spare });
+  await wait(300);
+  assert.equal(standing(), Standing.unready);
+  await welcome("y", Code.spare);
+  assert.equal(standing(), Standing.ready);
+  relay("y").notices.close();
+  await wait(20);
+  await settle();
+  assert.equal(standing(), Standing.stranded);
 });
 
 test("dials that fail while the device is offline do not slow the first one after", async (t) => {

@@ -26,6 +26,8 @@ export interface FakeRelay {
   subscribes: (number | undefined)[];
   /** The number of the last question for the clock. */
   question: () => number | undefined;
+  /** What the viewer said of itself with that. */
+  standing: () => number | undefined;
   say: (notice: Partial<Notice>) => Promise<void>;
   /** Answers the two questions for the clock with which a session begins. */
   greet: (code: number) => Promise<void>;
@@ -67,5 +69,6 @@ export function fakeRelay(now: Clock): FakeRelay {
     for (let i = 0; i < frames; i++) group.writeString("frame");
     return group;
   };
-  return { connection, video, notices, subscribes, question: () => questions.subscription.peek()?.startGroup, say, greet, begin };
+  const asked = () => questions.subscription.peek();
+  return { connection, video, notices, subscribes, question: () => asked()?.startGroup, standing: () => asked()?.priority, say, greet, begin };
 }

@@ -294,6 +294,28 @@ func TestASpareIsDialledOnlyWhereThereIsRoom(t *testing.T) {
 	w.share("spare-offered")
 }
 
+func TestANewcomerMakesItsSpareAtOnceAndAMoverLater(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		w := newWorld(t, "abc", "abc", inOrder)
+		if named {
+			w.site("abc")
+		}
+		w.each("abc", func(r *relay) { r.crowded = true })
+		w.watch()
+		w.until(400)
+		w.expect("dials", w.dials, "a b:spare")
+		w.relay("a").refuses = move.Gone
+		w.until(2400)
+		w.expect("dials", w.dials, "a b:spare")
+		w.until(15_000)
+		w.expectPlaying("b", 100)
+		if len(w.dials) == 2 {
+			t.Error("the mover sought no spare")
+		}
+		w.share(map[bool]string{false: "spare-at-once", true: "spare-at-once-named"}[named])
+	}
+}
+
 func TestAFalseAlarmDoesNotMoveTheSpareDownTheList(t *testing.T) {
 	w := newWorld(t, "abc", "abc", inOrder)
 	w.watch()

@@ -6,6 +6,11 @@ const (
 	// spareSpread spreads the handshakes for new spares after a mass move. It doubles
 	// with each spare that is refused or lost.
 	spareSpread Time = 10_000
+	// joinSpread replaces it for a viewer that has just come. Arrivals are spread already,
+	// and a relay that is short of room to move admits the next only once this one has its spare.
+	joinSpread Time = 200
+	// joinWithin covers the longest that a relay lets a newcomer wait for a seat.
+	joinWithin Time = 7000
 
 	// maxSpareFailures makes the longest wait about six minutes.
 	maxSpareFailures = 5
@@ -20,7 +25,8 @@ type spares struct {
 	at       Time  // when to seek one
 	waiting  bool  // for home to name a neighbour with room for it
 	failures int
-	tried    int // relays that have been, since one last served
+	tried    int  // relays that have been, since one last served
+	newUntil Time // when the viewer was last seen never to have played
 }
 
 func (p *Policy) wantsSpare() bool {
@@ -32,9 +38,18 @@ func (p *Policy) settled() bool {
 	return p.plans.to == nil && !slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.searching })
 }
 
+// justCame reports whether the viewer is a newcomer, whose relay has advised a spare from the start.
+func (p *Policy) justCame() bool {
+	home := p.home
+	return p.spares.failures == 0 && home.crowded && home.dialled <= p.spares.newUntil && p.now-home.dialled < joinWithin
+}
+
 // keepSpare seeks a spare if one is wanted, and returns when to look again.
 func (p *Policy) keepSpare() Time {
 	sp := &p.spares
+	if p.crowding.played == longAgo {
+		sp.newUntil = p.now
+	}
 	switch c := sp.conn; {
 	case c == nil:
 	case c == p.home, sp.guards != nil && p.home != nil && p.home != sp.guards && p.settled():
@@ -59,6 +74,9 @@ func (p *Policy) keepSpare() Time {
 	}
 	if sp.at == Never && sp.conn == nil && !sp.waiting {
 		spread := doubled(spareSpread, sp.failures, Never)
+		if p.justCame() {
+			spread = joinSpread
+		}
 		sp.at = p.now + spread/5 + p.random.below(spread)
 	}
 	return sp.at
@@ -70,8 +88,12 @@ func (p *Policy) seekSpare() {
 	switch {
 	case !p.settled():
 	case len(p.home.near) > 0:
-		p.spares.waiting = true
-		p.home.ask()
+		if p.spares.waiting = true; p.justCame() {
+			p.offeredSpares() // the referral is fresh, and home would not repeat it so soon
+		}
+		if p.spares.waiting {
+			p.home.ask()
+		}
 	default:
 		// Not the roster's turn, which a false alarm would have moved past the application's second choice.
 		others := slices.DeleteFunc(slices.Clone(p.cfg.Relays), p.connected)

@@ -8,11 +8,16 @@ import (
 
 // When a relay falls silent just after a delivery, its viewers have about half a second in which to move.
 // Their handshakes then take its neighbours far longer than their groups do. So a relay admits no more
-// viewers who can move than the relays that they would go to could shake hands with in that time.
+// viewers who can move than the relays that they would go to could take in that time. Before it comes to
+// that, it asks viewers for spare connections, which also shows whether those relays are there at all.
 
 const (
-	// moveTime is what each of a neighbour's cores has for those handshakes.
+	// moveTime is what each of a neighbour's cores has for those moves.
 	moveTime = 500 * time.Millisecond
+	// sparesPerHandshake is how many viewers can move on their spares in the time that one takes who has none.
+	sparesPerHandshake = 4
+	// spareMargin is the share of one destination's time that is kept, among them all, for those whose spares are not up yet.
+	spareMargin = 0.5
 	// widestSpread bounds the viewers of a core however many neighbours would share them. It takes a third of
 	// a handshake to close a session, and the bursts must not be late when a third of the viewers leave at once.
 	widestSpread = 10
@@ -34,50 +39,93 @@ type Leaver struct {
 	Listed    []string      // its other relays, in order
 	Public    bool          // it may use public neighbours too
 	Handshake time.Duration // of a core
+
+	spare    bool // it holds a connection to another relay
+	stranded bool // it has found all of Listed dead
+	asked    bool // to keep a spare
+
+	counted bool
+	to      []*destination
+	dead    bool // they all are, so it counts only towards the plan for their return
+}
+
+// destination is what a relay's failure would ask of one other.
+type destination struct {
+	address string
+	cores   int
+	leavers int
+	needed  time.Duration // by the viewers as they are
+	planned time.Duration // if it is alive, and just those who have been asked have spares
+}
+
+func (d *destination) use(of time.Duration) float64 {
+	return of.Seconds() / float64(d.cores) / moveTime.Seconds()
 }
 
 // exodus is what a relay's failure would ask of the others.
 type exodus struct {
-	near    []Neighbour
-	leavers map[*Leaver][]string     // with their destinations
-	asked   map[string]time.Duration // of each destination
-	total   time.Duration
+	near         []Neighbour
+	leavers      map[*Leaver]struct{}
+	destinations map[string]*destination
+	total        time.Duration // the handshakes of all who have somewhere to go
 }
 
-// destinations returns the relays to which l is equally likely to go first.
-func (e *exodus) destinations(l *Leaver) (to []string) {
+// addresses returns the relays to which l is equally likely to go first. If none is alive, it returns those that would be.
+func (e *exodus) addresses(l *Leaver) (to []string, dead bool) {
+	var lost []string
 	for _, n := range e.near {
-		if !n.Lost && (l.Public && n.Public || slices.Contains(l.Listed, n.Address)) {
+		switch usable := l.Public && n.Public || slices.Contains(l.Listed, n.Address); {
+		case usable && n.Lost:
+			lost = append(lost, n.Address)
+		case usable:
 			to = append(to, n.Address)
 		}
 	}
 	if to != nil {
-		return to
+		return to, false
 	}
-	next := slices.IndexFunc(l.Listed, func(address string) bool { return !e.neighbour(address).Lost })
-	if next < 0 || len(e.asked) >= maxStrangers && e.asked[l.Listed[next]] == 0 {
-		return nil
+	next := slices.IndexFunc(l.Listed, func(address string) bool { return !slices.Contains(lost, address) })
+	if next < 0 || len(e.destinations) >= maxStrangers && e.destinations[l.Listed[next]] == nil {
+		return lost, true
 	}
-	return l.Listed[next:][:1]
+	return l.Listed[next:][:1], l.stranded
 }
 
-// neighbour returns the zero value for a relay outside the site.
-func (e *exodus) neighbour(address string) Neighbour {
+// destination takes one that has not said how many cores it has to be like this relay.
+func (r *Room) destination(address string) *destination {
+	e := &r.exodus
+	if d := e.destinations[address]; d != nil {
+		return d
+	}
+	d := &destination{address: address, cores: r.cfg.Cores}
 	if i := slices.IndexFunc(e.near, func(n Neighbour) bool { return n.Address == address }); i >= 0 {
-		return e.near[i]
+		d.cores = cmp.Or(e.near[i].Cores, d.cores)
 	}
-	return Neighbour{}
+	return d
 }
 
-// count shares a handshake among destinations. A negative one is taken back.
-func (e *exodus) count(handshake time.Duration, to []string) {
-	for _, address := range to {
-		if e.asked[address] += handshake / time.Duration(len(to)); e.asked[address] == 0 {
-			delete(e.asked, address)
+// count shares a viewer's move among its destinations, or with times -1 takes it back.
+func (e *exodus) count(l *Leaver, times int) {
+	share := func(spare bool) time.Duration {
+		each := l.Handshake / time.Duration(times*len(l.to))
+		if spare {
+			return each / sparesPerHandshake
+		}
+		return each
+	}
+	for _, d := range l.to {
+		d.planned += share(l.asked)
+		if !l.dead {
+			d.needed += share(l.spare)
+		}
+		if d.leavers += times; d.leavers == 0 {
+			delete(e.destinations, d.address)
+		} else {
+			e.destinations[d.address] = d
 		}
 	}
-	if len(to) > 0 {
-		e.total += handshake
+	if !l.dead {
+		e.total += l.Handshake * time.Duration(times)
 	}
 }
 
@@ -88,7 +136,7 @@ func (r *Room) SetNeighbours(near []Neighbour) {
 		return
 	}
 	e.near, e.total = near, 0
-	clear(e.asked)
+	clear(e.destinations)
 	for l := range e.leavers {
 		r.AddLeaver(l)
 	}
@@ -97,33 +145,68 @@ func (r *Room) SetNeighbours(near []Neighbour) {
 // AddLeaver counts a viewer who has been admitted, until RemoveLeaver.
 func (r *Room) AddLeaver(l *Leaver) {
 	e := &r.exodus
-	e.leavers[l] = e.destinations(l)
-	e.count(l.Handshake, e.leavers[l])
+	addresses, dead := e.addresses(l)
+	l.counted, l.to, l.dead = true, l.to[:0], dead
+	for _, address := range addresses {
+		l.to = append(l.to, r.destination(address))
+	}
+	e.leavers[l] = struct{}{}
+	e.count(l, 1)
 }
 
 // RemoveLeaver follows the end of a viewer's session.
 func (r *Room) RemoveLeaver(l *Leaver) {
-	r.exodus.count(-l.Handshake, r.exodus.leavers[l])
+	r.exodus.count(l, -1)
 	delete(r.exodus.leavers, l)
+	l.counted, l.to = false, nil
+}
+
+// SetStanding takes a viewer's word that it holds a spare, or that it has found all of its other relays dead.
+// A neighbour that this relay hears counts all the same.
+func (r *Room) SetStanding(l *Leaver, spare, stranded bool) {
+	if l.spare == spare && l.stranded == stranded {
+		return
+	}
+	if l.counted {
+		r.RemoveLeaver(l)
+		defer r.AddLeaver(l)
+	}
+	l.spare, l.stranded = spare, stranded
+}
+
+// NeedsSpare reports whether a viewer is to keep a spare. Just enough are asked to leave spareMargin, since near a
+// relay's other limits spares do harm. They are let off once the plan has fallen to half of that limit.
+func (r *Room) NeedsSpare(l *Leaver) bool {
+	if len(l.to) == 0 {
+		return false
+	}
+	limit := 1 - spareMargin/float64(min(len(r.exodus.destinations), widestSpread))
+	if l.asked {
+		limit /= 2
+	}
+	if needs := slices.ContainsFunc(l.to, func(d *destination) bool { return d.use(d.planned) > limit }); needs != l.asked {
+		r.exodus.count(l, -1)
+		l.asked = needs
+		r.exodus.count(l, 1)
+	}
+	return l.asked
 }
 
 // CouldMove reports whether a newcomer would find another relay in time, or has none to look for.
 // Movers are not asked, since one who is refused skips for certain.
 func (r *Room) CouldMove(l *Leaver) bool {
-	return !slices.ContainsFunc(r.exodus.destinations(l), func(address string) bool { return r.moveUseAt(address) >= 1 })
+	addresses, dead := r.exodus.addresses(l)
+	return dead || !slices.ContainsFunc(addresses, func(address string) bool { return r.moveUseAt(r.destination(address)) >= 1 })
 }
 
-// MoveUse is the share of its time for handshakes that the busiest destination would need.
+// MoveUse is the share of its time for moves that the busiest destination would need.
 func (r *Room) MoveUse() (use float64) {
-	for address := range r.exodus.asked {
-		use = max(use, r.moveUseAt(address))
+	for _, d := range r.exodus.destinations {
+		use = max(use, r.moveUseAt(d))
 	}
 	return use
 }
 
-// moveUseAt takes a destination that has not said how many cores it has to be like this relay.
-func (r *Room) moveUseAt(address string) float64 {
-	e := &r.exodus
-	cores := cmp.Or(e.neighbour(address).Cores, r.cfg.Cores)
-	return max(e.asked[address].Seconds()/float64(cores), e.total.Seconds()/widestSpread/float64(r.cfg.Cores)) / moveTime.Seconds()
+func (r *Room) moveUseAt(d *destination) float64 {
+	return max(d.use(d.needed), r.exodus.total.Seconds()/widestSpread/float64(r.cfg.Cores)/moveTime.Seconds())
 }

@@ -100,13 +100,74 @@ func TestTheReferenceDeploymentHasRoomToMove(t *testing.T) {
 				}
 				return l
 			})
-			if len(in) < viewers {
-				t.Errorf("%d cores, public %v: only %d are in", cores, public, len(in))
+			if spares := advise(r, in); len(in) < viewers || spares > 0 {
+				t.Errorf("%d cores, public %v: %d are in, and %d need spares", cores, public, len(in), spares)
 			}
 		}
 	}
 }
 
+// offerWithSpares is offer for viewers who do as they are advised. It returns how many are in, and how many of those have spares.
+func offerWithSpares(r *room.Room, viewers int, leaver func(i int) room.Leaver) (in []*room.Leaver, spares int) {
+	for i := range viewers {
+		newcomer := offer(r, 1, func(int) room.Leaver { return leaver(i) })
+		advise(r, newcomer)
+		if in = append(in, newcomer...); i%50 == 0 || i == viewers-1 {
+			spares = advise(r, in)
+		}
+	}
+	return in, spares
+}
+
+func advise(r *room.Room, in []*room.Leaver) (spares int) {
+	for _, l := range in {
+		needs := r.NeedsSpare(l)
+		if r.SetStanding(l, needs, false); needs {
+			spares++
+		}
+	}
+	return spares
+}
+
+func TestARelayAsksForJustTheSparesThatItsRoomToMoveNeeds(t *testing.T) {
+	for name, c := range map[string]struct {
+		neighbours, offered, in, spares int
+		handshake                       time.Duration
+	}{
+		"half of a twin's time":     {1, 250, 250, 0, onTLS},
+		"all of it":                 {1, 500, 500, 334, onTLS},
+		"more than spares allow":    {1, 2100, 2000, 2000, onTLS},
+		"the same on QUIC":          {1, 1000, 870, 870, onQUIC},
+		"a wide site":               {11, 5000, 5000, 0, onTLS},
+		"more than could leave too": {7, 5100, 5000, 2334, onTLS},
+	} {
+		near, _ := siteOf(c.neighbours, 1, true)
+		r := room.New(room.Config{Cores: 1}, time.Now())
+		r.SetNeighbours(near)
+		in, spares := offerWithSpares(r, c.offered, func(int) room.Leaver { return room.Leaver{Public: true, Handshake: c.handshake} })
+		if math.Abs(float64(len(in)-c.in)) > 3 || math.Abs(float64(spares-c.spares)) > 3 {
+			t.Errorf("%s: %d are in, with %d spares; want %d and %d", name, len(in), spares, c.in, c.spares)
+		}
+		for _, l := range in[100:] {
+			r.RemoveLeaver(l)
+		}
+		if spares := advise(r, in); spares > 0 && c.handshake == onTLS {
+			t.Errorf("%s: %d still keep spares when few are left", name, spares)
+		}
+	}
+}
+
+func TestViewersWhoCameWhileTheTwinWasDownAreAskedForSparesAtIt(t *testing.T) {
+	r := room.New(room.Config{Cores: 1}, time.Now())
+	r.SetNeighbours([]room.Neighbour{{Address: "twin:1", Lost: true}})
+	in := offer(r, 1500, func(int) room.Leaver { return room.Leaver{Listed: []string{"twin:1"}, Handshake: onTLS} })
+	advise(r, in)
+	if r.SetNeighbours([]room.Neighbour{{Address: "twin:1"}}); r.MoveUse() > 1 {
+		t.Errorf("with the spares that it asked for the use is %.1f", r.MoveUse())
+	}
+}
+
+// No spare can be made before the twin is back.
 func TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns(t *testing.T) {
 	knownbug.Always(t, "times the time that it has")
 	r := room.New(room.Config{Cores: 1}, time.Now())

@@ -137,7 +137,7 @@ type Room struct {
 func New(cfg Config, now time.Time) *Room {
 	return &Room{
 		cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, port: port{began: now},
-		exodus: exodus{leavers: map[*Leaver][]string{}, asked: map[string]time.Duration{}},
+		exodus: exodus{leavers: map[*Leaver]struct{}{}, destinations: map[string]*destination{}},
 	}
 }
 

@@ -44,3 +44,13 @@ func ParseOthers(text string) (o Others, err error) {
 	}
 	return o, nil
 }
+
+// Standing is a viewer's later word on its Others. It is the priority in each of its questions for the clock.
+type Standing uint8
+
+// The standings. A session begins as Unready.
+const (
+	Unready  Standing = iota // a move would need a handshake
+	Ready                    // it holds a spare connection to another relay
+	Stranded                 // it has found every other relay of its list dead
+)

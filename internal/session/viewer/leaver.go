@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 // asLeaver describes the viewer's move to another relay. A stock viewer has nowhere to go.
@@ -25,6 +26,21 @@ func (v *Viewer) countLeaver(r *room.Room) {
 	context.AfterFunc(v.Session.Context(), func() {
 		v.hub.meter.locked(func(r *room.Room, _ time.Time) { r.RemoveLeaver(&v.leaver) })
 	})
+}
+
+// noteStanding takes the viewer's latest word on its move. Only one that has said where it could go has any.
+func (v *Viewer) noteStanding(s lite.Standing) {
+	if v.Others != nil {
+		v.hub.meter.locked(func(r *room.Room, _ time.Time) { r.SetStanding(&v.leaver, s == lite.Ready, s == lite.Stranded) })
+	}
+}
+
+// needsSpare reports whether the relay wants this viewer's spare for its room to move. One that would not tell of it is no help.
+func (v *Viewer) needsSpare() (needs bool) {
+	if v.Others != nil {
+		v.hub.meter.locked(func(r *room.Room, _ time.Time) { needs = r.NeedsSpare(&v.leaver) })
+	}
+	return needs
 }
 
 // SetNeighbours takes the relays of the site.

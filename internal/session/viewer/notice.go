@@ -70,6 +70,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		v.Move()
 	}
 	v.follow(s, func(terms lite.Terms) {
+		v.noteStanding(lite.Standing(terms.Priority))
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
@@ -174,7 +175,7 @@ func (s *subscription) signOfLife() {
 func (s *subscription) vouch(g *media.Group, due time.Time) bool {
 	s.overdue.Store(false)
 	s.sentAway.Store(false)
-	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.viewer.hub.spareAdvice()}, g.Born.Add(-time.Duration(s.toldDoubt.Load())), due)
+	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.viewer.spareAdvice()}, g.Born.Add(-time.Duration(s.toldDoubt.Load())), due)
 }
 
 // vouchForPast covers what may have been sent before the viewer's request for

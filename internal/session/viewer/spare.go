@@ -19,7 +19,7 @@ const (
 	// sparesPerCore bounds the weight of the spares. On QUIC their keep-alives then take a
 	// twentieth of the cores. Without it they could take all that admission leaves to viewers.
 	sparesPerCore = 7500
-	// Past densePerCore viewers a core it stops advising spares. Its neighbours are likely as full, and near
+	// Past densePerCore viewers a core it advises only the spares that its room to move needs. Its neighbours are likely as full, and near
 	// their limit spares' handshakes, packets and memory harm more viewers than a move without them does.
 	densePerCore = 1000
 	// betweenChannels is how long a session must have been idle to be closed, since its viewer
@@ -122,8 +122,9 @@ func (s *spares) take(forFiles bool) *Viewer {
 }
 
 // spareAdvice is the code in a group's notice: a crowded relay asks its viewers to keep a spare.
-func (h *Hub) spareAdvice() lite.Code {
-	if viewers := h.viewers.Load(); viewers >= h.crowded && viewers < int64(densePerCore*h.cores) {
+func (v *Viewer) spareAdvice() lite.Code {
+	h := v.hub
+	if viewers := h.viewers.Load(); v.needsSpare() || viewers >= h.crowded && viewers < int64(densePerCore*h.cores) {
 		return lite.CodeSpare
 	}
 	return 0

@@ -1,11 +1,14 @@
 // Keeps an idle connection to a second relay, which also says at once when it stops hearing the first.
 import type { Conn } from "./conn.ts";
-import { never, type Time } from "./event.ts";
+import { longAgo, never, type Time } from "./event.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled } from "./roster.ts";
 
 const spareSpread = 10_000;
+/** Replaces that for a viewer that has just come: its relay may admit the next only once this one has its spare. */
+const joinSpread = 200;
+const joinWithin = 7000;
 const maxSpareFailures = 5;
 
 export class Spares {
@@ -19,11 +22,19 @@ export class Spares {
   failures = 0;
   /** Relays that have been, since one last served. */
   tried = 0;
+  /** When the viewer was last seen never to have played. */
+  newUntil: Time = 0;
+}
+
+/** Whether the viewer is a newcomer, whose relay has advised a spare from the start. */
+function justCame({ spares, now }: Policy, home: Conn): boolean {
+  return spares.failures === 0 && home.crowded && home.dialled <= spares.newUntil && now - home.dialled < joinWithin;
 }
 
 /** Seeks a spare if one is wanted, and returns when to look again. */
 export function keepSpare(p: Policy): Time {
   const [{ home, config }, { conn, guards, failures, tried }] = [p, p.spares];
+  if (p.crowding.played === longAgo) p.spares.newUntil = p.now;
   if (conn && (conn === home || (guards && home && home !== guards && p.settled))) {
     p.spares = new Spares();
   } else if (conn?.closed) {
@@ -45,7 +56,7 @@ export function keepSpare(p: Policy): Time {
     if (seekSpare(p, home)) return never;
   }
   if (spares.at === never && !spares.waiting) {
-    const spread = doubled(spareSpread, spares.failures, never);
+    const spread = justCame(p, home) ? joinSpread : doubled(spareSpread, spares.failures, never);
     spares.at = p.now + spread / 5 + p.random.below(spread);
   }
   return spares.at;
@@ -56,8 +67,10 @@ function seekSpare(p: Policy, home: Conn): boolean {
   if (!p.settled) return false;
   if (home.near.length > 0) {
     p.spares.waiting = true;
-    home.ask();
-    return false;
+    // The referral is fresh, and home would not repeat it so soon.
+    if (justCame(p, home)) offeredSpares(p, home);
+    if (!p.spares.conn) home.ask();
+    return p.spares.conn !== undefined;
   }
   const others = p.config.relays.filter((relay) => !p.connected(relay));
   others.sort((a, b) => Number(a === p.plans.origin) - Number(b === p.plans.origin));
