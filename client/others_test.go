@@ -55,6 +55,15 @@ func TestAViewerAsksForNoRoomAtARelayThatItFoundDead(t *testing.T) {
 // pastOneCore is more viewers than a twin of one core could shake hands with in time.
 const pastOneCore = 550
 
+// inCrowdedWorld is inWorld for tests of so many, whose handshakes are slow under the race detector.
+func inCrowdedWorld(t *testing.T, n int, test func(*world)) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it makes a thousand handshakes")
+	}
+	inWorld(t, n, test)
+}
+
 // offerToOneCore brings them to the first relay, with twin as their other one, and expects it to keep them all.
 func (w *world) offerToOneCore(twin string) {
 	w.t.Helper()
@@ -74,7 +83,7 @@ func (w *world) offerToOneCore(twin string) {
 
 func TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried(t *testing.T) {
 	for _, mute := range []bool{false, true} {
-		inWorld(t, 2, func(w *world) {
+		inCrowdedWorld(t, 2, func(w *world) {
 			w.relays[1].crash()
 			w.relays[1].mute = mute
 			w.offerToOneCore(w.relays[1].url())
@@ -83,7 +92,7 @@ func TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried(t *testing.T) {
 }
 
 func TestARelayAdmitsMoreViewersThanCouldShakeHandsInTimeByAskingForSpares(t *testing.T) {
-	inWorld(t, 2, func(w *world) {
+	inCrowdedWorld(t, 2, func(w *world) {
 		w.offerToOneCore(w.relays[1].url())
 		if spares := w.relays[1].hub.Stats().Spares; spares < pastOneCore-500 || spares == pastOneCore {
 			t.Errorf("the twin holds %d spares", spares)
@@ -92,7 +101,7 @@ func TestARelayAdmitsMoreViewersThanCouldShakeHandsInTimeByAskingForSpares(t *te
 }
 
 func TestASecondNameForARelayKeepsNoNewcomerOutOfIt(t *testing.T) {
-	inWorld(t, 1, func(w *world) { w.offerToOneCore("tls://also-a:1") })
+	inCrowdedWorld(t, 1, func(w *world) { w.offerToOneCore("tls://also-a:1") })
 }
 
 func TestARelayCountsAHandshakeAgainWhenItsViewersSpareIsPutOut(t *testing.T) {
