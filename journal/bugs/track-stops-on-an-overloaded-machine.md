@@ -1,11 +1,9 @@
-# Three outages that were each seen once on an overloaded machine (open)
+# An outage that was seen once on an overloaded machine (open)
 
-**Found by** the check of the promises from outside, with seed 70419 and a load average of up to 360 on 32 cores. No judge set them aside.
+**Found by** the check of the promises from outside, with seed 70419 and a load average of up to 360 on 32 cores. No judge set it aside.
 
-| Run | What happened | Since |
-|---|---|---|
-| `TestPromises/restarts-from-zero-twice` | 10 s after a declared source restarted its count, its sound stopped for 26 s. The ingress called it stalled. | Not seen in six more runs |
-| `TestPromises/source-crashes-one-relay` | After the standby crashed, one viewer of a lite-04 source with a 3 s budget had nothing for the last 11 s. | Not seen in one more run |
-| A lone source's stall and backlog, on a link of 1.33 times the channel | Viewers skipped one group that could have been served. | The last release held in one run |
+**How it showed.** In `TestPromises/source-crashes-one-relay`, the standby crashed, and the lite-04 source that was left trailed it by 0.4 s. One viewer with a budget of 3 s had nothing for the last 11 s. Those with 4 s played on.
 
-**Cause.** Not known. None has been brought back, so none has a test.
+**Cause.** Not known. That budget leaves 0.56 s for the error in a guessed date, which errs towards older, and the sender itself was being held up. It has not been brought back, so it has no test.
+
+Two other outages of that run have been explained: [a restarted count](restarted-count-of-short-groups-is-taken-for-late.md), and probably [a backlog on a narrow link](backlog-on-a-narrow-link-costs-a-fresh-group.md).

@@ -110,3 +110,28 @@ func TestARestartedPublisherIsLateByItsNumbers(t *testing.T) {
 	restart(4 * time.Second)
 	b.wantAge(play(32, 34, interval), period) // and now it is on time again
 }
+
+// With a group for each frame, a publisher has made several by the time that it has connected.
+func TestACountThatRestartsIsLiveThoughItsFirstGroupsAreNotSeen(t *testing.T) {
+	d := media.Declaration{Period: interval, Whole: true}
+	b := declaring(t, d)
+	play := func(from, to media.Seq) time.Duration {
+		for seq := from; seq < to; seq++ {
+			b.source.Begin(b.now, "video", seq)
+			b.source.Born("video", seq, b.now)
+			b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, (time.Duration(seq)*interval).Milliseconds(), nil))
+			b.source.End(b.now, "video", seq)
+			b.wait(interval)
+		}
+		return b.now.Sub(b.hold.Report().Born)
+	}
+	play(0, 300)
+	b.source.Leave(b.now, false)
+	b.wait(time.Second)
+	b.connect()
+	b.source.Declare("video", d)
+	b.source.Info("video", media.Info{Timescale: 1000})
+	if age := play(6, 50); age > 200*time.Millisecond {
+		t.Errorf("the new count's latest group is %v old", age)
+	}
+}

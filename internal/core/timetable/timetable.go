@@ -18,6 +18,8 @@ const (
 	// LateForGood is how long a late source must keep real-time pace before its
 	// groups count as live again.
 	LateForGood = 20 * time.Second
+	// connectTime is how far into a new count a source may be when its ingress first hears it.
+	connectTime = 2 * time.Second
 	// lateAt is more than the jitter of a source that is on time.
 	lateAt = 300 * time.Millisecond
 	// paceSlack is how far a late source's lateness may wander while it counts as keeping pace.
@@ -134,11 +136,17 @@ func (t *Timetable) Set(seq media.Seq, born time.Time) {
 // Resume carries the timetable over to another publisher of the same count, and reports false if seq can't be of that count.
 // That publisher takes its first frame for on time, so only this timetable knows if it is late.
 func (t *Timetable) Resume(now time.Time, seq media.Seq) bool {
-	if t.born.IsZero() || now.Sub(t.heard) > LateForGood || min(seq, t.seq) <= 1 || t.since(seq).Abs() > 3*LateForGood {
+	if t.born.IsZero() || now.Sub(t.heard) > LateForGood || Young(min(seq, t.seq), t.Period) || t.since(seq).Abs() > 3*LateForGood {
 		return false
 	}
 	t.hidden, t.lateSince = 4*LateForGood, time.Time{}
 	return true
+}
+
+// Young reports whether a group may be the first that is seen of a count from 0. With a group
+// for each frame, a source has made many by the time that it has connected.
+func Young(seq media.Seq, period time.Duration) bool {
+	return seq <= 1 || period > 0 && seq < media.Seq(connectTime/period)
 }
 
 // Frame takes a frame that lies so far into its group.
