@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -135,36 +134,105 @@ func TestAPairOfSingleFramesGoesOnAfterARest(t *testing.T) {
 	}
 }
 
+// wantNoneLost has a track played by a lone source and by pairs, and fails if any group is skipped or stale.
+func wantNoneLost(t *testing.T, track string, budget time.Duration, p programme) {
+	t.Helper()
+	for name, skews := range map[string][]time.Duration{"alone": {0}, "standby trails": {0, 300 * time.Millisecond}, "standby leads": {300 * time.Millisecond, 0}} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			for i, skew := range skews {
+				p.sent = stepAt(0, skew)
+				m.encode(fmt.Sprint("in", i+1), "news", fmt.Sprint("source", i), uint32(100*i), nil).air(track, p)
+			}
+			s := m.view(track, budget)
+			if m.run(75*time.Second - m.clock()); s.skipped() > 0 || s.now != port.Flowing {
+				t.Errorf("%d groups were skipped; signals: %v", s.skipped(), s.signals)
+			}
+			s.wantFresh(t, budget, p.begins)
+		})
+	}
+}
+
+// wantFresh fails if a group was delivered over a budget, given when each began.
+func (s *screen) wantFresh(t *testing.T, budget time.Duration, begins func(n int) time.Duration) {
+	t.Helper()
+	for i, g := range s.groups {
+		if age := s.times[i] - begins(int(g.Seq-1000)); age > budget {
+			t.Fatalf("group %d was delivered at the age of %v", g.Seq, age)
+		}
+	}
+}
+
 func TestTheFirstSingleFrameAfterARestIsDelivered(t *testing.T) {
-	knownbug.Always(t, `\d+ groups were skipped`)
-	m := pair(t)
-	m.encode("in1", "news", "main", 0, nil).air("thumbnails", restingFrames(time.Second, 6*time.Second))
-	s := m.view("thumbnails", media.DefaultBudget)
-	if m.run(60*time.Second - m.clock()); s.skipped() > 0 {
-		t.Errorf("%d groups were skipped", s.skipped())
+	for _, period := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, rest := range []time.Duration{2 * time.Second, 6 * time.Second, 25 * time.Second} {
+			t.Run(fmt.Sprintf("%v/for %v", period, rest), func(t *testing.T) {
+				wantNoneLost(t, "thumbnails", media.DefaultBudget, restingFrames(period, rest))
+			})
+		}
 	}
 }
 
 func TestTheFirstFramesOfSoundAfterAMuteAreDelivered(t *testing.T) {
-	knownbug.Always(t, `\d+ groups were skipped`)
-	m := pair(t)
-	m.encode("in1", "news", "main", 0, nil).air("audio", restingFrames(100*time.Millisecond, 5*time.Second))
-	s := m.view("audio", media.DefaultBudget)
-	if m.run(60*time.Second - m.clock()); s.skipped() > 0 {
-		t.Errorf("%d groups were skipped", s.skipped())
+	for _, period := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
+		for rest, budget := range map[time.Duration]time.Duration{1500 * time.Millisecond: 1500 * time.Millisecond, 5 * time.Second: media.DefaultBudget, 25 * time.Second: media.DefaultBudget} {
+			t.Run(fmt.Sprintf("%v/for %v", period, rest), func(t *testing.T) {
+				wantNoneLost(t, "audio", budget, restingFrames(period, rest))
+			})
+		}
 	}
 }
 
-// The picture is still for 3.4 s, from within a group, and the numbers then go straight on.
-func TestAnUndeclaredScreenGoesOnAfterALongStill(t *testing.T) {
-	knownbug.Always(t, `\d+ groups were skipped`)
+// A mute that can cost no group is not worth a wait.
+func TestSoundAfterABriefMuteIsNotHeldBack(t *testing.T) {
 	m := pair(t)
-	m.airVideo("in1", "main", 0, programme{unstamped: true, frames: cutting(22, 15), begins: func(n int) time.Duration {
-		return stepAt(46*time.Second, 2*time.Second)(time.Duration(n) * 2 * time.Second)
-	}})
-	s := m.view("video", media.DefaultBudget)
-	if m.run(90*time.Second - m.clock()); s.skipped() > 0 {
-		t.Errorf("%d groups were skipped", s.skipped())
+	p := restingFrames(20*time.Millisecond, 1500*time.Millisecond)
+	m.encode("in1", "news", "main", 0, nil).air("audio", p)
+	s := m.view("audio", media.DefaultBudget)
+	m.run(39*time.Second - m.clock())
+	s.groups, s.times = nil, nil
+	m.run(6 * time.Second)
+	s.wantUnbroken(t, 0)
+	s.wantFresh(t, 50*time.Millisecond, p.begins)
+}
+
+// The picture goes still within a group, and the numbers then go straight on.
+func TestAnUndeclaredScreenGoesOnAfterALongStill(t *testing.T) {
+	for _, over := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
+		for _, frames := range []int{1, 15, 40} {
+			t.Run(fmt.Sprintf("%v past the end of %d frames", over, frames), func(t *testing.T) {
+				wantNoneLost(t, "video", media.DefaultBudget, programme{unstamped: true, frames: cutting(22, frames), begins: func(n int) time.Duration {
+					return stepAt(46*time.Second, over)(time.Duration(n) * 2 * time.Second)
+				}})
+			})
+		}
+	}
+}
+
+// The source stalls for 8 s, and then sends what it has made at some multiple of its usual pace.
+func TestABacklogIsNotTakenForARest(t *testing.T) {
+	for name, p := range map[string]programme{
+		"after a short group": {period: 2 * time.Second, frames: cutting(22, 15)},
+		"single pictures":     {period: time.Second, frames: oneFrame},
+		"frames of sound":     {period: 20 * time.Millisecond, frames: oneFrame},
+	} {
+		for _, pace := range []time.Duration{2, 5, 1000} {
+			t.Run(fmt.Sprintf("%s/%d times", name, pace), func(t *testing.T) {
+				m := pair(t)
+				p.unstamped, p.sent = true, func(at time.Duration) time.Duration {
+					if at < 46*time.Second {
+						return at
+					}
+					return max(at, 54*time.Second+(at-46*time.Second)/pace)
+				}
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				if m.run(70*time.Second - m.clock()); s.now != port.Flowing {
+					t.Errorf("the signals were %v", s.signals)
+				}
+				s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * p.period })
+			})
+		}
 	}
 }
 
@@ -186,5 +254,16 @@ func TestLongGroupsAreSignalledWithinTenSeconds(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Every tenth picture is left out, or more, and the numbers don't count those.
+func TestBriefRestsOfSingleFramesDoNotAddUp(t *testing.T) {
+	for _, rest := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second} {
+		t.Run(fmt.Sprint(rest), func(t *testing.T) {
+			wantNoneLost(t, "thumbnails", media.DefaultBudget, programme{unstamped: true, period: time.Second, frames: oneFrame, begins: func(n int) time.Duration {
+				return time.Duration(n)*time.Second + time.Duration(max(n-30, 0)/10)*rest
+			}})
+		})
 	}
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestABacklogOfSinglePicturesWithoutTimestampsIsOld` in `internal/core`.
 
-**Cost.** If such a track rests while no other of its source flows, and its numbers don't move on, the first group after the rest is taken to be that old, and [may be lost](groups-after-a-rest-are-lost.md).
+**Cost.** If such a track rests while no other of its source flows, and its numbers don't move on, the first group after the rest [waits to see](groups-after-a-rest-are-lost.md) whether a backlog follows.

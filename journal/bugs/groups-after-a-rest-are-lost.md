@@ -1,20 +1,34 @@
-# Groups after an undeclared source's rest are lost (open)
+# Groups after an undeclared source's rest are lost
 
-**How it shows.** A stock source rests while none of its other tracks flows, and its numbers then go straight on. On real processes:
+**How it showed.** A stock source rested while none of its other tracks flowed, and its numbers then went straight on.
 
 | Source | Rest | Lost | In the last release |
 |---|---|---|---|
 | lite-04, a frame a group, every 0.5 or 1 s | 5 or 6 s | The first group | Nothing |
+| The same, every 1 or 2 s | Under four periods, more than once | 20 s | Not measured |
 | Sound, a frame a group, every 100 ms | 5 s | The first three or four groups | The same |
-| Video on lite-04, or with timestamps in milliseconds | A still picture of 3.4 s | Every group to the end of the run, 12 s later | The same |
+| Video on lite-04, or with timestamps in milliseconds | A still picture of 3.4 s | 20 s | The same |
 
-In virtual time the video is back after 20 s.
+**Found by** testers who compared ordinary sources on this build and the last release. The second row was found by the tests of the fix.
 
-**Found by** testers who compared ordinary sources on this build and the last release.
+**Cause.** The first groups after a silence were dated at once, as if it had been a stall, and a date that has gone out can only be made earlier.
+Brief rests of single frames were added up as if the source had slowed. Video was dated by its numbers, which had stood still.
 
-**Cause.** A stall looks the same. The first group after it may begin [a backlog](backlog-of-single-pictures-is-served-as-fresh.md), and video that goes on at its pace may be late. Freshness wins.
-Single frames whose numbers move on with the clock lost nothing, and nor did those beside a track that flowed.
+**Fix.** A stall's backlog comes faster than real time, so the ingress waits to see (`guess/doubt.go`, `ingress/withheld.go`). It tells the feed nothing meanwhile, if the older date would leave under 0.5 s of the smallest budget.
 
-**Tests.** `TestTheFirstSingleFrameAfterARestIsDelivered`, `TestTheFirstFramesOfSoundAfterAMuteAreDelivered` and `TestAnUndeclaredScreenGoesOnAfterALongStill` in `internal/core`, expected to fail.
+| After | It was a rest if | Wait |
+|---|---|---|
+| Single frames of 250 ms or more | The next doesn't come early | 0.9 periods, and at most 1.1 s |
+| Frames of sound | They keep their usual pace | 0.3 to 0.4 s |
+| A group that lacks over a tenth of its frames | The next one's keep their usual pace | 0.4 s |
 
-**Not tried.** Holding the first single frame until the next shows whether a backlog follows. It would come a period late.
+One long step between single frames is a pause, and only two running are a slower pace. The period that a backlog must beat is the one from before the silence.
+
+**Tests.** `TestTheFirstSingleFrameAfterARestIsDelivered`, `TestTheFirstFramesOfSoundAfterAMuteAreDelivered`, `TestAnUndeclaredScreenGoesOnAfterALongStill` and `TestBriefRestsOfSingleFramesDoNotAddUp` in `internal/core`.
+`TestABacklogIsNotTakenForARest` and `TestSoundAfterABriefMuteIsNotHeldBack` are their controls.
+
+**Cost.** The wait. In a pair, a single picture whose older date is within 0.5 s of the budget can still be passed over for the next, while the other source is waited for.
+
+**What no relay can tell.** A source that cuts a group short, and falls behind before the next begins, sends the same frames at the same times as a screen that went still.
+That takes two faults within one group and the still picture takes none, so it is read as a still. With timestamps of capture, or a standby, the lateness still shows.
+A still that leaves its group all its frames looks like one fault, a source that fell behind, and is read as that. For single frames see [late single frames](late-single-frames-pass-for-a-rest.md).

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -25,6 +26,9 @@ type lag struct {
 
 // Lag returns how far edges have lately seen a local source behind another.
 func (f *Feed) Lag() time.Duration { return f.lag.now }
+
+// LeastBudget returns the smallest budget that a local source's frames are wanted for.
+func (f *Feed) LeastBudget() time.Duration { return cmp.Or(f.asked.Need, f.asked.Keep) }
 
 // update takes the edges' word, 0 if they have none, and the source's progress.
 func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {

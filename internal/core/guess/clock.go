@@ -24,6 +24,7 @@ type clock struct {
 	gained  time.Duration // how much sooner than on time the latest frame came
 
 	// The highest group so far. seqAt is zero if there is none.
+	latest *Group
 	seqAt  time.Time
 	seq    media.Seq
 	first  time.Duration
@@ -163,7 +164,7 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 		c.early = earlyStalls{seq: g.seq, born: born}
 	}
 	c.seq, c.seqAt, c.reached, c.first, c.longer, c.fresh = g.seq, born, born, g.first, 0, false
-	c.came = now
+	c.latest, c.came = g, now
 	return born
 }
 

@@ -25,6 +25,7 @@ type debt struct {
 
 	since time.Time // when owed last fell markedly,
 	then  time.Duration
+	muted time.Duration // what the latest group has shown not to be owed
 }
 
 // witness is what a source's video says about its sound.
@@ -83,6 +84,7 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 
 // forgive drops what a track can't really owe, once it has stopped paying off.
 func (d *debt) forgive(took time.Duration, video witness) {
+	owed := d.owed
 	switch steady := d.at.Sub(d.since); {
 	case took >= minSilence || d.owed < d.then-mutedAfter/2:
 		d.since, d.then = d.at, d.owed
@@ -91,7 +93,7 @@ func (d *debt) forgive(took time.Duration, video witness) {
 	case steady > mutedAfter && (!d.firm || video.seen && video.lag == 0):
 		d.owed = min(d.owed, video.lag)
 	}
-	d.firm = d.firm && d.owed > 0
+	d.firm, d.muted = d.firm && d.owed > 0, owed-d.owed
 }
 
 // overtaken returns what a group owes that is no higher than the latest, and so is older than that.
@@ -105,8 +107,22 @@ func (d *debt) overtaken(g *Group) time.Duration {
 
 // chargeDebt makes g older by what the track owes, if that has a group for each frame.
 func (k *Track) chargeDebt(now time.Time, g *Group) {
-	if owed := k.debt.begin(g, k.video(now, g), !k.live); k.cadence.frameSized() {
-		g.born = g.born.Add(-owed)
+	d, before := &k.debt, k.debt.owed
+	d.muted = 0
+	owed := d.begin(g, k.video(now, g), !k.live)
+	if !k.cadence.frameSized() {
+		return
+	}
+	g.born = g.born.Add(-owed)
+	switch {
+	case !k.doubt.is(maybeMute):
+		if !d.firm && d.owed-before >= lateAt {
+			k.raise(now, g, maybeMute, owed, muteShows)
+		}
+	case d.muted > 0:
+		k.doubt.settle(d.muted)
+	case d.owed < max(k.doubt.charge-minSilence, 1): // more than a batch has been made up
+		k.doubt.settle(0)
 	}
 }
 

@@ -13,6 +13,7 @@ type earlyStalls struct {
 	owed   time.Duration // the silences, less what has been made up
 	period time.Duration // the longest group, stalls left out
 	rest   time.Duration // the latest silence that was taken for part of a turn
+	turn   time.Duration // that turn
 	seq    media.Seq     // the last group before them,
 	born   time.Time     // and when it began
 }
@@ -25,10 +26,12 @@ func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) 
 		e.period = k.period + min(k.drift(), k.period/numberDrift)
 	case g.captured:
 		e.period = max(e.period, k.period, k.longest(), g.length())
+	case k.turns.rests && len(k.spans) == 2: // the longer may be the stall itself
+		e.period = max(e.period, min(k.spans[0], k.spans[1]))
 	case k.turns.rests:
 		e.period = max(e.period, k.period)
 	case !g.caughtUp() || g.burst.undated():
-		e.period = max(e.period, g.length()+e.rest)
+		e.period = max(e.period, g.length()+e.rest, e.turn)
 	}
 	if e.period < minNumberPeriod || g.seq < e.seq {
 		return born
@@ -38,7 +41,8 @@ func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) 
 			born = born.Add(-late)
 		}
 	}
-	if e.owed = min(e.owed, now.Sub(born)-e.period); e.owed < lateAt {
+	// A group that is on time ends a period after it began, less its source's rest.
+	if e.owed = min(e.owed, now.Sub(born)-max(e.period-e.rest, 0)); e.owed < lateAt {
 		e.owed, e.seq, e.born = 0, g.seq, born
 	}
 	return born

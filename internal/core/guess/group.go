@@ -23,6 +23,7 @@ type Group struct {
 	usual time.Duration // the length that it has fallen short of; see Track.AwaitTail
 	ended time.Time     // when that was
 	cut   bool
+	still time.Duration // see Track.noteStill
 
 	shift time.Duration // from timestamps as sent to the timeline, on which the rest lie
 	stamp time.Duration // the latest frame's timestamp

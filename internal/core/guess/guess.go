@@ -44,6 +44,7 @@ type Track struct {
 	debt      debt
 	slowing   slowing
 	habit     habit
+	doubt     doubt
 	sparse    bool // see noteRest
 }
 
@@ -89,6 +90,7 @@ func (k *Track) Frame(now time.Time, g *Group, sent time.Duration, alone bool) {
 	stamp := k.place(now, g, sent)
 	k.noteSilence(now, g, alone)
 	k.noteRest(now, g, alone)
+	g.still = k.noteStill(now, g, alone)
 	if g.count(stamp); g.frames == 1 {
 		return
 	}
@@ -138,7 +140,7 @@ func (k *Track) noteSilence(now time.Time, g *Group, alone bool) {
 	// A silence between groups that leaves a turn of a likely length is far more often a rest than a stall.
 	rested := !k.clock.fresh && alone && g.seq == k.clock.seq+1 && now.Sub(k.clock.seqAt) <= reopenAfter
 	if rested {
-		k.clock.early.rest = silence
+		k.clock.early.rest, k.clock.early.turn = silence, now.Sub(k.clock.seqAt)
 	} else if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
 		k.clock.early.owed += silence
 	}
@@ -158,8 +160,15 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
 	}
 	g.born = k.clock.begin(now, g, &k.cadence)
+	if k.doubt.is(maybeRest) {
+		k.doubt.settle(0) // it has come sooner than usual
+	}
+	if g.numbered && g.still >= lateAt {
+		k.raise(now, g, maybeStill, min(g.still, k.clock.byStamp(g.first).Sub(g.born)), stillShows)
+	}
 	k.chargeDebt(now, g)
 	k.chargeSlowing(now, g)
+	k.doubt.extend(now, g)
 	if !k.live {
 		k.live = true
 		k.publishCadence()

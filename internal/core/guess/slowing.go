@@ -24,6 +24,7 @@ type slowing struct {
 
 	// unpaid is the part of a silence that no backlog has made up yet. It was a rest if groups just go on at their usual pace.
 	unpaid time.Duration
+	period time.Duration // before that silence, as a backlog teaches its own
 }
 
 const (
@@ -40,13 +41,18 @@ func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration) time
 	if seq <= s.seq {
 		return s.owed + s.unpaid
 	}
-	s.noteSilence(now.Sub(s.at), time.Duration(seq-s.seq)*period)
+	if s.unpaid == 0 {
+		s.period = period
+	}
+	paused := s.notePause(now.Sub(s.at), time.Duration(seq-s.seq)*s.period)
 	took, due := now.Sub(s.at), time.Duration(seq-s.seq)*s.usual
 	s.seq, s.at = seq, now
 	switch {
 	case s.usual == 0:
-	case took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt):
-		s.opened, s.first = now, seq
+	case paused, took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt):
+		if s.opened, s.first = now, seq; s.owed < lateAt {
+			s.since = now
+		}
 	case s.owed < lateAt:
 		s.owed, s.since = max(s.owed+took-due-due/numberDrift, 0), now
 	case now.Sub(s.since) < 2*lateForGood:
@@ -61,13 +67,19 @@ func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration) time
 	return s.owed + s.unpaid
 }
 
-// noteSilence takes the time since the last group, and what that should have been.
-func (s *slowing) noteSilence(took, due time.Duration) {
-	if due > 0 && (took > slowestSteps*due || s.unpaid > 0 && took < due-due/10) {
+// notePause takes the time since the last group, and what that should have been. One long step is a pause, and two running are a slower pace.
+func (s *slowing) notePause(took, due time.Duration) (paused bool) {
+	long := took > due+lateAt
+	paused = due > 0 && (took > slowestSteps*due || long && s.unpaid == 0 && s.owed < lateAt)
+	switch {
+	case paused, took < due-due/10 && s.unpaid > 0:
 		s.unpaid = max(s.unpaid+took-due, 0)
-	} else {
+	case long && s.unpaid < slowestSteps*due && s.usual > 0:
+		s.owed, s.unpaid = s.owed+s.unpaid, 0
+	default:
 		s.unpaid = 0
 	}
+	return paused
 }
 
 // measure closes a window that is long enough. One that goes at the usual pace shortens the wait of a source that is late.
@@ -97,7 +109,11 @@ func (k *Track) chargeSlowing(now time.Time, g *Group) {
 	if k.cadence.steady && !k.cadence.frameSized() {
 		period = k.cadence.period
 	}
-	if born := now.Add(-k.slowing.begin(now, g.seq, period)); born.Before(g.born) {
+	s, before, own := &k.slowing, k.slowing.unpaid, g.born
+	if born := now.Add(-s.begin(now, g.seq, period)); born.Before(g.born) {
 		g.born = born
+	}
+	if s.unpaid > before { // it waits for the next, but leaves time to deliver it
+		k.raise(now, g, maybeRest, min(s.unpaid, own.Sub(g.born)), min(period-period/10, (media.DefaultBudget-media.MaxSkew-period)/2))
 	}
 }

@@ -153,6 +153,7 @@ func (t *Table) Close(f *feed.Feed) {
 		k.source.puller.Release(k.name)
 	}
 	k.source, k.pulling, k.open, k.unsent = nil, false, nil, false
+	k.guess, k.withheld = guess.Track{}, nil
 	if delete(t.tracks[at], id.Name); len(t.tracks[at]) == 0 {
 		delete(t.tracks, at)
 	}

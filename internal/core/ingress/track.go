@@ -50,6 +50,7 @@ type track struct {
 	report   wire.Report
 	reported time.Time
 	unsent   bool
+	withheld []withheld
 }
 
 // group is a group that the source has begun.
@@ -92,6 +93,7 @@ func (k *track) start(now time.Time, info media.Info) {
 
 // over ends the subscription, or says that there is no source to ask.
 func (k *track) over(now time.Time, clean bool) {
+	k.distrust(now)
 	for _, g := range slices.Clone(k.open) {
 		k.giveUp(now, g)
 	}
@@ -124,6 +126,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 	case repeated:
 		return
 	case restarted:
+		k.distrust(now)
 		for len(k.open) > 0 {
 			k.abort(now, k.open[0])
 		}
@@ -163,6 +166,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.abort(now, g)
 		return
 	}
+	k.resolve(now)
 	g.ticks += delta
 	stamp := media.TimeOf(g.ticks, k.report.Timescale)
 	k.guess.Frame(now, g.guess, stamp, len(k.open) == 1)
@@ -178,7 +182,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		k.declared.frame(now, g)
 	}
 	k.gaps.frame(now, k.guess.Settles())
-	k.feed.Apply(now, wire.Frame{Tag: g.tag(), Data: f})
+	k.tellFrame(now, g, f)
 	if k.reportTiming() {
 		k.send(now)
 	}
@@ -215,6 +219,9 @@ func (k *track) announce(now time.Time, g *group) {
 	}
 	k.declared.begin(now, g, k.report.Unstamped)
 	born := k.birth(g, k.guess.Begin(now, g.guess))
+	if k.resolve(now); k.guess.Doubt() > 0 {
+		k.later()
+	}
 	r := &k.report
 	first, retimed := r.Life == 0, k.reportTiming()
 	if first {
@@ -223,8 +230,8 @@ func (k *track) announce(now time.Time, g *group) {
 	}
 	r.Leeway = k.guess.Leeway().Truncate(time.Millisecond)
 	if first || g.seq > r.Head {
-		// The report of the last group's end already implies that the next has begun.
-		expected := !first && r.Whole && g.seq == r.Head+1
+		// The report of the last group's end already implies that the next has begun. But a joiner must know when to pass over one of unknown age.
+		expected := !first && r.Whole && g.seq == r.Head+1 && !k.guess.LastUndated()
 		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
 		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
 		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
@@ -234,7 +241,7 @@ func (k *track) announce(now time.Time, g *group) {
 			k.sendSoon(now)
 		}
 	}
-	k.feed.Apply(now, wire.Begin{Seq: g.seq, Life: r.Life, Born: born})
+	k.tell(now, g.seq, wire.Begin{Seq: g.seq, Life: r.Life, Born: born})
 }
 
 func (k *track) end(now time.Time, g *group) {
@@ -297,7 +304,7 @@ func (k *track) finish(now time.Time, g *group) {
 	}
 	// The report goes first, so that whoever gets the group knows its period.
 	k.sendSoon(now)
-	k.feed.Apply(now, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short, k.guess.Timing().Steady)})
+	k.tell(now, g.seq, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short, k.guess.Timing().Steady)})
 }
 
 // noteSlip compares the date of a group that has just ended with the last one's.
@@ -330,7 +337,7 @@ func (k *track) reportGap(now time.Time) {
 
 func (k *track) abort(now time.Time, g *group) {
 	if k.close(g); g.announced {
-		k.feed.Apply(now, wire.Abort{Tag: g.tag()})
+		k.tell(now, g.seq, wire.Abort{Tag: g.tag()})
 	}
 }
 
@@ -350,7 +357,7 @@ func (k *track) close(g *group) {
 func (k *track) send(now time.Time) {
 	k.reported, k.unsent = now, false
 	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState()
-	k.feed.Apply(now, wire.Progress{Report: k.report})
+	k.tell(now, k.report.Head, wire.Progress{Report: k.report})
 }
 
 func (k *track) sendSoon(now time.Time) {
@@ -371,7 +378,8 @@ func (k *track) later() {
 
 // tick does what is due, and reports whether anything is still put off.
 func (k *track) tick(now time.Time) bool {
-	waiting := k.finishWaiting(now)
+	k.resolve(now)
+	waiting := k.finishWaiting(now) || k.guess.Doubt() > 0
 	if k.unsent && now.Sub(k.reported) >= reportEvery {
 		k.send(now)
 	}
