@@ -58,29 +58,3 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
-
-// The cheaper source declares nothing, has no timestamps and sends two frames a group. It restarts, and a viewer joins in its second group.
-func TestAJoinerStartsInTimeBesideARestartedSourceOfFewUnstampedFrames(t *testing.T) {
-	knownbug.Sometimes(t, `P2 at .*no new group came within 3s`)
-	if r, err := Run("scenario", `
-mesh:
-  links:
-    - {between: [r2, r0], rtt: 12ms}
-channels:
-  - path: news/one
-    bitrate: 2.048kbit
-    group: 2s
-    frames: 2
-    keyframe: 1
-    sources:
-      - {name: main, at: [r2], skew: 53ms}
-      - {name: spare, at: [r0], guessed: true, unstamped: true}
-viewers:
-  - {at: [r2], join: 2.868s}
-  - {at: [r0], join: 24.029s, budget: 3.5s}
-faults:
-  - {do: kill, sources: {name: spare}, at: 13.527s, for: 6.999s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
-}

@@ -128,7 +128,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups:
 		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
 			// An earlier life left it unfinished, or counted differently.
-		case !s.output.started && s.outlasted.is(g) && s.finishedElsewhere(c, g.Seq):
+		case !s.output.started && s.outlastedElsewhere(c, g):
 			// It is short, and a joiner can start on the other copy or after it.
 		case g.Life != c.clock.life && g.Seq > c.clock.seq:
 			// That count stays disowned once the latest life has died too.
@@ -165,13 +165,13 @@ func (s *Splicer) startOn(c *candidate) media.Seq {
 	return start
 }
 
-// afterUndated returns the number after any group of c's that may be far older than its date, if a later one is whole.
+// afterUndated returns the number after any group of c's that may be far older than its date, if a later one is reported.
 // A group may have been under way when its ingress asked for it, and a few frames without timestamps don't show for how long.
 func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
 	const fewFrames = 4
 	for _, g := range c.hold.Copies() {
 		few := len(g.Frames) > 1 && len(g.Frames) <= fewFrames
-		if few && g.Whole && c.report.Unstamped && c.finished(g.Seq+1) && s.channel.kinds.isMedia(s.track) {
+		if few && g.Whole && c.report.Unstamped && c.report.Head > g.Seq && s.channel.kinds.isMedia(s.track) {
 			start = g.Seq + 1
 		}
 	}

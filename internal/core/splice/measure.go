@@ -26,7 +26,8 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 	if s.outlasted.is(g) {
 		s.outlasted = groupID{} // the other's frames may have come since
 	}
-	if from.report.Steady || g.Seq > from.clock.first.seq+firstGroups || s.short(from, g) {
+	usual := s.edge.steady && len(g.Frames) == s.output.frames
+	if usual || from.report.Steady || g.Seq > from.clock.first.seq+firstGroups || s.short(from, g) {
 		return false
 	}
 	began, ended := extent(from, g)
@@ -44,7 +45,7 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 		if follows && c.report.Period == 0 {
 			theirs = c.doneAt // without timestamps, a group that was joined shows no period
 		}
-		if theirs.Sub(g.Born).Abs() > unknownSkew || c.report.Period > 0 && c.report.Period < playTime(from, g)+lateAllowance {
+		if theirs.Sub(g.Born).Abs() > unknownSkew || c.isNoLonger(from, g) {
 			continue // its dates are still too rough, or its groups are no longer
 		}
 		// It ends its groups as much later as it begins them, and a batch may hold back the last frames.
@@ -61,6 +62,23 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 	return waits && !s.nearlyStale(now, s.bornOf(from, g))
 }
 
+// isNoLonger reports whether c's groups are known to last no longer than another source's whole copy does.
+func (c *candidate) isNoLonger(from *candidate, g *feed.Copy) bool {
+	lasts := playTime(from, g)
+	if _, moves := steps(from, g); moves > 2 { // its last frame, or batch, lasts as long as the others
+		lasts += max(lasts/moves-lateAllowance/2, 0)
+	}
+	return c.report.Period > 0 && c.report.Period < lasts+lateAllowance
+}
+
+// outlastedElsewhere reports whether another source went on with g's group for longer, and has finished it.
+// The report that says so may have been slow on its way, and then shows by its period that g is as long.
+func (s *Splicer) outlastedElsewhere(from *candidate, g *feed.Copy) bool {
+	return s.outlasted.is(g) && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.source != from.source && c.finished(g.Seq) && !c.isNoLonger(from, g)
+	})
+}
+
 // matched reports whether another source's whole copy of g has come, and has no more frames.
 func (s *Splicer) matched(g *feed.Copy) bool {
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
@@ -75,15 +93,20 @@ func (c *candidate) hasNoMore(now time.Time, g *feed.Copy) bool {
 	return c.want.Carry && own != nil && len(own.Frames) <= len(g.Frames) && (own.Whole || now.Sub(c.couldSend) > answerWithin)
 }
 
-// extent returns the earliest that a whole copy can have begun, and the latest that its end can have been due here.
-func extent(c *candidate, g *feed.Copy) (began, ended time.Time) {
-	var step, moves time.Duration
+// steps returns the longest step between a copy's timestamps, and how many frames are stamped apart from the one before.
+func steps(c *candidate, g *feed.Copy) (longest, moves time.Duration) {
 	for _, f := range g.Frames[min(1, len(g.Frames)):] {
 		delta, _, _ := f.Split()
 		if took := media.TimeOf(delta, max(c.report.Timescale, 1)); took.Abs() > 2*time.Millisecond {
-			step, moves = max(step, took), moves+1
+			longest, moves = max(longest, took), moves+1
 		}
 	}
+	return longest, moves
+}
+
+// extent returns the earliest that a whole copy can have begun, and the latest that its end can have been due here.
+func extent(c *candidate, g *feed.Copy) (began, ended time.Time) {
+	step, moves := steps(c, g)
 	began, ended = g.Born, g.Grew
 	played := playTime(c, g)
 	// A joiner's copy comes long after its end. Frames that were stamped at once lasted as long as the others.
@@ -98,9 +121,4 @@ func extent(c *candidate, g *feed.Copy) (began, ended time.Time) {
 		began = began.Add(-step)
 	}
 	return began, ended
-}
-
-// finishedElsewhere reports whether a source other than c's has finished a group.
-func (s *Splicer) finishedElsewhere(c *candidate, seq media.Seq) bool {
-	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source && other.finished(seq) })
 }

@@ -1,41 +1,35 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+// These are about the first groups that an ingress sees of an undeclared source.
 
-// The channel's first viewer is at the main source's ingress, and the path from the standby slows during the first group.
-func TestAJoinerKeepsAWholeFirstGroupThoughTheStandbysPathSlows(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came within 3s`)
-	if r, err := Run("scenario", `
+// The cheaper source declares nothing, has no timestamps and sends two frames a group. It restarts, and a viewer joins in its second group.
+func TestAJoinerStartsInTimeBesideARestartedSourceOfFewUnstampedFrames(t *testing.T) {
+	pass(t, `
 mesh:
   links:
-    - {between: [r4, r3], rtt: 2ms}
-    - {between: [r5, r3]}
+    - {between: [r2, r0], rtt: 12ms}
 channels:
   - path: news/one
-    bitrate: 51.2kbit
+    bitrate: 2.048kbit
     group: 2s
-    frames: 50
+    frames: 2
     keyframe: 1
     sources:
-      - {name: main, at: [r5], skew: 148ms, guessed: true}
-      - {name: spare, at: [r4], skew: 181ms, guessed: true}
+      - {name: main, at: [r2], skew: 53ms}
+      - {name: spare, at: [r0], guessed: true, unstamped: true}
 viewers:
-  - {at: [r5], join: 2.282s}
+  - {at: [r2], join: 2.868s}
+  - {at: [r0], join: 24.029s, budget: 3.5s}
 faults:
-  - {do: slow, links: [[r3, r5]], at: 2.883s, for: 7.338s, by: 376ms}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+  - {do: kill, sources: {name: spare}, at: 13.527s, for: 6.999s}
+`)
 }
 
 // The standby sends two frames a group. Its ingress restarts, and it drops out twice before its period is known.
 func TestASourceOfFewFramesThatDropsOutEarlyIsNotTakenForLate(t *testing.T) {
-	knownbug.Always(t, `P4 at .*playback did not return`)
-	if r, err := Run("scenario", `
+	pass(t, `
 mesh:
   links:
     - {between: [r1, r0], rtt: 6ms}
@@ -56,15 +50,12 @@ faults:
   - {do: drop, sources: {name: spare}, at: 29.15s, for: 4.252s}
   - {do: drain, relays: [r1], at: 13.819s, for: 635ms}
   - {do: stall, sources: {name: main}, at: 17.396s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
 }
 
 // The joiner is at the ingress of a source that sends in batches without timestamps. That relay is cut off from the standby until 2 s later.
 func TestAJoinerAtAnIsolatedIngressStartsInTime(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came within 3s`)
-	if r, err := Run("scenario", `
+	pass(t, `
 mesh:
   links:
     - {between: [r1, r0], rtt: 20ms}
@@ -87,15 +78,12 @@ viewers:
 faults:
   - {do: isolate, relays: [r1], at: 10.024s, for: 9.463s}
   - {do: starve, relays: [r3], at: 8.482s, for: 39.31s, speed: 13%}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
 }
 
 // The only source sends two frames a group, without timestamps. A viewer joins just before its second group is whole.
 func TestAJoinerGetsNoOldFirstGroupJustBeforeTheSecond(t *testing.T) {
-	knownbug.Always(t, `P3 at .*was delivered at the age of`)
-	if r, err := Run("scenario", `
+	pass(t, `
 mesh:
   links:
     - {between: [r2, r1], rtt: 14ms}
@@ -111,7 +99,28 @@ channels:
 viewers:
   - {at: [r1], join: 1.11s}
   - {at: [r3], join: 2.977s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
+}
+
+// The channel's first viewer is at the main source's ingress, and the path from the standby slows during the first group.
+func TestAJoinerKeepsAWholeFirstGroupThoughTheStandbysPathSlows(t *testing.T) {
+	pass(t, `
+mesh:
+  links:
+    - {between: [r4, r3], rtt: 2ms}
+    - {between: [r5, r3]}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r5], skew: 148ms, guessed: true}
+      - {name: spare, at: [r4], skew: 181ms, guessed: true}
+viewers:
+  - {at: [r5], join: 2.282s}
+faults:
+  - {do: slow, links: [[r3, r5]], at: 2.883s, for: 7.338s, by: 376ms}
+`)
 }
