@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -89,7 +88,6 @@ func TestAChannelThatFitsPlaysSoonAfterOneThatWasTooBigForTheLine(t *testing.T) 
 }
 
 func TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine(t *testing.T) {
-	knownbug.Sometimes(t, `8 s after a change`)
 	stepDown(t, "kbit/1800", func(v *viewing, at time.Duration) {
 		v.w.until(at)
 		v.mu.Lock()

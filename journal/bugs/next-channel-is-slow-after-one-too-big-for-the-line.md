@@ -8,8 +8,9 @@
 
 **Fix.** After three contests in one search, each track asks a second relay only every 8 s, or after 2 s without a byte. That lasts 15 s, so it outlasts a change of channel. [A first version](a-viewer-of-several-tracks-takes-a-move-for-a-jam.md) counted all contests together.
 
-**It is still open** after a channel that takes three quarters of the line or more, and so has had no contests. With `DeliveryWhole`, in virtual time, the next channel's first group came after 5 to 7 s on average and 15 s at worst; with the default delivery, after 2.7 s at worst (at 75% and 90% of the line). The old channel's last group delays the new one's first, and three contests must pass before the jam is known. Two contests gave 11 s at worst, but cost groups in ordinary moves. `TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine` is expected to fail.
+With `DeliveryWhole`, a channel that took three quarters of the line or more had had no contests, and the next one's first group still came after up to 15 s. What had been sent of the old channel's last group was discarded unseen,
+so the relay seemed silent, others were asked, and the jam began. A viewer knows how long its groups take, so it now blames no relay until the one that it gave up would have passed. Taking two contests for a jam had been tried: it gave 11 s at worst, and cost groups in ordinary moves.
 
-**Test.** `TestAChannelThatFitsPlaysSoonAfterOneThatWasTooBigForTheLine` in `client`, whose connections share one queue: the first group comes after about 3 s. `TestAJammedLineIsAskedForFewerCopies` has the trace for the browser.
+**Test.** `TestAChannelThatFitsPlaysSoonAfterOneThatWasTooBigForTheLine` in `client`, whose connections share one queue: the first group comes after about 3 s. `TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine` is beside it. `TestAJammedLineIsAskedForFewerCopies` and `TestAChangeOfChannelWaitsForTheLineToClear` have the traces for the browser.
 
-**Cost.** If its relay falls silent within 15 s of a jam, a viewer asks the next only 2 s after the last byte.
+**Cost.** If its relay falls silent within 15 s of a jam, a viewer asks the next only 2 s after the last byte. On a narrow line, one that dies just at a change of channel is left up to 1.5 s later.

@@ -64,3 +64,17 @@ func TestTracksThatQueueAtTheNextRelayAskNoOther(t *testing.T) {
 	}
 	w.share("haste-tracks")
 }
+
+// What was sent of the old channel's group still has to pass, and nothing tells of it.
+func TestAChangeOfChannelWaitsForTheLineToClear(t *testing.T) {
+	w := newWorld(t, "abcd", "abcd", inOrder)
+	w.narrow()
+	w.watch()
+	w.until(6200)
+	w.tell(move.Event{Kind: move.Unwatch, Sub: 1})
+	w.pause("a", 900)
+	w.watchMore(1)
+	w.until(10_000)
+	w.expect("dials", w.dials, "a")
+	w.share("backlog")
+}

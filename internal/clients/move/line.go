@@ -13,6 +13,8 @@ const (
 	lookEvery Time = 50
 	// longestQueue is how long a copy is waited for behind other tracks. After that a mover's would be stale.
 	longestQueue Time = 1000
+	// longestBacklog is how long a group that was given up may stay on the line.
+	longestBacklog Time = 1500
 	// So many contests in one search jam the line, for jamMemory.
 	jamContests      = 3
 	jamMemory   Time = 15_000
@@ -58,6 +60,18 @@ func (l *leg) awaited() Time {
 	at := l.sent + answer*3/2
 	if c.fed > l.sent {
 		at = max(at, min(c.fed+max(answer, contest), l.sent+longestQueue))
+	}
+	return at
+}
+
+// offTheLine returns when the groups under way will have passed. If they are given up nothing tells of
+// their bytes any more, but those still hold up every relay's words.
+func (s *subscription) offTheLine() Time {
+	at := longAgo
+	for _, l := range s.legs {
+		if l.written != Never {
+			at = max(at, min(l.written+s.crossing.last, s.p.now+longestBacklog))
+		}
 	}
 	return at
 }

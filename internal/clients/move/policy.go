@@ -73,6 +73,7 @@ func (p *Policy) Handle(now Time, e Event) []Action {
 	case e.Kind == Quit:
 		p.quit()
 	case e.Kind == Unwatch && s != nil:
+		p.awake = max(p.awake, s.offTheLine())
 		s.end()
 	case e.Kind == Dropped && s != nil:
 		s.deadline = min(s.deadline, s.lastDeadline)

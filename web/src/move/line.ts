@@ -6,7 +6,7 @@ import type { Subscription } from "./subscription.ts";
 
 const contest = 100;
 const lookEvery = 50;
-const longestQueue = 1000;
+const [longestQueue, longestBacklog] = [1000, 1500];
 const [jamContests, jamMemory] = [3, 15_000];
 const [jamWait, jamQuiet] = [8000, 2000];
 
@@ -35,6 +35,12 @@ function awaited({ sub, conn, request, proven, failing }: Leg): Time {
   if (proven || failing || request.fed !== longAgo) return longAgo;
   const queued = conn.fed > request.sent ? Math.min(conn.fed + Math.max(answer, contest), request.sent + longestQueue) : longAgo;
   return Math.max(request.sent + share(answer, 3, 2), queued);
+}
+
+/** When the groups under way will have passed, even if they are given up. */
+export function offTheLine({ legs, crossing, p }: Subscription): Time {
+  const sending = legs.filter(({ request }) => request.written !== never);
+  return Math.max(longAgo, ...sending.map(({ request }) => Math.min(request.written + crossing.last, p.now + longestBacklog)));
 }
 
 /** Drops all but the best of the legs that are sending at once, and returns when to look again. */

@@ -5,7 +5,7 @@ import { Budget } from "./budget.ts";
 import { Conn, silenceGrace } from "./conn.ts";
 import { Crowding } from "./crowding.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
-import { Jam } from "./line.ts";
+import { Jam, offTheLine } from "./line.ts";
 import { followPlans, Plans } from "./plan.ts";
 import { Random, Roster, without } from "./roster.ts";
 import { keepSpare, Spares } from "./spare.ts";
@@ -67,6 +67,7 @@ export class Policy {
     } else if (event.kind === "quit") {
       this.#quit();
     } else if (event.kind === "unwatch") {
+      if (sub) this.awake = Math.max(this.awake, offTheLine(sub));
       sub?.end();
     } else if (event.kind === "dropped") {
       if (sub) sub.deadline = Math.min(sub.deadline, sub.lastDeadline);
