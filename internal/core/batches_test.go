@@ -23,7 +23,7 @@ func TestALateSourceOfWholeGroupsIsNotServedStale(t *testing.T) {
 			m := pair(t)
 			m.airVideo("in1", "main", 0, programme{unstamped: true, sent: func(made time.Duration) time.Duration {
 				n := int(made / period)
-				return stepAt(lags+1, 5*time.Second)(time.Duration(n+1)*period + waits[n] + takes[n]*(made%period)/period)
+				return stepAt(lags+1, 5*time.Second)(time.Duration(n+1)*period + waits[n] + time.Duration(float64(takes[n])*float64(made%period)/float64(period)))
 			}})
 			s := m.view("video", media.DefaultBudget)
 			m.run(lags + 19*time.Second - m.clock())
