@@ -94,6 +94,7 @@ type track struct {
 	start    time.Duration
 	startDTS time.Duration
 	lastMiss int64
+	tooEarly time.Duration // the keyframe that ended it, if a receiver that started there would give it the same number
 }
 
 // New returns a Cutter for groups of about the given length.
@@ -297,7 +298,12 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
 	sceneCut := t.open && off < -t.early() && c.grid.start%c.grid.length == 0
 	if s.Key && sceneCut && t.early() == jitter && off > -2*jitter {
-		t.lossy = true // the grid came from a keyframe that was later than most, which is no wrong setting
+		// One such keyframe is let pass. Two in a row show that the grid came from one that was later than most.
+		if t.start-c.grid.boundary(t.seq) >= -jitter {
+			sceneCut, tol = false, max(tol, -off)
+		} else {
+			t.lossy, t.tooEarly = true, pts
+		}
 	}
 	t.rate.picture(s, t.frame, c.length)
 	switch {
@@ -383,6 +389,9 @@ func (c *Cutter) missed(t *track, s fmp4.Sample) error {
 	if t != c.lead {
 		return nil
 	}
+	if t.tooEarly != 0 {
+		c.grid.seq, c.grid.start, t.tooEarly = t.seq, t.tooEarly, 0
+	}
 	c.locked = false // the keyframes may have moved for good
 	return c.probe(t, s)
 }
@@ -419,7 +428,7 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 		}
 	}
 	t.open, t.adjacent, t.lossy, t.changes = true, false, false, [2]int{0, t.changes[0]}
-	t.wobbles, t.rate.signs = [2]int{0, t.wobbles[0]}, signs{}
+	t.wobbles, t.rate.signs, t.tooEarly = [2]int{0, t.wobbles[0]}, signs{}, 0
 	t.seq, t.start, t.startDTS = seq, s.PTS(), s.Track.Time(s.DTS)
 	return t.out.Begin(uint64(seq))
 }

@@ -275,10 +275,32 @@ func TestAPairOnKeyframesThatJitterComesToAgreeAtAnyPhase(t *testing.T) {
 }
 
 func TestKeyframesThatJitterAboutTheEarliestTimeCostNoGroup(t *testing.T) {
-	knownbug.Always(t, `the picture lacks groups \[\d`)
 	video, _ := fakeFeed{to: 41, shift: func(n int) float64 { return -0.036 + 0.008*math.Sin(float64(n)*1.3) }}.cut(t)
 	if len(video.lacks(20)) > 0 {
 		t.Errorf("the picture lacks groups %v", video.lacks(20))
+	}
+}
+
+// A receiver that started at a late keyframe has to use a number twice, to agree with one that started at an early one.
+func TestKeyframesThatJitterAtAnyPhaseCostOneGroupAtMost(t *testing.T) {
+	for _, most := range []float64{0.008, 0.015, 0.019} {
+		for phase := -0.07; phase < 0; phase += 0.003 {
+			video, _ := fakeFeed{from: 1, to: 201, shift: func(n int) float64 { return phase + most*math.Sin(float64(n*n)) }}.cut(t)
+			if got := len(slices.Concat(video.groups...)); got < 98*50 {
+				t.Errorf("at %.3f ± %.3f s, %d pictures of %d were published", phase, most, got, 99*50)
+			}
+		}
+	}
+}
+
+func TestASceneCutJustBeforeAKeyframeThatJittersCostsNothing(t *testing.T) {
+	track := &fmp4.Track{ID: 1, Timescale: 90000, Codec: &codecs.H264{}}
+	samples := fakeFeed{to: 41}.samples(track, 0.04, nil, func(n int) float64 { return -0.015 + 0.008*math.Sin(float64(n)*1.3) })
+	for n := 149; n < 900; n += 50 {
+		samples[n].Key = true
+	}
+	if video := cutPictures(t, slices.Collect(slices.Chunk(samples, 1))); len(video.lacks(20)) > 0 || len(slices.Concat(video.groups...)) != 1000 {
+		t.Errorf("groups %v have %d pictures of 1000", video.seqs, len(slices.Concat(video.groups...)))
 	}
 }
 
