@@ -21,12 +21,29 @@ const (
 	passedOn = 300 * time.Millisecond
 	// catchUp is how long the backlog of a move or a second copy may take to clear.
 	catchUp = 10 * time.Second
+	// askedWithin is how long a side's viewers take to ask for a source that has just come, and its relay to say so.
+	askedWithin = 3 * time.Second
 	// longestGroup is how long a relay may need to get a group that has just begun.
 	longestGroup = 9 * time.Second
 )
 
 func (u *uplink) isCutOff() bool { return u.state == uplinkCutOff }
 func (u *uplink) works() bool    { return u.state == uplinkUp || u.isCutOff() }
+
+// hasSide reports whether the uplink is kept for one side of a partition.
+func (u *uplink) hasSide() bool { return u.isCutOff() || u.resting || u.seeks }
+
+func (u *uplink) rest(resting bool) {
+	u.resting = resting
+	u.load.rest(resting)
+}
+
+func (u *uplink) hearOfAudience(watched bool) {
+	if u.seeks = u.watched && !watched && len(u.forgone) > 0; u.seeks {
+		u.forgone = nil // they may still have viewers
+	}
+	u.watched, u.unwatched = watched, !watched
+}
 
 // reach is the number of relays on the uplink's side, with which the side's name begins.
 func (u *uplink) reach() int {
@@ -38,7 +55,7 @@ func (u *uplink) reach() int {
 // sides returns the sides of a partition that are being served, or for which the line has no room.
 func (k *keeper) sides() (sides []string) {
 	for _, u := range k.uplinks {
-		if u.isCutOff() {
+		if u.hasSide() {
 			sides = append(append(sides, u.side), u.forgone...)
 		}
 	}
@@ -47,8 +64,16 @@ func (k *keeper) sides() (sides []string) {
 
 // settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
 func (k *keeper) settleSides(now time.Time) {
-	if u := find(k.uplinks, (*uplink).isCutOff); u != nil && (k.current == nil || !k.current.works()) {
+	if u := find(k.uplinks, func(u *uplink) bool { return u.hasSide() && u.works() }); u != nil && (k.current == nil || !k.current.works()) {
 		k.turnTo(u, now)
+	}
+	// A side that gains a viewer is served, unless that would take the channel from others.
+	switch u := find(k.uplinks, func(u *uplink) bool { return u.resting && u.works() && u.watched }); {
+	case u == nil:
+	case now.Sub(u.confirmed) < askedWithin: // it had the viewer all along
+		k.forgoSide(u, now)
+	default:
+		k.leaveSide(u, k.current.unwatched && !u.isPreceded(), now)
 	}
 	// The mesh changed while the current one was dialled, and its relay has not seen what the first has lost.
 	if c := k.current; c != nil && c.state == uplinkUp && now.Sub(c.confirmed) < linger {
@@ -78,7 +103,7 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 	}
 	for _, u := range slices.Clone(k.uplinks) {
 		kept := k.current
-		if kept == nil || !kept.works() || u == kept || u.confirmed.IsZero() {
+		if kept == nil || !kept.works() || u == kept || u.confirmed.IsZero() || u.resting {
 			continue
 		}
 		if u.spokeWithin(behindAfter, now) || kept.spokeWithin(behindAfter, now) {
@@ -104,20 +129,34 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 	}
 }
 
-// forgoSide gives up u's side or the current one: the newer if it has another source, or else the smaller.
+// forgoSide gives up u's side or the current one: the newer if it has another source, or else one
+// that has no viewers while the other has, or else the smaller.
 func (k *keeper) forgoSide(u *uplink, now time.Time) {
 	kept := k.current
 	turn := kept.isCutOff() && u.reach() > kept.reach()
+	if u.watched && kept.unwatched || u.unwatched && kept.watched {
+		turn = u.watched
+	}
 	if kept.dialled.After(u.dialled) {
 		turn = turn || kept.isPreceded()
 	} else {
 		turn = turn && !u.isPreceded()
 	}
+	k.leaveSide(u, turn, now)
+}
+
+// leaveSide stops sending to u's side, or turns to it and stops sending to the current one.
+func (k *keeper) leaveSide(u *uplink, turn bool, now time.Time) {
+	kept := k.current
 	if turn {
 		kept, u = u, kept
 		k.turnTo(kept, now)
 	}
 	k.p.cfg.Logger.Warn("the line has no room for a copy to each side of the cut; leaving this one", "relay", withoutQuery(u.relay))
+	if kept.seeks, u.seeks = false, false; u.unwatched && !u.isPreceded() {
+		u.rest(true)
+		return
+	}
 	kept.forgone = append(append(kept.forgone, u.side), u.forgone...)
 	k.remove(u, now)
 }

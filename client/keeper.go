@@ -77,6 +77,7 @@ func (k *keeper) turnTo(u *uplink, now time.Time) {
 	if k.current != nil {
 		k.current.since = now
 	}
+	u.rest(false)
 	k.use(u)
 }
 
@@ -99,8 +100,12 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		k.lighten(u, e.lag, now)
 		return
 	}
+	if e.state == uplinkAudience {
+		u.hearOfAudience(e.watched)
+		return
+	}
 	if e.side != u.side {
-		u.forgone = nil
+		u.forgone, u.seeks = nil, false
 	}
 	if u.side = e.side; e.state == u.state {
 		return
@@ -114,6 +119,9 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	}
 	switch e.state {
 	case uplinkUp:
+		if u.resting && k.current != nil && k.current.works() {
+			return
+		}
 		if k.current != u && k.current != nil && k.current.state == uplinkUp {
 			if !wasCutOff {
 				k.remove(u, now) // it lost the race, or has been left already
@@ -209,6 +217,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 			limit = u.dialled.Add(dialTimeout + announceWait)
 		case u.state == uplinkSilent:
 			limit = u.since.Add(silenceLimit)
+		case u.resting && u.works() && k.current != nil && k.current.isCutOff():
 		case u != k.current && u.state != uplinkCutOff: // that is kept for its own viewers
 			limit = later(u.since.Add(linger), u.leaveBy)
 		}
@@ -231,7 +240,7 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 		}
 		again = earlier(again, limit)
 	}
-	if k.current != nil && k.current.state == uplinkUp || k.p.flushed {
+	if k.current != nil && k.current.state == uplinkUp && !k.current.seeks || k.p.flushed {
 		return again
 	}
 	return earlier(again, k.dial(now))

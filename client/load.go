@@ -12,6 +12,7 @@ type load struct {
 	mu      sync.Mutex
 	sending map[*delivery]struct{}
 	relief  relief
+	resting bool // it is relieved of every group
 }
 
 // relief names groups that an uplink need not send. Each time may be zero.
@@ -37,7 +38,7 @@ type delivery struct {
 func (l *load) spares(g outgoing) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.relief.covers(g)
+	return l.covers(g)
 }
 
 // write notes that g's frames are being written, and reports whether they are still to be.
@@ -48,7 +49,7 @@ func (l *load) write(d *delivery, g outgoing, since time.Time) bool {
 		l.sending = map[*delivery]struct{}{}
 	}
 	d.group, d.waiting, l.sending[d] = g, since, struct{}{}
-	return !l.relief.covers(g)
+	return !l.covers(g)
 }
 
 func (l *load) written(d *delivery) {
@@ -72,8 +73,23 @@ func (l *load) relieve(r relief) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.relief = relief{later(l.relief.finishedBy, r.finishedBy), later(l.relief.spentBy, r.spentBy), later(l.relief.begunBy, r.begunBy), earlier(l.relief.begunSince, r.begunSince)}
+	l.giveUp()
+}
+
+// rest relieves the uplink of all groups, or ends that.
+func (l *load) rest(resting bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.resting = resting; resting {
+		l.giveUp()
+	}
+}
+
+func (l *load) covers(g outgoing) bool { return l.resting || l.relief.covers(g) }
+
+func (l *load) giveUp() {
 	for d := range l.sending {
-		if l.relief.covers(d.group) {
+		if l.covers(d.group) {
 			d.stream.Reset(cancelled)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/session"
 )
 
@@ -70,17 +69,84 @@ func TestAPublisherStaysWhenAnotherOfItsRelaysStarts(t *testing.T) {
 	}
 }
 
+func (r *relay) Watched(_, _ string) (watched bool) {
+	r.with(func() { watched = len(r.sinks) > 0 })
+	return watched
+}
+
+// attend gives the relay a viewer, until leave is called.
+func (r *relay) attend() (leave func()) {
+	d := &demand{r: r, state: true}
+	r.with(func() { r.sinks[d] = true })
+	return d.Close
+}
+
 // The channel has no other source, and its only viewer is at the relay that is cut off.
 func TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone(t *testing.T) {
-	knownbug.Always(t, `the viewer's relay lacks groups \[\d`)
+	for at := 10 * time.Second; at < 12*time.Second; at += 470 * time.Millisecond {
+		inWorld(t, 2, func(w *world) {
+			w.publishOverLine(1500)
+			w.view(client.WatcherConfig{}, "video", client.SubscribeOptions{})
+			w.until(at)
+			w.relays[0].hub.SetSide("1-west", true)
+			w.relays[1].hub.SetSide("2-east", false)
+			if late := w.lateGroups(4, 9, w.relays[0]); len(late) > 0 {
+				t.Errorf("after a cut at %v, the viewer's relay lacks groups %v", at, late)
+			}
+		})
+	}
+}
+
+func TestAPublisherOnANarrowUplinkFollowsTheViewersOfACut(t *testing.T) {
+	const west, east = 0, 1 // the publisher's side, and the larger
+	for name, c := range map[string]struct {
+		before []int // sides that are watched at the cut
+		then   func(w *world, leave []func())
+		serves int
+	}{
+		"a viewer comes to the smaller side": {nil, func(w *world, _ []func()) { w.relays[west].attend() }, west},
+		"a viewer comes to the larger side":  {nil, func(w *world, _ []func()) { w.relays[east].attend() }, east},
+		"the viewer changes sides":           {[]int{west}, func(w *world, leave []func()) { leave[0](); w.relays[east].attend() }, east},
+		"a newcomer takes it from nobody":    {[]int{west}, func(w *world, _ []func()) { w.relays[east].attend() }, west},
+		"both sides are watched":             {[]int{west, east}, func(*world, []func()) {}, east},
+		"the larger side's viewer leaves":    {[]int{west, east}, func(_ *world, leave []func()) { leave[1]() }, west},
+		"the relay that is served dies":      {[]int{west}, func(w *world, _ []func()) { w.relays[west].crash() }, east},
+		"the cut heals":                      {[]int{west}, func(w *world, _ []func()) { w.all(func(r *relay) { r.hub.SetSide("3-all", false) }) }, west},
+	} {
+		for _, eastCutOff := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", eastCutOff), func(t *testing.T) {
+				inWorld(t, 2, func(w *world) {
+					p := w.publishOverLine(1500)
+					var leave []func()
+					for _, side := range c.before {
+						leave = append(leave, w.relays[side].attend())
+					}
+					w.until(10 * time.Second)
+					w.relays[west].hub.SetSide("1-west", true)
+					w.relays[east].hub.SetSide("2-east", eastCutOff)
+					w.until(21 * time.Second)
+					c.then(w, leave)
+					if late := w.lateGroups(13, 20, w.relays[c.serves]); len(late) > 0 || p.Relay() != w.relays[c.serves].url() {
+						t.Errorf("groups %v were late or lost, and the publisher is at %s", late, p.Relay())
+					}
+				})
+			})
+		}
+	}
+}
+
+// Its viewers are far from the relay that the publisher dials.
+func TestAPublisherOnANarrowUplinkServesALargerSideThatIsSlowToAsk(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.publishOverLine(1500)
-		w.view(client.WatcherConfig{}, "video", client.SubscribeOptions{})
+		w.relays[0].attend()
 		w.until(10 * time.Second)
 		w.relays[0].hub.SetSide("1-west", true)
 		w.relays[1].hub.SetSide("2-east", false)
-		if late := w.lateGroups(4, 9, w.relays[0]); len(late) > 0 {
-			t.Errorf("the viewer's relay lacks groups %v", late)
+		w.until(12500 * time.Millisecond)
+		w.relays[1].attend()
+		if late := w.lateGroups(7, 12, w.relays[1]); len(late) > 0 {
+			t.Errorf("groups %v were late or lost", late)
 		}
 	})
 }

@@ -68,6 +68,10 @@ type uplink struct {
 	state     uplinkState
 	side      string
 	forgone   []string // other sides, for which the line has no room beside this one
+	watched   bool     // that side has a viewer, by the relay's word
+	unwatched bool     // it has none. An older relay says neither.
+	resting   bool     // it is sent no media, and is kept only to tell of a viewer
+	seeks     bool     // its side has lost its viewers, so those that were forgone are dialled again
 	behindAt  time.Time
 	leaveBy   time.Time // set if it is sent only the groups that it has begun
 	since     time.Time
@@ -86,14 +90,16 @@ const (
 	uplinkFinished
 	uplinkNeedless // it would reach nobody that another does not
 	uplinkBehind   // an event only: its media or its probe is waiting for the line
+	uplinkAudience // likewise: the relay says whether the channel is watched
 )
 
 type uplinkEvent struct {
-	uplink *uplink
-	state  uplinkState
-	side   string
-	lag    time.Duration
-	err    error
+	uplink  *uplink
+	state   uplinkState
+	side    string
+	lag     time.Duration
+	watched bool
+	err     error
 }
 
 var (
@@ -161,6 +167,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.mu.Lock()
 			u.preceded = n.Frames > 0
 			u.mu.Unlock()
+		case lite.NoticeWatched:
+			u.tell(uplinkEvent{uplink: u, state: uplinkAudience, watched: n.Frames > 0})
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:

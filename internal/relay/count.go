@@ -36,3 +36,8 @@ func (e *engine) Furthest(channel string) (media.Seq, bool) {
 func (e *engine) Preceded(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })
 }
+
+// Watched implements port.Audience.
+func (e *engine) Watched(channel, source string) bool {
+	return readShard(e.shardOf(channel), func(s *core.Shard) bool { return s.Watched(channel, source) })
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 const (
@@ -31,10 +32,16 @@ func (s *session) tellCounts(origin port.Origin) {
 	}
 }
 
-// tellPreceded lets a publisher that can serve only one side of a cut know whether this side needs it.
-func (s *session) tellPreceded(origin port.Origin) {
-	partners, ok := origin.(port.Partners)
-	for told, wait := false, newcomerEvery; ok; {
+// tellNeed lets a publisher that can serve only one side of a cut know whether this side needs it.
+func (s *session) tellNeed(origin port.Origin) {
+	told := map[lite.NoticeKind]bool{lite.NoticePreceded: false}
+	tell := func(kind lite.NoticeKind, path string, yes bool) {
+		if was, ok := told[kind]; !ok || was != yes {
+			told[kind] = yes
+			s.viewer.TellWhether(kind, path, yes)
+		}
+	}
+	for wait := newcomerEvery; ; {
 		select {
 		case <-s.conn.Context().Done():
 			return
@@ -47,9 +54,11 @@ func (s *session) tellPreceded(origin port.Origin) {
 			continue
 		}
 		for path, channel := range s.source.Published() {
-			if preceded := partners.Preceded(channel, s.source.Name); preceded != told {
-				told = preceded
-				s.viewer.TellPreceded(path, preceded)
+			if partners, ok := origin.(port.Partners); ok {
+				tell(lite.NoticePreceded, path, partners.Preceded(channel, s.source.Name))
+			}
+			if audience, ok := origin.(port.Audience); ok {
+				tell(lite.NoticeWatched, path, audience.Watched(channel, s.source.Name))
 			}
 		}
 	}

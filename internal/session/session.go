@@ -154,7 +154,7 @@ func (s *session) authorize(target string) bool {
 	close(s.ready)
 	if s.source != nil && req.source != "" {
 		go s.tellCounts(srv.origin)
-		go s.tellPreceded(srv.origin)
+		go s.tellNeed(srv.origin)
 	}
 	s.closeIfRevoked() // by a reload since it was authorised
 	if grant.Expires.IsZero() {

@@ -12,4 +12,8 @@ an incomplete name, so it keeps the index's `mp4a.40.2` and never changes its bu
 **What was considered.** A relay does not transcode. An index that named both codecs would be refused by players that lack Opus, and one that named none would break the HLS
 authoring rules, for every channel. `docs/playing.md` names the limit. The cure is a pair with one codec.
 
+**Why a relay cannot prevent it.** hls.js changes to Opus only if the index names it or names no audio codec, and it reads the index once. A player can have read it before the standby exists.
+The relay then can't tell a channel whose standby will bring Opus from one that will never have any, so it must give both the same index. That index either names only AAC, and hls.js stops in the first case,
+or it is one of the two above, and is wrong in the second.
+
 **Test.** "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts` is marked as expected to fail.

@@ -1,13 +1,18 @@
 # A lone source leaves its viewers for a side of a cut that has none
 
-**Open.** **Found by** a tester of the core, whose scenario another reran after the fix for a publisher that fills its uplink.
+**Found by** a tester of the core, whose scenario another reran after the fix for a publisher that fills its uplink.
 
-**How it shows.** A channel's only source has an uplink of 1.5 times its bitrate. Its relay, which has all the viewers, is cut off. The source moves to the larger side, and viewers who can't follow are dark until the cut heals.
+**How it showed.** A channel's only source had an uplink of 1.5 times its bitrate. Its relay, which had all the viewers, was cut off. The source moved to the larger side, and viewers who couldn't follow were dark until the cut healed.
 The last release kept them playing, and darkened the other side.
 
-**Cause.** With room for one copy, the publisher chooses by the number of relays. It is not told where the channel is watched.
+**Cause.** With room for one copy, the publisher chose by the number of relays. It was not told where the channel was watched.
 
-**No fix was tried.** A relay could say whether its side wants the channel. The publisher would then have to go on asking, since viewers of the side that it leaves out can join at any time.
-Where both sides have viewers, such a line can serve only one.
+**Fix.** A relay tells a publisher whether its side wants the channel, and a side with viewers comes before one with none (`client/copies.go`).
+Viewers can join the other side later, and an ingress hears of them only while it has the source. So the publisher stays connected there, and sends no media.
+It turns to that side once only that side has viewers. A side that has viewers and is not served is left outright, so that they are told to move, and is dialled again if the served side loses its own.
 
-**Test.** `TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone` in `client` is marked as expected to fail.
+**Tests.** `TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone`, `TestAPublisherOnANarrowUplinkFollowsTheViewersOfACut` and `TestAPublisherOnANarrowUplinkServesALargerSideThatIsSlowToAsk` in `client`;
+`TestAnIngressKnowsWhetherItsSideWatchesASource` in `internal/core`.
+
+**Cost.** A notice, `watched`, for which the relay looks at each named source's feeds every 3 s. The side that gets no media shows the source as stalled, and its first viewer can wait 7 s for a group.
+Where both sides have viewers, a line with room for one copy can serve only one.

@@ -13,3 +13,9 @@ type Partners interface {
 	// Preceded reports whether a local source's channel has another, which was there before it.
 	Preceded(channel, source string) bool
 }
+
+// Audience is an Origin that also knows whether a source is wanted.
+type Audience interface {
+	// Watched reports whether a local source's channel has a viewer in the relay's reach.
+	Watched(channel, source string) bool
+}

@@ -46,6 +46,8 @@ const (
 	NoticeHeard
 	// NoticePreceded tells a publisher whether the relay reaches a source of its channel that was there before it: Frames, 1 or 0.
 	NoticePreceded
+	// NoticeWatched tells a publisher whether its channel has a viewer in the relay's reach: Frames, 1 or 0.
+	NoticeWatched
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

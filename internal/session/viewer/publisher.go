@@ -41,10 +41,10 @@ func (v *Viewer) Heard() {
 	}
 }
 
-// TellPreceded tells a publisher whether the relay's side has a source of its channel that was there before it.
-func (v *Viewer) TellPreceded(path string, preceded bool) {
-	n := lite.Notice{Kind: lite.NoticePreceded, Path: path}
-	if preceded {
+// TellWhether sends a publisher a notice that says yes or no.
+func (v *Viewer) TellWhether(kind lite.NoticeKind, path string, yes bool) {
+	n := lite.Notice{Kind: kind, Path: path}
+	if yes {
 		n.Frames = 1
 	}
 	v.notify(&n, time.Time{}, time.Time{})
