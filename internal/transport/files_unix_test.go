@@ -6,17 +6,24 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
-func TestTheLastFilesAreKeptForPeersAndSources(t *testing.T) {
-	// The limit is the whole process's, so the test lowers it in one of its own.
+// withFewFiles reports whether the test goes on, with a limit of 400 open files. The limit is the whole
+// process's, so the first call runs the test in one of its own.
+func withFewFiles(t *testing.T) bool {
+	t.Helper()
 	const child = "HITLESS_TEST_FEW_FILES"
 	if os.Getenv(child) == "" {
 		cmd := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
@@ -24,10 +31,17 @@ func TestTheLastFilesAreKeptForPeersAndSources(t *testing.T) {
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
-		return
+		return false
 	}
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 400, Max: 400}); err != nil {
 		t.Fatal(err)
+	}
+	return true
+}
+
+func TestTheLastFilesAreKeptForPeersAndSources(t *testing.T) {
+	if !withFewFiles(t) {
+		return
 	}
 	store, peers := auth.Dev("dev"), make(chan *tls.Conn, 1)
 	mesh := store.PeerServerTLS()
@@ -56,4 +70,47 @@ func TestTheLastFilesAreKeptForPeersAndSources(t *testing.T) {
 		t.Fatalf("a peer was kept out by %d viewers: %v", admitted, err)
 	}
 	<-peers
+}
+
+// A hello may claim any purpose, so an HLS player can come by a file that is kept for sources.
+func TestAPlayerWithOneOfTheLastFilesGivesWayEvenWhileItIsAnswered(t *testing.T) {
+	if !withFewFiles(t) {
+		return
+	}
+	answering := make(chan context.Context)
+	l, err := transport.Listen("127.0.0.1:0", transport.Config{
+		TLS: auth.Dev("dev").ServerTLS(), Ledger: ledger.New(1 << 30), OnSession: func(transport.Session) {},
+		Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			transport.Allow(r)
+			answering <- r.Context()
+			<-r.Context().Done()
+		}),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ask := func() context.Context {
+		conn, err := tls.Dial("tcp", l.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1", "hitless-publish"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		_, _ = io.WriteString(conn, "GET /hls/tv/index.m3u8 HTTP/1.1\r\nHost: a\r\n\r\n")
+		return <-answering
+	}
+	first := ask()
+	for fd := 0; fd < 390; {
+		if fd, err = syscall.Dup(0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	last := ask()
+	for deadline := time.Now().Add(30 * time.Second); last.Err() == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if conn, err := net.Dial("tcp", l.Addr().String()); err == nil { // a newcomer has the relay look for a file
+			conn.Close()
+		}
+	}
+	if first.Err() != nil || last.Err() == nil {
+		t.Errorf("the first player's request has %v, and the last's %v", first.Err(), last.Err())
+	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A session that holds one of the last 2.5% is closed as `overloaded` once its token shows that it may not publish. An HLS connection that holds one stays among the idle, which give way.
 
-**Test.** `TestFloodOfViewersLeavesTheLastFilesToSources` in test/e2e. The rule for HLS has no test.
+**Test.** `TestFloodOfViewersLeavesTheLastFilesToSources` in test/e2e, and `TestAPlayerWithOneOfTheLastFilesGivesWayEvenWhileItIsAnswered` in `internal/transport`.
 
 **Cost.** Stock viewers have 97.5% of the files, where they had 98%.

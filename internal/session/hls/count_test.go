@@ -109,3 +109,29 @@ func TestARelayKeepsOnlySoManyCountsOfAChannel(t *testing.T) {
 		equal(t, len(r.table.channels["news/one"]), maxCounts)
 	})
 }
+
+// After a discontinuity, a new player would get a count of its own if the channel still had a source.
+func TestTheLastFilesOfAChannelAreKeptWhilePlayersAsk(t *testing.T) {
+	for _, renumbered := range []bool{false, true} {
+		watched(t, func(t *testing.T, r *relay) {
+			p := r.newPlayer(t, map[string]string{})
+			if renumbered {
+				r.signal(port.Renumbered)
+				r.signal(port.Flowing)
+				r.run(0, 3, "video", "audio")
+			}
+			r.signal(port.Ended)
+			r.gone = true
+			last := p.reload(t, r)
+			equal(t, strings.Count(last, "#EXT-X-ENDLIST"), 2)
+			for range 3 {
+				time.Sleep(idleAfter - time.Second)
+				equal(t, p.reload(t, r), last)
+				expect(t, r.get(indexFile), http.StatusOK)
+			}
+			time.Sleep(idleAfter + 2*time.Second)
+			equal(t, r.tapped(), 0)
+			expect(t, r.get(p.lists[0]), http.StatusServiceUnavailable)
+		})
+	}
+}

@@ -72,6 +72,7 @@ type relay struct {
 	*Handler
 	catalog *catalog.Catalog
 	full    bool
+	gone    bool // the mesh has no source
 
 	mu      sync.Mutex
 	history []*media.Group
@@ -85,7 +86,7 @@ func newRelay() *relay {
 	return r
 }
 
-func (r *relay) Live(channel string) bool { return channel == "news/one" }
+func (r *relay) Live(channel string) bool { return channel == "news/one" && !r.gone }
 
 func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
 	r.mu.Lock()
