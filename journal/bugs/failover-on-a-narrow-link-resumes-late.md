@@ -3,10 +3,9 @@
 **Found by** the developer who was fixing a related bug.
 
 **How it shows.** The only link carries 1.1 times the channel. If the source stalls in a group's last 100 ms, playback resumes after 3.1 s. If it slows to half speed, after 3.1 s or more, and up to three groups are skipped.
-About 2 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4. Most of those that were read are of these kinds:
+About 1.5 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4. Most of those that were read are of these kinds:
 
 - The source sends a whole group at once, or one or two frames a second. The last of it then needs most of a period on the link, and a relay that has just started holds 500 ms of the budget back. Backlogs also show late in so few frames.
-  A frame's own time on the line is not seen as a backlog at all, so hedges go on sharing the link, and such a track can lose most of its groups for good.
 - A joiner, or a link that has come back, is sent an old group first, which turns out to be too late.
 - Two edges behind the link take different sources. Unless [one is joining](joiner-makes-another-edge-skip-on-a-narrow-link.md), they agree on one only once groups are shed.
 - The active path is too slow as well, and the search for another keeps starting copies on the narrow one.

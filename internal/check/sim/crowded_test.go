@@ -115,3 +115,61 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// Each source is behind a link that carries 90% of it, and sheds a group now and then.
+func TestViewersBehindTwoLinksThatAreTooNarrowSettleOnOne(t *testing.T) {
+	t.Parallel()
+	pass(t, `
+mesh:
+  links:
+    - {between: [r1, r0], cost: 2, rtt: 4ms, jitter: 10ms}
+    - {between: [r2, r1], cost: 1, jitter: 10ms}
+    - {between: [r3, r0], cost: 1, rtt: 6ms, jitter: 10ms}
+    - {between: [r4, r3], cost: 1, rtt: 12ms, jitter: 10ms}
+    - {between: [r5, r2], cost: 1, rtt: 8ms, jitter: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r5], cost: 2, skew: 214ms, guessed: true, batch: 5, jitter: 35ms}
+      - {name: spare, at: [r3], cost: 2, batch: 5}
+      - {name: third, at: [r5], cost: 2, skew: 165ms}
+viewers:
+  - {at: [r4], join: 2.47s}
+  - {at: [r5], join: 2.092s, budget: 10s}
+  - {at: [r2], join: 24.126s}
+faults:
+  - {do: slow, links: [[r0, r3]], at: 15.989s, rate: 18.432kbit}
+  - {do: slow, links: [[r2, r5]], at: 16.135s, rate: 18.432kbit}
+  - {do: truncate, sources: {name: main}, at: 13.255s, finish: true}
+  - {do: reprice, links: [[r5, r2]], at: 18.099s, for: 4.31s, cost: 3}
+  - {do: reprice, links: [[r1, r2]], at: 24.162s, for: 756ms, cost: 3}
+  - {do: truncate, sources: {name: spare}, at: 30.229s, finish: true}`)
+}
+
+// The source sends its open group again at the new relay, 2 s late. An edge's word of that comes after the next group has begun on time.
+func TestALagIsTakenBackWhenASourceThatMovedHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	pass(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 12ms}
+    - {between: [r2, r0], rtt: 26ms, jitter: 2ms}
+    - {between: [r3, r2], rtt: 24ms, jitter: 2ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], url: true, unstamped: true}
+viewers:
+  - {at: [r0], join: 2.191s}
+  - {at: [r3], join: 3.662s}
+faults:
+  - {do: move, sources: {name: main}, at: 51.937s, to: r3}`)
+}

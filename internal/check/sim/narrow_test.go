@@ -213,13 +213,10 @@ func TestAJoinerTakesTheSourceThatCrossesANarrowLinkAlready(t *testing.T) {
 	}
 }
 
-// The first edge's copy has its fair share of the link, and so no backlog by which the joiner could know of it.
+// The first edge's copy has its fair share of the link, and so no backlog of its own.
 func TestAJoinerSkipsNothingBehindALinkOfNearlyTwoCopies(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P2 at .*viewer 1 .*skipped with no failover`)
-	if r, err := Run("joiner", secondEdge(198, 25500*ms), nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+	pass(t, secondEdge(198, 25500*ms))
 }
 
 func TestADipOfAWideLinkSlowsNoLaterFailover(t *testing.T) {

@@ -42,6 +42,9 @@ const (
 	leastMargin, joinMargin, losingMargin = 30 * time.Millisecond, 300 * time.Millisecond, 550 * time.Millisecond
 )
 
+// SparseGap is the gap above which a track's frames are always timed. That costs little, and a whole batch could be waiting before the request came.
+const SparseGap = 200 * time.Millisecond
+
 // backlog is what a feed's receiver knows of the link's queue.
 type backlog struct {
 	mark        wire.Mark // the latest
@@ -49,6 +52,9 @@ type backlog struct {
 	arrived     time.Time // the latest mark or frame
 	since       time.Time // when frames began to wait; zero if they don't
 	wait        time.Duration
+	onLine      time.Duration // see noteLineTime
+	lastTook    time.Duration
+	inTheWay    bool    // a joiner's copy from another source has a backlog on the link
 	came        traffic // the link's, at the latest frame
 	bytes       int     // that count towards the feed's rate
 	own         int     // of its own frames
@@ -112,6 +118,7 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 		b.held += size
 	}
 	f.noteSurge(now, size)
+	f.noteLineTime(now, size)
 	b.arrived, b.came, b.own = now, f.link.came, b.own+size
 	switch here := (sample{now, b.bytes, b.own}); {
 	case wait < leastWait:
@@ -136,6 +143,16 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 	f.publish()
 }
 
+// noteLineTime takes a frame's size. Frames that are far apart never wait for each other, however narrow the link. So their own
+// time on the line counts as a wait, if two running show that it has no room for a second copy. One may have met a lost packet.
+func (f *Feed) noteLineTime(now time.Time, size int) {
+	b, took := &f.backlog, now.Sub(f.backlog.arrived)
+	if f.upstream.Gap <= SparseGap || took < leastWait || took.Seconds()*roomyCopies*float64(b.mark.Size) <= f.upstream.Period.Seconds()*float64(size) {
+		took = 0
+	}
+	b.onLine, b.lastTook = min(took, b.lastTook).Round(leastWait), took
+}
+
 // noteSurge takes a frame's size. An idle link may let a burst through, however narrow it is, and a
 // feed's first frames may come from a cache on the way. So neither counts.
 func (f *Feed) noteSurge(now time.Time, size int) {
@@ -153,6 +170,9 @@ func (f *Feed) noteSurge(now time.Time, size int) {
 
 // Surged returns when a backlog last drained so fast that the feed's path has room for a second copy.
 func (h Hold) Surged() time.Time { return h.backlog.surged }
+
+// OnItsWay reports whether a frame is crossing the feed's link: its mark has come.
+func (h Hold) OnItsWay() bool { return h.timed && h.backlog.arrived.After(h.backlog.frameAt) }
 
 // opening reports whether no whole group has come since the feed began to carry.
 func (f *Feed) opening() bool { return f.backlog.lastAt.Before(f.carried) }
@@ -244,14 +264,44 @@ func (f *Feed) fade(now time.Time) {
 		f.endOmission()
 	}
 	if b.omit.Count == 0 { // or else the link is idle for that reason
-		b.wait, b.roomy = 0, false
+		b.wait, b.onLine, b.roomy = 0, 0, false
 	}
 	f.publish()
+}
+
+// crowding is a track whose first group has a backlog at a link, and the source of that copy.
+type crowding struct {
+	link          *link
+	channel, name string
+}
+
+// crowdedJoiners finds those, or returns nil.
+func (t *Table) crowdedJoiners() (sources map[crowding]string) {
+	for _, f := range t.feeds {
+		if f.backlog.wait > 0 && f.link != nil && f.opening() && f.asked.From == 0 {
+			if sources == nil {
+				sources = map[crowding]string{}
+			}
+			sources[crowding{f.link, f.origin.Channel, f.origin.Name}] = f.origin.Source
+		}
+	}
+	return sources
+}
+
+// noteJoiners has a feed that carries report the least backlog while it is in a joiner's way. Its fair share of
+// the link may be all that it needs, and nothing else would tell the joiner's edge that this copy crosses already.
+func (f *Feed) noteJoiners(sources map[crowding]string) {
+	source, crowded := sources[crowding{f.link, f.origin.Channel, f.origin.Name}]
+	if inTheWay := crowded && f.asked.Carry && source != f.origin.Source; inTheWay != f.backlog.inTheWay {
+		f.backlog.inTheWay = inTheWay
+		f.publish()
+	}
 }
 
 // stopMeasuring forgets the queue, when the feed's frames are marked no more.
 func (f *Feed) stopMeasuring() {
 	b := &f.backlog
+	b.onLine, b.lastTook = 0, 0
 	f.timed, b.blind, b.roomy, b.since, b.wait, b.omit = false, false, false, time.Time{}, 0, wire.Range{}
 	f.publish()
 }
@@ -259,8 +309,12 @@ func (f *Feed) stopMeasuring() {
 // worst returns the backlog to report: this link's, or the one that upstream reports.
 func (b *backlog) worst(upstream wire.Backlog) wire.Backlog {
 	upstream.Blind = upstream.Blind || b.blind || b.roomy
-	if b.omit.Count > 0 || !upstream.Shed && b.wait >= upstream.Wait {
-		return wire.Backlog{Wait: b.wait, Shed: b.omit.Count > 0, Blind: upstream.Blind}
+	wait := max(b.wait, b.onLine)
+	if b.inTheWay {
+		wait = max(wait, time.Millisecond)
+	}
+	if b.omit.Count > 0 || !upstream.Shed && wait >= upstream.Wait {
+		return wire.Backlog{Wait: wait, Shed: b.omit.Count > 0, Blind: upstream.Blind}
 	}
 	upstream.Link = min(upstream.Link+1, wire.MaxHops)
 	return upstream

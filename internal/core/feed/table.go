@@ -289,10 +289,12 @@ func (t *Table) Tick(now time.Time) {
 		return
 	}
 	t.swept, t.now = now, now
+	joiners := t.crowdedJoiners()
 	for i := len(t.feeds) - 1; i >= 0; i-- {
 		f := t.feeds[i]
 		f.evict(now)
 		f.fade(now)
+		f.noteJoiners(joiners)
 		for _, r := range f.requesters {
 			r.retry(now)
 		}

@@ -46,6 +46,7 @@ type candidate struct {
 	clock        *clock      // of report.Life
 	done         media.Seq   // the highest group finished, if doneAt is set
 	doneAt       time.Time   // when we learnt that
+	heardAgain   time.Time   // when a link of its path was last heard after going quiet
 	tooOldAt     time.Time   // when it last finished a group that was already too old for the budget
 	alignedAt    time.Time   // when its numbers last counted
 	healthySince time.Time   // working without a break since then; zero if not working
@@ -146,8 +147,11 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		old := c.report
 		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, old.State)
-		if old.State == wire.Broken && c.usable() && c.want.Carry { // it is asked anew
+		if (old.State == wire.Broken || old.State == wire.Away) && c.usable() && c.want.Carry { // it is asked anew
 			c.couldSend, c.trying, c.heard, c.answered = now, now, now, false
+		}
+		if old.Doubt && !r.Doubt {
+			c.trying, c.heardAgain = now, now // what the link has held back comes now
 		}
 		firstWord := c.role == detour && old.Life == 0 && r.Life != 0
 		if firstWord {
@@ -256,7 +260,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	} else if c.role == retired {
 		want.Lag, want.Stray = c.want.Lag, c.want.Stray // it is about to be closed, which is not worth an update
 	}
-	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c); c.refetch {
+	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c) || s.wouldBringOld(c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
 	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
 		if want.Timed = s.timed(now, c); s.least < s.budget {

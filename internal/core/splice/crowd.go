@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -16,8 +17,6 @@ const (
 	timedFor = 10 * time.Second
 	// They begin when frames are this late, so that the cause is known by the time that it is trouble.
 	slipsAfter = 100 * time.Millisecond
-	// Frames that come so seldom are always timed. That costs little, and a whole batch could be waiting before the request came.
-	sparseGap = 200 * time.Millisecond
 	// backlogShows is how long after a route is asked to carry its report tells of a full link.
 	backlogShows = 600 * time.Millisecond
 	// A link with a long backlog is taken for narrow afterwards too. Finding that
@@ -29,7 +28,7 @@ const (
 func (s *Splicer) timed(now time.Time, c *candidate) bool {
 	f := &s.failover
 	return !s.playing() || now.Sub(f.troubleAt) < timedFor || now.Sub(f.slippedAt) < timedFor ||
-		now.Before(f.narrow.until) || s.failback.successor != nil || c.report.Gap > sparseGap
+		now.Before(f.narrow.until) || s.failback.successor != nil || c.report.Gap > feed.SparseGap
 }
 
 // queues reports whether the route's frames are waiting at a link.
@@ -67,6 +66,23 @@ type narrow struct {
 	until time.Time
 }
 
+// noteFlight remembers a link whose backlog is the reason for a change of source.
+func (s *Splicer) noteFlight(now time.Time, from, to *candidate) {
+	if n := s.failover.narrow; from.usable() && now.Before(n.until) && from.crosses(n.link) && !to.crosses(n.link) {
+		s.failover.fled = narrow{n.link, now.Add(recentChange)}
+	}
+}
+
+// isNoWider reports whether only a link holds the active route up, and c is behind one that was left for the same reason
+// and has shown no room since. Each sheds a group now and then, and viewers would change source for every one.
+func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
+	a, fled := s.active, s.failover.fled
+	if !now.Before(fled.until) || !c.crosses(fled.link) || c.source == a.source || !a.usable() || !a.queues() || a.queuesWith(c) {
+		return false
+	}
+	return (c.queues() || !c.want.Carry || now.Sub(c.couldSend) < answerWithin) && s.sourceDelay(a) < longGrace
+}
+
 // sourceDelay returns how late a carrying route's latest frame was before it waited at the link, or 0 if that is unknown.
 func (s *Splicer) sourceDelay(c *candidate) time.Duration {
 	for _, g := range slices.Backward(c.hold.Copies()) {
@@ -94,7 +110,7 @@ func (s *Splicer) competes(now time.Time, c *candidate) bool {
 
 // crowds reports whether c should not be asked, for the sake of a route that carries.
 func (s *Splicer) crowds(now time.Time, c *candidate) bool {
-	return s.competes(now, c) && !s.deservesLink(now, c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c)
+	return s.competes(now, c) && !s.deservesLink(now, c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c) || s.waitsWith(now, c)
 }
 
 // mayCrowd reports whether c shares its first link with a route that has just begun to bring groups from a cache.
@@ -166,7 +182,9 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 	case c.want.Carry || !c.live() || !c.aligned() || s.trails(c) > unknownSkew || !a.queuesWith(c) || !c.queuesWith(a):
 		return false
 	case !s.output.started && c.source != a.source && c.healthy() && s.trails(c) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
-		return now.Sub(c.heard) > answerWithin // or else the backlog may be that of its own hedge
+		return !slices.ContainsFunc(s.candidates, func(own *candidate) bool { // or else the backlog may be that of its own hedge
+			return own.source == c.source && (own.want.Carry || now.Sub(own.heard) <= answerWithin)
+		})
 	default:
 		return a.report.Backlog.Shed && c.key() < a.key()
 	}
@@ -181,6 +199,24 @@ func (s *Splicer) bringsOld(now time.Time, c *candidate) bool {
 	return g != nil && !g.Whole && !g.Dead && playTime(c, g) < s.edge.period-slowAllowance
 }
 
+// wouldBringOld reports whether c's path is broken, and would be sent groups that are settled when it heals.
+func (s *Splicer) wouldBringOld(c *candidate) bool {
+	return c.report.State == wire.Broken && c.want.Carry && c.want.From < s.output.next
+}
+
+// waitsWith reports whether c can bring nothing until the active route can too, when the copies would only hold each other up.
+// Either their source is away, or they share a link that has gone quiet, or that a frame of the active route is crossing.
+func (s *Splicer) waitsWith(now time.Time, c *candidate) bool {
+	a := s.active
+	if !a.usable() {
+		return c.source == a.source && c.report.State == wire.Away && a.report.State == wire.Away && !c.leftWhole(s.output.next)
+	}
+	quiet := func(c *candidate) bool {
+		return c.report.Doubt || a.heard.Before(c.heardAgain) && now.Sub(c.heardAgain) < answerWithin
+	}
+	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.report.Gap > feed.SparseGap && a.hold.OnItsWay())
+}
+
 // thinOut leaves one copy on a link where two are holding each other up. It reports whether that has changed the active route.
 func (s *Splicer) thinOut(now time.Time, cause string) bool {
 	a := s.active
@@ -190,6 +226,9 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 	for _, c := range s.candidates {
 		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed) && c.want.Carry && c.queuesWith(a) {
 			s.failover.narrow = narrow{c.link(b.Link), now.Add(narrowFor)}
+		}
+		if fled := &s.failover.fled; c.queues() && c.link(c.report.Backlog.Link) == fled.link && now.Before(fled.until) {
+			fled.until = now.Add(recentChange)
 		}
 	}
 	if now.Sub(a.hold.Surged()) < longBacklog && a.crosses(s.failover.narrow.link) {
@@ -211,7 +250,7 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.host.Wake(s)
 			return true
 		case c == a || !c.hedged():
-		case c.report.State == wire.Broken, s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
+		case c.report.State == wire.Broken, s.waitsWith(now, c), s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
 		case transient(cause) && s.deservesLink(now, c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:

@@ -24,6 +24,7 @@ type failover struct {
 	helpless  time.Time // since when no standby has been hopeful either
 	search    search
 	narrow    narrow
+	fled      narrow    // the link whose backlog viewers were last moved away from
 	slippedAt time.Time // when the active route's frames were last a little late
 	// longShots counts those that the present trouble has taken from the ration.
 	longShots int
@@ -75,7 +76,7 @@ func (s *Splicer) hedge(now time.Time) {
 	// A route that is gone, or long silent while the standby flows, won't win the
 	// race. Giving it up now lets streaming viewers start again sooner.
 	if standby != nil && (!s.active.usable() || cause == causeSilent && s.output.started && standby.answered &&
-		s.active.longSilent(now) && (standby.source == s.active.source || s.hopeless(now))) {
+		s.active.longSilent(now) && (standby.source == s.active.source || s.hopeless(now))) && !s.isNoWider(now, standby) {
 		s.promote(now, standby, cause)
 		s.host.Wake(s)
 	}

@@ -260,7 +260,12 @@ const lagStep = 50 * time.Millisecond
 // lag is what to tell k's ingress, for the sake of relays that join after the
 // source that it trails has gone. told is the last answer.
 func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duration {
-	if k == nil || k.misaligned || !k.steady && !k.whole {
+	switch {
+	case k == nil || k.misaligned:
+		return 0
+	case told > unknownSkew && e.caughtUp(k):
+		return wire.NoLag // the last answer may have come after it did, and silence would leave that standing
+	case !k.steady && !k.whole:
 		return 0
 	}
 	lag := time.Duration(0)
@@ -285,6 +290,18 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 	default:
 		return lag.Truncate(lagStep) + lagStep
 	}
+}
+
+// caughtUp reports whether k is known to be level with the others, be they running or not.
+func (e *liveEdge) caughtUp(k *clock) (level bool) {
+	for _, other := range e.clocks {
+		if other != k && !other.misaligned && e.keptBy(other) {
+			if level = k.leads(other) > -lagStep; !level {
+				break
+			}
+		}
+	}
+	return level
 }
 
 // likelyPeriod is the period, or a guess until the first group ends.

@@ -294,6 +294,7 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 		s.failback.displaced = true
 		s.failback.blame(now, old)
 		if c.source != old.source {
+			s.noteFlight(now, old, c)
 			s.verdict.open(now, old, s.output.next, cause)
 		}
 	}

@@ -152,6 +152,9 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if own != nil && !s.output.started {
 		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
 	}
+	if s.isNoWider(now, rival) {
+		return true
+	}
 	if s.switchFrom != nil || own == nil && !s.playing() {
 		return false // the active route has supplied nothing yet, or viewers have nothing at all
 	}
