@@ -43,6 +43,11 @@ func (l *leg) slowToMove() bool {
 	return l.playing() && s.period+promiseMargin+silenceGrace+s.moveNeeds() > resumeWithin
 }
 
+// needsLead reports whether such a move must even begin before the group is due, which takes an earlier question too.
+func (l *leg) needsLead() bool {
+	return l.playing() && l.conn.crowd < leastCrowd && l.sub.period+l.sub.moveNeeds() > resumeWithin
+}
+
 // leaveBy returns the last moment at which a move would bring each track's next group in time.
 func (c *conn) leaveBy() Time {
 	by := Never

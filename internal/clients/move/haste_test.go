@@ -78,3 +78,14 @@ func TestAChangeOfChannelWaitsForTheLineToClear(t *testing.T) {
 	w.expect("dials", w.dials, "a")
 	w.share("backlog")
 }
+
+func TestAViewerWhoseMoveTakesOverASecondHasAskedBeforeTheGroupIsDue(t *testing.T) {
+	w := modest(t, 1, 4000)
+	w.trip, w.line = 80, 20_000
+	w.until(8400)
+	w.pause("a", forever)
+	if w.until(9900); w.requests != 2 {
+		t.Errorf("it has made %d requests, at %v", w.requests, w.dials)
+	}
+	w.share("haste-lead")
+}

@@ -271,6 +271,9 @@ func (l *leg) checkUp() Time {
 	if l.promise == Never || s.budget-s.period >= tight && !l.slowToMove() || l.conn.lastHeard() >= early || early >= l.promise {
 		return Never
 	}
+	if l.needsLead() && l.conn.lastHeard() < early-lineGap {
+		early -= lineGap
+	}
 	return early + checkUpMargin
 }
 

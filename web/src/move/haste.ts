@@ -37,6 +37,11 @@ export function slowToMove(leg: Leg): boolean {
   return playing(leg) && sub.period + promiseMargin + silenceGrace + moveNeeds(sub) > resumeWithin;
 }
 
+/** Whether such a move must even begin before the group is due. */
+export function needsLead(leg: Leg): boolean {
+  return playing(leg) && leg.conn.crowd < leastCrowd && leg.sub.period + moveNeeds(leg.sub) > resumeWithin;
+}
+
 /** The last moment at which a move would bring each track's next group in time. */
 export function leaveBy({ legs, lastHeard, crowd }: Conn): Time {
   const by = ({ sub }: Leg): Time => Math.min(lastHeard + resumeWithin, sub.lastBorn + sub.period + sub.budget) - moveNeeds(sub);

@@ -1,6 +1,6 @@
 import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
-import { slowToMove } from "./haste.ts";
+import { needsLead, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { share, without } from "./roster.ts";
 import { leastCrowd, type Subscription } from "./subscription.ts";
@@ -158,7 +158,8 @@ export class Leg {
   checkUp(): Time {
     const [{ budget, period }, { promise }] = [this.sub, this.request];
     const early = promise + period - resumeWithin;
-    return promise === never || (budget - period >= tight && !slowToMove(this)) || this.conn.lastHeard >= early || early >= promise ? never : early + checkUpMargin;
+    if (promise === never || (budget - period >= tight && !slowToMove(this)) || this.conn.lastHeard >= early || early >= promise) return never;
+    return (needsLead(this) && this.conn.lastHeard < early - lineGap ? early - lineGap : early) + checkUpMargin;
   }
 
   /** Takes bytes that go ahead for a sign of life. */
