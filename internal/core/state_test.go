@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
@@ -181,9 +180,16 @@ func TestStateDoesNotGoBackWhereNoMediaIsWatched(t *testing.T) {
 	}
 }
 
-// Only its media tells an ingress that a source is paused.
+// Ping implements port.Pinger.
+func (e *encoder) Ping() time.Duration {
+	if !e.gone {
+		e.answered = e.m.now
+	}
+	return e.m.now.Sub(e.answered)
+}
+
+// No media tells its ingress that the source is paused, so it is asked.
 func TestStateDoesNotGoBackToAPausedSourceWithNoMedia(t *testing.T) {
-	knownbug.Always(t, `the viewer has "version 1"`)
 	m := pair(t)
 	main, backup := m.encode("in1", "news", "main", 0, nil), m.encode("in2", "news", "backup", 100, nil)
 	s := m.watch("edge", "news", catalog.Track)
@@ -194,6 +200,20 @@ func TestStateDoesNotGoBackToAPausedSourceWithNoMedia(t *testing.T) {
 	m.run(2 * time.Second)
 	main.leave(false)
 	if m.run(5 * time.Second); s.text() != "version 2" {
+		t.Errorf("the viewer has %q", s.text())
+	}
+}
+
+func TestARunningStandbyWithNoMediaTakesOverTheState(t *testing.T) {
+	m := pair(t)
+	main, backup := m.encode("in1", "news", "main", 0, nil), m.encode("in2", "news", "backup", 100, nil)
+	s := m.watch("edge", "news", catalog.Track)
+	m.run(time.Second)
+	backup.state("+1 .1")
+	main.state("+1 .1 _ _ +2 .2 _ _")
+	m.run(2 * time.Second)
+	main.leave(false)
+	if m.run(100 * time.Millisecond); s.text() != "version 1" {
 		t.Errorf("the viewer has %q", s.text())
 	}
 }

@@ -9,6 +9,7 @@ So did a viewer who moved to an edge that was cut off, and one whose edge lost t
 so it knew neither which of two was the older nor whether a source was still running.
 
 **Fix.** The ingress supplies both facts. It dates a state group by its arrival, and reports on a state track that the source's media has gone silent.
+A source with no continuous media is pinged instead, and is silent once it leaves a ping unanswered for 0.75 s. That works for stock publishers too: on QUIC the ping is an empty datagram, and on QMux draft 00 a WebSocket ping.
 
 - A catalog that is older than any part of the one in force waits until its source is seen to have been running since, or supplies media.
 - One connection's catalogs are served only in rising order, whichever path brings them.
@@ -20,9 +21,8 @@ Holding it until its source supplied media did nothing where no media was watche
 Holding back an edge's first catalog from everybody left joiners with none while the last source's video was stalled.
 
 **Tests.** `TestStateDoesNotGoBack*`, `TestAnEdgeDoesNotStartOnTheStateOfAPausedSource` and `TestARunningStandbysStateFollowsAtOnce` in `internal/core`;
-`TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`.
+`TestAMoverTakesNoStateFromARelayThatIsCutOff` and `TestAMoverTakesNoStateFromARelayThatHasNoSource` in `client`;
+`TestASourceThatIsPausedLeavesAPingUnanswered` in `internal/session`. With real @moq/net publishers of a catalog alone, on both QMux drafts, a viewer kept the newer catalog while the standby was stopped.
 
 **Cost.** A flag in `Progress`, in protocol version 4. A failover within 1.5 s of a change delays the standby's older catalog by the rest of that time.
-
-**Still open.** A source that sends no media is never seen to be paused, so a channel of state tracks alone can still go back (`TestStateDoesNotGoBackToAPausedSourceWithNoMedia`).
-Our library's probes could supply that fact; it was not tried. A stock publisher sends none.
+The session of a source with state and no continuous media gets four pings a second. A browser may answer them for a page that it has frozen.

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // A state track rests, so its own silence says nothing. Its reports tell of the silence of its source's media,
-// by which an edge knows that the source may have missed a change.
+// by which an edge knows that the source may have missed a change. A source with no such media is asked instead.
 
 const (
 	// catchUp is how long a source that has woken gets to send the changes that it had waiting.
@@ -29,7 +30,7 @@ type silence struct {
 func (t *Table) listen(now time.Time) {
 	var changed []*Source
 	for _, s := range t.sources {
-		if s.stopped(now) {
+		if s.stopped(now) || s.unresponsive(now) {
 			s.until = now.Add(catchUp)
 		}
 		if silent := now.Before(s.until); silent != s.silent {
@@ -55,11 +56,32 @@ func (s *Source) stopped(now time.Time) bool {
 		return false
 	}
 	for _, k := range s.table.tracks[s.key] {
-		r := &k.report
-		continuous := r.Steady || r.Gap > 0 && r.Gap < wire.SilentAfter
-		if continuous && r.State == wire.Live && !k.feed.HoldsState() && quiet > 2*cmp.Or(r.Gap, r.Period) {
+		if k.continuous() && quiet > 2*cmp.Or(k.report.Gap, k.report.Period) {
 			return true
 		}
 	}
 	return false
+}
+
+// continuous reports whether the track is live media that does not rest.
+func (k *track) continuous() bool {
+	r := &k.report
+	return (r.Steady || r.Gap > 0 && r.Gap < wire.SilentAfter) && r.State == wire.Live && !k.feed.HoldsState()
+}
+
+// unresponsive asks a source that has state, and no media to show that it is running. It reports whether no answer comes.
+func (s *Source) unresponsive(now time.Time) bool {
+	pinger, ok := s.puller.(port.Pinger)
+	if !ok || now.Sub(s.heard) < listenEvery {
+		return false
+	}
+	hasState := false
+	for _, k := range s.table.tracks[s.key] {
+		if k.continuous() {
+			return false
+		}
+		hasState = hasState || k.feed.HoldsState() && k.report.State == wire.Live
+	}
+	// A question may wait for one round before it is asked.
+	return hasState && pinger.Ping() >= wire.SilentAfter-listenEvery
 }

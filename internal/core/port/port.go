@@ -50,6 +50,12 @@ type Yielder interface {
 	Yields() bool
 }
 
+// Pinger is a Puller that can ask whether its source's process runs.
+type Pinger interface {
+	// Ping asks, unless a question is open, and returns how long that has gone unanswered.
+	Ping() (unanswered time.Duration)
+}
+
 // ErrNameInUse refuses a source that yields.
 var ErrNameInUse = errors.New("another source has this name at the relay")
 

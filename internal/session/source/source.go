@@ -60,6 +60,8 @@ type Session struct {
 	starved atomic.Bool   // and that has to wait
 	library atomic.Bool
 
+	question question
+
 	published atomic.Int32 // the length of channels
 
 	// The core takes mu with its own lock held, so it is never held in a call to the core.

@@ -100,6 +100,9 @@ type Session interface {
 	// read that far. On QUIC, where a reset takes bytes back, and on QMux draft 00,
 	// which has no way to ask, it always has.
 	Mark() (passed func() bool)
+	// Ping asks for a sign that the peer's process runs, and answered reports whether anything
+	// has come from it since. A QUIC peer that takes no datagrams cannot be asked, and passes.
+	Ping() (answered func() bool)
 
 	// Close ends the session and all its streams, and does not wait for the peer.
 	// Data that the peer has not yet read may be lost.

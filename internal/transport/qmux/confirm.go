@@ -1,6 +1,8 @@
 package qmux
 
 import (
+	"github.com/gobwas/ws"
+
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
@@ -26,6 +28,26 @@ func (s *Session) Mark() (passed func() bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.pongs >= pings
+	}
+}
+
+// Ping implements mux.Session. Draft 00 is spoken only on WebSocket, which has a ping of its own.
+func (s *Session) Ping() (answered func() bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		if s.framing.websocket && s.limits.Idle == 0 {
+			s.queueRaw(ws.OpPing, nil)
+		} else {
+			s.queuePing()
+		}
+		s.flush()
+	}
+	before := s.received
+	return func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.received > before
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Session) readRecord() bool {
 		err error
 	)
 	if s.framing.websocket {
-		buf, n, err = s.framing.readMessage(s.pinged)
+		buf, n, err = s.framing.readMessage(s.control)
 	} else {
 		buf, n, err = s.framing.readSized()
 	}
@@ -33,6 +33,7 @@ func (s *Session) readRecord() bool {
 	defer s.mu.Unlock()
 	if err == nil {
 		s.heard = true
+		s.received++
 		err = s.handleRecord(buf, n)
 	}
 	if err != nil {
@@ -68,10 +69,10 @@ func (s *Session) hangUp() {
 	_ = s.sock.Close()
 }
 
-func (s *Session) pinged(payload []byte) {
+func (s *Session) control(op ws.OpCode, payload []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.err == nil {
+	if s.received++; s.err == nil && op == ws.OpPing {
 		s.heard = true
 		s.queueRaw(ws.OpPong, payload)
 		s.flush()

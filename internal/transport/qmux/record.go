@@ -59,9 +59,9 @@ func oversized(size uint64) error {
 	return violation{fmt.Errorf("a record of %d bytes exceeds the limit of %d", size, maxRecord)}
 }
 
-// readMessage reads a record that is a WebSocket message, and calls pinged for
-// each WebSocket ping on the way.
-func (f *framing) readMessage(pinged func(payload []byte)) (buf *buffer, n int, err error) {
+// readMessage reads a record that is a WebSocket message, and calls control for
+// each WebSocket ping or pong on the way.
+func (f *framing) readMessage(control func(op ws.OpCode, payload []byte)) (buf *buffer, n int, err error) {
 	state := ws.StateServerSide
 	if f.client {
 		state = ws.StateClientSide
@@ -98,8 +98,8 @@ func (f *framing) readMessage(pinged func(payload []byte)) (buf *buffer, n int, 
 		if h.Masked {
 			ws.Cipher(payload, h.Mask, 0)
 		}
-		if h.OpCode == ws.OpPing {
-			pinged(payload)
+		if h.OpCode.IsControl() {
+			control(h.OpCode, payload)
 		} else if h.OpCode.IsData() && h.Fin {
 			return buf, n, nil
 		}

@@ -111,6 +111,7 @@ type Session struct {
 	heard, spoke bool   // since the last tick
 	silent, mute int    // whole ticks since the peer was heard, and since this end spoke
 	pings, pongs uint64 // how many were sent, and how many of those answered
+	received     uint64 // records, and WebSocket pings and pongs
 	bulkAfter    uint64 // how many had been sent before the latest bytes of a large write
 	finsWaiting  int    // streams for whose FINs large writes wait
 }

@@ -52,6 +52,13 @@ func (s *session) Progress() mux.Progress {
 // Mark has nothing to wait for: a reset takes a stream's bytes back.
 func (s *session) Mark() func() bool { return func() bool { return true } }
 
+// ping sends an empty datagram, which the peer acknowledges and drops. The library has no call for a PING frame.
+func (s *session) ping(send func([]byte) error) func() bool {
+	before := s.Progress().Answered
+	asked := send(nil) == nil
+	return func() bool { return !asked || s.Progress().Answered > before }
+}
+
 // end records that the library reported the session's end as err, and returns
 // the first reason that was recorded.
 func (s *session) end(err error) error {
@@ -164,6 +171,8 @@ func (s *raw) OpenBidi(ctx context.Context) (mux.Stream, error) {
 	return newStream(&s.session, str), nil
 }
 
+func (s *raw) Ping() func() bool { return s.ping(s.conn.SendDatagram) }
+
 func (s *raw) Close(code mux.Code, reason string) {
 	s.cancel(&mux.SessionError{Code: code, Reason: reason})
 	_ = s.conn.CloseWithError(quic.ApplicationErrorCode(code), reason)
@@ -195,6 +204,8 @@ func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info) mux.Session {
 
 // H3NoError is the code with which an HTTP/3 connection closes normally.
 const H3NoError quic.ApplicationErrorCode = 0x100
+
+func (s *web) Ping() func() bool { return s.ping(s.wt.SendDatagram) }
 
 func (s *web) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 	go acceptAll(s.wt.AcceptUniStream, func(str *webtransport.ReceiveStream) { uni(newReceiver(&s.session, str)) })
