@@ -137,9 +137,11 @@ func (c *countedHTTP2) owe(replies int) {
 }
 
 func (c *countedHTTP2) Write(p []byte) (int, error) {
-	const largestReply = 17
+	// What a client sends to open its windows is under one byte in creditEvery. A ping earns far less than it took.
+	const largestReply, creditEvery = 17, 32
 	n, err := c.Conn.Write(p)
 	c.owe(-n / largestReply)
+	c.account.Earn(n / creditEvery)
 	return n, err
 }
 
@@ -181,6 +183,9 @@ func (h *httpServer) route(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// earnedByRequest, with its own size, lets a request that is allowed pay for a few more, so that a cache is never paced.
+const earnedByRequest = 4 << 10
+
 // serveRequest counts a request until its answer has left, since a client may take none of it.
 func (h *httpServer) serveRequest(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(httpConnKey{}).(*httpConn)
@@ -197,7 +202,11 @@ func (h *httpServer) serveRequest(w http.ResponseWriter, r *http.Request) {
 	defer c.account.Add(-cost)
 	done := func() {}
 	defer func() { done() }()
-	h.cfg.Handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), allowKey{}, func() { done = c.allow() })))
+	allow := func() {
+		done = c.allow()
+		c.account.Earn(earnedByRequest + int(cost-requestCost))
+	}
+	h.cfg.Handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), allowKey{}, allow)))
 	if r.ProtoMajor == 2 {
 		answer := http.NewResponseController(w)
 		_ = answer.SetWriteDeadline(time.Now().Add(tailTimeout))

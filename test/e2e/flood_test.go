@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/clients/synthetic"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -450,7 +449,6 @@ func TestFloodOfViewersPingsKeepsNoViewerOut(t *testing.T) {
 	if *everyFlood == 0 {
 		t.Skip("it needs -floods")
 	}
-	knownbug.Sometimes(t, "too busy") // with many cores, eight connections are too few
 	o := operateIn1GiB(t, "public: [free]", "a,b")
 	token := o.run("token", "--publish", "/", "--watch", "/")
 	o.publish("news/one", "main", 0, o.reach(token, "a"))

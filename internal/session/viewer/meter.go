@@ -99,6 +99,7 @@ func (m *meter) read(ctx context.Context, spent time.Duration, cpu func() time.D
 // It may be the one that opens a group, and may be of the viewer's first.
 func (m *meter) send(session transport.Session, size, prepaid int, opens, first bool) room.Write {
 	m.begun.Add(int64(size))
+	transport.AccountOf(session).Wrote(size)
 	w := room.Write{Bits: 8 * float64(size)}
 	if w.Work = w.Bits * weight(session.Kind()); opens {
 		w.Work = room.Work(w.Bits, weight(session.Kind()))

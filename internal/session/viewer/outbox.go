@@ -45,6 +45,7 @@ func (o *outbox) flush() {
 		b := o.pending
 		o.pending, o.spare = o.spare, nil
 		o.mu.Unlock()
+		transport.AccountOf(o.session).Wrote(len(b))
 		_ = o.stream.SetWriteDeadline(time.Now().Add(patience))
 		_, err := o.stream.Write(b)
 		if isTimeout(err) {

@@ -32,8 +32,10 @@ type Account struct {
 	holder atomic.Pointer[Holder]
 	// served is its place in the order of first answers, or 0.
 	served atomic.Uint64
-	// allowance is nil unless it is an open stranger.
-	allowance atomic.Pointer[rate.Limiter]
+	// See pace.go. shared is nil unless it is open and paced.
+	allowance *rate.Limiter
+	shared    atomic.Pointer[rate.Limiter]
+	earned    atomic.Int64
 
 	mu           sync.Mutex
 	pool         *pool
@@ -128,6 +130,7 @@ func (a *Account) Move(class Class) {
 	a.change(func() {
 		a.ledger.mu.Lock()
 		defer a.ledger.mu.Unlock()
+		a.pace(a.pool, class)
 		a.leavePool()
 		a.pool = &a.ledger.pools[class]
 		a.entry, a.read = a.pool.accounts.PushBack(a), 0
@@ -142,7 +145,6 @@ func (a *Account) leavePool() {
 	if a.pool != nil {
 		a.pool.accounts.Remove(a.entry)
 		a.pool.total.Add(-a.counted)
-		a.allowance.Store(nil)
 	}
 	a.counted, a.countedSoFar = 0, 0
 }
@@ -198,6 +200,7 @@ func (a *Account) close(from *pool) bool {
 		return false
 	}
 	a.closed = true
+	a.shared.Store(nil)
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
 	a.leavePool()

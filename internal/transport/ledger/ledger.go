@@ -43,7 +43,7 @@ type Ledger struct {
 	evicted atomic.Uint64
 	served  atomic.Uint64 // see Account.Served
 	// See pace.go.
-	shared, requests *rate.Limiter
+	strangers, viewers, requests *rate.Limiter
 
 	mu sync.Mutex // taken after an Account's; guards the lists
 	// These are of idler, oldest first. Sessions that have been let in are apart, since they may be waiting for a channel.
@@ -67,7 +67,7 @@ type idler struct {
 
 // New returns the ledger of a process that may use so many bytes.
 func New(memory int64) *Ledger {
-	l := &Ledger{memory: memory, shared: perCore(sharedPerCore), requests: perCore(requestsPerCore)}
+	l := &Ledger{memory: memory, strangers: perCore(sharedPerCore), viewers: perCore(sharedPerCore), requests: perCore(requestsPerCore)}
 	for class, divisor := range divisors {
 		l.pools[class].limit = memory / divisor
 	}
@@ -90,8 +90,7 @@ func (l *Ledger) Open(cost int64, abort func()) *Account {
 	if l == nil {
 		return nil
 	}
-	a := &Account{ledger: l, abort: abort, own: cost}
-	a.allowance.Store(rate.NewLimiter(ownPerSecond, ownBurst))
+	a := &Account{ledger: l, abort: abort, own: cost, allowance: rate.NewLimiter(ownPerSecond, ownBurst)}
 	a.Move(Stranger)
 	return a
 }

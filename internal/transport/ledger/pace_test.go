@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,17 +41,49 @@ func TestStrangersShareOneAllowanceAndEachHasASmallOne(t *testing.T) {
 	})
 }
 
-func TestOnlyAnOpenStrangerWaits(t *testing.T) {
+func TestSourcesAndClosedConnectionsNeverWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := open(ledger.New(memory), 2)
 		exhaust(all[0])
 		exhaust(all[1])
-		all[0].Move(ledger.Viewer)
+		all[0].Move(ledger.Source)
+		all[0].Move(ledger.Viewer) // a second session on its connection
 		all[1].Close()
 		for i, c := range all {
 			if c.Paced() || !c.Take(ledger.MaxStep) {
 				t.Errorf("connection %d is still paced", i)
 			}
+		}
+	})
+}
+
+func TestViewersArePacedBeyondWhatTheyEarn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := open(ledger.New(memory), 4)
+		stranger, hog, watcher, newcomer := all[0], all[1], all[2], all[3]
+		hog.Move(ledger.Viewer)
+		watcher.Move(ledger.Viewer)
+		taken := 0
+		for range 100 {
+			taken += exhaust(hog)
+			hog.Move(ledger.Viewer) // as after each HTTP request
+			// A second of 3 Mbit/s and of 50 small groups, with each packet acknowledged.
+			for _, size := range append(slices.Repeat([]int{200}, 50), 375_000) {
+				watcher.Wrote(size)
+				for range 1 + size/1200 {
+					if !watcher.Take(80) {
+						t.Fatal("a viewer's acknowledgement was held up")
+					}
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		if most := 100 * (runtime.GOMAXPROCS(0)*128 + 2) << 10; taken > most {
+			t.Errorf("the hog got %d bytes in; want under %d", taken, most)
+		}
+		exhaust(hog)
+		if newcomer.Move(ledger.Viewer); exhaust(newcomer) < 256*150 || exhaust(stranger) < 128<<10 {
+			t.Error("the hog took the room of a viewer of 256 tracks, or of the strangers")
 		}
 	})
 }
@@ -67,6 +100,7 @@ func TestLargeConnectionsRequestsArePacedOnlyWhileTheirClassGivesWay(t *testing.
 		paced := func(c *conn) bool {
 			began := time.Now()
 			for range 400 * runtime.GOMAXPROCS(0) {
+				c.Earn(1 << 10)
 				c.AwaitRequest()
 			}
 			return time.Since(began) > 0

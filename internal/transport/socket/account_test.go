@@ -39,11 +39,11 @@ func TestRepliesThatAreNotTakenAreCounted(t *testing.T) {
 	})
 }
 
-func TestAStrangerIsReadAtAPace(t *testing.T) {
-	for class, paced := range map[ledger.Class]bool{ledger.Stranger: true, ledger.Viewer: false} {
+func TestStrangersAndViewersAreReadAtAPace(t *testing.T) {
+	for class, paced := range map[ledger.Class]bool{ledger.Stranger: true, ledger.Viewer: true, ledger.Source: false} {
 		synctest.Test(t, func(t *testing.T) {
 			c, far := piped(t, ledger.New(1<<30))
-			if !paced {
+			if class != ledger.Stranger {
 				c.Account.Move(class)
 			}
 			go func() {
