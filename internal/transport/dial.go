@@ -15,6 +15,7 @@ import (
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/transport/mux"
@@ -71,6 +72,7 @@ type Dialer struct {
 	mu     sync.Mutex
 	shared []*quic.Transport
 	next   int
+	knocks singleflight.Group
 }
 
 // target is what one call of Dial connects to.
@@ -258,13 +260,19 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	if d.RankFinishes {
 		conf.Tracer = quicmux.RankFinishes
 	}
-	addrs, err := resolve(ctx, t.addr)
-	if err != nil {
-		return nil, err
+	dial := func() (*quic.Conn, error) {
+		addrs, err := resolve(ctx, t.addr)
+		if err != nil {
+			return nil, err
+		}
+		return dialFirst(ctx, addrs, func(ctx context.Context, addr net.Addr) (*quic.Conn, error) {
+			return d.dialAddr(ctx, addr, t.tls, conf)
+		})
 	}
-	return dialFirst(ctx, addrs, func(ctx context.Context, addr net.Addr) (*quic.Conn, error) {
-		return d.dialAddr(ctx, addr, t.tls, conf)
-	})
+	if t.purpose.watches() {
+		return d.dialWhenThere(ctx, t.addr, dial)
+	}
+	return dial()
 }
 
 func (d *Dialer) dialAddr(ctx context.Context, addr net.Addr, secure *tls.Config, conf *quic.Config) (*quic.Conn, error) {

@@ -2,12 +2,17 @@
 
 **Found by** a tester of crowded relays.
 
-**How it showed.** The only relay of 12,000 viewers lost power for 20 s, and the last viewer was back 13 s after it. **It is still open on QUIC and WebTransport**, and for a browser whose packets are dropped.
+**How it showed.** The only relay of 12,000 viewers lost power for 20 s, and the last viewer was back 13 s after it. **It is still open for browsers** whose packets are dropped.
 
 **Cause.** A crowd's dials are spaced by a millisecond for each viewer, and it closed its silent connections in between.
 
-**Fix.** A crowd keeps a silent connection or dial until another replaces it. A relay that resets one, or whose port is closed, is owed a dial outside the spacing. In Go, a TCP connection that does not open is begun afresh within the same dial. Capping the wait at 3 s fails `TestADarkCrowdDialsNoFasterThanItsSiteCanAnswer`, the guard against [the collapse](../site.md#the-collapse). QUIC ends whatever has had no answer for some seconds, and an unanswered first packet looks the same from a dead relay and a swamped one, so repeating it would be that cap again.
+**Fix.** A crowd keeps a silent connection or dial until another replaces it. A relay that resets one, or whose port is closed, is owed a dial outside the spacing. In Go, a TCP connection that does not open is begun afresh within the same dial. Capping the wait at 3 s fails `TestADarkCrowdDialsNoFasterThanItsSiteCanAnswer`, the guard against [the collapse](../site.md#the-collapse).
 
-**Test.** `TestACrowdFindsARelayThatWakes` and `TestACrowdFindsARelayThatRestarts` in `internal/clients/move`, and `TestADialThatNeverOpensGoesOnUntilThePathHeals` in `client`. `TestACrowdOnQUICFindsARelayThatWakes` is expected to fail.
+QUIC ends whatever has had no answer for some seconds, and an unanswered first packet looks the same from a dead relay and a swamped one, so repeating it would be that cap again.
+So the Go library knocks, with a packet of an unknown version that any QUIC server answers without state (`transport/knock.go`). If the relay does not answer that either, the dial goes on knocking, and shakes hands once more on its return.
+A browser can send no such packet: every dial that it has is a whole handshake if it arrives.
 
-**Cost.** A dark viewer holds up to eight connections, and a site that wakes at once has that many handshakes to finish for it.
+**Test.** `TestACrowdFindsARelayThatWakes` and `TestACrowdFindsARelayThatRestarts` in `internal/clients/move`, and `TestADialThatNeverOpensGoesOnUntilThePathHeals` in `client`. On QUIC, `TestAViewersDialOnQUICWaitsForARelayThatIsAbsent` and `TestAViewersDialOnQUICIsNotRepeatedAtARelayThatIsOnlySwamped` in `internal/transport`, and `TestACrowdOnQUICFindsARelayThatWakes`.
+`TestACrowdOfBrowsersFindsARelayThatWakes`, in which dials end too, is expected to fail.
+
+**Cost.** A dark viewer holds up to eight connections, and a site that wakes at once has that many handshakes to finish for it. On QUIC each sends an absent relay 1,200 bytes a second.

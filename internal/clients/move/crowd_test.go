@@ -129,18 +129,29 @@ func TestACrowdFindsARelayThatRestarts(t *testing.T) {
 	})
 }
 
-// QUIC ends a connection or a dial that has had no answer for some seconds, so none can wait for the relay.
-func TestACrowdOnQUICFindsARelayThatWakes(t *testing.T) {
-	knownbug.Always(t, `\d+ viewers, after \d+ ms: took`)
+// expectReturnOnQUIC has the connections that match end when they have had no answer for some seconds.
+func expectReturnOnQUIC(t *testing.T, name string, ends func(*conn) bool) {
+	t.Helper()
 	seen := map[*conn]move.Time{}
-	expectReturn(t, "", func(w *world) {
+	expectReturn(t, name, func(w *world) {
 		w.drop(move.Silent, func(c *conn) bool {
 			if seen[c] == 0 {
 				seen[c] = w.now
 			}
-			return w.now-seen[c] > 5000
+			return ends(c) && w.now-seen[c] > 5000
 		})
 	}, func(w *world) { w.relay("a").thaw = 0 })
+}
+
+// The Go library's dials wait for a relay that is absent.
+func TestACrowdOnQUICFindsARelayThatWakes(t *testing.T) {
+	expectReturnOnQUIC(t, "wakes-on-quic", func(c *conn) bool { return c.up })
+}
+
+// A browser ends its dials too, so none can wait for the relay.
+func TestACrowdOfBrowsersFindsARelayThatWakes(t *testing.T) {
+	knownbug.Always(t, `\d+ viewers, after \d+ ms: took`)
+	expectReturnOnQUIC(t, "", func(*conn) bool { return true })
 }
 
 func TestAViewerThatWasWatchingIsBackSoonAfterALongOverload(t *testing.T) {
