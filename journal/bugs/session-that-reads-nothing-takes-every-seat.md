@@ -8,12 +8,14 @@
 
 **Fix.** A seat is unread until a group has been finished, and again when one is given up. A session with 24 Mbit/s of unread seats gets more only while three quarters of the room are free.
 A subscription that has taken no group for 9.5 s must ask again, under the same rule (`viewer/unread.go`). The same session then left 78% of the room free.
+Many sessions could still hold 24 Mbit/s each for good. So on a nearly full relay, a seat in which no group has been taken for 2.75 s, and two have been lost, is taken back.
 
-**Tests.** `TestASessionThatReadsNothingKeepsNobodyOut` and `TestASessionThatStopsReadingLosesItsSeats`, in `internal/session/viewer`. `TestAWallOfScreensGetsIntoARelayThatIsHalfFull` is ordinary use.
+**Tests.** `TestASessionThatReadsNothingKeepsNobodyOut`, `TestManySessionsThatReadNothingKeepNobodyOut` and `TestASessionThatStopsReadingLosesItsSeats`, in `internal/session/viewer`. `TestAWallOfScreensGetsIntoARelayThatIsHalfFull` and `TestAFullRelayKeepsAViewerWhoseLineStalls` are ordinary use.
 
-**Cost.** On a loaded relay, a session that asks for dozens of video tracks at once gets them about eight at a time.
+**Cost.** On a loaded relay, a session that asks for dozens of video tracks at once gets them about eight at a time. A viewer whose line carries no group may be told `overloaded` by a nearly full one.
 
-**Limits.** Many sessions each hold their 24 Mbit/s, since nothing limits one address or one token. That is open, and `TestManySessionsThatReadNothingKeepNobodyOut` is marked as expected to fail.
+**Limits.** Sessions that ask afresh every few seconds still take every seat. That is open, and `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` is marked as expected to fail.
+No rule on reading can stop it. Until its first group is due, such a session looks the same as a mover on a slow line, whose seat P2 forbids giving away. It takes a limit on one address or one token, and an audience may share both.
 A bound on all unread seats together would let the same sessions keep everybody out more cheaply, since a newcomer has read nothing either. Taking seats from the oldest only makes them dial again. One that has read, and then leaves even its notices unread, can keep its seats until it is closed for that after 60 s.
 
 **Not built.** Two subscriptions to a track for each session: 256 different tracks would do the same harm, and a wall of screens may show one thrice.

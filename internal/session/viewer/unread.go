@@ -1,6 +1,10 @@
 package viewer
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+)
 
 // A seat costs a client nothing until it reads. So a session is given many only as it shows that it
 // takes their groups, and loses those whose groups it has stopped taking.
@@ -11,6 +15,8 @@ const (
 	maxUnread = 24e6
 	// ampleRoom is the share of the room above which nobody waits for that.
 	ampleRoom = 0.75
+	// scantRoom is the share below which a seat that has never been read is taken back.
+	scantRoom = 0.1
 	// unreadPatience is how long it waits, which leaves time for a signal.
 	unreadPatience = 6 * time.Second
 )
@@ -39,13 +45,20 @@ func (s *subscription) waitsForAGroup(v *view) bool {
 	return !ready && s.viewer.unread.Load() >= maxUnread/2 && s.viewer.hub.Room() <= ampleRoom
 }
 
-// noteUnread follows a group that was given up. One who has long taken none must ask for its seat again.
+// noteUnread follows a group that was given up. One who has long taken none must ask for its seat again,
+// and one who has taken none in its seat, in the time that a move may take, gives way to newcomers.
 func (s *subscription) noteUnread(v *view) {
 	if !s.admitted {
 		return
 	}
 	s.countUnread(v.rate)
-	if s.cursor.failures > 2 && time.Since(s.served) > signalLimit && !s.relayStarved() {
+	switch {
+	case s.cursor.failures < 2 || s.relayStarved():
+	case !s.served.After(s.admittedAt) && time.Since(s.admittedAt) > room.ResumeWithin && s.viewer.hub.Room() < scantRoom:
+		s.leave()
+		s.roomBy = time.Now()
+		s.refuse()
+	case s.cursor.failures > 2 && time.Since(s.served) > signalLimit:
 		s.leave()
 		s.firstAsked = time.Time{}
 	}

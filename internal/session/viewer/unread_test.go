@@ -47,21 +47,60 @@ func TestASessionThatReadsNothingKeepsNobodyOut(t *testing.T) {
 	}
 }
 
+// takeEverySeat has so many sessions ask for seats that they fill the relay, and read nothing.
+func (r *rig) takeEverySeat() {
+	for range 30 {
+		idle := r.connectAs(0, viewer.Config{Mover: true, Ahead: true})
+		idle.stopped.Store(true)
+		idle.ask(1, 8, lite.Terms{})
+	}
+}
+
 func TestManySessionsThatReadNothingKeepNobodyOut(t *testing.T) {
-	knownbug.Always(t, `a newcomer had \[\], and then "overloaded"`)
 	inRig(t, viewer.Options{Capacity: 200 * bitrate}, func(r *rig) {
 		sink := r.sink("video")
 		play(sink, 0, 1)
-		for range 30 {
-			idle := r.connectAs(0, viewer.Config{Mover: true, Ahead: true})
-			idle.stopped.Store(true)
-			idle.ask(1, 8, lite.Terms{})
-		}
+		r.takeEverySeat()
 		play(sink, 2, 3)
 		other := r.connect(0, false)
 		control := other.subscribe("video", lite.Terms{})
 		if play(sink, 4, 5); control.ending() != "" {
 			r.Errorf("a newcomer had %v, and then %q", other.finished(0), control.ending())
+		}
+	})
+}
+
+func TestSessionsThatKeepComingAndReadNothingKeepNobodyOut(t *testing.T) {
+	knownbug.Always(t, `a newcomer had \[\], and then "overloaded"`)
+	inRig(t, viewer.Options{Capacity: 200 * bitrate}, func(r *rig) {
+		sink := r.sink("video")
+		for seq := range media.Seq(4) {
+			play(sink, seq, seq)
+			sleep(10 * ms)
+			r.takeEverySeat()
+		}
+		sleep(10 * ms)
+		other := r.connect(0, false)
+		control := other.subscribe("video", lite.Terms{})
+		if play(sink, 4, 5); control.ending() != "" {
+			r.Errorf("a newcomer had %v, and then %q", other.finished(0), control.ending())
+		}
+	})
+}
+
+func TestAFullRelayKeepsAViewerWhoseLineStalls(t *testing.T) {
+	inRig(t, viewer.Options{Capacity: 50 * bitrate}, func(r *rig) {
+		sink, c := r.sink("video"), r.connectAs(0, viewer.Config{Ahead: true})
+		c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 1000, Path: lite.NoticePath, Track: lite.NoticeTrack})
+		control := c.subscribe("video", lite.Terms{})
+		play(sink, 0, 1)
+		for range 45 {
+			r.connectAs(0, viewer.Config{Mover: true}).subscribe("video", lite.Terms{})
+		}
+		c.stopped.Store(true)
+		play(sink, 2, 4)
+		if sleep(100 * ms); r.hub.Room() > 0 || control.ending() != "" {
+			r.Errorf("with %.2f of the room left it got %q", r.hub.Room(), control.ending())
 		}
 	})
 }
