@@ -18,9 +18,9 @@
 
 **Fix.** The doubt stays, and the move fits inside it. Both libraries time a group's way down the line (`move/haste.go`).
 A viewer whose move is slow asks for a sign of life once a group, or twice if the move must begin before the group is due, and its patience ends when a move would be too late. A second relay is not asked while the first one's copy may be on its way.
-The relay spends no round trip on a mover's first group for the doubt's sake, or to time its line.
+The relay spends no round trip on a mover's first group for the doubt's sake, or to time its line. A viewer that now arrived before the group was due had its line timed in slow start, and its ends held for up to 1.6 s.
 
-**Tests.** `haste_test.go` in `internal/clients/move`, whose traces the browser library answers too; `TestDoubtDoesNotHoldUpAMoversFirstGroup` and `TestAMoversOverdueGroupWaitsForNoRoundTrip` in `internal/session/viewer`;
+**Tests.** `haste_test.go` in `internal/clients/move`, whose traces the browser library answers too; `TestDoubtDoesNotHoldUpAMoversFirstGroup`, `TestAMoversOverdueGroupWaitsForNoRoundTrip` and `TestAMoversLineIsNotTimedByItsFirstBatch` in `internal/session/viewer`;
 and `go test ./test/e2e -v -run TestDrillAViewerOnAModestLineMovesInTime/lossy-move -lines`.
 
 **Cost.** One or two questions and answers for each group, from each viewer on a long or narrow line. A crowd on such lines was run only in the policy's model, so what that takes of a full relay's cores is not measured.

@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -117,9 +116,8 @@ func (s *subscription) sendBatch(v *view) (more bool) {
 	}
 	how := leaveOpen
 	// A line that seems slow is timed again with each group, since a crowd may have slowed its first batches.
-	// A mover whose group is due already has no time for that.
-	overdue := s.resumesWith(o.seq) && time.Since(o.born) > cmp.Or(v.period, usualPeriod)
-	if s.holdsEnds && !overdue && (s.timings < lineTimings || c.stream == nil && s.line > slowLine/2 && o.cutAt.IsZero()) {
+	// A mover's first has no time for that, and its connection is still starting slowly.
+	if s.holdsEnds && !s.resumesWith(o.seq) && (s.timings < lineTimings || c.stream == nil && s.line > slowLine/2 && o.cutAt.IsZero()) {
 		how = leaveOpenConfirmed
 	}
 	c.attempt = o.attempt

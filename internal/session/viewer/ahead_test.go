@@ -350,3 +350,22 @@ func TestAMoversOverdueGroupWaitsForNoRoundTrip(t *testing.T) {
 		c.expect("1:fin@4.6s")
 	})
 }
+
+// The first bytes of a connection are slow. A line that was timed by them would have every end held for long.
+func TestAMoversLineIsNotTimedByItsFirstBatch(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sinkWith("video", period), r.connectAs(0, viewer.Config{Ahead: true})
+		r.connect(0, false).subscribe("video", lite.Terms{})
+		play(sink, 0, 0)
+		g := open(sink, 1, frames*3/4)
+		c.sluggish = 400 * ms
+		c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+		c.subscribe("video", lite.Terms{Start: lite.At(1)})
+		extend(sink, g, frames-len(g.Frames), period/frames)
+		sink.Deliver(g)
+		sleep(period)
+		if late := c.lateness(1); len(late) != 1 || late[0] > 500*ms {
+			r.Errorf("its first group was late by %v", late)
+		}
+	})
+}
