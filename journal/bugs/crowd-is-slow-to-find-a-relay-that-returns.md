@@ -2,7 +2,7 @@
 
 **Found by** a tester of crowded relays.
 
-**How it showed.** The only relay of 12,000 viewers lost power for 20 s, and the last viewer was back 13 s after it. **It is still open for browsers** whose packets are dropped.
+**How it showed.** The only relay of 12,000 viewers lost power for 20 s, and the last viewer was back 13 s after it. **It is still open** for browsers whose packets are dropped, and for a crowd as dense as that one.
 
 **Cause.** A crowd's dials are spaced by a millisecond for each viewer, and it closed its silent connections in between.
 
@@ -16,3 +16,6 @@ A browser can send no such packet: every dial that it has is a whole handshake i
 `TestACrowdOfBrowsersFindsARelayThatWakes`, in which dials end too, is expected to fail.
 
 **Cost.** A dark viewer holds up to eight connections, and a site that wakes at once has that many handshakes to finish for it. On QUIC each sends an absent relay 1,200 bytes a second.
+
+**Left open.** Those 12,000, with 36% on QUIC, now all dial within 2 s of the return. But their handshakes count for 17.6 s of a core, and the relay has four, so no policy has them all back within 3 s.
+It refuses those who would queue for over 2 s, and they wait out their spacing. In one run each, nearly all played 10 s after the return both with knocks and without, and 1,702 (void) and 2,209 breached P4.
