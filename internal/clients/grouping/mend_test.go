@@ -82,3 +82,13 @@ func TestTheRecipesTakeAnEncodersOwnPauseForNoLoss(t *testing.T) {
 		t.Errorf("groups %v were dropped", video.lacks(5))
 	}
 }
+
+// By default ffmpeg passes a picture on in pieces of 200 KiB, and would drop only the piece that is damaged.
+func TestTheRecipesPublishNoGroupThatLostPartOfALargePicture(t *testing.T) {
+	t.Parallel()
+	input := ffmpegtest.Output(t, "-f lavfi -i color=s=640x480:r=5,noise=alls=60"+sound+"-t 9"+x264+"-tune zerolatency -qp 4 -g 10 -c:a mp2 -output_ts_offset 1000 -muxdelay 0 -f mpegts -")
+	video := receiveTS(t, lose(input, func(n, part int) bool { return n == 20 && part == 1500 }), "COPY")[0]
+	if !slices.Equal(video.lacks(4), []uint64{2}) {
+		t.Errorf("groups %v were dropped, and the first keyframe has %d bytes", video.lacks(4), len(video.groups[0][0].Data))
+	}
+}
