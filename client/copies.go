@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 // A Publisher sends a second copy while it moves, and one to each side of a partition. This file keeps
@@ -38,11 +40,16 @@ func (u *uplink) rest(resting bool) {
 	u.load.rest(resting)
 }
 
-func (u *uplink) hearOfAudience(watched bool) {
-	if u.seeks = u.watched && !watched && len(u.forgone) > 0; u.seeks {
+func (u *uplink) hear(n lite.Notice) {
+	yes := n.Frames > 0
+	if n.Kind == lite.NoticePreceded {
+		u.preceded = yes
+		return
+	}
+	if u.seeks = u.watched && !yes && len(u.forgone) > 0; u.seeks {
 		u.forgone = nil // they may still have viewers
 	}
-	u.watched, u.unwatched = watched, !watched
+	u.watched, u.unwatched = yes, !yes
 }
 
 // reach is the number of relays on the uplink's side, with which the side's name begins.
@@ -65,15 +72,17 @@ func (k *keeper) sides() (sides []string) {
 // settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
 func (k *keeper) settleSides(now time.Time) {
 	if u := find(k.uplinks, func(u *uplink) bool { return u.hasSide() && u.works() }); u != nil && (k.current == nil || !k.current.works()) {
+		u.seeks = u.resting // the side that was served may have another relay
 		k.turnTo(u, now)
 	}
-	// A side that gains a viewer is served, unless that would take the channel from others.
+	// A side that gains a viewer is served, unless that would take the channel from others. Of a pair, the later source goes.
 	switch u := find(k.uplinks, func(u *uplink) bool { return u.resting && u.works() && u.watched }); {
-	case u == nil:
+	case u == nil, u.side == k.current.side: // the cut has healed
+	case u.preceded && k.current.preceded: // its partner may be resting there too, and about to leave
 	case now.Sub(u.confirmed) < askedWithin: // it had the viewer all along
 		k.forgoSide(u, now)
 	default:
-		k.leaveSide(u, k.current.unwatched && !u.isPreceded(), now)
+		k.leaveSide(u, (k.current.unwatched || k.current.preceded) && !u.preceded, now)
 	}
 	// The mesh changed while the current one was dialled, and its relay has not seen what the first has lost.
 	if c := k.current; c != nil && c.state == uplinkUp && now.Sub(c.confirmed) < linger {
@@ -138,9 +147,9 @@ func (k *keeper) forgoSide(u *uplink, now time.Time) {
 		turn = u.watched
 	}
 	if kept.dialled.After(u.dialled) {
-		turn = turn || kept.isPreceded()
+		turn = turn || kept.preceded
 	} else {
-		turn = turn && !u.isPreceded()
+		turn = turn && !u.preceded
 	}
 	k.leaveSide(u, turn, now)
 }
@@ -153,7 +162,7 @@ func (k *keeper) leaveSide(u *uplink, turn bool, now time.Time) {
 		k.turnTo(kept, now)
 	}
 	k.p.cfg.Logger.Warn("the line has no room for a copy to each side of the cut; leaving this one", "relay", withoutQuery(u.relay))
-	if kept.seeks, u.seeks = false, false; u.unwatched && !u.isPreceded() {
+	if kept.seeks, u.seeks = false, false; u.unwatched && (!u.preceded || kept.preceded) {
 		u.rest(true)
 		return
 	}
@@ -171,7 +180,7 @@ func (k *keeper) delivered() (at time.Time) {
 		if isolated && time.Since(received) < keepFor && !u.confirmed.IsZero() {
 			return time.Time{}
 		}
-		if !u.confirmed.IsZero() && received.Sub(u.confirmed) > keepFor { // before that it may have had a backlog
+		if !u.confirmed.IsZero() && !u.resting && received.Sub(u.confirmed) > keepFor { // before that it may have had a backlog
 			at = later(at, received.Add(-passedOn))
 		}
 	}

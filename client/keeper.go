@@ -100,8 +100,8 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		k.lighten(u, e.lag, now)
 		return
 	}
-	if e.state == uplinkAudience {
-		u.hearOfAudience(e.watched)
+	if e.state == uplinkTold {
+		u.hear(e.notice)
 		return
 	}
 	if e.side != u.side {

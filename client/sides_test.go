@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,6 +133,62 @@ func TestAPublisherOnANarrowUplinkFollowsTheViewersOfACut(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestAPublisherOnANarrowUplinkStaysWithItsViewersSideWhenItsRelayGoes(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"crash": func(w *world) { w.relays[0].crash() },
+		"pause": func(w *world) { w.relays[0].freeze(time.Minute) },
+		"drain": func(w *world) { go w.relays[0].server.Drain(w.ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 3, func(w *world) {
+				w.publishOverLine(1500)
+				w.relays[0].attend()
+				w.relays[1].attend()
+				w.until(10 * time.Second)
+				w.all(func(r *relay) { r.hub.SetSide("2-west", true) })
+				w.relays[2].hub.SetSide("3-east", false)
+				w.until(21 * time.Second)
+				fault(w)
+				if late := w.lateGroups(12, 18, w.relays[1]); len(late) > 0 {
+					t.Errorf("groups %v were late or lost", late)
+				}
+			})
+		})
+	}
+}
+
+// visited is a relay at which the publisher's partner came first, until it leaves.
+type visited struct {
+	*relay
+	left *atomic.Bool
+}
+
+func (v visited) Preceded(_, _ string) bool { return !v.left.Load() }
+
+// Both of a pair are on the smaller side with its viewers. The other keeps an idle connection to the larger too, or comes there later.
+func TestTheLaterOfAPairOnNarrowUplinksServesASideThatGainsAViewer(t *testing.T) {
+	for _, partnerFirst := range []bool{false, true} {
+		inWorld(t, 2, func(w *world) {
+			west, east, left := w.relays[0], w.relays[1], new(atomic.Bool)
+			left.Store(!partnerFirst)
+			west.server = session.NewServer(partnered{west}, west.hub, west, slog.New(slog.DiscardHandler))
+			east.server = session.NewServer(visited{east, left}, east.hub, east, slog.New(slog.DiscardHandler))
+			w.publishOverLine(1500)
+			west.attend()
+			w.until(10 * time.Second)
+			west.hub.SetSide("1-west", true)
+			east.hub.SetSide("2-east", false)
+			w.until(20 * time.Second)
+			east.attend()
+			w.until(23 * time.Second)
+			left.Store(true)
+			if late := w.lateGroups(14, 18, east); len(late) > 0 {
+				t.Errorf("partner first: %v; groups %v were late or lost", partnerFirst, late)
+			}
+		})
 	}
 }
 

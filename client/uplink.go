@@ -55,7 +55,6 @@ type uplink struct {
 	described map[*Track]bool // its info has been sent since it was last subscribed to
 	isolated  bool            // by its last answer, the relay is cut off from part of the mesh
 	reaches   string          // and this is its side
-	preceded  bool            // that side has a source of the channel that was there first
 	heard     time.Time       // its last notice
 	received  time.Time       // it has what was written until then
 	timing    bool            // the relay takes declarations
@@ -68,10 +67,11 @@ type uplink struct {
 	state     uplinkState
 	side      string
 	forgone   []string // other sides, for which the line has no room beside this one
-	watched   bool     // that side has a viewer, by the relay's word
+	preceded  bool     // that side has a source of the channel that was there first
+	watched   bool     // it has a viewer, by the relay's word
 	unwatched bool     // it has none. An older relay says neither.
 	resting   bool     // it is sent no media, and is kept only to tell of a viewer
-	seeks     bool     // its side has lost its viewers, so those that were forgone are dialled again
+	seeks     bool     // its side has no viewers, so other sides are dialled again
 	behindAt  time.Time
 	leaveBy   time.Time // set if it is sent only the groups that it has begun
 	since     time.Time
@@ -90,16 +90,16 @@ const (
 	uplinkFinished
 	uplinkNeedless // it would reach nobody that another does not
 	uplinkBehind   // an event only: its media or its probe is waiting for the line
-	uplinkAudience // likewise: the relay says whether the channel is watched
+	uplinkTold     // likewise: the relay says whether its side needs the channel
 )
 
 type uplinkEvent struct {
-	uplink  *uplink
-	state   uplinkState
-	side    string
-	lag     time.Duration
-	watched bool
-	err     error
+	uplink *uplink
+	state  uplinkState
+	side   string
+	lag    time.Duration
+	notice lite.Notice
+	err    error
 }
 
 var (
@@ -163,12 +163,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.mu.Lock()
 			u.heard = time.Now()
 			u.mu.Unlock()
-		case lite.NoticePreceded:
-			u.mu.Lock()
-			u.preceded = n.Frames > 0
-			u.mu.Unlock()
-		case lite.NoticeWatched:
-			u.tell(uplinkEvent{uplink: u, state: uplinkAudience, watched: n.Frames > 0})
+		case lite.NoticePreceded, lite.NoticeWatched:
+			u.tell(uplinkEvent{uplink: u, state: uplinkTold, notice: n})
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:
@@ -187,12 +183,6 @@ func (u *uplink) lastHeard() time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.heard
-}
-
-func (u *uplink) isPreceded() bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.preceded
 }
 
 func (u *uplink) supplying(delta int) {

@@ -9,9 +9,9 @@ The last release kept them playing, and darkened the other side.
 
 **Fix.** A relay tells a publisher whether its side wants the channel, and a side with viewers comes before one with none (`client/copies.go`).
 Viewers can join the other side later, and an ingress hears of them only while it has the source. So the publisher stays connected there, and sends no media.
-It turns to that side once only that side has viewers. A side that has viewers and is not served is left outright, so that they are told to move, and is dialled again if the served side loses its own.
+It turns to that side once only that side has viewers, or once both have if an earlier source serves its own. A side that has viewers and is not served is left outright, so that they are told to move, and is dialled again if the served side loses its own.
 
-**Tests.** `TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone`, `TestAPublisherOnANarrowUplinkFollowsTheViewersOfACut` and `TestAPublisherOnANarrowUplinkServesALargerSideThatIsSlowToAsk` in `client`;
+**Tests.** `TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone`, `TestAPublisherOnANarrowUplinkFollowsTheViewersOfACut` and the others of `sides_test.go` in `client`;
 `TestAnIngressKnowsWhetherItsSideWatchesASource` in `internal/core`.
 
 **Cost.** A notice, `watched`, for which the relay looks at each named source's feeds every 3 s. The side that gets no media shows the source as stalled, and its first viewer can wait 7 s for a group.
