@@ -28,7 +28,7 @@ type request struct {
 	asking  bool             // that question is under way
 	flights []*flight        // in rising order
 	floor   uint64           // the relay is done with the groups below
-	over    time.Time        // when the relay ended the stream; groups and notices may trail that
+	over    time.Time        // when the relay ended it; groups and notices may trail that
 	verdict move.Cause       // why it did
 	detail  string           // the relay's words for that
 
@@ -162,6 +162,9 @@ func (r *request) notice(n lite.Notice, now time.Time) {
 	r.tell(e)
 	if kind == move.Closing {
 		r.detail = n.Text
+	}
+	if kind == move.Closing && n.Code == lite.CodeEnded { // the FIN waits for us to have every group
+		r.over, r.verdict = now, move.Ended
 	}
 	if kind != move.Opened && kind != move.Vouched {
 		return

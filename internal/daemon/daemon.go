@@ -100,7 +100,10 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 		"admin", "http://"+adminPort.Addr().String(), "peers", len(s.Peers), "dev", s.Dev)
 
 	d.follow(ctx, hangup)
-	d.drain()
+	// Those who hold a drain open may be the ones whom a change of the files is to remove.
+	draining, drained := context.WithCancel(context.Background())
+	go func(timeout time.Duration) { defer drained(); d.drain(timeout) }(d.settings.DrainTimeout)
+	d.follow(draining, hangup)
 	return nil
 }
 
@@ -112,9 +115,9 @@ func (d *daemon) logFormat(w io.Writer) slog.Handler {
 	return slog.NewTextHandler(w, options)
 }
 
-func (d *daemon) drain() {
-	d.log.Info("draining; a second signal stops the relay at once", "timeout", d.settings.DrainTimeout.String())
-	ctx, cancel := context.WithTimeout(context.Background(), d.settings.DrainTimeout)
+func (d *daemon) drain(timeout time.Duration) {
+	d.log.Info("draining; a second signal stops the relay at once", "timeout", timeout.String())
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	start := time.Now()
 	d.relay.Drain(ctx)

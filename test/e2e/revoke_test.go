@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hitless/hitless/client"
@@ -40,6 +41,21 @@ func TestARevokedSourceLeavesTheAir(t *testing.T) {
 	if g := viewer.playsOn(3); g.Source != "main" {
 		t.Errorf("playing from %s", g.Source)
 	}
+}
+
+func TestADrainingRelayStillRevokes(t *testing.T) {
+	o := operate(t, "revoked-tokens: [], drain-timeout: 5m", "a,b")
+	token := o.run("token", "--publish", "news")
+	source := o.publish("news", "main", 0, o.reach(token, "a")) // it has nowhere to go, and so holds the drain open
+	o.WaitRoutes("b", "news", 1)
+	o.Relay("a").Signal(syscall.SIGTERM)
+	o.awaitLog("a", "draining")
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	o.rewrite(strings.Replace(string(file), "revoked-tokens: []", "revoked-tokens: ["+token+"]", 1))
+	o.awaitLog("a", "timed_out=false")
+	o.WaitRoutes("b", "news", 0)
+	source.Abort()
 }
 
 func TestAFileThatMayBeCutShortStillRevokesAndLiftsNothing(t *testing.T) {

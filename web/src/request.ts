@@ -124,6 +124,7 @@ export class Request {
     if (kind === "closing") {
       this.#signal = notice;
       this.#explained.resolve(undefined);
+      this.release();
     }
     if (kind !== "vouched" || notice.sequence < this.#floor) return;
     this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: notice.now - notice.age });
@@ -243,5 +244,7 @@ export class Request {
       this.#tell({ kind: "group", seq: sequence, at: Math.floor(born), state, same: state && this.track.repeats(group) }, group);
     }
     if (Math.max(this.#arrivals.length, this.#vouched.size) > maxPending) this.#end(new Error("the relay's groups and notices do not match"));
+    // The relay holds its FIN back, on which @moq/net would drop the groups that it is still reading.
+    else if (this.#signal?.code === Code.ended && this.#vouched.size === 0) this.#end(undefined);
   }
 }

@@ -241,6 +241,17 @@ for (const [type, code] of Object.entries(endings)) {
   });
 }
 
+test("ended waits for the last group that the relay has named, and not for the track's finish", async (t) => {
+  const { story, send, say, begin } = await scene(t, "x");
+  await send("x", 7);
+  await say({ kind: Kind.group, sequence: 8, frames: 1, age: 2000 });
+  await say({ kind: Kind.signal, code: Code.ended });
+  assert.equal(story(), "7@x");
+  begin(8, 1).close();
+  await settle();
+  assert.equal(story(), "7@x 8@x ended");
+});
+
 test("a state track is never stale, and only a change is news", async (t) => {
   const { story, send, welcome, notices } = await scene(t, "x y", { kind: "state" });
   await send("x", 5, { age: 1e6, next: 0 });

@@ -19,6 +19,8 @@ const (
 	signalLimit = 9500 * time.Millisecond
 	// finishPause precedes a FIN, on which stock clients drop the groups that they are still reading.
 	finishPause = 300 * time.Millisecond
+	// longestFinish is how long after its last group a library may go without the FIN, on which older ones wait.
+	longestFinish = 5 * time.Second
 )
 
 // judge ends a subscription that has been sent all it can be, if no more will come.
@@ -77,7 +79,7 @@ func (s *subscription) judgeLateness(v *view) {
 		c.recheck(backlog, s)
 	case now.Sub(c.unfit) < backlog:
 		c.recheck(backlog-now.Sub(c.unfit), s)
-	case v.latest() == nil || s.terms.MaxLatency >= min(v.period, span(v.latest(), v.info))+backlog:
+	case v.latest() == nil || s.terms.MaxLatency >= min(v.period, span(v.latest(), v.info))+s.rtt/2+2*lastMile:
 		s.failAlone(fmt.Sprintf("no group has come within the latency budget of %v", s.terms.MaxLatency))
 	case v.unstamped: // the source may only be running slow
 		s.failAlone(s.tooLong(v))
@@ -145,6 +147,19 @@ func (s *subscription) finish(v *view) {
 	}
 	if v.condition == port.Ended {
 		s.signal(lite.CodeEnded, v.detail)
+	}
+	s.finishAt = time.Now()
+	if last := v.latest(); last != nil && v.condition == port.Ended && s.viewer.notices.Load() != nil {
+		s.finishAt = earlier(last.Born.Add(s.terms.MaxLatency), s.served.Add(longestFinish))
+	}
+	s.awaitFinish()
+}
+
+// awaitFinish sends the FIN when it is due. A library leaves before that, once it has read all that the notices name.
+func (s *subscription) awaitFinish() {
+	if wait := time.Until(s.finishAt); wait > 0 {
+		s.cursor.recheck(wait, s)
+		return
 	}
 	_ = s.control.Close()
 	s.stop(lite.CodeCancel)

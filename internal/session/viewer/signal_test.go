@@ -51,13 +51,46 @@ func TestConditionsEndSubscriptions(t *testing.T) {
 func TestEndedComesAfterTheLastGroupAndAPause(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink, c := r.sink("video"), r.connect(2, false)
-		control := c.watchWithNotices(lite.Terms{})
+		control, stock := c.watchWithNotices(lite.Terms{}), r.connect(0, false).subscribe("video", lite.Terms{})
 		play(sink, 0, 0)
 		sink.Signal(port.Ended, "")
 		sleep(5 * time.Second)
 		c.expect("0:fin@3s")
-		control.expectEnd("fin", 3300*time.Millisecond)
+		control.expectEnd("fin", 4*time.Second)
 		c.expectSignal(lite.CodeEnded, "")
+		stock.expectEnd("fin", 2300*time.Millisecond)
+	})
+}
+
+// A browser drops the groups that it has yet to read when the FIN comes, and its page may be busy.
+func TestALibraryIsToldOfTheEndAndGetsNoFINWhileItsLastGroupIsFresh(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c, patient := r.sink("video"), r.connect(0, false), r.connect(0, false)
+		control, late := c.watchWithNotices(lite.Terms{}), patient.watchWithNotices(lite.Terms{MaxLatency: 30 * time.Second})
+		play(sink, 0, 0)
+		sink.Signal(port.Ended, "")
+		sleep(400 * time.Millisecond)
+		c.expectSignal(lite.CodeEnded, "")
+		sink.Signal(port.Flowing, "")
+		play(sink, 1, 3)
+		c.expect("0:fin@2s")
+		control.expectEnd("fin", 4*time.Second)
+		late.expectEnd("fin", 7*time.Second)
+	})
+}
+
+func TestGroupsThatFitTheBudgetButComeLateAreNotTooLong(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		c.watchWithNotices(lite.Terms{MaxLatency: 2400 * time.Millisecond})
+		play(sink, 0, 1)
+		for seq := range media.Seq(4) {
+			g := open(sink, 2+seq, frames)
+			g.Born = g.Born.Add(-500 * time.Millisecond)
+			sink.Deliver(g)
+		}
+		sleep(0)
+		c.expectSignal(lite.CodeUnavailable, "2.4s")
 	})
 }
 

@@ -55,6 +55,7 @@ type subscription struct {
 	wanted      time.Time // it first asked for the track, perhaps in an earlier request
 	since       time.Time // it subscribed, or last had a group to send
 	served      time.Time // it subscribed, or last had a group finished
+	finishAt    time.Time // it has been told of the end, and then gets the FIN
 	rtt         time.Duration
 	rttAt       time.Time
 	advice      advice
@@ -248,6 +249,8 @@ func (s *subscription) step() (more bool) {
 	}
 	v := s.track.look()
 	switch {
+	case !s.finishAt.IsZero():
+		s.awaitFinish()
 	case v.epoch != s.epoch:
 		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))
 	case s.admit(&v):
