@@ -131,3 +131,27 @@ func TestASourceThatIsRestartedQuicklyStillEndsTheChannel(t *testing.T) {
 		})
 	}
 }
+
+// A viewer's relay may die just as the channel ends, and the next one was not watching it.
+func TestAnEdgeThatIsAskedJustAfterTheEndSaysSo(t *testing.T) {
+	for name, c := range map[string]struct {
+		clean bool
+		after time.Duration
+		want  port.Condition
+	}{
+		"a mover":                      {true, 3 * time.Second, port.Ended},
+		"a mover, after a crash":       {false, 3 * time.Second, port.Unavailable},
+		"one who waits for the return": {true, 6 * time.Second, port.Unavailable},
+	} {
+		m := pair(t)
+		e := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+		m.run(10 * time.Second)
+		e.TrackOver(m.now, "video", c.clean)
+		e.leave(c.clean)
+		m.run(c.after)
+		s := m.watch("edge", "news", "video")
+		if m.run(8 * time.Second); s.now != c.want {
+			t.Errorf("%s: %v", name, s.signals)
+		}
+	}
+}

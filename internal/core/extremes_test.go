@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -67,4 +68,14 @@ func TestExtremeValuesFromAPeerCauseNoPanic(t *testing.T) {
 	if spoilt < 5*seeds {
 		t.Errorf("only %d messages were spoilt", spoilt)
 	}
+}
+
+func TestGroupsThatNearlyFillTheBudgetAreJoined(t *testing.T) {
+	const period = 3840 * time.Millisecond
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{declared: media.Declaration{Period: period, Whole: true}, period: period, frames: func(int) int { return 96 }})
+	m.run(10 * time.Second)
+	s := m.view("video", media.DefaultBudget)
+	m.run(30 * time.Second)
+	s.wantUnbroken(t, 0)
 }

@@ -14,6 +14,8 @@ const (
 	unavailableAfter = 6 * time.Second
 	// endedAfter lets a source that is only changing relays show up again.
 	endedAfter = 400 * time.Millisecond
+	// movesWithin is more than a viewer takes to leave a dead relay for this one.
+	movesWithin = 4 * time.Second
 	// cutOffAfter is the least silence that goes with doubt about every path.
 	cutOffAfter = 200 * time.Millisecond
 	// slowAnswer is how long a new route may take to answer while all its links are heard.
@@ -231,7 +233,7 @@ func (s *Splicer) ended(now time.Time) bool {
 		// Routing may know that a source is back before a slow feed has even said that it left.
 		return c.live() || c.role == planned && (c.report.State != wire.Ended || c.report.Life == k.departed && k.departed != 0)
 	}
-	over := k.finished && !slices.ContainsFunc(s.candidates, unfinished)
+	over := (k.finished || s.justMissedTheEnd()) && !slices.ContainsFunc(s.candidates, unfinished)
 	if over && k.now != port.Ended && s.channel.Lost() {
 		over, k.finished = false, false // routing forgets a channel that has long had no source
 	}
@@ -243,6 +245,12 @@ func (s *Splicer) ended(now time.Time) bool {
 		k.endedAt = now
 	}
 	return now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
+// justMissedTheEnd reports whether the track was asked for so soon after its last source left that
+// the viewer may come from a relay that died. Anybody later is waiting for the next programme.
+func (s *Splicer) justMissedTheEnd() bool {
+	return len(s.candidates) == 0 && !s.Exists() && !s.channel.CatchingUp() && !s.channel.Lost() && len(s.channel.Absent(s.created.Add(-movesWithin))) > 0
 }
 
 // allowRest keeps a track that has nothing to say from being unavailable, and takes

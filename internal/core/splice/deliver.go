@@ -90,7 +90,8 @@ func (s *Splicer) lineMargin() time.Duration {
 	if s.playing() {
 		return sendMargin
 	}
-	return joinMargin
+	// Long groups leave little of the budget, and no fresher one will come.
+	return min(max((s.budget-s.edge.likelyPeriod())/10, sendMargin), joinMargin)
 }
 
 func (s *Splicer) fresh(now, born time.Time) bool {
