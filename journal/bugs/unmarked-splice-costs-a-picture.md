@@ -1,10 +1,11 @@
 **Fix.** The recipes put `hitless mend` ahead of ffmpeg (`internal/format/mpegts`). A picture whose last packet has stuffing is whole, so it hides a jump that follows one.
+One in 184 fills its last packet exactly. That is whole if the programme table's counter jumps there too and the next picture is on time, since a loss that short cannot reach from one table to the next.
 It marks every jump for `hitless publish`, which drops the group only if pictures are missing from it too. It stops trusting stuffing on a stream that has had some within a picture.
 
-**Test.** `TestTheRecipesLoseNoPictureAtASplice` in `internal/clients/grouping`, and `TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture` in `internal/format/mpegts`.
+**Test.** `TestTheRecipesLoseNoPictureAtASplice` and `TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice` in `internal/clients/grouping`, and `TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture` in `internal/format/mpegts`.
 
-**Cost.** A receiver has two more processes. One picture in 184 fills its last packet exactly. Before an unmarked splice, the packets are then those of a longer picture that lost its end,
-and only a decoder could tell, so its group is dropped. A feed in another codec, such as MPEG-2, is not mended.
+**Cost.** A receiver has two more processes. Where a picture fills its last packet and the table doesn't show the splice, the packets are those of a longer picture that lost its end.
+Only a decoder could tell, so its group is dropped. A feed in another codec, such as MPEG-2, is not mended.
 
 **What failed**, with ffmpeg 5.1 alone, on those segments and on 12 feeds that each lost seven packets from within a picture:
 

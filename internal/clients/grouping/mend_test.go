@@ -92,3 +92,26 @@ func TestTheRecipesPublishNoGroupThatLostPartOfALargePicture(t *testing.T) {
 		t.Errorf("groups %v were dropped, and the first keyframe has %d bytes", video.lacks(4), len(video.groups[0][0].Data))
 	}
 }
+
+func TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice(t *testing.T) {
+	t.Parallel()
+	const packetSize, pictures = 188, 256
+	var input []byte
+	for from := 1000.0; from < 1010; from += 2 {
+		segment := feed(t, "96x64", 2, from, "-c:a mp2 -f mpegts")
+		for _, packet := range slices.Backward(slices.Collect(slices.Chunk(segment, packetSize))) {
+			if int(packet[1]&0x1f)<<8|int(packet[2]) != pictures {
+				continue
+			}
+			if packet[3]&0x20 != 0 { // H.264 may end in zeros, which take the place of the stuffing
+				packet[3] &^= 0x20
+				clear(packet[4+copy(packet[4:], packet[5+packet[4]:]):])
+			}
+			break
+		}
+		input = append(input, segment...)
+	}
+	if video := receiveTS(t, input, "COPY")[0]; len(video.lacks(4)) > 0 || len(slices.Concat(video.groups[:4]...)) != 200 {
+		t.Errorf("groups %v have %d pictures", video.seqs, len(slices.Concat(video.groups...)))
+	}
+}

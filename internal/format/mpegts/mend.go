@@ -23,7 +23,7 @@ var errNotTS = errors.New("the input is not MPEG-TS in packets of 188 bytes")
 // the picture before is whole, and adds a fmp4.BreakUnit. Otherwise it changes only those streams' counters.
 func Mend(out io.Writer, in io.Reader) error {
 	r, w := bufio.NewReader(in), bufio.NewWriter(out)
-	streams := map[int]*stream{}
+	streams, tables := map[int]*stream{}, table{}
 	for stray := 0; stray < maxStray; {
 		// A sync byte may be chance, unless a packet has just ended or another follows.
 		size := packetSize + min(stray, 1)
@@ -48,6 +48,11 @@ func Mend(out io.Writer, in io.Reader) error {
 		p := packet(next)
 		_, _ = r.Discard(packetSize)
 		stray = 0
+		if p.pid() == tablePID && tables.jumps(p) {
+			for _, s := range streams {
+				s.tableJumped = true
+			}
+		}
 		if streams[p.pid()] == nil && p.opensPicture() {
 			streams[p.pid()] = &stream{in: p.counter() - 1, out: p.counter() - 1}
 		}
@@ -60,6 +65,18 @@ func Mend(out io.Writer, in io.Reader) error {
 	return errNotTS
 }
 
+// table follows the counter of a table that the feed repeats.
+type table struct {
+	counter byte
+	counts  bool // its last step was right, which some muxers' never is
+}
+
+func (t *table) jumps(p packet) bool {
+	counted := t.counts
+	t.counter, t.counts = p.counter(), p.follows(t.counter)
+	return counted && !t.counts
+}
+
 // stream is a PID that has carried H.264 or H.265.
 type stream struct {
 	in, out  byte   // the latest counter that was read, and that was written
@@ -67,6 +84,16 @@ type stream struct {
 	pictures bool   // it still carries them
 	loose    bool   // it has had stuffing within a picture, so stuffing shows no end
 	broken   bool   // the start of the picture that is coming has been lost
+
+	time, step  uint32 // of the latest picture, and since the one before
+	tableJumped bool   // since its last packet
+}
+
+// wholeBefore reports whether the picture in hand is whole, though the counter jumps at p. It is if it
+// ends in stuffing, or at a splice: there the tables' counter jumps too, in less time than lies between two tables.
+func (s *stream) wholeBefore(p packet) bool {
+	at, timed := p.decodeTime()
+	return s.pictures && (s.last.stuffed() && !s.loose || s.tableJumped && timed && at-s.time <= s.step+s.step/2)
 }
 
 func (s *stream) pass(w *bufio.Writer, p packet) {
@@ -80,11 +107,11 @@ func (s *stream) pass(w *bufio.Writer, p packet) {
 		p.counted(s.out).write(w)
 		return
 	}
-	jumped := (p.counter()-s.in)&counterMask != 1 && !p.discontinuity()
+	jumped := !p.follows(s.in) && !p.discontinuity()
 	s.loose = s.loose || !jumped && !p.starts() && s.last.stuffed()
 	if jumped && !s.broken {
 		s.broken = s.pictures
-		if !s.pictures || s.loose || !s.last.stuffed() {
+		if !s.wholeBefore(p) {
 			s.out++ // ffmpeg must see this jump, and drop what it has in hand
 		}
 		if s.pictures {
@@ -92,7 +119,12 @@ func (s *stream) pass(w *bufio.Writer, p packet) {
 			breakPacket(p.pid()).counted(s.out).write(w)
 		}
 	}
-	if s.in, s.last = p.counter(), p; p.starts() {
+	if at, timed := p.decodeTime(); timed {
+		if s.time, s.step = at, at-s.time; jumped || s.broken || s.last == (packet{}) {
+			s.step = 0 // it may span lost pictures
+		}
+	}
+	if s.in, s.last, s.tableJumped = p.counter(), p, false; p.starts() {
 		s.broken, s.pictures = false, p.opensPicture()
 	}
 	if !s.broken {

@@ -14,14 +14,18 @@ import (
 
 // packets makes a stream from words, each a letter and a counter: s starts a picture, m is in its middle,
 // e ends it with stuffing, p has a clock and no stuffing, x is damaged, d starts one after a marked
-// discontinuity, c has only a clock, and a starts a block of sound on the same PID.
+// discontinuity, c has only a clock, a starts a block of sound on the same PID, and t is a table.
+// Pictures are evenly spaced, but l starts one after a pause.
 func packets(words string) (out []byte) {
+	var time byte // in 128 ticks
 	for word := range strings.FieldsSeq(words) {
 		var kind, n byte
 		_, _ = fmt.Sscanf(word, "%c%d", &kind, &n)
-		picture := "\x00\x00\x01\xe0\x00\x00\x80\x00\x00\x00\x00\x00\x01\x09"
+		time += map[byte]byte{'s': 10, 'l': 20}[kind]
+		picture := "\x00\x00\x01\xe0\x00\x00\x80\x80\x05\x21\x00\x01" + string([]byte{time}) + "\x01\x00\x00\x00\x01\x09"
 		head := map[byte]string{
 			's': "\x41\x00\x10" + picture, 'm': "\x01\x00\x10", 'e': "\x01\x00\x30\x02\x00\xff", 'p': "\x01\x00\x30\x07\x10",
+			'l': "\x41\x00\x10" + picture, 't': "\x40\x00\x10",
 			'x': "\x81\x00\x10", 'd': "\x41\x00\x30\x01\x80" + picture, 'c': "\x01\x00\x20\xb7\x10", 'a': "\x41\x00\x10\x00\x00\x01\xc0",
 		}[kind]
 		p := packet(append([]byte("G"+head), bytes.Repeat([]byte{kind}, packetSize)...)).counted(n)
@@ -45,19 +49,23 @@ func spell(stream []byte) string {
 
 func TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture(t *testing.T) {
 	for name, c := range map[string]struct{ in, want string }{
-		"no jump":                   {"s14 m15 c15 e0 s1", "s14 m15 c15 e0 s1"},
-		"a splice":                  {"s4 e5 s0 e1", "s4 e5 b6 s7 e8"},
-		"a marked splice":           {"s4 m5 d0 e1", "s4 m5 d6 e7"},
-		"a picture's start":         {"s4 e5 m8 m10 e11 s12", "s4 e5 b6 s7"},
-		"its middle":                {"s4 m5 e8 s9", "s4 m5 b7 s8"},
-		"its end":                   {"s4 m5 s9", "s4 m5 b7 s8"},
-		"its end, after a clock":    {"s4 p5 s9", "s4 p5 b7 s8"},
-		"stuffing within a picture": {"s4 e5 m6 e7 m10 s11", "s4 e5 m6 e7 b9 s10"},
-		"a damaged packet":          {"s4 x5 e6 s7", "s4 b6 s7"},
-		"a packet sent twice":       {"s4 m5 m5 e6", "s4 m5 e6"},
-		"sound":                     {"a4 e5 a9", "a4 e5 a9"},
-		"sound on the same PID":     {"s3 a4 m5 m9 a10", "s3 a4 m5 m7 a8"},
-		"a join within a picture":   {"m3 e4 s5", "m3 e4 s5"},
+		"no jump":                      {"s14 m15 c15 e0 s1", "s14 m15 c15 e0 s1"},
+		"a splice":                     {"s4 e5 s0 e1", "s4 e5 b6 s7 e8"},
+		"a splice after a full packet": {"t1 s3 t2 s4 m5 t0 s0", "t1 s3 t2 s4 m5 t0 b6 s7"},
+		"a loss from table to table":   {"t1 s3 t2 s4 m5 t0 l0", "t1 s3 t2 s4 m5 t0 b7 l8"},
+		"an end, before a table":       {"t1 s3 t2 s4 m5 t3 s0", "t1 s3 t2 s4 m5 t3 b7 s8"},
+		"tables that are not counted":  {"t0 s3 t0 s4 m5 t0 s0", "t0 s3 t0 s4 m5 t0 b7 s8"},
+		"a marked splice":              {"s4 m5 d0 e1", "s4 m5 d6 e7"},
+		"a picture's start":            {"s4 e5 m8 m10 e11 s12", "s4 e5 b6 s7"},
+		"its middle":                   {"s4 m5 e8 s9", "s4 m5 b7 s8"},
+		"its end":                      {"s4 m5 s9", "s4 m5 b7 s8"},
+		"its end, after a clock":       {"s4 p5 s9", "s4 p5 b7 s8"},
+		"stuffing within a picture":    {"s4 e5 m6 e7 m10 s11", "s4 e5 m6 e7 b9 s10"},
+		"a damaged packet":             {"s4 x5 e6 s7", "s4 b6 s7"},
+		"a packet sent twice":          {"s4 m5 m5 e6", "s4 m5 e6"},
+		"sound":                        {"a4 e5 a9", "a4 e5 a9"},
+		"sound on the same PID":        {"s3 a4 m5 m9 a10", "s3 a4 m5 m7 a8"},
+		"a join within a picture":      {"m3 e4 s5", "m3 e4 s5"},
 	} {
 		var out bytes.Buffer
 		if err := Mend(&out, bytes.NewReader(packets(c.in))); err != nil || spell(out.Bytes()) != c.want {

@@ -3,6 +3,7 @@ package mpegts
 import (
 	"bufio"
 	"bytes"
+	"math/bits"
 )
 
 // The layout is in ITU-T H.222.0, 2.4.3.
@@ -14,7 +15,9 @@ const (
 	fieldFlag, payloadFlag, counterMask = 0x20, 0x10, 0x0f // in byte 3
 	discontinuityFlag                   = 0x80             // in the adaptation field
 
+	tablePID     = 0    // of the programme association table
 	firstVideoID = 0xe0 // of 16
+	pesFixed     = 9    // bytes of a PES header, the last of which counts the rest
 )
 
 type packet [packetSize]byte
@@ -24,6 +27,8 @@ func (p packet) counter() byte    { return p[3] & counterMask }
 func (p packet) damaged() bool    { return p[1]&errorFlag != 0 }
 func (p packet) starts() bool     { return p[1]&startFlag != 0 }
 func (p packet) hasPayload() bool { return p[3]&payloadFlag != 0 }
+
+func (p packet) follows(counter byte) bool { return (p.counter()-counter)&counterMask == 1 }
 
 func (p packet) counted(n byte) packet {
 	p[3] = p[3]&^counterMask | n&counterMask
@@ -67,13 +72,34 @@ func (p packet) stuffed() bool {
 	return used < len(field)
 }
 
+// pes returns the header of the video that the packet starts, and what follows that. Both are nil if it starts none.
+func (p packet) pes() (header, data []byte) {
+	_, pes := p.parts()
+	if !p.starts() || p.damaged() || len(pes) < pesFixed || !bytes.HasPrefix(pes, []byte{0, 0, 1}) || pes[3]&0xf0 != firstVideoID {
+		return nil, nil
+	}
+	end := min(pesFixed+int(pes[pesFixed-1]), len(pes))
+	return pes[:end], pes[end:]
+}
+
 // opensPicture reports whether the packet begins a picture of H.264 or H.265, with the delimiter that MPEG-TS requires.
 func (p packet) opensPicture() bool {
-	const fixed = 9 // bytes of PES header, the last of which counts the rest
-	_, pes := p.parts()
-	if !p.starts() || p.damaged() || len(pes) < fixed || !bytes.HasPrefix(pes, []byte{0, 0, 1}) || pes[3]&0xf0 != firstVideoID {
-		return false
-	}
-	unit := bytes.TrimLeft(pes[min(fixed+int(pes[fixed-1]), len(pes)):], "\x00")
+	_, data := p.pes()
+	unit := bytes.TrimLeft(data, "\x00")
 	return bytes.HasPrefix(unit, []byte{1, 0x09}) || bytes.HasPrefix(unit, []byte{1, 0x46})
+}
+
+// decodeTime returns the low 32 bits of that time, if the packet starts video that has one.
+func (p packet) decodeTime() (uint32, bool) {
+	const size = 5
+	header, _ := p.pes()
+	if header == nil {
+		return 0, false
+	}
+	end := pesFixed + size*bits.OnesCount8(header[7]>>6) // it follows the presentation time, or is that
+	if end == pesFixed || end > len(header) {
+		return 0, false
+	}
+	t := header[end-size : end]
+	return uint32(t[0]>>1)<<30 | uint32(t[1])<<22 | uint32(t[2]>>1)<<15 | uint32(t[3])<<7 | uint32(t[4]>>1), true
 }
