@@ -107,6 +107,19 @@ func TestAMoveOnANarrowUplinkResumesWithin3s(t *testing.T) {
 	})
 }
 
+// The group that is sent again is over 3.3 s old before it has all been written, and still comes within its budget.
+func TestAMoveOnANarrowUplinkFinishesAGroupThatIsNearlySent(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.publishOverLine(1500)
+		w.until(13100 * time.Millisecond)
+		w.relays[0].crash()
+		w.until(6*groupLength + 3950*time.Millisecond)
+		if got := w.relays[1].received(); !strings.Contains(got, "6:50") {
+			t.Errorf("the second relay received %q", got)
+		}
+	})
+}
+
 func TestAHiccupDoesNotCostAPublisherASideOfACut(t *testing.T) {
 	for hiccups := range 2 {
 		inWorld(t, 2, func(w *world) {

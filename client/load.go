@@ -18,13 +18,14 @@ type load struct {
 // relief names groups that an uplink need not send. Each time may be zero.
 type relief struct {
 	finishedBy time.Time // an earlier uplink has delivered these
-	spentBy    time.Time // finished groups that were begun by then would arrive stale
+	spentBy    time.Time // finished groups that were begun by then would arrive stale, unless little of them is left
 	begunBy    time.Time // an earlier one is delivering these
 	begunSince time.Time // a later one will deliver these
 }
 
-func (r relief) covers(g outgoing) bool {
-	spent := g.begun.Before(r.spentBy) && g.written.Sub(g.begun) < spentAfter // a longer one's viewers have a longer budget
+func (r relief) covers(d *delivery) bool {
+	g := &d.group
+	spent := g.begun.Before(r.spentBy) && !d.inTime() && g.written.Sub(g.begun) < spentAfter // a longer one's viewers have a longer budget
 	return g.finished && (spent || g.written.Before(r.finishedBy)) || g.begun.Before(r.begunBy) || !r.begunSince.IsZero() && !g.begun.Before(r.begunSince)
 }
 
@@ -33,12 +34,23 @@ type delivery struct {
 	stream  transport.SendStream
 	group   outgoing  // as it was last seen
 	waiting time.Time // since when the frames that are being written could have gone
+	began   time.Time
+	bytes   int // that have been written
+}
+
+// inTime reports whether the rest of the group will meet the default budget, at the rate so far.
+func (d *delivery) inTime() bool {
+	if d.bytes == 0 {
+		return false
+	}
+	takes := time.Duration(float64(time.Since(d.began)) * float64(d.group.size) / float64(d.bytes))
+	return d.began.Add(takes).Before(d.group.begun.Add(keepFor - passedOn))
 }
 
 func (l *load) spares(g outgoing) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.covers(g)
+	return l.covers(&delivery{group: g})
 }
 
 // write notes that g's frames are being written, and reports whether they are still to be.
@@ -49,12 +61,13 @@ func (l *load) write(d *delivery, g outgoing, since time.Time) bool {
 		l.sending = map[*delivery]struct{}{}
 	}
 	d.group, d.waiting, l.sending[d] = g, since, struct{}{}
-	return !l.covers(g)
+	return !l.covers(d)
 }
 
-func (l *load) written(d *delivery) {
+func (l *load) written(d *delivery, bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	d.bytes += bytes
 	delete(l.sending, d)
 }
 
@@ -85,11 +98,11 @@ func (l *load) rest(resting bool) {
 	}
 }
 
-func (l *load) covers(g outgoing) bool { return l.resting || l.relief.covers(g) }
+func (l *load) covers(d *delivery) bool { return l.resting || l.relief.covers(d) }
 
 func (l *load) giveUp() {
 	for d := range l.sending {
-		if l.covers(d.group) {
+		if l.covers(d) {
 			d.stream.Reset(cancelled)
 		}
 	}

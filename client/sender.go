@@ -13,6 +13,8 @@ const (
 	// After a move, groups that ended this recently are sent again, since they may
 	// have gone into a connection that was already dead.
 	resendRecent = 1500 * time.Millisecond
+	// writeSize is about how much of a backlog is written at a time, which shows how fast it goes.
+	writeSize = 16 << 10
 	// trackWait covers a relay that asks for a track just before it is added.
 	trackWait = time.Second
 	// A relay asks for a track's info as it subscribes. Another server may never do so.
@@ -218,14 +220,14 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 		return false
 	}
 	defer stream.Reset(cancelled)
-	d, announced := &delivery{stream: stream}, u.announcedAt()
-	defer u.load.written(d)
+	d, announced := &delivery{stream: stream, began: time.Now()}, u.announcedAt()
+	defer u.load.written(d, 0)
 	for sent := 0; ; {
 		now, changed := t.view(g)
-		if now.aborted {
+		if now.aborted || stream.SetWriteDeadline(time.Now().Add(keepFor)) != nil {
 			return false
 		}
-		if now.finished || len(now.frames) > sent {
+		for more := now.finished || len(now.frames) > sent; more; more = len(now.frames) > sent {
 			var head []byte
 			if sent == 0 {
 				head = lite.GroupHeader{Subscription: subscription, Seq: media.Seq(g.seq), Birth: u.birth(t, g)}.Append(nil)
@@ -233,12 +235,14 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 			if !t.cfg.State && !u.load.write(d, now, later(now.written, announced)) {
 				return false
 			}
-			if stream.SetWriteDeadline(time.Now().Add(keepFor)) != nil ||
-				stream.WriteFrames(head, now.frames[sent:], now.finished) != nil {
+			from, bytes := sent, 0
+			for ; sent < len(now.frames) && bytes < writeSize; sent++ {
+				bytes += len(now.frames[sent])
+			}
+			if stream.WriteFrames(head, now.frames[from:sent], now.finished && sent == len(now.frames)) != nil {
 				return false
 			}
-			u.load.written(d)
-			sent = len(now.frames)
+			u.load.written(d, bytes)
 		}
 		if now.finished {
 			return true

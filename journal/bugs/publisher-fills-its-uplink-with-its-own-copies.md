@@ -7,11 +7,25 @@
 **Cause.** A publisher served a draining relay for 6 s beside the new one, and both sides of a cut, whatever its line carried. Probes wait behind media, so it then took sound relays for silent, dialled more, and sent its backlog again.
 
 **Fix.** Once media or a probe has waited 400 ms, the publisher [sends one copy](../../docs/publishing.md#a-narrow-uplink). A relay says that it hears a publisher whose probes have stopped while its frames come.
+A backlog is written in pieces of 16 KiB, so that a stale group can be given up part of the way, and one that will still be in time is not.
 Sending one copy always was not tried: on a line with room, the overlap lets edges change ingress with no fault, and serves both sides of a cut.
 
-**Tests.** `TestAPublisherDoesNotFillANarrowUplinkWithItsOwnCopies`, `TestAPublisherServesBothSidesOfACutIfItsUplinkHasRoom` and `TestAHiccupDoesNotCostAPublisherASideOfACut` in `client`.
+**Tests.** `TestAPublisherDoesNotFillANarrowUplinkWithItsOwnCopies`, `TestAPublisherServesBothSidesOfACutIfItsUplinkHasRoom`, `TestAMoveOnANarrowUplinkFinishesAGroupThatIsNearlySent` and `TestAHiccupDoesNotCostAPublisherASideOfACut` in `client`.
 
 **Cost.** A notice, `heard`, and a reading of the clock for each frame from our library. On a narrow uplink the smaller side of a cut loses that source, and a drain may take 9 s in place of 6.
 
-**Still open.** After a pause or a cut on such a line, viewers resume in 3.5 to 4.8 s, since the open group has to be sent again. Leaving it out brings the next no sooner.
-`TestAMoveOnANarrowUplinkResumesWithin3s` is marked as expected to fail.
+**Still open.** After a pause or a cut on such a line, viewers can resume late, since a group has to be sent again. `TestAMoveOnANarrowUplinkResumesWithin3s` is marked as expected to fail.
+These are the worst of ten times in a 2 s group, in the tests' model of a line: the seconds until the next relay has a fresh group, and the groups skipped.
+
+| Line, in bitrates | Pause, queue of 16 KiB | Pause, 128 KiB | Cut, 16 KiB | Cut, 128 KiB |
+|---|---|---|---|---|
+| 1.3 | 3.6, 1 | 5.6, 2 | 5.6, 2 | 7.8, 3 |
+| 1.5 | 2.9, 1 | 4.7, 1 | 4.2, 1 | 5.9, 2 |
+| 1.9 | 2.6, 0 | 2.9, 0 | 4.1, 1 | 3.9, 1 |
+| 2.5 | 2.4, 0 | 2.4, 0 | 3.6, 1 | 3.3, 1 |
+
+Part of that is arithmetic. A relay knows of a cut after 1 s, and the publisher is at the next some 0.3 s later. A whole group then takes 2 s divided by the line, so under 1.2 times the bitrate none can come within 3 s.
+The rest is spent in learning that the line is narrow, which a source that sends at its own pace cannot see beforehand: on a group that turns out stale, and on the copy to the old side.
+
+**What was considered.** Leaving out every finished group, or sending the newest first, costs a group on lines that carry it in time. Judging the line by its first 200 ms would take TCP's slow start for a narrow line.
+Holding back the copy to a side with no viewers, while the other catches up, was not tried.
