@@ -136,3 +136,76 @@ faults:
 		})
 	}
 }
+
+// The source in use gives up a group and goes on with the next, while the standby's copy of the first crosses the same link.
+func TestAGroupThatIsGivenUpIsFetchedAloneOverANarrowLink(t *testing.T) {
+	for name, text := range map[string]string{
+		"two tracks": `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 4ms}
+    - {between: [r2, r0], rtt: 4ms}
+    - {between: [r3, r2], rtt: 10ms}
+    - {between: [r5, r3], rtt: 10ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r5]}
+      - {name: spare, at: [r2]}
+viewers:
+  - {at: [r1], join: 2.286s}
+faults:
+  - {do: truncate, sources: {name: spare}, at: 13.567s, finish: true}
+  - {do: slow, links: [[r1, r0]], at: 440ms, rate: 138.48kbit}`,
+		"a short budget": `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 22ms}
+    - {between: [r2, r0], rtt: 26ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1]}
+      - {name: spare, at: [r1], cost: 1}
+viewers:
+  - {at: [r2], join: 65ms, budget: 3.5s}
+faults:
+  - {do: truncate, sources: {name: main}, at: 11.048s}
+  - {do: slow, links: [[r2, r0]], at: 5.733s, rate: 25.167kbit}`,
+		"a stall": `
+mesh:
+  links:
+    - {between: [r2, r1], rtt: 8ms}
+    - {between: [r4, r3], rtt: 8ms}
+    - {between: [r6, r4], rtt: 10ms}
+    - {between: [r1, r6], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r6], skew: 478ms}
+      - {name: spare, at: [r3]}
+viewers:
+  - {at: [r2], join: 2.687s}
+faults:
+  - {do: stall, sources: {name: main, track: video}, at: 13.883s, for: 503ms, then: jump}
+  - {do: slow, links: [[r2, r1]], at: 1.467s, rate: 34.521kbit}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pass(t, text)
+		})
+	}
+}

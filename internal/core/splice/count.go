@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -16,8 +17,6 @@ const (
 	farAtStart     = 5 * time.Minute
 	// Fewer groups than this are never far, however long each may be.
 	nearGroups = 30
-	// restartSeen is how far into a new count its first report may be, with a group for each frame.
-	restartSeen = 2 * time.Second
 	// outvoteLead is more than skew and rough dates explain.
 	outvoteLead = workingSlack + lateAllowance
 	// strayLimit bounds the wait for the channel's own count, while only a stray one is known.
@@ -268,7 +267,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// A source that trails another is late, not renumbered, unless it has only
 		// just started from nothing.
 		k := c.clock
-		restarted := (k.first.seq <= 1 || periods(0, k.first.seq, s.edge.likelyPeriod()) < restartSeen) && k.appeared.After(o.at.Add(-s.edge.period))
+		restarted := timetable.Young(k.first.seq, s.edge.likelyPeriod()) && k.appeared.After(o.at.Add(-s.edge.period))
 		// A first report looks punctual even if a backlog is about to follow it.
 		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
 		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {

@@ -156,6 +156,17 @@ func (s *Splicer) deservesLink(now time.Time, c *candidate) bool {
 	}
 }
 
+// rescues reports whether c is slow to bring a group that the active source has given up, over a link that
+// they share. It will take over with that group, and the active route's later ones would only hold it up.
+func (s *Splicer) rescues(now time.Time, c *candidate) bool {
+	a, next := s.active, s.output.next
+	lost, g := a.hold.Copy(next), s.offered(now, c, false)
+	if !s.output.started || s.switchFrom != nil || lost == nil || !lost.Dead || a.report.Backlog.Shed || c.source == a.source || !c.healthy() || g == nil || g.Seq != next {
+		return false
+	}
+	return s.trails(c) <= unknownSkew && s.catchesUp(now, c) && (c.queuesWith(a) || c.crosses(a.link(0)) && c.answered && now.Sub(c.answeredAt) > slipsAfter)
+}
+
 // lacks returns how much of the next group has yet to come by c.
 func (s *Splicer) lacks(c *candidate) time.Duration {
 	if g := c.hold.Copy(s.output.next); g != nil && !g.Dead {
@@ -250,6 +261,10 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.host.Wake(s)
 			return true
 		case c == a || !c.hedged():
+		case cause == causeIncomplete && s.rescues(now, c):
+			s.promote(now, c, cause)
+			s.host.Wake(s)
+			return true
 		case c.report.State == wire.Broken, s.waitsWith(now, c), s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):

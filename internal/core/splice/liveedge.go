@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -85,7 +86,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 	if i < 0 {
 		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool {
 			// A count that had barely begun is abandoned, and one that starts from nothing is not late by the last.
-			return k.source.name == source.name && (k.seq <= 1 || r.Head <= 1 && e.offset(k, mark{r.Head, r.Born}) <= farAtStart)
+			return k.source.name == source.name && (k.seq <= 1 || timetable.Young(r.Head, k.period) && r.Head <= max(k.seq, 1) && e.offset(k, mark{r.Head, r.Born}) <= farAtStart)
 		})
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
