@@ -101,6 +101,16 @@ func (s *subscription) timeLine() {
 	s.offset = room.Turn(s.seat.Slot, s.line, false)
 }
 
+// boundLine takes a whole group that has just been confirmed. A batch that lost packets can make
+// the line seem too slow for any other to go ahead, and then only this times it again.
+func (s *subscription) boundLine(g *media.Group, took time.Duration) {
+	line := time.Duration(float64(took) * float64(s.track.size.Load()) / float64(max(g.Size, 1)))
+	if line < s.line {
+		s.line, s.lineFree = line, time.Now()
+		s.offset = room.Turn(s.seat.Slot, s.line, false)
+	}
+}
+
 // sendBatch sends one batch of the open group, and reports whether another is ready. One at a
 // time lets other viewers' ends go between them, and leaves little on the line when a source dies.
 func (s *subscription) sendBatch(v *view) (more bool) {

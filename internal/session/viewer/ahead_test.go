@@ -369,3 +369,24 @@ func TestAMoversLineIsNotTimedByItsFirstBatch(t *testing.T) {
 		}
 	})
 }
+
+// A batch that loses packets makes the line seem so slow that no other goes ahead, and so none times it again.
+func TestOneSlowBatchDoesNotMakeALineSlowForGood(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.watchAhead(4, lite.Terms{})
+		play(sink, 0, 0)
+		g := open(sink, 1, 0)
+		sleep(period / 4)
+		c.setLine(0.15)
+		extend(sink, g, 2, 0)
+		sleep(period / 4)
+		c.setLine(4)
+		extend(sink, g, frames-2, period/2/(frames-2))
+		sink.Deliver(g)
+		play(sink, 2, 7)
+		sleep(period)
+		if late := c.lateness(6); len(late) != 2 || slices.Max(late) > 800*ms {
+			r.Errorf("the last groups were late by %v", late)
+		}
+	})
+}

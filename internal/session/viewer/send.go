@@ -277,6 +277,8 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 		end = s.endTime(g, v)
 	}
 	hold := time.Until(end) > leastHold
+	// A long hold that nothing went ahead of has room to time the line again.
+	confirm = confirm || hold && fresh && s.line >= 2*slowLine
 
 	if fresh {
 		s.checkPacing()
@@ -312,6 +314,9 @@ func (s *subscription) sendWhole(g *media.Group, v *view) {
 			c.confirmed = took
 		} else if fresh && took > slowLine {
 			c.carried = max(c.carried, float64(g.Size)/took.Seconds())
+		}
+		if fresh {
+			s.boundLine(g, took)
 		}
 		s.earnCredit()
 	}
