@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,23 +9,43 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// The source makes group 1012 from 24 s on, and stalls at its end. It opens with that group when it is first heard, at 28.3 s.
+// stalledUntil makes group 1012 from 24 s on, and stalls at its end. It opens with that group when it is first heard, and later sends its backlog.
+func stalledUntil(heard, silent time.Duration) programme {
+	return programme{sent: func(made time.Duration) time.Duration {
+		if made < 26*time.Second {
+			return heard
+		}
+		return max(made, heard+silent)
+	}}
+}
+
 func TestAStalledSourcesLastGroupIsNotServedAsFresh(t *testing.T) {
+	for _, heard := range []time.Duration{28300 * time.Millisecond, 33 * time.Second} {
+		for _, silent := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
+			for _, standby := range []bool{false, true} {
+				t.Run(fmt.Sprintf("heard at %v/silent for %v/standby=%v", heard, silent, standby), func(t *testing.T) {
+					m := pair(t)
+					m.airVideo("in1", "main", 0, stalledUntil(heard, silent))
+					if standby {
+						m.airVideo("in2", "backup", 100, programme{})
+					}
+					s := m.view("video", media.DefaultBudget)
+					if m.run(26 * time.Second); len(s.groups) < 3 {
+						t.Errorf("only %d groups came", len(s.groups))
+					}
+					s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+				})
+			}
+		}
+	}
+}
+
+func TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers(t *testing.T) {
 	knownbug.Always(t, `group 1012 was delivered at the age of`)
 	m := pair(t)
-	m.airVideo("in1", "main", 0, programme{sent: func(made time.Duration) time.Duration {
-		if made < 26*time.Second {
-			return 28300 * time.Millisecond
-		}
-		return max(made, 29300*time.Millisecond)
-	}})
+	m.airVideo("in1", "main", 0, stalledUntil(28300*time.Millisecond, time.Second))
+	m.airVideo("in2", "backup", 100, programme{sent: heldUp(0, 29*time.Second)})
 	s := m.view("video", media.DefaultBudget)
-	if m.run(16 * time.Second); len(s.groups) < 3 {
-		t.Errorf("only %d groups came", len(s.groups))
-	}
-	for i, g := range s.groups {
-		if age := s.times[i] - time.Duration(g.Seq-1000)*2*time.Second; age > media.DefaultBudget {
-			t.Errorf("group %d was delivered at the age of %v", g.Seq, age)
-		}
-	}
+	m.run(16 * time.Second)
+	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
 }

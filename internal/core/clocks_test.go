@@ -253,11 +253,13 @@ func TestABacklogOfSinglePicturesWithoutTimestampsIsOld(t *testing.T) {
 			t.Run(fmt.Sprintf("%v/rests=%v", period, rests), func(t *testing.T) {
 				m := pair(t)
 				p := programme{unstamped: true, period: period, gap: period, begins: func(n int) time.Duration { return time.Duration(n) * period }}
+				track := "video"
 				if p.sent = heldUp(stops, stops+lasts); rests {
+					track = "thumbnails"
 					p.begins = func(n int) time.Duration { return stepAt(stops, lasts)(time.Duration(n) * period) }
 				}
-				m.airVideo("in1", "main", 0, p)
-				s := m.view("video", media.DefaultBudget)
+				m.encode("in1", "news", "main", 0, nil).air(track, p)
+				s := m.view(track, media.DefaultBudget)
 				m.run(stops + lasts + 3*time.Second - m.clock())
 				for i, g := range s.groups {
 					if age := s.times[i] - p.begins(int(g.Seq-1000)); age > media.DefaultBudget {

@@ -55,6 +55,11 @@ func (s *Shard) lost(channel string) bool {
 	return ch != nil && ch.Lost()
 }
 
+func (s *Shard) alone(channel string) bool {
+	ch := s.channels[channel]
+	return ch == nil || !ch.listing.Paired
+}
+
 // Lost implements splice.Routing. A source that was lost here counts at once,
 // or its partner's clean exit just afterwards would end the channel.
 func (ch *channel) Lost() bool { return ch.listing.Lost || ch.losses > 0 }

@@ -267,3 +267,40 @@ func TestBriefRestsOfSingleFramesDoNotAddUp(t *testing.T) {
 		})
 	}
 }
+
+// It sends just what a source that has rested for 6 s would.
+func TestVideoOfSingleFramesThatFallsBehindIsLateUntilItHasKeptPace(t *testing.T) {
+	for _, period := range []time.Duration{40 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, programme{unstamped: true, period: period, frames: oneFrame, sent: stepAt(40*time.Second, 6*time.Second)})
+			s := m.view("video", media.DefaultBudget)
+			m.run(65*time.Second - m.clock())
+			s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * period })
+			if m.run(4 * time.Second); s.now != port.Flowing {
+				t.Errorf("the signals were %v", s.signals)
+			}
+		})
+	}
+}
+
+// Each picture is sent when its time is over. The viewer's budget leaves 1 s beyond that.
+func TestSingleFramesThatSlowSoonAfterTheyAreAskedForAreNotServedStale(t *testing.T) {
+	for _, period := range []time.Duration{40 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+		for _, speed := range []float64{0.3, 0.5, 0.7} {
+			for _, slows := range []time.Duration{28300 * time.Millisecond, 29700 * time.Millisecond, 33400 * time.Millisecond} {
+				t.Run(fmt.Sprintf("%v/%v at %v", period, speed, slows), func(t *testing.T) {
+					m := pair(t)
+					m.airVideo("in1", "main", 0, programme{unstamped: true, period: period, frames: oneFrame, sent: func(at time.Duration) time.Duration {
+						return max(at+period, slows+time.Duration(float64(at+period-slows)/speed))
+					}})
+					s := m.view("video", period+time.Second)
+					m.run(slows + 15*time.Second - m.clock())
+					if s.wantFresh(t, period+time.Second, func(n int) time.Duration { return time.Duration(n) * period }); len(s.groups) == 0 {
+						t.Error("no group came")
+					}
+				})
+			}
+		}
+	}
+}

@@ -38,7 +38,7 @@ type Shard struct {
 func newShard(c *common, out Output, index, count int) *Shard {
 	s, cfg := &Shard{common: c, channels: map[string]*channel{}}, &c.cfg
 	s.Sources = ingress.NewTable(ingress.Config{
-		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Publish: s.publish,
+		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish,
 		Withdraw:  func(now time.Time, channel, source string) { s.withdraw(now, channel, source, false) },
 		Finish:    func(now time.Time, channel, source string) { s.withdraw(now, channel, source, true) },
 		Elsewhere: func() int { return int(c.sources.Load()) - s.counted },

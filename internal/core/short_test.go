@@ -176,12 +176,19 @@ func TestRareShortGroupsOfAnUndeclaredSourceAreAllSkipped(t *testing.T) {
 }
 
 func TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped(t *testing.T) {
-	knownbug.Always(t, "delivered with 15 of its 50 frames")
-	m := pair(t)
-	m.airVideo("in1", "main", 0, programme{frames: cutting(13, 15)})
-	s := m.view("video", media.DefaultBudget)
-	m.run(12 * time.Second)
-	s.wantOnlyWholeGroups(t)
+	for name, p := range withoutACount {
+		for _, group := range []int{13, 14} {
+			t.Run(fmt.Sprintf("%s/group %d", name, group), func(t *testing.T) {
+				m := pair(t)
+				p.frames = cutting(group, 15)
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				m.run(12 * time.Second)
+				s.wantOnlyWholeGroups(t)
+				s.wantUnbroken(t, 1)
+			})
+		}
+	}
 }
 
 func TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes(t *testing.T) {

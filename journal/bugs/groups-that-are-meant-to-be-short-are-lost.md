@@ -19,5 +19,9 @@ Variable frame rates and changes of scene lost nothing. Nor did a source that fi
 
 **Cost.** A lone source's group that really was cut passes for whole in those three cases.
 
-**What is left.** Two such groups are lost before the source is believed, and every one if they are more than 2.5 minutes apart. Their frames and times are exactly those of a group that was cut,
-and a wrong group counts for worse than a skipped one. That is why the rule was narrowed and not undone. `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered` is marked as expected to fail.
+**What no relay can tell.** Two such groups are lost before the source is believed, and every one if they are more than 2.5 minutes apart. Take a source of 50 frames every 2 s that finishes group *n* after 15, and begins the next on time.
+In one history its picture went still, and 15 frames were all that there was. In the other it lost 35. Timestamps, numbers, arrivals and the stream's clean end are the same, and the relay doesn't decode pictures.
+A standby that is just as short settles nothing, since one fault in the feed that they share cuts both. The first history needs the group delivered and the second needs it skipped.
+A wrong group counts for worse than a skipped one, so it is skipped. `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered` is marked as expected to fail, and its first short group is the one that `TestAnUndeclaredLoneSourcesShortGroupIsSkipped` must skip.
+
+Such a source loses nothing if it finishes each group when it begins the next, or publishes with the Go library and a period.

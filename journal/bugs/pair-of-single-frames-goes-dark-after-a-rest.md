@@ -11,4 +11,4 @@ With no fault, viewers lost the next 20 to 23 s, and a joiner waited up to 12.6 
 
 **Test.** `TestAPairOfSingleFramesGoesOnAfterARest` in `internal/core`.
 
-**Cost.** That bug is open again.
+**Cost.** None. That bug is now mended for video alone, by the track's name.

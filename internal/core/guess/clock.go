@@ -128,7 +128,8 @@ func (c *clock) passed(g *Group, byNumbers, ran time.Duration) time.Duration {
 
 // begin takes a group's first frame, and returns when the group was born.
 func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
-	if c.fresh && (min(g.seq, c.seq) <= 1 || c.seq > g.seq+maxReplay) {
+	recounts := timetable.Young(g.seq, k.period) && c.seq > g.seq+1
+	if c.fresh && (recounts || min(g.seq, c.seq) <= 1 || c.seq > g.seq+maxReplay) {
 		c.seqAt = time.Time{} // the new life counts afresh, or the old count had barely begun
 	}
 	if c.fresh && now.Sub(c.heardAt) > lateForGood {
@@ -155,7 +156,7 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 	if g.numbered && g.seq > c.seq {
 		c.forgiven += time.Duration(g.seq-c.seq) * (k.drift() + k.period/stampDrift)
 	}
-	if g.seq <= 1 && c.seq > g.seq+1 {
+	if recounts {
 		c.leeway = max(born.Sub(c.reached)+c.lag, time.Millisecond)
 	} else if g.seq > c.seq+maxNumberStep {
 		c.leeway = 0

@@ -116,7 +116,7 @@ func (k *Track) chargeDebt(now time.Time, g *Group) {
 	g.born = g.born.Add(-owed)
 	switch {
 	case !k.doubt.is(maybeMute):
-		if !d.firm && d.owed-before >= lateAt {
+		if !d.firm && d.owed-before >= lateAt && k.mayRest() {
 			k.raise(now, g, maybeMute, owed, muteShows)
 		}
 	case d.muted > 0:

@@ -14,6 +14,10 @@ func (k *Track) events() bool {
 	return k.cadence.frames == 1 && k.cadence.period > longestFrame || k.sparse && k.cadence.mayBeEvents()
 }
 
+// mayRest reports whether single frames that pause, and go on at their usual pace, are believed to be live.
+// Without timestamps a source that has fallen behind looks just the same, and for video freshness wins.
+func (k *Track) mayRest() bool { return !k.Video || !k.unstamped() }
+
 // mayBeEvents reports whether groups have few frames, and are not those of sound that keeps time.
 func (c *cadence) mayBeEvents() bool {
 	return c.frames > 0 && c.frames <= fewFrames && (!c.frameSized() || !c.steady)

@@ -18,7 +18,9 @@ type Group struct {
 	joined    bool // and went on after that
 	burst     burst
 	heldUntil time.Time // see Track.End
-	seamless  bool      // it has a frame fewer than usual, but none is missing
+	liveBy    time.Time // see Track.AwaitLive
+	undatable bool
+	seamless  bool // it has a frame fewer than usual, but none is missing
 
 	usual time.Duration // the length that it has fallen short of; see Track.AwaitTail
 	ended time.Time     // when that was

@@ -28,6 +28,7 @@ type Track struct {
 	Info     media.Info
 	Gap      time.Duration    // see wire.Report
 	Declared time.Duration    // the period, while the source's word for it is believed
+	Video    bool             // by its name
 	Siblings iter.Seq[*Track] // all the source's tracks
 
 	timing    media.Timing
@@ -37,6 +38,7 @@ type Track struct {
 	woke      time.Time     // from a pause that its first data may have waited through,
 	waited    time.Duration // of this length
 	flooded   time.Time     // groups that had begun by then came side by side, as a backlog's do
+	opening   opening
 	timeline  timeline
 	capture   capture
 	cadence   cadence
@@ -63,7 +65,7 @@ func (k *Track) Opening(now time.Time) bool { return now.Sub(k.firstData) < back
 // Subscribed starts a subscription, whose timestamps may start anew.
 func (k *Track) Subscribed() {
 	k.live, k.timing, k.firstData, k.woke, k.timeline = false, media.Timing{}, time.Time{}, time.Time{}, timeline{}
-	k.slowing = slowing{}
+	k.slowing, k.opening = slowing{}, opening{}
 	k.clock.newLife()
 }
 
@@ -130,6 +132,9 @@ func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration
 
 // noteSilence takes a frame, which may end a silence that numbers can't measure yet. alone says that no other group is open.
 func (k *Track) noteSilence(now time.Time, g *Group, alone bool) {
+	if k.opening.silent {
+		k.firstData, k.opening.silent = now, false
+	}
 	silence := now.Sub(k.clock.heardAt)
 	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {
 		return
@@ -154,6 +159,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 	g.arrived = now
 	if k.firstData.IsZero() {
 		k.firstData = now
+		k.opening.ends = k.Settles()
 	}
 	g.opening = k.Opening(now)
 	if !k.live && (g.seq < k.debt.seq || now.Sub(k.clock.heardAt) > lateForGood) {
@@ -180,7 +186,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 }
 
 // Datable reports whether enough is known of a group that has ended to say when it began. It precedes Finish.
-func (g *Group) Datable() bool { return g.burst.date(g) || g.counted }
+func (g *Group) Datable() bool { return !g.undatable && g.burst.date(g) || g.counted }
 
 // Estimate is what is thought of a group that has ended.
 type Estimate struct {

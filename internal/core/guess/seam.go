@@ -24,9 +24,6 @@ func (k *Track) End(now time.Time, g, next *Group) {
 	}
 }
 
-// Ready reports whether a group that has ended can be judged.
-func (g *Group) Ready(now time.Time) bool { return !now.Before(g.heldUntil) }
-
 // FollowedBy takes the group after g once that has a frame, and reports whether g was waiting for it.
 func (g *Group) FollowedBy(next *Group) bool {
 	if g.heldUntil.IsZero() {

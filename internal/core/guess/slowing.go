@@ -13,14 +13,14 @@ type slowing struct {
 	seq media.Seq
 	at  time.Time // when that came
 
-	// The mean steps between groups in the last two windows, and the window that is being measured.
-	means  [2]time.Duration
-	opened time.Time
-	first  media.Seq
+	long, brief windows
+	draining    bool // a silence's backlog is coming, which would make a window's steps look short
 
-	usual time.Duration // the step, while the means agree
-	owed  time.Duration
-	since time.Time // when owed became more than jitter
+	usual   time.Duration // the step, while two windows agree
+	sure    bool          // they were long ones
+	owed    time.Duration
+	allowed time.Duration // for drift since nothing was owed, which is no excuse once that is more than jitter
+	since   time.Time     // when it became so
 
 	// unpaid is the part of a silence that no backlog has made up yet. It was a rest if groups just go on at their usual pace.
 	unpaid time.Duration
@@ -28,15 +28,17 @@ type slowing struct {
 }
 
 const (
-	slowingWindow = 3 * time.Second
+	longWindow, briefWindow = 3 * time.Second, time.Second
+	// A step that brief windows have shown may be short by one part in roughDrift.
+	roughDrift = 4
 	// slowestSteps: a step this many times the usual is a silence, and may be a rest.
 	slowestSteps = 4
 )
 
 // begin takes a group, and returns how late it is. period is the track's if that is steady, and not a frame of sound's, which has a debt.
-func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration) time.Duration {
+func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration, mayRest bool) time.Duration {
 	if s.at.IsZero() || seq > s.seq+maxNumberStep {
-		*s = slowing{seq: seq, at: now, opened: now, first: seq}
+		*s = slowing{seq: seq, at: now, long: windows{opened: now, first: seq}, brief: windows{opened: now, first: seq}}
 	}
 	if seq <= s.seq {
 		return s.owed + s.unpaid
@@ -44,33 +46,55 @@ func (s *slowing) begin(now time.Time, seq media.Seq, period time.Duration) time
 	if s.unpaid == 0 {
 		s.period = period
 	}
-	paused := s.notePause(now.Sub(s.at), time.Duration(seq-s.seq)*s.period)
+	paused := s.notePause(now.Sub(s.at), time.Duration(seq-s.seq)*s.period, mayRest)
 	took, due := now.Sub(s.at), time.Duration(seq-s.seq)*s.usual
 	s.seq, s.at = seq, now
+	late, silence := s.owed >= lateAt, took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt)
+	if !late {
+		s.since = now
+	}
 	switch {
 	case s.usual == 0:
-	case paused, took > slowestSteps*due && (took > minSilence || s.usual < minSilence/10 && took > lateAt):
-		if s.opened, s.first = now, seq; s.owed < lateAt {
-			s.since = now
+	case paused || silence:
+		if s.long.opened, s.long.first, s.draining = now, seq, true; !mayRest {
+			s.owed, s.unpaid = s.owed+max(took-due, s.unpaid), 0
 		}
-	case s.owed < lateAt:
-		s.owed, s.since = max(s.owed+took-due-due/numberDrift, 0), now
 	case now.Sub(s.since) < 2*lateForGood:
-		s.owed = max(s.owed+took-due, 0)
+		s.owe(took-due, s.drift(due))
 	default:
 		*s = slowing{}
 		return 0
 	}
+	if s.draining = s.draining && (s.long.first == seq || took < due/2); s.draining {
+		s.long.opened, s.long.first = now, seq
+	}
 	if s.measure(now); s.owed < lateAt {
 		return s.unpaid
 	}
-	return s.owed + s.unpaid
+	return s.owed + s.allowed + s.unpaid
+}
+
+// drift returns how much longer than due a step may take.
+func (s *slowing) drift(due time.Duration) time.Duration {
+	switch {
+	case !s.sure:
+		return due / roughDrift
+	case s.owed < lateAt:
+		return due / numberDrift
+	}
+	return 0
+}
+
+func (s *slowing) owe(lost, drift time.Duration) {
+	if s.owed, s.allowed = s.owed+lost-drift, s.allowed+drift; s.owed <= 0 {
+		s.owed, s.allowed = 0, 0
+	}
 }
 
 // notePause takes the time since the last group, and what that should have been. One long step is a pause, and two running are a slower pace.
-func (s *slowing) notePause(took, due time.Duration) (paused bool) {
+func (s *slowing) notePause(took, due time.Duration, mayRest bool) (paused bool) {
 	long := took > due+lateAt
-	paused = due > 0 && (took > slowestSteps*due || long && s.unpaid == 0 && s.owed < lateAt)
+	paused = due > 0 && (took > slowestSteps*due || long && mayRest && s.unpaid == 0 && s.owed < lateAt)
 	switch {
 	case paused, took < due-due/10 && s.unpaid > 0:
 		s.unpaid = max(s.unpaid+took-due, 0)
@@ -82,22 +106,46 @@ func (s *slowing) notePause(took, due time.Duration) (paused bool) {
 	return paused
 }
 
-// measure closes a window that is long enough. One that goes at the usual pace shortens the wait of a source that is late.
+// measure closes the windows that are long enough. One that goes at the usual pace shortens the wait of a source that is late.
 func (s *slowing) measure(now time.Time) {
-	length := now.Sub(s.opened)
-	if length < slowingWindow {
-		return
+	if s.usual == 0 && s.brief.close(now, s.seq, briefWindow) > 0 {
+		s.usual = s.brief.agreed()
 	}
-	s.means = [2]time.Duration{length / time.Duration(s.seq-s.first), s.means[0]}
-	s.opened, s.first = now, s.seq
-	alike := func(a, b time.Duration) bool { return (a - b).Abs() <= b/numberDrift }
-	switch {
-	case s.owed >= lateAt && alike(s.means[0], s.usual):
-		s.since = s.since.Add(-length)
-	case s.owed < lateAt && alike(s.means[0], s.means[1]):
-		s.usual = (s.means[0] + s.means[1]) / 2
+	switch length := s.long.close(now, s.seq, longWindow); {
+	case length == 0:
+	case s.owed >= lateAt && alike(s.long.means[0], s.usual):
+		s.since, s.sure = s.since.Add(-length), true
+	case s.owed < lateAt && s.long.agreed() > 0:
+		s.usual, s.sure = s.long.agreed(), true
 	}
 }
+
+// windows holds the mean steps between groups in the last two windows, and the window that is being measured.
+type windows struct {
+	means  [2]time.Duration
+	opened time.Time
+	first  media.Seq
+}
+
+// close takes a group, and returns the length of the window if that is enough to end it.
+func (w *windows) close(now time.Time, seq media.Seq, least time.Duration) time.Duration {
+	length := now.Sub(w.opened)
+	if length < least {
+		return 0
+	}
+	*w = windows{[2]time.Duration{length / time.Duration(seq-w.first), w.means[0]}, now, seq}
+	return length
+}
+
+// agreed returns the step that the last two agree on, or 0.
+func (w *windows) agreed() time.Duration {
+	if !alike(w.means[0], w.means[1]) {
+		return 0
+	}
+	return (w.means[0] + w.means[1]) / 2
+}
+
+func alike(a, b time.Duration) bool { return (a - b).Abs() <= b/numberDrift }
 
 // chargeSlowing makes g as old as slowing says, unless the source's video tells more.
 func (k *Track) chargeSlowing(now time.Time, g *Group) {
@@ -110,10 +158,10 @@ func (k *Track) chargeSlowing(now time.Time, g *Group) {
 		period = k.cadence.period
 	}
 	s, before, own := &k.slowing, k.slowing.unpaid, g.born
-	if born := now.Add(-s.begin(now, g.seq, period)); born.Before(g.born) {
+	if born := now.Add(-s.begin(now, g.seq, period, k.mayRest())); born.Before(g.born) {
 		g.born = born
 	}
-	if s.unpaid > before { // it waits for the next, but leaves time to deliver it
+	if s.unpaid > before && k.mayRest() { // it waits for the next, but leaves time to deliver it
 		k.raise(now, g, maybeRest, min(s.unpaid, own.Sub(g.born)), min(period-period/10, (media.DefaultBudget-media.MaxSkew-period)/2))
 	}
 }

@@ -8,6 +8,8 @@ import "time"
 const (
 	// alikeGroups in a row show that a count doesn't vary.
 	alikeGroups = 3
+	// A source's first group is enough if it has manyFrames, as no caption does.
+	manyFrames = 10
 	// A source that has finished two groups early within habitLasts means to: its picture goes still, or its sound pauses.
 	habitLasts = 5 * time.Minute
 )
@@ -28,7 +30,8 @@ func (k *Track) AwaitTail(now time.Time, g *Group) {
 	if g.opening || g.frames == 0 || g.frames+1 >= n.frames || k.habit.note(now) {
 		return
 	}
-	fixed := n.steady && n.frames > fewFrames && len(n.counts) >= alikeGroups && n.alike() == len(n.counts)
+	shown := n.steady && n.frames > fewFrames && len(n.counts) >= alikeGroups || n.frames >= manyFrames && len(n.counts) < alikeGroups
+	fixed := shown && n.alike() == len(n.counts)
 	// Brief groups are sound's. After almost any mute, the next begins about where it would have.
 	if !fixed || n.period < minNumberPeriod || g.seq != k.clock.seq {
 		return

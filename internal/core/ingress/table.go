@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -42,6 +43,8 @@ type Config struct {
 	// Lost reports whether a source of the channel is lost. No track is then reported
 	// as ended, for the sake of edges that started too late to know of that source.
 	Lost func(channel string) bool
+	// Alone, if set, reports whether the channel has no other source, by which edges could date a first group.
+	Alone func(channel string) bool
 	// Elsewhere, if set, counts the sources in the relay's other tables.
 	Elsewhere func() int
 }
@@ -129,6 +132,7 @@ func (t *Table) Open(now time.Time, f *feed.Feed) {
 		t.tracks[at] = map[string]*track{}
 	}
 	k := &track{table: t, name: id.Name, feed: f}
+	k.guess.Video = strings.HasPrefix(id.Name, "video")
 	k.guess.Siblings = func(yield func(*guess.Track) bool) {
 		for _, other := range t.tracks[at] {
 			if !yield(&other.guess) {

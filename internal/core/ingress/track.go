@@ -257,6 +257,9 @@ func (k *track) end(now time.Time, g *group) {
 		next = after.guess
 	}
 	k.guess.End(now, g.guess, next)
+	if alone := k.table.cfg.Alone; alone != nil && alone(k.feed.Track().Channel) && !k.feed.HoldsState() {
+		k.guess.AwaitLive(g.guess)
+	}
 	if !k.declared.Whole && k.declared.Frames == 0 && !k.feed.HoldsState() {
 		k.guess.AwaitTail(now, g.guess)
 	}
@@ -268,7 +271,7 @@ func (k *track) end(now time.Time, g *group) {
 // finishWaiting finishes the groups that the estimator is ready to judge, and reports whether any still wait.
 func (k *track) finishWaiting(now time.Time) (waiting bool) {
 	for i := 0; i < len(k.open); {
-		if g := k.open[i]; g.ended && !k.guess.Opening(now) && g.guess.Ready(now) {
+		if g := k.open[i]; g.ended && k.guess.Ready(now, g.guess) {
 			k.finish(now, g)
 		} else {
 			waiting = waiting || g.ended

@@ -36,6 +36,7 @@ func (t *Table) Snapshot() *Snapshot {
 type Listing struct {
 	Routed bool    // see Table.Has
 	Lost   bool    // see Table.Lost
+	Paired bool    // it has more than one source within reach
 	Plan   []Route // see Table.Plan; only if it was asked for
 
 	departed *departures
@@ -50,6 +51,7 @@ type listedSource struct {
 // Listing returns what is known of a channel now, with a plan if that is wanted.
 func (t *Table) Listing(channel string, withPlan bool) Listing {
 	l := Listing{Routed: t.Has(channel), Lost: t.Lost(channel)}
+	l.Paired = l.Routed && len(t.channels[channel].records) > 1
 	if d := t.departed[channel]; d != nil {
 		l.departed = &departures{lost: slices.Clone(d.lost), finished: slices.Clone(d.finished), at: d.at}
 	}

@@ -1,15 +1,10 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 // The last source sends single frames without timestamps, and falls 4 s behind. A viewer then joins at another edge.
 func TestAJoinerGetsNoOldGroupFromALateSourceOfSingleFrames(t *testing.T) {
-	knownbug.Always(t, `P3 at .*was delivered at the age of`)
-	if r, err := Run("scenario", `
+	pass(t, `
 mesh:
   links:
     - {between: [r1, r0], rtt: 22ms}
@@ -30,15 +25,12 @@ viewers:
 faults:
   - {do: omit, sources: {name: third, track: video}, at: 13.88s}
   - {do: lag, sources: {name: main}, at: 20.292s, for: 9.317s, by: 4.349s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
 }
 
 // The only source sends single frames without timestamps, and falls 4 s behind.
 func TestALateLoneSourceOfSingleFramesIsNotTakenToHaveRested(t *testing.T) {
-	knownbug.Always(t, `P3 at .*was delivered at the age of`)
-	if r, err := Run("scenario", `
+	pass(t, `
 mesh:
   links:
     - {between: [r3, r1], rtt: 12ms}
@@ -54,7 +46,5 @@ viewers:
   - {at: [r1], join: 543ms}
 faults:
   - {do: lag, sources: {name: main}, at: 10.545s, for: 20.299s, by: 3.902s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
 }
