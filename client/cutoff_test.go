@@ -129,3 +129,38 @@ func TestAMoverTakesNoStateFromARelayThatHasNoSource(t *testing.T) {
 		v.expect(20*time.Second, "0@a:one, unavailable")
 	})
 }
+
+// It lists the relays of its own site first, and the other site is far.
+func TestAPublisherSendsAgainEveryShortGroupThatACutHasKeptBack(t *testing.T) {
+	const period = 250 * time.Millisecond
+	inWorld(t, 4, func(w *world) {
+		far := w.relays[3]
+		far.distance = 700 * time.Millisecond
+		p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv", Source: "main"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Abort()
+		track, err := p.AddTrack(client.TrackConfig{Name: "video", Timescale: 1000, Period: period})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			for seq := uint64(0); track.Begin(seq) == nil; seq++ {
+				_ = track.Write(time.Since(w.start).Milliseconds(), []byte("a"))
+				time.Sleep(period)
+				_ = track.Finish()
+			}
+		}()
+		w.until(11100 * time.Millisecond) // it learns now of a cut at 10 s, in group 40
+		w.all(func(r *relay) { r.hub.SetSide("3-west", true) })
+		far.hub.SetSide("2-east", true)
+		w.until(14 * time.Second)
+		got := far.received()
+		for seq, want := range map[string]bool{"37": false, "40": true, "41": true, "42": true, "43": true, "44": true, "45": true} {
+			if strings.Contains(got, seq+":1") != want {
+				t.Fatalf("the other site received %q", got)
+			}
+		}
+	})
+}

@@ -40,6 +40,7 @@ type keeper struct {
 	current   *uplink   // the last to come up, while it lasts
 	connected bool      // one has been up
 	nextDial  time.Time
+	troubled  time.Time // when the current uplink last changed its state or its side
 	closed    time.Time // when Close was called
 	rejecters []string
 	needless  map[string]string // the side of a partition that each relay was on when it was found so
@@ -104,6 +105,9 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		u.hear(e.notice)
 		return
 	}
+	if u == k.current {
+		k.troubled = now
+	}
 	if e.side != u.side {
 		u.forgone, u.seeks = nil, false
 	}
@@ -142,7 +146,7 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		k.connected = true
 		log.Warn("the relay is cut off from part of the mesh; looking for one on another side")
 	case uplinkNeedless:
-		k.needless[u.relay] = e.side
+		k.needless[u.relay], k.nextDial = e.side, now
 		k.remove(u, now)
 	case uplinkSilent:
 		log.Warn("the relay is silent; trying another")
@@ -260,7 +264,7 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 		return k.epoch.time(retry)
 	}
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
-	u.served, u.needed, u.delivered = sides, make(chan struct{}), k.delivered()
+	u.served, u.needed, u.delivered, u.troubled = sides, make(chan struct{}), k.delivered(), k.troubled
 	u.ctx, u.close = context.WithCancel(k.p.running)
 	k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger)
 	k.workers.Go(u.run)

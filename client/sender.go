@@ -171,13 +171,14 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 		}
 	}()
 
-	var recent time.Duration
-	if u.moved && time.Since(u.sess.asked) < keepFor {
-		recent = resendRecent
+	next, hasMoved := t.first(0), u.moved && time.Since(u.sess.asked) < keepFor
+	again := t.first(resendRecent)
+	if hasMoved {
+		again = min(again, u.firstMissed(t))
+		next = again
 	}
-	next := t.first(recent)
 	if start, ok := request.Start.Seq(); ok && !t.cfg.State {
-		next = max(t.first(resendRecent), uint64(start))
+		next = max(again, uint64(start))
 	}
 	u.awaitDescribed(t)
 	var end uint64 // above the last group that was finished
@@ -207,6 +208,22 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// firstMissed returns the first group that the last relay may not have passed on, and that is still fresh. A slow move
+// takes that further back than resendRecent, which is safe only if the relay is told when each group began.
+func (u *uplink) firstMissed(t *Track) uint64 {
+	u.mu.Lock()
+	takes := u.timing
+	u.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, g := range t.groups {
+		if takes && t.declaration().Period > 0 && u.troubled.Sub(g.written) < resendRecent && time.Since(g.begun) < spentAfter {
+			return g.seq
+		}
+	}
+	return t.next
 }
 
 // sendGroup sends g from its first frame, as its frames come, and reports whether

@@ -40,6 +40,7 @@ type uplink struct {
 	served    []string
 	needed    chan struct{} // closed then
 	delivered time.Time     // earlier uplinks have delivered the groups that were finished by then
+	troubled  time.Time     // when the Publisher learnt of what it was dialled for
 	load      load
 	hop       uint64
 	events    chan<- uplinkEvent

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/sim/routing"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -206,6 +207,31 @@ func TestARelayThatLosesSightOfSeveralIsCutOffUntilTheyAreBack(t *testing.T) {
 	if !m.at("a").CutOff() || !m.at("t").CutOff() {
 		t.Errorf("a says %v, and t, on the larger side, %v", m.at("a").CutOff(), m.at("t").CutOff())
 	}
+}
+
+// A source at b that lists a too would then serve a's viewers.
+func TestARelayKnowsOfEveryCutThatHidesViewers(t *testing.T) {
+	t.Run("one relay is beyond it", func(t *testing.T) {
+		knownbug.Always(t, `b does not count itself cut off`)
+		m := start(t, "a-b b-c")
+		m.Host("a").LinkTo("b").Cut(m.Host("a"))
+		m.Host("a").LinkTo("b").Cut(m.Host("b"))
+		if m.Run(5 * time.Second); !m.at("b").CutOff() {
+			t.Error("b does not count itself cut off")
+		}
+	})
+	t.Run("the relay starts during it", func(t *testing.T) {
+		knownbug.Always(t, `b does not count itself cut off`)
+		m := start(t, "d-a a-b b-c")
+		m.Host("a").LinkTo("b").Cut(m.Host("a"))
+		m.Host("a").LinkTo("b").Cut(m.Host("b"))
+		m.Host("b").Crash()
+		m.Run(2 * time.Second)
+		m.Host("b").Start()
+		if m.Run(10 * time.Second); !m.at("b").CutOff() {
+			t.Error("b does not count itself cut off")
+		}
+	})
 }
 
 func TestARelayThatKeepsCrashingCountsOnce(t *testing.T) {
