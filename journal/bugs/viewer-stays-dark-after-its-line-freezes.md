@@ -1,7 +1,18 @@
-# A viewer stays dark after its line freezes, if most of its relays are cut off (open)
+# A viewer stays dark after a silence, if most of its relays are cut off
 
 **Found by** the lead, with new scenarios for `test/promises`.
 
 **How it showed.** A viewer listed six edges, five of which had no path. Its own line froze for 7 s. Seven of nine such viewers had nothing in the 14 s that were left.
+In the model of the library it also took only a pause of 15 s at the one good relay.
 
-**Test.** `TestSequences/most-edges-are-cut-off` and `one-of-six-edges-heals` are marked as expected to fail.
+**Cause.** Once any relay answered that it had no groups, tries were spaced up to 30 s apart, so that a channel that is off the air doesn't send everybody round the list. That also held for relays that had never said no.
+And where one track's dial did find the good relay, the viewer's other tracks waited out their own pace.
+
+**Fix.** In both libraries, a relay that was silent or gone is dialled outside that pace until it answers, within the crowd's budget of dials. The one that last brought a group doesn't wait for other tries either.
+Each track asks once on every connection that has answered (`tryAbsent`).
+
+**Test.** `TestTheOnlyRelayWithAPathIsFoundAgainAfterASilence`, whose trace the TypeScript library answers too, and `TestSequences/most-edges-are-cut-off` and `one-of-six-edges-heals`.
+
+**Cost.** While a channel is off the air, each viewer dials a dead relay of its list about once a second, or at its crowd's spacing, and all connect to it once when it returns.
+
+**Tried.** Dialling absent relays alone passed the model with one track, and failed on real processes: the catalog's search found the relay, and the picture's did not.

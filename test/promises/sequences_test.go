@@ -82,8 +82,8 @@ var sequences = []struct {
 		w.at(12).all(w.pause, everyOne...)
 		w.at(18).all(w.wake, everyOne...)
 	}},
-	{"most-edges-are-cut-off", hub, cast{knownBug: `P2 at .*: lib-line `}, func(w *world) { w.at(12).crash("t1"); w.at(30) }},
-	{"one-of-six-edges-heals", hub, cast{knownBug: `P2 at .*: lib-line `}, func(w *world) {
+	{"most-edges-are-cut-off", hub, cast{}, func(w *world) { w.at(12).crash("t1"); w.at(30) }},
+	{"one-of-six-edges-heals", hub, cast{}, func(w *world) {
 		w.at(12)
 		for _, link := range []string{"e1-t1", "e2-t1", "e3-t1", "e4-t1", "e5-t1", "e6-i1"} {
 			w.cut(link, true, true)

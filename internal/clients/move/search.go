@@ -35,6 +35,7 @@ type search struct {
 	contested    Time     // since when copies have shared the line
 	contests     int      // how often they have
 	renumbered   Time     // when a relay first said that
+	triedAt      []int    // open connections that had answered when they were tried
 	rejecters    []string // relays that reject the token
 }
 
@@ -115,9 +116,47 @@ func (s *subscription) seek() Time {
 		s.deadline = p.now + unavailableAfter
 	}
 	if at := max(hope, s.lastTry+s.pace(connected)); p.now < at {
+		if connected && (s.urgent || s.sweep) {
+			again = min(again, s.tryAbsent(hope))
+		}
 		return min(at, again)
 	}
 	return min(s.sendWave(), again)
+}
+
+// tryAbsent dials a relay that has not answered, and returns when to look again. The pace is for relays that have
+// said no. One that was only away may be the one that has the channel, above all if it had it last.
+func (s *subscription) tryAbsent(hope Time) Time {
+	p, again := s.p, Never
+	unpaced := func(c *conn) Time {
+		tries, lastTry := s.tries, s.lastTry
+		s.try(c)
+		s.tries, s.lastTry = tries, lastTry
+		return p.now
+	}
+	// It may have answered another track's dial.
+	if c := find(p.conns, func(c *conn) bool {
+		return c.answers > 0 && c.usable() && s.legAt(c) == nil && !slices.Contains(s.triedAt, c.id)
+	}); c != nil {
+		return unpaced(c)
+	}
+	relay, at := p.roster.takeFrom(p.crowding.down, p.now, func(relay string) bool {
+		turn := hope
+		if relay == s.lastRelay {
+			turn = longAgo
+		}
+		if !p.budget.allows(relay, p.now) {
+			turn = max(turn, p.budget.next)
+		}
+		if p.now < turn {
+			again = min(again, turn)
+		}
+		return p.now < turn || p.connected(relay)
+	})
+	if relay == "" {
+		return min(at, again)
+	}
+	return unpaced(s.dial(relay))
 }
 
 // doubt starts a search because of l, or makes the one under way more pressing.
@@ -307,4 +346,8 @@ func (s *subscription) try(c *conn) {
 	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)
 	s.tries, s.lastTry = s.tries+1, s.p.now
+	s.triedAt = slices.DeleteFunc(s.triedAt, func(id int) bool { return id == c.id || s.p.conn(id) == nil })
+	if c.answers > 0 {
+		s.triedAt = append(s.triedAt, c.id)
+	}
 }

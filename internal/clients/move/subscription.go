@@ -29,6 +29,7 @@ type subscription struct {
 
 	next         uint64 // the lowest number that may be delivered
 	lastBorn     Time   // of the last group delivered
+	lastRelay    string // that brought a group
 	period       Time
 	periodTold   bool
 	ages         []Time // at which the last few groups arrived
@@ -135,6 +136,7 @@ func (s *subscription) flowing(l *leg, born Time) {
 	} else if !slices.ContainsFunc(p.subs, func(s *subscription) bool { return !s.state }) {
 		p.crowding = newCrowding(p.crowding.played) // it has all that it wants, so its refusals are over
 	}
+	s.lastRelay = l.conn.relay
 	p.budget.played(p.now, l.conn.crowd)
 	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
 	s.due, s.renumbered = longAgo, Never

@@ -11,13 +11,13 @@ export class Crowding {
   /** When the last group came. */
   readonly played: Time;
   nextDial: Time = longAgo;
+  /** Relays that were not full but gone, which asking cannot harm. */
+  readonly down = new Set<string>();
 
   #refusals = 0;
   #refused: Time = longAgo;
   #wait: Time = 0;
   readonly #fullAt = new Map<string, Time>();
-  /** Relays that were not full but gone, which asking cannot harm. */
-  readonly #down = new Set<string>();
 
   constructor(played: Time) {
     this.played = played;
@@ -32,16 +32,16 @@ export class Crowding {
   }
 
   mayDial(relay: string, now: Time): boolean {
-    return now >= this.nextDial || (this.played !== longAgo && this.#down.has(relay));
+    return now >= this.nextDial || (this.played !== longAgo && this.down.has(relay));
   }
 
   failed(relay: string, cause: Verdict | Failure, now: Time, random: Random): void {
-    this.#down.delete(relay);
+    this.down.delete(relay);
     if (cause === "full") {
       this.#refused = now;
       this.#fullAt.set(relay, now);
     } else if (cause === "gone" || !this.#mayBeFull(relay, now)) {
-      this.#down.add(relay);
+      this.down.add(relay);
       return;
     }
     if (++this.#refusals > (this.playing(now) ? moverTries : newcomerTries) && now >= this.nextDial) {

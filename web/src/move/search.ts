@@ -33,6 +33,8 @@ export class Search {
   contests = 0;
   /** When a relay first said that. */
   renumbered: Time = never;
+  /** Connections that had answered when they were tried. */
+  readonly triedAt = new WeakSet<Conn>();
   readonly rejecters = new Set<string>();
 }
 
@@ -81,7 +83,30 @@ export function seek(sub: Subscription): Time {
   const connected = sub.legs.some((leg) => leg.answered !== never && !leg.conn.silent);
   if (sub.restful && !sub.signalled && sub.deadline === never && !connected) sub.deadline = p.now + unavailableAfter;
   const at = Math.max(hope, search.lastTry + pace(sub, connected));
-  return Math.min(p.now < at ? at : sendWave(sub), again);
+  if (p.now >= at) return Math.min(sendWave(sub), again);
+  return Math.min(at, again, connected && (search.urgent || search.sweep) ? tryAbsent(sub, hope) : never);
+}
+
+/** Dials a relay that has not answered, since the pace is for those that have said no. Returns when to look again. */
+function tryAbsent(sub: Subscription, hope: Time): Time {
+  const { p, search } = sub;
+  const unpaced = (conn: Conn): Time => {
+    const { tries, lastTry } = search;
+    attempt(sub, conn);
+    [search.tries, search.lastTry] = [tries, lastTry];
+    return p.now;
+  };
+  const answered = p.conns.find((conn) => conn.answers > 0 && conn.usable && !sub.legAt(conn) && !search.triedAt.has(conn));
+  if (answered) return unpaced(answered);
+  let again = never;
+  const skip = (relay: string): boolean => {
+    let turn = relay === sub.lastRelay ? longAgo : hope;
+    if (!p.budget.allows(relay, p.now)) turn = Math.max(turn, p.budget.next);
+    if (p.now < turn) again = Math.min(again, turn);
+    return p.now < turn || !!p.connTo(relay);
+  };
+  const [relay, at] = p.roster.take(p.now, skip, [...p.crowding.down]);
+  return relay === undefined ? Math.min(at, again) : unpaced(dial(sub, relay));
 }
 
 function doubt(sub: Subscription, leg: Leg, cause: Doubt): void {
@@ -204,4 +229,5 @@ export function attempt(sub: Subscription, conn: Conn): void {
   const leg = new Leg(sub, conn);
   [sub.legs, conn.legs] = [[...sub.legs, leg], [...conn.legs, leg]];
   [sub.search.tries, sub.search.lastTry] = [sub.search.tries + 1, sub.p.now];
+  if (conn.answers > 0) sub.search.triedAt.add(conn);
 }

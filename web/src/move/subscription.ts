@@ -29,6 +29,8 @@ export class Subscription {
   next: number;
   /** Of the last group delivered. */
   lastBorn: Time = longAgo;
+  /** The last that brought a group. */
+  lastRelay = "";
   readonly crossing = new Crossing();
   period: Time = 0;
   periodTold = false;
@@ -173,6 +175,7 @@ export class Subscription {
     // A state track needs no seat, and so gives no claim to the room that is kept for movers.
     if (!this.state) p.crowding = new Crowding(p.now);
     else if (p.subs.every(({ state }) => state)) p.crowding = new Crowding(p.crowding.played); // its refusals are over
+    this.lastRelay = leg.conn.relay;
     p.budget.played(p.now, leg.conn.crowd);
     p.roster.backoff.clear();
     if (this.restful) this.deadline = never;
