@@ -10,7 +10,8 @@
 ends at its first keyframe if that is on the old grid. All 14 groups then arrive. In mid-run, a keyframe may be up to 80 ms early if the one before was in time.
 At the second such keyframe in a row, the receiver takes up the numbers of one that started there. Before, each of them cost a group.
 
-**Test.** `TestKeyframesThatJitterCostNoGroupAndKeepAPairTogether`, `TestKeyframesThatJitterAboutTheEarliestTimeCostNoGroup`, `TestKeyframesThatJitterAtAnyPhaseCostOneGroupAtMost` and `TestALostKeyframeDoesNotMakeTheSoundLate` in `internal/clients/grouping`.
+**Test.** `TestKeyframesThatJitterCostNoGroupAndKeepAPairTogether`, `TestKeyframesThatJitterAboutTheEarliestTimeCostNoGroup`, `TestKeyframesThatJitterAtAnyPhaseCostOneGroupAtMost`,
+`TestNoRenditionJoinsTwoGroupsWhenTheNumbersAreLowered` and `TestALostKeyframeDoesNotMakeTheSoundLate` in `internal/clients/grouping`.
 
 **Cost.** An unevenly stamped feed whose keyframes all lie 15 to 40 ms before a multiple of `--group` is numbered one higher than by the last release.
 The change of numbers costs one group, once, and until then two receivers may be one number apart.

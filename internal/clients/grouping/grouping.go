@@ -315,6 +315,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		if err := t.begin(seq, s); err != nil {
 			return err
 		}
+	case s.Key && seq == t.seq && t.open && off.Abs() <= tol && pts-t.start > c.length/2:
+		// The numbers have been lowered, and this keyframe's is taken.
+		err := t.finish()
+		t.adjacent = false
+		return err
 	case s.Key && seq == t.seq && t.open && off.Abs() <= tol && t.predicts && !t.punctual:
 		// The keyframe before may have been a scene cut, and then the group lasts its length from this one.
 		t.start, t.startDTS = pts, s.Track.Time(s.DTS)

@@ -293,6 +293,27 @@ func TestKeyframesThatJitterAtAnyPhaseCostOneGroupAtMost(t *testing.T) {
 	}
 }
 
+// With a fragment a group, the second rendition's group is still open when the first lowers the numbers.
+func TestNoRenditionJoinsTwoGroupsWhenTheNumbersAreLowered(t *testing.T) {
+	cutter := New(2*time.Second, slog.New(slog.DiscardHandler))
+	var out [2]recorder
+	var in [2][]fmp4.Sample
+	for i := range out {
+		track := &fmp4.Track{ID: uint32(i + 1), Timescale: 90000, Codec: &codecs.H264{}}
+		out[i].fragment = new(int)
+		cutter.AddTrack(track, "video", &out[i])
+		in[i] = fakeFeed{from: 2, to: 202}.samples(track, 0.04, nil, func(n int) float64 { return -0.03 + 0.012*math.Sin(float64(n*n)) })
+	}
+	for n := 0; n < len(in[0]); n += 50 {
+		if err := cutter.Write(slices.Concat(in[0][n:n+50], in[1][n:n+50])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(out[0].seqs, out[1].seqs) || len(out[1].seqs) != 99 || slices.ContainsFunc(out[1].groups, func(g []fmp4.Sample) bool { return len(g) > 51 }) {
+		t.Errorf("the renditions have %d and %d pictures, in groups %v", len(slices.Concat(out[0].groups...)), len(slices.Concat(out[1].groups...)), out[1].seqs)
+	}
+}
+
 func TestASceneCutJustBeforeAKeyframeThatJittersCostsNothing(t *testing.T) {
 	track := &fmp4.Track{ID: 1, Timescale: 90000, Codec: &codecs.H264{}}
 	samples := fakeFeed{to: 41}.samples(track, 0.04, nil, func(n int) float64 { return -0.015 + 0.008*math.Sin(float64(n)*1.3) })
