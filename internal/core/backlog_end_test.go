@@ -40,6 +40,16 @@ func TestAStalledSourcesLastGroupIsNotServedAsFresh(t *testing.T) {
 	}
 }
 
+// The standby's first frame comes 0.2 s after the main source's burst.
+func TestAStalledSourcesLastGroupWaitsForItsStandbysAnswer(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, stalledUntil(29800*time.Millisecond, time.Second))
+	m.airVideo("in2", "backup", 100, programme{frames: func(n int) int { return 50 * min(max(n-14, 0), 1) }})
+	s := m.view("video", media.DefaultBudget)
+	m.run(16 * time.Second)
+	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+}
+
 func TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers(t *testing.T) {
 	knownbug.Always(t, `group 1012 was delivered at the age of`)
 	m := pair(t)

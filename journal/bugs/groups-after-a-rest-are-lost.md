@@ -1,4 +1,4 @@
-# Groups after an undeclared source's rest are lost
+# Groups after an undeclared source's rest are lost (partly open)
 
 **How it showed.** A stock source rested while none of its other tracks flowed, and its numbers then went straight on.
 
@@ -24,11 +24,14 @@ Brief rests of single frames were added up as if the source had slowed. Video wa
 
 One long step between single frames is a pause, and only two running are a slower pace. The period that a backlog must beat is the one from before the silence.
 
-**Tests.** `TestTheFirstSingleFrameAfterARestIsDelivered`, `TestTheFirstFramesOfSoundAfterAMuteAreDelivered`, `TestAnUndeclaredScreenGoesOnAfterALongStill` and `TestBriefRestsOfSingleFramesDoNotAddUp` in `internal/core`.
+**Tests.** `TestTheFirstSingleFrameAfterARestIsDelivered`, `TestTheFirstFramesOfSoundAfterAMuteAreDelivered`, `TestAnUndeclaredSourceGoesOnAfterAStillOrAMuteWithinAGroup` and `TestBriefRestsOfSingleFramesDoNotAddUp` in `internal/core`.
 `TestABacklogIsNotTakenForARest` and `TestSoundAfterABriefMuteIsNotHeldBack` are their controls.
 
 **Cost.** The wait. In a pair, a single picture whose older date is within 0.5 s of the budget can still be passed over for the next, while the other source is waited for.
 
-**What no relay can tell.** A source that cuts a group short, and falls behind before the next begins, sends the same frames at the same times as a screen that went still.
-That takes two faults within one group and the still picture takes none, so it is read as a still. With timestamps of capture, or a standby, the lateness still shows.
-A still that leaves its group all its frames looks like one fault, a source that fell behind, and is read as that. For single frames see [late single frames](late-single-frames-pass-for-a-rest.md).
+**What no relay can tell.** A lite-04 source sends 15 of its usual 50 frames, finishes the group, is silent for 3.4 s, and goes on at its pace with the next number. In one history its picture was still, and what follows is new.
+In the other it cut the group and fell 2 s behind, and what follows is over the budget. Frames, numbers and times are the same. Freshness wins for a track whose name begins with `video`, as for [single frames](late-single-frames-pass-for-a-rest.md), so that screen is still dark for 20 s.
+`TestAnUndeclaredScreenGoesOnAfterALongStill` is marked as expected to fail, and the simulator's `short-group-and-lag-are-no-still-picture` is the other history.
+
+Any other track is believed, and so is video whose timestamps cover the silence. If those are times of sending, a cut and a lag within one group then pass for a still.
+A still that leaves its group all its frames is read as a lag, unless its timestamps are seen to be times of capture.

@@ -10,10 +10,12 @@ and was told 2.6 s. The error is as long as the source has been silent.
 **Fix.** If the channel has no other source, a group that is whole in the opening burst waits for one more frame, and is dropped unless that comes when it is due (`guess/opening.go`). Whatever comes next is an opening burst again,
 so a backlog is dated by its end. Groups of up to four frames or half a second are left alone, as captions are sent and then rest.
 
-**Test.** `TestAStalledSourcesLastGroupIsNotServedAsFresh` in `internal/core`.
+In a pair the other source's numbers date the group, so the edge waits 350 ms for them.
+
+**Tests.** `TestAStalledSourcesLastGroupIsNotServedAsFresh` and `TestAStalledSourcesLastGroupWaitsForItsStandbysAnswer` in `internal/core`.
 
 **Cost.** The first viewer of a lone source that sends whole groups, or rests between them, waits for its next group, as on lite-04 and with the Go library.
 
-**Still open.** In a pair the other source's numbers date the group, but only once that has answered. `TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers` is marked as expected to fail.
+**Still open.** If the other source of a pair is silent for longer than that, the group is served. `TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers` is marked as expected to fail.
 
 **Tried.** Dropping the group in a pair too, or holding it until a later frame. With sources that send in batches and no fault, joiners then started on the standby and changed source.

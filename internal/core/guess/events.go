@@ -14,7 +14,7 @@ func (k *Track) events() bool {
 	return k.cadence.frames == 1 && k.cadence.period > longestFrame || k.sparse && k.cadence.mayBeEvents()
 }
 
-// mayRest reports whether single frames that pause, and go on at their usual pace, are believed to be live.
+// mayRest reports whether a track that pauses, and goes on at its usual pace, is believed to be live.
 // Without timestamps a source that has fallen behind looks just the same, and for video freshness wins.
 func (k *Track) mayRest() bool { return !k.Video || !k.unstamped() }
 

@@ -169,7 +169,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 	if k.doubt.is(maybeRest) {
 		k.doubt.settle(0) // it has come sooner than usual
 	}
-	if g.numbered && g.still >= lateAt {
+	if g.numbered && g.still >= lateAt && k.mayRest() {
 		k.raise(now, g, maybeStill, min(g.still, k.clock.byStamp(g.first).Sub(g.born)), stillShows)
 	}
 	k.chargeDebt(now, g)

@@ -39,6 +39,7 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 		follows := c.report.Whole && c.report.Head+1 == g.Seq
 		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (c.report.Period == 0 && !follows || len(g.Frames) < 2) {
 			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(g.Born) < unknownSkew // it may have yet to begin
+			waits = waits || len(g.Frames) > 1 && c.waiting() && now.Sub(g.Grew) < answerWithin       // its numbers may show g to be old
 			continue
 		}
 		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, c.report.Period))
