@@ -22,3 +22,6 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 
 **Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing.
 They are asked for spares, which bring the relay back under its limit unless it has more than spares allow. But none can be made before the twin is back, and viewers try it less and less often. A handshake's cost is a constant, so much slower cores need longer.
+
+A full pair of one core each, with 2,600 thin viewers, shows it. One drained and returned, and the other paused 30 s later: 1,322 resumed late and none skipped. Before spares were counted, 1,269 did and 638 groups were skipped.
+With the pause 140 s after the return, the movers had gone back and the run held. Each was run once.

@@ -11,3 +11,5 @@
 **Test.** `TestAViewerThatWasWatchingIsBackSoonAfterALongOverload`, in `internal/clients/move`. `TestARefusedNewcomerIsLetInSoonAfterThereIsRoom` is expected to fail.
 
 **Cost.** Viewers who have lost their seats are refused more often.
+
+**Not built.** A wait of just under 10 s would come close to passing both tests. It doubles what a refused crowd of browsers costs those who are watching, and a viewer that lists five relays would still take 50 s to ask each.
