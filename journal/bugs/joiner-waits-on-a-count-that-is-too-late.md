@@ -8,7 +8,7 @@
 
 **Fix.** A source doesn't keep up for a group and 1 s after it has finished one that was already too old for the longest budget at the edge (`failsJoiner` in `splice/count.go`).
 
-**Test.** `TestAJoinerTakesANewCountIfTheOldIsTooLateForIt` in `internal/check/sim`.
+**Tests.** `TestAJoinerTakesANewCountIfTheOldIsTooLateForIt` and `TestAJoinerTurnsToANewCountAsSoonAsTheOldIsTooLate` in `internal/check/sim`.
 
 **Cost.** Viewers who join that edge later get the new count too, though their budgets may allow the old.
 

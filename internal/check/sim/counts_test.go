@@ -121,3 +121,29 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The old count's group turns out to be too old while the new count's latest is still fresh, but not for long.
+func TestAJoinerTurnsToANewCountAsSoonAsTheOldIsTooLate(t *testing.T) {
+	pass(t, `
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 12ms, jitter: 2ms}
+    - {between: [r3, r0]}
+    - {between: [r5, r2], rtt: 4ms}
+    - {between: [r6, r3], rtt: 12ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 470ms}
+      - {name: spare, at: [r6], guessed: true}
+viewers:
+  - {at: [r2], join: 130ms}
+  - {at: [r5], join: 14.356s, budget: 3.5s}
+faults:
+  - {do: lag, sources: {name: spare}, at: 11.322s, for: 15.459s, by: 1.957s}
+  - {do: renumber, sources: {name: main}, at: 11.322s}`)
+}

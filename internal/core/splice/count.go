@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
@@ -212,6 +213,20 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		}
 	}
 	return trusted
+}
+
+// noteTooOld finds the routes whose latest group was too old for a joiner's budget as soon as it was finished.
+// Only the chosen count's groups can be dated, so the answer is kept for after that has changed.
+func (s *Splicer) noteTooOld(now time.Time) {
+	if s.output.started {
+		return
+	}
+	for _, c := range s.candidates {
+		if r := &c.report; c.live() && c.aligned() && r.Whole && c.tooOldAt.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born})) {
+			c.tooOldAt = c.doneAt
+			s.lookAgain(now) // another count may have a group that is still fresh
+		}
+	}
 }
 
 // failsJoiner reports whether c has shown that viewers would wait too long for a first group, however punctual its reports are.

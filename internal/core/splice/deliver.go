@@ -138,8 +138,6 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		case g.Whole && s.output.started && g.Seq >= s.output.stale:
 			s.output.stale = g.Seq + 1
 			s.host.Counters.Stale++
-		case g.Whole && g.Seq == c.done && c.trying.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, g)):
-			c.tooOldAt = c.doneAt
 		}
 	}
 	return nil

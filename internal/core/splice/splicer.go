@@ -247,6 +247,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.notePartners()
 	s.edge.inDoubt = s.leadUnknown(now)
 	s.learnCover()
+	s.noteTooOld(now)
 	s.startOnBetter(now)
 	s.startInStep()
 	for s.deliverNext(now) {
