@@ -3,6 +3,8 @@ package e2e
 import (
 	"flag"
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 var lineDrills = flag.Bool("lines", false, "run the drills of moves on narrow lines; they need network namespaces, /dev/net/tun and four idle cores")
@@ -14,7 +16,14 @@ func TestDrillAViewerOnAModestLineMovesInTime(t *testing.T) {
 	for _, name := range []string{"several-tracks", "narrow-move", "lossy-move"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requireHeld(t, runDrill(t, "../../scenarios/lines/"+name+".yaml"))
+			report := runDrill(t, "../../scenarios/lines/"+name+".yaml")
+			requireHeld(t, report)
+			t.Run("and skips nothing", func(t *testing.T) {
+				knownbug.Sometimes(t, `groups were skipped`)
+				if report.Skipped > 0 {
+					t.Errorf("%d groups were skipped", report.Skipped)
+				}
+			})
 		})
 	}
 }

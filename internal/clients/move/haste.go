@@ -1,5 +1,7 @@
 package move
 
+import "slices"
+
 // On a long, lossy or narrow line a move takes most of a second, which is all that the promise to resume and the
 // budget leave after a group is due. So such a viewer looks for its relay's death sooner. In a crowd a slow group may be
 // the relay's doing, and dials would make it slower. There it keeps its patience, and asks only if its path is long.
@@ -46,6 +48,12 @@ func (l *leg) slowToMove() bool {
 // needsLead reports whether such a move must even begin before the group is due, which takes an earlier question too.
 func (l *leg) needsLead() bool {
 	return l.playing() && l.conn.crowd < leastCrowd && l.sub.period+l.sub.moveNeeds() > resumeWithin
+}
+
+// needsSpare reports whether a second connection should stand ready. On a long
+// line, a handshake that loses a packet takes more time than such a move can spare.
+func (c *conn) needsSpare() bool {
+	return c.crowded || c.roundTrip >= longTrip && slices.ContainsFunc(c.legs, (*leg).needsLead)
 }
 
 // leaveBy returns the last moment at which a move would bring each track's next group in time.

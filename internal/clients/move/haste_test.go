@@ -89,3 +89,10 @@ func TestAViewerWhoseMoveTakesOverASecondHasAskedBeforeTheGroupIsDue(t *testing.
 	}
 	w.share("haste-lead")
 }
+
+func TestAViewerWhoseMoveTakesOverASecondOnALongLineKeepsASpare(t *testing.T) {
+	w := modest(t, 1, 4000)
+	w.until(20_000)
+	w.expect("dials", w.dials, "a b:spare")
+	w.share("haste-spare")
+}

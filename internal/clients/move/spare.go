@@ -30,7 +30,7 @@ type spares struct {
 }
 
 func (p *Policy) wantsSpare() bool {
-	return p.home != nil && p.known() > 1 && (p.cfg.Spare == SpareAlways || p.home.crowded && p.cfg.Spare != SpareNever)
+	return p.home != nil && p.known() > 1 && (p.cfg.Spare == SpareAlways || p.home.needsSpare() && p.cfg.Spare != SpareNever)
 }
 
 // settled reports whether no subscription is moving, and so needs the relays' handshakes for that.
@@ -59,7 +59,7 @@ func (p *Policy) keepSpare() Time {
 		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
 			sp.failures = 0
 		}
-	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && (!c.expendable || p.home != nil && !p.home.crowded && p.settled()):
+	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && (!c.expendable || p.home != nil && !p.home.needsSpare() && p.settled()):
 		// An older relay would not close it to make room for a viewer; or home no longer advises one.
 		c.close(Action{Cause: Unused})
 		return p.now

@@ -42,6 +42,11 @@ export function needsLead(leg: Leg): boolean {
   return playing(leg) && leg.conn.crowd < leastCrowd && leg.sub.period + moveNeeds(leg.sub) > resumeWithin;
 }
 
+/** Whether a second connection should stand ready. */
+export function needsSpare({ crowded, roundTrip, legs }: Conn): boolean {
+  return crowded || (roundTrip >= longTrip && legs.some(needsLead));
+}
+
 /** The last moment at which a move would bring each track's next group in time. */
 export function leaveBy({ legs, lastHeard, crowd }: Conn): Time {
   const by = ({ sub }: Leg): Time => Math.min(lastHeard + resumeWithin, sub.lastBorn + sub.period + sub.budget) - moveNeeds(sub);

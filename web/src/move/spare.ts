@@ -1,6 +1,7 @@
 // Keeps an idle connection to a second relay, which also says at once when it stops hearing the first.
 import type { Conn } from "./conn.ts";
 import { longAgo, never, type Time } from "./event.ts";
+import { needsSpare } from "./haste.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled } from "./roster.ts";
@@ -42,12 +43,12 @@ export function keepSpare(p: Policy): Time {
     p.spares.tried = tried + 1;
     const more = Math.min(failures + 1, maxSpareFailures);
     p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
-  } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && (!conn.expendable || (home && !home.crowded && p.settled))) {
+  } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && (!conn.expendable || (home && !needsSpare(home) && p.settled))) {
     conn.close("unused");
     return p.now;
   }
   const { spares } = p;
-  if (spares.conn || !home || known(p) < 2 || !(config.spare === "always" || (home.crowded && config.spare !== "never"))) {
+  if (spares.conn || !home || known(p) < 2 || !(config.spare === "always" || (needsSpare(home) && config.spare !== "never"))) {
     [spares.at, spares.waiting] = [never, false];
     return never;
   }
