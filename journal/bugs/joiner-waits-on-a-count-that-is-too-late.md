@@ -13,3 +13,4 @@
 **Cost.** Viewers who join that edge later get the new count too, though their budgets may allow the old.
 
 **Tried.** Going by the copy in the cache. That is dropped at the budget's age, so the edge went back to the old count just before the new one's group was whole.
+Going by a route's first report too started a joiner on a stray count, since the last of two frames comes half a period before the nominal end. `TestAJoinerKeepsToACountWhoseLatestGroupEndedBeforeItCame` guards that.

@@ -147,3 +147,28 @@ faults:
   - {do: lag, sources: {name: spare}, at: 11.322s, for: 15.459s, by: 1.957s}
   - {do: renumber, sources: {name: main}, at: 11.322s}`)
 }
+
+// The main source's latest group is too old for the joiner, but only because it was finished over a second ago.
+func TestAJoinerKeepsToACountWhoseLatestGroupEndedBeforeItCame(t *testing.T) {
+	pass(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r3, r1]}
+    - {between: [r4, r3], rtt: 2ms}
+    - {between: [r5, r0], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4], guessed: true}
+      - {name: spare, at: [r1], guessed: true}
+viewers:
+  - {at: [r5], join: 2.031s}
+  - {at: [r3], join: 16.292s, budget: 3.5s}
+faults:
+  - {do: renumber, sources: {name: spare}, at: 13.835s, for: 8.271s}`)
+}

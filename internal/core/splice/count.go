@@ -222,7 +222,9 @@ func (s *Splicer) noteTooOld(now time.Time) {
 		return
 	}
 	for _, c := range s.candidates {
-		if r := &c.report; c.live() && c.aligned() && r.Whole && c.tooOldAt.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born})) {
+		// A first report doesn't say when its group was finished.
+		seen := c.live() && c.clock != nil && c.doneAt.After(c.clock.appeared)
+		if r := &c.report; seen && c.aligned() && r.Whole && c.tooOldAt.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born})) {
 			c.tooOldAt = c.doneAt
 			s.lookAgain(now) // another count may have a group that is still fresh
 		}
