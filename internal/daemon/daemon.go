@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -84,6 +86,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer d.relay.Close()
+	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
 	server := &http.Server{
 		Handler:           admin.Handler(d.relay, d.describe, switches),
 		ReadHeaderTimeout: 10 * time.Second,

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
@@ -62,6 +63,7 @@ func (d *daemon) reload(first, asked bool) {
 		return s.Sites != nil && !s.Dev && !listed
 	})
 	d.relay.SetPeers(peers(s))
+	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
 	if !first || !reflect.DeepEqual(s, d.settings) {
 		d.log.Info("reloaded", "peers", len(s.Peers))
 	}

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
@@ -129,6 +130,11 @@ func (r *Relay) Addr() net.Addr { return r.listener.Addr() }
 func (r *Relay) SetPeers(peers []link.Peer) {
 	r.peers.Store(int64(len(peers)))
 	r.links.SetPeers(peers)
+}
+
+// Expect names every relay of the mesh, if they are known.
+func (r *Relay) Expect(relays []string) {
+	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Expect(now, relays) })
 }
 
 // Expel closes the links to unwanted peers.

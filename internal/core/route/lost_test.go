@@ -212,7 +212,6 @@ func TestARelayThatLosesSightOfSeveralIsCutOffUntilTheyAreBack(t *testing.T) {
 // A source at b that lists a too would then serve a's viewers.
 func TestARelayKnowsOfEveryCutThatHidesViewers(t *testing.T) {
 	t.Run("one relay is beyond it", func(t *testing.T) {
-		knownbug.Always(t, `b does not count itself cut off`)
 		m := start(t, "a-b b-c")
 		m.Host("a").LinkTo("b").Cut(m.Host("a"))
 		m.Host("a").LinkTo("b").Cut(m.Host("b"))
@@ -220,30 +219,47 @@ func TestARelayKnowsOfEveryCutThatHidesViewers(t *testing.T) {
 			t.Error("b does not count itself cut off")
 		}
 	})
-	t.Run("the relay starts during it", func(t *testing.T) {
-		knownbug.Always(t, `b does not count itself cut off`)
-		m := start(t, "d-a a-b b-c")
-		m.Host("a").LinkTo("b").Cut(m.Host("a"))
-		m.Host("a").LinkTo("b").Cut(m.Host("b"))
-		m.Host("b").Crash()
-		m.Run(2 * time.Second)
-		m.Host("b").Start()
-		if m.Run(10 * time.Second); !m.at("b").CutOff() {
-			t.Error("b does not count itself cut off")
-		}
-	})
+	for name, meshFile := range map[string][]string{"the relay starts during it": {"a", "b", "c", "d"}, "and has no mesh file": nil} {
+		t.Run(name, func(t *testing.T) {
+			if meshFile == nil {
+				knownbug.Always(t, `b does not count itself cut off`)
+			}
+			m := start(t, "d-a a-b b-c")
+			m.Host("a").LinkTo("b").Cut(m.Host("a"))
+			m.Host("a").LinkTo("b").Cut(m.Host("b"))
+			m.Host("b").Crash()
+			m.Run(2 * time.Second)
+			m.Host("b").Start()
+			m.at("b").Expect(m.Now(), meshFile)
+			if m.Run(10 * time.Second); !m.at("b").CutOff() {
+				t.Error("b does not count itself cut off")
+			}
+		})
+	}
 }
 
-func TestARelayThatKeepsCrashingCountsOnce(t *testing.T) {
+func TestARelayThatKeepsCrashingIsMissedOnlyWhileItIsAway(t *testing.T) {
 	m := start(t, "a-b b-c a-c")
+	expect := func(after time.Duration, want bool) {
+		t.Helper()
+		if m.Run(after); m.at("a").CutOff() != want {
+			t.Fatalf("at %v, cut off is %v", m.Elapsed(), !want)
+		}
+	}
 	for range 4 {
 		m.Host("c").Crash()
-		if m.Run(2 * time.Second); m.at("a").CutOff() {
-			t.Fatalf("a is cut off at %v", m.Elapsed())
-		}
+		expect(400*time.Millisecond, false)
+		expect(2*time.Second, true)
 		m.Host("c").Start()
-		m.Run(3 * time.Second)
+		expect(3*time.Second, false)
 	}
+	m.Host("c").Crash()
+	expect(2*time.Second, true)
+	m.at("a").Expect(m.Now(), []string{"a", "b"})
+	expect(time.Second, false)
+	m.at("a").Expect(m.Now(), []string{"a", "b", "new"})
+	expect(2*time.Second, false)
+	expect(2*time.Second, true)
 }
 
 func TestRelaysAgreeOnTheirSideOfACut(t *testing.T) {

@@ -76,7 +76,8 @@ type Table struct {
 	lostChannels missing[string]
 	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
-	unseen       missing[string] // relays that went out of reach without draining, however long ago
+	unseen       missing[string] // relays that went out of reach without draining, however long ago, or were due to show up
+	expected     map[string]bool
 
 	// Work for the next flush.
 	pending  bool

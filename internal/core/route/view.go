@@ -105,11 +105,36 @@ func (t *Table) Conflicts() []string {
 	return names
 }
 
-// CutOff reports whether this relay has lost every link that it had, or sight of two or more relays that did not drain.
-// A partition may last any time, so it goes on counting those until they are back.
-func (t *Table) CutOff() bool { return len(t.unseen) >= 2 || t.wasLinked && !t.Linked() }
+// CutOff reports whether this relay has lost every link that it had, or sight of any relay that did not drain. Only
+// a source that lists that one can tell whether it lives. A partition may last any time, so they count until they are back.
+func (t *Table) CutOff() bool {
+	lost := 0
+	for _, since := range t.unseen {
+		if !since.After(t.ticked) {
+			lost++
+		}
+		if lost >= 2 || t.ticked.Sub(since) >= lossKnownAfter {
+			return true
+		}
+	}
+	return t.wasLinked && !t.Linked()
+}
+
+// Expect names the relays of the mesh. One that doesn't show up may be beyond a cut, and one that is not named is not missed.
+func (t *Table) Expect(now time.Time, relays []string) {
+	expected := map[string]bool{}
+	for _, name := range relays {
+		if expected[name] = true; !t.expected[name] && name != t.self.name && !t.Reachable(name) {
+			t.unseen.add(name, now.Add(joinWithin))
+		}
+	}
+	maps.DeleteFunc(t.unseen, func(name string, _ time.Time) bool { return len(relays) > 0 && !expected[name] })
+	t.expected = expected
+}
 
 const (
+	// lossKnownAfter lets every relay learn of a single loss, and its viewers move, before sources look for it.
+	lossKnownAfter = 500 * time.Millisecond
 	// joinWithin is how long a relay that has started takes to link, and the others to tell their sources that it has.
 	joinWithin = 3 * time.Second
 	// pausedAfter is the gap between ticks in which a relay's peers may have dropped it.
