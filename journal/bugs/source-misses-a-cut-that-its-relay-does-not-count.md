@@ -1,13 +1,19 @@
 # A source stays on its side of a cut that its relay does not count
 
-**Open.** **Found by** a tester of the core.
+**Found by** a tester of the core. **It is still open** for a relay that starts during the cut and has no mesh file.
 
-**How it shows.** A lone source lists a relay on each side of a cut, and can reach both. The viewers beyond the cut are `unavailable` for as long as it lasts, if only one relay is there, or if the source's relay has started during the cut
-and still has a link. The last release served no side but the source's own.
+**How it showed.** A lone source listed a relay on each side of a cut, and could reach both. The viewers beyond the cut were `unavailable` for as long as it lasted, if only one relay was there, or if the source's relay had started during the cut
+and still had a link.
 
-**Cause.** A publisher [looks for another side](source-stays-on-a-cut-off-ingress.md) only when its relay says that it is cut off. `route.Table.CutOff` needs two relays that this life has seen and lost, or no link at all.
+**Cause.** A publisher [looks for another side](source-stays-on-a-cut-off-ingress.md) only when its relay says that it is cut off. That took two relays which this life had seen and lost, or no link at all.
 
-**No fix was tried.** A relay can't tell one that is cut off from one that has died. If one counted, every crash would have every source in the mesh dial its other relays, just as the dead relay's viewers move.
-Waiting some seconds first would avoid that rush, though those viewers would resume late. A relay that has just started could count the relays of the mesh file, or ask its peers.
+**Fix.** One missing relay counts, after 0.5 s in which the others learn of it and its viewers move. So does a relay of the mesh file that has not shown up 3 s after the start. One that is dropped from the file is no longer missed.
 
-**Test.** Both cases of `TestARelayKnowsOfEveryCutThatHidesViewers` in `internal/core/route` are marked as expected to fail.
+**Test.** `TestARelayKnowsOfEveryCutThatHidesViewers` and `TestARelayThatKeepsCrashingIsMissedOnlyWhileItIsAway` (internal/core/route), and `TestASourceFindsTheViewersOfARelayThatItsOwnHasNeverSeen` (test/e2e).
+The tester's two scenarios hold, the second with a mesh file. So did two with sources that list three relays, through crashes, pauses and drains.
+The second of those tests replaces one which said that a single crash never counts.
+
+**Cost.** A relay can't tell a cut from a death. So half a second after any crash, each of our sources logs a warning and dials each other relay of its list once, and again whenever the mesh changes until that relay is back.
+
+**Still open.** Without a mesh file, a relay that starts during a cut has nothing to tell it who is missing. That case of the first test is marked as expected to fail.
+Its neighbours know, but their word would need a new advert, and a way to forget a relay that is gone for good: today a restart does that.

@@ -12,9 +12,9 @@ The `move` notice would not do: the library would leave the first relay's stock 
 **Tests.** `TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo` in `client`; `TestARelayThatLosesSightOfSeveralIsCutOffUntilTheyAreBack` in `internal/core/route`; `TestASourceLeavesNoViewerBehindACut` in `test/e2e`.
 
 **Cost.** A source sends a copy to each side while the cut lasts. Older libraries and stock publishers ignore the code.
-After two relays are killed for good, sources go on asking their other relays whenever the mesh changes, until their relay restarts.
+After a relay is killed for good, sources go on asking their other relays whenever the mesh changes, until it is dropped from the mesh file.
 With 1,000 sources that list three relays, a crash and restart of one cost 4,000 handshakes, and a drain and restart of their own 9,700, against none and 1,800 with the last release.
-A source [does not look](source-misses-a-cut-that-its-relay-does-not-count.md) for the viewers of a single relay that is cut off, and a relay that starts during a cut knows of it only if it has no link.
+[A single relay now counts too](source-misses-a-cut-that-its-relay-does-not-count.md).
 
 Counting a relay as cut off for a minute, and only with half the mesh lost, was tried first. A tester found that a longer partition took the source from viewers who had it, and that a smaller side stayed dark.
 
