@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// Both sources are behind one link that carries 90% of a copy, and one sends whole groups at once.
+func TestSourcesBehindOneLinkThatIsTooNarrowSettle(t *testing.T) {
+	knownbug.Sometimes(t, `P5 at .*changed 4 times`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r2, r0], cost: 100, rtt: 8ms, jitter: 10ms}
+    - {between: [r4, r0], rtt: 12ms}
+    - {between: [r5, r4], rtt: 10ms, jitter: 10ms}
+    - {between: [r6, r2], rtt: 10ms}
+    - {between: [r7, r2], rtt: 6ms, jitter: 10ms}
+    - {between: [r7, r0], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r6], guessed: true, batch: 10}
+      - {name: spare, at: [r6], cost: 1, url: true, jitter: 35ms}
+      - {name: third, at: [r0], guessed: true}
+viewers:
+  - {at: [r5], join: 1.337s}
+  - {at: [r2], join: 17.385s}
+  - {at: [r4], join: 25.789s, leave: 30.884s}
+faults:
+  - {do: slow, links: [[r2, r0]], at: 5.371s, rate: 2.048kbit}
+  - {do: kill, sources: {name: third}, at: 6.241s}
+  - {do: slow, links: [[r2, r6]], at: 5.252s, rate: 36.864kbit}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// The main source sends single frames without timestamps, and slows twice.
+func TestASourceOfSingleFramesThatSlowedTwiceCostsItsStandbyNoGroup(t *testing.T) {
+	knownbug.Sometimes(t, `P2 at .*skipped with no failover`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r2, r0], rtt: 10ms}
+    - {between: [r4, r3], rtt: 4ms}
+    - {between: [r5, r0], rtt: 2ms}
+    - {between: [r6, r1], rtt: 6ms}
+    - {between: [r1, r7], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 1s
+    frames: 1
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], url: true, unstamped: true, jitter: 35ms}
+      - {name: spare, at: [r7], url: true, jitter: 10ms}
+viewers:
+  - {at: [r7], join: 231ms}
+faults:
+  - {do: slow, sources: {name: main}, at: 3.25s, for: 4.538s}
+  - {do: slow, sources: {name: main}, at: 9.09s, for: 4.309s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
