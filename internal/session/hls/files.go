@@ -161,15 +161,22 @@ func (t *track) listFile(ctx context.Context, from *bookmark, l links) (f file, 
 
 // initFile returns the initialization segment with an id or, without one, the latest.
 func (t *track) initFile(ctx context.Context, n name) (f file, err error) {
-	t.read(ctx, func() bool { return n.header == "" || !t.empty() }, func() {
+	t.read(ctx, func() bool { return n.header == "" || !t.empty() }, func() {})
+	// Another relay may have listed one that is still on its way to this one.
+	ctx, cancel := context.WithTimeout(ctx, peerWait)
+	defer cancel()
+	t.read(ctx, func() bool { return n.header == "" || t.find(n.matches) != nil }, func() {
 		h, lifetime := t.header, time.Second
-		if n.header != "" {
-			s := t.find(n.matches)
-			if s == nil {
-				err = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
-				return
-			}
+		switch s := t.find(n.matches); {
+		case n.header == "":
+		case s != nil:
 			h, lifetime = s.header, t.lifetime()
+		case t.video && !t.empty() && t.newest().header.sharesTimescale(n.header):
+			// That relay plays the other source of a pair. Keyframes carry their parameters, so either's will do.
+			h = t.newest().header
+		default:
+			err = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
+			return
 		}
 		f = file{contentType: mp4Type, parts: [][]byte{h.Container.Init}, etag: etag(h.Container.Init), lifetime: lifetime}
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,6 +40,11 @@ func newHeader(r catalog.Rendition) (*header, error) {
 // label names the initialization segment in its URL. Each count of a channel keeps the timescale that it began with.
 // It is one word, which is what a cache set up from packaging/nginx-hls.conf lets through.
 func (h *header) label() string { return fmt.Sprintf("%s_%d", h.id, h.mp4.Timescale) }
+
+// sharesTimescale reports whether another header's label names the timescale of h.
+func (h *header) sharesTimescale(label string) bool {
+	return strings.HasSuffix(label, strings.TrimPrefix(h.label(), h.id))
+}
 
 func describe(init []byte) (*header, error) {
 	r, err := catalog.Describe(init)

@@ -115,7 +115,7 @@ func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	case s.start <= last.start || (s.start-last.start-s.born.Sub(last.born)).Abs() > maxSlip:
 		s.era = c.eraAfter(last.era, t.eraFrom(seq, s))
 		s.shift = s.era.shift
-	case s.header.id != last.header.id:
+	case s.header.id != last.header.id && !t.interchangeable(s.header, last.header):
 		s.era, s.shift = c.eraAfter(last.era, era{from: s.born, origin: last.era.origin, offset: last.era.offset, shift: last.shift}), last.shift
 	default:
 		s.era, s.shift, continues = c.eraOf(s, last.era), last.shift, true
@@ -125,6 +125,12 @@ func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	}
 	s.number = seq + s.shift
 	return continues
+}
+
+// interchangeable reports whether segments of two headers may follow each other with no discontinuity.
+// Each relay chooses between the sources of a pair for itself, so it must not count such changes.
+func (t *track) interchangeable(a, b *header) bool {
+	return t.video && a.format == b.format && a.mp4.ID == b.mp4.ID
 }
 
 // eraFrom returns the era for a source that starts again with group seq. If its numbers and
