@@ -20,7 +20,7 @@ The length of a playlist depends only on the segments' durations, so relays with
 want `EXT-X-PROGRAM-DATE-TIME`, which is the one exception: unless timestamps are Unix time, each relay dates the first group by its own clock and the rest by their timestamps.
 
 An initialization segment is named by a hash of the codec, profile, size and sound format. A hash of its bytes would differ between two like encoders,
-and a player that changed relay would ask for one that the new relay never had.
+and a player that changed relay would ask for one that the new relay never had. For an unlike pair it does, and [gets that relay's own](bugs/hls-relays-refuse-each-others-initialization-segment.md).
 
 ## A cold relay
 
@@ -70,12 +70,13 @@ The price is state that other relays lack. Restarting the relay under hls.js gav
 | Before the relay's restart | hls.js |
 |---|---|
 | A failover to a like standby | played on |
-| One to a standby with a larger picture | played on, since it takes a discontinuity sequence of 0 as unstated |
+| One to a standby with a larger picture | played on |
 | One to a standby with another sample rate | stopped, on a playlist that it could not match with the last |
 
 So numbers and timestamps are left alone whenever they rise, and a changed segment has a URL that no other relay uses for other bytes.
 
-Players match renditions by their discontinuity sequence, so a change in one track begins a new era for the whole channel.
+Players match renditions by their discontinuity sequence, so a change of format in one track begins a new era for the whole channel. A change of picture size [begins none](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md).
+The time between two runs is [the publishers' measure](bugs/hls-relays-number-a-restart-differently.md) where they state one, since relays can round their own differently.
 
 ## A relay that missed the restart
 

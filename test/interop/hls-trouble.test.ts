@@ -76,6 +76,12 @@ async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<
   return { relay, main, players: await startPlayers(t, relay), clock: () => 1000 + Math.round((performance.now() - began) / 1000) };
 }
 
+/** The publisher's run that a new player's bookmark names. */
+async function runOnAir(relay: Relay): Promise<string | undefined> {
+  const index = await fetch(`http://${relay.listen}/hls/${channel}/index.m3u8`);
+  return /from=([\w-]+)/.exec(await index.text())?.[1]?.split("_")[5];
+}
+
 // These wait far more than they work.
 void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, () => {
   void test("after an outage that outlasts the playlist", async (t) => {
@@ -99,9 +105,11 @@ void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, 
   for (const [name, feed] of Object.entries(changes)) {
     void test(`in hls.js, on a relay that never saw the source before one that ${name}`, async (t) => {
       const { relay, main, players, clock } = await onAir(t, {});
+      const run = await runOnAir(relay);
       main.kill("SIGKILL");
       publish(t, relay, "b", feed(clock()));
       await playOn(players, "b", 2);
+      assert.equal(new Set([run, await runOnAir(relay), "0"]).size, 3, "each publisher states a run of its own");
       await relay.restart();
       // This is more than the player can have buffered.
       const read = await recordVideo(players.page);
@@ -123,6 +131,7 @@ void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, 
   const standbys = {
     "without sound": [{}, { rate: 0 }],
     "with another sample rate": [{}, { rate: 44_100 }],
+    "with a larger picture of another profile": [{}, { sizes: ["320x180"], options: ["-pix_fmt", "yuv420p", "-profile:v", "baseline"] }],
     "without the rendition that they chose": [{ sizes: ["160x90", "320x180"] }, {}],
   } satisfies Record<string, [Omit<Feed, "offset">, Omit<Feed, "offset">]>;
   for (const [name, [feed, standby]] of Object.entries(standbys)) {

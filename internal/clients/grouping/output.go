@@ -17,13 +17,15 @@ func published(t *fmp4.Track) *fmp4.Track {
 }
 
 // cmafOutput sends each sample as a frame that is one MP4 fragment. A group's first frame
-// also has the initialization segment. It begins no group once ctx is done.
+// also has its run and the initialization segment. It begins no group once ctx is done.
 type cmafOutput struct {
 	*client.Track
 	ctx   context.Context
 	name  string
 	clock *fmp4.Track // has the timescale of the frames' timestamps, which cannot change
+	runs  *runClock   // which all the tracks share
 
+	run      fmp4.Run    // of the open group
 	input    *fmp4.Track // that the latest sample came from, and that the next two are made of
 	mp4      *fmp4.Track
 	segment  []byte
@@ -37,6 +39,7 @@ func (o *cmafOutput) Begin(seq uint64) error {
 	if o.open, o.frames = o.ctx.Err() == nil, 0; !o.open {
 		return nil
 	}
+	o.run = o.runs.begin(seq)
 	return o.Track.Begin(seq)
 }
 
@@ -60,7 +63,7 @@ func (o *cmafOutput) Write(s fmp4.Sample) (err error) {
 		return err
 	}
 	if o.frames++; o.frames == 1 {
-		frame = fmp4.WithInit(frame, o.segment)
+		frame = fmp4.WithInit(fmp4.WithRun(frame, o.run), o.segment)
 	}
 	return o.Track.Write(s.On(o.clock).DTS, frame)
 }

@@ -73,12 +73,13 @@ type source struct {
 	outputs []*cmafOutput // for each of those
 	silence map[uint32]*time.Timer
 	cutter  *Cutter
+	runs    runClock
 }
 
 // Publish sends the rest of an encoder's output. It returns nil if the encoder
 // finished, or at the first group boundary after ctx is done.
 func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
-	s := &source{Config: cfg}
+	s := &source{Config: cfg, runs: runClock{run: fmp4.Run{Period: cfg.Group}}}
 	if s.Catalog == nil {
 		if s.Catalog, err = AddCatalog(s.Publisher); err != nil {
 			return err
@@ -111,6 +112,9 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 			fragments = append(fragments, times.flush()...)
 		}
 		for _, fragment := range fragments {
+			for _, sample := range fragment {
+				s.runs.observe(time.Now(), sample.Track.Time(sample.DTS))
+			}
 			if err := s.cutter.Write(fragment); err != nil {
 				return err
 			}
@@ -150,7 +154,7 @@ func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
 			if err != nil {
 				return err
 			}
-			s.outputs = append(s.outputs, &cmafOutput{Track: track, ctx: ctx, name: name, clock: mp4})
+			s.outputs = append(s.outputs, &cmafOutput{Track: track, ctx: ctx, name: name, clock: mp4, runs: &s.runs})
 		}
 		if !slices.Contains(s.tracks, t) {
 			r, _ := list.Rendition(name)

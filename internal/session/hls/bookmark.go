@@ -22,6 +22,8 @@ const (
 	bookmarkLifetime = time.Hour
 	// clockError is the most that an encoder's clock may gain or lose: 200 parts in a million.
 	clockError = 1.0 / 5000
+	// leastUnixTime is in 2001. No timestamps that began near 0 come so far.
+	leastUnixTime = 1e9 * time.Second
 )
 
 // bookmark is how a channel stood when a player read its index. Only a relay that was serving
@@ -33,19 +35,28 @@ type bookmark struct {
 	shift   media.Seq
 	origin  time.Time // when the source's timestamps were 0
 	formats uint32    // a checksum of the catalog's
+	run     uint32    // the publisher's, or 0 if it states none
+	source  uint32    // a checksum of its name, or 0 if the relay did not say
 }
 
-const bookmarkLayout = "%d_%d_%d_%d_%x"
+// Older relays write only the first five fields, and ignore the rest.
+const (
+	bookmarkLayout = "%d_%d_%d_%d_%x_%x_%x"
+	oldestFields   = 5
+)
+
+// timestamp is the source's at b.at. The relay's clock has no part in it.
+func (b bookmark) timestamp() time.Duration { return b.at.Sub(b.origin) }
 
 func (b bookmark) String() string {
-	return fmt.Sprintf(bookmarkLayout, b.at.UnixMilli(), b.era, b.shift, b.origin.UnixMilli(), b.formats)
+	return fmt.Sprintf(bookmarkLayout, b.at.UnixMilli(), b.era, b.shift, b.origin.UnixMilli(), b.formats, b.run, b.source)
 }
 
 // parseBookmark returns nil for anything else.
 func parseBookmark(text string) *bookmark {
 	var b bookmark
 	var at, origin int64
-	if _, err := fmt.Sscanf(text, bookmarkLayout, &at, &b.era, &b.shift, &origin, &b.formats); err != nil {
+	if n, _ := fmt.Sscanf(text, bookmarkLayout, &at, &b.era, &b.shift, &origin, &b.formats, &b.run, &b.source); n < oldestFields {
 		return nil
 	}
 	b.at, b.origin = time.UnixMilli(at), time.UnixMilli(origin)
@@ -54,11 +65,13 @@ func parseBookmark(text string) *bookmark {
 
 // bookmarkAt returns the bookmark of a group that has its source's own timestamps.
 func (c *channel) bookmarkAt(s *segment) bookmark {
-	at := time.UnixMilli(s.middle().UnixMilli())
+	at := bookmarkTime(s)
 	e := c.eraAt(at)
 	formats := slices.Compact(slices.Sorted(maps.Values(c.catalog.Formats())))
-	return bookmark{at, e.number, e.shift, s.born.Add(-s.start), crc32.ChecksumIEEE(fmt.Append(nil, formats))}
+	return bookmark{at, e.number, e.shift, s.born.Add(-s.start), crc32.ChecksumIEEE(fmt.Append(nil, formats)), s.run.ID, crc32.ChecksumIEEE([]byte(s.source))}
 }
+
+func bookmarkTime(s *segment) time.Time { return time.UnixMilli(s.middle().UnixMilli()) }
 
 // bookmark returns the one for a new player, or "" if no track has had a group.
 func (c *channel) bookmark(now time.Time) string {
@@ -71,7 +84,7 @@ func (c *channel) bookmark(now time.Time) string {
 	if latest == nil {
 		return ""
 	}
-	if c.issued.era != c.eraAt(latest.middle()).number || now.Sub(c.issued.at) > bookmarkLifetime {
+	if c.issued.era != c.eraAt(latest.middle()).number || c.issued.run != latest.run.ID || now.Sub(c.issued.at) > bookmarkLifetime {
 		c.issued = c.bookmarkAt(latest)
 	}
 	return c.issued.String()
@@ -82,13 +95,23 @@ func (c *channel) shares(b *bookmark) bool {
 	if b == nil || len(c.eras) == 0 {
 		return true
 	}
-	if away := c.first.at.Sub(b.at); away > 0 {
-		drift := time.Duration(float64(away) * clockError)
-		return b.era == 0 && b.formats == c.first.formats && c.first.origin.Sub(b.origin).Abs() < maxSlip+drift
-	}
 	e := c.eraAt(b.at)
 	forgotten := b.at.Before(e.from) && b.era < e.number
+	if shares, known := c.sharesRun(b); known && !forgotten {
+		return shares
+	}
+	// Short of that, only the two relays' clocks can tell a restart from the passing of time.
+	if away := c.first.at.Sub(b.at); away > 0 {
+		drift := time.Duration(float64(away) * clockError)
+		inStep := c.first.origin.Sub(b.origin).Abs() < maxSlip+drift
+		return b.era == 0 && b.formats == c.first.formats && (inStep || b.partners(c.first))
+	}
 	return forgotten || b.era == e.number && b.shift == e.shift
+}
+
+// partners reports whether two bookmarks are of different sources that both count in Unix time, and so are of one timeline.
+func (b bookmark) partners(other bookmark) bool {
+	return b.source != 0 && b.source != other.source && min(b.timestamp(), other.timestamp()) > leastUnixTime
 }
 
 // leaps returns how often to leap, so that a player with b finds only numbers beyond those that it has had.

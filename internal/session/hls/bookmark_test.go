@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	bookmarks = regexp.MustCompile(`\?from=\w+`)
+	bookmarks = regexp.MustCompile(`\?from=[\w-]+`)
 	sequences = regexp.MustCompile(`MEDIA-SEQUENCE:(\d+)\n#EXT-X-DISCONTINUITY-SEQUENCE:(\d+)`)
 )
 

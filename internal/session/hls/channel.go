@@ -21,6 +21,7 @@ type channel struct {
 	status  // of the catalog's track
 	tracks  []*track
 	eras    []*era
+	runs    []sighting
 	first   bookmark // of the first group that came
 	issued  bookmark // to new players
 	size    int      // bytes counted in memory

@@ -67,7 +67,7 @@ func (c *channel) eraAfter(previous *era, next era) *era {
 // originOf dates a segment's timestamps by this relay's clock.
 func originOf(s *segment) time.Time {
 	origin, unix := s.born.Round(0).Add(-s.start), time.Unix(0, 0)
-	if origin.Sub(unix).Abs() < unixSlack {
+	if origin.Sub(unix).Abs() < unixSlack || s.run.ID != 0 && s.run.Origin.Sub(unix).Abs() < unixSlack {
 		return unix
 	}
 	return origin

@@ -72,7 +72,9 @@ type relay struct {
 	*Handler
 	catalog *catalog.Catalog
 	full    bool
-	gone    bool // the mesh has no source
+	gone    bool     // the mesh has no source
+	stated  fmp4.Run // by the groups that send delivers
+	source  string   // of those
 
 	mu      sync.Mutex
 	history []*media.Group

@@ -66,6 +66,7 @@ func (t *track) add(seq media.Seq, s *segment, now time.Time) error {
 	}
 	s.came = now
 	continues := t.place(seq, s)
+	t.channel.witness(s)
 	t.pace(s, continues)
 	t.meter.add(s, t.period)
 	t.last, t.lag = s, max(0, now.Sub(s.finished()))
@@ -135,7 +136,7 @@ func (t *track) interchangeable(a, b *header) bool {
 
 // eraFrom returns the era for a source that starts again with group seq. If its numbers and
 // timestamps lie ahead, they stay as they are, and every relay agrees. Otherwise they
-// go on from the last group by their ages, on which relays that saw the restart agree.
+// go on from the last group by the time that has passed.
 func (t *track) eraFrom(seq media.Seq, s *segment) era {
 	last, newest := t.last, t.newest()
 	if ahead := s.start - newest.start; seq > newest.number && ahead > 0 && ahead < maxJump {
@@ -146,8 +147,19 @@ func (t *track) eraFrom(seq media.Seq, s *segment) era {
 		from:   s.born,
 		origin: newest.era.origin,
 		offset: max(last.start+last.era.offset+since, newest.end()) - s.start,
-		shift:  max(last.number+media.Seq((since+t.period/2)/t.period), newest.number+1) - seq,
+		shift:  max(t.numberAfter(since, seq, s), newest.number+1) - seq,
 	}
+}
+
+// numberAfter returns the number that is due for a restarted source's group, born so long after the last.
+// Relays can round their own measures of that differently, so the publishers' is used if it is about the same.
+func (t *track) numberAfter(since time.Duration, seq media.Seq, s *segment) media.Seq {
+	last, period := t.last, s.run.Period
+	moved := s.run.Origin.Sub(last.run.Origin)
+	if period >= minPeriod && period == last.run.Period && (moved+s.start-last.start-since).Abs() < maxSlip/2 {
+		return seq + last.shift + media.Seq(moved.Round(period)/period)
+	}
+	return last.number + media.Seq((since+t.period/2)/t.period)
 }
 
 // conform returns a copy of a group that fits the segments before it.

@@ -23,11 +23,15 @@ func (r *relay) send(seq media.Seq, start, duration time.Duration, tracks ...str
 	for _, name := range tracks {
 		rendition, _ := r.catalog.Rendition(name)
 		mp4 := must(rendition.MP4())
-		g := &media.Group{Seq: seq, Born: time.Now().Add(-duration)}
+		g := &media.Group{Seq: seq, Born: time.Now().Add(-duration), Source: r.source}
 		const length = 100 * time.Millisecond
 		for at := start; at < start+duration; at += length {
 			sample := fmp4.Sample{Track: mp4, DTS: ticks(mp4, at), Duration: uint32(ticks(mp4, length)), Key: at == start, Data: []byte(name + g.Born.String())}
-			g.Frames = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, sample))))
+			payload := must(fmp4.Fragment(1, sample))
+			if at == start && r.stated.ID != 0 {
+				payload = fmp4.WithRun(payload, r.stated)
+			}
+			g.Frames = append(g.Frames, media.AppendFrame(nil, 0, payload))
 		}
 		r.each(func(k key, l listener) {
 			if k.track == name {
