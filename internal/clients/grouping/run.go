@@ -29,7 +29,8 @@ func (c *runClock) observe(now time.Time, timestamp time.Duration) {
 
 // begin returns the run of group seq, which the first track to get there decides.
 func (c *runClock) begin(seq uint64) fmp4.Run {
-	if seq+1 == c.next || c.earliest.IsZero() {
+	const trailing = 2 // groups by which one track may be behind another
+	if seq < c.next && c.next-seq <= trailing || c.earliest.IsZero() {
 		return c.run
 	}
 	moved := c.earliest.Sub(c.run.Origin).Abs()
