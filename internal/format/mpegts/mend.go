@@ -8,46 +8,26 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-// maxStray is how many bytes may pass without a packet among them.
-const maxStray = 64 << 10
-
-var errNotTS = errors.New("the input is not MPEG-TS in packets of 188 bytes")
-
 // Mend copies a feed until it ends. Where the counter of an H.264 or H.265 stream jumps, it hides the jump if
-// the picture before is whole, and adds a fmp4.BreakUnit. Otherwise it changes only those streams' counters.
+// the picture before is whole, and adds a fmp4.BreakUnit. Otherwise it changes only those streams' counters,
+// and leaves out what lies between packets.
 func Mend(out io.Writer, in io.Reader) error {
-	r, w := bufio.NewReader(in), bufio.NewWriter(out)
+	w := bufio.NewWriter(out)
+	r := reader{in: bufio.NewReader(in), beforeWait: w.Flush}
 	streams, tables := map[int]*stream{}, table{}
-	for stray := 0; stray < maxStray; {
-		// A sync byte may be chance, unless a packet has just ended or another follows.
-		size := packetSize + min(stray, 1)
-		if r.Buffered() < size || stray > 0 {
-			if err := w.Flush(); err != nil {
-				return err
-			}
-		}
-		next, err := r.Peek(size)
-		switch {
-		case errors.Is(err, io.EOF) && stray >= packetSize:
-			return errNotTS
-		case errors.Is(err, io.EOF):
+	for {
+		p, err := r.next()
+		if errors.Is(err, io.EOF) {
 			return nil
-		case err != nil:
-			return fmt.Errorf("reading the feed: %w", err)
-		case next[0] != syncByte, stray > 0 && next[packetSize] != syncByte:
-			_, _ = r.Discard(1)
-			stray++
-			continue
 		}
-		p := packet(next)
-		_, _ = r.Discard(packetSize)
-		stray = 0
+		if err != nil {
+			return err
+		}
 		if p.pid() == tablePID && tables.jumps(p) {
 			for _, s := range streams {
 				s.tableJumped = true
@@ -62,7 +42,6 @@ func Mend(out io.Writer, in io.Reader) error {
 			p.write(w)
 		}
 	}
-	return errNotTS
 }
 
 // table follows the counter of a table that the feed repeats.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -87,14 +88,43 @@ func TestStrayBytesAreSkippedAndOtherInputIsRefused(t *testing.T) {
 	}
 }
 
+func TestNoiseIsRefusedSoon(t *testing.T) {
+	noise := &io.LimitedReader{R: rand.NewChaCha8([32]byte{}), N: 100_000}
+	if err := Mend(io.Discard, noise); !errors.Is(err, errNotTS) || noise.N == 0 {
+		t.Errorf("got %v, with %d bytes left", err, noise.N)
+	}
+}
+
+// ffmpeg takes these too. From the third on, what comes with each packet looks like sync bytes.
+func TestPacketsMayComeWithATimeOrWithParity(t *testing.T) {
+	const words = "s1 m2 e3 s4 e5"
+	for size, frame := range map[int]func(p, extra []byte) []byte{
+		192: func(p, extra []byte) []byte { return slices.Concat(extra, p) },
+		204: func(p, extra []byte) []byte { return slices.Concat(p, extra) },
+	} {
+		var in []byte
+		for p := range slices.Chunk(packets(words), packetSize) {
+			extra := make([]byte, size-packetSize)
+			if len(in) > size {
+				extra = bytes.Repeat([]byte{syncByte}, len(extra))
+			}
+			in = append(in, frame(p, extra)...)
+		}
+		var out bytes.Buffer
+		if err := Mend(&out, bytes.NewReader(in)); err != nil || spell(out.Bytes()) != words {
+			t.Errorf("packets of %d bytes gave %s and %v", size, spell(out.Bytes()), err)
+		}
+	}
+}
+
 func TestNoPacketWaitsForTheNext(t *testing.T) {
 	in, feed := io.Pipe()
 	mended, out := io.Pipe()
 	go func() { out.CloseWithError(Mend(out, in)) }()
 	defer feed.Close()
-	for _, word := range []string{"s1", "e2"} {
+	for _, word := range []string{"s1 m2", "e3", "s4"} { // the first two show the packets' size
 		_, _ = feed.Write(packets(word))
-		got := make([]byte, packetSize)
+		got := make([]byte, len(packets(word)))
 		if _, err := io.ReadFull(mended, got); err != nil || spell(got) != word {
 			t.Fatalf("got %s and %v, want %s", spell(got), err, word)
 		}

@@ -1,0 +1,79 @@
+package mpegts
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+)
+
+const (
+	// maxStray is by how many bytes those that belong to no packet may outnumber those that do.
+	maxStray = 64 << 10
+	// A packet may come with a time of arrival, as in M2TS, or with the parity of DVB and ISDB.
+	stampSize, paritySize = 4, 16
+)
+
+var errNotTS = errors.New("the input is not MPEG-TS in packets of 188, 192 or 204 bytes")
+
+// reader finds the packets of a feed.
+type reader struct {
+	in         *bufio.Reader
+	beforeWait func() error
+
+	inStep bool // a packet has just ended,
+	gap    int  // and this much lies before the next
+	stray  int
+}
+
+// next returns a packet as soon as its last byte is in, unless it has to search for one.
+func (r *reader) next() (packet, error) {
+	for r.stray < maxStray {
+		size := packetSize + paritySize + 1
+		if r.inStep {
+			size = r.gap + packetSize
+		}
+		if r.in.Buffered() < size {
+			if err := r.beforeWait(); err != nil {
+				return packet{}, err
+			}
+		}
+		b, err := r.in.Peek(size)
+		switch {
+		case errors.Is(err, io.EOF) && !r.inStep && r.stray >= packetSize:
+			return packet{}, errNotTS
+		case err != nil:
+			return packet{}, fmt.Errorf("reading the feed: %w", err)
+		case r.inStep && b[r.gap] == syncByte:
+			return r.take(b[:size]), nil
+		}
+		if !r.inStep && r.findGap(b) {
+			return r.take(b[:packetSize]), nil
+		}
+		if !r.inStep {
+			_, _ = r.in.Discard(1)
+			r.stray++
+		}
+		r.inStep = false
+	}
+	return packet{}, errNotTS
+}
+
+// findGap reports whether b begins with a packet. A sync byte may be chance, unless another packet follows.
+func (r *reader) findGap(b []byte) bool {
+	for _, gap := range []int{r.gap, 0, stampSize, paritySize} {
+		if b[0] == syncByte && b[packetSize+gap] == syncByte {
+			r.gap = gap
+			return true
+		}
+	}
+	return false
+}
+
+// take consumes b, which ends with a packet.
+func (r *reader) take(b []byte) packet {
+	p := packet(b[len(b)-packetSize:])
+	_, _ = r.in.Discard(len(b))
+	r.inStep, r.stray = true, max(0, r.stray-packetSize)
+	return p
+}
