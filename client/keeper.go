@@ -116,6 +116,9 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	}
 	wasCutOff := u.isCutOff()
 	u.state, u.since = e.state, now
+	if u.works() {
+		k.connected, k.rejecters = true, nil
+	}
 	if u.confirmed.IsZero() && u.works() {
 		if u.confirmed = now; u.moved {
 			k.p.excuseBacklog(now, false)
@@ -136,14 +139,13 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 			}
 		}
 		k.turnTo(u, now)
-		k.connected, k.rejecters, k.nextDial = true, nil, now
+		k.nextDial = now
 		for _, other := range slices.Clone(k.uplinks) {
 			if other.state == uplinkDialling {
 				k.remove(other, now)
 			}
 		}
 	case uplinkCutOff:
-		k.connected = true
 		log.Warn("the relay is cut off from part of the mesh; looking for one on another side")
 	case uplinkNeedless:
 		k.needless[u.relay], k.nextDial = e.side, now
@@ -173,7 +175,7 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 	// A source's hello is refused only for the moment, in a crowd's rush, and its viewers are waiting.
 	k.roster.Failed(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now), turnedAway(err) && !errors.Is(err, transport.ErrBusy))
 	k.nextDial = now
-	if !refused {
+	if !refused || slices.ContainsFunc(k.uplinks, (*uplink).works) { // one that is cut off still takes the token
 		return
 	}
 	// A second rejection by one relay means that the others have had their turn. But a token

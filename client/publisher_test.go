@@ -311,3 +311,41 @@ func TestOneRelayWithOldKeysDoesNotStopAPublisherWhoseRelayRestarts(t *testing.T
 		}
 	})
 }
+
+// A relay counts as cut off for good once others have been switched off, and its publisher keeps trying the rest.
+func TestRejectionsDoNotAddUpWhileARelayThatIsCutOffTakesTheToken(t *testing.T) {
+	t.Run("far apart", func(t *testing.T) {
+		inWorld(t, 2, func(w *world) {
+			w.all(func(r *relay) { r.hub.SetSide("2-rest", true) })
+			p, _ := w.publisher()
+			for i, r := range w.relays { // each restarts with old keys, and is put right
+				w.until(time.Duration(i+1) * time.Minute)
+				r.with(func() { r.rejects = true })
+				r.crash()
+				r.restart()
+				time.Sleep(20 * time.Second)
+				r.with(func() { r.rejects = false })
+			}
+			if w.until(3 * time.Minute); p.Err() != nil || p.Relay() == "" {
+				t.Errorf("the publisher is at %q, and says %v", p.Relay(), p.Err())
+			}
+		})
+	})
+	t.Run("by all the others", func(t *testing.T) {
+		inWorld(t, 4, func(w *world) {
+			a := w.relays[0]
+			w.all(func(r *relay) { r.with(func() { r.rejects = r != a }) })
+			a.hub.SetSide("2-rest", true)
+			p, _ := w.publisher()
+			if w.until(time.Minute); p.Err() != nil || p.Relay() != a.url() {
+				t.Fatalf("the publisher is at %q, and says %v", p.Relay(), p.Err())
+			}
+			a.with(func() { a.rejects = true })
+			a.crash()
+			a.restart()
+			if w.until(2 * time.Minute); !errors.Is(p.Err(), client.ErrRefused) {
+				t.Errorf("with all against it, the publisher says %v", p.Err())
+			}
+		})
+	})
+}
