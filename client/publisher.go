@@ -89,6 +89,18 @@ func (p *Publisher) AddTrack(cfg TrackConfig) (*Track, error) {
 	return t, nil
 }
 
+// awaitsRequest reports whether a relay may be about to ask for the groups of a new track.
+func (p *Publisher) awaitsRequest(announced time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range p.tracks {
+		if t.awaitsRequest(announced) {
+			return true
+		}
+	}
+	return false
+}
+
 // Source returns the source's name.
 func (p *Publisher) Source() string { return p.cfg.Source }
 

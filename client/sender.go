@@ -11,7 +11,7 @@ import (
 
 const (
 	// After a move, groups that ended this recently are sent again, since they may
-	// have gone into a connection that was already dead.
+	// have gone into a connection that was already dead. So are a new track's, for which the relay could not ask sooner.
 	resendRecent = 1500 * time.Millisecond
 	// writeSize is about how much of a backlog is written at a time, which shows how fast it goes.
 	writeSize = 16 << 10
@@ -173,6 +173,9 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 
 	next, hasMoved := t.first(0), u.moved && time.Since(u.sess.asked) < keepFor
 	again := t.first(resendRecent)
+	if t.ask(u.announcedAt()) {
+		next = again
+	}
 	if hasMoved {
 		again = min(again, u.firstMissed(t))
 		next = again

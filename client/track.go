@@ -48,14 +48,16 @@ type TrackConfig struct {
 // Track is one track of a Publisher. It has at most one open group. Its methods
 // fail once the Publisher has stopped, with the same error as Publisher.Err.
 type Track struct {
-	p   *Publisher
-	cfg TrackConfig
+	p     *Publisher
+	cfg   TrackConfig
+	added time.Time
 
 	mu      sync.Mutex
 	groups  []*outgoing // rising; only the last can be open
 	open    *outgoing
 	size    int    // of groups
 	next    uint64 // the lowest number that may begin
+	asked   bool   // a relay has subscribed
 	changed broadcast
 
 	timetable timetable.Timetable
@@ -83,7 +85,7 @@ func newTrack(p *Publisher, cfg TrackConfig) (*Track, error) {
 	}
 	cfg.Timescale = cmp.Or(cfg.Timescale, 1_000_000)
 	cfg.State = cfg.State || cfg.Name == "catalog.json"
-	t := &Track{p: p, cfg: cfg, timetable: timetable.Timetable{Period: cfg.Period, OwnStamps: true}}
+	t := &Track{p: p, cfg: cfg, added: time.Now(), timetable: timetable.Timetable{Period: cfg.Period, OwnStamps: true}}
 	return t, cmp.Or(checkName("track", cfg.Name, media.MaxName), t.declaration().Validate())
 }
 
@@ -192,6 +194,27 @@ func (t *Track) first(recent time.Duration) uint64 {
 		}
 	}
 	return first
+}
+
+// isNew reports whether a relay that heard of the channel at announced may have wanted the track, and not been able to ask yet.
+// One that has been refused a track asks again a second later. It needs the lock.
+func (t *Track) isNew(announced time.Time) bool {
+	return !t.asked && (announced.IsZero() || time.Since(later(t.added, announced)) < resendRecent)
+}
+
+// ask notes a subscription, and reports whether it found the track new.
+func (t *Track) ask(announced time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer func() { t.asked = true }()
+	return t.isNew(announced)
+}
+
+// awaitsRequest reports whether the track is new, and has groups to send.
+func (t *Track) awaitsRequest(announced time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isNew(announced) && len(t.groups) > 0
 }
 
 // from returns the first group from seq on that is worth sending, or else a

@@ -216,6 +216,7 @@ func (u *uplink) watch() error {
 		close(u.needed)
 	}
 	for ticked := false; ; {
+		flushing := closing == nil && !u.p.awaitsRequest(u.announcedAt()) // first, so that no request can follow the look
 		u.mu.Lock()
 		withdraw, supplies, answered, changed := u.withdraw, u.supplies, u.answered, u.changed.wait()
 		isolated, reaches := u.isolated, u.reaches
@@ -259,7 +260,7 @@ func (u *uplink) watch() error {
 			}
 		case !announced:
 			announced, ask = true, true
-		case closing == nil && supplies == 0 && (!u.moved || time.Since(u.announcedAt()) > subscribeWait):
+		case flushing && supplies == 0 && (!u.moved || time.Since(u.announcedAt()) > subscribeWait):
 			if err := withdraw(); err != nil {
 				return err
 			}

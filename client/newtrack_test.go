@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+func writeCaption(t *testing.T, track *client.Track, seq uint64) {
+	t.Helper()
+	if err := errors.Join(track.Begin(seq), track.Write(0, []byte("words")), track.Finish()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent(t *testing.T) {
+	for _, wait := range []time.Duration{0, 2 * time.Second} {
+		inWorld(t, 1, func(w *world) {
+			p, track := w.publisher()
+			writeCaption(t, track, 1)
+			time.Sleep(wait)
+			if err := p.Close(w.ctx); err != nil {
+				t.Error(err)
+			}
+			w.expectReceived(0, "1:1 finished")
+		})
+	}
+}
+
+// A relay that was refused a track asks again a second later.
+func TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent(t *testing.T) {
+	for _, askedAfter := range []time.Duration{-500 * time.Millisecond, 300 * time.Millisecond, 1200 * time.Millisecond} {
+		for _, closeAfter := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprint("asked after ", askedAfter, ", closed after ", closeAfter), func(t *testing.T) {
+				inWorld(t, 1, func(w *world) {
+					r := w.relays[0]
+					p, _ := w.publisher()
+					time.AfterFunc(10*time.Second+askedAfter, func() { r.with(func() { r.lives[0].puller.Pull("captions") }) })
+					w.until(10 * time.Second)
+					track, err := p.AddTrack(client.TrackConfig{Name: "captions"})
+					if err != nil {
+						t.Fatal(err)
+					}
+					writeCaption(t, track, 1)
+					writeCaption(t, track, 2)
+					time.Sleep(closeAfter)
+					err = p.Close(w.ctx)
+					if got := r.received(); err != nil || !strings.Contains(got, "1:1") || !strings.Contains(got, "2:1") {
+						t.Errorf("Close gave %v, and the relay had received %q", err, got)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestCloseDoesNotWaitLongForATrackThatNobodyWants(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.relays[0].with(func() { w.relays[0].stalled = true })
+		p, track := w.publisher()
+		writeCaption(t, track, 1)
+		if err := p.Close(w.ctx); err != nil || time.Since(w.start) > 2500*time.Millisecond {
+			t.Errorf("Close gave %v after %v", err, time.Since(w.start))
+		}
+	})
+}

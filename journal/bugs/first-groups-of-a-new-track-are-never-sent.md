@@ -1,0 +1,13 @@
+# A new track's first groups are never sent, and `Close` returns nil
+
+**Found by** a tester of the libraries.
+
+**How it showed.** Viewers were waiting for `captions`. A Go source added that track and wrote a caption at once, and they missed the first one or two. One that started, wrote a group and closed sent nothing.
+
+**Cause.** A subscription began at the group in progress, since a relay dates an undeclared group by its arrival. But a relay cannot ask before the publisher has connected, and after it has been refused a track it waits a second.
+
+**Fix.** A track's first subscription also gets the groups that ended in the last 1.5 s, as after a move, if it comes within 1.5 s of the track's being added or the channel's being announced. `Close` waits out that time for a track that has groups and has not been asked for.
+
+**Test.** `TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent`, `TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent` and `TestCloseDoesNotWaitLongForATrackThatNobodyWants` in `client`.
+
+**Cost.** Such a group of an undeclared track can be up to 1.5 s older than the relay takes it to be. One that ended earlier, as during a slow first connection, is still left out. `Close` can take 1.5 s longer just after a track is added.
