@@ -51,6 +51,10 @@ type Cutter struct {
 	drift  time.Duration // how far the grid has followed the keyframes
 	backed bool          // it has just followed one that came early
 	made   int           // groups, of all tracks
+	wander wander
+	// The groups that it has followed, and how much they outlasted length. One alone may have been rounded to milliseconds.
+	followed int
+	excess   time.Duration
 
 	// While the grid is being found.
 	held     []fmp4.Sample
@@ -95,6 +99,8 @@ type track struct {
 	startDTS time.Duration
 	lastMiss int64
 	tooEarly time.Duration // the keyframe that ended it, if a receiver that started there would give it the same number
+
+	doubtful *fmp4.Sample // a keyframe that is a scene cut if the next picture is one too
 }
 
 // New returns a Cutter for groups of about the given length.
@@ -259,6 +265,10 @@ func (c *Cutter) probe(t *track, s fmp4.Sample) error {
 			return c.lock(c.grid) // they have not moved, and the other tracks' groups are still in time
 		}
 		if g, ok := fit(c.keys, t.gap(c.length), t.early(), c.length); ok {
+			if g, ok = c.settle(t, g); !ok {
+				c.probeAgain(s)
+				return nil
+			}
 			// After a break in the input, numbers carry on from those before it.
 			if old := c.grid.nearest(g.start); t.seq >= 0 && (g.seq < old-1 || g.seq > old+1) {
 				g.seq = old
@@ -286,17 +296,37 @@ func (c *Cutter) lock(g grid) error {
 }
 
 func (c *Cutter) video(t *track, s fmp4.Sample) error {
+	if key := t.doubtful; key != nil {
+		t.doubtful = nil
+		if err := c.picture(t, *key, !s.Key); err != nil {
+			return err
+		}
+		return c.sample(t, s)
+	}
+	if s.Key && c.mayHaveWandered(t, s.PTS()) {
+		key := s
+		t.doubtful = &key
+		return nil
+	}
+	return c.picture(t, s, false)
+}
+
+// picture takes a sample of video. If it has wandered, it is the keyframe of the next boundary, though it is early.
+func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 	pts := s.PTS()
 	seq := c.grid.nearest(pts)
 	off, tol := pts-c.grid.boundary(seq), tolerance(t.gap(c.length), c.length)
 	if t == c.lead && s.Key && seq == t.seq+1 {
 		c.backed = false
-		if c.follows(t, pts, off) {
+		if wandered || c.follows(t, pts, off) {
+			seq += c.raise(seq, pts)
 			c.grid.seq, c.grid.start, c.backed, off = seq, pts, off < -t.frame/2, 0
 		}
 	}
-	// Keyframes forced on the clock are never early, so one that is marks a scene cut.
-	sceneCut := t.open && off < -t.early() && c.grid.start%c.grid.length == 0
+	sceneCut := c.looksLikeSceneCut(t, off)
+	if wandered {
+		sceneCut, tol = false, max(tol, -off)
+	}
 	if s.Key && sceneCut && t.early() == jitter && off > -2*jitter {
 		// One such keyframe is let pass. Two in a row show that the grid came from one that was later than most.
 		if t.start-c.grid.boundary(t.seq) >= -jitter {
@@ -359,6 +389,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 	return nil
 }
 
+// looksLikeSceneCut reports whether a keyframe is too early for its boundary. Those forced on the clock never are.
+func (c *Cutter) looksLikeSceneCut(t *track, off time.Duration) bool {
+	return t.open && off < -t.early() && c.grid.start%c.grid.length == 0
+}
+
 // follows reports whether the grid should move to a keyframe that is off its boundary. Where frames don't divide a group,
 // as at 29.97 a second, each group is a part of a frame too long or too short. Keyframes that stay on the clock need no help.
 func (c *Cutter) follows(t *track, pts, off time.Duration) bool {
@@ -367,9 +402,10 @@ func (c *Cutter) follows(t *track, pts, off time.Duration) bool {
 		c.grid.start%c.length == 0 && off <= t.frame+rounding {
 		return false
 	}
-	if c.drift += off; c.drift > c.length/10 && c.drift-off <= c.length/10 {
-		c.log.Warn("groups last longer than --group, so a partner that starts later may number them differently",
-			"advice", fmt.Sprintf("give both sources --group %v", (c.length+excess).Round(time.Millisecond)))
+	c.excess, c.followed = c.excess+excess, c.followed+1
+	if c.drift += off; c.drift.Abs() > c.length/10 && (c.drift-off).Abs() <= c.length/10 {
+		c.log.Warn("groups do not last as long as --group says, so a partner that starts later may number them differently",
+			"advice", fmt.Sprintf("give both sources --group %v", (c.length+c.excess/time.Duration(c.followed)).Round(time.Microsecond)))
 	}
 	return true
 }
@@ -466,7 +502,7 @@ func (c *Cutter) advice() string {
 func (c *Cutter) offBoundary(t *track) error {
 	text := fmt.Sprintf("%s has no keyframe at each %v group boundary; %s", t.name, c.length, c.advice())
 	if n := len(c.keys); n > 1 {
-		interval := (c.keys[n-1] - c.keys[n-2]).Round(time.Millisecond)
+		interval := (c.keys[n-1] - c.keys[n-2]).Round(time.Microsecond)
 		return fmt.Errorf("%s, or, if its keyframes are always %v apart, give hitless publish --group %v", text, interval, interval)
 	}
 	return errors.New(text + ", or set --group to the encoder's keyframe interval")
