@@ -2,7 +2,8 @@
 One in 184 fills its last packet exactly. That is whole if the programme table's counter jumps there too and the next picture is on time, since a loss that short cannot reach from one table to the next.
 It marks every jump for `hitless publish`, which drops the group only if pictures are missing from it too. It stops trusting stuffing on a stream that has had some within a picture.
 
-Its first form refused packets of 192 and 204 bytes, which ffmpeg alone had taken, as a tester who read the fix found. It now finds the size from the first two (`TestPacketsMayComeWithATimeOrWithParity`).
+Its first form refused packets of 192 and 204 bytes, and could exit at 64 KiB of noise in mid-feed, though ffmpeg alone took both. A tester who read the fix found that.
+It now finds the size from the first two packets, and refuses only input that does not begin as MPEG-TS (`TestPacketsMayComeWithATimeOrWithParity`, `TestAFeedOutlastsABurstOfNoise`).
 
 **Test.** `TestTheRecipesLoseNoPictureAtASplice` and `TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice` in `internal/clients/grouping`, and `TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture` in `internal/format/mpegts`.
 

@@ -95,6 +95,14 @@ func TestNoiseIsRefusedSoon(t *testing.T) {
 	}
 }
 
+func TestAFeedOutlastsABurstOfNoise(t *testing.T) {
+	feed := packets(strings.Repeat("t0 ", 100))
+	var out bytes.Buffer
+	if err := Mend(&out, bytes.NewReader(slices.Concat(feed, make([]byte, 1<<20), feed))); err != nil || out.Len() != 2*len(feed) {
+		t.Errorf("got %d bytes of %d, and %v", out.Len(), 2*len(feed), err)
+	}
+}
+
 // ffmpeg takes these too. From the third on, what comes with each packet looks like sync bytes.
 func TestPacketsMayComeWithATimeOrWithParity(t *testing.T) {
 	const words = "s1 m2 e3 s4 e5"

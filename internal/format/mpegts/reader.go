@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxStray is by how many bytes those that belong to no packet may outnumber those that do.
-	maxStray = 64 << 10
+	// maxStray is how many bytes may be left out before proof packets have come. Noise has a few by chance.
+	maxStray, proof = 64 << 10, 64
 	// A packet may come with a time of arrival, as in M2TS, or with the parity of DVB and ISDB.
 	stampSize, paritySize = 4, 16
 )
@@ -23,7 +23,8 @@ type reader struct {
 
 	inStep bool // a packet has just ended,
 	gap    int  // and this much lies before the next
-	stray  int
+
+	taken, stray int // packets and bytes, until there is proof
 }
 
 // next returns a packet as soon as its last byte is in, unless it has to search for one.
@@ -40,7 +41,7 @@ func (r *reader) next() (packet, error) {
 		}
 		b, err := r.in.Peek(size)
 		switch {
-		case errors.Is(err, io.EOF) && !r.inStep && r.stray >= packetSize:
+		case errors.Is(err, io.EOF) && !r.inStep && r.taken < proof && r.stray >= packetSize:
 			return packet{}, errNotTS
 		case err != nil:
 			return packet{}, fmt.Errorf("reading the feed: %w", err)
@@ -52,7 +53,9 @@ func (r *reader) next() (packet, error) {
 		}
 		if !r.inStep {
 			_, _ = r.in.Discard(1)
-			r.stray++
+			if r.taken < proof {
+				r.stray++
+			}
 		}
 		r.inStep = false
 	}
@@ -74,6 +77,6 @@ func (r *reader) findGap(b []byte) bool {
 func (r *reader) take(b []byte) packet {
 	p := packet(b[len(b)-packetSize:])
 	_, _ = r.in.Discard(len(b))
-	r.inStep, r.stray = true, max(0, r.stray-packetSize)
+	r.inStep, r.taken = true, min(r.taken+1, proof)
 	return p
 }
