@@ -58,6 +58,7 @@ type Track struct {
 	size    int    // of groups
 	next    uint64 // the lowest number that may begin
 	asked   bool   // a relay has subscribed
+	warned  bool   // see warnIfUnreadable
 	changed broadcast
 
 	timetable timetable.Timetable
@@ -100,7 +101,7 @@ func (t *Track) change(f func() error) error {
 	return f()
 }
 
-// Begin opens group seq, which must be above the last, and aborts a group still open.
+// Begin opens group seq, which must be above the last, and aborts a group still open. Browsers need it below 2^53.
 func (t *Track) Begin(seq uint64) error {
 	return t.change(func() error {
 		if seq < t.next || seq >= quicvarint.Max {
@@ -121,7 +122,7 @@ func (t *Track) Begin(seq uint64) error {
 }
 
 // Write adds a frame to the open group. It copies payload. A frame that takes the
-// group past a limit is an error, and aborts the group.
+// group past a limit is an error, and aborts the group. Browsers cannot read a group with a negative timestamp.
 func (t *Track) Write(timestamp int64, payload []byte) error {
 	return t.change(func() error {
 		g := t.open
@@ -147,6 +148,7 @@ func (t *Track) Write(timestamp int64, payload []byte) error {
 		g.size += len(frame)
 		t.size += len(frame)
 		t.keepTime(g)
+		t.warnIfUnreadable(g)
 		return nil
 	})
 }

@@ -110,6 +110,7 @@ export class Request {
   notice(notice: Notice): void {
     const [kind, { clock }] = [noticeEvents.get(notice.kind), this.#session];
     if (!kind) return;
+    if (!Number.isSafeInteger(notice.sequence)) this.track.unreadable = "its source numbers groups from 2^53, which @moq/net cannot read";
     const at = Math.floor(clock.latest(notice.now));
     this.#tell({
       kind,
@@ -208,6 +209,7 @@ export class Request {
       }
       arrival.finished = true;
     } catch (error) {
+      if (error instanceof Error && error.message.startsWith("invalid timestamp: -")) this.track.unreadable = "its source's timestamps are negative, which @moq/net cannot read";
       // The relay reset it, so it is skipped whole, unless it comes again from another source.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
       if (error instanceof Moq.RemoteError && error.code === Code.cut) this.#cut = arrival.sequence;

@@ -38,6 +38,8 @@ export class Track implements Watch {
   readonly requests = new Map<number, Request>();
   /** The latest words for each signal. */
   readonly details = new Map<Signal, string>();
+  /** Why groups that came since the last delivery could not be read. It explains `unavailable` before any other words. */
+  unreadable: string | undefined;
 
   /** When it began; undefined once it has had a group. */
   since: number | undefined;
@@ -79,11 +81,13 @@ export class Track implements Watch {
     this.since = undefined;
     if (this.kind === "state") this.#last = group.frames;
     this.details.clear();
+    this.unreadable = undefined;
     this.#inbox.push({ ...group, type: "group", relay });
   }
 
   /** Every signal but `unavailable` ends the watch. */
   signal(cause: Signal): void {
+    if (cause === "unavailable" && this.unreadable) this.details.set(cause, this.unreadable);
     this.#inbox.push({ type: cause === "rejected" ? "unauthorized" : cause, detail: this.details.get(cause) ?? usualDetails[cause] ?? "" });
     if (cause !== "unavailable") this.close();
   }

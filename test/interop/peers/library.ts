@@ -2,7 +2,7 @@
 import { type Event, Viewer } from "../../../web/src/index.ts";
 
 /** A line of output. `at` is Unix time in ms. */
-export type Line = { at: number; type: Event["type"]; sequence: number; frames: number; relay: string };
+export type Line = { at: number; type: Event["type"]; sequence: number; frames: number; relay: string; detail?: string };
 
 console.debug = console.error;
 const [channel = "", track = "", ...relays] = process.argv.slice(2);
