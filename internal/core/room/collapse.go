@@ -95,7 +95,7 @@ func (r *Room) checkCollapse(span float64, now time.Time) {
 	case now.Sub(c.at) < settling:
 	case c.leftOut > 0 && c.at.After(c.triedAt):
 		c.leftOut = 0
-	case c.helped > 0 && c.losers >= witnesses && c.lost > c.finished/2:
+	case c.helped > 0 && c.losers >= witnesses && c.lost > c.finished/2 && !r.outdoesTrial(span):
 		c.leftOut, c.helped = c.helped, 0
 		r.port.cut(lowest(r.port.rate, max(r.mean.bits*(1-c.leftOut), c.carried/newcomerLimits.mean)), now)
 		c.at, r.filled = now, 0
@@ -118,6 +118,13 @@ func (r *Room) checkCollapse(span float64, now time.Time) {
 		c.leftOut, c.failedAt = 0, now
 	}
 	c.fates = fates{}
+}
+
+// outdoesTrial reports whether more gets through, now that all are sent groups, than the trial let through.
+// Then the port is wider than it seemed, and those who were tried had better lines than the rest by chance.
+func (r *Room) outdoesTrial(span float64) bool {
+	const margin = 1.1
+	return r.collapse.finished/span > margin*r.mean.bits*(1-r.collapse.helped)
 }
 
 // mayHaveCollapsed reports whether many sessions lose most of a load that has never been carried, and nobody gets such groups unharmed.

@@ -182,7 +182,6 @@ func healSome(t *testing.T, check func(r *rig, c *client, turnedOut bool, healed
 }
 
 func TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed(t *testing.T) {
-	knownbug.Sometimes(t, `a viewer was turned out`)
 	healSome(t, func(r *rig, _ *client, turnedOut bool, _ media.Seq) {
 		if turnedOut {
 			r.Error("a viewer was turned out")
