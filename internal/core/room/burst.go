@@ -1,6 +1,9 @@
 package room
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// cycle is the usual period of groups. Bursts are laid out over it, in phases.
@@ -16,6 +19,23 @@ type bursts struct {
 	// widest[n] is the most that any n+1 phases in a row hold, unless stale.
 	widest [phases]demand
 	stale  bool
+}
+
+// Batch returns the most bits of a track's group that should go in one write, or 0 if any number may. A group that is
+// one write can only go once it is whole, so aligned channels of such groups fill under half of a port. More writes
+// cost the cores more, so groups are cut up only where a port is known, and the cores could then fill more of it.
+func (r *Room) Batch(rate float64, period time.Duration) float64 {
+	const span = 800 * time.Millisecond // of the track; a full port sends that to everybody within the limit for a burst
+	port, size := r.portRate(), rate*period.Seconds()
+	if port == 0 || size == 0 {
+		return 0
+	}
+	l, writes := newcomerLimits, math.Ceil(period.Seconds()/span.Seconds())
+	wholeShare := l.burst.Seconds() / period.Seconds()
+	if wholeShare >= l.mean || wholeShare*port*(size+writes*groupWork)/size > l.cores*slowCore*r.cores.count {
+		return 0
+	}
+	return rate * span.Seconds()
 }
 
 // add counts n viewers of one price. Groups that are short beside a burst cause none.

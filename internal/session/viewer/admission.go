@@ -18,14 +18,14 @@ type tariff struct {
 	whole bool // they are sent nothing of a group until it is whole
 }
 
-func (t tariff) price(v *view, epoch time.Time) room.Price {
+func (t *track) price(by tariff, v *view) room.Price {
 	size := v.rate * v.period.Seconds()
-	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(epoch), Size: size, AtEnd: size, Weight: weight(t.kind), Unordered: isQUIC(t.kind)}
+	p := room.Price{Period: v.period, Whole: v.usuallyWhole.Sub(t.hub.started), Size: size, AtEnd: size, Weight: weight(by.kind), Unordered: isQUIC(by.kind)}
 	if g := v.latest(); g != nil {
 		p.Resumes = v.resumesWith == lite.At(g.Seq+1)
 	}
-	if !t.whole {
-		p.AtEnd = min(size, 8*batchSize)
+	if !by.whole {
+		p.AtEnd = min(size, 8*float64(t.batch.Load()))
 	}
 	return p
 }
@@ -33,8 +33,9 @@ func (t tariff) price(v *view, epoch time.Time) room.Price {
 // reprice follows a track's bitrate.
 func (t *track) reprice(v *view) {
 	t.hub.meter.locked(func(r *room.Room, _ time.Time) {
+		t.sizeBatches(r, v)
 		for tariff, class := range t.classes {
-			r.Reprice(class, tariff.price(v, t.hub.started))
+			r.Reprice(class, t.price(tariff, v))
 		}
 	})
 }
@@ -95,8 +96,6 @@ func (s *subscription) grows(v *view) bool {
 func (s *subscription) takeSeat(v *view, mover, paced bool) (patience time.Duration) {
 	hub := s.viewer.hub
 	t := s.tariff()
-	price := t.price(v, hub.started)
-	price.Untimed = s.terms.Start == 0 && s.viewer.admitted.Load()
 	strained := hub.lagging(mover) || !s.viewer.admitted.Load() && hub.memory.left(mover) < 0
 	first := !s.viewer.admitted.Load()
 	hub.meter.locked(func(r *room.Room, now time.Time) {
@@ -112,6 +111,9 @@ func (s *subscription) takeSeat(v *view, mover, paced bool) (patience time.Durat
 		if s.track.classes[t] == nil {
 			s.track.classes[t] = new(room.Class)
 		}
+		s.track.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
+		price := s.track.price(t, v)
+		price.Untimed = s.terms.Start == 0 && !first
 		if s.seat, s.admitted = r.Admit(s.track.classes[t], price, mover, now); s.admitted && first {
 			s.viewer.countLeaver(r)
 		}
@@ -123,7 +125,7 @@ func (s *subscription) tariff() tariff { return tariff{s.viewer.Session.Kind(), 
 
 // sitDown follows the subscription's admission.
 func (s *subscription) sitDown(v *view) {
-	price := s.tariff().price(v, s.viewer.hub.started)
+	price := s.track.price(s.tariff(), v)
 	s.viewer.admitted.Store(true)
 	s.viewer.largest.Store(max(s.viewer.largest.Load(), int64(v.rate)))
 	s.admittedAt = time.Now()

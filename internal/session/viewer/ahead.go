@@ -29,6 +29,8 @@ const (
 const (
 	// batchSize is the most that a batch should hold, in bytes: what one system call sends.
 	batchSize = 124 << 10
+	// leastBatch is the least that a batch is cut down to. Smaller writes would fill the port with headers.
+	leastBatch = 8 << 10
 	// A viewer's first batches are confirmed, to time its line. The quickest counts, since the
 	// first are slowed by the connection's slow start. A line that takes less than quickLine for
 	// a whole group adds little to a hold, and need not be timed again.
@@ -56,11 +58,20 @@ func joinOnce(frames []media.Frame) func() []media.Frame {
 	return sync.OnceValue(func() []media.Frame { return []media.Frame{slices.Concat(frames...)} })
 }
 
-// add appends a frame, and closes a batch if another frame like it would not fit.
-func (o *opening) add(f media.Frame) (closed bool) {
+// sizeBatches decides how large the track's batches are. The caller holds meter.mu.
+func (t *track) sizeBatches(r *room.Room, v *view) {
+	size := batchSize
+	if bits := r.Batch(v.rate, v.period); bits > 0 {
+		size = min(max(int(bits/8), leastBatch), batchSize)
+	}
+	t.batch.Store(int64(size))
+}
+
+// add appends a frame, and closes a batch if another frame like it would not fit in limit bytes.
+func (o *opening) add(f media.Frame, limit int) (closed bool) {
 	o.frames, o.grewAt = append(o.frames, f), time.Now()
 	// A key frame says nothing of the next frame's size.
-	if o.unbatched += len(f); o.unbatched+min(len(f), batchSize/4) <= batchSize {
+	if o.unbatched += len(f); o.unbatched+min(len(f), limit/4) <= limit {
 		return false
 	}
 	start := 0

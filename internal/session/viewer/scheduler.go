@@ -227,7 +227,7 @@ func (s *subscription) nextWrite() int {
 	case s.delivery == early, s.hasHeadStart():
 		return 0
 	case s.sendsAhead():
-		return min(size, batchSize)
+		return min(size, int(s.track.batch.Load()))
 	}
 	return size
 }

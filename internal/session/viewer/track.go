@@ -32,6 +32,7 @@ type track struct {
 	classes  map[tariff]*room.Class // guarded by meter.mu
 	size     atomic.Int64           // of the latest group
 	period   atomic.Int64           // as in view
+	batch    atomic.Int64           // the most bytes that go ahead in one write
 	taps     atomic.Int32
 
 	// The core waits for mu, so nothing slow is done under it.
@@ -103,13 +104,15 @@ func (v *view) from(seq media.Seq) []*media.Group {
 }
 
 func newTrack(h *Hub, key trackKey, budget time.Duration) *track {
-	return &track{
+	t := &track{
 		hub: h, key: key, isState: h.edge.IsState(key.name),
 		poked: make(chan struct{}, 1), dropped: make(chan struct{}),
 		holds: make(map[time.Duration]int), budget: budget, gaps: gaps{}, classes: map[tariff]*room.Class{},
 		rhythm: rhythm{started: time.Now()},
 		view:   view{changed: make(chan struct{})},
 	}
+	t.batch.Store(batchSize)
+	return t
 }
 
 func (t *track) look() view {
@@ -182,7 +185,7 @@ func (t *track) Open(seq media.Seq, born time.Time) {
 // Append implements port.Sink.
 func (t *track) Append(f media.Frame) {
 	var closed bool
-	t.progress(func(o *opening) { closed = o.add(f) })
+	t.progress(func(o *opening) { closed = o.add(f, int(t.batch.Load())) })
 	if closed && t.audience.takers[ahead].Load() > 0 && !t.audience.batchDue.Swap(true) {
 		t.poke()
 	}

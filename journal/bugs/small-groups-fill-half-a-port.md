@@ -1,0 +1,21 @@
+# With channels of 500 kbit/s, a relay is full at 47% of its port
+
+**Found by** a tester of the operator's tools.
+
+**Partly open.**
+
+**How it showed.** Each relay of a pair had 65 library viewers of aligned 500 kbit/s channels, which is 32% of its 100 Mbit/s. One was killed. The other took 30 of its viewers and refused the rest,
+at a tenth of a core, which breaks P2 and P4. The same share of the port in 3 Mbit/s viewers all moved.
+
+**Cause.** A group of up to 124 KB was one write, so none of it went ahead, and all of it counted towards the burst at the group's end.
+
+**Fix.** Once a port's rate is set or found, a batch holds at most 0.8 s of its track (`Room.Batch`). The pair then held, with `egress` and on a real port without it.
+One relay on such a port admitted 149 viewers in place of 90, and nobody skipped or froze when the sources failed early or late in a group. At 128 kbit/s, 174 filled 30 Mbit/s likewise.
+
+**Tests.** `TestARelayHasRoomForItsTwinsViewersOfSmallGroups` and `TestSmallGroupsAreOneWriteWhereThePortIsNotTheLimit`, in `internal/session/viewer`.
+
+**Cost.** Three writes for a 2 s group in place of one, and a hold of up to 750 ms on a full port, as larger channels have.
+
+**Left open.** A batch is at least 8 KB, so aligned channels of 32 kbit/s or less still fill only 45% of a port, and those under 64 kbit/s less than four fifths.
+`TestARelayHasRoomForItsTwinsViewersOfGroupsOfAFewPackets` is expected to fail. Smaller writes end in a packet that is far from full, and admission allows only 5% for headers, so they could overfill the port.
+To go lower, it would have to count each write's headers.
