@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -163,4 +164,30 @@ func TestAPublisherSendsAgainEveryShortGroupThatACutHasKeptBack(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A single missing relay has most likely crashed.
+func TestSourcesAreToldOfADoubtfulCutAFewAtATime(t *testing.T) {
+	const sources = 300
+	for doubtful, atOnce := range map[bool]int{true: 160, false: sources} {
+		inWorld(t, 2, func(w *world) {
+			for i := range sources {
+				p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: fmt.Sprint(i), Source: fmt.Sprint(i)})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer p.Abort()
+			}
+			w.until(time.Second)
+			if w.all(func(r *relay) { r.hub.SetSide("2-rest", true) }); doubtful {
+				w.all(func(r *relay) { r.hub.SetDoubtfulSide("2-rest") })
+			}
+			w.until(1300 * time.Millisecond)
+			first := w.dialled() - sources
+			w.until(2500 * time.Millisecond)
+			if all := w.dialled() - sources; first > atOnce || first < atOnce-60 || all != sources {
+				t.Errorf("doubtful: %v; %d asked their other relay at once, and %d in all", doubtful, first, all)
+			}
+		})
+	}
 }

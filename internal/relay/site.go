@@ -59,5 +59,11 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 const sideEvery = 50 * time.Millisecond
 
 func (r *Relay) updateSide(alone bool) {
-	r.engine.router.post(func(c *core.Router, now time.Time) { r.hub.SetSide(c.Routes.Side(now), alone || c.Routes.CutOff()) })
+	r.engine.router.post(func(c *core.Router, now time.Time) {
+		if cutOff := c.Routes.CutOff(); cutOff && !alone && c.Routes.MissesOnlyOne() {
+			r.hub.SetDoubtfulSide(c.Routes.Side(now))
+		} else {
+			r.hub.SetSide(c.Routes.Side(now), alone || cutOff)
+		}
+	})
 }

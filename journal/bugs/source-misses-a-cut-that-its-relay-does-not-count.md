@@ -13,7 +13,7 @@ and still had a link.
 The tester's two scenarios hold, the second with a mesh file. So did two with sources that list three relays, through crashes, pauses and drains.
 The second of those tests replaces one which said that a single crash never counts.
 
-**Cost.** A relay can't tell a cut from a death. So half a second after any crash, each of our sources logs a warning and dials each other relay of its list once, and again whenever the mesh changes until that relay is back.
+**Cost.** A relay can't tell a cut from a death. So from half a second after any crash, [a few at a time](a-crash-sends-every-source-to-its-other-relays-at-once.md), each of our sources logs a warning and dials each other relay of its list once, and again whenever the mesh changes until that relay is back.
 
 **Still open.** Without a mesh file, a relay that starts during a cut has nothing to tell it who is missing. That case of the first test is marked as expected to fail.
 Its neighbours know, but their word would need a new advert, and a way to forget a relay that is gone for good: today a restart does that.

@@ -120,6 +120,9 @@ func (t *Table) CutOff() bool {
 	return t.wasLinked && !t.Linked()
 }
 
+// MissesOnlyOne reports whether the relay has a link, and all but one relay are in reach, as after a crash.
+func (t *Table) MissesOnlyOne() bool { return len(t.unseen) == 1 && t.Linked() }
+
 // Expect names the relays of the mesh. One that doesn't show up may be beyond a cut, and one that is not named is not missed.
 func (t *Table) Expect(now time.Time, relays []string) {
 	expected := map[string]bool{}

@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -86,7 +88,8 @@ type trackKey struct{ channel, name string }
 
 // Hub holds the tracks that a relay's viewers watch.
 type Hub struct {
-	side atomic.Pointer[side]
+	side   atomic.Pointer[side]
+	doubts *rate.Limiter
 
 	edge      port.Edge
 	directory *Directory
@@ -121,6 +124,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	meter := &meter{room: room.New(room.Config{Cores: cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)}, time.Now())}
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Hub{
+		doubts:    rate.NewLimiter(doubtsPerSecond, doubtBurst),
 		stop:      stop,
 		edge:      edge,
 		directory: directory,

@@ -7,18 +7,29 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
-// heardEvery is longer than a publisher leaves between probes.
-const heardEvery = 300 * time.Millisecond
+const (
+	// heardEvery is longer than a publisher leaves between probes.
+	heardEvery = 300 * time.Millisecond
+	// A source that is told of a cut dials all its other relays. So many are told of a doubtful one.
+	doubtsPerSecond, doubtBurst = 200, 100
+)
 
 // side is a relay's part of the mesh.
 type side struct {
-	name   string
-	cutOff bool
+	name     string
+	cutOff   bool
+	doubtful bool
 }
 
 // SetSide names the part of the mesh that the relay reaches, and says whether it is cut off from another.
 // Sources are told, so that they publish there too.
-func (h *Hub) SetSide(name string, cutOff bool) { h.side.Store(&side{name, cutOff}) }
+func (h *Hub) SetSide(name string, cutOff bool) { h.side.Store(&side{name: name, cutOff: cutOff}) }
+
+// SetDoubtfulSide is SetSide for a cut that is more likely a crash. Sources are told a few at a time, since a
+// rush of handshakes would cost groups to viewers whom the crash did not touch.
+func (h *Hub) SetDoubtfulSide(name string) {
+	h.side.Store(&side{name: name, cutOff: true, doubtful: true})
+}
 
 // sourceAdvice returns the code and the text for the answer to a probe.
 func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
@@ -27,7 +38,8 @@ func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
 		return 0, ""
 	}
 	s := cmp.Or(v.hub.side.Load(), &side{name: "0-0"}) // it has only just started
-	if s.cutOff {
+	told := s.cutOff && (!s.doubtful || v.toldOfCut.Load() || v.hub.doubts.Allow())
+	if v.toldOfCut.Store(told); told {
 		code = lite.CodeCutOff
 	}
 	return code, s.name

@@ -59,6 +59,8 @@ type Viewer struct {
 	hub  *Hub
 	rank uint64
 
+	toldOfCut atomic.Bool // by a publisher's last answer
+
 	spoke    atomic.Int64 // when a publisher was last answered or told that it is heard, since hub.started
 	notices  atomic.Pointer[outbox]
 	requests atomic.Int32 // streams being served

@@ -1,0 +1,17 @@
+# A relay's crash costs groups to the viewers of sources that never used it
+
+**Found by** a tester who read the fix for [a cut that hides a single relay](source-misses-a-cut-that-its-relay-does-not-count.md). It was never in a release.
+
+**How it showed.** 1,000 library sources in one process listed three relays, and a fourth that nobody used was killed. In three runs of four, 200 viewers then skipped 1 to 32 groups and got 9 to 53 late.
+All processes shared four cores. With 300 sources nobody was harmed.
+
+**Cause.** Every source was told of the missing relay at its next probe, so 2,000 handshakes came within 200 ms. They delayed media and probes, and sources took their own relay for silent.
+
+**Fix.** While only one relay is missing, a relay tells 100 sources at once and then 200 a second (`SetDoubtfulSide` in internal/session/viewer). One that has no link, or misses two, still tells all at once.
+
+**Test.** `TestSourcesAreToldOfADoubtfulCutAFewAtATime` in `client`. The tester's run now harms nobody.
+
+**Cost.** If the one relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100.
+A later change of the mesh, while the relay is still missing, has all sources ask again at once.
+
+**Tried.** Not asking a draining relay again, which sources that look for another side do about once a second. If it restarted beyond a cut, nothing would tell them.
