@@ -10,7 +10,8 @@
 now send `others=`, and relays tell each other their cores. A first patch divided by the neighbours that had viewers, or else by ten. That missed an idle twin and one over 15 ms away,
 and capped a relay whose viewers have nowhere to go. Dividing by all neighbours would count ingresses that no viewer lists.
 
-The pause then held in four runs of four, and so did the crash, with nobody frozen; the build before had 1,604 late. A first run of each had one or two false breaches of P4,
+The pause then held in four runs of four, and so did the crash, with nobody frozen; the build before had 1,604 late. A second tester ran both again with spares counted, and a pair at its limit of 2,000 a core on TLS (paused) and 870 on QUIC (killed): each held in three runs of three, with nobody frozen and no gap over 2,774 ms.
+A first run of each of the former had one or two false breaches of P4,
 since the judge took a refused newcomer for admitted once it asked a relay that had stopped.
 
 Three ways to make the move quicker lost on the same load: a question in mid-period, spares for all, and no rest between movers' handshakes.
@@ -21,7 +22,9 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 **Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC, or [four times that with spares](a-pair-refuses-an-audience-that-it-once-carried.md). A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
 
 **Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing.
-They are asked for spares, which bring the relay back under its limit unless it has more than spares allow. But none can be made before the twin is back, and viewers try it less and less often. A handshake's cost is a constant, so much slower cores need longer.
+They are asked for spares, which bring the relay back under its limit unless it has more than spares allow. But none can be made before the twin is back, and then their handshakes take the same time as those of a move: 2 s of each core for a relay at its limit.
+So a window remains, unless the survivor of a pair refuses viewers whom it could serve. Viewers once tried an absent twin less and less often, which kept it open for up to 6 minutes.
+They now try within 35 s, and wait longer only after a refusal (`TestAViewerHasASpareSoonAfterATwinThatWasLongAwayReturns`, in `internal/clients/move`). That costs the absent relay's address one dial for each viewer in about 14 s. A handshake's cost is a constant, so much slower cores need longer.
 
 A full pair of one core each, with 2,600 thin viewers, shows it. One drained and returned, and the other paused 30 s later: 1,322 resumed late and none skipped. Before spares were counted, 1,269 did and 638 groups were skipped.
 With the pause 140 s after the return, the movers had gone back and the run held. Each was run once.

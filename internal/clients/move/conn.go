@@ -58,6 +58,7 @@ type conn struct {
 
 	silent    bool
 	expired   bool // it has been silent for so long that a new dial may replace it
+	absent    bool // its dial found no relay, which is not a refusal
 	free      bool // it was dialled outside the budget
 	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it speaks
 	slack     Time // see spoke
@@ -141,6 +142,7 @@ func (c *conn) ask() {
 
 func (c *conn) fail(cause Cause) {
 	p, closing := c.p, Action{Cause: cause}
+	c.absent = !c.up && (cause == Gone || cause == Silent || cause == Lost) // a browser is told no more than that
 	// No room for a spare or a planned move says nothing of room for a forced one.
 	if closing.Optional = len(c.legs) == 0 && (c == p.spares.conn || c == p.plans.to); !closing.Optional {
 		closing.News = p.roster.News(c.relay, c.dialled, p.now)

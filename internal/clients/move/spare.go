@@ -14,6 +14,9 @@ const (
 
 	// maxSpareFailures makes the longest wait about six minutes.
 	maxSpareFailures = 5
+	// absentFailures replaces it after a dial that found nobody. That burdened no relay, and
+	// home may fill meanwhile with more viewers than could move without spares once the other is back.
+	absentFailures = 1
 )
 
 // spares keeps an idle connection to a second relay. When a crowded relay dies, its
@@ -58,6 +61,8 @@ func (p *Policy) keepSpare() Time {
 		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures), tried: sp.tried + 1}
 		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
 			sp.failures = 0
+		} else if c.absent {
+			sp.failures = absentFailures
 		}
 	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && (!c.expendable || p.home != nil && !p.home.needsSpare() && p.settled()):
 		// An older relay would not close it to make room for a viewer; or home no longer advises one.

@@ -39,6 +39,8 @@ export class Conn {
   silent = false;
   /** It has been silent for so long that a new dial may replace it. */
   expired = false;
+  /** Its dial found no relay, which is not a refusal. */
+  absent = false;
   /** It was dialled outside the budget. */
   free = false;
   draining = false;
@@ -162,6 +164,7 @@ export class Conn {
 
   fail(cause: Verdict | Failure): void {
     const p = this.#p;
+    this.absent = !this.up && (cause === "gone" || cause === "silent" || cause === "lost");
     const optional = this.legs.length === 0 && (this === p.spares.conn || this === p.plans.to);
     const news = !optional && p.roster.news(this.relay, this.dialled, p.now);
     if (!optional) this.blame(cause, this.dialled);

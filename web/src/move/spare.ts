@@ -11,6 +11,8 @@ const spareSpread = 10_000;
 const joinSpread = 200;
 const joinWithin = 7000;
 const maxSpareFailures = 5;
+/** Replaces that after a dial that found nobody, which burdened no relay. */
+const absentFailures = 1;
 
 export class Spares {
   conn: Conn | undefined;
@@ -41,7 +43,7 @@ export function keepSpare(p: Policy): Time {
   } else if (conn?.closed) {
     p.spares = new Spares();
     p.spares.tried = tried + 1;
-    const more = Math.min(failures + 1, maxSpareFailures);
+    const more = conn.absent ? absentFailures : Math.min(failures + 1, maxSpareFailures);
     p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
   } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && (!conn.expendable || (home && !needsSpare(home) && p.settled))) {
     conn.close("unused");
