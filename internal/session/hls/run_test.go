@@ -198,3 +198,18 @@ func TestAPublishersWrongClockDoesNotNumberARestart(t *testing.T) {
 		})
 	}
 }
+
+// A relay lists gaps only when it is asked, so only one of these has used the number with which the source returns.
+func TestRelaysAgreeOnARestartThatGoesOnWhereItStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked, idle := carrying("main", runFrom(1, 100)), carrying("main", runFrom(1, 100))
+		broadcast(100, 103, asked, idle)
+		time.Sleep(4 * period)
+		equal(t, asked.outline(t), "100 101 102 103 gap")
+		asked.stated = runFrom(2, 104)
+		idle.stated = asked.stated
+		broadcast(104, 105, asked, idle)
+		equal(t, asked.outline(t), "gap gap gap gap | 108-104 109-105")
+		equal(t, idle.outline(t), asked.outline(t))
+	})
+}

@@ -135,31 +135,36 @@ func (t *track) interchangeable(a, b *header) bool {
 }
 
 // eraFrom returns the era for a source that starts again with group seq. If its numbers and
-// timestamps lie ahead, they stay as they are, and every relay agrees. Otherwise they
-// go on from the last group by the time that has passed.
+// timestamps lie ahead, they stay as they are, and every relay agrees. Otherwise they go on from
+// the last group by the time that has passed. Relays can round their own measures of that
+// differently, and have listed more or fewer gaps, so the publishers' measure decides if there is one.
 func (t *track) eraFrom(seq media.Seq, s *segment) era {
 	last, newest := t.last, t.newest()
-	if ahead := s.start - newest.start; seq > newest.number && ahead > 0 && ahead < maxJump {
+	since := max(0, s.born.Sub(last.born))
+	lost, stated := groupsLost(last, s, since)
+	if ahead := s.start - newest.start; lost <= 0 && seq > newest.number && ahead > 0 && ahead < maxJump {
 		return era{from: s.born, origin: originOf(s)}
 	}
-	since := max(0, s.born.Sub(last.born))
+	due := last.number + media.Seq((since+t.period/2)/t.period)
+	if stated {
+		due = seq + last.shift + media.Seq(lost)
+	}
 	return era{
 		from:   s.born,
 		origin: newest.era.origin,
 		offset: max(last.start+last.era.offset+since, newest.end()) - s.start,
-		shift:  max(t.numberAfter(since, seq, s), newest.number+1) - seq,
+		shift:  max(due, newest.number+1) - seq,
 	}
 }
 
-// numberAfter returns the number that is due for a restarted source's group, born so long after the last.
-// Relays can round their own measures of that differently, so the publishers' is used if it is about the same.
-func (t *track) numberAfter(since time.Duration, seq media.Seq, s *segment) media.Seq {
-	last, period := t.last, s.run.Period
-	moved := s.run.Origin.Sub(last.run.Origin)
-	if period >= minPeriod && period == last.run.Period && (moved+s.start-last.start-since).Abs() < maxSlip/2 {
-		return seq + last.shift + media.Seq(moved.Round(period)/period)
+// groupsLost returns by how many groups a source's numbers have fallen behind the clock from last to s, as their
+// runs state it. It reports false if they state none, or are far from the time that this relay measured between them.
+func groupsLost(last, s *segment, since time.Duration) (int64, bool) {
+	period, moved := s.run.Period, s.run.Origin.Sub(last.run.Origin)
+	if period < minPeriod || period != last.run.Period || (moved+s.start-last.start-since).Abs() >= maxSlip/2 {
+		return 0, false
 	}
-	return last.number + media.Seq((since+t.period/2)/t.period)
+	return int64(moved.Round(period) / period), true
 }
 
 // conform returns a copy of a group that fits the segments before it.
