@@ -44,18 +44,20 @@ func (s studio) groupsOf(track string) func() *client.Group {
 func TestTheCatalogDescribesEachTrackByItsSupplierAndSettles(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t)
-	began := time.Now()
 	from := func(t time.Duration) string {
 		return encode + fmt.Sprintf("-tune zerolatency -output_ts_offset %.0f ", 1000+t.Seconds())
 	}
 	noWait := strings.Replace(toMP4, "delta 500000", "delta 50000", 1) // for the missing sound, which would make the picture late
 	// The main source's sound stops, so the picture stays with it and the sound goes to the standby.
-	s.source("main", 0, strings.Replace(testCard, "sine=", "sine=d=11:", 1)+from(0)+"-ac 6 "+noWait)
+	_, _, main := s.loaded("main", 0, strings.Replace(testCard, "sine=", "sine=d=11:", 1)+from(0)+"-ac 6 "+noWait)
+	began := time.Now()
+	main.Close()
 	video, audio := s.groupsOf("video"), s.groupsOf("audio")
 	video() // before there is a standby, whose first group might come sooner
-	later := time.Since(began).Truncate(2*time.Second) + 2*time.Second
+	later := time.Since(began).Truncate(2*time.Second) + 4*time.Second
+	_, _, standby := s.loaded("standby", 10, testCard+from(later)+"-profile:v baseline -pix_fmt yuv420p -ac 2 -map 0 -map 1 -map 1 "+toMP4)
 	time.Sleep(time.Until(began.Add(later))) // so that the two are in step
-	s.source("standby", 10, testCard+from(later)+"-profile:v baseline -pix_fmt yuv420p -ac 2 -map 0 -map 1 -map 1 "+toMP4)
+	standby.Close()
 	for apart := 0; apart < 2; {
 		if apart++; video().Source != "main" {
 			apart = 0

@@ -50,31 +50,27 @@ func (s studio) source(name string, cost int, args string) (encoder, publisher *
 	return s.pipe(name, cost, ffmpegtest.Command(s.t, args))
 }
 
-// pair starts a main source and a standby in step. On a busy machine one ffmpeg can take over half a second longer
-// to load than the other, and a main source that trails by that is rightly never played.
+// loaded is source for an ffmpeg that waits until its gate is closed. On a busy machine one can take over half
+// a second longer to load than another, and a main source that trails by that is rightly never played.
+func (s studio) loaded(name string, cost int, args string) (encoder, publisher *localmesh.Process, gate *os.File) {
+	// -re counts from when the last input is open, and this one has no streams.
+	path := filepath.Join(s.t.TempDir(), name)
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		s.t.Fatal(err)
+	}
+	encoder, publisher = s.source(name, cost, strings.Replace(args, encode, "-f ffmetadata -i "+path+" "+encode, 1))
+	meshtest.Eventually(s.t, func() (err error) {
+		gate, err = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err
+	})
+	return encoder, publisher, gate
+}
+
+// pair starts a main source and a standby in step.
 func (s studio) pair(mainArgs, standbyArgs string) (encoder, publisher *localmesh.Process) {
-	var gates []*os.File
-	start := func(name string, cost int, args string) (encoder, publisher *localmesh.Process) {
-		// -re counts from when the last input is open, and this one has no streams.
-		gate := filepath.Join(s.t.TempDir(), name)
-		if err := syscall.Mkfifo(gate, 0o600); err != nil {
-			s.t.Fatal(err)
-		}
-		encoder, publisher = s.source(name, cost, strings.Replace(args, encode, "-f ffmetadata -i "+gate+" "+encode, 1))
-		meshtest.Eventually(s.t, func() error {
-			file, err := os.OpenFile(gate, os.O_WRONLY|syscall.O_NONBLOCK, 0)
-			if err == nil {
-				gates = append(gates, file)
-			}
-			return err
-		})
-		return encoder, publisher
-	}
-	encoder, publisher = start("main", 0, mainArgs)
-	start("standby", 10, standbyArgs)
-	for _, gate := range gates {
-		gate.Close()
-	}
+	encoder, publisher, main := s.loaded("main", 0, mainArgs)
+	_, _, standby := s.loaded("standby", 10, standbyArgs)
+	_, _ = main.Close(), standby.Close()
 	return encoder, publisher
 }
 
