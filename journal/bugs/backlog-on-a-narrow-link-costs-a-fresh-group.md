@@ -2,6 +2,20 @@
 
 **Found by** the check of the promises from outside, once. The lead brought it back with a scenario for `test/promises`.
 
-**How it showed.** A lone source stalled for 5 s and sent its backlog, over a link of 1.33 copies. The group that ended 3.3 s later arrived 1.3 s late, and a viewer with a budget of 3 s skipped it.
+**How it shows.** A lone source stalls from 12 to 17 s and sends its backlog, over a link of 1.33 copies. The group that ends at 20.3 s arrives at 21.6 s, and is the first that anybody gets. A viewer with a budget of 3 s skips it.
+It happens with or without a viewer who has a long budget.
+
+**Cause.** Two groups of the backlog are still within the default budget at 17 s, so they are sent. The test's link queues up to 1 MB, and has taken them long before its receiver has measured the rate.
+They hold it for 3.1 s, and both arrive too late to be served. The receiver reckons that a group which it gives up frees the link at once, since it can't see how much is in the queue.
 
 **Test.** `TestSequences/backlog-on-a-narrow-link` is marked as expected to fail.
+
+**Considered, and not built.**
+
+| Change | Why not |
+|---|---|
+| Shed by the smallest budget, even below the default | The decision comes after the queue has taken the groups. |
+| Assume that a group which is given up still crosses whole | Behind a short queue, that drops a group which would have come in time. |
+| Pace every backlog until its link has shown room | It slows each failover on wide links. |
+
+A fix needs the sender to say how much it has written beyond what the receiver has read, by a way that doesn't wait in that queue, or to limit that amount.

@@ -152,6 +152,7 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 	}
 	if !c.lateSince.IsZero() && now.Sub(c.lateSince) >= lateForGood && now.Sub(born) < c.lastLate+k.period+paceSlack {
 		c.stampAt, c.stamp, c.lateSince, c.leeway, c.early.owed, born = now, g.first, time.Time{}, 0, 0, now
+		c.gained = edgeSlack // it may have waited for a batch, whose later frames are then no jump ahead
 	}
 	if g.numbered && g.seq > c.seq {
 		c.forgiven += time.Duration(g.seq-c.seq) * (k.drift() + k.period/stampDrift)

@@ -115,14 +115,14 @@ func (s *slowing) measure(now time.Time) {
 	case length == 0:
 	case s.owed >= lateAt && alike(s.long.means[0], s.usual):
 		s.since, s.sure = s.since.Add(-length), true
-	case s.owed < lateAt && s.long.agreed() > 0:
+	case s.owed < lateAt && s.long.agreed() > 0 && !s.long.quickened(s.usual):
 		s.usual, s.sure = s.long.agreed(), true
 	}
 }
 
-// windows holds the mean steps between groups in the last two windows, and the window that is being measured.
+// windows holds the mean steps between groups in the last three windows, and the window that is being measured.
 type windows struct {
-	means  [2]time.Duration
+	means  [3]time.Duration
 	opened time.Time
 	first  media.Seq
 }
@@ -133,7 +133,7 @@ func (w *windows) close(now time.Time, seq media.Seq, least time.Duration) time.
 	if length < least {
 		return 0
 	}
-	*w = windows{[2]time.Duration{length / time.Duration(seq-w.first), w.means[0]}, now, seq}
+	*w = windows{[3]time.Duration{length / time.Duration(seq-w.first), w.means[0], w.means[1]}, now, seq}
 	return length
 }
 
@@ -143,6 +143,11 @@ func (w *windows) agreed() time.Duration {
 		return 0
 	}
 	return (w.means[0] + w.means[1]) / 2
+}
+
+// quickened reports whether those two may only have made up for lost time: steps were markedly longer before, or never even. A third settles that.
+func (w *windows) quickened(usual time.Duration) bool {
+	return !alike(w.means[2], w.means[1]) && (usual == 0 || w.means[2] > w.means[1]+w.means[1]/10)
 }
 
 func alike(a, b time.Duration) bool { return (a - b).Abs() <= b/numberDrift }
