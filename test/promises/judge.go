@@ -238,7 +238,7 @@ func (c *hearing) playback() {
 			if next, ok := c.owed[slot+1]; ok && c.w.Budget < defaultBudget && end+margin > c.born[slot]+c.w.Budget {
 				deadline = max(deadline, next+crossing)
 			}
-			if !excused[f.At] {
+			if !excused[f.At] && !f.Delays {
 				excuse = min(excuse, f.At)
 			}
 		}

@@ -179,6 +179,11 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			r.Faults = []Fault{{At: sec, Lasts: Forever, Struck: []string{"edge"}}, {At: 10*sec + sec/2, Struck: []string{"main"}}}
 			w.Events[5].At += sec * 17 / 10
 		}},
+		{"a late group, and a skip, behind a narrow link", "targetP2", func(r *Record, w *Watch) {
+			r.Faults = []Fault{{At: 5 * sec, Lasts: Forever, Delays: true, Struck: []string{"edge-main"}}}
+			w.Events[5].At += sec * 12 / 10
+			drop(w, 8, 9)
+		}},
 		{"two skips for one lasting fault", "targetP2", func(r *Record, w *Watch) {
 			r.Faults = []Fault{{At: 11*sec + sec/2, Lasts: 10 * sec, Struck: []string{"main"}}}
 			drop(w, 8, 9)

@@ -43,6 +43,7 @@ type Record struct {
 type Fault struct {
 	At      Time
 	Lasts   Time // if it goes on hindering, as starvation does
+	Delays  bool // it may make groups late, but excuses no skip
 	What    string
 	Planned bool     // it excuses no skip
 	Struck  []string // sources, a relay or a link; it excuses nothing for viewers who did not depend on them

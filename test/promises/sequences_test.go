@@ -161,10 +161,11 @@ func (w *world) all(do func(string), relays ...string) {
 	}
 }
 
-// narrow leaves a link room for so many copies of a heavy channel. That hinders from now on, since a group takes its time there.
+// narrow leaves a link room for so many copies of a heavy channel. From now on a group takes its time there, but none may be lost.
 func (w *world) narrow(link string, copies float64) {
 	w.fault(false, "narrow", link)
-	w.rec.Faults[len(w.rec.Faults)-1].Lasts = Forever
+	f := &w.rec.Faults[len(w.rec.Faults)-1]
+	f.Lasts, f.Delays = Forever, true
 	w.links[link].perByte.Store(int64(float64(frameGap) / heavyFrame / copies))
 }
 
