@@ -208,3 +208,16 @@ func TestAStormOfSwitchesIsSummarised(t *testing.T) {
 		}
 	})
 }
+
+func TestTheAdminPortTakesNoChange(t *testing.T) {
+	handler := Handler(fakeRelay{}, func() Process { return Process{} }, NewSwitches(slog.Default()))
+	for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
+		for _, path := range []string{"/", "/readyz", "/routes", "/status", "/metrics", "/debug/pprof/profile"} {
+			w := httptest.NewRecorder()
+			handler.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), method, "http://localhost"+path, nil))
+			if w.Code != http.StatusMethodNotAllowed {
+				t.Errorf("%s %s: %d", method, path, w.Code)
+			}
+		}
+	}
+}
