@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	firstRest, longestRest = 5 * time.Second, time.Minute
 	// redatedBy is more than a steady track's dates wander by.
 	redatedBy = 500 * time.Millisecond
+	// coverStep is more than a cover wanders by at a steady frame rate.
+	coverStep = 50 * time.Millisecond
 	// pausedAfter is a gap between ticks that the dates of waiting data must allow for.
 	pausedAfter = 500 * time.Millisecond
 )
@@ -42,6 +45,7 @@ type track struct {
 	open     []*group
 	order    order
 	gaps     gaps
+	cover    cover
 	declared declared
 	whole    wire.Report // as the last group ended, in this subscription or an earlier one
 	// guess runs beside a declaration too, so that it is ready if the frames contradict that.
@@ -60,6 +64,8 @@ type group struct {
 	stated    time.Time // its birth, if the source gave that
 	announced bool      // Begin has gone out, which waits for the first timestamp
 	ended     bool      // End is waiting for the estimator
+
+	grew, endedAt time.Time // when its latest frame came, and its end
 
 	frames      int
 	ticks       int64         // the latest frame's timestamp, as sent
@@ -132,6 +138,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		}
 		k.report.Life = 0
 		k.guess.Recounted()
+		k.cover = cover{}
 		k.declared = newDeclared(k.declared.Declaration)
 	case inOrder:
 	}
@@ -167,7 +174,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		return
 	}
 	k.resolve(now)
-	g.ticks += delta
+	g.ticks, g.grew = g.ticks+delta, now
 	stamp := media.TimeOf(g.ticks, k.report.Timescale)
 	k.guess.Frame(now, g.guess, stamp, len(k.open) == 1)
 	if g.frames++; g.frames == 1 {
@@ -235,7 +242,7 @@ func (k *track) announce(now time.Time, g *group) {
 		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
 		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
 		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
-		if first || redated {
+		if moved := k.reportCover(); first || redated || moved {
 			k.send(now)
 		} else if !expected || retimed {
 			k.sendSoon(now)
@@ -248,7 +255,7 @@ func (k *track) end(now time.Time, g *group) {
 	if !g.announced {
 		k.announce(now, g)
 	}
-	if g.ended = true; k.dated(g) && k.declared.Whole {
+	if g.ended, g.endedAt = true, now; k.dated(g) && k.declared.Whole {
 		k.finish(now, g)
 		return
 	}
@@ -301,20 +308,32 @@ func (k *track) finish(now time.Time, g *group) {
 	}
 	k.reportTiming()
 	k.reportGap(now)
-	if r := &k.report; g.seq == r.Head {
-		r.Whole, r.Born = true, k.birth(g, estimate.Born)
+	r, born, short := &k.report, k.birth(g, estimate.Born), k.declared.short(g, estimate.Short, k.guess.Timing().Steady)
+	if r.Steady && !short && !k.feed.HoldsState() {
+		g.endedAt = cmp.Or(g.endedAt, now)
+		k.cover.learn(g, born, r.Period, r.Unstamped)
+	}
+	if g.seq == r.Head {
+		r.Whole, r.Born = true, born
+	}
+	moved := k.reportCover()
+	if g.seq == r.Head {
 		k.noteSlip()
 	}
-	// The report goes first, so that whoever gets the group knows its period.
-	k.sendSoon(now)
-	k.tell(now, g.seq, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: k.declared.short(g, estimate.Short, k.guess.Timing().Steady)})
+	// The report goes first, so that whoever gets the group knows its period and cover.
+	if moved {
+		k.send(now)
+	} else {
+		k.sendSoon(now)
+	}
+	k.tell(now, g.seq, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: short})
 }
 
 // noteSlip compares the date of a group that has just ended with the last one's.
 func (k *track) noteSlip() {
 	r, last := &k.report, &k.whole
 	// After a long absence a source is taken as it comes, like a new one.
-	if since := r.Born.Sub(last.Born); r.Steady && last.Steady && r.Head > last.Head && since < 3*timetable.LateForGood {
+	if since := r.Born.Sub(last.Born) - r.Cover + cmp.Or(last.Cover, r.Cover); r.Steady && last.Steady && r.Head > last.Head && since < 3*timetable.LateForGood {
 		r.Slip = timetable.Slip(last.Slip, since-time.Duration(min(r.Head-last.Head, 1<<20))*r.Period).Round(time.Millisecond)
 	} else {
 		r.Slip = 0
@@ -331,6 +350,16 @@ func (k *track) reportTiming() bool {
 	changed := timing != k.report.Timing
 	k.report.Timing = timing
 	return changed
+}
+
+// reportCover brings the report's cover up to date, and says whether edges would misdate its group by the old one.
+func (k *track) reportCover() bool {
+	r := &k.report
+	old := r.Cover
+	if r.Cover = 0; r.Steady {
+		r.Cover = k.cover.of(r.Head, r.Born, r.Period)
+	}
+	return (r.Cover - old).Abs() > coverStep
 }
 
 func (k *track) reportGap(now time.Time) {

@@ -51,6 +51,10 @@ type candidate struct {
 	alignedAt    time.Time   // when its numbers last counted
 	healthySince time.Time   // working without a break since then; zero if not working
 
+	shift time.Duration // by which its births are moved back; see longFrame
+	// sendsAtOnce: it is in step with a source of shorter frames only if it sends each frame as its time begins.
+	sendsAtOnce bool
+
 	want        wire.Want
 	askedAt     time.Time     // when it was asked to carry as a hedge; zero if it is none
 	backoff     time.Duration // after its last hedge, if that fell behind
@@ -143,9 +147,9 @@ func (c *candidate) leftWhole(seq media.Seq) bool {
 
 // observe reads a candidate's report.
 func (s *Splicer) observe(now time.Time, c *candidate) {
-	if r := c.hold.Report(); *r != c.report {
+	if r := s.rebased(c); r != c.report {
 		old := c.report
-		c.report, c.returned = *r, c.returned && (r.Life == old.Life || r.Life == 0)
+		c.report, c.returned = r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, old.State)
 		if (old.State == wire.Broken || old.State == wire.Away) && c.usable() && c.want.Carry { // it is asked anew
 			c.couldSend, c.trying, c.heard, c.answered = now, now, now, false
@@ -166,7 +170,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			}
 		}
 		if c.live() && !s.isState {
-			c.clock = s.edge.update(now, c.source, r)
+			c.clock = s.edge.update(now, c.source, &r, c.shift)
 			if c.noteDone(now) && r.Steady {
 				c.learnDelay(now)
 				s.verdict.hear(now, c)

@@ -202,7 +202,7 @@ func (s *Splicer) waitedTooLong(now time.Time) bool {
 // bringsGroup reports whether a route is carrying a group that is due before a time.
 func (s *Splicer) bringsGroup(now time.Time, c *candidate, by time.Time) bool {
 	if g := s.offered(now, c, false); g != nil {
-		return s.dueBy(c, g.Born).Before(by)
+		return s.dueBy(c, c.birth(g)).Before(by)
 	}
 	seq := c.inProgress()
 	if r := &c.report; r.Whole && r.Head >= s.output.next && c.hold.Copy(r.Head) == nil && s.fresh(now, s.edge.born(r.Head, r.Born)) {

@@ -73,8 +73,8 @@ func (o *output) forgetOpen() { o.open, o.from, o.sent = nil, nil, 0 }
 // date returns when a copy's group began at the earliest source that is known, and
 // how much earlier it may have begun at another.
 func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
-	born = s.edge.born(g.Seq, g.Born.Add(-c.report.Lag))
-	return born, s.doubt(g.Seq, born, g.Born.Sub(born))
+	born = s.edge.born(g.Seq, c.birth(g).Add(-c.report.Lag))
+	return born, s.doubt(g.Seq, born, c.birth(g).Sub(born))
 }
 
 // bornOf returns the time from which a copy's age counts against the budget.
@@ -96,26 +96,6 @@ func (s *Splicer) lineMargin() time.Duration {
 
 func (s *Splicer) fresh(now, born time.Time) bool {
 	return now.Sub(born) <= s.budget-s.edge.cover-s.lineMargin()
-}
-
-// learnCover finds the time that a group's first frame covers. A frame is sent once that
-// is over, so the group's age began that much before its birth.
-func (s *Splicer) learnCover() {
-	e, period, cover := &s.edge, s.edge.likelyPeriod(), forever
-	for _, c := range s.candidates {
-		for _, g := range c.hold.Since(s.output.next) {
-			if n := len(g.Frames); g.Whole && (g.Life == c.report.Life || e.cover == 0) && !s.short(c, g) && (n > 1 || n == 1 && (e.steady || e.period > 0 && s.channel.kinds.isMedia(s.track))) {
-				cover = min(cover, period/time.Duration(n))
-				// Times of arrival fill the period whenever a source is held up. An earlier life's timescale is not known.
-				if !c.report.Unstamped && g.Life == c.report.Life {
-					cover = min(cover, max(period-playTime(c, g), 0))
-				}
-			}
-		}
-	}
-	if cover < forever {
-		e.cover = cover
-	}
 }
 
 // offered returns c's lowest copy that could still be delivered, or nil. A copy
@@ -294,7 +274,7 @@ func (s *Splicer) aboutToSend(now time.Time, c *candidate) bool {
 // their own dates, which no later report can change. Nor may another source have them.
 func (s *Splicer) cannotFill(now time.Time, from *candidate, g *feed.Copy) bool {
 	for seq := s.output.next; seq < g.Seq; seq++ {
-		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(own.Born) <= s.budget-s.edge.cover-sendMargin {
+		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(from.birth(own)) <= s.budget-s.edge.cover-sendMargin {
 			return false
 		}
 	}
@@ -316,7 +296,7 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		}
 		theirs := c.hold.Copy(g.Seq)
 		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
-		if (!coming || !affordable) && now.Sub(g.Born) > s.edge.period+shortWait {
+		if (!coming || !affordable) && now.Sub(from.birth(g)) > s.edge.period+shortWait {
 			return false
 		}
 		return !c.want.Carry || theirs == nil || !theirs.Whole && !theirs.Dead
@@ -337,14 +317,14 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: g.Born.Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: c.birth(g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
 	if !s.short(c, g) {
 		o.frames, o.played = len(g.Frames), playTime(c, g)
 	}
-	s.learnSkews(now, g)
+	s.learnSkews(now, g, c.birth(g))
 	o.forgetOpen()
 	o.slip = s.slipAt(g.Seq, born)
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
@@ -395,7 +375,7 @@ func (s *Splicer) stream(now time.Time) {
 		return
 	}
 	// Another path to the same source can go on from the next frame, so wait for it.
-	resumable := o.open != nil && c.usable() && o.from.source == c.source && !o.open.Dead && s.fresh(now, o.open.Born)
+	resumable := o.open != nil && c.usable() && o.from.source == c.source && !o.open.Dead && s.fresh(now, o.from.birth(o.open))
 	if !resumable {
 		o.cut(s.sink)
 	}

@@ -183,8 +183,8 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 		}
 		f.awaited = g.Seq + 1
 		f.passed++
-		took := g.Grew.Sub(g.Born)
-		if s.edge.steady && f.passed > 1 && (took > s.edge.period+c.transit+overdueAfter || s.behindEdge(g) > unknownSkew) {
+		took := g.Grew.Sub(c.birth(g))
+		if s.edge.steady && f.passed > 1 && (took > s.edge.period+c.transit+overdueAfter || s.behindEdge(c, g) > unknownSkew) {
 			f.blame(now, c) // it would be dropped again, as overdue or as later than the earliest source
 			f.successor = nil
 			return
@@ -207,8 +207,8 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 func (c *candidate) jerky() bool { return c.report.Gap > c.usualGap+gapAllowance }
 
 // behindEdge returns how long after the earliest source's last frame a copy was whole.
-func (s *Splicer) behindEdge(g *feed.Copy) time.Duration {
-	return g.Grew.Sub(s.edge.born(g.Seq, g.Born)) - s.edge.period + s.edge.cover
+func (s *Splicer) behindEdge(c *candidate, g *feed.Copy) time.Duration {
+	return g.Grew.Sub(s.edge.born(g.Seq, c.birth(g))) - s.edge.period + s.edge.cover
 }
 
 // moveAtBoundary ends a successful trial. It is called just after a delivery,

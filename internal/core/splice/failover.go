@@ -130,7 +130,7 @@ func (s *Splicer) slow(now time.Time, c *candidate) bool {
 		return c.paced() && s.unaffordable(now, c, deadline)
 	}
 	g := c.hold.Copy(s.output.next)
-	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.couldSend.Sub(g.Born), 0)))
+	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.couldSend.Sub(c.birth(g)), 0)))
 }
 
 // wasBehind reports whether a carrying route's latest frame was already late when it came.
@@ -149,7 +149,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		if other == c || !other.live() || !other.aligned() || !other.finished(s.output.next) {
 			continue
 		}
-		born := s.bornOf(other, &feed.Copy{Seq: other.done, Born: s.reported(other, other.done)})
+		born := s.bornOf(other, &feed.Copy{Seq: other.done, Born: s.reported(other, other.done).Add(other.shift)})
 		if !s.fresh(now, born) {
 			continue
 		}

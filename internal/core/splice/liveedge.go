@@ -51,6 +51,8 @@ type clock struct {
 	found      *clock // the live edge when it appeared; see Splicer.reinstate
 	reinstated time.Time
 	leeway     time.Duration // see wire.Report
+	shift      time.Duration // see longFrame
+	covered    bool          // its ingress has given its cover
 	progress   time.Time     // when seq last rose, or was finished
 	whole      bool
 	unstamped  bool
@@ -68,7 +70,7 @@ type clock struct {
 type liveEdge struct {
 	clocks []*clock
 	cadence
-	cover     time.Duration // the time that a group's first frame covers
+	cover     time.Duration // how long before its birth a group's age begins
 	unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
 	playing   bool          // viewers have not just joined, or come back
@@ -81,7 +83,7 @@ type liveEdge struct {
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
 }
 
-func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock {
+func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift time.Duration) *clock {
 	i := slices.IndexFunc(e.clocks, func(k *clock) bool { return k.source == source && k.life == r.Life })
 	if i < 0 {
 		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool {
@@ -109,6 +111,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report) *clock
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
+		k.shift, k.covered = shift, r.Cover > 0
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
 		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > outvoteLead
 		if !r.Steady || k.born.Sub(k.onPace.born.Add(periods(k.onPace.seq, k.seq, r.Period))).Abs() > inStep {
@@ -277,6 +280,9 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 				at = other.born.Add(max(at.Sub(other.born), periods(other.seq, k.seq, k.period)))
 			} else if k.born.Sub(at) < 2*other.period {
 				continue // its first dates are rough, and show only a lag of whole groups
+			}
+			if !k.covered && k.shift < other.shift {
+				at = at.Add(other.shift - k.shift) // its frames may be as long
 			}
 			lag = max(lag, k.born.Sub(at), wire.NoLag)
 		}

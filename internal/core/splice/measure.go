@@ -38,15 +38,15 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 		// Its reports don't say when a group begins that follows a whole one. A period says so only of several frames.
 		follows := c.report.Whole && c.report.Head+1 == g.Seq
 		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (c.report.Period == 0 && !follows || len(g.Frames) < 2) {
-			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(g.Born) < unknownSkew // it may have yet to begin
-			waits = waits || len(g.Frames) > 1 && c.waiting() && now.Sub(g.Grew) < answerWithin       // its numbers may show g to be old
+			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(from.birth(g)) < unknownSkew // it may have yet to begin
+			waits = waits || len(g.Frames) > 1 && c.waiting() && now.Sub(g.Grew) < answerWithin              // its numbers may show g to be old
 			continue
 		}
 		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, c.report.Period))
 		if follows && c.report.Period == 0 {
 			theirs = c.doneAt // without timestamps, a group that was joined shows no period
 		}
-		if theirs.Sub(g.Born).Abs() > unknownSkew || c.isNoLonger(from, g) {
+		if theirs.Sub(from.birth(g)).Abs() > unknownSkew || c.isNoLonger(from, g) {
 			continue // its dates are still too rough, or its groups are no longer
 		}
 		// It ends its groups as much later as it begins them, and a batch may hold back the last frames.
@@ -108,7 +108,7 @@ func steps(c *candidate, g *feed.Copy) (longest, moves time.Duration) {
 // extent returns the earliest that a whole copy can have begun, and the latest that its end can have been due here.
 func extent(c *candidate, g *feed.Copy) (began, ended time.Time) {
 	step, moves := steps(c, g)
-	began, ended = g.Born, g.Grew
+	began, ended = c.birth(g), g.Grew
 	played := playTime(c, g)
 	// A joiner's copy comes long after its end. Frames that were stamped at once lasted as long as the others.
 	if moves > 0 && played >= lateAllowance && played < media.MaxBudget {

@@ -71,12 +71,12 @@ func (c *candidate) learnDelay(now time.Time) {
 // began returns when c's source began the next group, of which c has g, or should have.
 func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool) {
 	switch {
-	case !s.output.started && (g == nil || c.trying.Before(g.Born)):
+	case !s.output.started && (g == nil || c.trying.Before(c.birth(g))):
 		return c.trying, true // any group since it was asked would have done
 	case !s.output.started && g.Whole:
-		return g.Born.Add(s.edge.period), true // it is too old, and the next may come all at once
+		return c.birth(g).Add(s.edge.period), true // it is too old, and the next may come all at once
 	case g != nil:
-		return g.Born, true
+		return c.birth(g), true
 	case c.clock != nil:
 		return s.edge.project(c.clock.mark, s.output.next), true
 	default:
@@ -112,7 +112,7 @@ func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
 		if c.report.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
 		}
-		if at := g.Born.Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
+		if at := c.birth(g).Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
 			return at
 		}
 	}
@@ -128,8 +128,8 @@ func (s *Splicer) outpaced(now time.Time, rival *candidate, frames int) bool {
 	if !young || !c.report.Unstamped || rival.source == c.source || rival.done != seq || g == nil || g.Whole || len(g.Frames) < 2 || len(g.Frames) >= frames {
 		return false
 	}
-	ends := g.Born.Add(playTime(c, g) / time.Duration(len(g.Frames)-1) * time.Duration(frames-1))
-	lead := min(max(s.reported(rival, seq).Sub(g.Born), 0), maxSkew)
+	ends := c.birth(g).Add(playTime(c, g) / time.Duration(len(g.Frames)-1) * time.Duration(frames-1))
+	lead := min(max(s.reported(rival, seq).Sub(c.birth(g)), 0), maxSkew)
 	return ends.Sub(rival.doneAt)+lead > playersWait
 }
 
@@ -160,8 +160,8 @@ func (s *Splicer) stamped() bool {
 	return s.output.frames > 1 && (s.output.played+s.frameTime()-s.edge.period).Abs() < s.edge.period/10
 }
 
-// learnSkews takes a group that the active source has just supplied.
-func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
+// learnSkews takes a group that the active source has just supplied, and its birth there.
+func (s *Splicer) learnSkews(now time.Time, g *feed.Copy, born time.Time) {
 	for _, c := range s.candidates {
 		var lead time.Duration
 		if c.finished(g.Seq) {
@@ -169,7 +169,7 @@ func (s *Splicer) learnSkews(now time.Time, g *feed.Copy) {
 			lead = min(now.Sub(s.finishedAt(c, g.Seq)), c.skew+s.edge.period/50)
 		}
 		if k := c.clock; k != nil { // the sources' own skew, which a slow path can't hide
-			lead = max(lead, g.Born.Sub(s.edge.project(k.mark, g.Seq)))
+			lead = max(lead, born.Sub(s.edge.project(k.mark, g.Seq)))
 		}
 		lead = min(lead, unknownSkew)
 		joined := c.clock != nil && c.clock.first.seq == g.Seq && len(g.Frames) < 2                                     // every source sends its latest frame when it is asked

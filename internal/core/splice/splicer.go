@@ -14,6 +14,7 @@
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
 //	liveedge.go   how old a group is
+//	cover.go      how frame rates bear on that
 //	count.go      whose numbers count, and when they start again
 //	skew.go       how much earlier a source that is not seen may be
 //	deliver.go    which copy goes to the sink

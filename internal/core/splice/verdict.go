@@ -124,7 +124,7 @@ func (s *Splicer) onlyShortOfBudget(now time.Time, seq media.Seq, earliest time.
 	if own == nil || own.Seq != seq || !s.edge.steady || s.trails(c) > inStep {
 		return false
 	}
-	due := own.Born.Add(s.edge.period + firstTransit - s.edge.cover)
+	due := c.birth(own).Add(s.edge.period + firstTransit - s.edge.cover)
 	return now.Before(due) && s.fresh(due.Add(sendMargin), earliest) && s.nearlyStale(now.Add(s.lineMargin()), earliest)
 }
 

@@ -89,6 +89,8 @@ type Report struct {
 	Leeway time.Duration
 	// Slip is how much later this source's dates have become, since it fell behind and was called live again. Whole ms.
 	Slip time.Duration
+	// Cover is how long before Born the time that Head covers began, or 0 if that is not known. Whole µs.
+	Cover time.Duration
 	// Backlog is known only while the feed is Timed.
 	Backlog Backlog
 	// Silent is for state tracks: the source's media has stopped, so it may have missed a change.

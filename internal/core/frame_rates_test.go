@@ -1,0 +1,114 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const fullRate = 40 * time.Millisecond
+
+// paced returns a programme of 2 s groups whose frames are each sent when the time that they cover is over, and so much later.
+func paced(d media.Declaration, gap, later time.Duration) programme {
+	return programme{declared: d, gap: gap, sent: func(at time.Duration) time.Duration { return at + gap + later }}
+}
+
+// wantDated fails unless each group from some time on is dated by the start of the time that it covers, which is so much after its boundary.
+func (s *screen) wantDated(t *testing.T, from, later time.Duration) {
+	t.Helper()
+	for i, g := range s.groups {
+		off := g.Born.Sub(s.m.start) - time.Duration(g.Seq-1000)*2*time.Second - later
+		if s.times[i] >= from && off.Abs() > 100*time.Millisecond {
+			t.Errorf("the group that came at %v is misdated by %v", s.times[i], off)
+		}
+	}
+}
+
+func TestAScreenThatGoesStillKeepsItsDates(t *testing.T) {
+	for sources := 1; sources <= 2; sources++ {
+		t.Run(fmt.Sprint(sources, " sources"), func(t *testing.T) {
+			m := pair(t)
+			still := func(at time.Duration) bool { return at >= 40*time.Second && at < 80*time.Second }
+			p := programme{
+				declared: byLibrary,
+				frames:   func(n int) int { return map[bool]int{true: 1, false: 50}[still(time.Duration(n)*2*time.Second)] },
+				sent: func(at time.Duration) time.Duration {
+					return at + map[bool]time.Duration{true: 2 * time.Second, false: fullRate}[still(at)]
+				},
+			}
+			for i := range sources {
+				m.airVideo(fmt.Sprint("in", i+1), fmt.Sprint("source", i), uint32(100*i), p)
+			}
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(80 * time.Second)
+			viewer.wantUnbroken(t, 0)
+			viewer.wantDated(t, 0, 0)
+			for _, g := range viewer.groups {
+				if g.Source != "source0" || g.Slip > 100*time.Millisecond {
+					t.Errorf("group %d came from %s, with a slip of %v", g.Seq, g.Source, g.Slip)
+				}
+			}
+		})
+	}
+}
+
+func TestAJoinerIsServedAScreenThatHasJustGoneStill(t *testing.T) {
+	m := pair(t)
+	p := programme{declared: byLibrary, frames: func(n int) int { return map[bool]int{true: 1, false: 50}[n >= 20] }}
+	p.sent = func(at time.Duration) time.Duration {
+		return at + map[bool]time.Duration{true: 2 * time.Second, false: fullRate}[at >= 40*time.Second]
+	}
+	m.airVideo("in1", "main", 0, p)
+	m.watch("in1", "news", "video")
+	m.run(25 * time.Second)
+	joiner := m.view("video", media.DefaultBudget)
+	m.run(30 * time.Second)
+	joiner.wantUnbroken(t, 0)
+	joiner.wantDated(t, 0, 0)
+}
+
+func TestAStandbyOfAnotherFrameRateIsDatedLikeMain(t *testing.T) {
+	for _, name := range []string{"library", "undeclared"} {
+		for _, gaps := range [][2]time.Duration{{fullRate, 2 * time.Second}, {fullRate, time.Second}, {time.Second, fullRate}} {
+			for _, lead := range []time.Duration{0, 400 * time.Millisecond} {
+				t.Run(fmt.Sprint(name, gaps, lead), func(t *testing.T) {
+					m := pair(t)
+					main := m.airVideo("in1", "main", 0, paced(declarations[name], gaps[0], lead))
+					m.airVideo("in2", "backup", 100, paced(declarations[name], gaps[1], 0))
+					m.watch("in1", "news", "video")
+					m.run(16 * time.Second)
+					viewer := m.view("video", media.DefaultBudget)
+					m.run(15 * time.Second)
+					if got := viewer.groups[len(viewer.groups)-1].Source; got != "main" {
+						t.Errorf("with no fault, groups come from %s", got)
+					}
+					main.leave(false)
+					m.run(30 * time.Second)
+					viewer.wantUnbroken(t, 0)
+					viewer.wantDated(t, 0, 0)
+				})
+			}
+		}
+	}
+}
+
+// By its ends it leads by a whole frame, which is more than sources may.
+func TestASlateThatSendsEachFrameAtOnceDoesNotAgeMain(t *testing.T) {
+	for _, gap := range []time.Duration{time.Second, 2 * time.Second} {
+		t.Run(gap.String(), func(t *testing.T) {
+			m := pair(t)
+			main := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+			m.airVideo("in2", "backup", 100, programme{declared: byLibrary, gap: gap})
+			m.watch("in1", "news", "video")
+			m.run(10 * time.Second)
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(15 * time.Second)
+			viewer.wantDated(t, 0, 0)
+			main.leave(false)
+			m.run(30 * time.Second)
+			viewer.wantUnbroken(t, 0)
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// cover follows how long before its birth the time that a group covers began.
+//
+// A frame is sent once the time that it covers is over, so that is a frame's time. But births go by
+// the frame that came soonest, which may have been of another frame rate. The starts keep to the period.
+type cover struct {
+	// Of the latest whole group. start is zero before the first.
+	seq   media.Seq
+	start time.Time
+	frame time.Duration // the most by which its birth can have followed its start
+}
+
+// startSlack is how far a birth may wander ahead of its group's start before the earlier groups say nothing of that.
+const startSlack = 100 * time.Millisecond
+
+// of returns a group's cover, in whole µs, or 0 if that is not known.
+func (c *cover) of(seq media.Seq, born time.Time, period time.Duration) time.Duration {
+	if c.start.IsZero() {
+		return 0
+	}
+	since := born.Sub(c.start) - time.Duration(min(max(int64(seq-c.seq), -1<<20), 1<<20))*period
+	if since < -startSlack || since > c.frame {
+		since = c.frame
+	}
+	return max(since.Truncate(time.Microsecond), time.Microsecond)
+}
+
+// learn takes a whole group. unstamped says that timestamps are only times of arrival.
+func (c *cover) learn(g *group, born time.Time, period time.Duration, unstamped bool) {
+	if g.frames == 0 {
+		return
+	}
+	frame := period / time.Duration(g.frames)
+	if !unstamped {
+		frame = min(frame, period-g.reach)
+	}
+	// A source that ends a group long after its last frame sends each one as its time begins.
+	c.frame = max(frame-g.endedAt.Sub(g.grew), 0)
+	took := c.frame
+	if !c.start.IsZero() { // a group can't end before its time is over
+		took = min(max(c.of(g.seq, born, period), born.Add(period).Sub(g.endedAt)), c.frame)
+	}
+	c.seq, c.start = g.seq, born.Add(-took)
+}

@@ -1,0 +1,69 @@
+package splice
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// A birth is when a group's first frame was due, which is once the time that the frame covers is over.
+// So sources in step have different births if their frame rates differ. The splicer moves the
+// births of a source with long frames back, to where they would be with frames of longFrame.
+const longFrame = 100 * time.Millisecond
+
+// shiftOf returns how far a report's cover moves its births back.
+func shiftOf(r *wire.Report) time.Duration { return max(r.Cover-longFrame, 0) }
+
+// rebased returns c's latest report with its birth moved back, and notes by how much.
+func (s *Splicer) rebased(c *candidate) wire.Report {
+	r := *c.hold.Report()
+	if r.Life == 0 || s.isState {
+		return r
+	}
+	c.shift = shiftOf(&r)
+	for _, other := range s.candidates {
+		switch its := other.hold.Report(); {
+		case !r.Steady || its.Cover == 0 || its.State != wire.Live:
+		case r.Cover == 0:
+			// It comes by way of a relay that gives no cover. Sources are mostly alike, and the gap shows one that is not.
+			c.shift = max(c.shift, min(shiftOf(its), r.Gap-longFrame))
+		case other.source != c.source && its.Cover < r.Cover:
+			trails := r.Born.Sub(its.Born.Add(periods(its.Head, r.Head, r.Period)))
+			c.sendsAtOnce = trails.Abs() <= inStep && r.Cover-its.Cover-trails > inStep
+		}
+	}
+	if c.sendsAtOnce {
+		c.shift = 0
+	}
+	r.Born = r.Born.Add(-c.shift)
+	return r
+}
+
+// birth returns a copy's birth, moved back as c's reports are.
+func (c *candidate) birth(g *feed.Copy) time.Time { return g.Born.Add(-c.shift) }
+
+// learnCover finds how long before its birth a group's age began.
+func (s *Splicer) learnCover() {
+	e, period, cover := &s.edge, s.edge.likelyPeriod(), forever
+	for _, c := range s.candidates {
+		for _, g := range c.hold.Since(s.output.next) {
+			if n := len(g.Frames); g.Whole && (g.Life == c.report.Life || e.cover == 0) && !s.short(c, g) && (n > 1 || n == 1 && (e.steady || e.period > 0 && s.channel.kinds.isMedia(s.track))) {
+				cover = min(cover, period/time.Duration(n))
+				// Times of arrival fill the period whenever a source is held up. An earlier life's timescale is not known.
+				if !c.report.Unstamped && g.Life == c.report.Life {
+					cover = min(cover, max(period-playTime(c, g), 0))
+				}
+			}
+		}
+	}
+	if cover < forever {
+		e.cover = cover
+	}
+	// A steady count dates every source's groups, and the rest of the cover has been taken off it.
+	for _, k := range e.clocks {
+		if k.covered && !k.misaligned && (k.shift > 0 || e.cover > longFrame) {
+			e.cover = longFrame
+		}
+	}
+}
