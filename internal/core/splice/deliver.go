@@ -317,7 +317,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: c.birth(g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: c.birth(g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size, Overtaken: c.finished(g.Seq + 1)})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)

@@ -85,4 +85,6 @@ type Group struct {
 	Lag    time.Duration // of that source behind the earlier one
 	Frames []Frame
 	Size   int // sum of the frames' encoded lengths
+	// Overtaken says that its source had finished a later group when it was delivered, as when it comes from a cache.
+	Overtaken bool
 }

@@ -255,7 +255,9 @@ func (s *subscription) step() (more bool) {
 		s.fail(lite.CodeRenumbered, cmp.Or(v.detail, "the channel's sources now number their groups differently"))
 	case s.admit(&v):
 		s.advise(&v)
-		if more = s.send(&v); !more {
+		if wait := s.untilNewest(&v); wait > 0 {
+			s.cursor.recheck(wait, s)
+		} else if more = s.send(&v); !more {
 			s.judge(&v)
 		}
 	case s.firstAsked.IsZero(): // see waitsForAGroup

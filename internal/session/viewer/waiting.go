@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -66,6 +67,28 @@ func (v *Viewer) endWait(key trackKey) {
 	if delete(w.tracks, key); len(w.tracks) == 0 {
 		w.tracks = nil
 	}
+}
+
+// A track that has just been started is sent all that is within its budget, oldest first.
+// A joiner waits for the end of that for at most backlogWait, and only while groups come within backlogGap.
+const (
+	backlogWait = time.Second
+	backlogGap  = 500 * time.Millisecond
+)
+
+// untilNewest returns how much longer a joiner of a steady track waits, rather than start on a backlog whose newest group is on its way.
+func (s *subscription) untilNewest(v *view) time.Duration {
+	if s.cursor.placed || s.track.isState || v.condition > port.CutOff {
+		return 0
+	}
+	until := s.since.Add(backlogWait)
+	switch g := v.latest(); {
+	case g != nil && v.steady && g.Overtaken:
+		return time.Until(earlier(until, v.wholeAt.Add(backlogGap)))
+	case g == nil && v.info.Steady && v.open.attempt != 0 && time.Since(v.open.born) > 2*v.info.Period:
+		return time.Until(until)
+	}
+	return 0
 }
 
 // joinAt returns the groups from a joiner's first on. A track that keeps time, or has large groups, is always joined at the newest.
