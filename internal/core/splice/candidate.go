@@ -267,8 +267,9 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c) || s.wouldBringOld(c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
 	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
-		if want.Timed = s.timed(now, c); s.least < s.budget {
-			want.Need = s.least
+		// A short budget is one viewer's problem, and must not make a link shed what the others can use.
+		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
+			want.Need = max(s.least, media.DefaultBudget)
 		}
 		if want.Carry, want.From = true, s.output.next; c.want.Carry {
 			want.From = min(want.From, c.want.From)

@@ -173,6 +173,9 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 	if s.awaitsEarlier(now, from, group) || s.awaitsMeasure(now, from, group) || s.short(from, group) && s.awaitsLonger(now, from, group) {
 		return false
 	}
+	if from == s.failback.successor && s.relieves(from) {
+		s.promote(now, from, causeFailback)
+	}
 	if from != s.active {
 		cause := s.causeToLeave(now, from, group)
 		if cause == "" || s.keepsGroup(now, from, group, cause) {

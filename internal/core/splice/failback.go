@@ -89,12 +89,15 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 	if i := slices.IndexFunc(s.candidates, s.replacesPath); i >= 0 {
 		return s.candidates[i]
 	}
+	if c := s.relief(); c != nil {
+		return c
+	}
 	var proving *candidate // the best that works, and has only its hold to wait out
 	for _, c := range s.candidates {
 		if c.role != planned {
 			break
 		}
-		if s.trails(c) > unknownSkew || c != s.active && s.trails(c) > inStep {
+		if s.trails(c) > unknownSkew || c != s.active && (s.trails(c) > inStep || s.tooLate(c, 2*lagStep) && s.trails(c) > s.trails(s.active)+lagStep) {
 			continue // viewers are better off on a dearer source that is in step
 		}
 		fit := c == s.active || s.failback.heldLongEnough(now, c)
@@ -172,7 +175,7 @@ func (s *Splicer) planMove(now time.Time) {
 func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
 	// At the start of a group there is nothing to catch up on. A move that no failure
 	// called for may be a drain's, which can't wait its turn.
-	return s.output.at.Equal(now) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
+	return (s.output.at.Equal(now) || s.relieves(c)) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
 }
 
 func (s *Splicer) followTrial(now time.Time, c *candidate) {

@@ -29,6 +29,7 @@
 //	verdict.go    when one of them takes over
 //	ration.go     how many second copies a relay fetches
 //	failback.go   planned moves
+//	shortbudget.go  sources that trail too far for some viewers
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
 //	kinds.go      which tracks are video

@@ -29,7 +29,11 @@ func (s *Splicer) Status() status.Track {
 		}
 		t.Feeds = append(t.Feeds, s.describeRoute(c))
 		t.Misaligned = t.Misaligned || !c.aligned() || c.want.Lag > alarmLag
-		if s.active != nil && c.source.name != s.active.source.name && s.standing(c) {
+		switch {
+		case s.active == nil || c.source.name == s.active.source.name:
+		case c.live() && c.aligned() && s.tooLate(c, 0):
+			t.LateStandby = c.source.name
+		case s.standing(c):
 			t.NoStandby = false
 			disjoint = disjoint || !c.meets(s.active)
 		}

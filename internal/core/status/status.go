@@ -36,6 +36,8 @@ type Track struct {
 	Feeds []Route `json:"feeds"`
 	// NoStandby: no second source is working.
 	NoStandby bool `json:"no_standby"`
+	// LateStandby names a source that trails too far for the shortest budget, and so does not count.
+	LateStandby string `json:"late_standby,omitempty"`
 	// SharedPath: every working standby shares a relay or link with the active route.
 	SharedPath bool `json:"shared_path"`
 	// Misaligned: the sources' group numbers disagree.

@@ -49,6 +49,9 @@ func addWatched(c *report.Channel, tracks []status.Track) {
 		if len(risks) > most && len(t.Feeds) > 0 {
 			c.Routes, most = describeFeeds(t.Feeds, routes), len(risks)
 		}
+		if t.LateStandby != "" && slices.Contains(risks, report.NoStandby) && !slices.Contains(c.Risks, report.NoStandby) {
+			c.Reasons = append(c.Reasons, "Source "+t.LateStandby+" trails too far for the latency budget of a viewer here.")
+		}
 		c.Risks, c.Viewers = append(c.Risks, risks...), max(c.Viewers, t.Viewers)
 	}
 }

@@ -70,7 +70,7 @@ type Channel struct {
 	Sources int    `json:"sources"`
 	Viewers int    `json:"viewers"`
 	Risks   []Risk `json:"risks"`
-	// Reasons are sentences about the risks that the sources' health records show.
+	// Reasons are sentences about the risks that the sources' health records show, and about a standby that is too late.
 	Reasons []string `json:"reasons,omitempty"`
 	// Routes are the pinned ones if the channel is watched here. A second path
 	// to the active source has the state "spare_path".

@@ -42,6 +42,7 @@ type rig struct {
 	mu      sync.Mutex
 	sinks   map[string]port.Sink
 	watches int
+	budgets [2]time.Duration // the least and the largest that the core was last told of
 }
 
 func inRig(t *testing.T, opts viewer.Options, f func(*rig)) {
@@ -86,8 +87,13 @@ func (r *rig) Watch(_, track string, _ time.Duration, sink port.Sink) (port.Dema
 	return demand{r, track}, nil
 }
 
-func (*rig) IsState(track string) bool               { return track == "catalog.json" }
-func (demand) Set(int, time.Duration, time.Duration) {}
+func (*rig) IsState(track string) bool { return track == "catalog.json" }
+
+func (d demand) Set(_ int, least, budget time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.budgets = [2]time.Duration{least, budget}
+}
 
 func (d demand) Close() {
 	d.mu.Lock()

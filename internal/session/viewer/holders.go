@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -21,6 +22,9 @@ type hold struct {
 	budget time.Duration
 }
 
+// trackBudget returns what a track's budget must be for a holder's. A short one must not make the core give up on the track.
+func trackBudget(budget time.Duration) time.Duration { return max(budget, media.DefaultBudget) }
+
 // acquire holds a track, and starts it if nobody else has. asker is nil for the relay itself.
 func (h *Hub) acquire(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
 	h.mu.Lock()
@@ -29,8 +33,7 @@ func (h *Hub) acquire(asker *guesser, channel, name string, budget time.Duration
 }
 
 func (h *Hub) acquireLocked(asker *guesser, channel, name string, budget time.Duration) (hold, error) {
-	// A short budget is one viewer's problem, and must not make the core give up on the track.
-	budget = min(max(budget, media.DefaultBudget), media.MaxBudget)
+	budget = min(cmp.Or(budget, media.DefaultBudget), media.MaxBudget)
 	key := trackKey{channel, name}
 	t := h.tracks[key]
 	switch {
@@ -40,8 +43,8 @@ func (h *Hub) acquireLocked(asker *guesser, channel, name string, budget time.Du
 		if err := h.makeRoom(asker, key); err != nil {
 			return hold{}, err
 		}
-		t = newTrack(h, key, budget)
-		demand, err := h.edge.Watch(channel, name, budget, &converter{next: t})
+		t = newTrack(h, key, trackBudget(budget))
+		demand, err := h.edge.Watch(channel, name, t.budget, &converter{next: t})
 		if err != nil {
 			return hold{}, err
 		}
@@ -98,7 +101,7 @@ func (h *Hub) drop(t *track) {
 // holders counts a track's holds, and finds their largest budget. It needs Hub.mu.
 func (t *track) holders() (count int, budget time.Duration) {
 	for b, n := range t.holds {
-		count, budget = count+n, max(budget, b)
+		count, budget = count+n, max(budget, trackBudget(b))
 	}
 	return count, budget
 }

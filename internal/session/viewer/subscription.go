@@ -233,7 +233,7 @@ func (s *subscription) setTerms(terms lite.Terms) {
 	if start, ok := terms.Start.Seq(); ok {
 		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
 	}
-	if max(terms.MaxLatency, media.DefaultBudget) != s.hold.budget {
+	if terms.MaxLatency != s.hold.budget {
 		if held, err := s.viewer.hub.acquire(&s.viewer.guesser, s.track.key.channel, s.track.key.name, terms.MaxLatency); err == nil {
 			s.hold.release()
 			s.hold = held

@@ -1,0 +1,99 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// viewWithin watches video for two viewers, of whom one has a budget below the default.
+func (m *mesh) viewWithin(least time.Duration) *screen {
+	s := m.view("video", media.DefaultBudget)
+	s.watch.Set(2, least, media.DefaultBudget)
+	return s
+}
+
+// wantWithin fails unless every group from some time on came within a budget, and none was skipped.
+func (s *screen) wantWithin(t *testing.T, from, budget time.Duration) {
+	t.Helper()
+	s.wantUnbroken(t, 0)
+	for i, g := range s.groups {
+		if age := s.m.start.Add(s.times[i]).Sub(g.Born); s.times[i] > from && age > budget {
+			t.Errorf("the group that came from %s at %v was %v old", g.Source, s.times[i], age)
+		}
+	}
+}
+
+func TestAShortBudgetIsServedAsSoonAsMainIsBack(t *testing.T) {
+	const budget = 2500 * time.Millisecond
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
+	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 600*time.Millisecond))
+	viewer := m.viewWithin(budget)
+	m.run(15 * time.Second)
+	for range 3 { // each failure doubles the ordinary hold
+		main.leave(false)
+		m.run(8 * time.Second)
+		main = m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
+		back := m.clock()
+		m.run(10 * time.Second)
+		viewer.wantWithin(t, back+2500*time.Millisecond, budget)
+	}
+}
+
+func TestMainIsLeftOnlyWhileItTrailsTooFarForAViewer(t *testing.T) {
+	const budget = 2400 * time.Millisecond
+	m := pair(t)
+	m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 450*time.Millisecond))
+	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 0))
+	viewer := m.viewWithin(3 * time.Second)
+	wantSource := func(want string) {
+		t.Helper()
+		if got := viewer.groups[len(viewer.groups)-1].Source; got != want {
+			t.Errorf("at %v groups come from %s, want %s", m.clock(), got, want)
+		}
+	}
+	m.run(20 * time.Second)
+	wantSource("main")
+	viewer.watch.Set(2, budget, media.DefaultBudget)
+	joined := m.clock()
+	m.run(60 * time.Second)
+	viewer.wantWithin(t, joined+time.Second, budget)
+	viewer.watch.Set(1, media.DefaultBudget, media.DefaultBudget)
+	m.run(20 * time.Second)
+	wantSource("main")
+}
+
+func TestAStandbyThatIsTooLateForAViewerIsNoStandby(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		period, lag, budget time.Duration
+		want                bool
+	}{
+		{3000 * ms, 1200 * ms, 4000 * ms, true},
+		{2000 * ms, 500 * ms, 2500 * ms, true},
+		{1000 * ms, 1200 * ms, 2000 * ms, true},
+		{3000 * ms, 300 * ms, 4000 * ms, false},
+		{2000 * ms, 500 * ms, 4000 * ms, false},
+		{2000 * ms, 500 * ms, 1000 * ms, false}, // no source could serve it
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			m := pair(t)
+			for i, name := range []string{"main", "backup"} {
+				p := paced(media.Declaration{Period: c.period, Whole: true}, fullRate, time.Duration(i)*c.lag)
+				p.period = c.period
+				m.airVideo(fmt.Sprint("in", i+1), name, uint32(100*i), p)
+			}
+			m.viewWithin(c.budget)
+			m.run(15 * time.Second)
+			for range 20 {
+				m.run(300 * ms)
+				if got := m.at("edge").Tracks()[0]; got.NoStandby != c.want || (got.LateStandby == "backup") != c.want {
+					t.Fatalf("at %v: %+v", m.clock(), got)
+				}
+			}
+		})
+	}
+}
