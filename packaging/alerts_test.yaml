@@ -67,3 +67,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: edge}
             exp_annotations: {summary: "edge has little room for a neighbour's viewers"}
+  - name: a relay of a small site needs more room
+    interval: 1m
+    input_series:
+      - {series: 'hitless_headroom_ratio{instance="one of two"}', values: 0.45x10}
+      - {series: 'hitless_move_destinations{instance="one of two"}', values: 1x10}
+      - {series: 'hitless_headroom_ratio{instance="one of three"}', values: 0.45x10}
+      - {series: 'hitless_move_destinations{instance="one of three"}', values: 2x10}
+      - {series: 'hitless_headroom_ratio{instance="alone"}', values: 0.45x10}
+      - {series: 'hitless_move_destinations{instance="alone"}', values: 0x10}
+    alert_rule_test:
+      - alertname: HitlessLowHeadroom
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: one of two}
+            exp_annotations: {summary: "one of two has little room for a neighbour's viewers"}

@@ -207,6 +207,9 @@ func (r *Room) MoveUse() (use float64) {
 	return use
 }
 
+// Destinations is how many relays its viewers would spread over, dead ones included.
+func (r *Room) Destinations() int { return len(r.exodus.destinations) }
+
 func (r *Room) moveUseAt(d *destination) float64 {
 	return max(d.use(d.needed), r.exodus.total.Seconds()/widestSpread/float64(r.cfg.Cores)/moveTime.Seconds())
 }

@@ -177,3 +177,16 @@ func TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns(t *
 		t.Errorf("their handshakes would take the twin %.1f times the time that it has", r.MoveUse())
 	}
 }
+
+// An operator's alert asks for more room where there are few.
+func TestARelayKnowsHowManyOthersWouldShareItsViewers(t *testing.T) {
+	r := room.New(room.Config{Cores: 1}, time.Now())
+	r.SetNeighbours([]room.Neighbour{{Address: "b:1"}, {Address: "c:1"}, {Address: "ingress:1"}})
+	if n := r.Destinations(); n != 0 {
+		t.Errorf("with no viewers there are %d", n)
+	}
+	offer(r, 10, func(int) room.Leaver { return room.Leaver{Listed: []string{"b:1", "c:1"}, Handshake: onTLS} })
+	if n := r.Destinations(); n != 2 {
+		t.Errorf("one of three has %d", n)
+	}
+}

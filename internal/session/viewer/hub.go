@@ -73,6 +73,7 @@ type Stats struct {
 	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
 	MemoryUse     float64       // share of Options.Memory that is held
 	MoveUse       float64       // see room.Room.MoveUse
+	Destinations  int           // see room.Room.Destinations
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
@@ -160,13 +161,14 @@ func (h *Hub) Stats() Stats {
 	tracks := len(h.tracks)
 	h.mu.Unlock()
 	var f room.Figures
-	h.meter.locked(func(r *room.Room, now time.Time) { f = r.Figures(now) })
+	var destinations int
+	h.meter.locked(func(r *room.Room, now time.Time) { f, destinations = r.Figures(now), r.Destinations() })
 	// Newcomers are refused at about four fifths of the room by the other measures, and so by this one.
 	const newcomersShare = 0.8
 	moveUse := h.moveUse()
 	return Stats{
 		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks, Spares: h.spares.count(),
-		Headroom: min(h.left(true), max(1-newcomersShare*moveUse, 0)), MoveUse: moveUse,
+		Headroom: min(h.left(true), max(1-newcomersShare*moveUse, 0)), MoveUse: moveUse, Destinations: destinations,
 		MemoryUse: h.memory.used(), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
 		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
 		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
