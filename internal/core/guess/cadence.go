@@ -27,13 +27,13 @@ type cadence struct {
 const cadenceGroups = 7
 
 // finish takes a whole group, and reports whether it fell short of the others.
-func (c *cadence) finish(g *Group, unstamped bool) (short bool) {
+func (c *cadence) finish(g *Group, unstamped bool, early *earlyStalls) (short bool) {
 	rested := c.turns.rests
 	s := c.turns.measure(g, c.period, c.steady)
 	if c.turns.rests && !rested && !c.steady {
 		c.spans, c.counts, c.steps = nil, nil, nil // they were only the time that the frames took
 	}
-	hurried := g.caughtUp() || g.abreast || c.squeezed(g, s)
+	hurried := g.caughtUp() || g.abreast || c.squeezed(g, s) || !c.steady && early.paysOff(g)
 	c.discountCut(g, unstamped)
 	c.turns.last, c.turns.startKnown = g, !hurried && (!g.opening || g.frames < 2)
 	short = c.short(g)

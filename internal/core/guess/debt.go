@@ -19,6 +19,7 @@ type debt struct {
 	away  bool          // the source has reconnected since
 	step  time.Duration // mean time between groups
 	steps int           // that went into the mean
+	turn  time.Duration // from one batch to the next, if groups come in long ones
 	owed  time.Duration
 	slip  time.Duration // lost just now, before anything was owed
 	firm  bool          // it was no mute
@@ -54,7 +55,13 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 	}
 	// Going by births, a delay that timestamps show is not counted twice.
 	took, ran, groups, away := g.born.Sub(d.at), g.first-d.stamp, int64(min(g.seq-d.seq, maxJump)), d.away
+	if !away && ran < d.turn/2 {
+		return d.owed // a batch is judged as one
+	}
 	d.seq, d.at, d.stamp, d.away = g.seq, g.born, g.first, false
+	if !away && !g.captured && d.beginsBatches(ran) {
+		return d.owed
+	}
 	lost := took - time.Duration(groups)*d.step
 	switch { // times of capture show all that was lost, unless they started anew
 	case g.captured && !away:
@@ -63,10 +70,9 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 		lost = took - ran
 	}
 	if d.owed == 0 {
-		known := d.steps >= 20 && d.step < minNumberPeriod
-		if !known || g.captured && !away || took < minSilence && !video.slowed {
+		if !d.knowsPace() || g.captured && !away || took < d.silence() && !video.slowed {
 			d.slip = min(max(d.slip+lost-took/10, 0), minSilence)
-			if !away && ran < minSilence {
+			if !away && ran < d.silence() {
 				d.steps = min(d.steps+1, meanOver)
 				d.step += (ran/time.Duration(groups) - d.step) / time.Duration(d.steps)
 			}
@@ -74,7 +80,7 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 		}
 		d.owed, d.slip, d.since, d.then = d.slip, 0, g.born, 0
 	}
-	if lost > 0 && took < minSilence {
+	if lost > 0 && took < d.silence() {
 		lost += lost / numberDrift // the mean has taken in the first few slow steps
 	}
 	d.owed, d.firm = max(d.owed+lost, 0), d.firm || away || video.lag > firmLag
@@ -82,11 +88,32 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 	return d.owed
 }
 
+// silence is the shortest step between groups that is not their usual pace.
+func (d *debt) silence() time.Duration { return minSilence + d.turn }
+
+// beginsBatches takes a step between groups, or between batches. If all groups so far came at once, a long one is the time that they fill.
+func (d *debt) beginsBatches(ran time.Duration) bool {
+	switch {
+	case d.turn == 0 && d.steps > fewFrames && d.step < minFrameStep && ran >= minNumberPeriod && ran <= longestFrame:
+		d.turn, d.steps, d.slip = ran, 0, 0
+		return true
+	case ran < minNumberPeriod:
+		d.turn = 0
+	case d.turn > 0 && ran < d.silence():
+		d.turn = ran
+	}
+	return false
+}
+
+func (d *debt) knowsPace() bool {
+	return (d.steps >= 20 || d.turn > 0 && d.steps > 0) && d.step < minNumberPeriod
+}
+
 // forgive drops what a track can't really owe, once it has stopped paying off.
 func (d *debt) forgive(took time.Duration, video witness) {
 	owed := d.owed
 	switch steady := d.at.Sub(d.since); {
-	case took >= minSilence || d.owed < d.then-mutedAfter/2:
+	case took >= d.silence() || d.owed < d.then-mutedAfter/2:
 		d.since, d.then = d.at, d.owed
 	case steady >= lateForGood && (video.lag == 0 || d.owed < d.then+paceSlack):
 		d.owed = 0

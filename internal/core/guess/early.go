@@ -16,6 +16,8 @@ type earlyStalls struct {
 	turn   time.Duration // that turn
 	seq    media.Seq     // the last group before them,
 	born   time.Time     // and when it began
+
+	stalled bool // a group has held one of them
 }
 
 // date takes a whole group, and returns its birth. It always counts from before
@@ -46,4 +48,16 @@ func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) 
 		e.owed, e.seq, e.born = 0, g.seq, born
 	}
 	return born
+}
+
+// paysOff reports whether g has come faster than the groups before a silence that is still owed, or that a later group has made up.
+// It is then part of a backlog, whose pace is the line's. Taken for the period, that would make all live groups look slow.
+func (e *earlyStalls) paysOff(g *Group) bool {
+	if e.owed == 0 && g.seq >= e.seq || g.frames <= fewFrames || g.moves <= 2 {
+		return false
+	}
+	// The group that holds the first silence ends in a backlog too. One that holds a later may be the source's way.
+	stalled := !e.stalled && g.longest[0] > max(minSilence, 2*g.longest[1])
+	e.stalled = e.stalled || stalled
+	return stalled || g.length() < e.period-e.period/10
 }

@@ -39,6 +39,7 @@ type Track struct {
 	waited    time.Duration // of this length
 	flooded   time.Time     // groups that had begun by then came side by side, as a backlog's do
 	opening   opening
+	flood     flood
 	timeline  timeline
 	capture   capture
 	cadence   cadence
@@ -65,7 +66,7 @@ func (k *Track) Opening(now time.Time) bool { return now.Sub(k.firstData) < back
 // Subscribed starts a subscription, whose timestamps may start anew.
 func (k *Track) Subscribed() {
 	k.live, k.timing, k.firstData, k.woke, k.timeline = false, media.Timing{}, time.Time{}, time.Time{}, timeline{}
-	k.slowing, k.opening = slowing{}, opening{}
+	k.slowing, k.opening, k.flood = slowing{}, opening{}, flood{}
 	k.clock.newLife()
 }
 
@@ -90,6 +91,9 @@ func (k *Track) Paused(now time.Time, asleep time.Duration) {
 // Frame takes a frame's timestamp. alone says that no other group is open. A group's first frame is followed by Begin.
 func (k *Track) Frame(now time.Time, g *Group, sent time.Duration, alone bool) {
 	stamp := k.place(now, g, sent)
+	if g.frames == 0 {
+		k.noteFlood(now, g)
+	}
 	k.noteSilence(now, g, alone)
 	k.noteRest(now, g, alone)
 	g.still = k.noteStill(now, g, alone)
@@ -125,6 +129,7 @@ func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration
 	if step, ok := k.timeline.stepTo(sent, g); ok {
 		k.capture.frame(step, g, k.Info)
 	}
+	k.timeline.arrivals = k.Info.Unstamped
 	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.Settles())
 	g.captured = k.capture.proven() && !k.timeline.blind
 	return stamp
@@ -201,7 +206,7 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 		k.flooded = k.clock.came
 	}
 	g.gridded, g.abreast = g.onGrid(k.Info), !g.arrived.After(k.flooded)
-	short := k.cadence.finish(g, k.unstamped())
+	short := k.cadence.finish(g, k.unstamped(), &k.clock.early)
 	if k.events() {
 		k.clock.early.owed = 0 // the silences were rests
 	}
@@ -209,7 +214,7 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	born := k.clock.finish(cmp.Or(g.ended, now), g, &k.cadence)
 	k.clock.lag = lag
 	k.publishCadence()
-	g.born = born.Add(-k.cadence.noise)
+	g.born = k.flood.date(g, born.Add(-k.cadence.noise))
 	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
 	if since := now.Sub(k.woke); since < wakeWindow || since < lateForGood && k.clock.lastLate >= lateAt {
 		counted := time.Duration(0) // as a silence

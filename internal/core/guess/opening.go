@@ -20,7 +20,7 @@ func (k *Track) AwaitLive(g *Group) {
 
 // Ready reports whether a group that has ended can be judged.
 func (k *Track) Ready(now time.Time, g *Group) bool {
-	if k.Opening(now) || now.Before(g.heldUntil) {
+	if k.Opening(now) || now.Before(g.heldUntil) || k.flood.holds(now, g) {
 		return false
 	}
 	if g.liveBy.IsZero() || !k.clock.heardAt.Before(k.opening.ends) {

@@ -16,6 +16,9 @@ type timeline struct {
 	groups int           // begun
 	tells  bool          // they have been seen to tell the time
 	blind  bool          // they have been seen not to, so far
+	// They are this relay's, and never break. A frame is stamped as it begins to come, so the
+	// one that a stall splits is read long after its timestamp, and the next at once.
+	arrivals bool
 }
 
 const (
@@ -47,7 +50,7 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *Group, c *clock, 
 	case opens && !t.blind && c.misplaced(g, at):
 		// A step that came between an overtaken group and the highest doesn't apply to it.
 		at = c.first - time.Duration(c.seq-g.seq)*k.period
-	case !opens && !t.blind && g.breaksAt(at, now.Sub(c.heardAt), k):
+	case !opens && !t.blind && !t.arrivals && g.breaksAt(at, now.Sub(c.heardAt), k):
 		if at = g.last; g.frames > 1 {
 			at += g.step()
 		} else if k.frames <= fewFrames {
