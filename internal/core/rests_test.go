@@ -326,3 +326,16 @@ func TestSingleFramesThatSlowSoonAfterTheyAreAskedForAreNotServedStale(t *testin
 		}
 	}
 }
+
+// It goes from 25 frames a second to 10. A source that falls behind sends the same.
+func TestSingleFramesThatLowerTheirRateAreDelivered(t *testing.T) {
+	knownbug.Always(t, `\d+ groups were skipped`)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{unstamped: true, frames: oneFrame, begins: func(n int) time.Duration {
+		return time.Duration(n)*40*time.Millisecond + time.Duration(max(n-750, 0))*60*time.Millisecond
+	}})
+	s := m.view("video", media.DefaultBudget)
+	if m.run(90*time.Second - m.clock()); s.skipped() > 0 {
+		t.Errorf("%d groups were skipped", s.skipped())
+	}
+}

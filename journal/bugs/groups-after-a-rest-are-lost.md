@@ -33,5 +33,7 @@ One long step between single frames is a pause, and only two running are a slowe
 In the other it cut the group and fell 2 s behind, and what follows is over the budget. Frames, numbers and times are the same. Freshness wins for a track whose name begins with `video`, as for [single frames](late-single-frames-pass-for-a-rest.md), so that screen is still dark for 20 s.
 `TestAnUndeclaredScreenGoesOnAfterALongStill` is marked as expected to fail, and the simulator's `short-group-and-lag-are-no-still-picture` is the other history.
 
+This holds for a relay that treats payloads as opaque, as the ingress does. Some containers put a timestamp in each payload, which would tell the two apart. Reading those has not been tried.
+
 Any other track is believed, and so is video whose timestamps cover the silence. If those are times of sending, a cut and a lag within one group then pass for a still.
 A still that leaves its group all its frames is read as a lag, unless its timestamps are seen to be times of capture.
