@@ -39,6 +39,9 @@ func (h *Handler) permit(r *http.Request, channel string) (permit, error) {
 // cacheControl lets shared caches keep only what is public, and media whose URL has the
 // token. A playlist holds the token itself, which a cache that ignores queries would hand out.
 func (p permit) cacheControl(f file) string {
+	if f.substitute {
+		return "no-store"
+	}
 	audience, lifetime := "public", f.lifetime
 	if f.private || p.bearer || p.token != "" && f.contentType != mp4Type {
 		audience = "private"

@@ -161,24 +161,26 @@ func (t *track) listFile(ctx context.Context, from *bookmark, l links) (f file, 
 
 // initFile returns the initialization segment with an id or, without one, the latest.
 func (t *track) initFile(ctx context.Context, n name) (f file, err error) {
-	t.read(ctx, func() bool { return n.header == "" || !t.empty() }, func() {})
-	// Another relay may have listed one that is still on its way to this one.
-	ctx, cancel := context.WithTimeout(ctx, peerWait)
-	defer cancel()
-	t.read(ctx, func() bool { return n.header == "" || t.find(n.matches) != nil }, func() {
-		h, lifetime := t.header, time.Second
+	// Another relay may have listed one that is still on its way to this one, in any group that had ended by now.
+	asked := time.Now()
+	caughtUp := func() bool { return !t.empty() && !t.newest().gap() && t.newest().finished().After(asked) }
+	t.read(ctx, func() bool { return n.header == "" || t.find(n.matches) != nil || caughtUp() }, func() {
+		h, lifetime, substitute := t.header, time.Second, false
 		switch s := t.find(n.matches); {
 		case n.header == "":
 		case s != nil:
 			h, lifetime = s.header, t.lifetime()
-		case t.video && !t.empty() && t.newest().header.sharesTimescale(n.header):
-			// That relay plays the other source of a pair. Keyframes carry their parameters, so either's will do.
-			h = t.newest().header
-		default:
+		case t.empty() || !t.video || !t.newest().header.sharesTimescale(n.header):
 			err = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
 			return
+		case t.condition == port.Ended || caughtUp() || !t.stopped() && !t.newest().gap() && t.live(time.Now()): // a long group outlasts the wait
+			// That relay plays the other source of a pair. Keyframes carry their parameters, so either's will do.
+			h, substitute = t.newest().header, true
+		default:
+			err = errors.New("this relay is behind, and may not have had that initialization segment yet")
+			return
 		}
-		f = file{contentType: mp4Type, parts: [][]byte{h.Container.Init}, etag: etag(h.Container.Init), lifetime: lifetime}
+		f = file{contentType: mp4Type, parts: [][]byte{h.Container.Init}, etag: etag(h.Container.Init), lifetime: lifetime, substitute: substitute}
 	})
 	return f, err
 }

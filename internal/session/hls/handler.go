@@ -58,6 +58,7 @@ type file struct {
 	etag        string
 	lifetime    time.Duration // in caches
 	private     bool          // it depends on the query, which a cache may ignore
+	substitute  bool          // it is not what its URL names, so no cache may keep it
 }
 
 // refusal is an error with an HTTP status. Any other is a 503.
@@ -114,6 +115,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
+	if f.substitute {
+		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
+	}
 	send(w, r, f)
 	return nil
 }

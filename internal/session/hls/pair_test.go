@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,9 +70,12 @@ func TestRelaysThatPlayUnlikeSourcesAnswerForEachOthersPicture(t *testing.T) {
 		other := r.twin(t, pictureOf(360))
 		mine, theirs := r.inits("video")[0], other.inits("video")[0]
 		equal(t, mine == theirs, false)
+		var sending sync.WaitGroup
+		defer sending.Wait()
+		sending.Go(func() { broadcast(103, 110, r, other) })
 		for asked, link := range map[*relay]string{r: theirs, other: mine} {
 			w := asked.get(link)
-			expect(t, w, http.StatusOK, "Cache-Control", "public, max-age=1")
+			expect(t, w, http.StatusOK, "Cache-Control", "no-store", "X-Accel-Expires", "0")
 			equal(t, w.Body.String(), asked.get(asked.inits("video")[0]).Body.String())
 		}
 
@@ -90,5 +94,22 @@ func TestAnInitializationSegmentThatIsOnItsWayIsWaitedFor(t *testing.T) {
 			r.send(103, 103*period, period, "video")
 		})
 		expect(t, r.get(link), http.StatusOK, "Cache-Control", "public, max-age=26")
+	})
+}
+
+// A player fetches a header once, so the one from before a change would misdescribe all that it plays.
+func TestARelayThatIsBehindDoesNotAnswerWithTheHeaderFromBefore(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		other := r.twin(t, pictureOf(360))
+		link := other.inits("video")[0]
+		time.Sleep(period)
+		time.AfterFunc(3*time.Second, func() {
+			r.recatalog(pictureOf(360))
+			r.send(103, 103*period, period, "video")
+		})
+		expect(t, r.get(link), http.StatusOK, "Cache-Control", "public, max-age=26")
+
+		// One that is cut off sends the player elsewhere.
+		expect(t, other.get(r.inits("video")[0]), http.StatusServiceUnavailable)
 	})
 }
