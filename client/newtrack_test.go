@@ -26,6 +26,7 @@ func TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent(t *testing.T) {
 			if err := p.Close(w.ctx); err != nil {
 				t.Error(err)
 			}
+			time.Sleep(time.Second)
 			w.expectReceived(0, "1:1 finished")
 		})
 	}
@@ -49,12 +50,30 @@ func TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent(t *testing.T) {
 					writeCaption(t, track, 2)
 					time.Sleep(closeAfter)
 					err = p.Close(w.ctx)
+					time.Sleep(time.Second)
 					if got := r.received(); err != nil || !strings.Contains(got, "1:1") || !strings.Contains(got, "2:1") {
 						t.Errorf("Close gave %v, and the relay had received %q", err, got)
 					}
 				})
 			})
 		}
+	}
+}
+
+// The relay reads each group's stream by itself, so in some runs the last of them overtakes others.
+func TestABurstJustBeforeTheEndArrivesWhole(t *testing.T) {
+	for range 100 {
+		inWorld(t, 1, func(w *world) {
+			p, track := w.publisher()
+			for seq := range uint64(20) {
+				writeCaption(t, track, seq)
+			}
+			err := p.Close(w.ctx)
+			time.Sleep(time.Second)
+			if got := w.relays[0].received(); err != nil || strings.Count(got, ":1 ") != 20 {
+				t.Errorf("Close gave %v, and the relay received %q", err, got)
+			}
+		})
 	}
 }
 

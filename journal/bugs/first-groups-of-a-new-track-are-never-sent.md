@@ -8,6 +8,8 @@
 
 **Fix.** A track's first subscription also gets the groups that ended in the last 1.5 s, as after a move, if it comes within 1.5 s of the track's being added or the channel's being announced. `Close` waits out that time for a track that has groups and has not been asked for.
 
-**Test.** `TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent`, `TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent` and `TestCloseDoesNotWaitLongForATrackThatNobodyWants` in `client`.
+Repeating its test showed a second loss. A relay ended a finished subscription once its highest group was in, though that could have overtaken others. It now waits until 200 ms after that group began.
+
+**Test.** `TestABurstJustBeforeTheEndArrivesWhole`, `TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent`, `TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent` and `TestCloseDoesNotWaitLongForATrackThatNobodyWants` in `client`.
 
 **Cost.** Such a group of an undeclared track can be up to 1.5 s older than the relay takes it to be. One that ended earlier, as during a slow first connection, is still left out. `Close` can take 1.5 s longer just after a track is added.

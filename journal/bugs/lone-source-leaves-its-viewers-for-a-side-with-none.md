@@ -14,5 +14,5 @@ It turns to that side once only that side has viewers, or once both have if an e
 **Tests.** `TestAPublisherOnANarrowUplinkLeavesNoViewersForASideWithNone`, `TestAPublisherOnANarrowUplinkFollowsTheViewersOfACut` and the others of `sides_test.go` in `client`;
 `TestAnIngressKnowsWhetherItsSideWatchesASource` in `internal/core`.
 
-**Cost.** A notice, `watched`, for which the relay looks at each named source's feeds every 3 s. The side that gets no media shows the source as stalled, and its first viewer can wait 7 s for a group.
+**Cost.** A notice, `watched`, for which the relay looks at each named source's feeds every 3 s. The side that gets no media shows the source as stalled, and its first viewer can wait 7 s for a group, or 9 s if the served side loses its last viewer only then.
 Where both sides have viewers, a line with room for one copy can serve only one.

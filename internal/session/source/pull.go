@@ -50,6 +50,7 @@ type pull struct {
 	// Guarded by life.gate.
 	open map[media.Seq]transport.RecvStream
 	next media.Seq // one past the highest group begun
+	rose time.Time // when that began
 	over bool
 }
 
@@ -219,12 +220,17 @@ func (p *pull) awaitTrailing(end lite.Bound) {
 		p.life.gate.Lock()
 		open := len(p.open)
 		expecting = expecting && (!known || p.next < last)
+		overtaking := unannounced - time.Since(p.rose) // the last group may have overtaken others too
 		p.life.gate.Unlock()
-		if open == 0 && !expecting {
+		var overtaken <-chan time.Time
+		if overtaking > 0 && p.life.session.Session.Context().Err() == nil {
+			overtaken = time.After(overtaking)
+		} else if open == 0 && !expecting {
 			return
 		}
 		select {
 		case <-p.settled:
+		case <-overtaken:
 		case <-quiet:
 			expecting = known
 		case <-p.life.session.Session.Context().Done():
@@ -266,7 +272,9 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 			if _, known := p.life.running[p.track]; !p.isState && (known || len(p.life.running) < maxRefused) {
 				p.life.running[p.track] = true
 			}
-			p.open[seq], p.next = stream, max(p.next, seq+1)
+			if p.open[seq] = stream; seq >= p.next {
+				p.next, p.rose = seq+1, time.Now()
+			}
 			ingest.Begin(p.track, seq)
 			if b := header.Birth; b.Now > 0 {
 				// No birth lies ahead, and one that is older than any budget is only that.
