@@ -20,5 +20,7 @@ The drill then held in four runs of four with nobody frozen. The build before sk
 **Test.** `TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections` in `internal/transport`. It replaces a marked test that asked for under 1,000 such connections a second, and allows none.
 
 **Left open.** Browsers, stock clients and the first release's library still cost a connection each, at any rate. The older test is kept for them, and is expected to fail: `TestAFullRelayPacesItsRefusalsOfOtherClients`.
+A limit would have to act before the connection is built, and there a browser that is new, one that is moving and a stock source all look alike. Under a crowd of twice the limit, half of the movers' first packets would be dropped too,
+and each would lose much of the half second that it has. So a limit only moves the harm, from those who are watching here to those who were watching next door.
 
 **Cost.** Another client whose first QUIC packet has exactly 1,277 bytes would be refused by a full relay, even a source.

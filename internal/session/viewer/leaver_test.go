@@ -3,6 +3,7 @@ package viewer_test
 import (
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -55,4 +56,23 @@ func TestAViewerThatNamesNoOthersCountsOnlyForPublicNeighbours(t *testing.T) {
 			}
 		})
 	}
+}
+
+// It does not say whether it lists the twin, which has no public address.
+func TestOlderLibrariesAreRefusedOnceATwinCouldNotTakeThemInTime(t *testing.T) {
+	knownbug.Always(t, `\d+ are in, of whom 500 could move in time`)
+	inRig(t, viewer.Options{Egress: egressFor(10_000 * bitrate)}, func(r *rig) {
+		r.hub.SetNeighbours([]room.Neighbour{{Address: "twin:1", Cores: 1}})
+		play(r.sink("video"), 0, 0)
+		in := 0
+		for range 520 {
+			control := r.connectAs(0, viewer.Config{Ahead: true, Near: true}).subscribe("video", lite.Terms{})
+			if sleep(10 * ms); control.ending() == "" {
+				in++
+			}
+		}
+		if in > 500 {
+			r.Errorf("%d are in, of whom 500 could move in time", in)
+		}
+	})
 }
