@@ -3,7 +3,7 @@
 **Found by** the developer who was fixing a related bug.
 
 **How it shows.** The only link carries 1.1 times the channel. If the source stalls in a group's last 100 ms, playback resumes after 3.1 s. If it slows to half speed, after 3.1 s or more, and up to three groups are skipped.
-About 1.5 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4. Most of those that were read are of these kinds:
+About 2 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4. Most of those that were read are of these kinds:
 
 - The source sends a whole group at once, or one or two frames a second. The last of it then needs most of a period on the link, and a relay that has just started holds 500 ms of the budget back. Backlogs also show late in so few frames.
 - A joiner, or a link that has come back, is sent an old group first, which turns out to be too late.

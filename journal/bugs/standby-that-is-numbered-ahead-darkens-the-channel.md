@@ -16,7 +16,7 @@
 that is the live edge again after a group and 1 s (`reinstate`). Its ingress is told to forget the lag. P3 allows this even if the main source really is late, as a last source that has kept pace for 20 s.
 Viewers play again when its numbers have caught up, or are `renumbered` after 6 s. `TestASourceThatKeptPaceIsServedSoonAfterAStandbyThatLedItStops` shows it.
 
-**Still open, and no relay can mend it.** Viewers skip ahead when such a standby comes, and wait up to 6 s when it stops, or 20 s at an edge that had watched for under 20 s when it came. Those cases of the first test are marked as expected to fail.
+**Still open.** Viewers skip ahead when such a standby comes, and wait up to 6 s when it stops, or 20 s at an edge that had watched for under 20 s when it came. Those cases of the first test are marked as expected to fail. No relay can avoid the skip and the shorter wait, as shown below. The 20 s could be avoided if the ingress had watched for longer than the edge, and said how long the source had kept pace.
 
 Take two worlds with groups of 2 s. In one, the main source is on time and the standby is numbered three ahead. In the other, both are numbered alike, the standby is on time, and everything from the main source,
 its connecting included, takes 6 s longer to reach its ingress. Every relay gets the same bytes at the same times in both, and wall clocks may be wrong by any amount. In the second, the main source's groups are 8 s old

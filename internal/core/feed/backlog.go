@@ -54,7 +54,7 @@ type backlog struct {
 	wait        time.Duration
 	onLine      time.Duration // see noteLineTime
 	lastTook    time.Duration
-	inTheWay    bool    // a joiner's copy from another source has a backlog on the link
+	inTheWay    bool    // see Feed.holdsBack
 	came        traffic // the link's, at the latest frame
 	bytes       int     // that count towards the feed's rate
 	own         int     // of its own frames
@@ -134,6 +134,7 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 		} else if (wait - b.wait).Abs() >= leastWait { // each change is reported
 			b.wait = wait.Truncate(time.Millisecond)
 		}
+		f.link.narrow = !b.roomy
 		if c != nil {
 			f.shed(now, c)
 		} else {
@@ -164,7 +165,7 @@ func (f *Feed) noteSurge(now time.Time, size int) {
 		b.surplus = time.Duration(max(float64(b.surplus)+brought-roomyCopies*float64(now.Sub(b.frameAt)), 0))
 	}
 	if b.frameAt = now; b.surplus > surgeProof {
-		b.surged = now
+		b.surged, f.link.narrow = now, false
 	}
 }
 
@@ -241,6 +242,7 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 // gotWhole takes a group that upstream has finished.
 func (f *Feed) gotWhole(now time.Time, c *Copy) {
 	b := &f.backlog
+	f.noteCrossing()
 	if b.lastSize, b.lastFrames, b.lastAt = c.Size, len(c.Frames), now; c.Seq >= b.omit.First && !b.omit.Has(c.Seq) {
 		f.endOmission()
 	}
@@ -267,35 +269,6 @@ func (f *Feed) fade(now time.Time) {
 		b.wait, b.onLine, b.roomy = 0, 0, false
 	}
 	f.publish()
-}
-
-// crowding is a track whose first group has a backlog at a link, and the source of that copy.
-type crowding struct {
-	link          *link
-	channel, name string
-}
-
-// crowdedJoiners finds those, or returns nil.
-func (t *Table) crowdedJoiners() (sources map[crowding]string) {
-	for _, f := range t.feeds {
-		if f.backlog.wait > 0 && f.link != nil && f.opening() && f.asked.From == 0 {
-			if sources == nil {
-				sources = map[crowding]string{}
-			}
-			sources[crowding{f.link, f.origin.Channel, f.origin.Name}] = f.origin.Source
-		}
-	}
-	return sources
-}
-
-// noteJoiners has a feed that carries report the least backlog while it is in a joiner's way. Its fair share of
-// the link may be all that it needs, and nothing else would tell the joiner's edge that this copy crosses already.
-func (f *Feed) noteJoiners(sources map[crowding]string) {
-	source, crowded := sources[crowding{f.link, f.origin.Channel, f.origin.Name}]
-	if inTheWay := crowded && f.asked.Carry && source != f.origin.Source; inTheWay != f.backlog.inTheWay {
-		f.backlog.inTheWay = inTheWay
-		f.publish()
-	}
 }
 
 // stopMeasuring forgets the queue, when the feed's frames are marked no more.

@@ -30,6 +30,7 @@ type Feed struct {
 	lag      lag   // at the ingress
 	stray    stray // likewise
 	backlog  backlog
+	held     held
 
 	crowdedOut bool // its link has no room for it
 
@@ -115,6 +116,9 @@ func (f *Feed) request(now time.Time) {
 	l := f.table.links[f.hops[1]]
 	if l == nil || f.link == nil && !f.findRoom(l) {
 		return
+	}
+	if f.holdsBack(now, l, want) {
+		want.Carry, want.Timed = false, false
 	}
 	if !f.asked.Carry {
 		f.carried = now

@@ -40,6 +40,9 @@ func (t *Table) feedID(n int) wire.FeedID { return wire.FeedID(1 + t.cfg.Shard +
 
 func (f *Feed) unsubscribe() {
 	delete(f.link.up, f.id)
+	if f.link.crossing[f.trackName()] == f {
+		delete(f.link.crossing, f.trackName())
+	}
 	f.table.cfg.Send(f.link.peer, wire.Unsubscribe{ID: f.id})
 }
 

@@ -17,6 +17,7 @@ type requester struct {
 	link   *link
 	id     wire.FeedID
 	missed bool // its link refused a group
+	held   bool // its request has been, which happens only once; see Feed.holdsBack
 
 	listener Listener
 }

@@ -73,6 +73,9 @@ type link struct {
 	up     map[wire.FeedID]*Feed      // what we asked of the peer
 	down   map[wire.FeedID]*requester // what the peer asked of us
 	tried  int                        // of asked: those that have brought something, or are closed, up to the first that may be neither
+
+	narrow   bool                // its latest backlog showed no room for a second copy
+	crossing map[trackName]*Feed // while it is: the feed that last brought each track a whole group
 }
 
 // Table holds the feeds of one shard of a relay.
@@ -150,6 +153,7 @@ func (f *Feed) breakOff() {
 	f.link, f.asked, f.open = nil, wire.Want{}, nil
 	f.upstream.State, f.upstream.Doubt = wire.Broken, false
 	f.upstream.Backlog = wire.Backlog{}
+	f.endHold()
 	f.stopMeasuring()
 }
 
@@ -289,12 +293,11 @@ func (t *Table) Tick(now time.Time) {
 		return
 	}
 	t.swept, t.now = now, now
-	joiners := t.crowdedJoiners()
 	for i := len(t.feeds) - 1; i >= 0; i-- {
 		f := t.feeds[i]
 		f.evict(now)
 		f.fade(now)
-		f.noteJoiners(joiners)
+		f.endHoldAfter(now)
 		for _, r := range f.requesters {
 			r.retry(now)
 		}
@@ -312,7 +315,7 @@ func (t *Table) close(f *Feed) {
 	if f.opened {
 		t.cfg.Close(f)
 	}
-	if f.link != nil {
+	if f.endHold(); f.link != nil {
 		f.unsubscribe()
 	}
 	last := len(t.feeds) - 1

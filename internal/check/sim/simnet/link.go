@@ -22,6 +22,8 @@ type Link struct {
 	Delay time.Duration // one way
 	// Jitter is the most that is added to the delay of a message.
 	Jitter time.Duration
+	// Socket, if set, is how many bytes the sockets of a slow link hold. They leave in order, and nothing overtakes them.
+	Socket int
 
 	net    *Net
 	rate   int

@@ -19,6 +19,9 @@ type throttle struct {
 	from  *end
 	feeds []*backlog // in the order of their turns
 	busy  bool
+
+	socket []wire.Message // see Link.Socket
+	held   int            // their bytes
 }
 
 type backlog struct {
@@ -70,6 +73,7 @@ func (t *throttle) push(m wire.Message, expires time.Time) bool {
 	if b.waiting = append(b.waiting, waiting{m, now, expires}); !t.busy {
 		t.sendNext()
 	}
+	t.fill(t.from.link.Socket)
 	return true
 }
 
@@ -87,6 +91,9 @@ func (t *throttle) sift(id wire.FeedID, useless func(wire.Message) bool) {
 func (t *throttle) drop(b *backlog, useless func(waiting) bool) {
 	l := t.from.link
 	room := min(int(float64(l.rate)*socketTime.Seconds()), socketBytes)
+	if l.Socket > 0 {
+		room = 0
+	}
 	b.waiting = slices.DeleteFunc(b.waiting, func(w waiting) bool {
 		if room < 0 {
 			return useless(w)
@@ -98,9 +105,26 @@ func (t *throttle) drop(b *backlog, useless func(waiting) bool) {
 }
 
 func (t *throttle) sendNext() {
-	if t.busy = len(t.feeds) > 0; !t.busy {
+	t.fill(max(t.from.link.Socket, 1))
+	if t.busy = len(t.socket) > 0; !t.busy {
 		return
 	}
+	m := t.socket[0]
+	_, size, _ := describe(m)
+	t.socket, t.held = t.socket[1:], t.held-size
+	t.sendRest(m, size)
+}
+
+// fill moves messages to the socket until that holds so many bytes.
+func (t *throttle) fill(bytes int) {
+	for t.held < bytes && len(t.feeds) > 0 {
+		m := t.takeTurn()
+		_, size, _ := describe(m)
+		t.socket, t.held = append(t.socket, m), t.held+size
+	}
+}
+
+func (t *throttle) takeTurn() wire.Message {
 	b, now := t.feeds[0], t.from.link.net.Now()
 	if i := slices.IndexFunc(b.waiting, func(w waiting) bool { return !w.expires.IsZero() }); i >= 0 && b.waiting[i].expired(now) {
 		t.drop(b, func(w waiting) bool { return w.expired(now) })
@@ -111,8 +135,7 @@ func (t *throttle) sendNext() {
 	} else if !isA[wire.Mark](m) && !isA[wire.End](b.waiting[0].Message) { // a real turn has room for those
 		t.feeds = append(t.feeds[1:], b)
 	}
-	_, size, _ := describe(m)
-	t.sendRest(m, size)
+	return m
 }
 
 func isA[M wire.Message](m wire.Message) bool {
