@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// viewWithin watches video for two viewers, of whom one has a budget below the default.
+// viewWithin watches video for two viewers, and tells the core of the shortest budget that it is to serve.
 func (m *mesh) viewWithin(least time.Duration) *screen {
 	s := m.view("video", media.DefaultBudget)
 	s.watch.Set(2, least, media.DefaultBudget)
@@ -27,11 +28,21 @@ func (s *screen) wantWithin(t *testing.T, from, budget time.Duration) {
 }
 
 func TestAShortBudgetIsServedAsSoonAsMainIsBack(t *testing.T) {
-	const budget = 2500 * time.Millisecond
+	wantServedAsMainReturns(t, 2500*time.Millisecond, 2500*time.Millisecond)
+}
+
+// Beside a viewer with the default budget, the core is not told of a shorter one.
+func TestAShortBudgetAmongLongerOnesIsServedAsSoonAsMainIsBack(t *testing.T) {
+	knownbug.Always(t, `the group that came from backup at \S+ was 2\.6\d*s old`)
+	wantServedAsMainReturns(t, 2500*time.Millisecond, media.DefaultBudget)
+}
+
+func wantServedAsMainReturns(t *testing.T, budget, told time.Duration) {
+	t.Helper()
 	m := pair(t)
 	main := m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
 	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 600*time.Millisecond))
-	viewer := m.viewWithin(budget)
+	viewer := m.viewWithin(told)
 	m.run(15 * time.Second)
 	for range 3 { // each failure doubles the ordinary hold
 		main.leave(false)

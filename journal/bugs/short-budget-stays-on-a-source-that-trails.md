@@ -7,11 +7,11 @@ Before the crash, `hitless status` showed no risk, though the standby was of no 
 
 **Cause.** The viewers' side raised every budget to the default before the splicer saw it, so the splicer returned to main only after a hold and a trial. Status compared lags with a fixed 1.5 s.
 
-**Fix.** The splicer is told the true shortest budget. A source is too late if its groups miss that only because it trails another. If the active one is, and another works and would meet the budget,
+**Fix.** The splicer is told the shortest budget, [as far as that harms no other viewer](one-short-budget-moves-every-viewer.md). A source is too late if its groups miss that only because it trails another. If the active one is, and another works and would meet the budget,
 that one carries at once and takes over with its first whole group. No failback goes to a source that is within 100 ms of being too late. A standby that is too late does not count against `no_standby`, and status names it.
 Links are still told no budget below the default, so they shed nothing more for the others.
 
-**Test.** The three in `internal/core/short_budgets_test.go`, and `TestTheCoreIsToldOfAShortBudgetButKeepsTheDefault` in `internal/session/viewer`.
+**Test.** Those in `internal/core/short_budgets_test.go`, and `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` in `internal/session/viewer`.
 
-**Cost.** All of a track's viewers at an edge share its source. So one with a short budget can move them to a dearer source, or back to one that has flapped, and the group that is open then is sent again.
-The risk shows only at relays that have such a viewer.
+**Cost.** Such viewers can move the track to a dearer source, or back to one that has flapped, and the group that is open then is sent again.
+The risk shows only at their relays.

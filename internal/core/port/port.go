@@ -93,6 +93,7 @@ type Edge interface {
 // Demand is a sink's hold on a track.
 type Demand interface {
 	// Set reports the number of viewers and the smallest and largest budgets among them.
+	// The track changes source to meet least, so that is below the default only if every viewer's is.
 	Set(viewers int, least, budget time.Duration)
 	// Close stops the sink's calls before it returns.
 	Close()

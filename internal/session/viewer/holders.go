@@ -120,9 +120,15 @@ func (h *Hub) reportDemand(t *track) {
 	}
 	budget = t.budget
 	t.mu.Unlock()
-	least := budget
+	t.demand.Set(holders, cmp.Or(t.leastBudget(), budget), budget)
+}
+
+// leastBudget returns the shortest budget that the core should serve, or 0 if there are no holds. It needs Hub.mu.
+// The holders share a source, so one with less than the default must not change it for any who can wait longer.
+func (t *track) leastBudget() time.Duration {
+	shortest, longest := media.MaxBudget, time.Duration(0)
 	for b := range t.holds {
-		least = min(least, b)
+		shortest, longest = min(shortest, b), max(longest, b)
 	}
-	t.demand.Set(holders, least, budget)
+	return min(trackBudget(shortest), longest)
 }

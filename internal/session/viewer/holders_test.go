@@ -9,15 +9,28 @@ import (
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
-func TestTheCoreIsToldOfAShortBudgetButKeepsTheDefault(t *testing.T) {
-	inRig(t, viewer.Options{}, func(r *rig) {
-		const short = 2500 * ms
-		r.connect(0, false).subscribe("video", lite.Terms{MaxLatency: short})
-		sleep(time.Second)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if want := [2]time.Duration{short, media.DefaultBudget}; r.budgets != want {
-			r.Errorf("the core was told %v, want %v", r.budgets, want)
-		}
-	})
+func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
+	const short, usual, long = 2500 * ms, media.DefaultBudget, 10 * time.Second
+	for _, c := range []struct {
+		viewers []time.Duration
+		want    [2]time.Duration
+	}{
+		{[]time.Duration{short}, [2]time.Duration{short, usual}},
+		{[]time.Duration{short, ms}, [2]time.Duration{short, usual}},
+		{[]time.Duration{short, 0}, [2]time.Duration{usual, usual}},
+		{[]time.Duration{short, long}, [2]time.Duration{usual, long}},
+		{[]time.Duration{6 * time.Second, long}, [2]time.Duration{6 * time.Second, long}},
+	} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			for _, budget := range c.viewers {
+				r.connect(0, false).subscribe("video", lite.Terms{MaxLatency: budget})
+			}
+			sleep(time.Second)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if r.budgets != c.want {
+				r.Errorf("with viewers of %v the core was told %v, want %v", c.viewers, r.budgets, c.want)
+			}
+		})
+	}
 }
