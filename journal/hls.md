@@ -91,7 +91,7 @@ groups that shows a restart. Only the first of these options was built and measu
 | The new relay works out the old one's numbers from the bookmark | Rounding can leave them one apart, and hls.js stops on a number that names another URL. A leap leaves no number in common. |
 | The new relay adopts the first player's count | Any viewer could then set everybody's numbers. |
 
-A leap changes only the two sequence tags, so segments keep their URLs and stay shared. It depends on the bookmark and, by the hour, on how far the timestamps went back, so relays that
+A leap raises the two sequence tags, and [the timestamps](bugs/ffmpeg-loses-its-sound-at-a-relay-that-missed-a-restart.md). It depends on the bookmark and, by the hour, on how far the timestamps went back, so relays that
 missed the same restart agree. A bookmark is reused for an hour, which gives a cache 24 copies of a playlist for each day that its players have watched.
 It does not make all relays agree: a player that returns to the relay that counted on sees the numbers fall.
 

@@ -1,13 +1,13 @@
 # An HLS player stops between a relay that saw a discontinuity and one that missed it
 
-**Found by** the author of the bookmarks, who listed these cases in `docs/playing.md`.
+**Found by** the author of the bookmarks, and the second case by a tester of the libraries and connectors.
 
 This is open. Each case has a test in `internal/session/hls` that is marked as expected to fail.
 
 | The player | What happens | Test |
 |---|---|---|
-| goes back from a relay that missed a restart to one that counted on | Its numbers fall by 2^40. | `TestAPlayerMovesBackToARelayThatCountedOn` |
-| is ffmpeg, and moves to a relay that missed a restart | Its timestamps go back, and it plays no more sound. | `TestTimestampsRiseForAPlayerThatMovesToARelayThatMissedARestart` |
+| goes back from a relay that missed a restart to one that counted on | Its numbers fall by the leap. | `TestAPlayerMovesBackToARelayThatCountedOn` |
+| has leapt once, and moves to a relay that missed a second restart within an hour of the first | It gets the same leap, so its numbers fall. | `TestAPlayerThatHasLeaptMovesOnAfterASecondRestartWithinTheHour` |
 | moves from a relay that renumbered after a long group, whose source skipped no number | A number names another segment. `hitless publish` always skips them. | `TestAPlayerMovesToARelayThatMissedALongGroup` |
 
 **Cause.** A player's playlist URL is fixed when it joins, so it cannot carry what happened later.
@@ -18,5 +18,5 @@ discontinuity sequence are not. A guess that is one out stops hls.js at once, wh
 **What would fix the first.** Every relay could leap at every restart, by the difference between the run's origin and the bookmark's. That needs no history. But each restart would then cut every player's playlist to one segment, which RFC 8216 forbids,
 to help those who alternate between relays. It was not built. [The other designs](../hls.md#a-relay-that-missed-the-restart) keep the count in the mesh, which forgets it.
 
-**What would help the second.** Each leap could also add an hour to the timestamps, named in the segment's URL. ffmpeg would keep its sound, but still replay the playlist that it leaps to, as it now does with five segments of picture.
-Each such request would need its own copy of a segment, where all now share one, so players that read nothing could fill the memory. It was not built.
+**What would help the second.** A leap grows with each hour by which the timestamps went back, and could grow with each minute. But each relay measures that for itself, and two that round it differently stop a player that alternates between them.
+That would be 60 times as common, and an encoder's drift of 17 s a day would add to it. It was not built.

@@ -67,13 +67,13 @@ async function playOn({ page, decoded }: Players, source: "a" | "b", seconds: nu
   assert.equal(await inPage(page, () => document.querySelector("video")?.error), null);
 }
 
-async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<Feed, "offset">) {
+async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<Feed, "offset">, offset = 1000) {
   const relay = await startRelay(t, "relay", []);
   const began = performance.now();
-  const main = publish(t, relay, "a", { ...feed, offset: 1000 });
-  if (standby) publish(t, relay, "b", { ...standby, offset: 1000 });
+  const main = publish(t, relay, "a", { ...feed, offset });
+  if (standby) publish(t, relay, "b", { ...standby, offset });
   await untilRoutes(relay, channel, standby ? 2 : 1);
-  return { relay, main, players: await startPlayers(t, relay), clock: () => 1000 + Math.round((performance.now() - began) / 1000) };
+  return { relay, main, players: await startPlayers(t, relay), clock: () => offset + Math.round((performance.now() - began) / 1000) };
 }
 
 /** The publisher's run that a new player's bookmark names. */
@@ -104,7 +104,8 @@ void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, 
   const changes = { "counts from 0": () => ({ offset: 0 }), "has another sample rate": (now: number) => ({ offset: now, rate: 44_100 }) };
   for (const [name, feed] of Object.entries(changes)) {
     void test(`in hls.js, on a relay that never saw the source before one that ${name}`, async (t) => {
-      const { relay, main, players, clock } = await onAir(t, {});
+      // After a day on air, since the leap grows with that.
+      const { relay, main, players, clock } = await onAir(t, {}, undefined, 86_400);
       const run = await runOnAir(relay);
       main.kill("SIGKILL");
       publish(t, relay, "b", feed(clock()));

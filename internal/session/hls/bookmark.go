@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -11,12 +13,20 @@ import (
 )
 
 const (
-	// A leap adds these to the media sequence and the discontinuity sequence. They exceed
-	// what another relay will have counted: Unix time in 5 ms groups is under 2^39.
-	numberLeap = 1 << 40
-	eraLeap    = 1 << 10
-	// maxLeaps keeps the media sequence within the 53 bits of a JavaScript number.
-	maxLeaps = 1 << 12
+	// A leap adds numberLeap to the media sequence, and hourLeap for each hour by which the timestamps have gone back.
+	// That exceeds what another relay will have counted, even from Unix time in 5 ms groups.
+	numberLeap = 1 << 37
+	hourLeap   = 1 << 19
+	// maxLeapSeconds is what Chromium's times can hold, with room to spare. hls.js moves on by a target duration for each number.
+	maxLeapSeconds = 1 << 43
+	maxNumberLeap  = maxLeapSeconds / 16 // for the longest groups
+	// olderLeap is what older relays add, once and for each hour.
+	olderLeap = 1 << 40
+	// eraLeap is added to the discontinuity sequence in the same way, up to maxEraLeaps times.
+	eraLeap     = 1 << 10
+	maxEraLeaps = 1 << 12
+	// maxHours is the most that a leap adds to the timestamps. It is over a century, so it covers a restart from Unix time to 0.
+	maxHours = 1 << 20
 
 	// bookmarkLifetime is how long new players get the same bookmark, so that a cache shares their playlists.
 	bookmarkLifetime = time.Hour
@@ -37,11 +47,13 @@ type bookmark struct {
 	formats uint32    // a checksum of the catalog's
 	run     uint32    // the publisher's, or 0 if it states none
 	source  uint32    // a checksum of its name, or 0 if the relay did not say
+	lead    int       // the player's timestamps are under so many hours ahead of the source's, or 0 if the relay did not say
+	tracks  string    // for each, a checksum of its name and one of its format
 }
 
 // Older relays write only the first five fields, and ignore the rest.
 const (
-	bookmarkLayout = "%d_%d_%d_%d_%x_%x_%x"
+	bookmarkLayout = "%d_%d_%d_%d_%x_%x_%x_%d_%x"
 	oldestFields   = 5
 )
 
@@ -49,16 +61,17 @@ const (
 func (b bookmark) timestamp() time.Duration { return b.at.Sub(b.origin) }
 
 func (b bookmark) String() string {
-	return fmt.Sprintf(bookmarkLayout, b.at.UnixMilli(), b.era, b.shift, b.origin.UnixMilli(), b.formats, b.run, b.source)
+	return fmt.Sprintf(bookmarkLayout, b.at.UnixMilli(), b.era, b.shift, b.origin.UnixMilli(), b.formats, b.run, b.source, b.lead, b.tracks)
 }
 
 // parseBookmark returns nil for anything else.
 func parseBookmark(text string) *bookmark {
 	var b bookmark
 	var at, origin int64
-	if n, _ := fmt.Sscanf(text, bookmarkLayout, &at, &b.era, &b.shift, &origin, &b.formats, &b.run, &b.source); n < oldestFields {
+	if n, _ := fmt.Sscanf(text, bookmarkLayout, &at, &b.era, &b.shift, &origin, &b.formats, &b.run, &b.source, &b.lead, &b.tracks); n < oldestFields {
 		return nil
 	}
+	b.tracks = b.tracks[:min(len(b.tracks), 4*media.MaxTracks)]
 	b.at, b.origin = time.UnixMilli(at), time.UnixMilli(origin)
 	return &b
 }
@@ -67,8 +80,32 @@ func parseBookmark(text string) *bookmark {
 func (c *channel) bookmarkAt(s *segment) bookmark {
 	at := bookmarkTime(s)
 	e := c.eraAt(at)
-	formats := slices.Compact(slices.Sorted(maps.Values(c.catalog.Formats())))
-	return bookmark{at, e.number, e.shift, s.born.Add(-s.start), crc32.ChecksumIEEE(fmt.Append(nil, formats)), s.run.ID, crc32.ChecksumIEEE([]byte(s.source))}
+	formats, tracks := c.catalog.Formats(), []byte(nil)
+	for _, name := range slices.Sorted(maps.Keys(formats)) {
+		tracks = binary.BigEndian.AppendUint32(tracks, checksum(name)<<16|checksum(formats[name])>>16)
+	}
+	return bookmark{
+		at: at, era: e.number, shift: e.shift, origin: s.born.Add(-s.start), run: s.run.ID, source: checksum(s.source),
+		formats: checksum(fmt.Sprint(slices.Compact(slices.Sorted(maps.Values(formats))))), tracks: string(tracks),
+		lead: 1 + int((max(0, e.offset)+time.Hour-1)/time.Hour),
+	}
+}
+
+func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
+
+// reformatted reports whether a track has another format in the two bookmarks. One that only came or went is no discontinuity.
+func (b bookmark) reformatted(other bookmark) bool {
+	if b.formats == other.formats || b.tracks == "" {
+		return b.formats != other.formats
+	}
+	for mine := range slices.Chunk([]byte(b.tracks), 4) {
+		for theirs := range slices.Chunk([]byte(other.tracks), 4) {
+			if bytes.HasPrefix(mine, theirs[:2]) && !bytes.Equal(mine, theirs) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func bookmarkTime(s *segment) time.Time { return time.UnixMilli(s.middle().UnixMilli()) }
@@ -104,7 +141,7 @@ func (c *channel) shares(b *bookmark) bool {
 	if away := c.first.at.Sub(b.at); away > 0 {
 		drift := time.Duration(float64(away) * clockError)
 		inStep := c.first.origin.Sub(b.origin).Abs() < maxSlip+drift
-		return b.era == 0 && b.formats == c.first.formats && (inStep || b.partners(c.first))
+		return b.era == 0 && !b.reformatted(c.first) && (inStep || b.partners(c.first))
 	}
 	return forgotten || b.era == e.number && b.shift == e.shift
 }
@@ -114,12 +151,26 @@ func (b bookmark) partners(other bookmark) bool {
 	return b.source != 0 && b.source != other.source && min(b.timestamp(), other.timestamp()) > leastUnixTime
 }
 
-// leaps returns how often to leap, so that a player with b finds only numbers beyond those that it has had.
-// Each hour by which the timestamps have gone back adds one, for a player that has leapt before.
+// leap is what a playlist is raised by, for a player whose count this relay does not share. The zero leap changes nothing.
+type leap struct {
+	numbers media.Seq
+	eras    int
+	hours   int // of timestamps, since ffmpeg starves a track whose times are ahead of another's
+}
+
+// leapFor returns the leap with which a player with b finds only numbers and timestamps beyond those that it has had.
+// It grows with each hour by which the timestamps have gone back, for a player that has leapt before.
 // That is coarse enough for all relays that missed the same restart to agree.
-func (c *channel) leaps(b *bookmark) int {
+func (c *channel) leapFor(b *bookmark, target time.Duration) leap {
 	if c.shares(b) {
-		return 0
+		return leap{}
 	}
-	return min(1+max(0, int(c.first.origin.Sub(b.origin)/time.Hour)), maxLeaps)
+	back := min(max(0, int(c.first.origin.Sub(b.origin)/time.Hour)), maxHours)
+	eras := min(1+back, maxEraLeaps) * eraLeap
+	// A player that may have leapt at an older relay, and played on, must find the same numbers and URLs.
+	if older := media.Seq(1+back) * olderLeap; b.lead <= 0 && older <= maxLeapSeconds/media.Seq(target/time.Second) {
+		return leap{older, eras, 0}
+	}
+	lead := min(max(1, b.lead), maxHours)
+	return leap{min(numberLeap+media.Seq(back)*hourLeap, maxNumberLeap), eras, min(lead+back, maxHours)}
 }

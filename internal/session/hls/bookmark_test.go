@@ -84,7 +84,7 @@ func TestAPlayerLeapsFurtherAfterASecondRestart(t *testing.T) {
 		list := r.join(t)
 		equal(t, r.successor(0).position(list), [2]int{numberLeap, eraLeap})
 		time.Sleep(time.Hour)
-		equal(t, r.successor(0).position(list), [2]int{2 * numberLeap, 2 * eraLeap})
+		equal(t, r.successor(0).position(list), [2]int{numberLeap + hourLeap, 2 * eraLeap})
 	})
 }
 

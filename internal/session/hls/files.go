@@ -152,9 +152,9 @@ func (t *track) listFile(ctx context.Context, from *bookmark, l links) (f file, 
 			err = t.why()
 			return
 		}
-		leaps := t.channel.leaps(from)
-		playlist := mediaPlaylist(&t.window, t.name, t.channel.ended(), leaps, l)
-		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: t.target / 2, private: leaps > 0}
+		by := t.channel.leapFor(from, t.target)
+		playlist := mediaPlaylist(&t.window, t.name, t.channel.ended(), by, l)
+		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: t.target / 2, private: by.numbers > 0}
 	})
 	return f, err
 }
@@ -214,6 +214,7 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	})
 	if found != nil {
 		f.etag = found.etag() // hashed outside the lock
+		f.later = uint64(n.hours) * 3600 * uint64(found.header.mp4.Timescale)
 	}
 	return f, err
 }

@@ -12,12 +12,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -55,10 +57,26 @@ func New(edge Edge, authorize Authorize, admit func() bool) *Handler {
 type file struct {
 	contentType string
 	parts       [][]byte
+	later       uint64 // ticks to add to a segment's timestamps
 	etag        string
 	lifetime    time.Duration // in caches
 	private     bool          // it depends on the query, which a cache may ignore
 	substitute  bool          // it is not what its URL names, so no cache may keep it
+}
+
+// pieces yields the bytes. It makes no copy of a segment, which a player that reads nothing would hold.
+func (f file) pieces(yield func([]byte) bool) {
+	if f.later == 0 {
+		slices.Values(f.parts)(yield)
+		return
+	}
+	for _, part := range f.parts {
+		for piece := range fmp4.Later(part, f.later) {
+			if !yield(piece) {
+				return
+			}
+		}
+	}
 }
 
 // refusal is an error with an HTTP status. Any other is a 503.
@@ -134,7 +152,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 		}
 	}
 	size := 0
-	for _, p := range f.parts {
+	for p := range f.pieces {
 		size += len(p)
 	}
 	w.Header().Set("Content-Type", f.contentType)
@@ -145,7 +163,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	out := bufio.NewWriterSize(w, min(size, 64<<10))
-	for _, p := range f.parts {
+	for p := range f.pieces {
 		_, _ = out.Write(p)
 	}
 	_ = out.Flush()

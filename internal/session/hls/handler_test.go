@@ -271,10 +271,10 @@ func FuzzNames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, track string, seq uint32) {
 		parseName(Prefix + track)
 		label := (&segment{number: media.Seq(seq), shift: media.Seq(seq % 3)}).label()
-		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, label))
+		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, label, int(seq%2)))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, "", label, media.Seq(seq), media.Seq(seq % 3)})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", label, media.Seq(seq), media.Seq(seq % 3), int(seq % 2)})
 		}
 	})
 }

@@ -16,7 +16,7 @@ const (
 	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
 	listSuffix    = ".list.m3u8"
 	initSuffix    = ".mp4" // after TRACK.init-ID, or TRACK.init for the latest
-	segmentSuffix = ".m4s" // after TRACK.NUMBER, or what segment.label adds to that
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, or what segment.label adds to that, and then any _HOURS of a leap
 )
 
 // name is what a URL asks for.
@@ -28,6 +28,7 @@ type name struct {
 	label   string // of a segment
 	number  media.Seq
 	shift   media.Seq // how far that is ahead of its group's
+	hours   int       // to add to its timestamps
 }
 
 // matches reports whether n asks for s, or for its initialization segment.
@@ -63,10 +64,16 @@ func parseName(path string) (name, bool) {
 	if ok && n.kind != listSuffix {
 		dot := strings.LastIndexByte(n.track, '.')
 		last := n.track[dot+1:]
-		first, second, _ := strings.Cut(last, "-")
 		if n.track = n.track[:max(dot, 0)]; n.kind == initSuffix {
-			n.header, ok = second, first == "init"
+			var first string
+			first, n.header, _ = strings.Cut(last, "-")
+			ok = first == "init"
 		} else {
+			last, hours, leapt := strings.Cut(last, "_")
+			if n.hours, _ = strconv.Atoi(hours); leapt && (n.hours < 1 || n.hours > maxHours) {
+				return name{}, false
+			}
+			first, second, _ := strings.Cut(last, "-")
 			number, err := strconv.ParseUint(first, 10, 63)
 			n.number, n.label, ok = media.Seq(number), last, err == nil
 			second, _, _ = strings.Cut(second, "-")
@@ -107,4 +114,9 @@ func (l links) list(track string) string {
 
 func (l links) init(track, id string) string { return l.to(track, ".init-"+id+initSuffix) }
 
-func (l links) segment(track, label string) string { return l.to(track, "."+label+segmentSuffix) }
+func (l links) segment(track, label string, hours int) string {
+	if hours > 0 {
+		label += "_" + strconv.Itoa(hours)
+	}
+	return l.to(track, "."+label+segmentSuffix)
+}

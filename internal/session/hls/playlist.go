@@ -10,18 +10,17 @@ import (
 	"golang.org/x/text/language"
 
 	"github.com/hitless/hitless/internal/format/catalog"
-	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Version 6 is the first with EXT-X-MAP in a media playlist. EXT-X-GAP needs no more.
 const preamble = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 
-// mediaPlaylist lists a window that is not empty. Each leap raises its numbers.
-func mediaPlaylist(w *window, track string, ended bool, leaps int, l links) []byte {
+// mediaPlaylist lists a window that is not empty. A leap raises its numbers and timestamps.
+func mediaPlaylist(w *window, track string, ended bool, by leap, l links) []byte {
 	listed := w.listed()
 	era, header := listed[0].era.number, ""
 	b := fmt.Appendf([]byte(preamble), "#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		w.target/time.Second, listed[0].number+media.Seq(leaps)*numberLeap, era+leaps*eraLeap)
+		w.target/time.Second, listed[0].number+by.numbers, era+by.eras)
 	for _, s := range listed {
 		for ; era < s.era.number; era++ {
 			b = append(b, "#EXT-X-DISCONTINUITY\n"...)
@@ -34,7 +33,7 @@ func mediaPlaylist(w *window, track string, ended bool, leaps int, l links) []by
 		if s.gap() {
 			b = append(b, "#EXT-X-GAP\n"...)
 		}
-		b = fmt.Appendf(b, "#EXTINF:%.5f,\n%s\n", s.duration.Seconds(), l.segment(track, s.label()))
+		b = fmt.Appendf(b, "#EXTINF:%.5f,\n%s\n", s.duration.Seconds(), l.segment(track, s.label(), by.hours))
 	}
 	if ended {
 		b = append(b, "#EXT-X-ENDLIST\n"...)

@@ -37,7 +37,7 @@ func (c *channel) sharesRun(b *bookmark) (shares, known bool) {
 		}
 		known = true
 		inTime := seen.era == c.eras[len(c.eras)-1] || b.timestamp() < seen.until+maxSlip
-		missedChange := b.formats != c.first.formats && b.era == 0 && b.timestamp() < c.first.timestamp()
+		missedChange := b.reformatted(c.first) && b.era == 0 && b.timestamp() < c.first.timestamp()
 		shares = shares || b.era == seen.era.number && b.shift == seen.era.shift && inTime && !missedChange
 	}
 	return shares, known

@@ -141,7 +141,7 @@ func TestBookmarksOfBothLayoutsWorkAtRelaysOfBoth(t *testing.T) {
 		missed := carrying("main", r.stated)
 		broadcast(0, 6, r, missed)
 		equal(t, r.position(older), [2]int{112, 1})
-		equal(t, missed.position(older), [2]int{1 + numberLeap, eraLeap})
+		equal(t, missed.position(older), [2]int{1 + olderLeap, eraLeap})
 	})
 }
 
