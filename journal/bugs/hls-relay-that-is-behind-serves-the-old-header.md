@@ -3,7 +3,7 @@
 **Found by** a tester who read the fix for [relays that refuse each other's initialization segment](hls-relays-refuse-each-others-initialization-segment.md). It was in no release.
 
 **How it showed.** A source restarted from 4:3 to 16:9, while one relay's link stood still for 3 s. Asked for the new initialization segment, that relay answered with the 4:3 one.
-A player fetches a header once, so it keeps the wrong shape, or the wrong codec. The nginx recipe would keep the answer for 20 s, for every player.
+A player fetches a header once, so it keeps the wrong shape, or the wrong codec. The nginx recipe kept such an answer for 20 s, and gave it to every player after a failover.
 
 **Cause.** A relay that still lacked a header after 1 s took it for that of the pair's other source, and answered with its own.
 
