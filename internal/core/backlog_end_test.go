@@ -51,11 +51,43 @@ func TestAStalledSourcesLastGroupWaitsForItsStandbysAnswer(t *testing.T) {
 }
 
 func TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers(t *testing.T) {
-	knownbug.Always(t, `group 1012 was delivered at the age of`)
+	for _, silent := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
+		for _, answers := range []time.Duration{29 * time.Second, 32 * time.Second, time.Hour} {
+			t.Run(fmt.Sprintf("silent for %v/standby answers at %v", silent, answers), func(t *testing.T) {
+				m := pair(t)
+				m.airVideo("in1", "main", 0, stalledUntil(28300*time.Millisecond, silent))
+				m.airVideo("in2", "backup", 100, programme{sent: heldUp(0, answers)})
+				s := m.view("video", media.DefaultBudget)
+				if m.run(16 * time.Second); len(s.groups) < 3 {
+					t.Errorf("only %d groups came", len(s.groups))
+				}
+				s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+			})
+		}
+	}
+}
+
+// wantFreshFromAStalledPair has both sources stalled when they are first heard: the main one after group 1012, and the standby at some time.
+func wantFreshFromAStalledPair(t *testing.T, stalls time.Duration) {
+	t.Helper()
+	const heard, silent = 28300 * time.Millisecond, 2 * time.Second
 	m := pair(t)
-	m.airVideo("in1", "main", 0, stalledUntil(28300*time.Millisecond, time.Second))
-	m.airVideo("in2", "backup", 100, programme{sent: heldUp(0, 29*time.Second)})
+	m.airVideo("in1", "main", 0, stalledUntil(heard, silent))
+	m.airVideo("in2", "backup", 100, programme{sent: func(made time.Duration) time.Duration {
+		return max(heard, heldUp(stalls, heard+silent)(made))
+	}})
 	s := m.view("video", media.DefaultBudget)
-	m.run(16 * time.Second)
+	if m.run(16 * time.Second); len(s.groups) < 3 {
+		t.Errorf("only %d groups came", len(s.groups))
+	}
 	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+}
+
+func TestTheLastGroupOfAPairThatHasStalledIsNotServedAsFresh(t *testing.T) {
+	wantFreshFromAStalledPair(t, 26*time.Second)
+}
+
+func TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt(t *testing.T) {
+	knownbug.Always(t, `group 1012 was delivered at the age of`)
+	wantFreshFromAStalledPair(t, 25*time.Second)
 }

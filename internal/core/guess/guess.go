@@ -137,8 +137,8 @@ func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration
 
 // noteSilence takes a frame, which may end a silence that numbers can't measure yet. alone says that no other group is open.
 func (k *Track) noteSilence(now time.Time, g *Group, alone bool) {
-	if k.opening.silent {
-		k.firstData, k.opening.silent = now, false
+	if k.opening.silent(now, k.clock.heardAt) {
+		k.firstData = now
 	}
 	silence := now.Sub(k.clock.heardAt)
 	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {

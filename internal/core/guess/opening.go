@@ -7,14 +7,24 @@ import "time"
 
 // opening follows the burst with which a subscription began.
 type opening struct {
-	ends   time.Time // zero before the first data
-	silent bool      // nothing has followed it, so whatever does is an opening burst too
+	ends time.Time // zero before the first data
+	due  time.Time // the frame that should follow, if the burst ended with a whole group
 }
 
-// AwaitLive takes the end of a group that no other source can date. Captions, and sound or pictures of a few frames, are sent when they are made and then rest.
+// silent takes a frame, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
+func (o *opening) silent(now, heard time.Time) bool {
+	return !o.due.IsZero() && heard.Before(o.ends) && !now.Before(o.due)
+}
+
+// endsOpening reports whether the burst held all of g, and nothing has followed. Captions, and sound or pictures of a few frames, are sent when they are made and then rest.
+func (k *Track) endsOpening(g *Group) bool {
+	return g.arrived.Before(k.opening.ends) && !g.counted && k.clock.heardAt.Before(k.opening.ends) && g.frames > fewFrames && g.last-g.first > minSilence
+}
+
+// AwaitLive follows End for a group that no other source can date.
 func (k *Track) AwaitLive(g *Group) {
-	if g.arrived.Before(k.opening.ends) && !g.counted && k.clock.heardAt.Before(k.opening.ends) && g.frames > fewFrames && g.last-g.first > minSilence {
-		g.liveBy = k.opening.ends.Add(g.step() + seamSlack)
+	if k.endsOpening(g) {
+		g.liveBy = k.opening.due
 	}
 }
 
@@ -27,6 +37,5 @@ func (k *Track) Ready(now time.Time, g *Group) bool {
 		return true
 	}
 	g.undatable = !now.Before(g.liveBy)
-	k.opening.silent = g.undatable
 	return g.undatable
 }

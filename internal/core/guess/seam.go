@@ -14,6 +14,9 @@ const (
 // End takes the end of a group, and the first frames of the next if it has any. The group is not Ready
 // while the next one's first timestamp is awaited.
 func (k *Track) End(now time.Time, g, next *Group) {
+	if k.endsOpening(g) {
+		k.opening.due = k.opening.ends.Add(g.step() + seamSlack)
+	}
 	if k.Opening(now) || g.frames < 2 || g.frames != k.cadence.frames-1 || !k.cadence.steady || !k.cadence.exact() {
 		return
 	}

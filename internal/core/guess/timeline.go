@@ -59,7 +59,7 @@ func (t *timeline) place(now time.Time, sent time.Duration, g *Group, c *clock, 
 		if g.seq == c.seq {
 			t.shift = at - sent
 		}
-	case t.blind && settled && g.seq >= c.seq, restarts, c.jumpsTo(now, at, g, settles):
+	case t.blind && settled && g.seq >= c.seq, restarts, c.jumpsTo(now, at, g, k, settles):
 		at = c.onTime(now)
 		// The group before may be part of a backlog that is still being read, and needs room for the rest.
 		if end := c.first + k.period; restarts && !t.blind && k.steady && k.turns.last.seq != c.seq && end-at > lateAt {
@@ -94,14 +94,17 @@ func (c *clock) misplaced(g *Group, first time.Duration) bool {
 }
 
 // jumpsTo reports whether a frame of g has come further before its time than a backlog explains.
-func (c *clock) jumpsTo(now time.Time, at time.Duration, g *Group, settles time.Time) bool {
+func (c *clock) jumpsTo(now time.Time, at time.Duration, g *Group, k *cadence, settles time.Time) bool {
 	ahead := at - max(c.highest, c.onTime(now))
 	if g.frames == 0 {
 		return ahead > maxFrameStep && now.After(settles) && g.seq == c.seq+1
 	}
 	// Until a frame has come at the live edge, what follows a still picture may well be ahead.
 	atEdge := c.heardAt.After(settles) && c.gained < edgeSlack
-	return ahead > maxFrameStep || ahead > minSilence && atEdge
+	// Nor is a step a jump if the last group's few frames were as far apart.
+	last := k.turns.last
+	usual := last != nil && last.frames <= fewFrames && at-g.last <= last.longest[0]+edgeSlack
+	return ahead > maxFrameStep || ahead > minSilence && atEdge && !usual
 }
 
 // breaksAt reports whether g's timestamps wrap, or leap past its end in less time than that takes. Lateness hides neither.

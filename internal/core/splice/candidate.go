@@ -299,7 +299,8 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == detour {
 			keep = detourFor
 		}
-		if c.usable() && (c == s.active && c.healthy() || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
+		answering := c.pending() && now.Sub(c.trying) < retiredFor // its link is back, and routing may be slower than it
+		if c.usable() && (c == s.active && (c.healthy() || answering) || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
 			c.needed = now
 		}
 		if c.role == planned || now.Sub(c.needed) < keep {

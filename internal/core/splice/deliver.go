@@ -111,6 +111,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 			// An earlier life left it unfinished, or counted differently.
 		case !s.output.started && s.outlastedElsewhere(c, g):
 			// It is short, and a joiner can start on the other copy or after it.
+		case !s.output.started && s.unproven(now, c, g):
 		case g.Life != c.clock.life && g.Seq > c.clock.seq:
 			// That count stays disowned once the latest life has died too.
 		case s.fresh(now, s.bornOf(c, g)):

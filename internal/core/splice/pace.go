@@ -39,7 +39,10 @@ func (j *jitter) heard(now time.Time, gap time.Duration) {
 
 // paced reports whether the source's frames are known to come at regular times. One group
 // whose timestamps fill it shows that, before the groups are known to be regular.
-func (c *candidate) paced() bool { return (c.report.Steady || c.splicer.stamped()) && c.report.Gap > 0 }
+// So does another source that keeps time.
+func (c *candidate) paced() bool {
+	return (c.report.Steady || c.splicer.edge.steady || c.splicer.stamped()) && c.report.Gap > 0
+}
 
 // tolerated is the longest silence that is not yet evidence of anything.
 func (c *candidate) tolerated() time.Duration {
