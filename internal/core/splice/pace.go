@@ -97,12 +97,12 @@ func (s *Splicer) dueBy(c *candidate, born time.Time) time.Time {
 	return born.Add(s.edge.period + c.transit)
 }
 
-// lastFrame returns when c's source should send the next group's last frame, or zero.
+// lastFrame returns when c's source should send the next group's last frame, or zero. That goes by its birth before it was moved back.
 func (s *Splicer) lastFrame(c *candidate) time.Time {
 	if c.clock == nil {
 		return time.Time{}
 	}
-	return s.edge.project(c.clock.mark, s.output.next+1).Add(-s.frameTime())
+	return s.edge.project(c.clock.mark, s.output.next+1).Add(c.clock.shift - s.frameTime())
 }
 
 // reached returns when the latest frame of a carrying route should have come.
