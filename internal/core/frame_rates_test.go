@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -111,4 +112,83 @@ func TestASlateThatSendsEachFrameAtOnceDoesNotAgeMain(t *testing.T) {
 			viewer.wantUnbroken(t, 0)
 		})
 	}
+}
+
+// changingRate returns a programme like paced's, whose frames are one gap apart until some time, and then another.
+func changingRate(before time.Duration, when time.Duration, after time.Duration) programme {
+	const period = 2 * time.Second
+	gap := func(at time.Duration) time.Duration {
+		return map[bool]time.Duration{true: before, false: after}[at < when]
+	}
+	stamp := func(at time.Duration) time.Duration {
+		frame := int(at % period / fullRate)
+		return at.Truncate(period) + time.Duration(frame)*gap(at)
+	}
+	return programme{
+		declared: byLibrary, stamp: stamp,
+		frames: func(n int) int { return int(period / gap(time.Duration(n)*period)) },
+		sent:   func(at time.Duration) time.Duration { return stamp(at) + gap(at) },
+	}
+}
+
+func TestAStillScreenThatMovesAgainKeepsItsDates(t *testing.T) {
+	for name, sent := range map[string]func(programme) func(time.Duration) time.Duration{
+		"frames are sent as they end":   func(p programme) func(time.Duration) time.Duration { return p.sent },
+		"frames are sent as they begin": func(p programme) func(time.Duration) time.Duration { return p.stamp },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			p := changingRate(2*time.Second, 40*time.Second, fullRate)
+			p.sent = sent(p)
+			m.airVideo("in1", "main", 0, p)
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(50 * time.Second)
+			viewer.wantUnbroken(t, 0)
+			viewer.wantDated(t, 43*time.Second, 0)
+		})
+	}
+}
+
+func TestALateSourceThatRaisesItsFrameRateIsStillLate(t *testing.T) {
+	m := pair(t)
+	p := changingRate(2*time.Second, 44*time.Second, fullRate)
+	onTime := p.sent
+	p.sent = func(at time.Duration) time.Duration { return stepAt(39*time.Second, 2800*time.Millisecond)(onTime(at)) }
+	m.airVideo("in1", "main", 0, p)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(35 * time.Second) // it has yet to be late for good
+	viewer.wantDated(t, 0, 0)
+	m.run(8 * time.Second)
+	if last := viewer.times[len(viewer.times)-1]; last < m.clock()-3*time.Second {
+		t.Errorf("it has kept pace since 43 s, and at %v the last group is of %v", m.clock(), last)
+	}
+}
+
+func TestAScreenThatHasJustGoneStillKeepsItsDatesAtANewIngress(t *testing.T) {
+	knownbug.Always(t, `misdated by -1\.9`)
+	m := pair(t)
+	e := m.airVideo("in1", "main", 0, changingRate(fullRate, 40*time.Second, 2*time.Second))
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(22*time.Second + 100*time.Millisecond)
+	e.Leave(m.now, false)
+	var err error
+	if e.Source, err = m.at("in2").Sources.Attach(m.now, "news", "main", 0, e); err != nil {
+		t.Fatal(err)
+	}
+	e.Declare("video", byLibrary)
+	m.run(30 * time.Second)
+	viewer.wantUnbroken(t, 0)
+	viewer.wantDated(t, 0, 0)
+}
+
+func TestTheFirstGroupsOfAnUndeclaredSlowSourceAreDatedByItsLead(t *testing.T) {
+	knownbug.Always(t, `misdated by 400ms`)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, paced(media.Declaration{}, time.Second, 0))
+	m.airVideo("in2", "backup", 100, paced(media.Declaration{}, 200*time.Millisecond, 400*time.Millisecond))
+	m.watch("in1", "news", "video")
+	m.run(7 * time.Second)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(10 * time.Second)
+	viewer.wantDated(t, 0, 0)
 }

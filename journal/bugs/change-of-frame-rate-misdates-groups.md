@@ -16,9 +16,8 @@ One that ends them at once would seem to lead by a frame. Its births stay as the
 
 **Tried.** Moving back all that exceeds 40 ms is more exact, but changes the timing of ordinary channels: `barely-too-late-for-a-failback` failed.
 
-**Test.** The four in `internal/core/frame_rates_test.go`.
+**Test.** Those in `internal/core/frame_rates_test.go`.
 
 **Cost.** Up to 10 bytes in each report, in protocol version 4. Below 10 frames a second, ages can be up to 100 ms too high.
 
-**Limits.** An ingress knows only the groups that it has seen. If a publisher comes to a new one within 20 s of going still, it still dates its groups by the old rate, and the ingress takes them to be a frame late until those 20 s are over.
-It can't tell them from those of a slow source that is late by a frame, and freshness wins. Relays of version 3 carry no cover, so edges behind them behave as before.
+**Still open** [at a new ingress](still-screen-is-misdated-at-a-new-ingress.md), and [behind relays of version 3](frame-rates-are-misdated-behind-older-relays.md).

@@ -11,4 +11,4 @@ It waits for at most 1 s, and only while groups come within 500 ms of each other
 
 **Test.** `TestATracksFirstViewerStartsAtTheEndOfItsBacklog` in `internal/session/viewer`, and `TestOnlyTheGroupsOfABacklogAreOvertaken` in `internal/core`.
 
-**Cost.** An edge's first viewer waits for the backlog to cross the mesh. If that takes over 1 s, it starts on the newest group that has come by then.
+**Cost.** An edge's first viewer waits for the backlog to cross the mesh. If that takes over 1 s, it [starts on the newest group that has come by then](first-viewer-starts-behind-on-a-slow-backlog.md).

@@ -3,6 +3,7 @@ package ingress
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -15,21 +16,39 @@ type cover struct {
 	seq   media.Seq
 	start time.Time
 	frame time.Duration // the most by which its birth can have followed its start
+
+	late      time.Duration // how long after its time it ended,
+	lateSince time.Time     // and since when groups have been about as late
 }
 
 // startSlack is how far a birth may wander ahead of its group's start before the earlier groups say nothing of that.
 const startSlack = 100 * time.Millisecond
+
+// lateSlack is more than the ends of groups wander by while their source keeps pace.
+const lateSlack = 300 * time.Millisecond
 
 // of returns a group's cover, in whole µs, or 0 if that is not known.
 func (c *cover) of(seq media.Seq, born time.Time, period time.Duration) time.Duration {
 	if c.start.IsZero() {
 		return 0
 	}
-	since := born.Sub(c.start) - time.Duration(min(max(int64(seq-c.seq), -1<<20), 1<<20))*period
+	since := born.Sub(c.startOf(seq, period))
 	if since < -startSlack || since > c.frame {
 		since = c.frame
 	}
 	return max(since.Truncate(time.Microsecond), time.Microsecond)
+}
+
+// startOf returns when a group's time begins, going by the latest.
+func (c *cover) startOf(seq media.Seq, period time.Duration) time.Time {
+	return c.start.Add(time.Duration(min(max(int64(seq-c.seq), -1<<20), 1<<20)) * period)
+}
+
+// staysLate reports whether a group is as late as those before it, and the source has not yet been called live again.
+func (c *cover) staysLate(g *group, born time.Time, period time.Duration) bool {
+	start := c.startOf(g.seq, period)
+	return c.late > lateSlack && (g.endedAt.Sub(start)-period-c.late).Abs() < lateSlack &&
+		g.endedAt.Sub(c.lateSince) < timetable.LateForGood && born.Sub(start) < c.frame+startSlack
 }
 
 // learn takes a whole group. unstamped says that timestamps are only times of arrival.
@@ -42,10 +61,17 @@ func (c *cover) learn(g *group, born time.Time, period time.Duration, unstamped 
 		frame = min(frame, period-g.reach)
 	}
 	// A source that ends a group long after its last frame sends each one as its time begins.
-	c.frame = max(frame-g.endedAt.Sub(g.grew), 0)
+	frame = max(frame-g.endedAt.Sub(g.grew), 0)
+	if c.staysLate(g, born, period) {
+		frame = max(frame, c.frame) // shorter frames come no sooner, so its births still follow its starts by a long one
+	}
+	c.frame = frame
 	took := c.frame
 	if !c.start.IsZero() { // a group can't end before its time is over
 		took = min(max(c.of(g.seq, born, period), born.Add(period).Sub(g.endedAt)), c.frame)
 	}
 	c.seq, c.start = g.seq, born.Add(-took)
+	if late := g.endedAt.Sub(c.start) - period; (late - c.late).Abs() >= lateSlack {
+		c.late, c.lateSince = late, g.endedAt
+	}
 }

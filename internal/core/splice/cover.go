@@ -21,6 +21,9 @@ func (s *Splicer) rebased(c *candidate) wire.Report {
 	if r.Life == 0 || s.isState {
 		return r
 	}
+	if r.Cover == 0 && r.Steady {
+		r.Cover = s.coverByAnotherPath(c, &r)
+	}
 	c.shift = shiftOf(&r)
 	for _, other := range s.candidates {
 		switch its := other.hold.Report(); {
@@ -38,6 +41,17 @@ func (s *Splicer) rebased(c *candidate) wire.Report {
 	}
 	r.Born = r.Born.Add(-c.shift)
 	return r
+}
+
+// coverByAnotherPath returns the cover for a report that came without one, or 0. All paths to a source set the same clock.
+func (s *Splicer) coverByAnotherPath(c *candidate, r *wire.Report) time.Duration {
+	for _, other := range s.candidates {
+		if its := other.hold.Report(); other.source == c.source && its.Life == r.Life && its.Cover > 0 && its.Head+1 >= r.Head {
+			start := its.Born.Add(periods(its.Head, r.Head, r.Period) - its.Cover)
+			return max(r.Born.Sub(start), time.Microsecond)
+		}
+	}
+	return 0
 }
 
 // birth returns a copy's birth, moved back as c's reports are.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -77,34 +78,38 @@ func TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst(t *testing.T) {
 	}
 }
 
-func TestATracksFirstViewerStartsAtTheEndOfItsBacklog(t *testing.T) {
+// wantStartInBacklog gives a new track some of a backlog of 10 groups, so far apart, and fails unless its viewer starts on one of them.
+func wantStartInBacklog(t *testing.T, came, want media.Seq, apart time.Duration) {
+	t.Helper()
 	const period = 250 * ms
-	for name, c := range map[string]struct {
-		came, want media.Seq // of 10 groups
-		apart      time.Duration
-	}{
-		"it all comes":      {came: 10, want: 10, apart: 10 * ms},
-		"it stops":          {came: 6, want: 6, apart: 10 * ms},
-		"it takes too long": {came: 10, want: 6, apart: 180 * ms},
-	} {
-		for _, streaming := range []bool{false, true} {
-			inRig(t, viewer.Options{}, func(r *rig) {
-				sink, client := r.sinkWith("video", period), r.connect(0, streaming)
-				client.subscribe("video", lite.Terms{})
-				start := time.Now().Add(-10 * period)
-				for seq := media.Seq(1); seq <= c.came; seq++ {
-					born := start.Add(time.Duration(seq-1) * period)
-					sink.Open(seq, born)
-					sink.Append(frame)
-					sleep(ms)
-					sink.Deliver(&media.Group{Seq: seq, Born: born, Frames: []media.Frame{frame}, Size: len(frame), Overtaken: seq < 10})
-					sleep(c.apart)
-				}
-				sleep(time.Second)
-				if got := client.finished(0); len(got) == 0 || got[0] != c.want {
-					r.Errorf("%s, streaming %v: it got %v, want %d first", name, streaming, got, c.want)
-				}
-			})
-		}
+	for _, streaming := range []bool{false, true} {
+		inRig(t, viewer.Options{}, func(r *rig) {
+			sink, client := r.sinkWith("video", period), r.connect(0, streaming)
+			client.subscribe("video", lite.Terms{})
+			start := time.Now().Add(-10 * period)
+			for seq := media.Seq(1); seq <= came; seq++ {
+				born := start.Add(time.Duration(seq-1) * period)
+				sink.Open(seq, born)
+				sink.Append(frame)
+				sleep(ms)
+				sink.Deliver(&media.Group{Seq: seq, Born: born, Frames: []media.Frame{frame}, Size: len(frame), Overtaken: seq < 10})
+				sleep(apart)
+			}
+			sleep(time.Second)
+			if got := client.finished(0); len(got) == 0 || got[0] != want {
+				r.Errorf("streaming %v: it got %v, want %d first", streaming, got, want)
+			}
+		})
 	}
+}
+
+func TestATracksFirstViewerStartsAtTheEndOfItsBacklog(t *testing.T) {
+	t.Run("it all comes", func(t *testing.T) { wantStartInBacklog(t, 10, 10, 10*ms) })
+	t.Run("it stops", func(t *testing.T) { wantStartInBacklog(t, 6, 6, 10*ms) })
+	t.Run("it takes too long", func(t *testing.T) { wantStartInBacklog(t, 10, 6, 180*ms) })
+}
+
+func TestATracksFirstViewerStartsAtTheEndOfASlowBacklog(t *testing.T) {
+	knownbug.Always(t, `it got \[8 9 10\], want 10 first`)
+	wantStartInBacklog(t, 10, 10, 130*ms)
 }
