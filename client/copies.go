@@ -138,6 +138,21 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 	}
 }
 
+// hasItsGroups reports whether the relay has passed on every group that was begun before leaveBy was set.
+func (u *uplink) hasItsGroups() bool {
+	u.mu.Lock()
+	passed := u.received.Add(-passedOn)
+	u.mu.Unlock()
+	u.p.mu.Lock()
+	defer u.p.mu.Unlock()
+	for _, t := range u.p.tracks {
+		if !t.cfg.State && !t.beganBetween(u.leaveBy.Add(-longestGroup), passed) {
+			return false
+		}
+	}
+	return true
+}
+
 // forgoSide gives up u's side or the current one: the newer if it has another source, or else one
 // that has no viewers while the other has, or else the smaller.
 func (k *keeper) forgoSide(u *uplink, now time.Time) {
@@ -171,13 +186,13 @@ func (k *keeper) leaveSide(u *uplink, turn bool, now time.Time) {
 }
 
 // delivered returns a time by which every finished group has gone into the mesh, as far as is known.
-// A relay that is cut off has been so for a while before it says it.
-func (k *keeper) delivered() (at time.Time) {
+// What went to a relay that is cut off doesn't count acrossCut. It has been so for a while before it says it.
+func (k *keeper) delivered(acrossCut bool) (at time.Time) {
 	for _, u := range slices.Concat(k.uplinks, k.past) {
 		u.mu.Lock()
 		received, isolated := u.received, u.isolated
 		u.mu.Unlock()
-		if isolated && time.Since(received) < keepFor && !u.confirmed.IsZero() {
+		if acrossCut && isolated && time.Since(received) < keepFor && !u.confirmed.IsZero() {
 			return time.Time{}
 		}
 		if !u.confirmed.IsZero() && !u.resting && received.Sub(u.confirmed) > keepFor { // before that it may have had a backlog

@@ -167,3 +167,21 @@ func TestAPublisherThatHasUsedASecondRelayIsStillReplaced(t *testing.T) {
 		}
 	})
 }
+
+// On a full line, each group goes to only one of the two relays.
+func TestAPublisherOnANarrowUplinkLeavesADrainingRelayOnceThatHasItsGroups(t *testing.T) {
+	for at := 10 * time.Second; at < 12*time.Second; at += 470 * time.Millisecond {
+		inWorld(t, 2, func(w *world) {
+			w.publishOverLine(1500)
+			w.until(at)
+			took := make(chan time.Duration, 1)
+			go func() {
+				w.relays[0].server.Drain(w.ctx)
+				took <- time.Since(w.start) - at
+			}()
+			if late, took := w.lateGroups(4, 14, w.relays...), <-took; len(late) > 0 || took > 7500*time.Millisecond {
+				t.Errorf("at %v: the drain took %v, and groups %v were late or lost", at, took, late)
+			}
+		})
+	}
+}

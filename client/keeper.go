@@ -41,6 +41,7 @@ type keeper struct {
 	connected bool      // one has been up
 	nextDial  time.Time
 	troubled  time.Time // when the current uplink last changed its state or its side
+	cutAt     time.Time // when a relay last told of a cut that was news
 	closed    time.Time // when Close was called
 	rejecters []string
 	needless  map[string]string // the side of a partition that each relay was on when it was found so
@@ -108,6 +109,12 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	if u == k.current {
 		k.troubled = now
 	}
+	if e.state == uplinkCutOff && (e.side != u.side || u.state == uplinkUp) {
+		k.cutAt = now
+	}
+	if e.state == uplinkDraining {
+		k.needless[u.relay] = u.side // its exit will change that name
+	}
 	if e.side != u.side {
 		u.forgone, u.seeks = nil, false
 	}
@@ -118,6 +125,8 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	u.state, u.since = e.state, now
 	if u.works() {
 		k.connected, k.rejecters = true, nil
+	} else if wasCutOff && u == k.current {
+		k.nextDial = now // the move doesn't wait for a dial that looks for another side
 	}
 	if u.confirmed.IsZero() && u.works() {
 		if u.confirmed = now; u.moved {
@@ -139,13 +148,9 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 			}
 		}
 		k.turnTo(u, now)
-		k.nextDial = now
-		for _, other := range slices.Clone(k.uplinks) {
-			if other.state == uplinkDialling {
-				k.remove(other, now)
-			}
-		}
+		k.stopDials(func(*uplink) bool { return true }, now)
 	case uplinkCutOff:
+		k.stopDials(func(other *uplink) bool { return !other.yields() }, now) // they would send a copy to this side too
 		log.Warn("the relay is cut off from part of the mesh; looking for one on another side")
 	case uplinkNeedless:
 		k.needless[u.relay], k.nextDial = e.side, now
@@ -159,6 +164,16 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	case uplinkFinished:
 		k.p.flushed = true
 		k.remove(u, now)
+	}
+}
+
+// stopDials gives up some of the dials under way, and lets the next begin at once.
+func (k *keeper) stopDials(which func(*uplink) bool, now time.Time) {
+	k.nextDial = now
+	for _, u := range slices.Clone(k.uplinks) {
+		if u.state == uplinkDialling && which(u) {
+			k.remove(u, now)
+		}
 	}
 }
 
@@ -225,7 +240,9 @@ func (k *keeper) step(now time.Time) (again time.Time) {
 			limit = u.since.Add(silenceLimit)
 		case u.resting && u.works() && k.current != nil && k.current.isCutOff():
 		case u != k.current && u.state != uplinkCutOff: // that is kept for its own viewers
-			limit = later(u.since.Add(linger), u.leaveBy)
+			if limit = u.since.Add(linger); !u.leaveBy.IsZero() && !u.hasItsGroups() {
+				limit = later(limit, earlier(u.leaveBy, now.Add(probeInterval)))
+			}
 		}
 		if !limit.IsZero() && !now.Before(limit) {
 			if u.state == uplinkDraining {
@@ -257,16 +274,17 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 		return k.nextDial
 	}
 	sides := k.sides()
-	maps.DeleteFunc(k.needless, func(_, side string) bool { return !slices.Contains(sides, side) })
+	// What is known outlasts a move, which most likely ends on the same side.
+	maps.DeleteFunc(k.needless, func(_, side string) bool { return len(sides) > 0 && !slices.Contains(sides, side) })
 	// Two connections to one relay would replace each other.
 	relay, retry := k.roster.Take(k.epoch.millis(now), func(relay string) bool {
-		return k.needless[relay] != "" || slices.ContainsFunc(k.uplinks, func(u *uplink) bool { return u.relay == relay })
+		return len(sides) > 0 && k.needless[relay] != "" || slices.ContainsFunc(k.uplinks, func(u *uplink) bool { return u.relay == relay })
 	})
 	if relay == "" {
 		return k.epoch.time(retry)
 	}
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
-	u.served, u.needed, u.delivered, u.troubled = sides, make(chan struct{}), k.delivered(), k.troubled
+	u.served, u.needed, u.delivered, u.troubled = sides, make(chan struct{}), k.delivered(len(sides) > 0 || now.Sub(k.cutAt) < keepFor), k.troubled
 	u.ctx, u.close = context.WithCancel(k.p.running)
 	k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger)
 	k.workers.Go(u.run)

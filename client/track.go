@@ -198,6 +198,13 @@ func (t *Track) first(recent time.Duration) uint64 {
 	return first
 }
 
+// beganBetween reports whether a group began in that time, which ended those before it.
+func (t *Track) beganBetween(from, to time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.groups, func(g *outgoing) bool { return !g.begun.Before(from) && g.begun.Before(to) })
+}
+
 // isNew reports whether a relay that heard of the channel at announced may have wanted the track, and not been able to ask yet.
 // One that has been refused a track asks again a second later. It needs the lock.
 func (t *Track) isNew(announced time.Time) bool {

@@ -12,6 +12,4 @@ All processes shared four cores. With 300 sources nobody was harmed.
 **Test.** `TestSourcesAreToldOfADoubtfulCutAFewAtATime` in `client`. The tester's run now harms nobody.
 
 **Cost.** If the one relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100.
-A later change of the mesh, while the relay is still missing, has all sources ask again at once.
-
-**Tried.** Not asking a draining relay again, which sources that look for another side do about once a second. If it restarted beyond a cut, nothing would tell them.
+A later change of the mesh [takes new turns](moves-cost-more-while-a-relay-is-missing.md).

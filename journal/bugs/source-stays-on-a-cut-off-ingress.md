@@ -13,7 +13,7 @@ The `move` notice would not do: the library would leave the first relay's stock 
 
 **Cost.** A source sends a copy to each side while the cut lasts. Older libraries and stock publishers ignore the code.
 After a relay is killed for good, sources go on asking their other relays whenever the mesh changes, until it is dropped from the mesh file.
-With 1,000 sources that list three relays, a crash and restart of one cost 4,000 handshakes, and a drain and restart of their own 9,700, against none and 1,800 with the last release.
+With 1,000 sources that list three relays, the crash of a fourth costs 2,000 handshakes, and a drain and restart of their own while it is down 6,200, against none and 1,800 with the last release.
 [A single relay now counts too](source-misses-a-cut-that-its-relay-does-not-count.md).
 
 Counting a relay as cut off for a minute, and only with half the mesh lost, was tried first. A tester found that a longer partition took the source from viewers who had it, and that a smaller side stayed dark.

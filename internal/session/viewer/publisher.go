@@ -38,8 +38,10 @@ func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
 		return 0, ""
 	}
 	s := cmp.Or(v.hub.side.Load(), &side{name: "0-0"}) // it has only just started
-	told := s.cutOff && (!s.doubtful || v.toldOfCut.Load() || v.hub.doubts.Allow())
-	if v.toldOfCut.Store(told); told {
+	// A new name has a source ask its other relays again, so that takes a new turn.
+	last := v.toldOfCut.Swap(nil)
+	if s.cutOff && (!s.doubtful || last != nil && last.name == s.name || v.hub.doubts.Allow()) {
+		v.toldOfCut.Store(s)
 		code = lite.CodeCutOff
 	}
 	return code, s.name

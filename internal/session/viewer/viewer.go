@@ -59,7 +59,7 @@ type Viewer struct {
 	hub  *Hub
 	rank uint64
 
-	toldOfCut atomic.Bool // by a publisher's last answer
+	toldOfCut atomic.Pointer[side] // by a publisher's last answer
 
 	spoke    atomic.Int64 // when a publisher was last answered or told that it is heard, since hub.started
 	notices  atomic.Pointer[outbox]
