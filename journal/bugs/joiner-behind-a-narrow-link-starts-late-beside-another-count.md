@@ -6,7 +6,7 @@
 
 **Cause.** The joiner passes over another count while some source of the channel's keeps up. The reports of the aligned source that was only watched stayed punctual, though no group of it could cross the link.
 
-**Fix.** Once a joiner has waited 2.4 s, or a longer group and 400 ms, no route across a link with a long backlog counts as keeping up (`failsJoiner` in `splice/count.go`).
+**Fix.** Once a joiner has waited 2.15 s, or a longer group and 400 ms, no route across a link with a long backlog counts as keeping up (`failsJoiner` in `splice/count.go`).
 
 **Test.** `TestAJoinerBehindANarrowLinkStartsInTimeBesideAnotherCount` in `internal/check/sim`. Of 200 scenarios near it, 175 failed and 2 do.
 

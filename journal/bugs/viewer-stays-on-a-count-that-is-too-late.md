@@ -1,14 +1,20 @@
-# A viewer stays too long on a count that can't serve it, beside a punctual one (open)
+# A viewer stays too long on a count that can't serve it, beside a punctual one (partly open)
 
 **Found by** the developer, in scenarios near those of [two](joiner-waits-on-a-count-that-is-too-late.md) [fixes](joiner-behind-a-narrow-link-starts-late-beside-another-count.md).
 
-**How it shows.** One source has restarted its count and is punctual. The others are too late for the budget, or behind a link that can't carry them.
+**How it showed.** One source has restarted its count and is punctual. The others are too late for the budget, or behind a link that can't carry them.
 
-- A viewer who has had a group of the old count is `unavailable` for 30 s, until a late source is called live. The last release does the same.
-- A joiner starts on the new count up to 0.2 s after P2's 3 s, in about 1 of 100 such scenarios.
+- A viewer who had had a group of the old count was `unavailable` for 30 s, until a late source was called live. The last release does the same.
+- A joiner behind the narrow link started on the new count up to 0.2 s after P2's 3 s.
 
-**Cause.** Viewers are renumbered only when no source of their count is getting on, however late it is. The joiner gives up on the old count just after the new one's latest group has become too old, and waits for the next.
+**Cause.** Viewers were renumbered only when no source of their count was getting on, however late it was. The joiner gave up on the old count just after the new one's latest group had become too old, and waited for the next.
 
-**Not tried.** Renumbering beside a late source. It would also move viewers to a stray standby whenever the main source lags for 6 s.
+**Fix.** Once a track is `unavailable`, a source that doesn't keep up with the live edge counts as stalled (`countsAfresh` in `splice/count.go`). A joiner behind a full link gives up after 2.15 s,
+which leaves time for the 0.7 s of each period in which the other count may have no fresh group.
 
-**Tests.** `TestAViewerIsRenumberedIfItsCountIsTooLateBesideAPunctualOne` and `TestAJoinerGivesUpOnACountInTimeForTheOthersGroup` in `internal/check/sim`, marked as expected to fail.
+**Tests.** `TestAViewerIsRenumberedIfItsCountIsTooLateBesideAPunctualOne` and `TestAJoinerGivesUpOnACountInTimeForTheOthersGroup` in `internal/check/sim`. Of 300 scenarios near each, 251 and 200 failed, and 17 and none do.
+
+**Cost.** A source that is too late for 6 s loses its viewers to a standby with another count, as one that stalls does. They must subscribe anew.
+
+**Still open.** In those 17, a joiner with a budget of 3.5 s starts just after P2's 3 s. It learns that the old count is too late when a group of that ends, and the new count's latest is too old by then.
+`TestAJoinerWithAShortBudgetLeavesALateCountInTime` is marked as expected to fail.

@@ -238,7 +238,7 @@ func (s *Splicer) failsJoiner(now time.Time, c *candidate) bool {
 		return true
 	}
 	n := s.failover.narrow
-	return now.Before(n.until) && c.crosses(n.link) && s.passed(now, s.condition.since.Add(max(c.report.Period, guessedPeriod)+lastCall))
+	return now.Before(n.until) && c.crosses(n.link) && s.passed(now, s.condition.since.Add(max(c.report.Period, guessedPeriod)+lateAllowance))
 }
 
 // ownDelay is Splicer.delay by the source's own period. The track's depends on the count that is chosen, so that choice can't go by it.
@@ -287,7 +287,11 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		restarted := timetable.Young(k.first.seq, s.edge.likelyPeriod()) && k.appeared.After(o.at.Add(-s.edge.period))
 		// A first report looks punctual even if a backlog is about to follow it.
 		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
-		if found = k.misaligned || k.seq+1 < o.next && (restarted || onTime); !found {
+		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.
+		useless := s.condition.now == port.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
+		if k.misaligned || k.seq+1 < o.next && (restarted || onTime) {
+			found = true
+		} else if !useless {
 			return false
 		}
 	}
