@@ -124,11 +124,22 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 		}
 	})
 	t.Run("a lone source's late groups", func(t *testing.T) {
-		knownbug.Always(t, "the doubt is 0s")
 		m := pair(t)
 		m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(45*time.Second, time.Second)})
 		if g := last(m, m.view("video", media.DefaultBudget)); g.Doubt < skew {
 			t.Errorf("the doubt is %v", g.Doubt)
+		}
+	})
+	t.Run("the groups of a lone source that comes back late", func(t *testing.T) {
+		knownbug.Always(t, "the doubt is 0s")
+		m := pair(t)
+		e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+		s := m.view("video", media.DefaultBudget)
+		m.run(31 * time.Second)
+		e.leave(false)
+		m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(0, time.Second)})
+		if m.run(8 * time.Second); s.groups[len(s.groups)-1].Doubt < skew {
+			t.Errorf("the doubt is %v", s.groups[len(s.groups)-1].Doubt)
 		}
 	})
 	t.Run("a pair in step leaves no doubt", func(t *testing.T) {
@@ -156,6 +167,11 @@ func TestALoneSourceThatReturnsLateLosesNoMoreGroups(t *testing.T) {
 				s.groups, s.times, s.signals = nil, nil, nil
 				m.run(40 * time.Second)
 				s.wantUnbroken(t, 0)
+				for i, g := range s.groups { // or else a viewer's session would drop it
+					if age := s.times[i] - m.clock() + m.now.Sub(g.Born) + g.Doubt; age > media.DefaultBudget {
+						t.Fatalf("group %d is %v old with its doubt", g.Seq, age)
+					}
+				}
 			})
 		}
 	}

@@ -85,11 +85,12 @@ func (s *Splicer) notePartners() {
 		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return other(c.source.name) })
 }
 
-// loneDoubt is the doubt about a source that has had no partner here. It is the live edge once it has played for a while,
-// so none of its late groups is lost for that. Those that are on time can afford the doubt, for joiners and slow readers.
-// A reserve was set up to have a partner, so its late groups carry the doubt too.
+// loneDoubt is the doubt about a source that has had no partner here, and may have had one before the relays started.
+// One that has come back late is spared it until it is on time or the live edge, so that a restart or a move loses no group
+// for it. A reserve is not, since it was set up to have a partner.
 func (s *Splicer) loneDoubt(now time.Time, c *candidate, born time.Time) time.Duration {
-	if s.edge.paired || !c.route.Reserve && now.Sub(born) > s.edge.likelyPeriod()+maxSkew {
+	cameBackLate := s.edge.sighted && c.clock != nil && !c.clock.sighted && now.Sub(born) > s.edge.likelyPeriod()+maxSkew
+	if s.edge.paired || cameBackLate && !c.route.Reserve {
 		return 0
 	}
 	return maxSkew
