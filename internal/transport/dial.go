@@ -265,9 +265,13 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		return dialFirst(ctx, addrs, func(ctx context.Context, addr net.Addr) (*quic.Conn, error) {
+		conn, err := dialFirst(ctx, addrs, func(ctx context.Context, addr net.Addr) (*quic.Conn, error) {
 			return d.dialAddr(ctx, addr, t.tls, conf)
 		})
+		if err == nil && t.purpose != Unstated { // which stands in for a stock client
+			quicmux.ForgetWait(conn)
+		}
+		return conn, err
 	}
 	if t.purpose.watches() {
 		return d.dialWhenThere(ctx, t.addr, dial)
