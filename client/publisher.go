@@ -43,6 +43,7 @@ type Publisher struct {
 	closing chan struct{} // closed by Close
 
 	furthest atomic.Pointer[Count]
+	paired   atomic.Bool // a relay has told of another source
 
 	flushed bool // a relay knows of the clean finish; read only after done
 }

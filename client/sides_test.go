@@ -17,7 +17,8 @@ import (
 // partnered is a relay whose side has had another source of the channel all along.
 type partnered struct{ *relay }
 
-func (partnered) Preceded(_, _ string) bool { return true }
+func (partnered) Preceded(_, _ string) bool  { return true }
+func (partnered) Partnered(_, _ string) bool { return true }
 
 func TestAPublisherOnANarrowUplinkLeavesNoSideForOneThatHasASource(t *testing.T) {
 	for _, alsoCutOff := range []bool{false, true} {
@@ -166,7 +167,8 @@ type visited struct {
 	left *atomic.Bool
 }
 
-func (v visited) Preceded(_, _ string) bool { return !v.left.Load() }
+func (v visited) Preceded(_, _ string) bool  { return !v.left.Load() }
+func (v visited) Partnered(_, _ string) bool { return !v.left.Load() }
 
 // Both of a pair are on the smaller side with its viewers. The other keeps an idle connection to the larger too, or comes there later.
 func TestTheLaterOfAPairOnNarrowUplinksServesASideThatGainsAViewer(t *testing.T) {

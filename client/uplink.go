@@ -128,6 +128,9 @@ func (u *uplink) run() {
 	if u.yields() {
 		params.Set("yield", "1")
 	}
+	if u.p.paired.Load() {
+		params.Set("paired", "1")
+	}
 	sess, err := cfg.connect(u.ctx, u.relay, transport.Publish, false, params)
 	if err != nil {
 		u.report(uplinkDown, err)
@@ -166,6 +169,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.mu.Unlock()
 		case lite.NoticePreceded, lite.NoticeWatched:
 			u.tell(uplinkEvent{uplink: u, state: uplinkTold, notice: n})
+		case lite.NoticePaired:
+			u.p.paired.Store(true)
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:

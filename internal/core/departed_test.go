@@ -130,18 +130,23 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 			t.Errorf("the doubt is %v", g.Doubt)
 		}
 	})
-	t.Run("the groups of a lone source that comes back late", func(t *testing.T) {
-		knownbug.Always(t, "the doubt is 0s")
-		m := pair(t)
-		e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
-		s := m.view("video", media.DefaultBudget)
-		m.run(31 * time.Second)
-		e.leave(false)
-		m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(0, time.Second)})
-		if m.run(8 * time.Second); s.groups[len(s.groups)-1].Doubt < skew {
-			t.Errorf("the doubt is %v", s.groups[len(s.groups)-1].Doubt)
-		}
-	})
+	for name, paired := range map[string]bool{"a lone source that comes back late": false, "one that remembers a partner": true} {
+		t.Run(name, func(t *testing.T) {
+			if !paired {
+				knownbug.Always(t, "the doubt is 0s")
+			}
+			m := pair(t)
+			e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+			s := m.view("video", media.DefaultBudget)
+			m.run(31 * time.Second)
+			e.leave(false)
+			m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(0, time.Second)}).paired = paired
+			m.run(8 * time.Second)
+			if g := s.groups[len(s.groups)-1]; g.Doubt < skew {
+				t.Errorf("the doubt is %v", g.Doubt)
+			}
+		})
+	}
 	t.Run("a pair in step leaves no doubt", func(t *testing.T) {
 		m := pair(t)
 		m.airVideo("in1", "main", 0, programme{declared: byLibrary})

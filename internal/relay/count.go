@@ -37,6 +37,11 @@ func (e *engine) Preceded(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })
 }
 
+// Partnered implements port.Partners.
+func (e *engine) Partnered(channel, source string) bool {
+	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Partnered(channel, source) })
+}
+
 // Watched implements port.Audience.
 func (e *engine) Watched(channel, source string) bool {
 	return readShard(e.shardOf(channel), func(s *core.Shard) bool { return s.Watched(channel, source) })

@@ -33,8 +33,9 @@ func (s *session) tellCounts(origin port.Origin) {
 }
 
 // tellNeed lets a publisher that can serve only one side of a cut know whether this side needs it.
+// It also tells it of a partner, which it remembers for relays that start later.
 func (s *session) tellNeed(origin port.Origin) {
-	told := map[lite.NoticeKind]bool{lite.NoticePreceded: false}
+	told := map[lite.NoticeKind]bool{lite.NoticePreceded: false, lite.NoticePaired: false}
 	tell := func(kind lite.NoticeKind, path string, yes bool) {
 		if was, ok := told[kind]; !ok || was != yes {
 			told[kind] = yes
@@ -56,6 +57,7 @@ func (s *session) tellNeed(origin port.Origin) {
 		for path, channel := range s.source.Published() {
 			if partners, ok := origin.(port.Partners); ok {
 				tell(lite.NoticePreceded, path, partners.Preceded(channel, s.source.Name))
+				tell(lite.NoticePaired, path, told[lite.NoticePaired] || partners.Partnered(channel, s.source.Name))
 			}
 			if audience, ok := origin.(port.Audience); ok {
 				tell(lite.NoticeWatched, path, audience.Watched(channel, s.source.Name))

@@ -21,6 +21,7 @@ type request struct {
 	token    string
 	source   string
 	yields   bool
+	paired   bool
 	cost     uint32
 	stream   bool
 	ahead    bool
@@ -48,7 +49,7 @@ func parseRequest(target string) (request, error) {
 	if len(r.source) > media.MaxName || !utf8.ValidString(r.source) || strings.ContainsFunc(r.source, unicode.IsControl) {
 		return request{}, fmt.Errorf("source= must be text of at most %d bytes", media.MaxName)
 	}
-	r.yields = query.Get("yield") == "1"
+	r.yields, r.paired = query.Get("yield") == "1", query.Get("paired") == "1"
 	if query.Has("cost") {
 		cost, err := strconv.ParseUint(query.Get("cost"), 10, 32)
 		if err != nil {

@@ -145,7 +145,7 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.source, Yields: req.yields, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Heard,
+			Name: req.source, Yields: req.yields, Paired: req.paired, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Heard,
 			Log: srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})
 	}

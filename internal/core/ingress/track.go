@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/guess"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -389,7 +390,13 @@ func (k *track) close(g *group) {
 func (k *track) send(now time.Time) {
 	k.reported, k.unsent = now, false
 	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState()
+	k.report.Paired = k.source != nil && k.source.hadPartner()
 	k.tell(now, k.report.Head, wire.Progress{Report: k.report})
+}
+
+func (s *Source) hadPartner() bool {
+	p, ok := s.puller.(port.Pairer)
+	return ok && p.HadPartner()
 }
 
 func (k *track) sendSoon(now time.Time) {

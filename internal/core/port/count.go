@@ -12,6 +12,13 @@ type Counts interface {
 type Partners interface {
 	// Preceded reports whether a local source's channel has another, which was there before it.
 	Preceded(channel, source string) bool
+	// Partnered reports whether a source's channel has another.
+	Partnered(channel, source string) bool
+}
+
+// Pairer is a Puller that may remember a partner from before the relays started.
+type Pairer interface {
+	HadPartner() bool
 }
 
 // Audience is an Origin that also knows whether a source is wanted.

@@ -316,6 +316,17 @@ func TestASourceIsPrecededByAnotherThatWasInReachFirst(t *testing.T) {
 	}
 }
 
+func TestASourceIsPartneredWhileAnotherIsInReach(t *testing.T) {
+	for events, want := range map[string]bool{
+		"publish main@b":               true,
+		"lose spare@b, publish main@b": false, // its own copy does not count
+	} {
+		if got := play(t, events).at("b").Partnered("c", "main"); got != want {
+			t.Errorf("%s: b says %v", events, got)
+		}
+	}
+}
+
 func TestARelayThatWasAlwaysAloneIsNotCutOff(t *testing.T) {
 	table := route.New(route.Config{Name: "a", Incarnation: 1})
 	if table.Tick(time.Now()); table.CutOff() {

@@ -168,3 +168,8 @@ func (t *Table) Preceded(channel, source string) bool {
 		return r.source != source && r.listed.Before(own.listed)
 	})
 }
+
+// Partnered reports whether a source's channel has another source in reach.
+func (t *Table) Partnered(channel, source string) bool {
+	return slices.ContainsFunc(t.channels[channel].records, func(r *record) bool { return r.source != source })
+}

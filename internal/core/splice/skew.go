@@ -87,10 +87,10 @@ func (s *Splicer) notePartners() {
 
 // loneDoubt is the doubt about a source that has had no partner here, and may have had one before the relays started.
 // One that has come back late is spared it until it is on time or the live edge, so that a restart or a move loses no group
-// for it. A reserve is not, since it was set up to have a partner.
+// for it. A reserve is not, since it was set up to have a partner, and nor is one that remembers a partner.
 func (s *Splicer) loneDoubt(now time.Time, c *candidate, born time.Time) time.Duration {
 	cameBackLate := s.edge.sighted && c.clock != nil && !c.clock.sighted && now.Sub(born) > s.edge.likelyPeriod()+maxSkew
-	if s.edge.paired || cameBackLate && !c.route.Reserve {
+	if s.edge.paired || cameBackLate && !c.route.Reserve && !c.report.Paired {
 		return 0
 	}
 	return maxSkew

@@ -48,6 +48,8 @@ const (
 	NoticePreceded
 	// NoticeWatched tells a publisher whether its channel has a viewer in the relay's reach: Frames, 1 or 0.
 	NoticeWatched
+	// NoticePaired tells a publisher that its channel has another source, which it says in its URL from then on: Frames, 1.
+	NoticePaired
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

@@ -95,6 +95,8 @@ type Report struct {
 	Backlog Backlog
 	// Silent is for state tracks: the source's media has stopped, so it may have missed a change.
 	Silent bool
+	// Paired says that the source knows of a partner, which no running relay may have heard of.
+	Paired bool
 }
 
 // SilentAfter is the least time without a frame for which a source is reported Silent.

@@ -61,7 +61,7 @@ func forVersion3(m Message) Message {
 		m.Want.Timed, m.Want.Need, m.Want.Omit = false, 0, Range{}
 		return m
 	case Progress:
-		m.Backlog, m.Silent, m.Cover = Backlog{}, false, 0
+		m.Backlog, m.Silent, m.Paired, m.Cover = Backlog{}, false, false, 0
 		return m
 	default:
 		return m

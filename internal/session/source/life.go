@@ -144,6 +144,9 @@ func (l *life) Release(track string) {
 // Yields implements port.Yielder.
 func (l *life) Yields() bool { return l.session.Yields }
 
+// HadPartner implements port.Pairer.
+func (l *life) HadPartner() bool { return l.session.Paired }
+
 // Replaced implements port.Puller.
 func (l *life) Replaced() {
 	l.cancel(errReplaced)

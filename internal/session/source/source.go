@@ -38,6 +38,7 @@ type Config struct {
 	Origin  port.Origin
 	Name    string // of the source; may be empty
 	Yields  bool   // it replaces no source of that name that is sending
+	Paired  bool   // it has, or has had, a partner
 	Cost    uint32
 	Hop     uint64 // this relay's id in announcements
 	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.
