@@ -16,4 +16,4 @@ So both libraries say in the URL how long they have `waited`.
 
 **Tests.** `TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst` in `internal/session/viewer`, `TestTheFirstCaptionsAllCome*` in `client`, and "a viewer that has had no group..." in `web/test/driver.test.ts`.
 
-**Cost.** A mover with no start group may be sent fresh captions from just before it first subscribed. A relay of the last release ignores `waited`.
+**Cost.** A mover with no start group may be sent fresh captions from just before it first subscribed. The wait is the session's, so a track that it asks for beside one that has waited longer gets the fresh captions of the longer wait. A relay of the last release ignores `waited`.

@@ -25,4 +25,4 @@ Holding back an edge's first catalog from everybody left joiners with none while
 `TestASourceThatIsPausedLeavesAPingUnanswered` in `internal/session`. With real @moq/net publishers of a catalog alone, on both QMux drafts, a viewer kept the newer catalog while the standby was stopped.
 
 **Cost.** A flag in `Progress`, in protocol version 4. A failover within 1.5 s of a change delays the standby's older catalog by the rest of that time.
-The session of a source with state and no continuous media gets four pings a second. A browser may answer them for a page that it has frozen.
+The session of a source with state and no continuous media gets four pings a second. Over a round trip of 0.9 s a healthy source is called silent on and off, though its changes still come; at 0.6 s it is not. A browser may answer them for a page that it has frozen.

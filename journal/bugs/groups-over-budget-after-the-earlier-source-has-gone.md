@@ -6,7 +6,7 @@
 
 **Cause.** The skew survived only as a doubt, which was left out of the age in notices and applied only to groups that were already late. An ingress forgot its source's lag after 17 s. The doubt about a lone source lapsed 20 s after a relay's start, and a playing viewer needed a budget of a group plus 1.5 s to get all of it.
 
-**Fix.** A slip that was seen in a pair is held back from every group, and an ingress keeps a lag that has run out as such a slip. Notices include the doubt. A lone source's punctual groups always carry the doubt, and the allowance is whole at a group plus 1 s for everybody.
+**Fix.** A slip that was seen in a pair is held back from every group, and an ingress keeps a lag that has run out as such a slip. Notices include the doubt. A lone source's punctual groups always carry the doubt, as do [most late ones](late-group-of-a-source-whose-partner-no-relay-knew.md), and the allowance is whole at a group plus 1 s for everybody.
 
 **Test.** `TestGroupsSayHowMuchEarlierTheyMayHaveBegun` in `internal/core`; `doubt_test.go` and `TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt` in `internal/session/viewer`.
 

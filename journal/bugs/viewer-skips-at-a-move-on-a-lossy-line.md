@@ -23,7 +23,8 @@ The relay spends no round trip on a mover's first group for the doubt's sake, or
 **Tests.** `haste_test.go` in `internal/clients/move`, whose traces the browser library answers too; `TestDoubtDoesNotHoldUpAMoversFirstGroup`, `TestAMoversOverdueGroupWaitsForNoRoundTrip` and `TestAMoversLineIsNotTimedByItsFirstBatch` in `internal/session/viewer`;
 and `go test ./test/e2e -v -run TestDrillAViewerOnAModestLineMovesInTime/lossy-move -lines`.
 
-**Cost.** One or two questions and answers for each group, from each viewer on a long or narrow line, and a second connection from the slowest, at relays with under 500 viewers. A crowd on such lines was run only in the policy's model, so what that takes of a full relay's cores is not measured.
+**Cost.** One or two questions and answers for each group, from each viewer on a long or narrow line, and a second connection at relays with under 500 viewers. Length alone is enough for that: all 40 viewers on clean lines of 50 Mbit/s and 120 ms kept one.
+With no fault, 50 viewers on lossy lines raised no more false alarms in 100 s than without these rules: 30 against 42 at 80 ms, and 15 against 30 at 200 ms. A crowd on such lines was run only in the policy's model, so what that takes of a full relay's cores is not measured.
 
 **Still open.** Lost packets on top of a late death can cost the one group that P2 allows, in about one move of 100, and hits reach 1.1 s against a target of 0.95 s. The drill's subtest "and skips nothing" is marked as a known bug.
 
