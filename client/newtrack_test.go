@@ -77,6 +77,31 @@ func TestABurstJustBeforeTheEndArrivesWhole(t *testing.T) {
 	}
 }
 
+// Hanging up ends the relay's wait for groups that were overtaken, and takes the source from edges that have yet to ask for them.
+func TestCloseLeavesTheRelayItsTimeForTheLastGroups(t *testing.T) {
+	for closes := 2 * time.Second; closes < 2200*time.Millisecond; closes += 10 * time.Millisecond {
+		inWorld(t, 1, func(w *world) {
+			r := w.relays[0]
+			p, track := w.publisher()
+			w.until(closes)
+			writeCaption(t, track, 1)
+			var after190ms string
+			time.AfterFunc(190*time.Millisecond, func() {
+				got := r.received()
+				r.with(func() { after190ms = got })
+			})
+			err := p.Close(w.ctx)
+			time.Sleep(time.Second)
+			r.with(func() {
+				if err != nil || after190ms != "1:1" {
+					t.Errorf("Close at %v gave %v, and 190 ms later the relay had %q", closes, err, after190ms)
+				}
+			})
+			w.expectReceived(0, "1:1 finished")
+		})
+	}
+}
+
 func TestCloseDoesNotWaitLongForATrackThatNobodyWants(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		w.relays[0].with(func() { w.relays[0].stalled = true })

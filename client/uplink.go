@@ -209,7 +209,8 @@ func (u *uplink) watch() error {
 		side      string // as last reported
 		announced bool   // a probe has followed the announcement
 		farewell  bool   // and one the end
-		waited    int    // ticks since that probe,
+		lingering bool   // and that has been answered
+		waited    int    // ticks since the last probe,
 		unheard   int    // and since the relay last spoke
 		lastHeard time.Time
 		covered   time.Time // the probe follows what was written until then
@@ -244,8 +245,11 @@ func (u *uplink) watch() error {
 			if (state == uplinkUp || state == uplinkCutOff) && overdue && !u.p.excuses(unheard) {
 				next = uplinkSilent
 			}
+		case farewell && !lingering: // for streams that the answer overtook
+			lingering = true
+			ticker.Reset(probeInterval)
 		case farewell:
-			if ticked { // a tick's grace for streams that the answer overtook
+			if ticked {
 				next = uplinkFinished
 			}
 		case !needed && probe == 0:
