@@ -14,7 +14,7 @@ In mid-run, an early keyframe is held for one picture. It is a scene cut if that
 
 **Tests.** `TestReceiversAgreeFromTheStartThoughTheKeyframesWander`, `TestALostKeyframeLeavesTheNumbersOfWanderingKeyframesAlone` and `TestEveryTrackOfALadderFollowsKeyframesThatWander` in `internal/clients/grouping`.
 
-**Cost.** At such rates, one start in 60 of a feed with arbitrary times waits, and more with shorter groups. The wait is up to 1,001 frames (33 s at 29.97) and a few groups. A lone source is `unavailable` meanwhile, and a file that ends sooner is not published.
+**Cost.** Some starts [wait for up to 1,001 frames](source-at-29.97-waits-before-it-publishes.md).
 Feeds in that range are numbered one higher than the last release came to number them, so both of a pair are upgraded together.
 
 **What is open.** The latest keyframe of each turn differs by up to 2 ms. If the point of change lies within that, a receiver may see a turn that does not reach it, and take the lower numbers.

@@ -499,6 +499,14 @@ func (c *Cutter) advice() string {
 	return fmt.Sprintf("give ffmpeg -force_key_frames 'expr:gte(t,n_forced*%g)'", c.length.Seconds())
 }
 
+// endedTooSoon explains an input that ended before any group began.
+func (c *Cutter) endedTooSoon() error {
+	if c.wander.waited > 0 {
+		return errors.New("the input ended before its keyframes showed their numbers, so nothing was published; " + wanderAdvice)
+	}
+	return fmt.Errorf("the input ended before two keyframes %v apart, so nothing was published; %s", c.length, c.advice())
+}
+
 func (c *Cutter) offBoundary(t *track) error {
 	text := fmt.Sprintf("%s has no keyframe at each %v group boundary; %s", t.name, c.length, c.advice())
 	if n := len(c.keys); n > 1 {

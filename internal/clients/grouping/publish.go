@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -125,7 +124,7 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 		case lead > maxLead, lead > maxLeadAtEnd && finished:
 			return errors.New("the input comes faster than it plays, so viewers miss most of it; give ffmpeg -re before -i")
 		case finished && !s.cutter.Started():
-			return fmt.Errorf("the input ended before two keyframes %v apart, so nothing was published; %s", s.Group, s.cutter.advice())
+			return s.cutter.endedTooSoon()
 		case finished:
 			return nil
 		case stop != nil:

@@ -16,6 +16,8 @@ const (
 	ticks = 25 * time.Microsecond
 	// wanderFrames is how long the wander takes at most, at 23.976, 29.97 and 59.94 frames a second.
 	wanderFrames = 1001
+
+	wanderAdvice = "give both sources the keyframes' exact interval as --group if they come every so many frames, or else give ffmpeg -output_ts_offset 0.1 on both"
 )
 
 type wander struct {
@@ -57,7 +59,7 @@ func (c *Cutter) settle(t *track, g grid) (grid, bool) {
 	default:
 		if before.waited == 0 {
 			c.log.Info("the keyframes come just before a group boundary; waiting until they show which numbers a partner would have",
-				"about_at_most", (wanderFrames * t.frame).Round(time.Second))
+				"about_at_most", (wanderFrames * t.frame).Round(time.Second), "advice", wanderAdvice)
 		}
 		c.wander.waited, c.wander.rising = before.waited+c.length, excess > 0
 		return g, false

@@ -26,8 +26,14 @@ type clockFeed struct {
 
 func (f clockFeed) cut(t *testing.T, joins time.Duration) (video *recorder, log string) {
 	t.Helper()
+	_, video, log = f.write(t, joins)
+	return video, log
+}
+
+func (f clockFeed) write(t *testing.T, joins time.Duration) (cutter *Cutter, video *recorder, log string) {
+	t.Helper()
 	track, logged := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}, &strings.Builder{}
-	cutter, video := New(f.group, slog.New(slog.NewTextHandler(logged, nil))), &recorder{fragment: new(int)}
+	cutter, video = New(f.group, slog.New(slog.NewTextHandler(logged, nil))), &recorder{fragment: new(int)}
 	cutter.AddTrack(track, "video", video)
 	stamp := func(at int64) int64 {
 		if at += (50_000*time.Second + f.phase).Microseconds() * 3 / 25; f.milliseconds {
@@ -48,7 +54,7 @@ func (f clockFeed) cut(t *testing.T, joins time.Duration) (video *recorder, log 
 			t.Fatal(err)
 		}
 	}
-	return video, logged.String()
+	return cutter, video, logged.String()
 }
 
 // expectUnbroken fails unless each group follows the one before, in its number and in its pictures.
@@ -133,6 +139,32 @@ func TestReceiversOfKeyframesAtTheVeryEdgeAgreeFromTheStart(t *testing.T) {
 	for joins := time.Duration(0); joins < 150*time.Second; joins += 30 * time.Second {
 		later, _ := atTheEdge.cut(t, joins)
 		expectSame(t, first, later)
+	}
+}
+
+// justBefore has keyframes that take 30 s to reach the time at which the numbers change.
+var justBefore = clockFeed{frame: 4004, interval: 2 * time.Second, group: 2 * time.Second, phase: -44 * time.Millisecond, lasts: 10 * time.Second}
+
+func TestKeyframesJustBeforeABoundaryArePublishedAtOnce(t *testing.T) {
+	knownbug.Always(t, "10s of the feed made no group")
+	if video, _ := justBefore.cut(t, 0); len(video.seqs) == 0 {
+		t.Errorf("%v of the feed made no group", justBefore.lasts)
+	}
+}
+
+func TestAnInputThatEndsBeforeItsNumbersAreKnownIsGivenAdviceThatWorks(t *testing.T) {
+	cutter, _, log := justBefore.write(t, 0)
+	if err := cutter.endedTooSoon(); !strings.Contains(err.Error(), wanderAdvice) || !strings.Contains(log, wanderAdvice) {
+		t.Errorf("the error is %q, and the log says %s", err, log)
+	}
+	moved, exact := justBefore, justBefore
+	moved.phase += 100 * time.Millisecond
+	exact.interval, exact.group = 2002*time.Millisecond, 2002*time.Millisecond
+	exact.phase -= 50_000 * time.Second % exact.group
+	for _, f := range []clockFeed{moved, exact} {
+		if video, _ := f.cut(t, 0); len(video.seqs) < 4 {
+			t.Errorf("%+v made groups %v", f, video.seqs)
+		}
 	}
 }
 
