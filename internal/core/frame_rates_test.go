@@ -182,7 +182,6 @@ func TestAScreenThatHasJustGoneStillKeepsItsDatesAtANewIngress(t *testing.T) {
 }
 
 func TestTheFirstGroupsOfAnUndeclaredSlowSourceAreDatedByItsLead(t *testing.T) {
-	knownbug.Always(t, `misdated by 400ms`)
 	m := pair(t)
 	m.airVideo("in1", "main", 0, paced(media.Declaration{}, time.Second, 0))
 	m.airVideo("in2", "backup", 100, paced(media.Declaration{}, 200*time.Millisecond, 400*time.Millisecond))
@@ -190,5 +189,22 @@ func TestTheFirstGroupsOfAnUndeclaredSlowSourceAreDatedByItsLead(t *testing.T) {
 	m.run(7 * time.Second)
 	viewer := m.view("video", media.DefaultBudget)
 	m.run(10 * time.Second)
+	viewer.wantDated(t, 0, 0)
+}
+
+func TestAnUndeclaredSourceThatStallsAsItsFrameRateRisesKeepsItsDates(t *testing.T) {
+	knownbug.Always(t, `misdated by \d+`)
+	m := pair(t)
+	p := changingRate(2*time.Second, 38*time.Second, 200*time.Millisecond)
+	onTime := p.sent
+	p.declared = media.Declaration{}
+	p.sent = func(at time.Duration) time.Duration {
+		return heldUp(38175*time.Millisecond, 40880*time.Millisecond)(onTime(at))
+	}
+	m.airVideo("in1", "main", 0, p)
+	m.watch("in1", "news", "video")
+	m.run(12 * time.Second)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(20 * time.Second)
 	viewer.wantDated(t, 0, 0)
 }

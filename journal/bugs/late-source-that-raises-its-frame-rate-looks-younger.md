@@ -13,4 +13,4 @@ A source that was not seen to be late is left alone: one that sends each frame a
 
 **Cost.** Such a source is `unavailable` for up to 20 s, like any other that is so late.
 
-**Limits.** Of the 400 runs, 12 had a group dated over 150 ms too late before the fix, and 5 after it. Those are [of undeclared sources](undeclared-slow-source-is-dated-too-late.md).
+**Limits.** Of the 400 runs, 12 had a group dated over 150 ms too late before the fix, and 5 after it. Four of those had [another cause](source-without-a-cover-is-dated-too-late.md), and [one is open](undeclared-slow-source-is-dated-too-late.md).

@@ -1,12 +1,12 @@
-# An undeclared source of a picture a second or less is briefly dated too late (open)
+# An undeclared source that stalls as its frame rate rises has a group dated too late (open)
 
-**Found by** a tester who read the fix for [frame rates](change-of-frame-rate-misdates-groups.md), in virtual time. It shows before that fix too.
+**Found by** a tester who read the fix for [frame rates](change-of-frame-rate-misdates-groups.md), in one of 400 random runs in virtual time. It shows before that fix too.
 
-**How it shows.** Main sends one picture a second and declares nothing. Its standby sends five, and trails by 400 ms. One or two of main's first groups are dated 400 ms too late, so a slow reader could get them that much over its budget.
-In 400 random runs, four were of this kind. A fifth had an error of 290 ms in one group of a lone source, after a stall.
+**How it shows.** A lone source declares nothing, and goes from one picture in 2 s to five a second. It stalls for 2.7 s in the first group at the new rate. That group is dated 0.8 s too late, of which
+the allowance for an unseen source makes up 0.5 s. A slow reader could get it 0.3 s over its budget.
 
-**Cause.** Not traced in full. The error equals the standby's lag, so the standby probably dates those groups while main's ingress has yet to report a cover.
+**Cause.** Not traced. The source was not seen to be late before the change, so [the fix for late sources](late-source-that-raises-its-frame-rate-looks-younger.md) does not apply.
 
-**Test.** `TestTheFirstGroupsOfAnUndeclaredSlowSourceAreDatedByItsLead` in `internal/core`, expected to fail.
+**Test.** `TestAnUndeclaredSourceThatStallsAsItsFrameRateRisesKeepsItsDates` in `internal/core`, expected to fail.
 
 **Tried.** Nothing yet.

@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -57,17 +58,40 @@ func (s *Splicer) coverByAnotherPath(c *candidate, r *wire.Report) time.Duration
 // birth returns a copy's birth, moved back as c's reports are.
 func (c *candidate) birth(g *feed.Copy) time.Time { return g.Born.Add(-c.shift) }
 
+// ownBirth is birth, for dating a copy. Beside a source that has a cover, only longFrame is taken off dates.
+// So a source that has none, such as one that is not yet steady, has the rest of its own frame taken off here.
+func (s *Splicer) ownBirth(c *candidate, g *feed.Copy) time.Time {
+	if c.report.Cover == 0 && slices.ContainsFunc(s.edge.clocks, (*clock).givesCover) {
+		if frame, known := s.frameOf(c, g); known {
+			return g.Born.Add(-max(c.shift, frame-longFrame))
+		}
+	}
+	return c.birth(g)
+}
+
+func (k *clock) givesCover() bool { return k.covered && !k.misaligned }
+
+// frameOf returns the time that each frame of a copy covers, if the copy shows that.
+func (s *Splicer) frameOf(c *candidate, g *feed.Copy) (frame time.Duration, known bool) {
+	e, period, n := &s.edge, s.edge.likelyPeriod(), len(g.Frames)
+	if !g.Whole || s.short(c, g) || n == 0 || n == 1 && !e.steady && (e.period == 0 || !s.channel.kinds.isMedia(s.track)) {
+		return 0, false
+	}
+	frame = period / time.Duration(n)
+	// Times of arrival fill the period whenever a source is held up. An earlier life's timescale is not known.
+	if !c.report.Unstamped && g.Life == c.report.Life {
+		frame = min(frame, max(period-playTime(c, g), 0))
+	}
+	return frame, true
+}
+
 // learnCover finds how long before its birth a group's age began.
 func (s *Splicer) learnCover() {
-	e, period, cover := &s.edge, s.edge.likelyPeriod(), forever
+	e, cover := &s.edge, forever
 	for _, c := range s.candidates {
 		for _, g := range c.hold.Since(s.output.next) {
-			if n := len(g.Frames); g.Whole && (g.Life == c.report.Life || e.cover == 0) && !s.short(c, g) && (n > 1 || n == 1 && (e.steady || e.period > 0 && s.channel.kinds.isMedia(s.track))) {
-				cover = min(cover, period/time.Duration(n))
-				// Times of arrival fill the period whenever a source is held up. An earlier life's timescale is not known.
-				if !c.report.Unstamped && g.Life == c.report.Life {
-					cover = min(cover, max(period-playTime(c, g), 0))
-				}
+			if frame, known := s.frameOf(c, g); known && (g.Life == c.report.Life || e.cover == 0) {
+				cover = min(cover, frame)
 			}
 		}
 	}
@@ -76,7 +100,7 @@ func (s *Splicer) learnCover() {
 	}
 	// A steady count dates every source's groups, and the rest of the cover has been taken off it.
 	for _, k := range e.clocks {
-		if k.covered && !k.misaligned && (k.shift > 0 || e.cover > longFrame) {
+		if k.givesCover() && (k.shift > 0 || e.cover > longFrame) {
 			e.cover = longFrame
 		}
 	}

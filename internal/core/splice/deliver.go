@@ -73,8 +73,10 @@ func (o *output) forgetOpen() { o.open, o.from, o.sent = nil, nil, 0 }
 // date returns when a copy's group began at the earliest source that is known, and
 // how much earlier it may have begun at another.
 func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
-	born = s.edge.born(g.Seq, c.birth(g).Add(-c.report.Lag))
-	return born, s.doubt(g.Seq, born, c.birth(g).Sub(born))
+	own := s.ownBirth(c, g)
+	// The lag of a source that has no cover may include its long frame.
+	born = s.edge.born(g.Seq, own.Add(min(c.birth(g).Sub(own)-c.report.Lag, 0)))
+	return born, s.doubt(g.Seq, born, own.Sub(born))
 }
 
 // bornOf returns the time from which a copy's age counts against the budget.
@@ -321,7 +323,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: c.birth(g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size, Overtaken: c.finished(g.Seq + 1)})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: s.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size, Overtaken: c.finished(g.Seq + 1)})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
