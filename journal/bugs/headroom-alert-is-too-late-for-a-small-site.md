@@ -8,7 +8,8 @@
 
 **Fix.** `hitless_move_destinations` counts the relays that the libraries' viewers would spread over, and the alert wants a share of the room for one of that many and one.
 The number of near relays would not do, since it includes ingresses that no viewer lists.
+A second tester found that a plain count would not either: one viewer in 101 with another list made a pair count as three, so it would have been warned only under a third. So each relay counts in proportion to the one that would get most.
 
-**Tests.** `a relay of a small site needs more room` in `packaging/alerts_test.yaml`, and `TestARelayKnowsHowManyOthersWouldShareItsViewers` in `internal/core/room`.
+**Tests.** `a relay of a small site needs more room` in `packaging/alerts_test.yaml`, and `TestARelayKnowsHowManyOthersWouldShareItsViewers` and `TestAFewViewersWithOtherListsMakeAPairNoLarger` in `internal/core/room`.
 
-**Cost.** One of a pair also warns from 63% of its room to move. A relay with only stock viewers, or whose viewers' lists differ, may count too few or too many, and then warns at 0.3 as before.
+**Cost.** One of a pair also warns from 63% of its room to move. A relay with only stock viewers counts none, and warns at 0.3 as before.

@@ -54,6 +54,7 @@ type destination struct {
 	address string
 	cores   int
 	leavers int
+	share   float64       // of them, how many would come here
 	needed  time.Duration // by the viewers as they are
 	planned time.Duration // if it is alive, and just those who have been asked have spares
 }
@@ -114,6 +115,7 @@ func (e *exodus) count(l *Leaver, times int) {
 		return each
 	}
 	for _, d := range l.to {
+		d.share += float64(times) / float64(len(l.to))
 		d.planned += share(l.asked)
 		if !l.dead {
 			d.needed += share(l.spare)
@@ -208,7 +210,14 @@ func (r *Room) MoveUse() (use float64) {
 }
 
 // Destinations is how many relays its viewers would spread over, dead ones included.
-func (r *Room) Destinations() int { return len(r.exodus.destinations) }
+// The one that would get most counts as 1, and the others in proportion.
+func (r *Room) Destinations() float64 {
+	var all, most float64
+	for _, d := range r.exodus.destinations {
+		all, most = all+d.share, max(most, d.share)
+	}
+	return all / cmp.Or(most, 1)
+}
 
 func (r *Room) moveUseAt(d *destination) float64 {
 	return max(d.use(d.needed), r.exodus.total.Seconds()/widestSpread/float64(r.cfg.Cores)/moveTime.Seconds())

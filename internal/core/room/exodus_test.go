@@ -183,10 +183,21 @@ func TestARelayKnowsHowManyOthersWouldShareItsViewers(t *testing.T) {
 	r := room.New(room.Config{Cores: 1}, time.Now())
 	r.SetNeighbours([]room.Neighbour{{Address: "b:1"}, {Address: "c:1"}, {Address: "ingress:1"}})
 	if n := r.Destinations(); n != 0 {
-		t.Errorf("with no viewers there are %d", n)
+		t.Errorf("with no viewers there are %v", n)
 	}
 	offer(r, 10, func(int) room.Leaver { return room.Leaver{Listed: []string{"b:1", "c:1"}, Handshake: onTLS} })
 	if n := r.Destinations(); n != 2 {
-		t.Errorf("one of three has %d", n)
+		t.Errorf("one of three has %v", n)
+	}
+}
+
+// The twin must still have room for nearly all.
+func TestAFewViewersWithOtherListsMakeAPairNoLarger(t *testing.T) {
+	r := room.New(room.Config{Cores: 1}, time.Now())
+	r.SetNeighbours([]room.Neighbour{{Address: "twin:1"}})
+	offer(r, 100, func(int) room.Leaver { return room.Leaver{Listed: []string{"twin:1"}, Handshake: onTLS} })
+	offer(r, 1, func(int) room.Leaver { return room.Leaver{Listed: []string{"far:1"}, Handshake: onTLS} })
+	if n := r.Destinations(); math.Abs(n-1.01) > 1e-9 {
+		t.Errorf("it counts %v", n)
 	}
 }

@@ -73,7 +73,7 @@ type Stats struct {
 	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
 	MemoryUse     float64       // share of Options.Memory that is held
 	MoveUse       float64       // see room.Room.MoveUse
-	Destinations  int           // see room.Room.Destinations
+	Destinations  float64       // see room.Room.Destinations
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
@@ -161,7 +161,7 @@ func (h *Hub) Stats() Stats {
 	tracks := len(h.tracks)
 	h.mu.Unlock()
 	var f room.Figures
-	var destinations int
+	var destinations float64
 	h.meter.locked(func(r *room.Room, now time.Time) { f, destinations = r.Figures(now), r.Destinations() })
 	// Newcomers are refused at about four fifths of the room by the other measures, and so by this one.
 	const newcomersShare = 0.8
