@@ -11,10 +11,13 @@ at a tenth of a core, which breaks P2 and P4. The same share of the port in 3 Mb
 
 **Fix.** Once a port's rate is set or found, a batch holds at most 0.8 s of its track (`Room.Batch`). The pair then held, with `egress` and on a real port without it.
 One relay on such a port admitted 149 viewers in place of 90, and nobody skipped or froze when the sources failed early or late in a group. At 128 kbit/s, 174 filled 30 Mbit/s likewise.
+A second tester filled each of a pair to 37-39% of a 50 Mbit/s port, at 64, 128, 250 and 500 kbit/s with `egress`, and paused or killed one. Each run held, with nobody refused and nothing skipped.
 
 **Tests.** `TestARelayHasRoomForItsTwinsViewersOfSmallGroups` and `TestSmallGroupsAreOneWriteWhereThePortIsNotTheLimit`, in `internal/session/viewer`.
 
 **Cost.** Three writes for a 2 s group in place of one, and a hold of up to 750 ms on a full port, as larger channels have.
+A full relay also has less time to spare in a failover. When an ingress paused at 95% of a group, 4 to 11% of the viewers skipped that group, which P2 allows. So did 5 to 8% at 3 Mbit/s, and under 1% on the half-full port before.
+At 128 kbit/s on 100 Mbit/s, 563 viewers took 27% of a core, where 322 had taken 17%. Each figure is from one run, on a busy machine.
 
 **Left open.** A batch is at least 8 KB, so aligned channels of 32 kbit/s or less still fill only 45% of a port, and those under 64 kbit/s less than four fifths.
 `TestARelayHasRoomForItsTwinsViewersOfGroupsOfAFewPackets` is expected to fail. Smaller writes end in a packet that is far from full, and admission allows only 5% for headers, so they could overfill the port.
