@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -49,6 +50,14 @@ func useBesideADeadTwin(t *testing.T, first int) (use float64) {
 func TestAViewerAsksForNoRoomAtARelayThatItFoundDead(t *testing.T) {
 	if use := useBesideADeadTwin(t, 1); use > 0 {
 		t.Errorf("the use is %v", use)
+	}
+}
+
+// It is the spare's dial that finds a twin dead.
+func TestViewersWithoutSparesAskForNoRoomAtADeadTwinThatNobodyHasTried(t *testing.T) {
+	knownbug.Always(t, "keeps room at a dead relay")
+	if use := useBesideADeadTwin(t, 0); use > 0 {
+		t.Errorf("it keeps room at a dead relay, and will refuse newcomers from %.0f viewers on", 1/use)
 	}
 }
 

@@ -2,6 +2,8 @@
 
 **Found by** a tester of upgrades, and a second reader who gave `TestCrowds` its two cores back.
 
+**Partly open.**
+
 **How it showed.** Both relays crashed under 1,200 viewers, and one returned. It kept [room to move](crowded-relays-pause-breaks-the-three-seconds.md) at the dead one, and refused some who had been watching until the run ended: 400 breaches of P2.
 Likewise a relay of one core that started while its twin was down let in 218 of 240 viewers on QUIC, at 5% of that core.
 
@@ -12,9 +14,13 @@ Nor can it if viewers know the twin by another address than its own, as with `pu
 A first fix only left dead relays out of `others=`, which missed every viewer who had not tried the twin.
 
 **Test.** `TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried`, `TestAViewerAsksForNoRoomAtARelayThatItFoundDead` and `TestASecondNameForARelayKeepsNoNewcomerOutOfIt` in `client`,
-the standing in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns`. The first was marked as expected to fail with one viewer who set `NoSpare`. It now offers 550 with default settings.
+the standing in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns`.
 
-**Cost.** Those viewers go on dialling the dead twin, less and less often. A silent one takes them some seconds to find dead, in which a rush is refused.
+**Cost.** Those viewers go on dialling the dead twin, each about every 14 s. A silent one takes them some seconds to find dead, in which a rush is refused.
 
-**Limits.** Viewers with `NoSpare` never try the twin, and still count. A second name for the relay itself is given spares, and so has a twin's limit of 2,000 viewers a core on TLS.
+**Open.** Viewers with `NoSpare` never try the twin, and still count. Beside a dead twin that it has not heard fail, a relay admits only 500 of them a core on TLS, or 217 on QUIC.
+`TestViewersWithoutSparesAskForNoRoomAtADeadTwinThatNobodyHasTried`, in `client`, is expected to fail. With nobody dialling it, a dead twin looks the same as a live one, for which that room is needed.
+A fix needs a dial: by those viewers, which `NoSpare` is there to save, or by the relay, of an address that is only a viewer's word. Neither was built.
+
+**Limits.** A second name for the relay itself is given spares, and so has a twin's limit of 2,000 viewers a core on TLS.
 It cannot be left out, since it looks the same as a name for several relays that led here by chance.

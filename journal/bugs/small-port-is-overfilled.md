@@ -17,6 +17,10 @@ Six runs of the 900 viewers then skipped nothing. One to six of them froze in ea
 **Still open.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and everybody loses groups [until the excess is turned out](overfilled-port-never-recovers.md). `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
 Setting `egress` avoids it.
 
+A crowd that takes 13 s can also overfill a token bucket of 20 or 30 Mbit/s, since its burst hides the queue from probes. With 200 viewers of 128 kbit/s on 20 Mbit/s, the relay paced at up to four times that rate,
+and four drills of six breached P2 or more, with up to 1,007 groups skipped. Before [small groups went ahead](small-groups-fill-half-a-port.md) all six did, with up to 1,075. With `egress` it held.
+`TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` is marked as expected to fail, and its port holds without the burst. No fix was tried for this.
+
 A lower start for the slow start was tried, with 60 viewers of 3 Mbit/s asking within 1 s, and six seeds each. So small a port gives too few probes to tell within a step, and every cold relay's crowd would wait 1 to 2 s longer.
 
 | Slow start from | Admitted where 5 fit: library, stock | Where 16 fit | Where 33 fit |

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/clients/synthetic"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -412,7 +413,15 @@ func TestFloodOfRequestsFromACacheIsServed(t *testing.T) {
 }
 
 // A cache's one connection holds as much as 200 players' do.
-func TestFloodsSpareACache(t *testing.T) {
+func TestFloodsSpareACache(t *testing.T) { floodBesideACache(t, true) }
+
+func TestFloodsSpareACacheThatHasHadNoAnswerYet(t *testing.T) {
+	knownbug.Sometimes(t, `of the cache's 800 requests failed`)
+	floodBesideACache(t, false)
+}
+
+func floodBesideACache(t *testing.T, answered bool) {
+	t.Helper()
 	if *everyFlood == 0 {
 		t.Skip("it needs -floods")
 	}
@@ -423,8 +432,10 @@ func TestFloodsSpareACache(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			o := operateIn1GiB(t, "public: [free]", "a,b")
 			first, cache := o.hlsChannel()(), o.httpClient(true)
-			_, err := o.getPublic(cache, first)
-			o.check(err)
+			if answered {
+				_, err := o.getPublic(cache, first)
+				o.check(err)
+			}
 			o.flood(hogOf(o, first), 4, math.MaxInt64)
 			var failed atomic.Int64
 			for ahead := range 4 {

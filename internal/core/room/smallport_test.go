@@ -86,6 +86,18 @@ func TestASuddenCrowdDoesNotOverfillASmallPort(t *testing.T) {
 	}
 }
 
+func TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough(t *testing.T) {
+	knownbug.Always(t, `with a burst of 1e\+06 bits, \d+ are in`)
+	for _, burst := range []float64{0, 1e6} {
+		w := newWorld(machine{port: 30e6, queue: 20 * ms, burst: burst, cores: 10e9}, 1)
+		w.run(period)
+		w.offer(13, viewer{}, 13*time.Second)
+		if w.run(23 * time.Second); len(w.viewers) > w.carries() {
+			t.Errorf("with a burst of %v bits, %d are in, where %d would fill the port", burst, len(w.viewers), w.carries())
+		}
+	}
+}
+
 // A token bucket of 15 Mbit/s is first taken for 21.
 func TestASmallPortThatIsOverratedByHalfIsNotOverfilled(t *testing.T) {
 	w := filledOnce(22e6, 0)

@@ -25,6 +25,7 @@ const (
 type machine struct {
 	port  float64       // bit/s
 	queue time.Duration // at the port, beyond which it drops
+	burst float64       // bits that the port lets through at once after a rest, as a token bucket does
 	cores float64       // work a second
 	poor  float64       // share of the viewers whose own lines delay and lose packets
 }
@@ -198,7 +199,7 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 	write := room.Write{Bits: bits, Work: work, Began: w.time()}
 	probe, watched := w.room.Send(write, true)
 	queued := max(w.portFree-w.now, 0)
-	w.portFree = w.now + queued + seconds(bits/w.port)
+	w.portFree = max(w.portFree, w.now-seconds(w.burst/w.port)) + seconds(bits/w.port)
 	w.after(queued, func() { w.room.Done(write, w.time()) })
 	if watched {
 		probe.Late = min(queued, w.queue) > room.QueueAllowance || v.poor && w.random.IntN(2) == 0
@@ -208,7 +209,7 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 		w.after(room.QueueAllowance, func() { w.room.Answered(probe, w.time()) })
 		w.after(320*ms, func() { w.room.Observe(probe, w.time()) })
 	}
-	return w.portFree
+	return max(w.portFree, w.now)
 }
 
 // use is the share of the port that the viewers take, or that of the cores if it is larger. Those are

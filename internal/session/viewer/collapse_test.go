@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -13,8 +14,8 @@ import (
 
 // shareAPort has 30 viewers ask at once, and plays groups 1 to 14. For each, those who are in, and whose lines have been
 // given a group since the last or are still full, share a port that carries so many. Others watch outside it.
-// It returns how many are left, and how many of those had the last three groups.
-func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64) (in, playing int) {
+// It returns how many are left, and how many of those had the last three groups. Whatever is to follow goes on from group 15.
+func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, then ...func(*rig, port.Sink)) (in, playing int) {
 	t.Helper()
 	inRig(t, viewer.Options{CPU: func() time.Duration { return 0 }}, func(r *rig) {
 		sink := r.sink("video")
@@ -57,6 +58,9 @@ func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64) 
 			if in++; len(c.finished(12)) == 3 {
 				playing++
 			}
+		}
+		for _, f := range then {
+			f(r, sink)
 		}
 	})
 	return in, playing
@@ -125,6 +129,26 @@ func TestViewersWhoseOwnLinesAreTooSlowAreNotTakenForAFullPort(t *testing.T) {
 func TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays(t *testing.T) {
 	if in, _ := shareAPort(t, 1, func(media.Seq) float64 { return 12 }); in != 30 {
 		t.Errorf("%d of 30 are in", in)
+	}
+}
+
+func TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut(t *testing.T) {
+	knownbug.Always(t, `with 0 outside, .* and then "overloaded"`)
+	for outside := range 2 {
+		shareAPort(t, outside, func(media.Seq) float64 { return 12 }, func(r *rig, sink port.Sink) {
+			controls := map[*client]*stream{}
+			for range 10 {
+				c := r.connect(10, false)
+				controls[c] = c.subscribe("video", lite.Terms{})
+			}
+			play(sink, 15, 20)
+			sleep(period)
+			for c, control := range controls {
+				if len(c.finished(18)) != 3 {
+					r.Errorf("with %d outside, a newcomer on a line of its own had %v, and then %q", outside, c.finished(0), control.ending())
+				}
+			}
+		})
 	}
 }
 
