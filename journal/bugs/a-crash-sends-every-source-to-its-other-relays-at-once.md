@@ -7,9 +7,9 @@ All processes shared four cores. With 300 sources nobody was harmed.
 
 **Cause.** Every source was told of the missing relay at its next probe, so 2,000 handshakes came within 200 ms. They delayed media and probes, and sources took their own relay for silent.
 
-**Fix.** While only one relay is missing, a relay tells 100 sources at once and then 200 a second (`SetDoubtfulSide` in internal/session/viewer). One that has no link, or misses two, still tells all at once.
+**Fix.** While it has lost sight of one relay at most, a relay tells 100 sources at once and then 200 a second (`SetDoubtfulSide` in internal/session/viewer). One that has no link, or has lost sight of two, still tells all at once.
 
 **Test.** `TestSourcesAreToldOfADoubtfulCutAFewAtATime` in `client`. The tester's run now harms nobody.
 
-**Cost.** If the one relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100.
+**Cost.** If a missing relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100.
 A later change of the mesh [takes new turns](moves-cost-more-while-a-relay-is-missing.md).

@@ -9,6 +9,6 @@ The rush of 1,000 moves delays probes enough for a sixth of the sources to do so
 
 **Fix.** It leaves after the usual 6 s if every track has begun a later group, and the old relay has answered a probe that was sent 300 ms after that. Otherwise it stays until then, and 9 s at most as before.
 
-**Test.** `TestAPublisherOnANarrowUplinkLeavesADrainingRelayOnceThatHasItsGroups`, in `client`.
+**Test.** `TestAPublisherOnANarrowUplinkLeavesADrainingRelayOnceThatHasItsGroups`, in `client`. The tester's drain takes 10 s, of which the last 2 are for a few sources.
 
 **Cost.** A track that has stopped still keeps such a publisher for the 9 s.

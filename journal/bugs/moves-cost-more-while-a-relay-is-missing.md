@@ -11,10 +11,12 @@
 | A move waited up to 300 ms. | A dial of the missing relay had just begun. | The move dials at once. |
 | A drain of 1,000 sources took 20,600 handshakes. | Each source dialled the draining relay once a second, in search of another side. | That relay counts as being on the side where it began to drain. Its exit changes that side's name, and it is then dialled again. |
 | The drained relay's exit and return each had all 1,000 dial at once. | Only the first news of a missing relay was [told in turns](a-crash-sends-every-source-to-its-other-relays-at-once.md). | Each new name of the side is. Until its turn a source is told the name and no cut. |
+| A crash had them all dial at once where their relay had started after the first one went. | A relay of the mesh file that it had never seen counted as a second loss. | Such relays make only a doubtful cut, which is told in turns. |
 
-The first three were seen in virtual time, and the last two with real processes. The drain now takes 2,500 handshakes.
+The first three were seen in virtual time, and the others with real processes. The drain now takes 2,500 handshakes.
 
-**Tests.** Those in client/missing_test.go.
+**Tests.** Those in client/missing_test.go, and `TestARelayThatWasNeverSeenMakesNoCrashACut` in internal/core/route.
 
-**Cost.** A source that waits for its turn logs its warning again when that comes.
+**Cost.** A relay that starts during a real cut tells its sources in turns, however many relays are beyond it.
+A source that waits for its turn logs its warning again when that comes.
 While a relay is missing, the restart of another still has each source ask its relays again: 3,700 handshakes for 1,000 sources that list three, since a relay names no side for its first 3 s.

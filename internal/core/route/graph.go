@@ -87,6 +87,7 @@ func (t *Table) setReachable(n *node, reachable bool) {
 	if reachable {
 		t.wasLinked = true
 		delete(t.unseen, n.name)
+		delete(t.awaited, n.name)
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil

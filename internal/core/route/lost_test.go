@@ -333,3 +333,19 @@ func TestARelayThatWasAlwaysAloneIsNotCutOff(t *testing.T) {
 		t.Error("it is cut off")
 	}
 }
+
+func TestARelayThatWasNeverSeenMakesNoCrashACut(t *testing.T) {
+	m := start(t, "a-b a-c a-d")
+	expect := func(doubtful bool) {
+		t.Helper()
+		if m.Run(5 * time.Second); !m.at("a").CutOff() || m.at("a").DoubtsCut() != doubtful {
+			t.Fatalf("at %v, cut off is %v, and doubtful %v", m.Elapsed(), m.at("a").CutOff(), m.at("a").DoubtsCut())
+		}
+	}
+	m.at("a").Expect(m.Now(), []string{"a", "b", "c", "d", "planned", "retired"})
+	expect(true)
+	m.Host("b").Crash()
+	expect(true)
+	m.Host("c").Crash()
+	expect(false)
+}

@@ -76,7 +76,8 @@ type Table struct {
 	lostChannels missing[string]
 	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
-	unseen       missing[string] // relays that went out of reach without draining, however long ago, or were due to show up
+	unseen       missing[string] // relays that went out of reach without draining, however long ago
+	awaited      missing[string] // relays of the mesh file that have not shown up, by when they were due
 	expected     map[string]bool
 
 	// Work for the next flush.
@@ -127,6 +128,7 @@ func New(cfg Config) *Table {
 		lostSources:  missing[[2]string]{},
 		failures:     missing[Part]{},
 		unseen:       missing[string]{},
+		awaited:      missing[string]{},
 	}
 	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
 	t.name(t.self, cfg.Name, cfg.Incarnation)

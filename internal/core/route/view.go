@@ -108,30 +108,31 @@ func (t *Table) Conflicts() []string {
 // CutOff reports whether this relay has lost every link that it had, or sight of any relay that did not drain. Only
 // a source that lists that one can tell whether it lives. A partition may last any time, so they count until they are back.
 func (t *Table) CutOff() bool {
-	lost := 0
-	for _, since := range t.unseen {
-		if !since.After(t.ticked) {
-			lost++
-		}
-		if lost >= 2 || t.ticked.Sub(since) >= lossKnownAfter {
-			return true
+	for _, relays := range []missing[string]{t.unseen, t.awaited} {
+		for _, since := range relays {
+			if t.ticked.Sub(since) >= lossKnownAfter {
+				return true
+			}
 		}
 	}
-	return t.wasLinked && !t.Linked()
+	return len(t.unseen) >= 2 || t.wasLinked && !t.Linked()
 }
 
-// MissesOnlyOne reports whether the relay has a link, and all but one relay are in reach, as after a crash.
-func (t *Table) MissesOnlyOne() bool { return len(t.unseen) == 1 && t.Linked() }
+// DoubtsCut reports whether the relay has a link and has lost sight of one relay at most, as after a crash.
+// Those that it has never seen may not be running at all.
+func (t *Table) DoubtsCut() bool { return len(t.unseen) < 2 && t.Linked() }
 
 // Expect names the relays of the mesh. One that doesn't show up may be beyond a cut, and one that is not named is not missed.
 func (t *Table) Expect(now time.Time, relays []string) {
 	expected := map[string]bool{}
 	for _, name := range relays {
 		if expected[name] = true; !t.expected[name] && name != t.self.name && !t.Reachable(name) {
-			t.unseen.add(name, now.Add(joinWithin))
+			t.awaited.add(name, now.Add(joinWithin))
 		}
 	}
-	maps.DeleteFunc(t.unseen, func(name string, _ time.Time) bool { return len(relays) > 0 && !expected[name] })
+	dropped := func(name string, _ time.Time) bool { return len(relays) > 0 && !expected[name] }
+	maps.DeleteFunc(t.unseen, dropped)
+	maps.DeleteFunc(t.awaited, dropped)
 	t.expected = expected
 }
 
