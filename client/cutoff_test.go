@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 )
 
@@ -190,4 +191,25 @@ func TestSourcesAreToldOfADoubtfulCutAFewAtATime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The missing relay may live beyond a cut. Its viewers have about a second of their 3 s left by the time that the loss is known.
+func TestEverySourceLooksBeyondADoubtfulCutInTime(t *testing.T) {
+	knownbug.Always(t, `sources have yet to ask`)
+	const sources = 400
+	inWorld(t, 2, func(w *world) {
+		for i := range sources {
+			p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: fmt.Sprint(i), Source: fmt.Sprint(i)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer p.Abort()
+		}
+		w.until(time.Second)
+		w.relays[0].hub.SetDoubtfulSide("2-rest")
+		w.relays[1].hub.SetSide("1-alone", true)
+		if w.until(2 * time.Second); w.dialled() < 2*sources {
+			t.Errorf("%d sources have yet to ask their other relay", 2*sources-w.dialled())
+		}
+	})
 }

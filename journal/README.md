@@ -93,24 +93,31 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
+- [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)
+- [A backlog on a narrow link costs a fresh group (open)](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
+- [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
-- [A channel is withdrawn just before a standby's group comes (open)](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
+- [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
+- [A channel is withdrawn just before a standby's group comes](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
+- [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)
 - [A crowd takes up to 29 s to find a relay that has returned](bugs/crowd-is-slow-to-find-a-relay-that-returns.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
 - [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
 - [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
+- [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
+- [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
 - [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
 - [A feed that is away for 10 s ends the publisher](bugs/feed-outage-ends-the-publisher.md)
 - [A few viewers on slow lines shut a nearly empty relay to everybody](bugs/slow-lines-are-taken-for-a-full-port.md)
-- [A first group of few frames without timestamps is served too old (partly open)](bugs/first-group-of-few-unstamped-frames-is-too-old.md)
+- [A first group of few frames without timestamps is served too old](bugs/first-group-of-few-unstamped-frames-is-too-old.md)
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
 - [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
 - [A full core that slows makes its viewers skip, and refuses movers](bugs/full-core-that-slows-breaks-the-promises.md)
@@ -120,32 +127,40 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A group that the main source's feed damaged is delivered, though the standby has it whole](bugs/lost-datagram-spoils-a-group.md)
 - [A group that was cut holds up the next for 1 s](bugs/cut-group-holds-up-the-next.md)
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
-- [A joiner at an isolated ingress starts late (open)](bugs/joiner-at-an-isolated-ingress-starts-late.md)
-- [A joiner behind a narrow link starts late, beside a source with another count (open)](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
+- [A joiner at an isolated ingress starts late](bugs/joiner-at-an-isolated-ingress-starts-late.md)
+- [A joiner behind a narrow link starts late, beside a source with another count](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
 - [A joiner changes path behind a narrow link, and skips a group](bugs/joiner-changes-path-behind-a-narrow-link.md)
 - [A joiner gets a stale group just after the main source has withdrawn its track](bugs/joiner-gets-a-stale-group-after-a-track-is-withdrawn.md)
 - [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
-- [A joiner loses a whole first group when the standby's report is slow (open)](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
-- [A joiner makes another edge's viewers skip behind a narrow link (partly open)](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
-- [A joiner waits on a count that is too late for its budget, beside a punctual new one (open)](bugs/joiner-waits-on-a-count-that-is-too-late.md)
+- [A joiner loses a whole first group when the standby's report is slow](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
+- [A joiner makes another edge's viewers skip behind a narrow link](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
+- [A joiner waits on a count that is too late for its budget, beside a punctual new one](bugs/joiner-waits-on-a-count-that-is-too-late.md)
 - [A joiner waits over 3 s beside a restarted source without timestamps](bugs/joiner-waits-for-a-restarted-source-without-timestamps.md)
 - [A joiner with a budget of 3 s lets a whole, fresh group go stale](bugs/joiner-lets-a-fresh-group-go-stale.md)
-- [A joiner's edge flips between a stalled count and a new one (open)](bugs/joiners-edge-flips-between-two-counts.md)
+- [A joiner's edge flips between a stalled count and a new one](bugs/joiners-edge-flips-between-two-counts.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
+- [A lag outlasts a source that has caught up, and the channel is dark for 17 s](bugs/lag-outlasts-a-source-that-has-caught-up.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
-- [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
-- [A late or slow source without timestamps is served over the budget (open)](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
-- [A late source of single frames passes for one that has rested (open)](bugs/late-single-frames-pass-for-a-rest.md)
+- [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open in part)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late or slow source without timestamps is served over the budget](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
+- [A late source of batches is dated ahead of a punctual one](bugs/late-source-of-batches-is-dated-ahead.md)
+- [A late source of single frames passes for one that has rested](bugs/late-single-frames-pass-for-a-rest.md)
+- [A late source that raises its frame rate looks younger](bugs/late-source-that-raises-its-frame-rate-looks-younger.md)
+- [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
+- [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
+- [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
-- [A new count behind a long link changes source twice too often (open)](bugs/new-count-behind-a-long-link-changes-source-twice.md)
+- [A new count behind a long link changes source twice too often](bugs/new-count-behind-a-long-link-changes-source-twice.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
+- [A new token key voids every token that has no `kid`](bugs/new-token-key-voids-tokens-without-a-key-id.md)
+- [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
@@ -158,13 +173,19 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
 - [A relay refuses viewers with half of its port free, or movers by a hair](bugs/port-is-underrated-for-half-a-minute.md)
+- [A relay that is behind gives an HLS player the header from before a restart](bugs/hls-relay-that-is-behind-serves-the-old-header.md)
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
+- [A relay's crash costs groups to the viewers of sources that never used it](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md)
 - [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
 - [A restart during an ingress's outage keeps a channel from ever ending](bugs/restart-during-an-outage-keeps-a-channel-from-ending.md)
 - [A rise in the round trip starves a QUIC viewer](bugs/a-rise-in-the-round-trip-starves-a-quic-viewer.md)
+- [A route is dropped just after it has been asked](bugs/route-is-dropped-just-after-it-is-asked.md)
 - [A scene cut just before a boundary costs a group, and two end the publisher](bugs/scene-cut-beside-a-boundary-ends-the-publisher.md)
+- [A screen that has just gone still is misdated at a new ingress (open)](bugs/still-screen-is-misdated-at-a-new-ingress.md)
+- [A second group of two batched frames is dated too young](bugs/second-group-of-two-batched-frames-is-dated-late.md)
+- [A second path through an older relay hides a source's cover](bugs/second-path-through-an-older-relay-hides-the-cover.md)
 - [A second relay with a name in use raises no alert](bugs/name-conflict-raises-no-alert.md)
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
 - [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
@@ -172,24 +193,30 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A small leap in the timestamps hides that much of an undeclared source's lateness](bugs/leap-hides-an-undeclared-sources-lateness.md)
 - [A small port is overfilled, and its viewers skip with no fault](bugs/small-port-is-overfilled.md)
 - [A small port that a crowd has overfilled stays dark for everybody](bugs/overfilled-port-never-recovers.md)
+- [A source at 29.97 frames a second waits before it publishes](bugs/source-at-29.97-waits-before-it-publishes.md)
 - [A source leaves a sound relay for one that has just started](bugs/source-moves-to-a-relay-that-has-just-started.md)
 - [A source leaves its side of a cut for one that has its partner](bugs/source-leaves-its-side-of-a-cut-for-its-partners.md)
 - [A source of many channels never catches up on TLS](bugs/a-source-of-many-channels-never-catches-up-on-tls.md)
-- [A source of two frames a group that drops out in its first groups is taken for late (open)](bugs/source-of-few-frames-that-drops-out-early-is-taken-for-late.md)
+- [A source of single frames that has slowed twice is dated ever earlier](bugs/single-frames-that-slowed-twice-are-dated-ahead.md)
+- [A source of two frames a group that drops out in its first groups is taken for late](bugs/source-of-few-frames-that-drops-out-early-is-taken-for-late.md)
 - [A source stays on an ingress that is cut off, and the channel is dark](bugs/source-stays-on-a-cut-off-ingress.md)
+- [A source stays on its side of a cut that its relay does not count](bugs/source-misses-a-cut-that-its-relay-does-not-count.md)
 - [A source takes a relay that wakes for another side of a cut](bugs/source-takes-a-relay-that-wakes-for-another-side.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
-- [A source that is stalled when it is first heard opens with an old group, which passes for fresh (open)](bugs/stalled-source-opens-with-an-old-group.md)
+- [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
+- [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
+- [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
+- [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
+- [A source's next group holds up the standby's copy of one that it gave up](bugs/next-group-holds-up-the-one-that-is-fetched-again.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
-- [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
 - [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
 - [A starved edge is slow to leave a source that sends whole groups](bugs/starved-edge-is-slow-to-leave-a-batching-source.md)
-- [A starved edge resumes late after a batching source skips a group (open)](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
+- [A starved edge resumes late after a batching source skips a group](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
@@ -200,37 +227,53 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A track marked `State` goes stale unless the relays know its name](bugs/state-track-goes-stale-under-another-name.md)
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
+- [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)
 - [A viewer of several tracks takes a move for a jam, and is late for the next](bugs/a-viewer-of-several-tracks-takes-a-move-for-a-jam.md)
 - [A viewer of state tracks alone waits ever longer after refusals](bugs/a-viewer-of-a-catalog-waits-ever-longer.md)
-- [A viewer skips a group, or resumes late, when it moves on a lossy line (open)](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
+- [A viewer on QUIC resumes late after its only relay wakes](bugs/quic-viewer-resumes-late-after-its-only-relay-wakes.md)
+- [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
+- [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
+- [A viewer stays too long on a count that can't serve it, beside a punctual one (partly open)](bugs/viewer-stays-on-a-count-that-is-too-late.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
 - [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
+- [A viewer whose relay dies as the channel ends is never told `ended`](bugs/mover-is-never-told-that-the-channel-ended.md)
+- [A viewer with a short budget stays dark on a source that the others can use (open)](bugs/short-budget-among-longer-ones-stays-dark.md)
+- [A viewer with a short budget stays dark on a source that trails, and no risk is shown](bugs/short-budget-stays-on-a-source-that-trails.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
 - [A whole group is reset as `cut`, and sent again, for a fault in the next](bugs/whole-group-is-cut-for-a-fault-in-the-next.md)
 - [A wrong guess outvotes a declared period, and makes groups stale](bugs/guess-outvotes-a-declared-period.md)
 - [After a channel that was too big for the line, the next takes up to 20 s](bugs/next-channel-is-slow-after-one-too-big-for-the-line.md)
 - [After a move, the Go library gives timestamps with the wrong timescale](bugs/wrong-timescale-after-a-move.md)
 - [After a site goes silent, the later dials come too late](bugs/late-dials-after-a-site-goes-silent.md)
-- [After both relays of a pair pause, half of their viewers stay dark (open)](bugs/earlier-viewers-stay-dark-after-both-relays-pause.md)
+- [After both relays of a pair pause, half of their viewers stay dark](bugs/earlier-viewers-stay-dark-after-both-relays-pause.md)
+- [An HLS player stops between a relay that saw a discontinuity and one that missed it](bugs/hls-player-stops-between-relays-that-count-differently.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
+- [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
+- [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
+- [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
+- [An undeclared source that stalls as its frame rate rises has a group dated too late (open)](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
+- [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
-- [Groups after an undeclared source's rest are lost (open)](bugs/groups-after-a-rest-are-lost.md)
+- [Fix.** The recipes put `hitless mend` ahead of ffmpeg (`internal/format/mpegts`). A picture whose last packet has stuffing is whole, so it hides a jump that follows one.](bugs/unmarked-splice-costs-a-picture.md)
+- [Frame rates that fall or differ are misdated behind relays of version 3 (open)](bugs/frame-rates-are-misdated-behind-older-relays.md)
+- [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
+- [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
 - [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
@@ -255,22 +298,34 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [One lost keyframe also costs the group before it, picture and sound](bugs/lost-keyframe-costs-the-group-before.md)
 - [One publisher's catalogs stall other channels](bugs/catalogs-stall-other-channels.md)
 - [One relay with old keys stops a source, or a viewer, whose own relay restarts](bugs/one-relay-with-old-keys-stops-a-client.md)
+- [One relay's wrong wall clock makes HLS players replay](bugs/wrong-wall-clock-makes-hls-players-replay.md)
 - [One session that reads nothing takes every seat](bugs/session-that-reads-nothing-takes-every-seat.md)
+- [One slow batch makes a viewer's line slow for good](bugs/one-slow-batch-makes-a-line-slow-for-good.md)
 - [One source at two relays passes for a pair](bugs/one-source-at-two-relays-passes-for-a-pair.md)
 - [One source's unfinished frames run a relay out of memory](bugs/unfinished-frames-exhaust-memory.md)
 - [One stopped track hides a live channel for five minutes](bugs/stopped-track-hides-a-live-channel.md)
 - [One token keeps every other source out of a relay](bugs/one-token-keeps-other-sources-out.md)
 - [One viewer's long budget keeps the other viewers dark](bugs/long-budget-keeps-other-viewers-dark.md)
 - [One viewer's loop of subscribing and leaving runs a relay out of memory](bugs/subscribe-loop-exhausts-memory.md)
+- [One viewer's short budget moves every viewer to a flapping or dearer source](bugs/one-short-budget-moves-every-viewer.md)
 - [Pings and tiny frames run a relay out of memory](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
+- [Relays that play different sources of a pair answer 404 for each other's initialization segment](bugs/hls-relays-refuse-each-others-initialization-segment.md)
+- [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
+- [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
+- [Sound stops for 20 s after its source restarts its count](bugs/restarted-count-of-short-groups-is-taken-for-late.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
+- [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
+- [Sources behind one link that is too narrow take turns (open)](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
+- [The alert for low headroom is too late for a site of two or three relays](bugs/headroom-alert-is-too-late-for-a-small-site.md)
+- [The browser library drops groups with negative timestamps, or numbers from 2^53](bugs/browsers-cannot-read-negative-timestamps.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
+- [The browser library loses a channel's last group, and says `ended`](bugs/browser-loses-the-last-group-at-the-end.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
@@ -280,6 +335,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)
 - [The last group of a standby that has left gets the wrong timescale](bugs/departed-standby-has-the-wrong-timescale.md)
+- [The last groups before `Close` are lost, and it returns nil](bugs/last-groups-before-close-are-lost.md)
 - [The live page blames links for stalled sources, hides the ends of names, and counts HLS oddly](bugs/live-page-misleads-in-small-ways.md)
 - [The live page leaves dead relays, links and sources out of its totals](bugs/live-page-leaves-the-dead-out-of-its-totals.md)
 - [The nginx recipe drops a player's bookmark](bugs/cache-drops-a-bookmark-with-a-minus-sign.md)
@@ -289,22 +345,31 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
-- [The source changes once too often after several faults (open)](bugs/source-changes-once-too-often-after-faults.md)
-- [Three outages that were each seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
+- [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
+- [Three crowded seeds fail (open)](bugs/three-crowded-seeds-fail.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
+- [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
+- [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)
+- [While one relay is down, a source's move costs more groups and handshakes](bugs/moves-cost-more-while-a-relay-is-missing.md)
+- [With channels of 500 kbit/s, a relay is full at 47% of its port](bugs/small-groups-fill-half-a-port.md)
 - [With groups of over 4 s, the signal comes after more than 10 s](bugs/long-groups-get-a-late-signal.md)
 - [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
 - [`hitless check --strict` passes a mesh that is too wide for a route](bugs/check-passes-a-mesh-too-wide-for-a-route.md)
+- [`hitless publish` advises `--group 501ms`, which loses pictures](bugs/advised-group-length-loses-pictures.md)
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
 - [`unavailable` comes twice, with nothing between](bugs/unavailable-comes-twice.md)
+- [ffmpeg loses its sound at a relay that missed a restart](bugs/ffmpeg-loses-its-sound-at-a-relay-that-missed-a-restart.md)
 - [hls.js stops at a failover from AAC to Opus](bugs/hls-js-stops-at-a-new-sound-codec.md)
+- [hls.js stops at a relay that has only seen a standby without sound](bugs/hls-player-loses-a-track-that-the-standby-lacks.md)
+- [hls.js stops at a relay that missed a restart, if the source had run for hours](bugs/hls-js-stops-at-a-leap-after-hours-on-air.md)
+- [hls.js stops when it moves to a relay that once played the standby](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md)

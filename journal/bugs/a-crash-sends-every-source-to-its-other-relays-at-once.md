@@ -11,5 +11,5 @@ All processes shared four cores. With 300 sources nobody was harmed.
 
 **Test.** `TestSourcesAreToldOfADoubtfulCutAFewAtATime` in `client`. The tester's run now harms nobody.
 
-**Cost.** If a missing relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100.
+**Cost.** If a missing relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100. That is open, and `TestEverySourceLooksBeyondADoubtfulCutInTime` is marked as expected to fail.
 A later change of the mesh [takes new turns](moves-cost-more-while-a-relay-is-missing.md).
