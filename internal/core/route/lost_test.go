@@ -327,6 +327,13 @@ func TestASourceIsPartneredWhileAnotherIsInReach(t *testing.T) {
 	}
 }
 
+// A session asks at any time, so also before its source is listed and after it is withdrawn.
+func TestASourceOfAChannelThatIsNotListedHasNoPartner(t *testing.T) {
+	if route.New(route.Config{Name: "a", Incarnation: 1}).Partnered("c", "main") {
+		t.Error("it has one")
+	}
+}
+
 func TestARelayThatWasAlwaysAloneIsNotCutOff(t *testing.T) {
 	table := route.New(route.Config{Name: "a", Incarnation: 1})
 	if table.Tick(time.Now()); table.CutOff() {

@@ -172,5 +172,6 @@ func (t *Table) Preceded(channel, source string) bool {
 
 // Partnered reports whether a source's channel has another source in reach.
 func (t *Table) Partnered(channel, source string) bool {
-	return slices.ContainsFunc(t.channels[channel].records, func(r *record) bool { return r.source != source })
+	c := t.channels[channel]
+	return c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.source != source })
 }
