@@ -26,8 +26,12 @@ func TestADialOnQUICDoesNotTakeARelaysPauseForTheRoundTrip(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer s.Close(0, "")
-			if s.RTT() > pause/3 {
-				t.Errorf("the round trip is taken to be %v", s.RTT())
+			// The first measurement may follow the dial. The connection is idle, so too few come later to mend it.
+			time.Sleep(100 * time.Millisecond)
+			for began := time.Now(); s.RTT() > pause/4; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > 2*time.Second {
+					t.Fatalf("the round trip is taken to be %v", s.RTT())
+				}
 			}
 		})
 	}
