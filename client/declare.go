@@ -18,6 +18,9 @@ func (t *Track) declaration() media.Declaration {
 
 // keepTime enters the latest frame of the open group in the timetable.
 func (t *Track) keepTime(g *outgoing) {
+	if len(g.frames) == 1 {
+		g.born = g.written
+	}
 	if t.cfg.Period == 0 {
 		return
 	}
@@ -58,11 +61,14 @@ func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 	u.mu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !takes || t.declaration().Period == 0 || len(g.frames) == 0 {
-		return lite.Birth{}
+	switch now := time.Now(); {
+	case !takes || len(g.frames) == 0:
+	case t.declaration().Period > 0:
+		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
+	case !t.cfg.State && g.finished && g.written.Before(t.asked): // the relay has no earlier group to date it by
+		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(g.born)}
 	}
-	now := time.Now()
-	return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
+	return lite.Birth{}
 }
 
 // listTracks announces the catalog and each track that has a period, so that the relay can follow

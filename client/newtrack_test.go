@@ -60,6 +60,30 @@ func TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent(t *testing.T) {
 	}
 }
 
+func TestTheRelayIsToldTheAgeOfAGroupThatEndedBeforeItAsked(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		r := w.relays[0]
+		p, _ := w.publisher()
+		w.until(10 * time.Second)
+		track, err := p.AddTrack(client.TrackConfig{Name: "captions"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		written := time.Now()
+		writeCaption(t, track, 1)
+		time.Sleep(1200 * time.Millisecond)
+		r.with(func() { r.lives[0].puller.Pull("captions") })
+		time.Sleep(time.Second)
+		writeCaption(t, track, 2)
+		time.Sleep(time.Second)
+		r.with(func() {
+			if births := r.lives[0].births; len(births) != 1 || births[0].Sub(written).Abs() > 2*oneWay {
+				t.Errorf("it was written at %v, and the relay was told %v", written, births)
+			}
+		})
+	})
+}
+
 // The relay reads each group's stream by itself, so in some runs the last of them overtakes others.
 func TestABurstJustBeforeTheEndArrivesWhole(t *testing.T) {
 	for range 100 {

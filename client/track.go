@@ -55,10 +55,10 @@ type Track struct {
 	mu      sync.Mutex
 	groups  []*outgoing // rising; only the last can be open
 	open    *outgoing
-	size    int    // of groups
-	next    uint64 // the lowest number that may begin
-	asked   bool   // a relay has subscribed
-	warned  bool   // see warnIfUnreadable
+	size    int       // of groups
+	next    uint64    // the lowest number that may begin
+	asked   time.Time // when a relay first subscribed
+	warned  bool      // see warnIfUnreadable
 	changed broadcast
 
 	timetable timetable.Timetable
@@ -73,6 +73,7 @@ type outgoing struct {
 	timestamp    int64
 	first, reach time.Duration // the first frame's timestamp, and how far the highest lies beyond it
 	begun        time.Time
+	born         time.Time // when its first frame was written
 	written      time.Time // its last frame
 	finished     bool
 	aborted      bool
@@ -208,15 +209,18 @@ func (t *Track) beganBetween(from, to time.Time) bool {
 // isNew reports whether a relay that heard of the channel at announced may have wanted the track, and not been able to ask yet.
 // One that has been refused a track asks again a second later. It needs the lock.
 func (t *Track) isNew(announced time.Time) bool {
-	return !t.asked && (announced.IsZero() || time.Since(later(t.added, announced)) < resendRecent)
+	return t.asked.IsZero() && (announced.IsZero() || time.Since(later(t.added, announced)) < resendRecent)
 }
 
 // ask notes a subscription, and reports whether it found the track new.
 func (t *Track) ask(announced time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	defer func() { t.asked = true }()
-	return t.isNew(announced)
+	isNew := t.isNew(announced)
+	if t.asked.IsZero() {
+		t.asked = time.Now()
+	}
+	return isNew
 }
 
 // awaitsRequest reports whether the track is new, and has groups to send.

@@ -10,6 +10,8 @@
 
 Repeating its test showed a second loss. A relay ended a finished subscription once its highest group was in, though that could have overtaken others. It now waits until 200 ms after that group began.
 
-**Test.** `TestABurstJustBeforeTheEndArrivesWhole`, `TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent`, `TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent` and `TestCloseDoesNotWaitLongForATrackThatNobodyWants` in `client`.
+A tester who read this fix found such captions delivered 1.4 s old to viewers with a budget of 1 s: 15 groups in 20 starts. The publisher now states the birth of a group that ended before the first subscription, and the ingress takes it if it is earlier than its guess. None was over the budget then.
 
-**Cost.** Such a group of an undeclared track can be up to 1.5 s older than the relay takes it to be. One that ended earlier, as during a slow first connection, is still left out. `Close` can take 1.5 s longer just after a track is added.
+**Test.** `TestACaptionThatWasKeptForTheRelayIsAsOldAsItsSourceSays` in `internal/core/ingress`. `TestTheRelayIsToldTheAgeOfAGroupThatEndedBeforeItAsked`, `TestABurstJustBeforeTheEndArrivesWhole`, `TestAGroupThatIsFinishedWhileThePublisherConnectsIsSent`, `TestTheFirstGroupsOfATrackThatIsAddedLaterAreSent` and `TestCloseDoesNotWaitLongForATrackThatNobodyWants` in `client`.
+
+**Cost.** At a relay of the last release, such a group of an undeclared track can be up to 1.5 s older than it is taken to be. One that ended earlier, as during a slow first connection, is still left out. `Close` can take 1.5 s longer just after a track is added.

@@ -135,3 +135,17 @@ func TestACountThatRestartsIsLiveThoughItsFirstGroupsAreNotSeen(t *testing.T) {
 		t.Errorf("the new count's latest group is %v old", age)
 	}
 }
+
+func TestACaptionThatWasKeptForTheRelayIsAsOldAsItsSourceSays(t *testing.T) {
+	b := newBench(t)
+	b.source.Info("video", media.Info{Timescale: 1000})
+	born := b.now.Add(-1400 * time.Millisecond)
+	b.source.Begin(b.now, "video", 10)
+	b.source.Born("video", 10, born)
+	b.source.Frame(b.now, "video", 10, media.AppendFrame(nil, 0, nil))
+	b.source.End(b.now, "video", 10)
+	b.wait(time.Second)
+	if g := b.hold.Copy(10); !g.Whole || !g.Born.Equal(born) {
+		t.Errorf("it was born at %v, and the group is %+v", born, g)
+	}
+}

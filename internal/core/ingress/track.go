@@ -216,6 +216,9 @@ func (k *track) birth(g *group, guessed time.Time) time.Time {
 	if born := d.timetable.Born(g.seq); k.dated(g) || d.believed() && (offRate || born.Before(guessed)) {
 		return born
 	}
+	if d.Period == 0 && !g.stated.IsZero() && g.stated.Before(guessed) {
+		return g.stated // it had ended before the track was asked for
+	}
 	return guessed
 }
 
