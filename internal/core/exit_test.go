@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -153,5 +155,35 @@ func TestAnEdgeThatIsAskedJustAfterTheEndSaysSo(t *testing.T) {
 		if m.run(8 * time.Second); s.now != c.want {
 			t.Errorf("%s: %v", name, s.signals)
 		}
+	}
+}
+
+func TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce(t *testing.T) {
+	for stays, open := range map[time.Duration]bool{2 * time.Second: false, core.TickEvery: true} { // a round trip takes two ticks
+		t.Run(stays.String(), func(t *testing.T) {
+			if open {
+				knownbug.Always(t, `no group came`)
+			}
+			m := pair(t)
+			s := m.watch("edge", "news", "captions")
+			m.run(time.Second)
+			captions := &encoded{}
+			e := m.encode("in1", "news", "main", 0, nil)
+			sent := false
+			e.tracks = map[string]*encoded{"captions": captions}
+			for end := m.clock() + stays; m.clock() < end; m.run(core.TickEvery) {
+				if captions.pulled && !sent {
+					e.Begin(m.now, "captions", 1)
+					e.Frame(m.now, "captions", 1, media.AppendFrame(nil, 0, []byte("a")))
+					e.End(m.now, "captions", 1)
+					sent = true
+				}
+			}
+			e.TrackOver(m.now, "captions", true)
+			e.leave(true)
+			if m.run(5 * time.Second); len(s.groups) == 0 {
+				t.Errorf("no group came; signals: %v", s.signals)
+			}
+		})
 	}
 }

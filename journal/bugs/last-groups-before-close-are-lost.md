@@ -15,4 +15,4 @@ The hang-up ends the relay's wait for streams that it has not read yet, and with
 **Cost.** `Close` takes 100 ms longer on average.
 
 **What is open.** A source that connects, writes its only group and closes at once is gone within about half a second, and a far edge may not have asked by then.
-With 300 ms there and back between two busy relays, 3 such viewers of 400 got `ended` and no group. None missed it where the source stayed for 2 s. No test shows it yet.
+With 300 ms there and back between two busy relays, 3 such viewers of 400 got `ended` and no group. None missed it where the source stayed for 2 s. The shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce` is marked as expected to fail.
