@@ -30,7 +30,7 @@ func (w *world) checkSettled() {
 		}
 	}
 	// A flapping source is restored only after 20 s, and several edges may then try it one after another.
-	for spare != "" && w.lasting == 0 && w.Elapsed() < w.lastEvent+scenario.Aftermath*3/2 {
+	for spare != "" && w.result.Breach == nil && w.lasting == 0 && w.Elapsed() < w.lastEvent+scenario.Aftermath*3/2 {
 		w.pass(time.Second)
 		spare = w.spareFeed()
 	}

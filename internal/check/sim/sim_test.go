@@ -322,3 +322,14 @@ func TestShrinkKeepsOnlyWhatBreaksTheRule(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestARunEndsWhenAnInvariantBreaksBeforeItHasSettled(t *testing.T) {
+	w, err := newWorld("scenario", diamond{}.with("do: cut, links: [[a, b]], at: 5s, for: 1s"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.After(8*time.Second, func() { w.breach("spin", "planted") })
+	if w.play(); w.result.Breach == nil || w.result.Breach.Rule != "spin" {
+		t.Error(w.result.Breach)
+	}
+}

@@ -172,8 +172,15 @@ func (f *Feed) noteSurge(now time.Time, size int) {
 // Surged returns when a backlog last drained so fast that the feed's path has room for a second copy.
 func (h Hold) Surged() time.Time { return h.backlog.surged }
 
-// OnItsWay reports whether a frame is crossing the feed's link: its mark has come.
-func (h Hold) OnItsWay() bool { return h.timed && h.backlog.arrived.After(h.backlog.frameAt) }
+// OnItsWay reports whether a frame is crossing the feed's link: its mark has come, and lately. A link may drop the frame after that.
+func (h Hold) OnItsWay(now time.Time) bool {
+	return h.timed && h.backlog.arrived.After(h.backlog.frameAt) && !h.stopped(now)
+}
+
+// stopped reports whether the next mark or frame is long overdue.
+func (f *Feed) stopped(now time.Time) bool {
+	return now.Sub(f.backlog.arrived) >= backlogFades+f.upstream.Gap
+}
 
 // opening reports whether no whole group has come since the feed began to carry.
 func (f *Feed) opening() bool { return f.backlog.lastAt.Before(f.carried) }
@@ -259,7 +266,7 @@ func (f *Feed) endOmission() {
 // fade ends a backlog whose frames have stopped, so that nobody blames the link for that.
 func (f *Feed) fade(now time.Time) {
 	b := &f.backlog
-	if !f.timed || now.Sub(b.arrived) < backlogFades+f.upstream.Gap {
+	if !f.timed || !f.stopped(now) {
 		return
 	}
 	if now.Sub(b.resumes) > backlogFades+f.upstream.Gap {

@@ -290,12 +290,18 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.
 		useless := s.condition.now == port.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
 		if k.misaligned || k.seq+1 < o.next && (restarted || onTime) {
-			found = true
+			found = found || !s.awaitsRival(now, c)
 		} else if !useless {
 			return false
 		}
 	}
 	return found
+}
+
+// awaitsRival reports whether c's count has only just been heard of, and another source has yet to answer.
+func (s *Splicer) awaitsRival(now time.Time, c *candidate) bool {
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source && other.pending() }) &&
+		!s.passed(now, c.clock.appeared.Add(endedAfter))
 }
 
 // renumber starts the track again with a new count.

@@ -26,15 +26,25 @@ func (s *Splicer) rebased(c *candidate) wire.Report {
 		r.Cover = s.coverByAnotherPath(c, &r)
 	}
 	c.shift = shiftOf(&r)
+	compared, atOnce := false, false
 	for _, other := range s.candidates {
 		switch its := other.hold.Report(); {
 		case !r.Steady || its.Cover == 0 || its.State != wire.Live:
 		case r.Cover == 0:
 			// It comes by way of a relay that gives no cover. Sources are mostly alike, and the gap shows one that is not.
 			c.shift = max(c.shift, min(shiftOf(its), r.Gap-longFrame))
-		case other.source != c.source && its.Cover < r.Cover:
+		case other.source != c.source && its.Cover <= r.Cover: // an equal one takes back what a passing cover showed
 			trails := r.Born.Sub(its.Born.Add(periods(its.Head, r.Head, r.Period)))
-			c.sendsAtOnce = trails.Abs() <= inStep && r.Cover-its.Cover-trails > inStep
+			compared, atOnce = true, atOnce || trails.Abs() <= inStep && r.Cover-its.Cover-trails > inStep
+		}
+	}
+	// All paths to a source set the same clock, so they share the finding.
+	for _, other := range s.candidates {
+		if other.source == c.source {
+			if compared {
+				other.sendsAtOnce = atOnce
+			}
+			c.sendsAtOnce = c.sendsAtOnce || other.sendsAtOnce
 		}
 	}
 	if c.sendsAtOnce {

@@ -225,7 +225,7 @@ func (s *Splicer) waitsWith(now time.Time, c *candidate) bool {
 	quiet := func(c *candidate) bool {
 		return c.report.Doubt || a.heard.Before(c.heardAgain) && now.Sub(c.heardAgain) < answerWithin
 	}
-	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.report.Gap > feed.SparseGap && a.hold.OnItsWay())
+	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.report.Gap > feed.SparseGap && a.hold.OnItsWay(now))
 }
 
 // thinOut leaves one copy on a link where two are holding each other up. It reports whether that has changed the active route.

@@ -90,7 +90,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if rival.source == c.source {
 		return false // viewers get the same bytes either way
 	}
-	if s.aboutToFinish(now, rival, earliest) {
+	if s.aboutToFinish(now, rival, theirs.Seq, earliest) {
 		return true
 	}
 	grace := shortGrace
@@ -108,12 +108,12 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 
 // aboutToFinish reports whether the active route is working through a backlog, and may be only a moment behind a rival with a group
 // that is too late for players either way. A rival that is really ahead takes the group a moment later, or the next.
-func (s *Splicer) aboutToFinish(now time.Time, rival *candidate, born time.Time) bool {
+func (s *Splicer) aboutToFinish(now time.Time, rival *candidate, seq media.Seq, born time.Time) bool {
 	c, waited := s.active, now.Sub(s.output.at)
 	if !s.edge.steady || now.Sub(c.heard) > c.tolerated() || s.output.at.Before(s.dueBy(rival, born).Add(playersWait-s.edge.period)) {
 		return false
 	}
-	return waited < gapAllowance || waited < s.edge.period+shortGrace && s.lacks(c) <= shortGrace
+	return waited < gapAllowance || waited < s.edge.period+shortGrace && s.lacks(c) <= shortGrace && now.Sub(s.finishedAt(rival, seq)) < longGrace
 }
 
 // onlyShortOfBudget reports whether the active route counts as late merely because the budget is short:

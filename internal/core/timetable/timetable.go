@@ -95,7 +95,8 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 	if seq <= t.seq {
 		return
 	}
-	if !t.lateSince.IsZero() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
+	// A group that was abandoned has no End to break the run.
+	if t.keepsPace() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
 		t.forgiven, t.lateSince, t.moved = t.late, time.Time{}, 0
 	}
 	passed := t.since(seq)
@@ -176,12 +177,17 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 // there, since earlier frames may have waited for a batch.
 func (t *Timetable) End() {
 	late := t.late - t.forgiven
-	if late < lateAt || !t.lateSince.IsZero() && (late-t.lateBy).Abs() <= paceSlack {
+	if late < lateAt || t.keepsPace() {
 		return
 	}
 	if t.lateSince, t.lateBy = t.heard, late; (t.late - t.firstLate).Abs() < lateAt {
 		t.lateSince = t.firstAt // it kept pace throughout this group
 	}
+}
+
+// keepsPace reports whether the latest frame was about as late as the run of late groups that it follows.
+func (t *Timetable) keepsPace() bool {
+	return !t.lateSince.IsZero() && (t.late-t.forgiven-t.lateBy).Abs() <= paceSlack
 }
 
 // Born returns when a group's first frame was due.
