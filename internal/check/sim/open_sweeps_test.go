@@ -91,3 +91,98 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+func TestASourceOfWholeGroupsIsServedFromItsFirstAfterARenumbering(t *testing.T) {
+	knownbug.Always(t, `P4 at .*unavailable was signalled`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 26ms, jitter: 10ms}
+    - {between: [r2, r1], rtt: 10ms, jitter: 10ms}
+    - {between: [r3, r0], cost: 100, rtt: 4ms, jitter: 10ms}
+    - {between: [r0, r2], free: true, rtt: 20ms}
+    - {between: [r2, r3], rtt: 20ms, jitter: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], guessed: true, batch: 20}
+viewers:
+  - {at: [r1], join: 1.641s}
+  - {at: [r2], join: 23.958s}
+  - {at: [r0], join: 8.776s, leave: 10.049s, budget: 3.5s}
+faults:
+  - {do: reprice, links: [[r1, r0]], at: 12.279s, for: 3.776s}
+  - {do: cut, links: [[r0, r1]], at: 20.828s}
+  - {do: drain, relays: [r1], at: 22.326s, for: 411ms}
+  - {do: renumber, sources: {name: main}, at: 22.613s, for: 815ms, offset: 20000000}
+  - {do: cut, links: [[r0, r2]], at: 22.871s, for: 20.91s}
+  - {do: renumber, sources: {name: main}, at: 25.482s, for: 3.113s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+func TestASlowSourceIsLeftInTimeBehindALinkThatWasNarrow(t *testing.T) {
+	knownbug.Always(t, `P2 at .*no group that ended after the fault`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 16ms}
+    - {between: [r3, r0], rtt: 2ms}
+    - {between: [r4, r3], jitter: 2ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+      - {name: spare, at: [r1], batch: 5}
+viewers:
+  - {at: [r4], join: 377ms}
+faults:
+  - {do: slow, links: [[r3, r4]], at: 8.072s, for: 4.102s, rate: 18.432kbit}
+  - {do: slow, sources: {name: spare}, at: 34.088s, for: 20.096s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+func TestAStarvedEdgeLeavesItsOwnLateSource(t *testing.T) {
+	knownbug.Always(t, `P2 at .*no new group came`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 26ms, jitter: 10ms}
+    - {between: [r2, r0], cost: 5, rtt: 14ms}
+    - {between: [r3, r0], free: true, rtt: 6ms, jitter: 10ms}
+    - {between: [r3, r2], rtt: 22ms}
+    - {between: [r1, r3], free: true, rtt: 26ms, jitter: 10ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], cost: 2, batch: 5, jitter: 35ms}
+      - {name: spare, at: [r3], jitter: 35ms}
+viewers:
+  - {at: [r1], join: 2.784s}
+  - {at: [r0], join: 29.473s, budget: 3.5s}
+  - {at: [r3], join: 24.335s, leave: 34.105s}
+faults:
+  - {do: slow, links: [[r3, r1]], at: 13.907s, for: 818ms, rate: 46.08kbit}
+  - {do: drop, sources: {name: main}, at: 14.666s, for: 550ms}
+  - {do: starve, relays: [r3], at: 14.666s, for: 29.927s, speed: 13%}
+  - {do: lag, sources: {name: spare}, at: 16.041s, for: 23.02s, by: 908ms}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
