@@ -120,6 +120,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A first group of few frames without timestamps is served too old](bugs/first-group-of-few-unstamped-frames-is-too-old.md)
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
 - [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
+- [A frame that never comes keeps the standby out for good](bugs/frame-that-never-comes-keeps-the-standby-out.md)
 - [A full core that slows makes its viewers skip, and refuses movers](bugs/full-core-that-slows-breaks-the-promises.md)
 - [A group is delivered as whole with frames missing and others doubled](bugs/group-with-frames-missing-and-doubled.md)
 - [A group is skipped on a link that was narrow a while ago](bugs/recovered-link-is-denied-a-hedge.md)
@@ -158,6 +159,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
 - [A new count behind a long link changes source twice too often](bugs/new-count-behind-a-long-link-changes-source-twice.md)
+- [A new count that answers first after an outage renumbers the track](bugs/new-count-that-answers-first-renumbers-the-track.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
 - [A new token key voids every token that has no `kid`](bugs/new-token-key-voids-tokens-without-a-key-id.md)
 - [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
@@ -172,6 +174,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
+- [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
 - [A relay refuses viewers with half of its port free, or movers by a hair](bugs/port-is-underrated-for-half-a-minute.md)
 - [A relay that is behind gives an HLS player the header from before a restart](bugs/hls-relay-that-is-behind-serves-the-old-header.md)
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
@@ -203,6 +206,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source stays on its side of a cut that its relay does not count](bugs/source-misses-a-cut-that-its-relay-does-not-count.md)
 - [A source takes a relay that wakes for another side of a cut](bugs/source-takes-a-relay-that-wakes-for-another-side.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
+- [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
 - [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
@@ -260,6 +264,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
+- [An ingress that wakes from a long pause serves its backlog as live](bugs/paused-ingress-forgives-its-own-pause.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
@@ -347,7 +352,9 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
 - [Three crowded seeds fail (open)](bugs/three-crowded-seeds-fail.md)
+- [Three more seeds fail (open)](bugs/three-more-seeds-fail.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
+- [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
