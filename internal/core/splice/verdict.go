@@ -158,8 +158,9 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if s.switchFrom != nil || own == nil && !s.playing() {
 		return false // the active route has supplied nothing yet, or viewers have nothing at all
 	}
+	born, _ := s.date(rival, theirs) // doubt counts against the budget, and says nothing of how long players have waited
 	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > recentChange ||
-		theirs.Grew.Before(s.dueBy(rival, s.bornOf(rival, theirs)).Add(playersWait)) {
+		theirs.Grew.Before(s.dueBy(rival, born).Add(playersWait)) {
 		return false
 	}
 	// Behind a full link a source can be silent for long, since its groups are shed.
