@@ -216,10 +216,12 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source's next group holds up the standby's copy of one that it gave up](bugs/next-group-holds-up-the-one-that-is-fetched-again.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
+- [A stall in a track of few frames costs a group on a narrow link (open)](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
 - [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
+- [A standby's punctual group is passed over as too late for players](bugs/doubt-passes-over-a-punctual-group.md)
 - [A starved edge is slow to leave a source that sends whole groups](bugs/starved-edge-is-slow-to-leave-a-batching-source.md)
 - [A starved edge resumes late after a batching source skips a group](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
