@@ -276,6 +276,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
+- [Captions that have come evenly are dated an interval too old (open)](bugs/even-captions-are-dated-an-interval-too-old.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
 - [Frame rates that fall or differ are misdated behind relays of version 3 (open)](bugs/frame-rates-are-misdated-behind-older-relays.md)

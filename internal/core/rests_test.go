@@ -339,3 +339,27 @@ func TestSingleFramesThatLowerTheirRateAreDelivered(t *testing.T) {
 		t.Errorf("%d groups were skipped", s.skipped())
 	}
 }
+
+func TestCaptionsThatCameEvenlyAreNotDatedAnIntervalTooOldAfterAPause(t *testing.T) {
+	knownbug.Always(t, `just been sent is 1\.\d+s old`)
+	const interval = 1500 * time.Millisecond
+	m := pair(t)
+	e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	e.air("captions", programme{frames: oneFrame, begins: func(n int) time.Duration {
+		at := 25*time.Second + time.Duration(n)*interval
+		if n >= 4 {
+			at += 100 * time.Millisecond
+		}
+		if n >= 5 {
+			at += 7 * time.Second
+		}
+		return at
+	}})
+	m.view("video", media.DefaultBudget)
+	s := m.view("captions", media.DefaultBudget)
+	m.run(40 * time.Second)
+	last := len(s.groups) - 1
+	if age := s.times[last] - s.groups[last].Born.Sub(m.start); age > interval/2 {
+		t.Errorf("a caption that has just been sent is %v old", age)
+	}
+}

@@ -19,3 +19,6 @@ They hold it for 3.1 s, and both arrive too late to be served. The receiver reck
 | Pace every backlog until its link has shown room | It slows each failover on wide links. |
 
 A fix needs the sender to say how much it has written beyond what the receiver has read, by a way that doesn't wait in that queue, or to limit that amount.
+
+**Worse at other phases.** The last check of the promises ran the scenario with seed 81733. Viewers with the default budget resumed 11.6 s after the backlog, one 13.4 s after it, and missed four groups. Stock viewers got `unavailable`.
+That was so in four runs of four, and with the relays of 96b7211 too. The mark now covers every library viewer.

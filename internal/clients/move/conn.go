@@ -118,7 +118,7 @@ func (c *conn) clock(e Event) {
 		p.budget.crowd = c.crowd
 	}
 	if c.answers == 0 {
-		c.expendable, p.crowding.down = e.Spare, without(p.crowding.down, c.relay)
+		c.expendable = e.Spare
 		if p.handshake == 0 {
 			p.handshake = calmPatience
 		}

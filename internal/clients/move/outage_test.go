@@ -35,3 +35,29 @@ func TestTheOnlyRelayWithAPathIsFoundAgainAfterASilence(t *testing.T) {
 		}
 	}
 }
+
+// Every relay is cut off, the viewer's line freezes meanwhile, and later one of them heals.
+func TestARelayThatHealsIsFoundThoughTheLineFrozeInTheOutage(t *testing.T) {
+	for _, healed := range []string{"a", "c", "f"} {
+		for _, browser := range []bool{false, true} {
+			for lasts := move.Time(3000); lasts < 12_000; lasts += 1000 {
+				w := newWorld(t, "abcdef", "abcdef", inOrder)
+				w.browser = browser
+				w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+				w.watch()
+				w.until(4000)
+				w.each("abcdef", func(r *relay) { r.cutOff = true })
+				w.until(14_000)
+				w.pause("abcdef", lasts)
+				w.until(40_000)
+				w.relay(healed).cutOff, w.story = false, nil
+				if w.until(43_000); len(w.story) == 0 {
+					t.Errorf("frozen for %d ms, browser %v: nothing came from %s", lasts, browser, healed)
+				}
+				if healed == "c" && !browser && lasts == 7000 {
+					w.share("relay-heals-after-the-line-froze")
+				}
+			}
+		}
+	}
+}

@@ -333,12 +333,19 @@ func (s *subscription) lastHeard() Time {
 
 func (s *subscription) try(c *conn) {
 	// The first leg stays: that relay is the likeliest to come back. In a long outage few others do.
+	// But a silence or a cut may heal at any one relay, so the viewer waits at each that answers, if it knows few enough.
+	waitsAtAll := s.urgent && s.p.known() <= maxLegs
 	for len(s.legs) > 2 {
-		i := slices.IndexFunc(s.legs[1:], func(l *leg) bool { return l.doubted() && !l.conn.expired })
+		i := slices.IndexFunc(s.legs[1:], func(l *leg) bool {
+			return l.doubted() && !l.conn.expired && (!waitsAtAll || l.conn.silent || l.conn.answers == 0)
+		})
 		if len(s.legs) < maxLegs && (i < 0 || s.signalled == "") {
 			break
 		}
 		old := s.legs[1+max(i, 0)]
+		if old.conn.answers > 0 && !old.conn.silent {
+			s.p.crowding.down = without(s.p.crowding.down, old.conn.relay) // it has had its say
+		}
 		if old.close(); len(old.conn.legs) == 0 && old.conn.usable() && !s.p.keeps(old.conn) {
 			old.conn.close(Action{Cause: Unused}) // or the rest of the wave would pick it again
 		}

@@ -153,7 +153,6 @@ export class Conn {
     if (!p.plans.playedAt) p.budget.crowd = this.crowd;
     if (this.answers === 0) {
       this.expendable = spare;
-      p.crowding.down.delete(this.relay);
       p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
     }
     this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);

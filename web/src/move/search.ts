@@ -2,7 +2,7 @@
 import { type Conn, timeToLeave } from "./conn.ts";
 import { type Doubt, longAgo, never, type Time } from "./event.ts";
 import { Leg } from "./leg.ts";
-import { candidates, isNear, tried } from "./near.ts";
+import { candidates, isNear, known, tried } from "./near.ts";
 import { settle } from "./plan.ts";
 import { doubled, share } from "./roster.ts";
 import { leastCrowd, type Subscription, unavailableAfter } from "./subscription.ts";
@@ -219,10 +219,12 @@ function lastHeard({ p: { crowding }, legs }: Subscription): Time {
 
 /** Opens a leg. The first stays: that relay is the likeliest to come back. */
 export function attempt(sub: Subscription, conn: Conn): void {
+  const waitsAtAll = sub.search.urgent && known(sub.p) <= maxLegs;
   while (sub.legs.length > 2) {
-    const doubted = sub.legs.slice(1).find((leg) => leg.doubt && !leg.conn.expired);
+    const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!waitsAtAll || conn.silent || conn.answers === 0));
     if (sub.legs.length < maxLegs && (!doubted || !sub.signalled)) break;
     const old = doubted ?? sub.legs[1];
+    if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.crowding.down.delete(old.conn.relay);
     old?.close();
     if (old?.conn.legs.length === 0 && old.conn.usable && !sub.p.keeps(old.conn)) old.conn.close("unused");
   }
