@@ -143,7 +143,7 @@ var sequences = []struct {
 		w.cut("i1-i2", true, true)
 		w.at(28)
 	}},
-	{"backlog-on-a-narrow-link", chain, cast{channels: heavyChannel, knownBug: `P2 at .*: lib.* heavy/video`}, func(w *world) {
+	{"backlog-on-a-narrow-link", chain, cast{channels: heavyChannel, knownBug: `P2 at .*: lib.* heavy/video .*but slot`}, func(w *world) {
 		w.at(6).narrow("e1-t1", 1.33)
 		w.at(12).strike(stall, "main")
 		w.at(17).ease(backlog, "main")
