@@ -271,6 +271,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
 - [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
+- [An undeclared source that sends whole groups at once loses its first (open)](bugs/source-of-whole-groups-loses-its-first.md)
 - [An undeclared source that stalls as its frame rate rises has a group dated too late (open)](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)

@@ -91,3 +91,14 @@ func TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt(t *testing.T) {
 	knownbug.Always(t, `group 1012 was delivered at the age of`)
 	wantFreshFromAStalledPair(t, 25*time.Second)
 }
+
+func TestAHealthySourceOfWholeGroupsIsServedFromItsFirst(t *testing.T) {
+	knownbug.Always(t, `the first group is 1013`)
+	const period = 2 * time.Second
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{sent: func(made time.Duration) time.Duration { return made.Truncate(period) + period }})
+	s := m.view("video", media.DefaultBudget)
+	if m.run(10 * time.Second); s.groups[0].Seq != 1012 {
+		t.Errorf("the first group is %d", s.groups[0].Seq)
+	}
+}
