@@ -103,19 +103,21 @@ void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, 
 
   const changes = { "counts from 0": () => ({ offset: 0 }), "has another sample rate": (now: number) => ({ offset: now, rate: 44_100 }) };
   for (const [name, feed] of Object.entries(changes)) {
-    void test(`in hls.js, on a relay that never saw the source before one that ${name}`, async (t) => {
-      // After a day on air, since the leap grows with that.
-      const { relay, main, players, clock } = await onAir(t, {}, undefined, 86_400);
-      const run = await runOnAir(relay);
-      main.kill("SIGKILL");
-      publish(t, relay, "b", feed(clock()));
-      await playOn(players, "b", 2);
-      assert.equal(new Set([run, await runOnAir(relay), "0"]).size, 3, "each publisher states a run of its own");
-      await relay.restart();
-      // This is more than the player can have buffered.
-      const read = await recordVideo(players.page);
-      await until("hls.js to play on", async () => (await read()).frames > 10 * frameRate);
-    });
+    // The leap grows with the time on air.
+    for (const offset of [1000, 86_400]) {
+      void test(`in hls.js, on a relay that never saw the source before one that ${name}, after ${offset} s on air`, async (t) => {
+        const { relay, main, players, clock } = await onAir(t, {}, undefined, offset);
+        const run = await runOnAir(relay);
+        main.kill("SIGKILL");
+        publish(t, relay, "b", feed(clock()));
+        await playOn(players, "b", 2);
+        assert.equal(new Set([run, await runOnAir(relay), "0"]).size, 3, "each publisher states a run of its own");
+        await relay.restart();
+        // This is more than the player can have buffered.
+        const read = await recordVideo(players.page);
+        await until("hls.js to play on", async () => (await read()).frames > 10 * frameRate);
+      });
+    }
   }
 
   void test("through 14 s without sound", async (t) => {
