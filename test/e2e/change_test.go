@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -103,4 +104,42 @@ func TestRollingRestartSkipsNoGroup(t *testing.T) {
 		}
 	}
 	t.Logf("worst lateness: %v", worstLateness(viewers...))
+}
+
+func TestReloadsDuringFaultsCostAtMostAGroup(t *testing.T) {
+	const rest = " left,in1 edge,right:5 right,in2 in1,in2"
+	o := operateAlone(t, "", "edge,left"+rest)
+	token := o.run("token", "--publish", "news", "--watch", "news")
+	o.publish("news", "main", 0, o.reach(token, "in1"))
+	o.publish("news", "backup", 100, o.reach(token, "in2"))
+	o.WaitRoutes("edge", "news", 2)
+	viewer := o.follow("news", o.reach(token, "edge"))
+	viewer.playsOn(2)
+	expect := func(step, hops string) {
+		t.Helper()
+		t.Log(step)
+		o.awaitActive("edge", "news", hops)
+		viewer.playsOn(2)
+	}
+
+	o.describe("", "edge,left:50"+rest)
+	viewer.through(o.Relay("right").Kill)
+	o.Restart("right")
+	expect("a cost rises as the other path dies, and that returns", "edge right in2 in1")
+
+	o.run("certs", "--all", "--new-token-key")
+	viewer.through(o.Relay("in1").Kill)
+	expect("the credentials change as an ingress dies", "edge right in2")
+	o.Restart("in1")
+	expect("it returns with the new ones", "edge right in2 in1")
+
+	o.check(os.WriteFile(o.file, []byte("relays: [\n"), 0o600))
+	o.awaitText("edge", "/metrics", "hitless_reload_failed 1")
+	viewer.through(o.Relay("right").Pause)
+	expect("a relay pauses while the file is bad", "edge left in1")
+
+	o.describe("", "edge,left:2"+rest)
+	o.Relay("right").Resume()
+	o.awaitText("right", "/metrics", "hitless_reload_failed 0")
+	expect("it wakes to another file", "edge left in1")
 }

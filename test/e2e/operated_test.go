@@ -121,6 +121,7 @@ type follower struct {
 	last   *client.Group
 	worst  time.Duration // the greatest lateness
 	err    error
+	faulty bool // one group may be skipped, once
 }
 
 func (o *operated) follow(channel string, mesh client.Mesh) *follower {
@@ -153,7 +154,9 @@ func (f *follower) take(event client.Event, err error) bool {
 	if _, f.err = synthetic.CheckGroup(g.Seq, payloads); f.err != nil {
 		return false
 	}
-	if f.last != nil && g.Seq != f.last.Seq+1 {
+	if f.faulty && g.Seq == f.last.Seq+2 {
+		f.faulty = false
+	} else if f.last != nil && g.Seq != f.last.Seq+1 {
 		f.err = fmt.Errorf("group %d from %s at %s came after %d from %s at %s", g.Seq, g.Source, g.Relay, f.last.Seq, f.last.Source, f.last.Relay)
 		return false
 	}
@@ -163,6 +166,20 @@ func (f *follower) take(event client.Event, err error) bool {
 	}
 	f.last = g
 	return true
+}
+
+// through does a fault to a viewer who is playing. It may cost one group.
+func (f *follower) through(fault func()) {
+	f.t.Helper()
+	allow := func(skip bool) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.faulty = skip
+	}
+	allow(true)
+	fault()
+	f.playsOn(3)
+	allow(false)
 }
 
 // playsOn waits for n more groups, and returns the last.

@@ -435,17 +435,25 @@ func judgeRoutes(r *Record) (findings []Finding) {
 	for _, route := range r.Routes {
 		what := ""
 		recently := Span{route.At - routeDeath, route.At}
+		relay := route.Hops[0]
+		if route.AtTwin {
+			relay += Twin
+		}
+		dead := func(relay string) bool {
+			return !anyOverlaps(r.Running[relay], recently) &&
+				slices.ContainsFunc(r.Down[relay], func(s Span) bool { return s.has(recently.From) && s.has(recently.To) })
+		}
 		switch {
 		case len(slices.Compact(slices.Sorted(slices.Values(route.Hops)))) != len(route.Hops):
 			what = "loops"
-		case route.State == "unstable" || anyOverlaps(r.Down[route.Hops[0]], Span{route.At - resume, route.At}):
+		case route.State == "unstable" || anyOverlaps(r.Down[relay], Span{route.At - resume, route.At}):
 		case !slices.ContainsFunc(r.Lives, func(l *Life) bool {
 			return l.Channel == route.Channel && l.Name == route.Source && l.overlaps(recently)
 		}):
 			what = "outlives its source"
 		case slices.ContainsFunc(route.Hops, func(hop string) bool {
-			return !anyOverlaps(r.Running[hop], recently) &&
-				slices.ContainsFunc(r.Down[hop], func(s Span) bool { return s.has(recently.From) && s.has(recently.To) })
+			twinned := slices.ContainsFunc(r.Links, func(l [2]string) bool { return slices.Contains(l[:], hop+Twin) })
+			return dead(hop) && (!twinned || dead(hop+Twin))
 		}):
 			what = "outlives a relay on it"
 		}

@@ -217,6 +217,14 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 		}},
 		{"a route through a dead relay", "P5", func(r *Record, _ *Watch) { deadHop(r, 16*sec) }},
 		{"a route through its next life", "", func(r *Record, _ *Watch) { deadHop(r, 17*sec+sec/2) }},
+		{"a route through its twin", "", func(r *Record, _ *Watch) {
+			deadHop(r, 16*sec)
+			r.Links = append(r.Links, [2]string{"edge", "main'"})
+		}},
+		{"a route through dead twins", "P5", func(r *Record, _ *Watch) {
+			deadHop(r, 16*sec)
+			r.Links, r.Down["main'"] = append(r.Links, [2]string{"edge", "main'"}), r.Down["main"]
+		}},
 		{"a dead route", "P5", func(r *Record, _ *Watch) {
 			r.Routes = []Route{{Channel: "c", Source: "gone", Hops: []string{"edge", "main"}}}
 		}},

@@ -25,6 +25,9 @@ func (s Span) has(t Time) bool      { return s.From <= t && t <= s.To }
 
 func anyOverlaps(spans []Span, s Span) bool { return slices.ContainsFunc(spans, s.overlaps) }
 
+// Twin ends the name of a relay that calls itself by another's: t1' says that it is t1.
+const Twin = "'"
+
 // Record is everything that the judge knows.
 type Record struct {
 	Links   [][2]string
@@ -125,6 +128,7 @@ type Route struct {
 	Channel, Source, State string
 	Health, Timing         string
 	Hops                   []string
+	AtTwin                 bool // the first hop is the Twin of that name
 }
 
 // Gauge is a line of a relay's /metrics.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
@@ -49,6 +50,7 @@ type cast struct {
 	site     bool                // the relays are near each other, and the edges have public addresses
 	spare    string              // a second relay for the main source, which must then be our library
 	old      []string            // relays that start as the older release
+	later    []string            // relays that are down until the script starts them
 	knownBug string              // what the run may fail with; see knownbug.Sometimes
 }
 
@@ -111,14 +113,21 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 			r.Args = append(r.Args, "--public-address", r.Addr)
 		}
 	}
+	var started []*localmesh.Relay
 	for _, r := range w.mesh.Relays() {
-		if slices.Contains(c.old, r.Name) {
+		r.Args[slices.Index(r.Args, "--name")+1] = strings.TrimSuffix(r.Name, Twin)
+		switch {
+		case slices.Contains(c.later, r.Name):
+			w.rec.Down[r.Name] = []Span{{-Forever, Forever}}
+			continue
+		case slices.Contains(c.old, r.Name):
 			w.startOld(r.Name)
-		} else {
+		default:
 			w.must(r.Start())
 		}
+		started = append(started, r)
 	}
-	for _, r := range w.mesh.Relays() {
+	for _, r := range started {
 		w.must(r.WaitReady(meshtest.Context(t)))
 	}
 	w.epoch = time.Now()
@@ -138,7 +147,7 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 	}
 	w.tasks.Go(w.timeSelf)
 	for _, r := range w.mesh.Relays() {
-		w.tasks.Go(func() { w.sampleRoutes(r.AdminAddr) })
+		w.tasks.Go(func() { w.sampleRoutes(r.Name, r.AdminAddr) })
 	}
 	for _, edge := range l.edges {
 		w.tasks.Go(func() { w.sampleLoad(edge) })
@@ -232,7 +241,7 @@ func (w *world) timeSelf() {
 	}
 }
 
-func (w *world) sampleRoutes(admin string) {
+func (w *world) sampleRoutes(relay, admin string) {
 	c := http.Client{Timeout: sec / 2}
 	for sleep(w.ctx, sec/4) {
 		at := w.now()
@@ -244,7 +253,7 @@ func (w *world) sampleRoutes(admin string) {
 		_ = json.NewDecoder(resp.Body).Decode(&routes) // and here it went down meanwhile
 		resp.Body.Close()
 		for i := range routes {
-			routes[i].At = at
+			routes[i].At, routes[i].AtTwin = at, strings.HasSuffix(relay, Twin)
 		}
 		w.locked(func() { w.rec.Routes = append(w.rec.Routes, routes...) })
 	}
