@@ -1,0 +1,87 @@
+# 9e1a9ae beside earlier builds
+
+These are the comparisons that [performance.md](../docs/performance.md) had at 9e1a9ae, the third release. The second is 80e6d1b, and the tag `baseline` is the first commit that lost no group in a failover.
+
+## 60 relays, 800 channels
+
+On one otherwise idle 32-core machine, with five regions 80 ms apart through proxies, and synthetic 5 KB groups. Cells are the hit p99 of three runs, made in turn with the older build,
+each under its own drill. None was void. [one-machine.md](one-machine.md) has the rest of each run.
+
+**The faults of the reference deployment, with 10,000 viewers.** `hitless drill scenarios/scale/one-machine.yaml` at a80294d, which keeps the machine 80% busy.
+P1-P5 held in each run, nobody skipped, and no switch was needless. **0, 2 and 24 viewers froze**, all when their site was cut off, against 1, 0 and 0 with the second release.
+The relays used **20% more CPU** than the second release's, and sent each other 1% more bytes.
+
+| Fault | Hit p99 | Second release | Target |
+|---|---|---|---|
+| The hottest source is killed | 133, 42, 81 | 76, 124, 118 | 150 |
+| A host with 400 active sources is killed | **185, 220**, 135 | **171**, 121, 124 | 150 |
+| 400 sources stall for 15 s | 216, 219, 215 | 231, 215, 220 | 250 |
+| 40 sources flap | 44, 43, 32 | 54, 34, 32 | 150 |
+| An ingress, a transit relay or an edge crashes; the worst | 144, 139, 141 | 150, 144, **172** | 150 |
+| Its own viewers | 391, 388, 392 | 475, 381, 413 | 500 |
+| One of those pauses; the worst | 235, 232, 236 | 234, 234, 234 | 250 |
+| Its own viewers | 665, 656, **793** | 688, 661, 675 | 700 |
+| An edge drains | 51, 40, 39 | 78, 38, 25 | 100 |
+| A site is cut off | 218, 233, **695** | **305**, 206, 204 | 250 |
+| Its own viewers | **867, 1,051, 1,429** | **849, 1,141, 724** | 700 |
+| Untouched viewers, and each fault's undoing | 85, 50, **240** | 96, **101**, 71 | 100 |
+
+**400 channels fail at once, with 6,800 viewers.** `hitless drill scenarios/scale/resubscribe-burst.yaml` at 4d6d306. P1-P5 held in each run, and nobody froze or skipped.
+No switch was needless, against 147-393 with `baseline`. The relays used 13% less CPU than `baseline`'s, and sent each other 11% fewer bytes.
+
+| Fault | Hit p99 | `baseline` | Target |
+|---|---|---|---|
+| A host with 400 active sources dies | 131, 118, **178** | 137, 125, **185** | 150 |
+| Their ingress dies | **169, 176, 186** | **161, 176, 171** | 150 |
+| A gateway dies | 111, 134, 99 | **152, 191, 151** | 150 |
+| The viewers of those two relays | 331, 335, 355 | 376, 370, 370 | 500 |
+| Untouched viewers, and each fault's undoing | 59, 46, 58 | **207, 186, 129** | 100 |
+
+## Full density on one machine
+
+The third release met that density on one 32-core machine only. The first model runs as its file says, and the second with `hitless drill`. [crowded-pause.md](crowded-pause.md) says what each leaves out.
+
+| Scenario in `scenarios/scale/` | Runs | Promises | Groups skipped | Froze when a relay paused |
+|---|---|---|---|---|
+| `region-small`: 50,000 viewers on 8 relays of 2 cores | Three, all **void** | **P2 breached for 101, 6 and 4 viewers** | 0, **6** and 0, of 3.8 million | **400-2,800** of its 6,500; a crash froze **0-400** and a drain **0-3,300** |
+| `region-ports`: 6,000 viewers on 12 relays, with bursts of 0.8 s | One | Held | 0 | **12** of its 500 |
+
+## Fan-out
+
+`bench/fanout`: 3 Mbit/s in whole 2 s groups on loopback, kernel time counted, every byte checked. The server has 2 cores of an otherwise idle 32-core machine.
+Cells are the median (range) of three runs, in turn with the second release, which was given more viewers on TCP. moq-relay ran in a separate set of three.
+
+| Subject | Viewers a busy core | Second release | KB a viewer |
+|---|---|---|---|
+| A bare TLS write loop, the limit | 3,893 (3,752-4,036) | 4,225 (4,102-4,255) | 14-15 |
+| hitless, TLS | 3,165 (2,756-3,277) | 3,204 (2,803-3,715) | 31-35 |
+| hitless, secure WebSocket with a stock client's windows | 2,442 (2,253-2,580) | 2,539 (2,338-2,913) | 30-33 |
+| hitless, QUIC | 709 (646-796) | 643 (546-722) | 176-188 |
+| hitless, WebTransport | 700 (669-778) | 623 (577-632) | 265-270 |
+| nginx 1.22, HTTPS | 1,919 (1,534-2,148) | | 17 |
+| moq-relay 0.17.10, secure WebSocket | 230 (214-260) | | 277-283 |
+| moq-relay, QUIC, with a worker for each core | 273 (257-278) | | 227-234 |
+
+On the same transport that is **1.6** times nginx, and 10 times moq-relay on WebSocket and 2.6 on QUIC. moq-relay forwards frame by frame, which costs more than whole groups.
+Offered to a relay that has just started, on a busy machine, 2,600 TLS viewers at once got in within 8 s in both of two runs. Of 1,600 on WebSocket, **196 were refused** in one.
+
+## Capacity
+
+At 70% of a 1 Gbit/s port, when one source failed, the second release breached P2 and froze all 233 viewers. The third froze none.
+
+**Lines.** `scenarios/fanout/lines.yaml`: 20 viewers, a crash and a stall at ten positions. Cells are skipped, froze, and raw lateness p50.
+
+| Line, times the bitrate | Sent ahead | The second release's whole delivery |
+|---|---|---|
+| 1.3 | 0, 0, 1.5 s; a stall's hit is **255-259** | 0 or 1, 0, 1.5 s; P2 breached in two runs of five |
+| 2 | 0, 0, 1.0 s | 0, 0, 1.0 s; P2 breached in three of three |
+| 10 | 0, 0, 8 ms | 0, 0, 0.2 s |
+
+**Thin channels.** `bench/thin`: 6,000 viewers of 20 kbit/s on 2 cores, 36% on QUIC, and 200 channels. Three runs on an otherwise idle machine, in turn with the second release; promises held in each.
+
+| For each viewer and 2 s group | Third release | Second release |
+|---|---|---|
+| CPU, µs | 120-127 | 135-143 |
+| Sends, out and in; a run of packets counts once | 1.23 and 1.26 | 1.23 and 1.26 |
+| Garbage, KB | 1.7 | 4.0 |
+| Heap and stacks for each viewer, KB | 34 | 33 |
