@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,6 +157,12 @@ func (w *world) awaitSpares(relay string) {
 	}
 }
 
+// In these an edge of two cores needs spares for its room to move, and one of four needs few or none. So they run on both.
+var nearTheRoomToMove = []string{
+	"survivor-streams-over-quic", "second-crowd-at-once", "survivor-is-too-small",
+	"spares-stand-ready", "spares-relay-goes-silent-first", "spares-relay-is-cut-off-first", "spares-relay-restarts-first",
+}
+
 // TestCrowds runs one scenario at a time, since each takes thousands of open files.
 func TestCrowds(t *testing.T) {
 	if !*faults {
@@ -163,14 +170,19 @@ func TestCrowds(t *testing.T) {
 	}
 	meshtest.Binary(t)
 	for i, s := range crowdScenarios {
-		t.Run(s.name, func(t *testing.T) {
-			t.Setenv("GOMAXPROCS", "2") // for the relays, which judge their load by their cores
+		run := func(t *testing.T, name, cores string) {
+			t.Helper()
+			t.Setenv("GOMAXPROCS", cores) // for the relays, which judge their load by their cores
 			r := record(t, s.layout, cast{channels: crowdChannels, flags: s.flags, site: strings.HasPrefix(s.name, "site-")}, *seed<<8+uint64(i), func(w *world) {
 				w.at(4).gather(8 * sec)
 				s.script(w)
 				sleep(w.ctx, 12*sec)
 			})
-			report(t, "crowd-"+s.name, r, Judge(r))
-		})
+			report(t, "crowd-"+name, r, Judge(r))
+		}
+		t.Run(s.name, func(t *testing.T) { run(t, s.name, "2") })
+		if name := s.name + "-on-four-cores"; slices.Contains(nearTheRoomToMove, s.name) {
+			t.Run(name, func(t *testing.T) { run(t, name, "4") })
+		}
 	}
 }
