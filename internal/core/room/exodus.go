@@ -178,18 +178,27 @@ func (r *Room) SetStanding(l *Leaver, spare, stranded bool) {
 
 // NeedsSpare reports whether a viewer is to keep a spare. Just enough are asked to leave spareMargin, since near a
 // relay's other limits spares do harm. They are let off once the plan has fallen to half of that limit.
+//
+// A newcomer makes its spare at once, but the others take up to 12 s, in which a crowd would use up the margin. So the plan
+// leaves room for all who could still come, if each makes a spare. It need not while a single twin would have that margin.
 func (r *Room) NeedsSpare(l *Leaver) bool {
+	e := &r.exodus
 	if len(l.to) == 0 {
 		return false
 	}
-	limit := 1 - spareMargin/float64(min(len(r.exodus.destinations), widestSpread))
-	if l.asked {
-		limit /= 2
+	spread := min(len(e.destinations), widestSpread)
+	toCome := max(r.mostMoves()-e.total, 0) / sparesPerHandshake / time.Duration(len(e.destinations))
+	short := func(d *destination) bool {
+		planned := d.planned
+		if l.asked {
+			planned *= 2
+		}
+		return d.use(planned+toCome) > 1-spareMargin/float64(spread) && d.use(planned) > (1-spareMargin)/float64(spread)
 	}
-	if needs := slices.ContainsFunc(l.to, func(d *destination) bool { return d.use(d.planned) > limit }); needs != l.asked {
-		r.exodus.count(l, -1)
+	if needs := slices.ContainsFunc(l.to, short); needs != l.asked {
+		e.count(l, -1)
 		l.asked = needs
-		r.exodus.count(l, 1)
+		e.count(l, 1)
 	}
 	return l.asked
 }
@@ -220,5 +229,8 @@ func (r *Room) Destinations() float64 {
 }
 
 func (r *Room) moveUseAt(d *destination) float64 {
-	return max(d.use(d.needed), r.exodus.total.Seconds()/widestSpread/float64(r.cfg.Cores)/moveTime.Seconds())
+	return max(d.use(d.needed), r.exodus.total.Seconds()/r.mostMoves().Seconds())
 }
+
+// mostMoves bounds the handshakes of all who have somewhere to go.
+func (r *Room) mostMoves() time.Duration { return widestSpread * moveTime * time.Duration(r.cfg.Cores) }

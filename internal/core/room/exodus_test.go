@@ -3,6 +3,7 @@ package room_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -153,6 +154,53 @@ func TestARelayAsksForJustTheSparesThatItsRoomToMoveNeeds(t *testing.T) {
 		}
 		if spares := advise(r, in); spares > 0 && c.handshake == onTLS {
 			t.Errorf("%s: %d still keep spares when few are left", name, spares)
+		}
+	}
+}
+
+// refusedOf brings so many viewers in 25 s, 36% of them on QUIC, and returns how many find no room to move. Each is advised with
+// every group. As in the libraries, a spare that is asked for with the first is up in a moment, and any other in 2 to 12 s.
+func refusedOf(r *room.Room, viewers int) (refused int) {
+	const joining, period, step = 25 * time.Second, 2 * time.Second, 100 * time.Millisecond
+	type viewer struct {
+		*room.Leaver
+		came, spareAt time.Duration
+	}
+	var in []*viewer
+	random := rand.New(rand.NewPCG(1, 1))
+	for now := step; now <= joining; now += step {
+		for len(in)+refused < int(time.Duration(viewers)*now/joining) {
+			v := &viewer{Leaver: &room.Leaver{Public: true, Handshake: onTLS}, came: now}
+			if random.IntN(100) < 36 {
+				v.Handshake = onQUIC
+			}
+			if !r.CouldMove(v.Leaver) {
+				refused++
+				continue
+			}
+			r.AddLeaver(v.Leaver)
+			if in = append(in, v); r.NeedsSpare(v.Leaver) {
+				v.spareAt = now + 500*time.Millisecond
+			}
+		}
+		for _, v := range in {
+			if (now-v.came)%period == 0 && r.NeedsSpare(v.Leaver) && v.spareAt == 0 {
+				v.spareAt = now + 2*time.Second + time.Duration(random.Int64N(int64(10*time.Second)))
+			}
+			r.SetStanding(v.Leaver, v.spareAt != 0 && now >= v.spareAt, false)
+		}
+	}
+	return refused
+}
+
+// The crowd of seven neighbours is that of scenarios/scale/region-small.yaml. Each is nine tenths of its limit.
+func TestACrowdThatFitsIsNotRefusedWhileSparesAreBeingMade(t *testing.T) {
+	for neighbours, viewers := range map[int]int{1: 2450, 2: 4900, 3: 6125, 5: 6125, 7: 6125, 9: 6125, 11: 6125} {
+		near, _ := siteOf(neighbours, 2, true)
+		r := room.New(room.Config{Cores: 2}, time.Now())
+		r.SetNeighbours(near)
+		if refused := refusedOf(r, viewers); refused > 0 {
+			t.Errorf("with %d neighbours, %d of %d are refused", neighbours, refused, viewers)
 		}
 	}
 }
