@@ -68,6 +68,7 @@ type exodus struct {
 	near         []Neighbour
 	leavers      map[*Leaver]struct{}
 	destinations map[string]*destination
+	shared       int           // the leavers who have any
 	total        time.Duration // the handshakes of all who have somewhere to go
 }
 
@@ -126,6 +127,9 @@ func (e *exodus) count(l *Leaver, times int) {
 			e.destinations[d.address] = d
 		}
 	}
+	if len(l.to) > 0 {
+		e.shared += times
+	}
 	if !l.dead {
 		e.total += l.Handshake * time.Duration(times)
 	}
@@ -137,7 +141,7 @@ func (r *Room) SetNeighbours(near []Neighbour) {
 	if slices.Equal(e.near, near) {
 		return
 	}
-	e.near, e.total = near, 0
+	e.near, e.shared, e.total = near, 0, 0
 	clear(e.destinations)
 	for l := range e.leavers {
 		r.AddLeaver(l)
@@ -186,14 +190,14 @@ func (r *Room) NeedsSpare(l *Leaver) bool {
 	if len(l.to) == 0 {
 		return false
 	}
-	spread := min(len(e.destinations), widestSpread)
-	toCome := max(r.mostMoves()-e.total, 0) / sparesPerHandshake / time.Duration(len(e.destinations))
+	toCome := max(r.mostMoves()-e.total, 0) / sparesPerHandshake
 	short := func(d *destination) bool {
-		planned := d.planned
+		planned, part := d.use(d.planned), d.share/float64(e.shared)
 		if l.asked {
 			planned *= 2
 		}
-		return d.use(planned+toCome) > 1-spareMargin/float64(spread) && d.use(planned) > (1-spareMargin)/float64(spread)
+		margins := max(part, 1.0/widestSpread)
+		return planned+part*d.use(toCome) > 1-margins*spareMargin && planned > margins*(1-spareMargin)
 	}
 	if needs := slices.ContainsFunc(l.to, short); needs != l.asked {
 		e.count(l, -1)

@@ -160,7 +160,7 @@ func TestARelayAsksForJustTheSparesThatItsRoomToMoveNeeds(t *testing.T) {
 
 // refusedOf brings so many viewers in 25 s, 36% of them on QUIC, and returns how many find no room to move. Each is advised with
 // every group. As in the libraries, a spare that is asked for with the first is up in a moment, and any other in 2 to 12 s.
-func refusedOf(r *room.Room, viewers int) (refused int) {
+func refusedOf(r *room.Room, viewers int, leaver func(i int) room.Leaver) (refused int) {
 	const joining, period, step = 25 * time.Second, 2 * time.Second, 100 * time.Millisecond
 	type viewer struct {
 		*room.Leaver
@@ -170,8 +170,8 @@ func refusedOf(r *room.Room, viewers int) (refused int) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for now := step; now <= joining; now += step {
 		for len(in)+refused < int(time.Duration(viewers)*now/joining) {
-			v := &viewer{Leaver: &room.Leaver{Public: true, Handshake: onTLS}, came: now}
-			if random.IntN(100) < 36 {
+			v := &viewer{Leaver: new(leaver(len(in))), came: now}
+			if v.Handshake = onTLS; random.IntN(100) < 36 {
 				v.Handshake = onQUIC
 			}
 			if !r.CouldMove(v.Leaver) {
@@ -199,9 +199,18 @@ func TestACrowdThatFitsIsNotRefusedWhileSparesAreBeingMade(t *testing.T) {
 		near, _ := siteOf(neighbours, 2, true)
 		r := room.New(room.Config{Cores: 2}, time.Now())
 		r.SetNeighbours(near)
-		if refused := refusedOf(r, viewers); refused > 0 {
+		if refused := refusedOf(r, viewers, func(int) room.Leaver { return room.Leaver{Public: true} }); refused > 0 {
 			t.Errorf("with %d neighbours, %d of %d are refused", neighbours, refused, viewers)
 		}
+	}
+}
+
+func TestACrowdThatFavoursOneNeighbourIsNotRefusedWhileSparesAreBeingMade(t *testing.T) {
+	near, addresses := siteOf(7, 2, false)
+	r := room.New(room.Config{Cores: 2}, time.Now())
+	r.SetNeighbours(near)
+	if refused := refusedOf(r, 6125, func(i int) room.Leaver { return room.Leaver{Listed: addresses[i%8%7:][:1]} }); refused > 0 {
+		t.Errorf("%d are refused", refused)
 	}
 }
 
