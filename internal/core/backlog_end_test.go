@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -88,17 +87,37 @@ func TestTheLastGroupOfAPairThatHasStalledIsNotServedAsFresh(t *testing.T) {
 }
 
 func TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt(t *testing.T) {
-	knownbug.Always(t, `group 1012 was delivered at the age of`)
-	wantFreshFromAStalledPair(t, 25*time.Second)
+	for _, stalls := range []time.Duration{24100 * time.Millisecond, 25 * time.Second, 26500 * time.Millisecond} {
+		t.Run(fmt.Sprint(stalls), func(t *testing.T) { wantFreshFromAStalledPair(t, stalls) })
+	}
+}
+
+// A period in the URL says nothing of when the group was made.
+func TestAStalledSourcesLastGroupIsNotServedForItsDeclaredPeriod(t *testing.T) {
+	m, main := pair(t), stalledUntil(28300*time.Millisecond, 2*time.Second)
+	main.declared = byURL
+	m.airVideo("in1", "main", 0, main)
+	m.airVideo("in2", "backup", 100, programme{declared: byURL, sent: heldUp(0, 32*time.Second)})
+	s := m.view("video", media.DefaultBudget)
+	if m.run(16 * time.Second); len(s.groups) < 3 {
+		t.Errorf("only %d groups came", len(s.groups))
+	}
+	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
 }
 
 func TestAHealthySourceOfWholeGroupsIsServedFromItsFirst(t *testing.T) {
-	knownbug.Always(t, `the first group is 1013`)
 	const period = 2 * time.Second
-	m := pair(t)
-	m.airVideo("in1", "main", 0, programme{sent: func(made time.Duration) time.Duration { return made.Truncate(period) + period }})
-	s := m.view("video", media.DefaultBudget)
-	if m.run(10 * time.Second); s.groups[0].Seq != 1012 {
-		t.Errorf("the first group is %d", s.groups[0].Seq)
+	p := programme{awaited: true, sent: func(made time.Duration) time.Duration { return made.Truncate(period) + period }}
+	for _, standby := range []bool{false, true} {
+		t.Run(fmt.Sprint("standby=", standby), func(t *testing.T) {
+			m := pair(t)
+			if m.airVideo("in1", "main", 0, p); standby {
+				m.airVideo("in2", "backup", 100, p)
+			}
+			s := m.view("video", media.DefaultBudget)
+			if m.run(10 * time.Second); s.groups[0].Seq != 1012 {
+				t.Errorf("the first group is %d", s.groups[0].Seq)
+			}
+		})
 	}
 }

@@ -20,6 +20,7 @@ type programme struct {
 	begins    func(n int) time.Duration            // if not at n periods
 	sent      func(at time.Duration) time.Duration // when the frame that is made at a time is sent
 	stamp     func(at time.Duration) time.Duration // and its timestamp
+	awaited   bool                                 // it answers pings until its first group
 	ahead     int                                  // groups by which its numbers are
 }
 
@@ -72,7 +73,7 @@ func (e *encoder) air(track string, p programme) {
 	if p.declared.Period > 0 {
 		e.Declare(track, p.declared)
 	}
-	pull := &encoded{}
+	pull := &encoded{awaited: p.awaited}
 	if e.tracks == nil {
 		e.tracks = map[string]*encoded{}
 	}

@@ -1,15 +1,20 @@
-# An undeclared source that sends whole groups at once loses its first (open)
+# An undeclared source that sent whole groups at once lost its first
 
-**Found by** the tester who made the last check of the promises. It is the price of the fix for [a stalled source's opening group](stalled-source-opens-with-an-old-group.md), and 96b7211 did not have it.
+**Found by** the tester who made the last check of the promises, and by seed 950093883 of the simulator. The fix for [a stalled source's opening group](stalled-source-opens-with-an-old-group.md) caused it. It was never released.
 
-**How it shows.** A lone source restarted. Its first group was dropped, and a stock joiner got `unavailable` before the next. With a pair and no fault, one joiner missed the programme's first group and started after about 4 s.
+**How it showed.** A lone source restarted. Its first group was dropped, and a stock joiner got `unavailable` before the next. With a pair and no fault, one joiner missed the programme's first group and started after about 4 s.
 
-**Cause.** A group that comes whole, with nothing after it, may be a stalled source's last. A healthy source of whole groups looks just the same until its next group, by when the first is stale.
+**Cause.** A group that comes whole, with nothing after it, may be a stalled source's last. Its frames don't tell it from a new one.
 
-**Why the fix stays.** Without it such a stalled source's group is served as fresh, however old. A wrong answer is the worse bug, and a source that declares its timing has neither.
+**Fix.** A source answers a subscription with its latest group at once. So one that has read the request, answers pings and sends nothing has no group, and the one that it sends next is new.
+The session pings a source until a subscription's first group (`session/source/awaited.go`). The group counts as new if a ping that was sent 150 ms or more after the request, and under 0.6 s before the group, was answered.
+The ingress then doesn't hold it, and tells edges with the flag *awaited*.
 
-**Test.** `TestAHealthySourceOfWholeGroupsIsServedFromItsFirst` in `internal/core` is marked as expected to fail.
-`TestPromises` with `-faults -seed 81733` fails in `odd-reconnects`, `odd-last-source-lags` and `odd-both-stall`. Those are left unmarked, since a mark would hide their other channels' breaches.
+**Tests.** `TestAHealthySourceOfWholeGroupsIsServedFromItsFirst` in `internal/core`, `TestASourceOfWholeGroupsIsServedFromItsFirstAfterARenumbering` in `internal/check/sim`,
+and `TestAGroupThatARunningSourceSendsLongAfterTheRequestIsNew` and `TestAGroupThatAStalledUplinkHeldUpIsNotNew` in `internal/session`.
+`TestPromises` with `-faults -seed 81733` failed in `odd-reconnects`, `odd-last-source-lags` and `odd-both-stall`, and now passes.
 
-**Left to try.** Believing a first group that comes over a second after it was asked for, since a stalled source would have sent its last at once. It was not built:
-the tests of the stalled source have it first heard seconds after the request, as after a stall of its uplink, and that rule would serve their old group.
+**Cost.** Up to five pings a second to a session while a track that it was asked for has yet to bring a group. A group that comes within about 0.4 s of the request is still passed over, so that viewer starts within a period and 0.4 s.
+With a round trip of over about 0.3 s the answers may be too old to count. A QUIC source that takes no datagrams can't be pinged, and is taken to have answered.
+
+**Considered.** Believing any group that comes long after the request. A stalled uplink holds an old group up for just as long.

@@ -10,13 +10,17 @@ and was told 2.6 s. The error is as long as the source has been silent.
 **Fix.** If the channel has no other source, a group that is whole in the opening burst waits for one more frame, and is dropped unless that comes when it is due (`guess/opening.go`). Whatever comes next is an opening burst again,
 so a backlog is dated by its end. Groups of up to four frames or half a second are left alone, as captions are sent and then rest.
 
-In a pair the other source's numbers date the group. A joiner's edge passes over it until that source is steady, is within a group, or has got past this one, and has had 150 ms to report a backlog (`splice/opening.go`).
+In a pair the other source's numbers date the group, if that source is running. Its ingress reports it as *unheard* until a frame follows its opening burst, and treats what follows a silence there as an opening burst again.
+A joiner's edge passes over the group until the other source has been heard, and has had 150 ms to report a backlog (`splice/opening.go`). A period in the URL makes no difference, as it dates nothing.
 
-**Tests.** `TestAStalledSourcesLastGroupIsNotServedAsFresh`, `TestAStalledSourcesLastGroupWaitsForItsStandbysAnswer`, `TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers` and `TestTheLastGroupOfAPairThatHasStalledIsNotServedAsFresh` in `internal/core`.
+A group that [is known to be new](source-of-whole-groups-loses-its-first.md) waits for nothing.
+
+**Tests.** In `internal/core`: `TestAStalledSourcesLastGroupIsNotServedAsFresh`, `TestAStalledSourcesLastGroupWaitsForItsStandbysAnswer`, `TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers`,
+`TestTheLastGroupOfAPairThatHasStalledIsNotServedAsFresh`, `TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt` and `TestAStalledSourcesLastGroupIsNotServedForItsDeclaredPeriod`.
 
 **Cost.** The first viewer of a source that sends whole groups, or rests between them, waits for its next group, as on lite-04 and with the Go library. In a pair that is so only if the other has nothing newer.
+Each subscription has one more report. A relay of protocol version 3 or less doesn't pass the flag on, and a standby behind it that has stalled within a group passes for running.
 
-**Still open.** If the other source has stalled too, within that group or an earlier one, it passes for running and the group is served. `TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt` is marked as expected to fail.
+**Still open.** A group of up to four frames or half a second.
 
 **Tried.** Dropping the group at the ingress in a pair too, or taking no word from a source that is within it. With no fault, joiners then started on the standby and changed source (`TestAJoinerStartsOnTheCheaperSourceHoweverItBatches`).
-A standby that trails looks like a stalled one until its next frame, and its reports don't tell of frames. Holding back both copies until it finishes has not been tried.

@@ -2,15 +2,7 @@
 
 **Found by** sweeps of fresh seeds in the simulator. None has been run on real processes. The tests are in `internal/check/sim`, marked as expected to fail.
 
-## A lone source of whole groups loses its first after a renumbering
-
-**How it shows.** Seed 950093883, with mixed sources. An undeclared source that sends whole groups at once restarts its count and goes back, within 3 s. The first group of each connection is dropped, and `unavailable` is signalled 40 ms before the next is served.
-
-**Cause.** It is a cost of [not opening with a stalled source's last group](stalled-source-opens-with-an-old-group.md). The group is whole in the opening burst, no frame follows, and a new count's numbers can't date it. The seed passed before that fix.
-
-**Considered.** A group that comes long after the subscription could be taken for live. But a stalled source whose answer was held up looks the same, and its old group would be served.
-
-**Test.** `TestASourceOfWholeGroupsIsServedFromItsFirstAfterARenumbering`.
+Seed 950093883, with mixed sources, was [a source of whole groups that lost its first](source-of-whole-groups-loses-its-first.md), and is fixed.
 
 ## A slow source is left late behind a link that was narrow
 

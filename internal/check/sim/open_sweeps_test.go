@@ -93,7 +93,6 @@ faults:
 }
 
 func TestASourceOfWholeGroupsIsServedFromItsFirstAfterARenumbering(t *testing.T) {
-	knownbug.Always(t, `P4 at .*unavailable was signalled`)
 	if r, err := Run("scenario", `
 mesh:
   links:

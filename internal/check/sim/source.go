@@ -99,6 +99,7 @@ type sourceTrack struct {
 	publisher      publisher // outlives the subscription
 	muted, omitted int
 	pulled, open   bool
+	idle, awaited  bool           // it had no group when it was asked, and has sent none; it was seen to run until its first
 	seq            media.Seq      // of the open group
 	next           int            // frame to send
 	stamp          *time.Duration // of the latest frame that its ingress has read
@@ -294,8 +295,14 @@ func (s *source) numberOf(group int) int {
 	return s.offset + group
 }
 
+// idleShows is how long an ingress takes to see, by its pings, that a source runs and has no group.
+const idleShows = 400 * time.Millisecond
+
 func (s *source) openGroup(t int, seq media.Seq) {
-	s.tracks[t].open, s.tracks[t].seq = true, seq
+	k := &s.tracks[t]
+	if k.open, k.seq = true, seq; k.idle {
+		k.idle, k.awaited = false, s.Elapsed()-k.pulledAt >= idleShows && s.host.Working()
+	}
 	s.send(func(conn *ingress.Source, now time.Time) { conn.Begin(now, s.names[t], seq) })
 	s.stateBirth(t, seq)
 }
@@ -342,7 +349,7 @@ func (s *source) subscribed(t int) {
 	if p := &k.publisher; s.usesLibrary() && p.handed%s.frames == 0 {
 		k.next = max(k.next, p.handed) // the library sends no group that is already whole
 	}
-	if s.stalled == 0 {
+	if k.idle, k.awaited = s.stalled == 0 && k.next >= s.sendable(t), false; s.stalled == 0 {
 		s.pump(t)
 	}
 }
@@ -372,6 +379,11 @@ func (p puller) Pull(track string) { p.later(track, p.source.subscribed) }
 
 func (p puller) Release(track string) {
 	p.later(track, func(t int) { p.source.tracks[t].pulled, p.source.tracks[t].open = false, false })
+}
+
+// Awaited implements port.Awaiter.
+func (p puller) Awaited(track string) bool {
+	return p.source.life == p.life && p.source.tracks[slices.Index(p.source.names, track)].awaited
 }
 
 func (p puller) Replaced() {}

@@ -137,7 +137,7 @@ func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration
 
 // noteSilence takes a frame, which may end a silence that numbers can't measure yet. alone says that no other group is open.
 func (k *Track) noteSilence(now time.Time, g *Group, alone bool) {
-	if k.opening.silent(now, k.clock.heardAt) {
+	if k.opening.silent(now, k.clock.heardAt, g) {
 		k.firstData = now
 	}
 	silence := now.Sub(k.clock.heardAt)
@@ -171,6 +171,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
 	}
 	g.born = k.clock.begin(now, g, &k.cadence)
+	k.opening.counted = k.opening.counted || g.counted
 	if k.doubt.is(maybeRest) {
 		k.doubt.settle(0) // it has come sooner than usual
 	}

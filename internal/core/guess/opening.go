@@ -9,16 +9,31 @@ import "time"
 type opening struct {
 	ends time.Time // zero before the first data
 	due  time.Time // the frame that should follow, if the burst ended with a whole group
+	// awaited: the source had no group when it was asked, so the burst is as new as it seems.
+	awaited bool
+	counted bool // its numbers date it
 }
 
-// silent takes a frame, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
-func (o *opening) silent(now, heard time.Time) bool {
-	return !o.due.IsZero() && heard.Before(o.ends) && !now.Before(o.due)
+// silent takes a frame of g, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
+func (o *opening) silent(now, heard time.Time, g *Group) bool {
+	return heard.Before(o.ends) && (!o.due.IsZero() && !now.Before(o.due) || g.frames > 0 && now.Sub(heard) > minSilence)
+}
+
+// Await says that the subscription's first group, which has yet to begin, is new.
+func (k *Track) Await() { k.opening.awaited = true }
+
+// Awaited reports whether that was said.
+func (k *Track) Awaited() bool { return k.opening.awaited }
+
+// Unheard reports whether nothing has shown that the source runs, or dated what it has sent.
+func (k *Track) Unheard() bool {
+	o := &k.opening
+	return !o.awaited && !o.counted && k.clock.heardAt.Before(o.ends)
 }
 
 // endsOpening reports whether the burst held all of g, and nothing has followed. Captions, and sound or pictures of a few frames, are sent when they are made and then rest.
 func (k *Track) endsOpening(g *Group) bool {
-	return g.arrived.Before(k.opening.ends) && !g.counted && k.clock.heardAt.Before(k.opening.ends) && g.frames > fewFrames && g.last-g.first > minSilence
+	return !k.opening.awaited && g.arrived.Before(k.opening.ends) && !g.counted && k.clock.heardAt.Before(k.opening.ends) && g.frames > fewFrames && g.last-g.first > minSilence
 }
 
 // AwaitLive follows End for a group that no other source can date.

@@ -48,6 +48,7 @@ type track struct {
 	gaps     gaps
 	cover    cover
 	declared declared
+	stated   bool        // the source's word alone dates the latest group
 	whole    wire.Report // as the last group ended, in this subscription or an earlier one
 	// guess runs beside a declaration too, so that it is ready if the frames contradict that.
 	guess guess.Track
@@ -191,7 +192,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	}
 	k.gaps.frame(now, k.guess.Settles())
 	k.tellFrame(now, g, f)
-	if k.reportTiming() {
+	if k.reportTiming() || g.frames > 1 && k.report.Unheard && !k.guess.Unheard() {
 		k.send(now)
 	}
 }
@@ -229,6 +230,11 @@ func (k *track) announce(now time.Time, g *group) {
 		k.declared.renew(d)
 	}
 	k.declared.begin(now, g, k.report.Unstamped)
+	// The library states the birth of an undeclared group only if that has been lying there.
+	if p, ok := k.source.puller.(port.Awaiter); ok && k.report.Life == 0 && g.stated.IsZero() && p.Awaited(k.name) {
+		k.guess.Await()
+	}
+	k.stated = k.dated(g)
 	born := k.birth(g, k.guess.Begin(now, g.guess))
 	if k.resolve(now); k.guess.Doubt() > 0 {
 		k.later()
@@ -394,6 +400,8 @@ func (k *track) send(now time.Time) {
 	k.reported, k.unsent = now, false
 	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState()
 	k.report.Paired = k.source != nil && k.source.hadPartner()
+	live := k.report.State == wire.Live && !k.feed.HoldsState()
+	k.report.Awaited, k.report.Unheard = live && !k.report.Steady && k.guess.Awaited(), live && !k.stated && k.guess.Unheard()
 	k.tell(now, k.report.Head, wire.Progress{Report: k.report})
 }
 

@@ -56,6 +56,12 @@ type Pinger interface {
 	Ping() (unanswered time.Duration)
 }
 
+// Awaiter is a Puller that can tell a group that has just been made from one that its source had lying there.
+type Awaiter interface {
+	// Awaited reports whether the source, asked for a track, was seen to run and to have no group until just before its first.
+	Awaited(track string) bool
+}
+
 // ErrNameInUse refuses a source that yields.
 var ErrNameInUse = errors.New("another source has this name at the relay")
 

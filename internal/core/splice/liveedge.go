@@ -48,6 +48,7 @@ type clock struct {
 	first      mark
 	onPace     mark // since which it has neither gained nor lost time
 	appeared   time.Time
+	opening    opening
 	found      *clock // the live edge when it appeared; see Splicer.reinstate
 	reinstated time.Time
 	leeway     time.Duration // see wire.Report
@@ -100,6 +101,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift 
 		i, e.clocks = len(e.clocks), append(e.clocks, k)
 	}
 	k := e.clocks[i]
+	k.opening.update(now, r)
 	if r.Head > k.seq || r.Head == k.seq && r.Whole && !k.whole {
 		k.progress = now
 	}

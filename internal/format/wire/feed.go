@@ -97,6 +97,10 @@ type Report struct {
 	Silent bool
 	// Paired says that the source knows of a partner, which no running relay may have heard of.
 	Paired bool
+	// Awaited says that the subscription's first group was new when it came. It is left out once the track is steady.
+	Awaited bool
+	// Unheard says that all the source has sent came with the subscription, and is of unknown age: it may have stalled long ago.
+	Unheard bool
 }
 
 // SilentAfter is the least time without a frame for which a source is reported Silent.

@@ -12,6 +12,7 @@ const pingEvery = 200 * time.Millisecond
 type question struct {
 	mu       sync.Mutex
 	asked    time.Time
+	ran      time.Time // when the last that has been answered was asked
 	sending  bool
 	answered func() bool // nil once it has been
 }
@@ -24,7 +25,7 @@ func (l *life) Ping() time.Duration {
 	if q.sending || q.answered != nil && !q.answered() {
 		return time.Since(q.asked)
 	}
-	if q.answered = nil; time.Since(q.asked) >= pingEvery {
+	if q.answered, q.ran = nil, q.asked; time.Since(q.asked) >= pingEvery {
 		q.asked, q.sending = time.Now(), true
 		go func() { // the core must not wait for a write
 			answered := l.session.Session.Ping()
@@ -34,4 +35,13 @@ func (l *life) Ping() time.Duration {
 		}()
 	}
 	return 0
+}
+
+// lastRan asks too, and returns the latest time after which the source is known to have run.
+func (l *life) lastRan() time.Time {
+	l.Ping()
+	q := &l.session.question
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.ran
 }

@@ -45,6 +45,7 @@ type pull struct {
 	isState  bool
 	repeated bool // the source refused the track last time
 
+	wait   wait
 	inVain time.Time // since when it has been asked for and has brought nothing; guarded by Session.mu
 
 	// Guarded by life.gate.
@@ -140,6 +141,9 @@ func (p *pull) subscribe() error {
 		return err
 	}
 	p.setInVain(time.Now())
+	if !p.isState {
+		go p.watchWait()
+	}
 	reask := time.AfterFunc(min(max(time.Since(p.wanted)/4, firstReask), longestReask), p.reask)
 	info, err := p.info(stream, replies)
 	reask.Stop()
@@ -253,6 +257,7 @@ func (p *pull) awaitTrailing(end lite.Bound) {
 // receive passes a group to the core, and returns the code to stop its stream with.
 func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lite.Code {
 	seq := header.Seq
+	p.wait.end()
 	p.setInVain(time.Time{})
 	p.show()
 	select {
