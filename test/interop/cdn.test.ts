@@ -55,6 +55,10 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
 
   await playOn(8);
   await until("the revoked token to be refused", async () => (await status(revoked)) === 401);
+  // Requests that overlap must not pass on the old answer while one of them asks the relay.
+  for (let round = 0; round < 5; round++) {
+    assert.deepEqual(await Promise.all(crowd.map(() => status(revoked))), crowd.map(() => 401));
+  }
   ffmpeg.process.stdin.write("q");
   await ffmpeg.assertWhole(8);
   const log = readFileSync(join(dir, "hls.log"), "utf8");
