@@ -1,4 +1,4 @@
-# A viewer stays too long on a count that can't serve it, beside a punctual one (partly open)
+# A viewer stays too long on a count that can't serve it, beside a punctual one
 
 **Found by** the developer, in scenarios near those of [two](joiner-waits-on-a-count-that-is-too-late.md) [fixes](joiner-behind-a-narrow-link-starts-late-beside-another-count.md).
 
@@ -16,5 +16,6 @@ which leaves time for the 0.7 s of each period in which the other count may have
 
 **Cost.** A source that is too late for 6 s loses its viewers to a standby with another count, as one that stalls does. They must subscribe anew.
 
-**Still open.** In those 17, a joiner with a budget of 3.5 s starts just after P2's 3 s. It learns that the old count is too late when a group of that ends, and the new count's latest is too old by then.
-`TestAJoinerWithAShortBudgetLeavesALateCountInTime` is marked as expected to fail.
+**A short budget.** In those 17, a joiner with a budget of 3.5 s started just after P2's 3 s. The source that it waited on had stalled, and counted as keeping up until its group was 1 s overdue.
+By then the new count's latest group was too old. A joiner now gives up on a source whose frames have stopped for 0.7 s (`noteTooOld`).
+The test is `TestAJoinerWithAShortBudgetLeavesALateCountInTime`. Of 300 scenarios near it, 174 failed and none does.

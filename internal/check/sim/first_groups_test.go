@@ -124,3 +124,27 @@ faults:
   - {do: slow, links: [[r3, r5]], at: 2.883s, for: 7.338s, by: 376ms}
 `)
 }
+
+// The standby has no timestamps, and sends a batch every half second. Its first group seems longer than the rest. It falls 8 s behind as the other dies.
+func TestASourceOfSlowBatchesGetsAPeriodAndIsSeenToFallBehind(t *testing.T) {
+	pass(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 32ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1]}
+      - {name: spare, at: [r0], guessed: true, unstamped: true, batch: 5, jitter: 10ms}
+viewers:
+  - {at: [r0], join: 5ms}
+faults:
+  - {do: lag, sources: {name: spare}, at: 11.712s, by: 8.069s}
+  - {do: kill, sources: {name: main}, at: 11.712s}
+  - {do: stall, sources: {name: spare}, at: 21.391s, for: 660ms}
+`)
+}

@@ -1,14 +1,9 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
-
-// The joiner learns that the old count is too late for its budget only when the new count's latest group is too old as well.
+// The source of the old count that seems punctual has stalled, and its group isn't due until the new count's latest is too old.
 func TestAJoinerWithAShortBudgetLeavesALateCountInTime(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came within 3s`)
 	if r, err := Run("scenario", `
 mesh:
   links:

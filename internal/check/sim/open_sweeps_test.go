@@ -35,7 +35,6 @@ faults:
 }
 
 func TestASourceOfFewFramesThatLagsTwiceAndDropsOutIsServedAgain(t *testing.T) {
-	knownbug.Always(t, `P4 at .*playback did not return`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -62,7 +61,6 @@ faults:
 }
 
 func TestAYoungTrackOfTwoFramesFindsAThirdPathInTime(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no group that ended after the fault`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -126,7 +124,6 @@ faults:
 }
 
 func TestASlowSourceIsLeftInTimeBehindALinkThatWasNarrow(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no group that ended after the fault`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -154,7 +151,6 @@ faults:
 }
 
 func TestAStarvedEdgeLeavesItsOwnLateSource(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came`)
 	if r, err := Run("scenario", `
 mesh:
   links:

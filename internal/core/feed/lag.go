@@ -22,6 +22,8 @@ type lag struct {
 	until time.Time // zero while some edge still says so
 	now   time.Duration
 	skew  time.Duration // as much of a lag that has run out as may be skew
+
+	period time.Duration // the latest that the source had; a stall can leave it with none
 }
 
 // Lag returns how far edges have lately seen a local source behind another.
@@ -32,9 +34,10 @@ func (f *Feed) LeastBudget() time.Duration { return cmp.Or(f.asked.Need, f.asked
 
 // update takes the edges' word, 0 if they have none, and the source's progress.
 func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
+	l.period = cmp.Or(r.Period, l.period)
 	switch {
 	case told > 0 && r.Life != 0 && (told != l.told || !l.until.IsZero() || r.Head < l.seq):
-		*l = lag{told: told, seq: r.Head, born: r.Born.Add(-told)}
+		*l = lag{told: told, seq: r.Head, born: r.Born.Add(-told), period: l.period}
 	case told == 0 && l.until.IsZero():
 		l.until = now.Add(lagHeld)
 	}
@@ -43,7 +46,7 @@ func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 		return
 	}
 	// A source that has caught up since is not held to the old figure.
-	since := time.Duration(min(r.Head-l.seq, 1<<20)) * r.Period
+	since := time.Duration(min(r.Head-l.seq, 1<<20)) * l.period
 	switch {
 	case r.Born.Sub(l.born)-since < l.told/2:
 	case told == 0 && now.After(l.until):

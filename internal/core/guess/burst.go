@@ -16,10 +16,11 @@ const minFrameStep = 2 * time.Millisecond
 // undated reports whether the group's start can only be estimated.
 func (b *burst) undated() bool { return b.frames > 1 }
 
-// LastUndated reports whether the latest group to finish was under way when it was asked for, and has too few frames to show for how long.
+// LastUndated reports whether the latest group to finish began before it was asked for, and has too few frames to show how long before.
+// Timestamps show that only if it went on afterwards.
 func (k *Track) LastUndated() bool {
 	g := k.cadence.turns.last
-	return g != nil && k.Info.Unstamped && g.opening && !g.counted && g.frames > 1 && g.frames <= fewFrames
+	return g != nil && (k.Info.Unstamped || !g.joined) && g.opening && !g.counted && g.frames > 1 && g.frames <= fewFrames
 }
 
 func (b *burst) frame(g *Group, opening bool) {

@@ -56,6 +56,9 @@ func (e *earlyStalls) paysOff(g *Group) bool {
 	if e.owed == 0 && g.seq >= e.seq || g.frames <= fewFrames || g.moves <= 2 {
 		return false
 	}
+	if g.longest[0] > minSilence && g.longest[0] < g.longest[2]+g.longest[2]/4 {
+		return false // its silences are alike, and only lie between batches
+	}
 	// The group that holds the first silence ends in a backlog too. One that holds a later may be the source's way.
 	stalled := !e.stalled && g.longest[0] > max(minSilence, 2*g.longest[1])
 	e.stalled = e.stalled || stalled

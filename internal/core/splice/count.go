@@ -183,7 +183,15 @@ func (e *liveEdge) noteAgreement() {
 func (s *Splicer) firstCount(now time.Time) *candidate {
 	trusted := s.leastAstray(now)
 	best := s.bestProgressing(now, trusted)
-	if best == nil || best.report.Whole && s.fresh(now, best.report.Born) {
+	if best != nil && best.stray() && !s.passed(now, s.created.Add(strayLimit)) {
+		// The channel's own count may only be stuck behind a link, and there is time to look for another path.
+		for _, c := range s.candidates {
+			if c.live() && !c.stray() && c.clock != nil {
+				return c
+			}
+		}
+	}
+	if best == nil || best.report.Whole && (s.fresh(now, best.report.Born) || s.nextIsNear(now, best)) {
 		return best
 	}
 	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
@@ -193,6 +201,13 @@ func (s *Splicer) firstCount(now time.Time) *candidate {
 		}
 	}
 	return best
+}
+
+// nextIsNear reports whether c is about to finish the group after its latest, in time for a joiner. Another count's would take as long to fetch.
+func (s *Splicer) nextIsNear(now time.Time, c *candidate) bool {
+	due := c.report.Born.Add(2 * c.report.Period)
+	return c.want.Carry && c.report.Steady && !s.failsJoiner(now, c) && now.After(due.Add(-unknownSkew)) && now.Before(due.Add(answerWithin)) &&
+		due.Sub(c.trying) < guessedPeriod+lateAllowance
 }
 
 // leastAstray returns the routes that a track with no history may take its count from. It passes
@@ -224,9 +239,12 @@ func (s *Splicer) noteTooOld(now time.Time) {
 	for _, c := range s.candidates {
 		// A first report doesn't say when its group was finished.
 		seen := c.live() && c.clock != nil && c.doneAt.After(c.clock.appeared)
-		if r := &c.report; seen && c.aligned() && r.Whole && c.tooOldAt.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born})) {
+		if r := &c.report; seen && c.aligned() && r.Whole && c.tooOldAt.Before(c.doneAt) && !s.fresh(c.doneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born.Add(c.shift)})) {
 			c.tooOldAt = c.doneAt
 			s.lookAgain(now) // another count may have a group that is still fresh
+		}
+		if c.live() && c.want.Carry && c.answered && c.paced() && s.passed(s.readUntil(now, c), c.heard.Add(c.report.Gap+hopelessAfter)) {
+			c.tooOldAt = now // it has stalled for so long that its group will be
 		}
 	}
 }
@@ -289,7 +307,8 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
 		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.
 		useless := s.condition.now == port.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
-		if k.misaligned || k.seq+1 < o.next && (restarted || onTime) {
+		// A path that has been cut still gives its last report, which is of a group from before the latest.
+		if k.misaligned || k.seq+1 < o.next && k.born.After(o.last.born) && (restarted || onTime) {
 			found = found || !s.awaitsRival(now, c)
 		} else if !useless {
 			return false

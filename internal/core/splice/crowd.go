@@ -235,7 +235,9 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 		s.failover.slippedAt = now
 	}
 	for _, c := range s.candidates {
-		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed) && c.want.Carry && c.queuesWith(a) {
+		// Word of a backlog can last until the next group is whole, though the link has shown room since.
+		current := now.Sub(c.hold.Surged()) > s.edge.period+workingSlack
+		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed) && current && c.want.Carry && c.queuesWith(a) {
 			s.failover.narrow = narrow{c.link(b.Link), now.Add(narrowFor)}
 		}
 		if fled := &s.failover.fled; c.queues() && c.link(c.report.Backlog.Link) == fled.link && now.Before(fled.until) {

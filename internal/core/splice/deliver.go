@@ -148,12 +148,12 @@ func (s *Splicer) startOn(c *candidate) media.Seq {
 }
 
 // afterUndated returns the number after any group of c's that may be far older than its date, if a later one is reported.
-// A group may have been under way when its ingress asked for it, and a few frames without timestamps don't show for how long.
+// A group may have been under way when its ingress asked for it, or already whole, and a few frames don't show for how long.
 func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
 	const fewFrames = 4
 	for _, g := range c.hold.Copies() {
 		few := len(g.Frames) > 1 && len(g.Frames) <= fewFrames
-		if few && g.Whole && c.report.Unstamped && c.report.Head > g.Seq && s.channel.kinds.isMedia(s.track) {
+		if few && g.Whole && (c.report.Unstamped || c.report.Basis != media.Declared) && c.report.Head > g.Seq && s.channel.kinds.isMedia(s.track) {
 			start = g.Seq + 1
 		}
 	}

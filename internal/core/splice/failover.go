@@ -91,6 +91,9 @@ func (s *Splicer) awaited(c *candidate) *feed.Copy {
 // source should have finished it. That needs no standby to compare with.
 func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	born, known := s.began(c, g)
+	if s.missesUsualPace(now, c) {
+		return true
+	}
 	if s.edge.period == 0 { // a first group, which is older than its Born yet shows
 		return known && !s.output.started && s.passed(now, born.Add(s.edge.likelyPeriod()+lateAllowance))
 	}
@@ -103,6 +106,17 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 		known, due = known && now.Sub(s.edge.since) < countLasts, born.Add(max(guessedPeriod, s.output.played+s.frameTime())+c.transit)
 	}
 	return known && s.passed(now, due.Add(overdueAfter))
+}
+
+// missesUsualPace reports whether a new track of video or sound has gone too long without a group. It has no schedule
+// yet, and the word that would give it one may be stuck behind the group. A route that has just been asked gets time to answer.
+func (s *Splicer) missesUsualPace(now time.Time, c *candidate) bool {
+	o := &s.output
+	if s.edge.steady || o.frames < 2 || now.Sub(s.edge.since) >= countLasts {
+		return false
+	}
+	usual := max(s.edge.period, guessedPeriod, o.played+o.played/time.Duration(o.frames-1))
+	return s.passed(now, o.at.Add(usual+lateAllowance)) && s.passed(now, c.trying.Add(answerWithin+slowAllowance)) && s.channel.kinds.isMedia(s.track)
 }
 
 // silent reports whether frames have stopped for longer than can be afforded.
@@ -168,6 +182,8 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		switch {
 		case c == s.active && other.source == c.source: // only the paths differ
 			usual = other.doneAt.Add(s.edge.span(other.done, seq) + max(c.transit-other.transit, 0))
+		case c == s.active && s.trailsTooFar(c) && s.trails(other) <= inStep:
+			usual = s.finishedAt(other, seq)
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
@@ -189,4 +205,10 @@ func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
 		}
 	}
 	return at
+}
+
+// trailsTooFar reports whether c's source is so far behind the earliest that playback is no longer within 3 s of
+// the last group. That is no skew to wait out, and another source has until then to be fetched, by whichever path.
+func (s *Splicer) trailsTooFar(c *candidate) bool {
+	return s.output.started && s.trails(c) > longestWait
 }

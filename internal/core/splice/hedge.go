@@ -154,7 +154,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			// A route known to be behind may come good, but is nothing to count on.
 			hopeful := c.healthy() || c.pending() || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
-				if !s.tardy(now, c) && !s.mayLack(c) && !s.othersAreReady(c) {
+				if !s.tardy(now, c) && !s.mayLack(c) && !s.othersAreReady(now, c) {
 					return c
 				}
 				standby = cmp.Or(standby, c)

@@ -14,6 +14,15 @@ const (
 type pauses struct {
 	first, previous, latest time.Time
 	length                  time.Duration // of the latest
+	longest                 time.Duration
+}
+
+// next returns how long a relay that keeps being paused may be paused for again, at any moment.
+func (p *pauses) next(now time.Time) time.Duration {
+	if p.previous.IsZero() || now.Sub(p.latest) > starvedFor {
+		return 0
+	}
+	return min(p.longest, lastCall)
 }
 
 // heldUp returns the most that a pause can have delayed what is read now.
@@ -30,11 +39,11 @@ func (p *pauses) heldUp(now time.Time) time.Duration {
 func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 	k, p := &s.condition, &s.pauses
 	if now.Sub(p.latest)-asleep <= starvedFor {
-		p.previous, p.latest, p.length = p.latest, now, asleep
+		p.previous, p.latest, p.length, p.longest = p.latest, now, asleep, max(p.longest, asleep)
 		return
 	}
 	k.since = k.since.Add(min(asleep, now.Sub(k.since)))
-	*p = pauses{first: now, latest: now, length: asleep}
+	*p = pauses{first: now, latest: now, length: asleep, longest: asleep}
 	for _, c := range s.candidates {
 		// A source that sends in batches gets time for its next to be read, but not a whole gap more.
 		if heard := now.Add(-max(c.report.Gap-answerWithin, 0)); heard.After(c.heard) {

@@ -30,7 +30,11 @@ func (s *Splicer) hedgeOverdue(now time.Time, c *candidate) bool {
 	if !finished || s.offered(now, c, true) != nil {
 		return false
 	}
-	from := slices.MaxFunc([]time.Time{at, c.askedAt, s.lastFrame(s.active)}, time.Time.Compare)
+	awaited := s.lastFrame(s.active)
+	if s.trailsTooFar(s.active) {
+		awaited = at
+	}
+	from := slices.MaxFunc([]time.Time{at, c.askedAt, awaited}, time.Time.Compare)
 	return s.passed(s.readUntil(now, c), from.Add(slowAllowance))
 }
 
@@ -56,13 +60,20 @@ func (s *Splicer) mayLack(c *candidate) bool {
 }
 
 // othersAreReady reports whether viewers would wait for c's group while another standby has it, or a joiner while one has any.
-func (s *Splicer) othersAreReady(c *candidate) bool {
+func (s *Splicer) othersAreReady(now time.Time, c *candidate) bool {
 	if next := s.output.next; s.output.started {
-		return !c.finished(next) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return !c.finished(next) && !s.keepsSchedule(now, c) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
 			return other.source != s.active.source && other.source != c.source && other.healthy() && other.finished(next) && !s.mayLack(other)
 		})
 	}
 	return !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
 		return other != s.active && other.healthy() && other.report.Whole
 	})
+}
+
+// keepsSchedule reports whether c will finish the next group no later than the active source would have. Viewers then
+// lose nothing by waiting for it, and a source that ranks lower would only have to hand them on.
+func (s *Splicer) keepsSchedule(now time.Time, c *candidate) bool {
+	ends := s.lastFrame(c)
+	return s.edge.steady && c.healthy() && s.trails(c) <= inStep && now.Before(ends) && ends.Before(s.lastFrame(s.active).Add(lagStep))
 }

@@ -103,7 +103,7 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	}
 	born, known := s.began(c, s.awaited(c))
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait)) &&
-		now.Before(s.finishedAt(rival, theirs.Seq).Add(longestWait))
+		now.Before(s.finishedAt(rival, theirs.Seq).Add(longestWait-s.pauses.next(now)))
 }
 
 // aboutToFinish reports whether the active route is working through a backlog, and may be only a moment behind a rival with a group

@@ -282,9 +282,6 @@ func (t *trial) checkSwitches() {
 				cause, switches = w, 0
 			}
 		}
-		if t.world.drainedAway(t.Channel.Sources[from.Source], from.At, to.At) {
-			switches = 0
-		}
 		cost := func(e record.Event) int {
 			return t.world.cost(t.Channel.Sources[e.Source], t.track, int(e.Relay), to.At)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
-	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
 
 // Simulated judges a whole simulated run, and writes into r. Every rule of a drill applies, and those of
@@ -59,13 +58,6 @@ func sights(trials []*trial, relay int) string {
 }
 
 func (w *world) sent(s *plan.Source) *record.Sent { return w.simulation.Sources[s.Index] }
-
-// drainedAway reports whether a source lost its ingress during a time, at the end of a simulated drain. That is a fault of its own.
-func (w *world) drainedAway(s *plan.Source, from, to time.Duration) bool {
-	return w.simulation != nil && slices.ContainsFunc(w.simulation.Outages, func(f *plan.Fault) bool {
-		return f.Do == scenario.Kill && from <= f.At && f.At <= to && stops(f, w.ingress(s, f.At-1))
-	})
-}
 
 // trackIndex returns a track's place in a source's record. The catalog's is last.
 func trackIndex(s *plan.Source, track string) int {
