@@ -181,3 +181,32 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The link recovers while nothing is waiting at it, so it shows no room.
+func TestASlowSourceIsLeftInTimeBehindALinkThatRecoveredUnseen(t *testing.T) {
+	knownbug.Always(t, `P2 at .*no group that ended after the fault`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 16ms}
+    - {between: [r3, r0], rtt: 2ms}
+    - {between: [r4, r3]}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+      - {name: spare, at: [r1], batch: 5}
+viewers:
+  - {at: [r4], join: 377ms}
+faults:
+  - {do: slow, links: [[r3, r4]], at: 9.429s, for: 4.102s, rate: 18.432kbit}
+  - {do: slow, sources: {name: spare}, at: 34.088s, for: 20.096s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
