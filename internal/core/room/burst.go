@@ -35,6 +35,10 @@ func (r *Room) Batch(rate float64, period time.Duration) float64 {
 	if wholeShare >= l.mean || wholeShare*port*(size+writes*groupWork)/size > l.cores*slowCore*r.cores.count {
 		return 0
 	}
+	if r.cfg.Egress == 0 {
+		const leastProbed = 8 * 8 << 10 // the probes of smaller writes overrate a port, if they are probes at all
+		return max(rate*span.Seconds(), leastProbed)
+	}
 	return rate * span.Seconds()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/room"
 )
 
 // filledOnce returns a relay that has found its port, and whose viewers have all left.
@@ -95,6 +96,23 @@ func TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough(t *testing.T
 		if w.run(23 * time.Second); len(w.viewers) > w.carries() {
 			t.Errorf("with a burst of %v bits, %d are in, where %d would fill the port", burst, len(w.viewers), w.carries())
 		}
+	}
+}
+
+// Each of a pair uses two fifths of a port that it had to find, for aligned channels of 32 kbit/s.
+func TestARelayWithoutEgressHasRoomForItsTwinsViewersOfGroupsOfAFewPackets(t *testing.T) {
+	knownbug.Always(t, `movers are refused`)
+	const port, rate = 100e6, 32_000
+	w := filledOnce(port, 0)
+	price := room.Price{Period: period, Size: 2 * rate, AtEnd: min(2*rate, w.room.Batch(rate, period)), Weight: 1}
+	var class room.Class
+	for _, mover := range []bool{false, true} {
+		for in := 0; in*rate < port*2/5; in++ {
+			if _, ok := w.room.Admit(&class, price, mover, w.time()); !ok && mover {
+				t.Fatalf("movers are refused after %d", in)
+			}
+		}
+		w.run(2 * room.ReadEvery)
 	}
 }
 

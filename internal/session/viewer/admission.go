@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -26,6 +27,10 @@ func (t *track) price(by tariff, v *view) room.Price {
 	}
 	if !by.whole {
 		p.AtEnd = min(size, 8*float64(t.batch.Load()))
+	}
+	if p.AtEnd < size {
+		headers := 8 * float64(extraHeaders(int(p.AtEnd/8)))
+		p.Size, p.AtEnd = size+math.Floor(size/p.AtEnd)*headers, p.AtEnd+headers
 	}
 	return p
 }

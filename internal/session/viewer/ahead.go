@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,8 +30,6 @@ const (
 const (
 	// batchSize is the most that a batch should hold, in bytes: what one system call sends.
 	batchSize = 124 << 10
-	// leastBatch is the least that a batch is cut down to. Smaller writes would fill the port with headers.
-	leastBatch = 8 << 10
 	// A viewer's first batches are confirmed, to time its line. The quickest counts, since the
 	// first are slowed by the connection's slow start. A line that takes less than quickLine for
 	// a whole group adds little to a hold, and need not be timed again.
@@ -62,7 +61,7 @@ func joinOnce(frames []media.Frame) func() []media.Frame {
 func (t *track) sizeBatches(r *room.Room, v *view) {
 	size := batchSize
 	if bits := r.Batch(v.rate, v.period); bits > 0 {
-		size = min(max(int(bits/8), leastBatch), batchSize)
+		size = min(int(math.Ceil(bits/8)), batchSize)
 	}
 	t.batch.Store(int64(size))
 }

@@ -41,6 +41,16 @@ func weight(kind transport.Kind) float64 {
 	return quicWeight
 }
 
+// extraHeaders is the bytes that each further write of a group takes of the port, beyond the share that the Room
+// allows for headers. Its last packet is seldom full, which matters only if it has few.
+func extraHeaders(size int) int {
+	const few, headers = 8 << 10, 100 // Ethernet, IP, TCP, TLS and the stream's
+	if size >= few {
+		return 0
+	}
+	return headers
+}
+
 func isQUIC(kind transport.Kind) bool {
 	return kind == transport.QUIC || kind == transport.WebTransport
 }
@@ -103,12 +113,14 @@ func (m *meter) send(session transport.Session, size, prepaid int, opens, first 
 	w := room.Write{Bits: 8 * float64(size)}
 	if w.Work = w.Bits * weight(session.Kind()); opens {
 		w.Work = room.Work(w.Bits, weight(session.Kind()))
+	} else {
+		w.Bits += 8 * float64(extraHeaders(size))
 	}
 	var probe room.Probe
 	var wanted bool
 	m.locked(func(r *room.Room, now time.Time) {
 		w.Began = now
-		r.Book(8*float64(size-prepaid), now)
+		r.Book(w.Bits-8*float64(prepaid), now)
 		probe, wanted = r.Send(w, size >= leastProbe)
 	})
 	if wanted {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -72,8 +71,7 @@ func TestARelayHasRoomForItsTwinsViewersOfSmallGroups(t *testing.T) {
 }
 
 func TestARelayHasRoomForItsTwinsViewersOfGroupsOfAFewPackets(t *testing.T) {
-	knownbug.Always(t, `and [1-9]\d* were refused`)
-	takeTwinsViewers(t, 32_000)
+	takeTwinsViewers(t, 32_000, 20_000, 16_000)
 }
 
 // Each write costs the cores as much as 30 KB, so they would be full before such a port was.
