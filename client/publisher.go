@@ -38,6 +38,7 @@ type Publisher struct {
 	tracks  map[string]*Track
 	added   broadcast // a track was added
 	relay   string
+	partner Partner
 	excused time.Time     // see excuseBacklog
 	crowded time.Time     // until then two copies may be in the line
 	closing chan struct{} // closed by Close

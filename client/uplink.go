@@ -171,6 +171,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.tell(uplinkEvent{uplink: u, state: uplinkTold, notice: n})
 		case lite.NoticePaired:
 			u.p.paired.Store(true)
+		case lite.NoticePartner:
+			u.p.hearOfPartner(n)
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:

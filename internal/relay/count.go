@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -30,6 +31,26 @@ func (e *engine) Furthest(channel string) (media.Seq, bool) {
 		}
 	}
 	return media.Seq(min(furthest.At, 1<<61)), slices.ContainsFunc(counts, func(c health.Count) bool { return furthest.Apart(c) > farBehind.Seconds() })
+}
+
+// Numbering implements port.Marks, from the sources' health records.
+func (e *engine) Numbering(channel, source string) (n port.Numbering) {
+	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route { return c.RoutesOf(channel) }) {
+		record, ok := health.Decode(route.Record)
+		var video health.Track
+		if i := slices.IndexFunc(record.Tracks, func(t health.Track) bool { return t.Video }); i >= 0 {
+			video = record.Tracks[i]
+		}
+		switch none := (media.Mark{}); {
+		case route.Source == source:
+			n.Starting = n.Starting || record.Waiting || video.Starting
+		case video.Mark == none:
+			n.Unmarked = n.Unmarked || !ok || video.Video && !video.Starting && !video.Stalled
+		case n.Highest == none || video.Count.Period > 0 && video.Mark.Lead(n.Highest, video.Count.Period) > 0:
+			n.Highest = video.Mark
+		}
+	}
+	return n
 }
 
 // Preceded implements port.Partners.

@@ -65,3 +65,29 @@ func (s *session) tellNeed(origin port.Origin) {
 		}
 	}
 }
+
+// tellPartner lets a publisher whose timestamps leave two numberings open start at once, with the one that is on the air.
+func (s *session) tellPartner(origin port.Origin) {
+	marks, ok := origin.(port.Marks)
+	told := lite.Notice{}
+	for wait := newcomerEvery; ok; {
+		select {
+		case <-s.conn.Context().Done():
+			return
+		case <-time.After(wait):
+		}
+		if time.Since(s.began) > countEvery {
+			wait = countEvery
+		}
+		if s.source.Channels() != 1 { // our library publishes one
+			continue
+		}
+		for path, channel := range s.source.Published() {
+			numbering := marks.Numbering(channel, s.source.Name)
+			if numbering.Starting {
+				wait = newcomerEvery
+			}
+			told = s.viewer.TellPartner(path, numbering, told)
+		}
+	}
+}

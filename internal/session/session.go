@@ -155,6 +155,7 @@ func (s *session) authorize(target string) bool {
 	if s.source != nil && req.source != "" {
 		go s.tellCounts(srv.origin)
 		go s.tellNeed(srv.origin)
+		go s.tellPartner(srv.origin)
 	}
 	s.closeIfRevoked() // by a reload since it was authorised
 	if grant.Expires.IsZero() {

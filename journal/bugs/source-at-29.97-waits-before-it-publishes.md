@@ -1,35 +1,32 @@
 # A source at 29.97 frames a second waits before it publishes
 
-Open. It is the cost of [making two receivers agree](receivers-of-a-29.97-feed-number-it-differently.md), and takes no fault.
+Fixed where the source's relay can see the whole mesh, or a partner. It was the cost of [making two receivers agree](receivers-of-a-29.97-feed-number-it-differently.md), and never was in a release.
 
 **Found by** a tester who read that fix.
 
-**How it shows.** A lone receiver ran the UDP recipe on a feed whose times began at 101.956 s. Its viewer was told `unavailable`, and got a first group 33 s after the feed began.
-That was so both with keyframes forced on the clock and with one every 60 frames. A standby that is waiting cannot take over, and an input that ends sooner is not published.
+**How it showed.** A lone receiver ran the UDP recipe on a feed whose times began at 101.956 s. Its viewer was told `unavailable`, and got a first group 33 s after the feed began. The longest wait was 42 s.
+At 29.97 it was one start in 60 with a keyframe every 2 s, and one in 15 with four times as many. With `--group 500ms` it was every start of ffmpeg's MPEG-TS with B-frames, whose times begin just before 1.5 s.
 
-**How often.** These are from the cutter alone, at every 3 ms of phase and four times of joining. The wait is the media that is left out.
+**Cause.** A first keyframe that is less than a frame before the point at which the numbers change may belong to a feed with either numbering. Only later keyframes told.
 
-| Frames a second | Keyframes | `--group` | Starts that wait | Mean and longest wait |
-|---|---|---|---|---|
-| 23.976 | Forced every 2 s; every 48 frames | 2s | 1 in 49; 1 in 47 | 18 and 40 s; 20 and 42 s |
-| 29.97 | Forced every 2 s; every 60 frames | 2s | 1 in 60 | 13 and 32 s; 16 and 32 s |
-| 59.94 | Forced every 2 s; every 120 frames | 2s | 1 in 127 | 7 and 14 s |
-| 29.97 | Every 30 frames; every 15 | 2s | 1 in 28; 1 in 14 | 19 and 35 s; 20 and 37 s |
-| 29.97 | Forced every 0.5 s | 500ms | 1 in 15 | 13 and 32 s |
-| 29.97 | Every 60 or 30 frames | 2.002s | None | |
-| 25, 30 | Every 2 s | 2s | None | |
+**Fix.** Such a source has the missing fact from elsewhere (`wander.go` in `internal/clients/grouping`):
 
-With 2 s groups and ffmpeg as the encoder, none of these waited at any of the three rates, with or without B-frames: times from 0, times from `$START`, and its own MPEG-TS or FLV, taken from the start.
-With `--group 500ms` its MPEG-TS with B-frames always waits at 23.976 and 29.97, since those times begin just before 1.5 s.
+| It knows that | It |
+|---|---|
+| The keyframe is the first of ffmpeg's MPEG-TS, which is decoded at 1.4 s | Takes the higher numbers. No forced keyframe is earlier on the clock than a feed's first, so later ones will reach them. |
+| A partner is on the air | Takes its numbers. Health records have one group's number and timestamp, and the relay passes those on in the notice `partner`, which needs no token to watch. |
+| No other source is making video, and no relay is missing | Starts with the lower numbers, and raises them at the first keyframe that passes the point. Any other receiver does so at the same keyframe. |
 
-**Cause.** A first keyframe that is less than a frame before the point at which the numbers change may belong to a feed with either numbering. Only later keyframes tell (`settle` in `internal/clients/grouping/wander.go`).
+**Tests.** `partner_test.go` in `internal/clients/grouping`, and `numbers_test.go` in `test/e2e`.
 
-**Tried.** A source that starts at once with the lower numbers, and takes the higher when a keyframe shows them. Its viewer got group 56 and then 58, with no fault.
-Doing so only while the channel has no other source leaves that skip for the first of each pair.
+**Cost.** About half of the lone sources that start so leave out one number within 42 s, and lose no picture. HLS has a gap of 1 ms. With `--group 500ms` the next group came 0.7 s late, since the edge waits for the missing one.
+Where a group holds several keyframes, one group is short instead.
 
-**Why a lone source cannot just keep its guess.** It cannot tell being alone from having a partner beyond a cut, or one that will start there later. That partner has only the timestamps, so a guess can differ from its numbers.
-When the cut heals, viewers would get a group twice or lose one. The wait costs only time. An operator who knows that there will be no partner could say so, but there is no such flag.
+**What failed.** Leaving the number out at once lost the group before it. Relays tell a group's age by the numbers that follow, so it was stale as soon as the next began. That one is now held back for 0.5 s (`leap.go`), and still ends on time.
+Keeping the lower numbers for as long as the source is alone would leave none out. But a partner that starts beyond a cut has only the timestamps, and would differ for as long as the cut lasts.
 
-**What helps.** The log, and the error for an input that ends meanwhile, give two cures: the exact `--group`, or times that are 0.1 s later on both sources. That error used to advise forcing keyframes, which the input had.
+**Still open, and no rule can close it.** A source still waits if it knows of no partner while its relay misses another, or is of an older release. A partner may be beyond the cut, and may have either numbering:
+the two feeds have [the very same keyframes for a while](receivers-of-a-29.97-feed-number-it-differently.md), and the relay hears the same silence. So it must wait, or risk giving one number to two pictures. It stops waiting as soon as the relay can say.
+`TestKeyframesJustBeforeABoundaryArePublishedAtOnce` is that case, and is marked as expected to fail. The log, and the error for an input that ends meanwhile, give two cures: the exact `--group`, or times that are 0.1 s later on both sources.
 
-**Tests.** `TestKeyframesJustBeforeABoundaryArePublishedAtOnce` is marked as expected to fail. `TestAnInputThatEndsBeforeItsNumbersAreKnownIsGivenAdviceThatWorks` passes. Both are in `internal/clients/grouping`.
+For the same reason a source can start one lower than a partner that is connected to no relay just then, or whose first group with the higher numbers is under about 0.3 s old. It follows at the first keyframe after it is told, within 3 s.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -40,6 +41,8 @@ type Output interface {
 // Cutter cuts the tracks of one encoder.
 type Cutter struct {
 	FrameRate FrameRate // set before AddTrack
+	// Partner is the Publisher's. Without its word, keyframes that come just before a boundary are waited out.
+	Partner func() client.Partner
 
 	length time.Duration
 	log    *slog.Logger
@@ -66,7 +69,7 @@ type Cutter struct {
 
 type track struct {
 	name  string
-	out   Output
+	out   leaper
 	log   *slog.Logger
 	video bool
 
@@ -100,17 +103,18 @@ type track struct {
 	lastMiss int64
 	tooEarly time.Duration // the keyframe that ended it, if a receiver that started there would give it the same number
 
+	lastKey  time.Duration
 	doubtful *fmp4.Sample // a keyframe that is a scene cut if the next picture is one too
 }
 
 // New returns a Cutter for groups of about the given length.
 func New(length time.Duration, log *slog.Logger) *Cutter {
-	return &Cutter{length: length, log: log, tracks: map[uint32]*track{}, grid: grid{length: length}, locked: true}
+	return &Cutter{length: length, log: log, tracks: map[uint32]*track{}, grid: grid{length: length}, locked: true, Partner: func() client.Partner { return client.Partner{} }}
 }
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
-	t := &track{name: name, out: out, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	t := &track{name: name, out: leaper{Output: out}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
 	t.rate.declared = c.FrameRate
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
@@ -303,6 +307,12 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		}
 		return c.sample(t, s)
 	}
+	if s.Key {
+		if g, ok := c.raise(c.grid, t, s, t.lastKey); ok {
+			c.renumber(g)
+		}
+		t.lastKey = s.PTS()
+	}
 	if s.Key && c.mayHaveWandered(t, s.PTS()) {
 		key := s
 		t.doubtful = &key
@@ -319,7 +329,6 @@ func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 	if t == c.lead && s.Key && seq == t.seq+1 {
 		c.backed = false
 		if wandered || c.follows(t, pts, off) {
-			seq += c.raise(seq, pts)
 			c.grid.seq, c.grid.start, c.backed, off = seq, pts, off < -t.frame/2, 0
 		}
 	}

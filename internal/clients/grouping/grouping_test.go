@@ -18,11 +18,12 @@ import (
 
 // recorder keeps the finished groups of one track.
 type recorder struct {
-	name   string
-	mp4    *fmp4.Track
-	seqs   []uint64
-	groups [][]fmp4.Sample
-	late   int // groups that were finished only when the next began
+	name         string
+	mp4          *fmp4.Track
+	seqs         []uint64
+	groups       [][]fmp4.Sample
+	late         int   // groups that were finished only when the next began
+	began, ended []int // the fragment in which each did
 
 	seq      uint64
 	open     []fmp4.Sample
@@ -46,6 +47,7 @@ func (r *recorder) Write(s fmp4.Sample) error {
 
 func (r *recorder) Finish() error {
 	r.seqs, r.groups = append(r.seqs, r.seq), append(r.groups, r.open)
+	r.began, r.ended = append(r.began, r.beganIn), append(r.ended, *r.fragment)
 	if r.wroteIn != *r.fragment {
 		r.late++
 	}

@@ -167,7 +167,7 @@ func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
 // restartCutter drops the groups in progress, and has the grid found anew.
 func (s *source) restartCutter() {
 	s.cutter = New(s.Group, s.Log)
-	s.cutter.FrameRate = s.FrameRate
+	s.cutter.FrameRate, s.cutter.Partner = s.FrameRate, s.Publisher.Partner
 	for i, out := range s.outputs {
 		out.Abort()
 		s.cutter.AddTrack(s.tracks[i], out.name, out)

@@ -4,18 +4,25 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Where frames don't divide a group, keyframes that are forced on the clock wander over nearly a frame. If that range holds the
 // time at which the numbers change, a receiver's numbers must not depend on where in it the receiver starts. So all
-// take the numbers of the latest keyframes. See journal/bugs/receivers-of-a-29.97-feed-number-it-differently.md.
+// take the numbers of the latest keyframes. One that has seen none of those has them from its partner, or starts with the lower and
+// raises them later, or waits if it may have a partner out of reach. See journal/bugs/receivers-of-a-29.97-feed-number-it-differently.md.
 
 const (
 	// ticks is what two timestamps at 90 kHz can be off by.
 	ticks = 25 * time.Microsecond
 	// wanderFrames is how long the wander takes at most, at 23.976, 29.97 and 59.94 frames a second.
 	wanderFrames = 1001
+	// sceneCutFrames is how far from a forced keyframe one may be that could be taken for it.
+	sceneCutFrames = 4
+	// muxStart is when ffmpeg's MPEG-TS has its first picture decoded.
+	muxStart = 1400 * time.Millisecond
 
 	wanderAdvice = "give both sources the keyframes' exact interval as --group if they come every so many frames, or else give ffmpeg -output_ts_offset 0.1 on both"
 )
@@ -56,9 +63,14 @@ func (c *Cutter) settle(t *track, g grid) (grid, bool) {
 		g.seq, c.wander.unsure = old, before.unsure // the keyframes have not moved
 	case before.rising && excess < 0, before.waited > wanderFrames*t.frame:
 		c.wander.unsure = before.rising && excess < 0
+		return c.raiseHeld(t, g), true
 	default:
+		c.wander.unsure = true
+		if g = c.raiseHeld(t, g); !c.wander.unsure || c.Partner().Current && last-c.keys[len(c.keys)-2] > sceneCutFrames*t.frame {
+			return g, true
+		}
 		if before.waited == 0 {
-			c.log.Info("the keyframes come just before a group boundary; waiting until they show which numbers a partner would have",
+			c.log.Info("the keyframes come just before a group boundary, and no relay can say how a partner numbers them; waiting until they show it",
 				"about_at_most", (wanderFrames * t.frame).Round(time.Second), "advice", wanderAdvice)
 		}
 		c.wander.waited, c.wander.rising = before.waited+c.length, excess > 0
@@ -84,11 +96,59 @@ func (c *Cutter) mayHaveWandered(t *track, pts time.Duration) bool {
 		(excess.Abs() <= rounding || c.wander.seen && excess > -t.frame-rounding)
 }
 
-// raise returns 1 for the keyframe which shows that the lower numbers were the wrong ones.
-func (c *Cutter) raise(seq int64, pts time.Duration) int64 {
-	if !c.wander.unsure || (grid{length: c.length}).at(pts+slack) <= seq {
-		return 0
+// raiseHeld returns g, or the grid with the higher numbers if a keyframe that is being held shows them.
+func (c *Cutter) raiseHeld(t *track, g grid) grid {
+	before := -c.length
+	for i, s := range c.held {
+		if s.Key && c.tracks[s.Track.ID] == t {
+			if higher, ok := c.raise(g, t, s, before); ok {
+				if before >= 0 {
+					c.held = c.held[i:] // a partner may have given what came before the lower numbers
+				}
+				return higher
+			}
+			before = s.PTS()
+		}
+	}
+	return g
+}
+
+// raise returns the grid with the higher numbers, if g has the lower and a keyframe shows that those are wrong. The one before it was at before.
+func (c *Cutter) raise(g grid, t *track, key fmp4.Sample, before time.Duration) (grid, bool) {
+	clock, pts := grid{length: c.length}, key.PTS()
+	seq := clock.at(pts + slack + t.frame)
+	late := pts + slack - clock.boundary(seq)
+	if !c.wander.unsure || late >= t.frame || pts-before <= sceneCutFrames*t.frame || g.at(pts+tolerance(t.frame, c.length)) != seq-1 {
+		return g, false
+	}
+	own := media.Mark{Seq: media.Seq(seq), Timestamp: key.Track.Time(key.DTS)}
+	opens := (own.Timestamp - muxStart).Abs() <= ticks // no forced keyframe is earlier on the clock than a feed's first
+	if late < 0 && !opens && !c.partnerHas(own) {
+		return g, false
 	}
 	c.wander.unsure = false
-	return 1
+	return grid{seq, pts, c.length}, true
+}
+
+// renumber turns to a raised grid. That leaves a number out, unless groups hold several keyframes and the open one ends early.
+func (c *Cutter) renumber(g grid) {
+	leftOut := (g.start - c.grid.boundary(g.seq-1)).Abs() <= tolerance(c.lead.frame, c.length)
+	if c.grid = g; !leftOut {
+		return
+	}
+	c.log.Info("leaving out a group number, to count as a partner would; no picture is lost", "group", g.seq-1)
+	for _, t := range c.tracks {
+		t.out.seq, t.out.wait = uint64(g.seq), min(leapWait, c.length/4)
+		if t.seq == g.seq-2 { // its open group runs up to the new boundary
+			t.seq++
+		}
+	}
+}
+
+// partnerHas reports whether another source of the same feed numbers its groups as own does.
+func (c *Cutter) partnerHas(own media.Mark) bool {
+	partner := c.Partner()
+	theirs := media.Mark{Seq: media.Seq(partner.Seq), Timestamp: partner.Timestamp}
+	age := own.Timestamp - theirs.Timestamp
+	return theirs != media.Mark{} && age > -sameFeed && age < health.Renewal+sameFeed && own.Lead(theirs, c.length).Abs() < min(maxReorder, c.length/2)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -22,6 +23,7 @@ type clockFeed struct {
 	lasts                  time.Duration
 	lost                   time.Duration // the keyframe of this interval never comes
 	milliseconds           bool          // its times are rounded, as RTMP's are
+	partner                client.Partner
 }
 
 func (f clockFeed) cut(t *testing.T, joins time.Duration) (video *recorder, log string) {
@@ -34,6 +36,7 @@ func (f clockFeed) write(t *testing.T, joins time.Duration) (cutter *Cutter, vid
 	t.Helper()
 	track, logged := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}, &strings.Builder{}
 	cutter, video = New(f.group, slog.New(slog.NewTextHandler(logged, nil))), &recorder{fragment: new(int)}
+	cutter.Partner = func() client.Partner { return f.partner }
 	cutter.AddTrack(track, "video", video)
 	stamp := func(at int64) int64 {
 		if at += (50_000*time.Second + f.phase).Microseconds() * 3 / 25; f.milliseconds {
@@ -50,6 +53,7 @@ func (f clockFeed) write(t *testing.T, joins time.Duration) (cutter *Cutter, vid
 		if due <= joins || key && f.lost > 0 && due == f.lost+f.interval {
 			continue
 		}
+		*video.fragment++
 		if err := cutter.Write([]fmp4.Sample{s}); err != nil {
 			t.Fatal(err)
 		}
@@ -145,6 +149,7 @@ func TestReceiversOfKeyframesAtTheVeryEdgeAgreeFromTheStart(t *testing.T) {
 // justBefore has keyframes that take 30 s to reach the time at which the numbers change.
 var justBefore = clockFeed{frame: 4004, interval: 2 * time.Second, group: 2 * time.Second, phase: -44 * time.Millisecond, lasts: 10 * time.Second}
 
+// No relay speaks to this source, as when its own is cut off.
 func TestKeyframesJustBeforeABoundaryArePublishedAtOnce(t *testing.T) {
 	knownbug.Always(t, "10s of the feed made no group")
 	if video, _ := justBefore.cut(t, 0); len(video.seqs) == 0 {

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"math"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -40,6 +42,8 @@ type Track struct {
 	// Contradiction says how the frames differ from what the source declared.
 	Contradiction string `json:"contradiction,omitempty"`
 	Count         Count  `json:"count,omitzero"`
+	// Mark is set for declared video that has had a whole group.
+	Mark media.Mark `json:"mark,omitzero"`
 }
 
 // Count is how far a track's group numbers had got when its record was made. Relays know

@@ -38,7 +38,7 @@ type Table struct {
 	now     time.Time // of the latest Tick
 	sources map[sourceKey]*source
 	queue   []*source // by the time of their next review
-	urgent  []*source // whose tracks have just become known
+	urgent  []*source // whose tracks have just become known, or whose video has just begun
 
 	unread    []*source // whose catalogs wait to be parsed, by turn
 	allowance *rate.Limiter

@@ -82,7 +82,10 @@ func (s *source) review(now time.Time) {
 		}
 		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Language: s.spoken[k.name], Stalled: k.stalled(now)}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
-			t.Count, t.Starting = k.count(now, s.toldCount(k.name), now.Sub(s.told)), !k.begun
+			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun
+		}
+		if t.Video && !t.Guessed {
+			t.Mark = k.mark
 		}
 		record.Tracks = append(record.Tracks, t)
 	}
@@ -92,13 +95,13 @@ func (s *source) review(now time.Time) {
 	}
 }
 
-func (s *source) toldCount(track string) health.Count {
+func (s *source) toldOf(track string) health.Track {
 	for _, t := range s.record.Tracks {
 		if t.Name == track {
-			return t.Count
+			return t
 		}
 	}
-	return health.Count{}
+	return health.Track{}
 }
 
 // isNews reports whether a record says anything that relays can't work out from the last.
@@ -110,8 +113,9 @@ func (s *source) isNews(now time.Time, record health.Record) bool {
 	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
 		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
 		sameCount := is.Count.Period == 0 || age < health.Renewal && foretells(was.Count, age, is.Count)
-		was.Count = is.Count
-		return sameCount && was == is
+		sameMark := is.Count.Period == 0 || is.Mark == media.Mark{} || was.Mark != media.Mark{} && is.Mark.Lead(was.Mark, is.Count.Period).Abs() < is.Count.Period/2
+		was.Count, was.Mark = is.Count, is.Mark
+		return sameCount && sameMark && was == is
 	})
 }
 
@@ -149,7 +153,7 @@ func (s *source) holdTracks(now time.Time, declared []string) {
 	})
 	for i, name := range names {
 		if i == len(s.tracks) || s.tracks[i].name != name {
-			k := &track{table: s.table, name: name, born: now}
+			k := &track{source: s, name: name, born: now}
 			k.hold = s.hold(now, name, media.DefaultBudget, k)
 			s.tracks = slices.Insert(s.tracks, i, k)
 		}

@@ -26,11 +26,12 @@ const (
 
 // track follows one media track of a source.
 type track struct {
-	table *Table
-	name  string
-	hold  feed.Hold
-	born  time.Time // of the latest group that was whole in time, or when the track was first asked for
-	begun bool      // it has had a whole group
+	source *source
+	name   string
+	hold   feed.Hold
+	born   time.Time  // of the latest group that was whole in time, or when the track was first asked for
+	begun  bool       // it has had a whole group
+	mark   media.Mark // the latest
 }
 
 // Changed notes the latest whole group. The report misses one that ends after the next
@@ -42,15 +43,26 @@ func (k *track) Changed() {
 	for _, c := range slices.Backward(k.hold.Copies()) {
 		if c.Whole {
 			k.noteWhole(c.Born)
+			k.noteMark(c)
 			break
 		}
 	}
 }
 
 func (k *track) noteWhole(born time.Time) {
-	fresh := k.table.now.Sub(born) <= max(media.DefaultBudget, k.period()+longGroupSpare)
+	fresh := k.source.table.now.Sub(born) <= max(media.DefaultBudget, k.period()+longGroupSpare)
 	if k.begun = true; fresh && born.After(k.born) {
 		k.born = born
+	}
+}
+
+func (k *track) noteMark(c *feed.Copy) {
+	if scale := k.hold.Report().Timescale; len(c.Frames) > 0 && scale > 0 {
+		if s := k.source; k.mark == (media.Mark{}) && slices.Contains(s.videos, k.name) {
+			s.table.urgent = append(s.table.urgent, s) // a partner that starts a group later goes by it
+		}
+		stamp, _, _ := c.Frames[0].Split()
+		k.mark = media.Mark{Seq: c.Seq, Timestamp: media.TimeOf(stamp, scale)}
 	}
 }
 

@@ -8,6 +8,19 @@ type Counts interface {
 	Furthest(channel string) (media.Seq, bool)
 }
 
+// Marks is an Origin that also knows which pictures the numbers of the mesh's sources stand for.
+type Marks interface {
+	// Numbering says how a channel's sources other than a local one number their video.
+	Numbering(channel, source string) Numbering
+}
+
+// Numbering is what a source needs to number its video as the others do.
+type Numbering struct {
+	Highest  media.Mark // of those in reach
+	Unmarked bool       // one of them may be making video, and has no mark
+	Starting bool       // the source itself has yet to make any
+}
+
 // Partners is an Origin that also knows which other sources are in the relay's reach.
 type Partners interface {
 	// Preceded reports whether a local source's channel has another, which was there before it.

@@ -50,6 +50,9 @@ const (
 	NoticeWatched
 	// NoticePaired tells a publisher that its channel has another source, which it says in its URL from then on: Frames, 1.
 	NoticePaired
+	// NoticePartner tells a publisher how its channel's other sources number their video: Seq and as Age its timestamp, or
+	// neither. Frames is 1 if that is all there is to know, and 0 if a source may be making groups that the relay knows nothing of.
+	NoticePartner
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

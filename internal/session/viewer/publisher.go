@@ -2,9 +2,12 @@ package viewer
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -20,6 +23,9 @@ type side struct {
 	cutOff   bool
 	doubtful bool
 }
+
+// ownSide returns the relay's side, which counts no relay while it has only just started.
+func (h *Hub) ownSide() *side { return cmp.Or(h.side.Load(), &side{name: "0-0"}) }
 
 // SetSide names the part of the mesh that the relay reaches, and says whether it is cut off from another.
 // Sources are told, so that they publish there too.
@@ -37,7 +43,7 @@ func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
 	if !v.Grant.Publishes() {
 		return 0, ""
 	}
-	s := cmp.Or(v.hub.side.Load(), &side{name: "0-0"}) // it has only just started
+	s := v.hub.ownSide()
 	// A new name has a source ask its other relays again, so that takes a new turn.
 	last := v.toldOfCut.Swap(nil)
 	if s.cutOff && (!s.doubtful || last != nil && last.name == s.name || v.hub.doubts.Allow()) {
@@ -62,4 +68,17 @@ func (v *Viewer) TellWhether(kind lite.NoticeKind, path string, yes bool) {
 		n.Frames = 1
 	}
 	v.notify(&n, time.Time{}, time.Time{})
+}
+
+// TellPartner tells a publisher how the other sources number their video, unless that is the same as last. It returns the notice.
+func (v *Viewer) TellPartner(path string, others port.Numbering, last lite.Notice) lite.Notice {
+	n := lite.Notice{Kind: lite.NoticePartner, Path: path, Seq: others.Highest.Seq, Age: others.Highest.Timestamp}
+	s := v.hub.ownSide()
+	if seesAll := !s.cutOff && !strings.HasPrefix(s.name, "0-"); others.Highest != (media.Mark{}) || seesAll && !others.Unmarked {
+		n.Frames = 1
+	}
+	if sent := n; n != last {
+		v.notify(&sent, time.Time{}, time.Time{})
+	}
+	return n
 }
