@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -120,4 +121,34 @@ func TestAHealthySourceOfWholeGroupsIsServedFromItsFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStalledSourcesLastFewPicturesAreNotServedAsFresh(t *testing.T) {
+	for _, frames := range []time.Duration{2, 4} {
+		for _, standby := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d frames/standby=%v", frames, standby), func(t *testing.T) {
+				m, main := pair(t), stalledUntil(28300*time.Millisecond, 2*time.Second)
+				main.gap = 2 * time.Second / frames
+				if m.airVideo("in1", "main", 0, main); standby {
+					m.airVideo("in2", "backup", 100, programme{gap: main.gap, sent: heldUp(0, 32*time.Second)})
+				}
+				s := m.view("video", media.DefaultBudget)
+				if m.run(16 * time.Second); len(s.groups) < 3 {
+					t.Errorf("only %d groups came", len(s.groups))
+				}
+				s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+			})
+		}
+	}
+}
+
+// It is the same as a slide that has just been put up, which may be the only one for minutes.
+func TestAStalledSourcesLastSinglePictureIsNotServedAsFresh(t *testing.T) {
+	knownbug.Always(t, `group 1012 was delivered at the age of`)
+	m, main := pair(t), stalledUntil(28300*time.Millisecond, 2*time.Second)
+	main.gap = 2 * time.Second
+	m.airVideo("in1", "main", 0, main)
+	s := m.view("video", media.DefaultBudget)
+	m.run(16 * time.Second)
+	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
 }

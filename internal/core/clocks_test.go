@@ -249,13 +249,18 @@ func TestASlowSourceWithoutTimestampsIsNotServedStale(t *testing.T) {
 func TestABacklogOfSinglePicturesWithoutTimestampsIsOld(t *testing.T) {
 	const stops, lasts = 28 * time.Second, 10 * time.Second
 	for _, period := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second} {
-		for _, rests := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%v/rests=%v", period, rests), func(t *testing.T) {
+		for _, c := range []struct {
+			track string
+			rests bool
+		}{{"video", false}, {"video", true}, {"thumbnails", true}} {
+			track, rests := c.track, c.rests
+			t.Run(fmt.Sprintf("%v/%s/rests=%v", period, track, rests), func(t *testing.T) {
+				if track == "video" && rests { // it sends just what video that has fallen behind would
+					knownbug.Always(t, "the last group came at")
+				}
 				m := pair(t)
 				p := programme{unstamped: true, period: period, gap: period, begins: func(n int) time.Duration { return time.Duration(n) * period }}
-				track := "video"
 				if p.sent = heldUp(stops, stops+lasts); rests {
-					track = "thumbnails"
 					p.begins = func(n int) time.Duration { return stepAt(stops, lasts)(time.Duration(n) * period) }
 				}
 				m.encode("in1", "news", "main", 0, nil).air(track, p)

@@ -181,3 +181,25 @@ func TestALoneSourceThatReturnsLateLosesNoMoreGroups(t *testing.T) {
 		}
 	}
 }
+
+// It never had a partner, but one that trailed a partner which no relay remembers sends the same.
+func TestALoneSourceThatFallsBehindWithinTheBudgetLosesNoGroups(t *testing.T) {
+	for period, late := range map[time.Duration]time.Duration{2 * time.Second: 1750 * time.Millisecond, 3 * time.Second: 700 * time.Millisecond} {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			knownbug.Always(t, `\d+ groups are over the budget with their doubt`)
+			m := pair(t)
+			m.airVideo("in1", "main", 0, programme{declared: media.Declaration{Period: period, Whole: true}, period: period, sent: stepAt(60*time.Second, late)})
+			s := m.view("video", media.DefaultBudget)
+			m.run(80 * time.Second)
+			lost := s.skipped()
+			for i, g := range s.groups { // a viewer's session drops those
+				if s.times[i]-g.Born.Sub(m.start)+media.Margin(g.Doubt, media.DefaultBudget, period) > media.DefaultBudget {
+					lost++
+				}
+			}
+			if lost > 0 {
+				t.Errorf("%d groups are over the budget with their doubt", lost)
+			}
+		})
+	}
+}

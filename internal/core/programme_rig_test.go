@@ -21,6 +21,8 @@ type programme struct {
 	sent      func(at time.Duration) time.Duration // when the frame that is made at a time is sent
 	stamp     func(at time.Duration) time.Duration // and its timestamp
 	awaited   bool                                 // it answers pings until its first group
+	lingers   bool                                 // it finishes a group only when it begins the next
+	captured  bool                                 // its catalog says that its timestamps are times of capture
 	ahead     int                                  // groups by which its numbers are
 }
 
@@ -73,7 +75,7 @@ func (e *encoder) air(track string, p programme) {
 	if p.declared.Period > 0 {
 		e.Declare(track, p.declared)
 	}
-	pull := &encoded{awaited: p.awaited}
+	pull := &encoded{awaited: p.awaited, captured: p.captured}
 	if e.tracks == nil {
 		e.tracks = map[string]*encoded{}
 	}
@@ -102,6 +104,9 @@ func (e *encoder) air(track string, p programme) {
 					pull.informed = true
 					e.Info(track, media.Info{Timescale: timescale, Unstamped: p.unstamped})
 				}
+				if p.lingers {
+					e.End(m.now, track, seq-1)
+				}
 				e.Begin(m.now, track, seq)
 			}
 			reach = min(max(reach, stamp-first), p.declared.Period)
@@ -111,8 +116,9 @@ func (e *encoder) air(track string, p programme) {
 			ticks := stamp.Microseconds() * timescale / 1e6
 			e.Frame(m.now, track, seq, media.AppendFrame(nil, ticks-last, fmt.Append(nil, track, n, i)))
 			if last, i = ticks, i+1; i == p.frames(n) {
-				times.End()
-				e.End(m.now, track, seq)
+				if times.End(); !p.lingers {
+					e.End(m.now, track, seq)
+				}
 				n, i = n+1, 0
 			}
 		}

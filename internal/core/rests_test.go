@@ -219,6 +219,60 @@ func TestAnUndeclaredSourceGoesOnAfterAStillOrAMuteWithinAGroup(t *testing.T) {
 	}
 }
 
+// browserScreen has uneven timestamps, which its catalog vouches for, and finishes each group when it begins the next.
+func browserScreen(p programme) programme {
+	p.lingers, p.captured = true, true
+	p.stamp = func(at time.Duration) time.Duration { return at + at/40%(3*time.Millisecond) }
+	return p
+}
+
+// The group that holds the still is itself too long for the budget.
+func TestAScreenWithTimesOfCaptureGoesOnAfterAnyStill(t *testing.T) {
+	for _, over := range []time.Duration{2 * time.Second, 4 * time.Second, 15 * time.Second} {
+		for _, frames := range []int{1, 15, 47, 50} {
+			t.Run(fmt.Sprintf("%v past the end of %d frames", over, frames), func(t *testing.T) {
+				m, p := pair(t), browserScreen(stillWithin(frames, over))
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				if m.run(70 * time.Second); s.skipped() > 1 || s.now != port.Flowing {
+					t.Errorf("%d groups were skipped; signals: %v", s.skipped(), s.signals)
+				}
+				s.wantFresh(t, media.DefaultBudget, p.begins)
+			})
+		}
+	}
+}
+
+func TestAScreenWithTimesOfCaptureThatFallsBehindIsLate(t *testing.T) {
+	for name, sent := range map[string]func(time.Duration) time.Duration{
+		"between groups": stepAt(46*time.Second, 4*time.Second), "within one": stepAt(45*time.Second, 4*time.Second), "with a backlog": heldUp(46*time.Second, 55*time.Second),
+	} {
+		for _, leap := range []time.Duration{0, 6 * time.Second} {
+			t.Run(fmt.Sprintf("%s/leap of %v", name, leap), func(t *testing.T) {
+				m, p := pair(t), browserScreen(programme{sent: sent})
+				uneven := p.stamp
+				p.stamp = func(at time.Duration) time.Duration { return stepAt(50*time.Second, leap)(uneven(at)) }
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				if m.run(65*time.Second - m.clock()); len(s.groups) < 9 {
+					t.Errorf("only %d groups came", len(s.groups))
+				}
+				s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+			})
+		}
+	}
+}
+
+func TestSinglePicturesWithTimesOfCaptureMayLowerTheirRate(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, browserScreen(programme{frames: oneFrame, begins: func(n int) time.Duration {
+		return time.Duration(n)*40*time.Millisecond + time.Duration(max(n-750, 0))*60*time.Millisecond
+	}}))
+	s := m.view("video", media.DefaultBudget)
+	m.run(90*time.Second - m.clock())
+	s.wantUnbroken(t, 0)
+}
+
 // The picture is still for 3.4 s. Without timestamps, a source that cut that group and then fell behind sends the same.
 func TestAnUndeclaredScreenGoesOnAfterALongStill(t *testing.T) {
 	knownbug.Always(t, `\d+ groups were skipped`)
@@ -340,26 +394,69 @@ func TestSingleFramesThatLowerTheirRateAreDelivered(t *testing.T) {
 	}
 }
 
+// evenCaptions come 1.5 s apart, pause for 7 s after the fifth, and go on.
+var evenCaptions = programme{frames: oneFrame, begins: func(n int) time.Duration {
+	at := 25*time.Second + time.Duration(n)*1500*time.Millisecond
+	if n >= 4 {
+		at += 100 * time.Millisecond
+	}
+	if n >= 5 {
+		at += 7 * time.Second
+	}
+	return at
+}}
+
+// wantNew fails if any group from one on was dated before it was sent, or if there was a signal.
+func (s *screen) wantNew(t *testing.T, from int) {
+	t.Helper()
+	if len(s.groups) < 20 || s.skipped() > 0 || len(s.signals) > 0 {
+		t.Fatalf("%d groups came; signals: %v", len(s.groups), s.signals)
+	}
+	for i, g := range s.groups[from:] {
+		if age := s.times[from+i] - g.Born.Sub(s.m.start); age > 100*time.Millisecond {
+			t.Fatalf("caption %d has just been sent, and is %v old", from+i, age)
+		}
+	}
+}
+
 func TestCaptionsThatCameEvenlyAreNotDatedAnIntervalTooOldAfterAPause(t *testing.T) {
-	knownbug.Always(t, `just been sent is 1\.\d+s old`)
-	const interval = 1500 * time.Millisecond
+	single := programme{declared: media.Declaration{Period: 200 * time.Millisecond, Whole: true}, period: 200 * time.Millisecond, frames: oneFrame}
+	for name, video := range map[string]programme{"long groups": {declared: byLibrary}, "single frames": single} {
+		t.Run("beside "+name, func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, video).air("captions", evenCaptions)
+			m.view("video", media.DefaultBudget)
+			s := m.view("captions", media.DefaultBudget)
+			m.run(45 * time.Second)
+			s.wantNew(t, 5)
+		})
+	}
+}
+
+// watchEvenCaptions returns them as a viewer with a budget of 1 s gets them, who watches the video too.
+func watchEvenCaptions(t *testing.T, catalog string) *screen {
 	m := pair(t)
 	e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
-	e.air("captions", programme{frames: oneFrame, begins: func(n int) time.Duration {
-		at := 25*time.Second + time.Duration(n)*interval
-		if n >= 4 {
-			at += 100 * time.Millisecond
-		}
-		if n >= 5 {
-			at += 7 * time.Second
-		}
-		return at
-	}})
+	e.air("captions", evenCaptions)
 	m.view("video", media.DefaultBudget)
-	s := m.view("captions", media.DefaultBudget)
-	m.run(40 * time.Second)
-	last := len(s.groups) - 1
-	if age := s.times[last] - s.groups[last].Born.Sub(m.start); age > interval/2 {
-		t.Errorf("a caption that has just been sent is %v old", age)
+	m.view("catalog.json", media.DefaultBudget)
+	s := m.view("captions", time.Second)
+	if m.run(time.Second); catalog != "" {
+		e.Info("catalog.json", media.Info{Timescale: 1000})
+		e.Begin(m.now, "catalog.json", 1)
+		e.Frame(m.now, "catalog.json", 1, media.AppendFrame(nil, 0, []byte(catalog)))
+		e.End(m.now, "catalog.json", 1)
 	}
+	m.run(45 * time.Second)
+	return s
+}
+
+func TestEvenCaptionsThatTheCatalogDoesNotListCoverNoTime(t *testing.T) {
+	watchEvenCaptions(t, `{"video":{"renditions":{"video":{}}}}`).wantNew(t, 0)
+}
+
+// Until they pause, single pictures are sent just like them.
+func TestEvenCaptionsCoverNoTimeWithoutACatalog(t *testing.T) {
+	knownbug.Always(t, `groups came; signals|has just been sent`)
+	watchEvenCaptions(t, "").wantNew(t, 0)
 }

@@ -33,7 +33,10 @@ One long step between single frames is a pause, and only two running are a slowe
 In the other it cut the group and fell 2 s behind, and what follows is over the budget. Frames, numbers and times are the same. Freshness wins for a track whose name begins with `video`, as for [single frames](late-single-frames-pass-for-a-rest.md), so that screen is still dark for 20 s.
 `TestAnUndeclaredScreenGoesOnAfterALongStill` is marked as expected to fail, and the simulator's `short-group-and-lag-are-no-still-picture` is the other history.
 
-This holds for a relay that treats payloads as opaque, as the ingress does. Some containers put a timestamp in each payload, which would tell the two apart. Reading those has not been tried.
+The same holds for single pictures that rest. The cases `video/rests=true` of `TestABacklogOfSinglePicturesWithoutTimestampsIsOld` are marked too, and `TestVideoOfSingleFramesThatFallsBehindIsLateUntilItHasKeptPace` is their other history.
+
+That takes opaque payloads. [Video whose catalog says where its timestamps are](browser-screen-is-dark-after-a-still.md) has none of this.
 
 Any other track is believed, and so is video whose timestamps cover the silence. If those are times of sending, a cut and a lag within one group then pass for a still.
-A still that leaves its group all its frames is read as a lag, unless its timestamps are seen to be times of capture.
+On lite-05, a still that leaves its group nine tenths of its frames is read as a lag. Even timestamps excuse up to three quarters of a period.
+Believing them beyond that was tried, and dated groups 1.9 s too young when timestamps jumped in a backlog, and 8.5 s when they were times of sending (`TestAStepInTimestampsWithinABacklogLeavesLaterGroupsOnTime`, `TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps`).

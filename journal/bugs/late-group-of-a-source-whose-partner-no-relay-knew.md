@@ -34,6 +34,8 @@ With real processes, a source fell 1.75 s behind for good, 30 s after its relay 
 **Cost.** The last row. With 2 s groups and a budget of 4 s, a lone source's groups are dropped from 1.5 s of lateness, not 2 s, wherever on the way that arises; with a budget of 3 s, or with 3 s groups, from 0.5 s.
 If the source itself stays that late, it is off the air for about 22 s, until it counts as the live edge.
 With real processes, one with 3 s groups that fell 0.7 s behind lost 8 groups at the default budget, and 9e1a9ae lost none.
+`TestALoneSourceThatFallsBehindWithinTheBudgetLosesNoGroups` shows both, and is marked as expected to fail. No fix exists under default settings: it is the second history above, and serving it serves the first over the budget.
+Nothing that a relay sees later separates them, since the lost partner's lead counts for as long as the channel runs. A viewer with 0.5 s more budget gets those groups.
 A relay of protocol version 3 or less does not pass the flag on.
 
 **Tried.** Without the exception, every lone encoder that restarts 1.5 to 2 s late is off the air for 24 s, which `TestALoneSourceThatReturnsLateLosesNoMoreGroups` forbids.

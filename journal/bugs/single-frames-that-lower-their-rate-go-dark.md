@@ -12,4 +12,4 @@ Numbers and times are the same, and the payloads are opaque. An old group counts
 
 **Test.** `TestSingleFramesThatLowerTheirRateAreDelivered` is marked as expected to fail. `TestSingleFramesThatSlowSoonAfterTheyAreAskedForAreNotServedStale` is the other history.
 
-Such a source loses nothing on lite-05, where its frames have timestamps.
+Such a source loses nothing on lite-05, where its frames have timestamps. Nor does video on lite-04 [whose payloads begin with one](browser-screen-is-dark-after-a-still.md).

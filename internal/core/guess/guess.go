@@ -29,6 +29,7 @@ type Track struct {
 	Gap      time.Duration    // see wire.Report
 	Declared time.Duration    // the period, while the source's word for it is believed
 	Video    bool             // by its name
+	Captured bool             // its source says that its timestamps are times of capture
 	Siblings iter.Seq[*Track] // all the source's tracks
 
 	timing    media.Timing
@@ -127,11 +128,11 @@ func (k *Track) advance(now time.Time, g *Group) {
 // place returns where on the timeline a frame of g lies.
 func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration {
 	if step, ok := k.timeline.stepTo(sent, g); ok {
-		k.capture.frame(step, g, k.Info)
+		k.capture.frame(step, g, k.Info, k.Captured)
 	}
 	k.timeline.arrivals = k.Info.Unstamped
 	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.Settles())
-	g.captured = k.capture.proven() && !k.timeline.blind
+	g.captured, g.vouched = k.capture.proven() && !k.timeline.blind, k.Captured
 	return stamp
 }
 

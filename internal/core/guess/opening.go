@@ -31,9 +31,9 @@ func (k *Track) Unheard() bool {
 	return !o.awaited && !o.counted && k.clock.heardAt.Before(o.ends)
 }
 
-// endsOpening reports whether the burst held all of g, and nothing has followed. Captions, and sound or pictures of a few frames, are sent when they are made and then rest.
+// endsOpening reports whether the burst held all of g, and nothing has followed. Captions, and sound of a few frames, are sent when they are made and then rest.
 func (k *Track) endsOpening(g *Group) bool {
-	return !k.opening.awaited && g.arrived.Before(k.opening.ends) && !g.counted && k.clock.heardAt.Before(k.opening.ends) && g.frames > fewFrames && g.last-g.first > minSilence
+	return !k.opening.awaited && g.arrived.Before(k.opening.ends) && !g.counted && k.clock.heardAt.Before(k.opening.ends) && (g.frames > fewFrames || k.Video) && g.last-g.first > minSilence
 }
 
 // AwaitLive follows End for a group that no other source can date.

@@ -123,6 +123,8 @@ func (k *track) over(now time.Time, clean bool) {
 // describe takes what the source says of the track, before its groups.
 func (k *track) describe(info media.Info, d media.Declaration) {
 	k.report.Info, k.guess.Info = info, info
+	p, ok := k.source.puller.(port.Capturer)
+	k.guess.Captured = ok && !info.Unstamped && p.Captured(k.name)
 	if d.Period > 0 && !k.feed.HoldsState() {
 		k.declared.renew(d)
 	}

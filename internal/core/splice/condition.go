@@ -146,7 +146,10 @@ func (s *Splicer) updateCondition(now time.Time) {
 
 // tooLong reports whether no group could meet the budget. By arrival times, that may only
 // mean that the source is running slow, so it is then no more than a reason for Unavailable.
-func (s *Splicer) tooLong() bool { return s.edge.period+sendMargin > s.budget }
+func (s *Splicer) tooLong() bool {
+	instants := s.output.frames == 1 && !s.edge.declared && s.channel.kinds.isOther(s.track)
+	return s.edge.period+sendMargin > s.budget && !instants
+}
 
 func (s *Splicer) whyTooLong() string {
 	return fmt.Sprintf("groups last %v, which is too long for a latency budget of %v", s.edge.period.Round(10*time.Millisecond), s.budget)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -20,6 +21,10 @@ func shiftOf(r *wire.Report) time.Duration { return max(r.Cover-longFrame, 0) }
 func (s *Splicer) rebased(c *candidate) wire.Report {
 	r := *c.hold.Report()
 	if r.Life == 0 || s.isState {
+		return r
+	}
+	if r.Basis != media.Declared && s.channel.kinds.isOther(s.track) {
+		r.Cover, c.shift = 0, 0 // a caption covers no time before it is sent, however evenly they come
 		return r
 	}
 	if r.Cover == 0 && r.Steady {
@@ -98,6 +103,10 @@ func (s *Splicer) frameOf(c *candidate, g *feed.Copy) (frame time.Duration, know
 // learnCover finds how long before its birth a group's age began.
 func (s *Splicer) learnCover() {
 	e, cover := &s.edge, forever
+	if !e.declared && s.channel.kinds.isOther(s.track) {
+		e.cover = 0
+		return
+	}
 	for _, c := range s.candidates {
 		for _, g := range c.hold.Since(s.output.next) {
 			if frame, known := s.frameOf(c, g); known && (g.Life == c.report.Life || e.cover == 0) {

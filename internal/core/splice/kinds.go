@@ -20,6 +20,9 @@ func (k *kinds) isVideo(track string) bool { return k.is(track, "video") }
 
 func (k *kinds) isMedia(track string) bool { return k.is(track, "video") || k.is(track, "audio") }
 
+// isOther reports whether a catalog lists the channel's pictures and sound, and the track is not among them.
+func (k *kinds) isOther(track string) bool { return !k.isMedia(track) && len(k.listed) > 0 }
+
 // is goes by the catalog, or by the name of a track that this doesn't list.
 func (k *kinds) is(track, kind string) bool {
 	if k.latest != k.parsed {

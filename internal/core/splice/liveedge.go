@@ -56,6 +56,7 @@ type clock struct {
 	covered    bool          // its ingress has given its cover
 	progress   time.Time     // when seq last rose, or was finished
 	whole      bool
+	withdrawn  bool // its ingress gave a period, and has found that its groups are events
 	unstamped  bool
 	misaligned bool
 	witnessed  bool // it has been in step with another source
@@ -114,6 +115,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift 
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
 		k.shift, k.covered = shift, r.Cover > 0
+		k.withdrawn = r.Period == 0 && (k.withdrawn || k.own.period > 0)
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
 		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > outvoteLead
 		if !r.Steady || k.born.Sub(k.onPace.born.Add(periods(k.onPace.seq, k.seq, r.Period))).Abs() > inStep {
@@ -162,6 +164,8 @@ func (e *liveEdge) learnPeriod(active *clock) {
 	}
 	if merit(best) > 0 {
 		e.cadence, e.unstamped = best.cadence, best.unstamped && !best.declared
+	} else if active != nil && active.withdrawn && e.period > 0 {
+		e.cadence, e.cover = cadence{}, 0
 	}
 }
 

@@ -43,7 +43,7 @@ func (s *Splicer) running(now time.Time, k *clock) bool {
 func (s *Splicer) unproven(now time.Time, c *candidate, g *feed.Copy) bool {
 	const fewFrames, briefGroup = 4, 500 * time.Millisecond // as for captions, which are sent and then rest
 	r := &c.report
-	if !g.Whole || c.clock.opening.awaited || g.Seq > c.clock.first.seq || len(g.Frames) <= fewFrames || playTime(c, g) <= briefGroup {
+	if !g.Whole || c.clock.opening.awaited || g.Seq > c.clock.first.seq || playTime(c, g) <= briefGroup || len(g.Frames) <= fewFrames && !s.channel.kinds.isVideo(s.track) {
 		return false
 	}
 	if g.Grew.Sub(c.clock.appeared) > lateAllowance && s.running(now, c.clock) {

@@ -14,8 +14,11 @@ import (
 // Track is the name of the catalog's track. Each group has one frame, of JSON.
 const Track = "catalog.json"
 
-// CMAF is the kind of container whose frames are MP4 fragments.
-const CMAF = "cmaf"
+// The kinds of container.
+const (
+	CMAF   = "cmaf"   // frames are MP4 fragments
+	Legacy = "legacy" // each frame begins with its timestamp, a QUIC varint of µs
+)
 
 // Catalog lists a channel's renditions.
 type Catalog struct {

@@ -65,9 +65,7 @@ func (w *wait) end() {
 
 // Awaited implements port.Awaiter.
 func (l *life) Awaited(track string) bool {
-	l.session.mu.Lock()
-	p := l.latest[track]
-	l.session.mu.Unlock()
+	p := l.pullOf(track)
 	if p == nil {
 		return false
 	}

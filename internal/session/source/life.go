@@ -45,6 +45,8 @@ type life struct {
 	latest  map[string]*pull // by track, while it runs; guarded by Session.mu
 	retries *rate.Limiter
 
+	containers containers
+
 	// gate orders the calls to ingest. The core never waits for it.
 	gate    sync.Mutex
 	ingest  port.Ingest         // nil once the life is over
@@ -130,6 +132,13 @@ func (l *life) startPull(track string, wanted time.Time) {
 			delete(l.latest, track)
 		}
 	}()
+}
+
+// pullOf returns a track's subscription, or nil.
+func (l *life) pullOf(track string) *pull {
+	l.session.mu.Lock()
+	defer l.session.mu.Unlock()
+	return l.latest[track]
 }
 
 // Release implements port.Puller.

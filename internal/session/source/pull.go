@@ -8,9 +8,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -44,6 +47,12 @@ type pull struct {
 	done     chan struct{}
 	isState  bool
 	repeated bool // the source refused the track last time
+
+	described media.Info // set before informed is closed
+	chosen    sync.Once
+	inPayload atomic.Bool // its timestamps are; set by chooseStamps
+	zeroed    sync.Once
+	zero      int64 // of those; see restamp
 
 	wait   wait
 	inVain time.Time // since when it has been asked for and has brought nothing; guarded by Session.mu
@@ -157,6 +166,7 @@ func (p *pull) subscribe() error {
 		}
 		ingest.Info(p.track, info.Info)
 	})
+	p.described = info.Info
 	close(p.informed)
 
 	var end lite.Bound
@@ -270,6 +280,9 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 			return lite.CodeCancel
 		}
 	}
+	if p.life.session.Version < lite.V05 {
+		p.chosen.Do(p.chooseStamps)
+	}
 	began := false
 	p.life.tell(func(ingest port.Ingest) {
 		if began = !p.over && p.open[seq] == nil; began {
@@ -341,13 +354,18 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 		if total += size; total > media.MaxGroup || count > media.MaxGroupFrames {
 			return fmt.Errorf("%w: a group may have %d bytes and %d frames", ErrLimit, media.MaxGroup, media.MaxGroupFrames)
 		}
-		if s.Version < lite.V05 {
+		if s.Version < lite.V05 && !p.inPayload.Load() {
 			delta = time.Since(s.started).Microseconds() - stamp
 			stamp += delta
 		}
 		frame, err := s.readFrame(stream, r, delta, size)
 		if err != nil {
 			return err
+		}
+		if p.inPayload.Load() {
+			frame, stamp = p.restamp(frame, stamp)
+		} else if s.Version < lite.V05 && p.track == catalog.Track {
+			p.life.containers.read(frame)
 		}
 		if s.library.Load() {
 			s.Heard()
