@@ -136,3 +136,38 @@ func TestCloseDoesNotWaitLongForATrackThatNobodyWants(t *testing.T) {
 		}
 	})
 }
+
+func TestCloseTakesTheEndToAnotherRelayUnlessTheFirstHasPassedItOn(t *testing.T) {
+	for name, fault := range map[string]func(*relay){"crash": (*relay).crash, "pause": func(r *relay) { r.freeze(time.Minute) }} {
+		for after := time.Duration(0); after < 400*time.Millisecond; after += 10 * time.Millisecond {
+			inWorld(t, 2, func(w *world) {
+				p, track := w.publisher()
+				w.until(3 * time.Second)
+				writeCaption(t, track, 1)
+				first := make(chan string, 1)
+				time.AfterFunc(after, func() {
+					first <- w.relays[0].received()
+					fault(w.relays[0])
+				})
+				err := p.Close(w.ctx)
+				time.Sleep(time.Second)
+				if got := <-first + ", " + w.relays[1].received(); err != nil || !strings.Contains(got, "1:1 finished") {
+					t.Errorf("with a %s after %v, Close gave %v, and the relays had %q", name, after, err, got)
+				}
+			})
+		}
+	}
+}
+
+func TestASourceThatClosesAtOnceStaysUntilFarEdgesHaveAsked(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, track := w.publisher()
+		writeCaption(t, track, 1)
+		time.AfterFunc(1500*time.Millisecond, func() { w.expectReceived(0, "1:1") })
+		if err := p.Close(w.ctx); err != nil || time.Since(w.start) > 2*time.Second {
+			t.Errorf("Close gave %v after %v", err, time.Since(w.start))
+		}
+		w.expectReceived(0, "1:1 finished")
+		time.Sleep(2 * time.Second)
+	})
+}

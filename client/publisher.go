@@ -127,7 +127,7 @@ func (p *Publisher) writable() error {
 }
 
 // Close finishes cleanly: it aborts unfinished groups, waits until the finished
-// ones are sent or ctx is done, and tells the mesh that this source has ended.
+// ones are sent or ctx is done, and until a relay has told the mesh that this source has ended.
 // It returns an error if no relay could be told, and looks for one for 10 s at most.
 func (p *Publisher) Close(ctx context.Context) error {
 	p.mu.Lock()

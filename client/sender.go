@@ -201,6 +201,9 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 			}
 			next = g.seq + 1
 		case closing:
+			if end > 0 {
+				u.awaitFarEdges(ctx)
+			}
 			return send(stream, lite.Reply{Kind: lite.ReplyEnd, Group: media.Seq(end)}.Append(nil, lite.V05), true)
 		default:
 			select {
@@ -211,6 +214,15 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// awaitFarEdges keeps a new connection's track open until every edge has had time to hear of it and ask.
+// One that finds the track finished takes none of its groups.
+func (u *uplink) awaitFarEdges(ctx context.Context) {
+	select {
+	case <-time.After(time.Until(u.announcedAt().Add(resendRecent))):
+	case <-ctx.Done():
+	}
 }
 
 // firstMissed returns the first group that the last relay may not have passed on, and that is still fresh. A slow move

@@ -59,6 +59,8 @@ type uplink struct {
 	heard     time.Time       // its last notice
 	received  time.Time       // it has what was written until then
 	timing    bool            // the relay takes declarations
+	departing bool            // it has the announcement of the end, and will say
+	departed  bool            // when it has told the mesh
 	clock     relayClock
 	changed   broadcast
 
@@ -171,6 +173,11 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.tell(uplinkEvent{uplink: u, state: uplinkTold, notice: n})
 		case lite.NoticePaired:
 			u.p.paired.Store(true)
+		case lite.NoticeDeparted:
+			u.mu.Lock()
+			u.departing, u.departed = true, n.Frames > 0
+			u.changed.signal()
+			u.mu.Unlock()
 		case lite.NoticePartner:
 			u.p.hearOfPartner(n)
 		case lite.NoticeCount:
@@ -227,7 +234,7 @@ func (u *uplink) watch() error {
 		flushing := closing == nil && !u.p.awaitsRequest(u.announcedAt()) // first, so that no request can follow the look
 		u.mu.Lock()
 		withdraw, supplies, answered, changed := u.withdraw, u.supplies, u.answered, u.changed.wait()
-		isolated, reaches := u.isolated, u.reaches
+		isolated, reaches, departing, departed := u.isolated, u.reaches, u.departing, u.departed
 		if answered > probe {
 			u.received = covered
 		}
@@ -242,6 +249,8 @@ func (u *uplink) watch() error {
 		}
 		next, ask := state, false
 		switch {
+		case departed:
+			next = uplinkFinished
 		case answered <= probe:
 			overdue := time.Duration(waited-silentProbes)*probeInterval >= u.sess.RTT()
 			if (state == uplinkUp || state == uplinkCutOff) && overdue && !u.p.excuses(unheard) {
@@ -250,7 +259,7 @@ func (u *uplink) watch() error {
 		case farewell && !lingering: // for streams that the answer overtook
 			lingering = true
 			ticker.Reset(probeInterval)
-		case farewell:
+		case farewell && !departing: // an older relay doesn't say when it has told the mesh
 			if ticked {
 				next = uplinkFinished
 			}
@@ -271,7 +280,7 @@ func (u *uplink) watch() error {
 			}
 		case !announced:
 			announced, ask = true, true
-		case flushing && supplies == 0 && (!u.moved || time.Since(u.announcedAt()) > subscribeWait):
+		case !farewell && flushing && supplies == 0 && (!u.moved || time.Since(u.announcedAt()) > subscribeWait):
 			if err := withdraw(); err != nil {
 				return err
 			}

@@ -158,6 +158,7 @@ func TestAnEdgeThatIsAskedJustAfterTheEndSaysSo(t *testing.T) {
 	}
 }
 
+// Only a stock source leaves so soon. The Go library stays for 1.5 s.
 func TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce(t *testing.T) {
 	for stays, open := range map[time.Duration]bool{2 * time.Second: false, core.TickEvery: true} { // a round trip takes two ticks
 		t.Run(stays.String(), func(t *testing.T) {

@@ -10,9 +10,15 @@ The hang-up ends the relay's wait for streams that it has not read yet, and with
 
 **Fix.** The 200 ms are counted from the answer. None of 1,800 viewers then missed a group, at the same relay, at a second one, or at one that was 150 ms away there and back.
 
-**Test.** `TestCloseLeavesTheRelayItsTimeForTheLastGroups` in `client`.
+A source that connected, wrote its only group and closed at once was still gone within half a second, if a viewer near it had it asked. An edge that finds a track finished takes none of its groups, so 3 viewers of 400 got only `ended`
+behind 300 ms there and back. The library now keeps a track that has sent groups open until its connection is 1.5 s old. An edge that was paused for the source's first 650 ms then got the group in five runs of five.
 
-**Cost.** `Close` takes 100 ms longer on average.
+**Tests.** `TestCloseLeavesTheRelayItsTimeForTheLastGroups` and `TestASourceThatClosesAtOnceStaysUntilFarEdgesHaveAsked` in `client`.
 
-**What is open.** A source that connects, writes its only group and closes at once is gone within about half a second, and a far edge may not have asked by then.
-With 300 ms there and back between two busy relays, 3 such viewers of 400 got `ended` and no group. None missed it where the source stayed for 2 s. The shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce` is marked as expected to fail.
+**Cost.** `Close` takes up to 1.5 s longer on a connection that is newer than that.
+
+**What failed.** Having the relay keep the route of a finished source for 1.5 s. The edge then reached the ingress, heard that the track had ended, and did not ask for the group.
+
+**What is open.** A stock source that leaves before an edge has asked for its track. If no relay had asked, the group was never sent, since moq-lite sends nothing unasked and does not name a channel's tracks.
+That is the shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce`, which is marked as expected to fail.
+If another had, the ingress has the group, and an edge could fetch it from a finished source whose route was kept. That was not reached.

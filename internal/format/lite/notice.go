@@ -53,6 +53,8 @@ const (
 	// NoticePartner tells a publisher how its channel's other sources number their video: Seq and as Age its timestamp, or
 	// neither. Frames is 1 if that is all there is to know, and 0 if a source may be making groups that the relay knows nothing of.
 	NoticePartner
+	// NoticeDeparted answers a publisher that has announced its end: Frames, 0 at once, and 1 when the mesh has been told.
+	NoticeDeparted
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

@@ -49,6 +49,8 @@ type Config struct {
 	Fail func(error)
 	// Heard is called for each frame from our library.
 	Heard func()
+	// Departed is called when the peer has announced a channel's end, and again when the mesh has been told.
+	Departed func(path string, told bool)
 }
 
 // Session is the publishing half of a session.
@@ -165,7 +167,7 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 			l.tell(func(ingest port.Ingest) { ingest.Declare(m.Track, m.Declared) })
 		}
 	case !m.Active && l != nil:
-		go l.leave(true, true)
+		go l.depart()
 	case m.Active && l == nil && !slices.Contains(m.Hops, s.Hop):
 		if count >= MaxChannels {
 			return fmt.Errorf("%w: a session may publish %d channels", ErrLimit, MaxChannels)
