@@ -125,6 +125,21 @@ func TestPacketsMayComeWithATimeOrWithParity(t *testing.T) {
 	}
 }
 
+// A stamp's first byte stays the same for 0.6 s, and its second for 2 ms.
+func TestAStampIsNotTakenForTheStartOfAPacket(t *testing.T) {
+	const words = "s1 m2 e3 s4 e5"
+	for _, stamp := range [][]byte{{syncByte, 1, 2, 3}, {1, syncByte, 2, 3}, {syncByte, syncByte, 2, 3}} {
+		var in []byte
+		for p := range slices.Chunk(packets(words), packetSize) {
+			in = slices.Concat(in, stamp, p)
+		}
+		var out bytes.Buffer
+		if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Equal(out.Bytes(), packets(words)) {
+			t.Errorf("with the stamp %x it wrote %x..., and gave %v", stamp, out.Bytes()[:min(out.Len(), 8)], err)
+		}
+	}
+}
+
 func TestNoPacketWaitsForTheNext(t *testing.T) {
 	in, feed := io.Pipe()
 	mended, out := io.Pipe()

@@ -65,12 +65,19 @@ func (r *reader) next() (packet, error) {
 // findGap reports whether b begins with a packet. A sync byte may be chance, unless another packet follows.
 func (r *reader) findGap(b []byte) bool {
 	for _, gap := range []int{r.gap, 0, stampSize, paritySize} {
-		if b[0] == syncByte && b[packetSize+gap] == syncByte {
+		if b[0] == syncByte && b[packetSize+gap] == syncByte && (gap != stampSize || !inStamp(b)) {
 			r.gap = gap
 			return true
 		}
 	}
 	return false
+}
+
+// inStamp reports whether b begins at one of a stamp's two slow bytes, which can look like a sync byte for many packets.
+// The real one then follows in both packets. Nearer than that, it could be a part of the PID.
+func inStamp(b []byte) bool {
+	next := b[packetSize+stampSize:]
+	return b[stampSize] == syncByte && next[stampSize] == syncByte || b[stampSize-1] == syncByte && next[stampSize-1] == syncByte
 }
 
 // take consumes b, which ends with a packet.
