@@ -7,6 +7,7 @@
 **Cause.** Two sync bytes 192 bytes apart counted as proof of a packet.
 
 **Fix.** They don't if two more lie three or four bytes on, as the real ones do from a stamp's two slow bytes. A header's fourth byte cannot be 0x47.
+Where the next stamp could pass for a packet of a 188-byte feed, a third packet decides.
 
 **Test.** `TestAStampIsNotTakenForTheStartOfAPacket` in `internal/format/mpegts`.
 
