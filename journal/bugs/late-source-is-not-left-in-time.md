@@ -1,4 +1,4 @@
-# A late source or a slow path is not left in time
+# A late source or a slow path is not left in time (partly open)
 
 **Found by** sweeps of fresh seeds in the simulator. None has been run on real processes. In each, playback resumed after P2's 3 s. The tests are in `internal/check/sim`.
 
@@ -7,8 +7,9 @@
 | 1000015806, mixed | Viewers stayed for good on a source that was 1.07 s late, beside a punctual one whose best path was too slow. | The edge first waited out the largest skew. The late copy then came before any detour was tried. | A source that trails by over 0.9 s is allowed no skew (`trailsTooFar` in `splice/failover.go`). | `late-source-is-left-for-one-behind-a-slow-link` | 300, 0 |
 | 971000405 | An edge with 13% of a core stayed on a source that was 0.9 s late, with the other's copy in hand. | It meant to wait until 0.1 s before the limit, and lost the CPU for longer. | A relay that keeps being paused stops waiting earlier by its longest pause (`pauses.next`). | `TestAStarvedEdgeLeavesItsOwnLateSource` | 11, 0 |
 | 960001691, guessed | A new track of two frames a group stayed on a path that carried half of it. | Nothing is overdue without a period, and word of that was stuck behind the group. | In its first 20 s, video or sound with no schedule is overdue 2.15 s after its last group, or later if that was longer (`missesUsualPace`). | `TestAYoungTrackOfTwoFramesFindsAThirdPathInTime` | 274, 3 |
-| 950016848, crowded | A slow source was left late, 22 s after a link that both routes cross had recovered. | The link had shown room, but an old report of its backlog had it taken for narrow again. | Such reports don't count for a group and 1 s after it has shown room (`thinOut` in `splice/crowd.go`). | `TestASlowSourceIsLeftInTimeBehindALinkThatWasNarrow` | 191, 34 |
+| 950016848, crowded | A slow source was left late, 22 s after a link that both routes cross had recovered. | The link had shown room, but an old report of its backlog had it taken for narrow again. | Such reports don't count for a group and 1 s after it has shown room (`thinOut` in `splice/crowd.go`). | `TestASlowSourceIsLeftInTimeBehindALinkThatWasNarrow` | 191, 34, and none after [a further fix](slow-source-is-left-late-after-a-link-was-narrow.md) |
 
 **Cost.** A new undeclared track with uneven groups can have a second copy fetched while a long one lasts.
 
-**Tried.** Counting a batch's wait as the source's lateness mended the last too, but broke P2 for a source of batches on a link that really is narrow.
+**Still open.** In those 3, the first viewer of a track of two frames a group joins while its best path is cut and the next is slow. Nothing is overdue for 2.15 s, and the first detour shares the slow link,
+so it starts just after 3 s. `TestAJoinerOfTwoFramesFindsAThirdPathInTime` is marked as expected to fail. No fix has been tried.

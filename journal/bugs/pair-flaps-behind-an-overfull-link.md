@@ -1,9 +1,19 @@
-# A pair flaps behind an overfull link (open)
+# A pair flaps behind an overfull link (partly open)
 
 **Found by** sweeps of crowded seeds in the simulator: 960001182 and 972001526. It has not been run on real processes.
 
-**How it shows.** Both sources are behind one link that carries half of the channel or less. A viewer's source changes three times or more for that one fault.
+**How it showed.** Both sources are behind one link that carries half of the channel or less. A viewer's source changed again and again for that one fault.
 
-**Cause.** The link sheds a group of the source in use, and the other's copy is fetched over the same link.
+**Cause.** The link shed a group of the source in use, and the other's copy was fetched over the same link, which then shed that one's.
 
-**Test.** `TestAPairBehindOneOverfullLinkDoesNotFlap` in `internal/check/sim`, expected to fail.
+**Fix.** While a link that both routes cross has a backlog and has shed in the last 10 s, another source is neither asked nor taken (`sharesOverfullLink` in `splice/crowd.go`).
+That ends if the source in use is lost or out of step, or falls more than a group behind with nothing waiting at the link.
+
+**Tests.** `TestAPairBehindOneOverfullLinkDoesNotFlap` and `pair-behind-an-overfull-link` in `internal/check/sim`. Of 300 scenarios near each, 243 and 298 failed, and 25 and none do.
+
+**Cost.** Behind such a link, a group that the source in use cuts short is skipped, though the other had it.
+
+**Still open.** With two edges and two tracks behind a link of 45%, one edge can change source twice in the 5 s before the link sheds, and once more to share the other edge's copy.
+`TestTwoEdgesBehindAnOverfullLinkSettleBeforeItSheds` is marked as expected to fail.
+
+**Tried.** Applying the rule as soon as frames wait for 1 s, always or only after a change of source. The two edges then stayed on different sources for longer, and 233 and 210 of the 300 failed.

@@ -1,11 +1,18 @@
-# A slow source is left late after a link was narrow (open)
+# A slow source is left late after a link was narrow (partly open)
 
-**Found by** scenarios near crowded seed 950016848, which [now passes](late-source-is-not-left-in-time.md). It has not been run on real processes.
+**Found by** crowded seed 1001089643, and scenarios near [950016848](late-source-is-not-left-in-time.md). It was never in a release, and has not been run on real processes.
 
-**How it shows.** A link that both routes cross is narrow for a while, and recovers. Within 30 s a source that sends five frames at a time slows to half speed. Playback resumes after up to 3.9 s, and a group may be skipped.
+**How it showed.** A link that both routes cross is narrow for a while, and recovers. Within 30 s a source that sends in batches slows to half speed. Playback resumed after up to 3.9 s, and a group could be skipped.
 
-**Cause.** The link is taken for narrow for 30 s, unless a backlog is seen to drain fast. Until then the standby may have it only if it has less left to send (`deservesLink` in `splice/crowd.go`).
+**Cause.** The link was taken for narrow for 30 s, unless a backlog was seen to drain fast. Until then the standby was asked only if it had less left to send.
 
-**Test.** `TestASlowSourceIsLeftInTimeBehindALinkThatRecoveredUnseen` in `internal/check/sim`, expected to fail.
+**Fix.** If nothing has waited at the link for a group and 1 s, and the source's own report is 450 ms overdue, a standby that has the group is asked (`leavesLinkIdle` in `splice/crowd.go`).
 
-**Tried.** Counting a batch's wait as the source's lateness halves the failures, but breaks P2 for a source of batches on a link that is still narrow.
+**Tests.** `TestASlowSourceIsLeftInTimeBehindALinkThatRecoveredUnseen` and `source-slows-after-a-link-recovers` in `internal/check/sim`. Of 300 scenarios near the two seeds, 191 and 203 failed, and none and one do.
+
+**Cost.** On a link that is still narrow, the second copy takes room until its backlog shows. Of 3,000 `-narrow` seeds, one more fails and one fewer.
+
+**Tried.** Counting a batch's wait as the source's lateness broke P2 for a source of batches on a link that is still narrow.
+
+**Still open.** A link counts as shedding until a group has come whole after those that it left out. If the source slows before then, playback resumes just after 3 s.
+`TestASlowSourceIsLeftInTimeJustAfterALinkHasShed` is marked as expected to fail. Ending the omission when the link shows room should mend it, and has not been tried.

@@ -1,14 +1,9 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 // Both sources are behind one link that carries 90% of a copy, and one sends whole groups at once.
 func TestSourcesBehindOneLinkThatIsTooNarrowSettle(t *testing.T) {
-	knownbug.Sometimes(t, `P5 at .*changed 4 times`)
 	if r, err := Run("scenario", `
 mesh:
   links:

@@ -7,7 +7,6 @@ import (
 )
 
 func TestAPairBehindOneOverfullLinkDoesNotFlap(t *testing.T) {
-	knownbug.Always(t, `P5 at .*the source changed`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -184,7 +183,6 @@ faults:
 
 // The link recovers while nothing is waiting at it, so it shows no room.
 func TestASlowSourceIsLeftInTimeBehindALinkThatRecoveredUnseen(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no group that ended after the fault`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -206,6 +204,94 @@ viewers:
 faults:
   - {do: slow, links: [[r3, r4]], at: 9.429s, for: 4.102s, rate: 18.432kbit}
   - {do: slow, sources: {name: spare}, at: 34.088s, for: 20.096s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// The source changes twice before the link sheds, and once more to agree with the other edge.
+func TestTwoEdgesBehindAnOverfullLinkSettleBeforeItSheds(t *testing.T) {
+	knownbug.Always(t, `P5 at .*the source changed`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 20ms}
+    - {between: [r2, r0]}
+    - {between: [r3, r1], rtt: 2ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3]}
+      - {name: spare, at: [r3]}
+viewers:
+  - {at: [r2], join: 895ms}
+  - {at: [r1], join: 14.898s, budget: 10s}
+faults:
+  - {do: slow, links: [[r1, r3]], at: 21.991s, rate: 36.864kbit}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// The best path is cut and the next is slow as the first viewer joins.
+func TestAJoinerOfTwoFramesFindsAThirdPathInTime(t *testing.T) {
+	knownbug.Always(t, `P2 at .*no new group came`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r0], rtt: 2ms}
+    - {between: [r3, r2]}
+    - {between: [r4, r1], rtt: 12ms}
+    - {between: [r5, r2], rtt: 4ms}
+    - {between: [r2, r4], cost: 5, rtt: 2ms}
+    - {between: [r0, r4], cost: 100, rtt: 12ms}
+    - {between: [r1, r3], cost: 100, rtt: 14ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: main, at: [r5], guessed: true}
+viewers:
+  - {at: [r0], join: 3.865s}
+faults:
+  - {do: slow, links: [[r0, r1]], at: 3.666s, rate: 1.024kbit}
+  - {do: cut, links: [[r2, r0]], at: 3.125s, for: 5.343s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// The link has recovered, but no group has been whole since it shed.
+func TestASlowSourceIsLeftInTimeJustAfterALinkHasShed(t *testing.T) {
+	knownbug.Always(t, `P2 at .*no new group came`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r3, r2], rtt: 16ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3]}
+      - {name: spare, at: [r2], batch: 10}
+viewers:
+  - {at: [r2], join: 2.793s}
+faults:
+  - {do: move, sources: {name: spare}, at: 15.21s, to: r3}
+  - {do: slow, links: [[r2, r3]], at: 15.928s, for: 4.022s, rate: 2.56kbit}
+  - {do: slow, sources: {name: spare}, at: 22.152s, for: 9.343s}
 `, nil); err != nil || r.Breach != nil {
 		t.Error(err, r.Breach)
 	}

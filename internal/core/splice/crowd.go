@@ -77,10 +77,24 @@ func (s *Splicer) noteFlight(now time.Time, from, to *candidate) {
 // and has shown no room since. Each sheds a group now and then, and viewers would change source for every one.
 func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 	a, fled := s.active, s.failover.fled
+	if s.sharesOverfullLink(now, c) {
+		return true
+	}
 	if !now.Before(fled.until) || !c.crosses(fled.link) || c.source == a.source || !a.usable() || !a.queues() || a.queuesWith(c) {
 		return false
 	}
 	return (c.queues() || !c.want.Carry || now.Sub(c.couldSend) < answerWithin) && s.sourceDelay(a) < longGrace
+}
+
+// sharesOverfullLink reports whether c's source is no further on than the active one, behind a link that has lately shed groups.
+// The link would shed its groups too, and viewers would change source for every one.
+func (s *Splicer) sharesOverfullLink(now time.Time, c *candidate) bool {
+	a, l := s.active, s.failover.overfull
+	if !s.output.started || !now.Before(l.until) || s.calm(now) || c.source == a.source || !a.crosses(l.link) || !c.crosses(l.link) || !a.live() || !a.aligned() {
+		return false
+	}
+	// The active route's reports wait behind its frames.
+	return s.trails(a) <= inStep && (a.report.Backlog.Wait > 0 || s.edge.span(a.inProgress(), c.inProgress()) <= max(s.edge.period, inStep))
 }
 
 // sourceDelay returns how late a carrying route's latest frame was before it waited at the link, or 0 if that is unknown.
@@ -104,13 +118,26 @@ func (s *Splicer) competes(now time.Time, c *candidate) bool {
 	case a.queuesWith(c) && (b.Shed || b.Link > 0):
 		return true // silence here says nothing; the report ends by itself if frames stop there
 	default:
-		return !a.longSilent(now) && (a.queuesWith(c) || now.Before(n.until) && a.crosses(n.link) && c.crosses(n.link))
+		return !a.longSilent(now) && (a.queuesWith(c) || now.Before(n.until) && a.crosses(n.link) && c.crosses(n.link) && !s.leavesLinkIdle(now, c))
 	}
+}
+
+// calm reports whether a group has gone by since the last long backlog.
+func (s *Splicer) calm(now time.Time) bool {
+	return now.Sub(s.failover.narrow.until.Add(-narrowFor)) > s.edge.period+workingSlack
+}
+
+// leavesLinkIdle reports whether the active source is itself overdue with a group that c's has finished, and nothing has lately waited at a link.
+// That a link was narrow is then no reason not to ask. It may have recovered unseen, and if not, c's frames soon queue there.
+func (s *Splicer) leavesLinkIdle(now time.Time, c *candidate) bool {
+	a := s.active
+	return s.output.started && s.calm(now) && c.source != a.source && !a.queues() && !c.queues() && c.finished(s.output.next) && !a.finished(s.output.next) &&
+		s.delay(now, a) > longGrace && s.delay(now, c) < lateAllowance
 }
 
 // crowds reports whether c should not be asked, for the sake of a route that carries.
 func (s *Splicer) crowds(now time.Time, c *candidate) bool {
-	return s.competes(now, c) && !s.deservesLink(now, c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c) || s.waitsWith(now, c)
+	return s.sharesOverfullLink(now, c) || s.competes(now, c) && !s.deservesLink(now, c) || s.crowdsHedge(now, c) || s.mayCrowd(now, c) || s.waitsWith(now, c)
 }
 
 // mayCrowd reports whether c shares its first link with a route that has just begun to bring groups from a cache.
@@ -237,15 +264,18 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 	for _, c := range s.candidates {
 		// Word of a backlog can last until the next group is whole, though the link has shown room since.
 		current := now.Sub(c.hold.Surged()) > s.edge.period+workingSlack
-		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed) && current && c.want.Carry && c.queuesWith(a) {
+		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed && b.Wait > 0) && current && c.want.Carry && c.queuesWith(a) {
 			s.failover.narrow = narrow{c.link(b.Link), now.Add(narrowFor)}
+			if b.Shed {
+				s.failover.overfull = narrow{c.link(b.Link), now.Add(timedFor)}
+			}
 		}
 		if fled := &s.failover.fled; c.queues() && c.link(c.report.Backlog.Link) == fled.link && now.Before(fled.until) {
 			fled.until = now.Add(recentChange)
 		}
 	}
 	if now.Sub(a.hold.Surged()) < longBacklog && a.crosses(s.failover.narrow.link) {
-		s.failover.narrow = narrow{} // it only dipped
+		s.failover.narrow, s.failover.overfull = narrow{}, narrow{} // it only dipped
 	}
 	for _, c := range s.candidates {
 		switch {
@@ -267,7 +297,7 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.promote(now, c, cause)
 			s.host.Wake(s)
 			return true
-		case c.report.State == wire.Broken, s.waitsWith(now, c), s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
+		case c.report.State == wire.Broken, s.sharesOverfullLink(now, c), s.waitsWith(now, c), s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
 		case transient(cause) && s.deservesLink(now, c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:

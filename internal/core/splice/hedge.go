@@ -24,6 +24,7 @@ type failover struct {
 	helpless  time.Time // since when no standby has been hopeful either
 	search    search
 	narrow    narrow
+	overfull  narrow    // the link that last shed groups of a route that crosses it
 	fled      narrow    // the link whose backlog viewers were last moved away from
 	slippedAt time.Time // when the active route's frames were last a little late
 	// longShots counts those that the present trouble has taken from the ration.
