@@ -47,6 +47,8 @@ type clock struct {
 	life       wire.Life
 	first      mark
 	onPace     mark // since which it has neither gained nor lost time
+	past       []mark
+	heir       heir
 	appeared   time.Time
 	opening    opening
 	found      *clock // the live edge when it appeared; see Splicer.reinstate
@@ -82,6 +84,7 @@ type liveEdge struct {
 	since, latest time.Time // the run of progress that has been watched without a break
 	paired        bool      // the track has had two sources
 	sighted       bool      // some clock has been
+	uneven        bool      // its groups have differed in length since all its sources last ran
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
 }
 
@@ -111,6 +114,10 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift 
 	}
 	if k.progress.After(e.latest) {
 		e.latest = k.progress
+	}
+	if r.Head > k.seq {
+		e.inherit(k)
+		k.heir = heir{}
 	}
 	if r.Head >= k.seq { // a slower path to the same source brings older news
 		k.mark, k.whole, k.leeway = mark{r.Head, r.Born}, r.Whole, r.Leeway
@@ -219,22 +226,32 @@ func (e *liveEdge) meanPeriod() (mean time.Duration) {
 
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
+	born, ok := e.byCount(k, seq)
+	if inherited, known := e.byHeir(k, seq); known && (!ok || inherited.Sub(born).Abs() > lagStep) {
+		return inherited, true
+	}
+	return born, ok
+}
+
+// byCount is bornBy for groups that keep their length.
+func (e *liveEdge) byCount(k *clock, seq media.Seq) (time.Time, bool) {
 	switch {
 	case e.keptBy(k):
 		// By its own period: a small error in another's would grow with each group since k stopped.
 		return e.projectBy(k.mark, seq, k.period), true
 	case e.steady:
 		// How late such a source is is an estimate, which must not make others look late too.
-		m, took := k.mark, cmp.Or(min(k.own.period, e.period), e.period)+maxSkew
+		m, period, took := k.mark, e.period, cmp.Or(min(k.own.period, e.period), e.period)+maxSkew
 		if k.steady && e.offRate(k) { // only its arrivals tell
 			if took = 0; k.whole {
 				took = e.period
 			}
+			period = max(period, k.period) // groups may have got shorter since it stopped
 		}
 		if floor := k.progress.Add(-took); m.born.Before(floor) {
 			m.born = floor
 		}
-		return e.projectBy(m, seq, e.period), true
+		return e.projectBy(m, seq, period), true
 	case max(k.period, e.period) < longGroup:
 	case seq < k.seq && k.life != e.supplier:
 		// Of several long groups, all but one can be assumed to be of the usual length.

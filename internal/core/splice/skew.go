@@ -22,8 +22,10 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	if e.period > 0 && e.period < longGroup {
 		return true // such numbers can't be compared closely, and no joiner waits long for the next group
 	}
-	if !e.steady && now.Sub(e.since) > countLasts+2*e.likelyPeriod() {
-		return false // its sources never will
+	// A lead can't be carried on from one uneven group to the next, so it is known only while its source runs.
+	never := !e.steady && now.Sub(e.since) > countLasts+2*e.likelyPeriod()
+	if e.uneven = (e.uneven || never || !e.steady && e.sighted) && e.paired && s.lacksASource(now); e.uneven || never {
+		return e.uneven
 	}
 	for _, k := range e.clocks {
 		// A source that was alone may yet turn out to have been late. One that is
@@ -52,6 +54,15 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	young := now.Sub(s.host.Started) < countLasts && now.Sub(e.since) < joinTime
 	// One that finished counts however long ago that was: those that are left may all have trailed it.
 	return alone && (!e.paired && !s.output.started || now.Sub(s.host.Started) < countLasts) || young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
+}
+
+// lacksASource reports whether a source that the channel has had is gone, or is not getting on by any route.
+func (s *Splicer) lacksASource(now time.Time) bool {
+	lacking := func(name string) bool {
+		return !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.source.name == name && s.progressing(now, c) })
+	}
+	return slices.ContainsFunc(s.channel.Absent(time.Time{}), lacking) ||
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return lacking(c.source.name) })
 }
 
 // slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest

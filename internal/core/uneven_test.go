@@ -1,0 +1,91 @@
+package core_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const unevenSkew = 450 * time.Millisecond
+
+// cutBy returns an undeclared programme whose n-th group, counted from 0 s, has so many frames.
+func cutBy(frames func(n int) int) programme {
+	starts := []time.Duration{0}
+	for n := range 400 {
+		starts = append(starts, starts[n]+time.Duration(frames(n))*fullRate)
+	}
+	return programme{frames: frames, begins: func(n int) time.Duration { return starts[n] }}
+}
+
+// sceneCuts has groups of 0.5 to 2 s.
+func sceneCuts(seed uint64) programme {
+	return cutBy(func(n int) int { return 13 + rand.New(rand.NewPCG(seed, uint64(n))).IntN(38) })
+}
+
+// loseTheEarlier airs a programme twice, and kills the earlier source at a time on the mesh's clock.
+func loseTheEarlier(t *testing.T, p programme, at time.Duration) *screen {
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, p)
+	p.sent = stepAt(0, unevenSkew)
+	m.airVideo("in2", "backup", 100, p)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(at - m.clock())
+	main.leave(false)
+	m.run(50 * time.Second)
+	if n := len(viewer.times); n == 0 || m.clock()-viewer.times[n-1] > 3*time.Second {
+		t.Fatalf("groups came at %v, and no more", viewer.times)
+	}
+	return viewer
+}
+
+func TestAStandbyWhoseGroupsGetLongerPlaysOn(t *testing.T) {
+	for _, frames := range [][2]int{{25, 50}, {12, 50}, {50, 62}} {
+		for _, unstamped := range []bool{false, true} {
+			t.Run(fmt.Sprint(frames, " unstamped ", unstamped), func(t *testing.T) {
+				p := cutBy(func(n int) int {
+					return map[bool]int{false: frames[0], true: frames[1]}[time.Duration(n*frames[0])*fullRate >= 50*time.Second]
+				})
+				p.unstamped = unstamped
+				loseTheEarlier(t, p, 49*time.Second).wantUnbroken(t, 1)
+			})
+		}
+	}
+}
+
+func TestASourceWhoseGroupsChangeLengthAfterAMovePlaysOn(t *testing.T) {
+	for _, frames := range [][2]int{{50, 25}, {50, 12}, {25, 50}} {
+		for _, after := range []time.Duration{2 * time.Second, 6 * time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprint(frames, " after ", after), func(t *testing.T) {
+				p := cutBy(func(n int) int {
+					return map[bool]int{false: frames[0], true: frames[1]}[time.Duration(n*frames[0])*fullRate >= 40*time.Second+after]
+				})
+				m := pair(t)
+				first := m.airVideo("in1", "main", 0, p)
+				viewer := m.view("video", media.DefaultBudget)
+				m.run(17900 * time.Millisecond)
+				first.leave(false)
+				m.airVideo("in2", "main", 0, p)
+				m.run(40 * time.Second)
+				viewer.wantUnbroken(t, 3) // the one that was open, and the first two that seem to have been cut short
+			})
+		}
+	}
+}
+
+func TestUnevenGroupsKeepTheirAgeWhenTheEarlierSourceDies(t *testing.T) {
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			p := sceneCuts(seed)
+			viewer := loseTheEarlier(t, p, 32*time.Second+time.Duration(seed%12)*2*time.Second)
+			for i, g := range viewer.groups {
+				if late := g.Born.Add(-g.Doubt).Sub(viewer.m.start) - p.begins(int(g.Seq-1000)); late > 50*time.Millisecond {
+					t.Errorf("the group that came at %v may count as %v younger than it is", viewer.times[i], late)
+				}
+			}
+			viewer.wantUnbroken(t, 1)
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# An undeclared channel goes dark if its groups change length soon after a failover
+
+**Found by** a tester of the core. 9e1a9ae has it for longer groups. For shorter ones it came with the fix for a standby's wrong timescale.
+
+**How it showed.** An undeclared pair cut aligned groups of 0.5 to 2 s, as scene cuts make them, and the main source was killed. The standby missed no frame, but viewers had nothing for 11.5 s and were told `unavailable`.
+A lasting change did it too, in either direction, and also to a lone source that had moved.
+
+**Cause.** A dead source tells the time for 20 s, by its last period. Uneven groups often look steady by chance, and each longer one then made the standby seem later.
+Once the period had got shorter, the dead source's was taken for wrong, and the new one was counted over all groups since it stopped.
+
+**Fix.** An undeclared source that was in step with the silent one, and whose ingress has seen enough of it, is its heir (`splice/heir.go`). Later groups are dated by the heir, less the lead that the other had.
+A silent source with no heir is counted on by the longer of the two periods. The tester's six scenarios then held.
+
+**Tests.** `TestAStandbyWhoseGroupsGetLongerPlaysOn` and `TestASourceWhoseGroupsChangeLengthAfterAMovePlaysOn` in `internal/core`.
+
+**Cost.** For those 20 s, an heir that falls behind is found out only by its own ingress, as a lone source is. An edge keeps up to 80 births for each undeclared source of a track.
