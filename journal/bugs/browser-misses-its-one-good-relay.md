@@ -8,6 +8,9 @@
 
 **Fix.** Without a crowd, a relay that says nothing of the track earns no patience. After a silence or a cut the waves go on through the whole list, and a dropped connection is closed at once. Doing the same after `unavailable` was undone: it sends every viewer of a dead channel round the list.
 
-**Test.** `TestTheOneGoodRelayOfALongListIsFoundInTime`, in `internal/clients/move`.
+**With several channels** it still took 7 to 9 s, as a tester of the core found. A dropped connection stays open while another channel waits on it, so the waves picked it again.
+Both libraries now remember those, and come back to one only when there is nobody left to dial. The tester's scenario then held.
+
+**Tests.** `TestTheOneGoodRelayOfALongListIsFoundInTime` and `TestSeveralChannelsFindTheOneGoodRelayOfALongListInTime`, in `internal/clients/move`.
 
 **Cost.** With a list of more than seven, a cut can cost a dial to each.

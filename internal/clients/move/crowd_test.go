@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +80,36 @@ func TestTheOneGoodRelayOfALongListIsFoundInTime(t *testing.T) {
 			}
 			if browser && position == 20 {
 				w.share("long-list")
+			}
+		}
+	}
+}
+
+// Each channel searches for itself, and keeps open the connections that the others have given up.
+func TestSeveralChannelsFindTheOneGoodRelayOfALongListInTime(t *testing.T) {
+	for _, listed := range []string{"abcdefghiz", "abcdefghijkz"} {
+		for _, channels := range []int{2, 4} {
+			for _, browser := range []bool{false, true} {
+				for position := move.Time(20); position < period; position += 100 {
+					w := newWorld(t, listed, listed, inOrder)
+					w.browser = browser
+					w.watch()
+					for i := 1; i < channels; i++ {
+						w.tell(move.Event{Kind: move.Watch, Sub: catalog + i, Channel: fmt.Sprint("tv", i), Budget: 4000})
+					}
+					w.until(6000 + position)
+					w.each(strings.TrimSuffix(listed, "z"), func(r *relay) { r.cutOff = true })
+					others := len(w.others)
+					if took := w.resumed(); took > 3000 {
+						t.Errorf("%s, %d channels, browser %v, at %d: took %d ms", listed, channels, browser, position, took)
+					}
+					if w.until(9000 + position); len(w.others)-others < channels-1 || slices.Contains(w.others, "unavailable") {
+						t.Errorf("%s, %d channels, browser %v, at %d: the others got %v", listed, channels, browser, position, w.others[others:])
+					}
+					if browser && position == 20 && channels == 2 && len(listed) == 10 {
+						w.share("long-list-two-channels")
+					}
+				}
 			}
 		}
 	}

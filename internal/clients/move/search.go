@@ -1,6 +1,9 @@
 package move
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// A new leg gets this long to answer, and again to bring a group that is due,
@@ -36,6 +39,7 @@ type search struct {
 	contests     int      // how often they have
 	renumbered   Time     // when a relay first said that
 	triedAt      []int    // open connections that had answered when they were tried
+	gaveUp       []int    // open connections that it has dropped a leg on, for lack of room
 	rejecters    []string // relays that reject the token
 }
 
@@ -266,15 +270,20 @@ func (s *subscription) untried() bool {
 // open. If there is none it returns when to ask again.
 func (s *subscription) pick() (*conn, Time) {
 	p, again := s.p, Never
+	var spent *conn // other tracks keep it open, but relays that have had no turn go first
 	for _, c := range append([]*conn{p.home}, p.conns...) {
 		if c == nil || !c.usable() || s.legAt(c) != nil {
 			continue
 		}
 		until := p.roster.restsUntil(c.relay)
-		if until <= p.now {
+		switch {
+		case until > p.now:
+			again = min(again, until)
+		case s.urgent && slices.Contains(s.gaveUp, c.id):
+			spent = cmp.Or(spent, c)
+		default:
 			return c, Never
 		}
-		again = min(again, until)
 	}
 	for _, at := range []Time{p.budget.next, p.crowding.nextDial} {
 		if p.now < at {
@@ -293,7 +302,7 @@ func (s *subscription) pick() (*conn, Time) {
 			}
 		}
 	}
-	return nil, again
+	return spent, again
 }
 
 // dial opens a connection for the search, in place of any that has expired.
@@ -349,6 +358,7 @@ func (s *subscription) try(c *conn) {
 		if old.close(); len(old.conn.legs) == 0 && old.conn.usable() && !s.p.keeps(old.conn) {
 			old.conn.close(Action{Cause: Unused}) // or the rest of the wave would pick it again
 		}
+		s.gaveUp = append(slices.DeleteFunc(s.gaveUp, func(id int) bool { return id == old.conn.id || s.p.conn(id) == nil }), old.conn.id)
 	}
 	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)

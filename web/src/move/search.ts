@@ -35,6 +35,8 @@ export class Search {
   renumbered: Time = never;
   /** Connections that had answered when they were tried. */
   readonly triedAt = new WeakSet<Conn>();
+  /** Connections that it has dropped a leg on, for lack of room. */
+  readonly gaveUp = new WeakSet<Conn>();
   readonly rejecters = new Set<string>();
 }
 
@@ -179,11 +181,14 @@ function untried({ p, legs }: Subscription): boolean {
 function pick(sub: Subscription): Conn | Time {
   const { p, search } = sub;
   let again = never;
+  // Other tracks keep it open, but relays that have had no turn go first.
+  let spent: Conn | undefined;
   for (const conn of [p.home, ...p.conns]) {
     if (!conn?.usable || sub.legAt(conn)) continue;
     const until = p.roster.restsUntil(conn.relay);
-    if (until <= p.now) return conn;
-    again = Math.min(again, until);
+    if (until > p.now) again = Math.min(again, until);
+    else if (search.urgent && search.gaveUp.has(conn)) spent ??= conn;
+    else return conn;
   }
   for (const at of [p.budget.next, p.crowding.nextDial]) if (p.now < at) again = Math.min(again, at);
   for (const replacing of [false, true]) {
@@ -197,7 +202,7 @@ function pick(sub: Subscription): Conn | Time {
       if (relay !== undefined) return dial(sub, relay);
     }
   }
-  return again;
+  return spent ?? again;
 }
 
 /** Opens a connection for the search, in place of any that has expired. */
@@ -226,6 +231,7 @@ export function attempt(sub: Subscription, conn: Conn): void {
     const old = doubted ?? sub.legs[1];
     if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.crowding.down.delete(old.conn.relay);
     old?.close();
+    if (old) sub.search.gaveUp.add(old.conn);
     if (old?.conn.legs.length === 0 && old.conn.usable && !sub.p.keeps(old.conn)) old.conn.close("unused");
   }
   const leg = new Leg(sub, conn);
