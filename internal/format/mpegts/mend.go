@@ -15,11 +15,11 @@ import (
 
 // Mend copies a feed until it ends. Where the counter of an H.264 or H.265 stream jumps, it hides the jump if
 // the picture before is whole, and adds a fmp4.BreakUnit. Otherwise it changes only those streams' counters,
-// and leaves out what lies between packets.
+// and leaves out what lies between packets, and media that comes twice.
 func Mend(out io.Writer, in io.Reader) error {
 	w := bufio.NewWriter(out)
 	r := reader{in: bufio.NewReader(in), beforeWait: w.Flush}
-	streams, tables := map[int]*stream{}, table{}
+	streams, tables, seen := map[int]*stream{}, table{}, map[int]*repeats{}
 	for {
 		p, err := r.next()
 		if errors.Is(err, io.EOF) {
@@ -27,6 +27,12 @@ func Mend(out io.Writer, in io.Reader) error {
 		}
 		if err != nil {
 			return err
+		}
+		if seen[p.pid()] == nil && p.startsPES() {
+			seen[p.pid()] = new(repeats)
+		}
+		if r := seen[p.pid()]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {
+			continue
 		}
 		if p.pid() == tablePID && tables.jumps(p) {
 			for _, s := range streams {

@@ -75,6 +75,44 @@ func TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture(t *testing.T) {
 	}
 }
 
+func TestPacketsThatComeTwiceAreLeftOut(t *testing.T) {
+	var words []string
+	for n := range 60 {
+		words = append(words, fmt.Sprintf("%c%d", "smmeae"[n%6], n%16))
+	}
+	feed := packets(strings.Join(words, " "))
+	for n := range 60 {
+		feed[n*packetSize+100] = byte(n) // real packets differ
+	}
+	for _, again := range []int{1, 7, 16, 21} {
+		for _, late := range []int{0, 7, 16} {
+			if (again+late)%16 == 0 {
+				continue // the counter doesn't jump
+			}
+			for at := again + late; at < 60; at++ {
+				var out bytes.Buffer
+				in := slices.Concat(feed[:at*packetSize], feed[(at-late-again)*packetSize:(at-late)*packetSize], feed[at*packetSize:])
+				if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Equal(out.Bytes(), feed) {
+					t.Fatalf("%d packets came again, %d late, before packet %d: got %s and %v", again, late, at, spell(out.Bytes()), err)
+				}
+			}
+		}
+	}
+}
+
+func TestALossThatEndsInFillerIsNotTakenForARepeat(t *testing.T) {
+	in := packets("s0")
+	for n := range 40 {
+		if n < 20 || n > 24 {
+			in = slices.Concat(in, []byte{syncByte, 1, 0, payloadFlag | byte(n+1)&counterMask}, bytes.Repeat([]byte{0xff}, packetSize-headerSize))
+		}
+	}
+	var out bytes.Buffer
+	if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Contains(out.Bytes(), []byte(fmp4.BreakUnit)) {
+		t.Errorf("no loss was marked, and the error is %v", err)
+	}
+}
+
 func TestStrayBytesAreSkippedAndOtherInputIsRefused(t *testing.T) {
 	var out bytes.Buffer
 	in := slices.Concat([]byte("a stray G"), packets("s1 m2"), []byte("more"), packets("e3 s4"))

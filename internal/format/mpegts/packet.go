@@ -72,10 +72,22 @@ func (p packet) stuffed() bool {
 	return used < len(field)
 }
 
+// isFiller reports whether the packet has nothing but the bytes with which an encoder keeps up its bitrate.
+func (p packet) isFiller() bool {
+	_, payload := p.parts()
+	return len(payload) == packetSize-headerSize && bytes.Count(payload, []byte{0xff})+bytes.Count(payload, []byte{0}) == len(payload)
+}
+
+// startsPES reports whether the packet starts pictures, sound or other data that is no table.
+func (p packet) startsPES() bool {
+	_, payload := p.parts()
+	return p.starts() && !p.damaged() && bytes.HasPrefix(payload, []byte{0, 0, 1})
+}
+
 // pes returns the header of the video that the packet starts, and what follows that. Both are nil if it starts none.
 func (p packet) pes() (header, data []byte) {
 	_, pes := p.parts()
-	if !p.starts() || p.damaged() || len(pes) < pesFixed || !bytes.HasPrefix(pes, []byte{0, 0, 1}) || pes[3]&0xf0 != firstVideoID {
+	if !p.startsPES() || len(pes) < pesFixed || pes[3]&0xf0 != firstVideoID {
 		return nil, nil
 	}
 	end := min(pesFixed+int(pes[pesFixed-1]), len(pes))
