@@ -195,6 +195,41 @@ func TestASourceThatKeptPaceIsServedSoonAfterAStandbyThatLedItStops(t *testing.T
 	}
 }
 
+// Only another relay has watched the main source for 20 s. The viewer joins before the standby comes, or after.
+func TestAnEdgeThatHasJustComeIsToldThatASourceKeptPace(t *testing.T) {
+	for name, d := range declarations {
+		for _, before := range []bool{true, false} {
+			for _, alone := range []time.Duration{9 * time.Second, 30 * time.Second} {
+				t.Run(fmt.Sprintf("%s/joins before=%v/alone for %v", name, before, alone), func(t *testing.T) {
+					m := pair(t)
+					m.airVideo("in1", "main", 0, programme{declared: d})
+					first := m.watch("in1", "news", "video")
+					m.run(alone - 5*time.Second)
+					var s *screen
+					if before {
+						s = m.view("video", media.DefaultBudget)
+					}
+					m.run(5 * time.Second)
+					backup := m.airVideo("in2", "backup", 100, programme{declared: d, ahead: 3})
+					if m.run(3 * time.Second); !before {
+						s = m.view("video", media.DefaultBudget)
+					}
+					m.run(3 * time.Second)
+					first.watch.Close(m.now)
+					m.run(4 * time.Second)
+					backup.leave(false)
+					m.run(2 * time.Second)
+					s.groups, s.times = nil, nil
+					m.run(8 * time.Second)
+					if served, want := len(s.groups) >= 2, alone > 20*time.Second; served != want {
+						t.Errorf("%d groups came from 2 to 10 s after the standby stopped; signals: %v", len(s.groups), s.signals)
+					}
+				})
+			}
+		}
+	}
+}
+
 // The main source has been late since its first frame, and nothing shows that until the standby comes.
 func TestAPunctualStandbyShowsThatASourceHasAlwaysBeenLate(t *testing.T) {
 	for name, d := range declarations {

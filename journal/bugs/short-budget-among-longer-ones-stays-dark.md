@@ -11,4 +11,9 @@ The first viewer is told `unavailable`, and gets its next group 13 to 17 s after
 **Test.** `TestAShortBudgetAmongLongerOnesIsServedAsSoonAsMainIsBack` in `internal/core`, expected to fail.
 
 **Tried.** Moving the track for the shortest budget [made the other viewers skip](one-short-budget-moves-every-viewer.md). No rule for one splice serves both: a source that has just come back may fail again,
-the short budget needs it now, and the others need it left alone. A second splice for such viewers would, at the cost of a second copy on the links. That has not been tried.
+the short budget needs it now, and the others need it left alone.
+
+A second splice for short budgets was tried in the core alone. It served both viewers, from different sources. But they share the channel's catalog, which describes a track as its supplier does.
+With sources of different formats that changed 47 times in a minute, and whichever source it followed, it would be wrong for one viewer. By the code, two more things stand in the way.
+The second copy would fill a narrow link for the sake of one viewer's budget, and a viewer learns a track's timescale before it gives its budget, so from the wrong splice.
+A fix needs a catalog and a timescale for each splice, and must give way on a full link. That has not been built.

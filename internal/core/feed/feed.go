@@ -29,6 +29,7 @@ type Feed struct {
 	upstream wire.Report
 	lag      lag   // at the ingress
 	stray    stray // likewise
+	pace     pace  // likewise
 	backlog  backlog
 	held     held
 
@@ -236,6 +237,7 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 			f.keepFor(f.asked)
 			f.lag.update(now, f.asked.Lag, &f.upstream)
 			f.stray.update(now, f.asked)
+			f.pace.update(now, f.lag.now, &f.upstream)
 		} else if newLife && f.resumed && f.asked.Carry && f.recounts() {
 			f.asked.From = maxSeq // so that the request is made again, from where it was meant to start
 			f.table.touch(f)
@@ -362,6 +364,7 @@ func (f *Feed) publish() {
 	}
 	if f.local() {
 		report.Lag, report.Stray, report.Slip = f.lag.now, f.stray.now, max(report.Slip, f.lag.skew)
+		report.Established = f.pace.established
 	}
 	if report.Backlog = f.backlog.worst(report.Backlog); report == f.report {
 		return

@@ -84,8 +84,8 @@ func (s *Splicer) outvote(now time.Time, own *clock) {
 // The newcomer has stopped, and no source ever bore it out. So either its numbers were wrong, or the other is a last
 // source that is late for good. That one is served once it has kept pace for countLasts, which it has done already.
 func (s *Splicer) reinstate(now time.Time, newcomer *clock) bool {
-	own := newcomer.found
-	if own == nil || newcomer.witnessed || newcomer.misaligned || !own.steady || newcomer.appeared.Sub(own.onPace.born) < countLasts {
+	own := s.ledBy(newcomer)
+	if own == nil || newcomer.witnessed || newcomer.misaligned || !own.steady {
 		return false
 	}
 	stopped := func(k *clock) bool { return now.Sub(k.progress) > own.period+workingSlack }
@@ -94,6 +94,19 @@ func (s *Splicer) reinstate(now time.Time, newcomer *clock) bool {
 	}
 	own.reinstated = now
 	return true
+}
+
+// ledBy returns the source that had kept pace for countLasts before a newcomer led it, or nil. Its ingress may have watched for longer than this edge.
+func (s *Splicer) ledBy(newcomer *clock) *clock {
+	if own := newcomer.found; own != nil && newcomer.appeared.Sub(own.onPace.born) >= countLasts {
+		return own
+	}
+	for _, c := range s.candidates {
+		if c.live() && c.report.Established && c.clock != nil && c.source.name != newcomer.source.name && !c.clock.witnessed {
+			return c.clock
+		}
+	}
+	return nil
 }
 
 // leads returns how much sooner than another k begins a group.

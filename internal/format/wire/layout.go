@@ -281,7 +281,7 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
-	backlog := m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Cover != 0
+	backlog := m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Cover != 0
 	if c.optional(m.Basis != media.Guessed || m.Slip != 0 || backlog) {
 		number(c, &m.Basis, media.Contradicted)
 		c.duration(&m.Slip, time.Millisecond)
@@ -289,7 +289,7 @@ func (m *Progress) code(c *coder) kind {
 	if c.optional(backlog) {
 		c.duration(&m.Backlog.Wait, time.Millisecond)
 		number(c, &m.Backlog.Link, MaxHops)
-		c.flags(&m.Backlog.Shed, &m.Backlog.Blind, &m.Silent, &m.Paired, &m.Awaited, &m.Unheard)
+		c.flags(&m.Backlog.Shed, &m.Backlog.Blind, &m.Silent, &m.Paired, &m.Awaited, &m.Unheard, &m.Established)
 	}
 	if c.optional(m.Cover != 0) {
 		c.duration(&m.Cover, time.Microsecond)

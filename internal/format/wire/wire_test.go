@@ -140,6 +140,7 @@ func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
 		{Progress{Report: Report{Silent: true}}, Progress{}},
 		{Progress{Report: Report{Paired: true}}, Progress{}},
 		{Progress{Report: Report{Awaited: true, Unheard: true}}, Progress{}},
+		{Progress{Report: Report{Established: true}}, Progress{}},
 		{Progress{Report: Report{Cover: time.Second}}, Progress{}},
 	} {
 		if !reflect.DeepEqual(ForVersion(c.full, 3), c.old) || !reflect.DeepEqual(ForVersion(c.full, 4), c.full) {
