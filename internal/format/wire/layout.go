@@ -36,6 +36,8 @@ const (
 	kindSite
 	kindMark
 	kindStranded
+	kindProbe
+	kindReceipt
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -94,6 +96,10 @@ func (c *coder) write(m Message) kind {
 		return m.code(c)
 	case Fence:
 		return m.code(c)
+	case Probe:
+		return m.code(c)
+	case Receipt:
+		return m.code(c)
 	case Site:
 		return m.code(c)
 	case Advert:
@@ -131,6 +137,8 @@ var readers = [...]func(*coder) Message{
 	kindHeartbeat:   read((*Heartbeat).code),
 	kindIdle:        read((*Idle).code),
 	kindFence:       read((*Fence).code),
+	kindProbe:       read((*Probe).code),
+	kindReceipt:     read((*Receipt).code),
 	kindAdvert:      read((*Advert).code),
 	kindRosters:     readAdvert(Advert{Rosters: true}),
 	kindHealth:      readAdvert(Advert{Health: true}),
@@ -197,6 +205,17 @@ func (m *Idle) code(c *coder) kind {
 func (m *Fence) code(c *coder) kind {
 	number64(c, &m.Count)
 	return kindFence
+}
+
+func (m *Probe) code(c *coder) kind {
+	c.instant(&m.Due)
+	return kindProbe
+}
+
+func (m *Receipt) code(c *coder) kind {
+	number(c, &m.Lane, math.MaxInt32)
+	c.duration(&m.Wait, time.Microsecond)
+	return kindReceipt
 }
 
 func (m *Site) code(c *coder) kind {

@@ -44,6 +44,17 @@ type Idle struct {
 // wide one. What follows it waits for the first Count feed messages of the thin lane.
 type Fence struct{ Count uint64 }
 
+// Probe ends a write on a media lane, and asks for a Receipt.
+type Probe struct {
+	Due time.Time // when it was written
+}
+
+// Receipt answers a lane's oldest Probe that has no answer yet.
+type Receipt struct {
+	Lane int
+	Wait time.Duration // how much longer than a heartbeat it took to come; whole µs
+}
+
 // Site is a relay's report on itself and the relays near it, which package site encodes.
 type Site struct{ Data []byte }
 
@@ -88,6 +99,8 @@ func (Terms) message()     {}
 func (Heartbeat) message() {}
 func (Idle) message()      {}
 func (Fence) message()     {}
+func (Probe) message()     {}
+func (Receipt) message()   {}
 func (Site) message()      {}
 func (Goodbye) message()   {}
 func (Large) message()     {}

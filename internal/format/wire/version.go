@@ -47,7 +47,7 @@ func ForVersion(m Message, version uint64) Message {
 
 func forVersion3(m Message) Message {
 	switch m := m.(type) {
-	case Mark:
+	case Mark, Probe, Receipt:
 		return nil
 	case Advert:
 		if m.Stranded {

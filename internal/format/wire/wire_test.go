@@ -84,7 +84,7 @@ func fill(v reflect.Value, n *int) {
 func samples() (all []Message) {
 	for _, zero := range []Message{
 		Hello{}, Goodbye{}, Terms{}, Heartbeat{}, Idle{}, Fence{}, Site{}, Advert{}, Subscribe{},
-		Update{}, Unsubscribe{}, Progress{}, Begin{}, Frame{}, End{}, Abort{}, Mark{},
+		Update{}, Unsubscribe{}, Progress{}, Begin{}, Frame{}, End{}, Abort{}, Mark{}, Probe{}, Receipt{},
 	} {
 		v := reflect.New(reflect.TypeOf(zero)).Elem()
 		fill(v, new(int))
@@ -133,6 +133,7 @@ func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
 	want := Want{Carry: true, Timed: true, Need: time.Second, Omit: Range{First: 7, Count: 2}}
 	for _, c := range []struct{ full, old Message }{
 		{Mark{ID: 1}, nil},
+		{Probe{}, nil},
 		{Advert{Stranded: true}, nil},
 		{Update{Want: want}, Update{Want: Want{Carry: true}}},
 		{Subscribe{Want: want}, Subscribe{Want: Want{Carry: true}}},

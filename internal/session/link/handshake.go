@@ -52,8 +52,7 @@ func (m *Manager) establish(ctx context.Context, peer string, hello wire.Hello, 
 	if err := m.outwaitOldRun(ctx, peer, hello.Process); err != nil {
 		return err
 	}
-	l := m.newLink(peer, hello.Process, lanes)
-	l.version = min(hello.Newest, wire.NewestVersion)
+	l := m.newLink(peer, hello.Process, min(hello.Newest, wire.NewestVersion), lanes)
 	control, decides := lanes[controlLane], m.cfg.Name < peer
 	if !decides {
 		m.mu.Lock()

@@ -44,9 +44,9 @@ type link struct {
 	ours, theirs wire.Terms
 }
 
-func (m *Manager) newLink(peer string, process uint64, lanes []*lane) *link {
+func (m *Manager) newLink(peer string, process, version uint64, lanes []*lane) *link {
 	l := &link{
-		m: m, peer: peer, process: process, lanes: lanes,
+		m: m, peer: peer, process: process, version: version, lanes: lanes,
 		clock:   lanes[controlLane].clock,
 		control: &controlSender{lane: lanes[controlLane], wake: newSignal()},
 		changed: newSignal(),
@@ -56,7 +56,7 @@ func (m *Manager) newLink(peer string, process uint64, lanes []*lane) *link {
 		n.clock = l.clock
 		l.thinMoved = append(l.thinMoved, newSignal())
 	}
-	l.media = newMediaLanes(lanes[thinLane:])
+	l.media = newMediaLanes(lanes[thinLane:], version)
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	return l
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // mediaLanes is the sending side of a link's media lanes.
@@ -12,7 +14,8 @@ type mediaLanes struct {
 	moves   atomic.Uint64  // of feeds to wide lanes, which are silent until the first
 }
 
-func newMediaLanes(lanes []*lane) *mediaLanes {
+// newMediaLanes returns the senders for a peer that speaks a version of the protocol.
+func newMediaLanes(lanes []*lane, version uint64) *mediaLanes {
 	ml := &mediaLanes{}
 	var conns []net.Conn
 	for _, n := range lanes {
@@ -21,6 +24,12 @@ func newMediaLanes(lanes []*lane) *mediaLanes {
 	g := newGovernor(kernelRoundTrip(conns[0]), func() flight { return kernelFlight(conns) })
 	for i, n := range lanes {
 		ml.senders = append(ml.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
+	}
+	if wire.ForVersion(wire.Probe{}, version) != nil {
+		shared := new(gauge)
+		for _, s := range ml.senders {
+			s.account.gauge = shared
+		}
 	}
 	ml.senders[0].spacing = thinSpacing
 	return ml

@@ -32,6 +32,7 @@ type network struct {
 	pipes   []*pipe           // two for each connection
 	muted   map[*relay]bool   // what these send is held back
 	perByte time.Duration
+	proxied bool // see behindAProxy
 	dials   int
 	free    map[*relay]time.Time // when each sender's line is next free
 }
@@ -104,14 +105,18 @@ func (n *network) carry(from *relay, src, dst net.Conn) {
 		defer close(flight)
 		defer n.locked(func() { p.closed = true })
 		buf := make([]byte, 32<<10)
+		var sent time.Time
 		for size, err := src.Read(buf); err == nil; size, err = src.Read(buf) {
-			var sent time.Time
 			n.locked(func() {
-				sent = time.Now().Add(max(0, time.Until(n.free[from])) + time.Duration(size)*n.perByte)
+				if !n.proxied {
+					sent = n.free[from]
+				}
+				sent = time.Now().Add(max(0, time.Until(sent)) + time.Duration(size)*n.perByte)
 				n.free[from] = sent
 			})
-			flight <- packet{bytes.Clone(buf[:size]), sent.Add(oneWay)}
-			sleep(n.ctx, time.Until(sent))
+			if flight <- (packet{bytes.Clone(buf[:size]), sent.Add(oneWay)}); !n.proxied {
+				sleep(n.ctx, time.Until(sent))
+			}
 		}
 	}()
 	pass := func(due time.Time) {

@@ -226,7 +226,7 @@ func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts
 			continue
 		}
 		sent := 0
-		for sent < liveTurn && b.entries.len() > 0 {
+		for sent < min(liveTurn, room) && b.entries.len() > 0 {
 			if e := q.pop(b); !e.expires.passed(now) {
 				out, sent = append(out, e.msg), sent+weight(e)
 			}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -71,6 +72,10 @@ func (l *link) handleControl(m wire.Message) (bool, error) {
 		if l.peerDeaf.Swap(m.Deaf) != m.Deaf {
 			l.changed.raise()
 		}
+	case wire.Receipt:
+		if i := m.Lane - thinLane; i < 0 || i >= len(l.media.senders) || !l.media.senders[i].answered(m.Wait) {
+			return false, fmt.Errorf("%w: a receipt for connection %d, where none is due", wire.ErrMalformed, m.Lane)
+		}
 	case wire.Site:
 		return false, l.m.cfg.Site.Receive(l.peer, m.Data)
 	case wire.Terms:
@@ -92,6 +97,11 @@ func (l *link) handleMedia(index int, m wire.Message) (bool, error) {
 		return true, nil
 	}
 	if _, ok := m.(wire.Idle); ok {
+		return false, nil
+	}
+	if probe, ok := m.(wire.Probe); ok {
+		l.tell(wire.Receipt{Lane: index, Wait: time.Since(probe.Due) - l.clock.delay()})
+		l.control.flush()
 		return false, nil
 	}
 	fence, ok := m.(wire.Fence)

@@ -34,6 +34,7 @@ type mediaSender struct {
 	queue     queue
 	spare     []item
 	window    window
+	account   account
 	taken     uint64        // messages that have left the queue
 	urgency   urgency       // of the most pressing that is queued
 	wakeAt    time.Duration // when the timer fires; 0 if it is not set
@@ -210,8 +211,10 @@ func (s *mediaSender) take(out *write) (more bool) {
 		s.timer.Stop()
 	}
 	now := s.lane.clock.now()
-	if c := s.inbox.empty(s.spare); c.plain(now) && s.queue.entries == 0 {
-		out.plain, s.spare = c.items, out.plain
+	limit := s.account.limit(now)
+	room, size := s.account.room(limit), 0
+	if c := s.inbox.empty(s.spare); c.plain(now) && s.queue.entries == 0 && c.bytes < min(room, limit/writesAhead) {
+		out.plain, s.spare, size = c.items, out.plain, c.bytes
 	} else {
 		s.enqueue(c)
 	}
@@ -222,12 +225,13 @@ func (s *mediaSender) take(out *write) (more bool) {
 			s.wakeBy(now, governorPoll)
 		}
 	}
-	out.picked = s.queue.take(out.picked, now, writeSize, !held)
+	out.picked = s.queue.take(out.picked, now, min(writeSize, room, limit/writesAhead), !held)
+	size += frameBytes(out.picked)
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
 	q := &s.queue
 	s.inbox.closed.Store(q.entries > 0 && (now-s.backlogAt > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
-	warming := s.window.warming(now) && !held
+	warming := s.window.warming(now) && !held && limit == unlimited
 	switch {
 	case count > 0:
 		s.wrote, s.wroteAt = true, now
@@ -236,8 +240,34 @@ func (s *mediaSender) take(out *write) (more bool) {
 	case s.idle:
 		out.picked = append(out.picked, wire.Idle{})
 	}
+	if s.account.wrote(now, size, limit) {
+		out.picked = append(out.picked, wire.Probe{Due: s.lane.clock.epoch.Add(now)})
+	}
 	s.urgency, s.idle = mayLinger, false
-	return q.live.len() > 0 || q.entries > 0 && !held || warming
+	return s.account.room(limit) > 0 && (q.live.len() > 0 || q.entries > 0 && !held) || warming
+}
+
+// frameBytes returns the size of the frames among messages.
+func frameBytes(messages []wire.Message) (bytes int) {
+	for _, m := range messages {
+		switch m := m.(type) {
+		case wire.Frame:
+			bytes += len(m.Data)
+		case wire.Piece:
+			bytes += len(m.Data)
+		}
+	}
+	return bytes
+}
+
+// answered takes a Receipt, and reports false if none was due.
+func (s *mediaSender) answered(wait time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queue.entries > 0 {
+		s.wake.raise()
+	}
+	return s.account.answered(s.lane.clock.now(), wait)
 }
 
 // encode appends the write's encoding to b, and empties it.
