@@ -1,24 +1,38 @@
-# A backlog on a narrow link costs a fresh group (open)
+# A backlog on a narrow link costs a fresh group (open for short budgets)
 
 **Found by** the check of the promises from outside, once. The lead brought it back with a scenario for `test/promises`.
 
-**How it shows.** A lone source stalls from 12 to 17 s and sends its backlog, over a link of 1.33 copies. The group that ends at 20.3 s arrives at 21.6 s, and is the first that anybody gets. A viewer with a budget of 3 s skips it.
-It happens with or without a viewer who has a long budget.
+**How it showed.** A lone source stalls from 12 to 17 s and sends its backlog, over a link of 1.33 copies behind a proxy that queues up to 1 MB.
+Playback resumed 4.6 to 13 s after the stall, by the phase. Viewers skipped up to four groups that were sent in time, and stock viewers got `unavailable`.
 
-**Cause.** Two groups of the backlog are still within the default budget at 17 s, so they are sent. The test's link queues up to 1 MB, and has taken them long before its receiver has measured the rate.
-They hold it for 3.1 s, and both arrive too late to be served. The receiver reckons that a group which it gives up frees the link at once, since it can't see how much is in the queue.
+**Causes.**
 
-**Test.** `TestSequences/backlog-on-a-narrow-link` is marked as expected to fail.
+1. The link took the whole backlog long before its receiver had measured the rate. Giving a group up freed nothing, and cost the groups that were then left out as well.
+2. The receiver believed a rate only after 4 s, in case it was a dip. So it finished a group that arrived too late, and that made the next one late.
+3. When the viewer with the longest budget left, the receiver dropped old groups from its cache. Their frames went on coming for seconds, and it shed nothing for frames that it had no group for.
+
+**Fix.**
+
+1. The missing fact was how much is on its way. A lane's writes end in probes, which the peer answers at once, and on a link that has been slow a lane writes only about 200 ms ahead (`link/gauge.go`).
+   Live frames show the rate before a backlog comes, so a wide link is not paced and its failovers wait for no answer.
+2. The first group after a hole is given up after 300 ms, as a feed's first is, unless it will come with 550 ms to spare (`feed/backlog.go`).
+3. Frames of a group that is too old for the cache are a reason to shed like any others.
+
+**Tests.** `TestABacklogOnANarrowLinkCanBeTakenBack` and `TestWritingLittleAheadCostsABacklogAtMostARoundTrip` in `internal/session/link`, `TestABacklogOnANarrowLinkDelaysNoLiveGroup` in the simulator, and `TestSequences/backlog-on-a-narrow-link`.
+
+**Cost.** Two messages in mesh protocol 4, about 25 bytes and a packet back for every 100 ms of a busy lane. If a link recovers while it is idle, a burst in the next 30 s waits one round trip.
+A link that recovers within a second of a hole may have given up a group that would have come. That group ended before the outage did, or just after, and the next is not delayed.
+The limit was tested in virtual time and through proxies on loopback, not on a real long path. A token bucket that passes every live frame at once shows no rate until its first backlog.
+
+**What is left.** Finding that the backlog's first group is hopeless takes 0.4 s, and 0.3 s more of it is on its way by then. The next group is fetched for viewers with the default budget, so the one after that can come 0.5 to 0.7 s after its end.
+A viewer of a lone source with a budget of 3 s allows 0.47 s, and skips it, though it resumes in time. That was so at 3 of 6 phases.
+Leaving out the group before would save it, at the cost of a group for everybody else. The scenario's mark matches only a run with this one breach.
 
 **Considered, and not built.**
 
 | Change | Why not |
 |---|---|
-| Shed by the smallest budget, even below the default | The decision comes after the queue has taken the groups. |
 | Assume that a group which is given up still crosses whole | Behind a short queue, that drops a group which would have come in time. |
-| Pace every backlog until its link has shown room | It slows each failover on wide links. |
-
-A fix needs the sender to say how much it has written beyond what the receiver has read, by a way that doesn't wait in that queue, or to limit that amount.
-
-**Worse at other phases.** The last check of the promises ran the scenario with seed 81733. Viewers with the default budget resumed 11.6 s after the backlog, one 13.4 s after it, and missed four groups. Stock viewers got `unavailable`.
-That was so in four runs of four, and with the relays of 96b7211 too. The mark now covers every library viewer.
+| Pace every backlog until its link has shown room | It slows each failover on wide links by a round trip. |
+| Limit only bursts | A backlog that reaches a relay frame by frame never looks like one. |
+| Have the sender leave out old groups by the rate from before the stall | It loses them on a link that has recovered meanwhile. |

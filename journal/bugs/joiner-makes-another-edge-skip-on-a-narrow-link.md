@@ -16,7 +16,7 @@ Older relays pass the report on as any other backlog. On a link that has shown n
 and `TestAJoinerIsNotHeldForLongByACopyThatItCannotUse`. In 12 runs of real processes, on links of 1.24 to 1.8 copies, playing viewers skipped in 9 without the hold, and in none with it.
 
 **Cost.** Behind a link that has been narrow, a joiner may start on the standby and move back later. If that copy is too late for its budget, it starts up to a group later, since each requester is held only once. While the link is still narrow, such a joiner skips groups, with or without the hold.
-One dip of a second is enough, and the link counts as narrow until a later backlog shows room. A viewer who moves to an idle edge behind it is a joiner too: on real processes it changed to the standby, and its next group came later by the sources' skew of 0.2 s.
+One dip of a second is enough, and the link counts as narrow [for 30 s more](link-that-was-once-narrow-counts-as-narrow-for-good.md). A viewer who moves to an idle edge behind it is a joiner too: on real processes it changed to the standby, and its next group came later by the sources' skew of 0.2 s.
 
 **Tried.** Having playing edges agree at a backlog of 600 ms, before any group is shed. That mended 4 more of the 500 and made one change source back and forth.
 

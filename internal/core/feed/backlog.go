@@ -31,14 +31,14 @@ const (
 	shortWindow, longWindow = 500 * time.Millisecond, 2 * time.Second
 	// A link's rate is believed after a backlog has lasted for the whole budget, since a dip may end
 	// with every group still in time. After shedding at such a rate, a new backlog needs only shortProof for shedLately.
-	// That is enough, too, to give up a feed's first group or a stale one, but not to leave a hole after one that will come.
+	// That is enough, too, to give up a feed's first group, its first after a hole or a stale one, but not to leave a hole after one that will come.
 	shortProof, shedLately = 300 * time.Millisecond, 10 * time.Second
 
 	// shedAhead is how long before its turn a group is left out. What is in the sockets can't be taken back.
 	shedAhead = time.Second
 	// A group must arrive with this much of its budget left, or a joiner's with more. So must one that
 	// has yet to begin on a link that is losing ground: leaving out the next instead would gain nothing,
-	// and an edge may hold back 500 ms for a source that it can't see.
+	// and an edge may hold back 500 ms for a source that it can't see. So must the first after a hole, which would hold up the rest.
 	leastMargin, joinMargin, losingMargin = 30 * time.Millisecond, 300 * time.Millisecond, 550 * time.Millisecond
 )
 
@@ -48,6 +48,8 @@ const SparseGap = 200 * time.Millisecond
 // backlog is what a feed's receiver knows of the link's queue.
 type backlog struct {
 	mark        wire.Mark // the latest
+	markLeads   bool      // no frame has come since
+	crossings   crossings
 	blind       bool      // frames that were sent before marks were asked for may still be coming
 	arrived     time.Time // the latest mark or frame
 	since       time.Time // when frames began to wait; zero if they don't
@@ -62,12 +64,15 @@ type backlog struct {
 	short, long window
 
 	frameAt time.Time     // of the latest frame
+	share   time.Duration // of the track, going by its size
 	surplus time.Duration // of the track, that has drained beyond roomyCopies
 	surged  time.Time     // when that was last proof of room
 
 	lastSize, lastFrames int       // of the latest whole group,
+	lastSeq              media.Seq // its number,
 	lastAt               time.Time // and when that came
 
+	stale    *Copy // see noteStale
 	omit     wire.Range
 	shedAt   time.Time
 	provedAt time.Time // when it last shed at a rate that was believed
@@ -101,13 +106,13 @@ func (f *Feed) marked(now time.Time, m wire.Mark) {
 		if m.Due.After(f.backlog.arrived) {
 			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link
 		}
-		f.backlog.mark, f.backlog.arrived, f.backlog.blind = m, now, false
+		f.backlog.mark, f.backlog.arrived, f.backlog.blind, f.backlog.markLeads = m, now, false, true
 	}
 }
 
 // measure takes a marked frame of c, which is nil if its group has been given up.
-func (f *Feed) measure(now time.Time, c *Copy, size int) {
-	b := &f.backlog
+func (f *Feed) measure(now time.Time, c *Copy, frame wire.Frame) {
+	b, size := &f.backlog, len(frame.Data)
 	wait := b.arrived.Sub(b.mark.Due) // the frame's own time on the line is no queue
 	if came := f.link.came; f.opening() && f.asked.From > 0 {
 		b.bytes += came.all - b.came.all // it may be racing another copy, and only one of them will be kept
@@ -117,6 +122,10 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 	if c != nil && b.omit.Has(c.Seq) {
 		b.held += size
 	}
+	if b.share = 0; b.mark.Size > 0 {
+		b.share = f.upstream.Period * time.Duration(min(size, b.mark.Size)) / time.Duration(b.mark.Size)
+	}
+	b.timeCrossing(now, size)
 	f.noteSurge(now, size)
 	f.noteLineTime(now, size)
 	b.arrived, b.came, b.own = now, f.link.came, b.own+size
@@ -134,11 +143,14 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 		} else if (wait - b.wait).Abs() >= leastWait { // each change is reported
 			b.wait = wait.Truncate(time.Millisecond)
 		}
-		f.link.narrow = !b.roomy
+		f.link.setNarrow(now, !b.roomy)
 		if c != nil {
 			f.shed(now, c)
-		} else {
-			f.heard(now) // it is the link that is busy, and not the source that is silent
+			break
+		}
+		f.heard(now) // it is the link that is busy, and not the source that is silent
+		if b.stale != nil && b.stale.tag() == frame.Tag {
+			f.shed(now, b.stale)
 		}
 	}
 	f.publish()
@@ -148,7 +160,7 @@ func (f *Feed) measure(now time.Time, c *Copy, size int) {
 // time on the line counts as a wait, if two running show that it has no room for a second copy. One may have met a lost packet.
 func (f *Feed) noteLineTime(now time.Time, size int) {
 	b, took := &f.backlog, now.Sub(f.backlog.arrived)
-	if f.upstream.Gap <= SparseGap || took < leastWait || took.Seconds()*roomyCopies*float64(b.mark.Size) <= f.upstream.Period.Seconds()*float64(size) {
+	if f.gap() <= SparseGap || took < leastWait || took.Seconds()*roomyCopies*float64(b.mark.Size) <= f.upstream.Period.Seconds()*float64(size) {
 		took = 0
 	}
 	b.onLine, b.lastTook = min(took, b.lastTook).Round(leastWait), took
@@ -165,21 +177,30 @@ func (f *Feed) noteSurge(now time.Time, size int) {
 		b.surplus = time.Duration(max(float64(b.surplus)+brought-roomyCopies*float64(now.Sub(b.frameAt)), 0))
 	}
 	if b.frameAt = now; b.surplus > surgeProof {
-		b.surged, f.link.narrow = now, false
+		b.surged = now
+		f.link.setNarrow(now, false)
 	}
 }
 
 // Surged returns when a backlog last drained so fast that the feed's path has room for a second copy.
 func (h Hold) Surged() time.Time { return h.backlog.surged }
 
-// OnItsWay reports whether a frame is crossing the feed's link: its mark has come, and lately. A link may drop the frame after that.
+// OnItsWay reports whether the feed's link is busy with sparse frames: the next one's mark has come, or the latest was so long on the
+// line that there was no room for a second copy. That holds until a mark or frame is long overdue, since a link may drop a frame.
 func (h Hold) OnItsWay(now time.Time) bool {
-	return h.timed && h.backlog.arrived.After(h.backlog.frameAt) && !h.stopped(now)
+	b := &h.backlog
+	return h.timed && h.gap() > SparseGap && (b.markLeads || b.lastTook > 0) && !h.stopped(now)
+}
+
+// gap returns the usual wait between frames. Until the ingress has timed that, as for a track's first viewer,
+// the latest frame's share of its group will do. The first may be one of two.
+func (f *Feed) gap() time.Duration {
+	return cmp.Or(f.upstream.Gap, f.backlog.share, f.upstream.Period/2)
 }
 
 // stopped reports whether the next mark or frame is long overdue.
 func (f *Feed) stopped(now time.Time) bool {
-	return now.Sub(f.backlog.arrived) >= backlogFades+f.upstream.Gap
+	return now.Sub(f.backlog.arrived) >= backlogFades+f.gap()
 }
 
 // opening reports whether no whole group has come since the feed began to carry.
@@ -200,16 +221,21 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	// One viewer's short budget costs the others no group, and its long one doesn't keep them waiting.
 	budget := min(f.keep, max(cmp.Or(f.asked.Need, f.keep), media.DefaultBudget, 2*period))
 	proved := now.Sub(b.since) >= budget || now.Sub(b.provedAt) < shedLately
-	doubted := !proved && !f.opening() && now.Sub(c.Born) <= budget
+	resuming := !f.opening() && b.lastSeq+1 < c.Seq
+	doubted := !proved && !f.opening() && !resuming && now.Sub(c.Born) <= budget
 	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || now.Sub(b.since) < shortProof || doubted {
 		return
 	}
 	each := b.takes(b.mark.Size)
 	if budget -= leastMargin; b.lastFrames > 0 {
 		each, budget = min(each, b.takes(b.lastSize)), budget-period/time.Duration(b.lastFrames)
+	} else {
+		budget -= f.upstream.Cover
 	}
 	if f.opening() && f.asked.From == 0 {
 		budget -= joinMargin
+	} else if resuming && each < period {
+		budget -= losingMargin
 	}
 	if each >= budget {
 		return // no group fits, so none is worth making room for
@@ -246,10 +272,20 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	}
 }
 
+// noteStale takes a group that the cache won't hold. If it is too old, its frames may go on coming for seconds,
+// since the sender queued them by the budget of the time, and they are a reason to shed like any others.
+func (f *Feed) noteStale(now time.Time, seq media.Seq, born time.Time) {
+	if f.stale(now, born, f.keep) {
+		f.backlog.stale = &Copy{Seq: seq, Born: born}
+	}
+}
+
 // gotWhole takes a group that upstream has finished.
 func (f *Feed) gotWhole(now time.Time, c *Copy) {
 	b := &f.backlog
-	f.noteCrossing()
+	f.judgeCrossings(now, c)
+	f.noteCrossing(now)
+	b.lastSeq = c.Seq
 	if b.lastSize, b.lastFrames, b.lastAt = c.Size, len(c.Frames), now; c.Seq >= b.omit.First && !b.omit.Has(c.Seq) {
 		f.endOmission()
 	}

@@ -166,6 +166,9 @@ func (f *Feed) drop(unwanted func(*Copy) bool) {
 
 // forget accounts for a copy that is leaving the cache.
 func (f *Feed) forget(c *Copy) {
+	if slices.Contains(f.open, c) {
+		f.noteStale(f.table.now, c.Seq, c.Born)
+	}
 	f.abort(c)
 	f.size -= c.Size
 }

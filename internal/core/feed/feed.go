@@ -121,6 +121,7 @@ func (f *Feed) request(now time.Time) {
 	if f.holdsBack(now, l, want) {
 		want.Carry, want.Timed = false, false
 	}
+	want.Timed = want.Timed || want.Carry && f.staysTimed(now)
 	if !f.asked.Carry {
 		f.carried = now
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
@@ -158,6 +159,15 @@ func (f *Feed) request(now time.Time) {
 		ID: f.id, Channel: f.origin.Channel, Source: f.origin.Source, Track: f.origin.Name, Hops: f.hops[1:], Want: want,
 	})
 	f.publish()
+}
+
+// asksTooMuch reports whether the request has frames or marks in it that nobody needs any more.
+func (f *Feed) asksTooMuch(now time.Time) bool {
+	if !f.asked.Carry {
+		return false
+	}
+	want := f.merged()
+	return !want.Carry || f.asked.Timed && !want.Timed && !f.staysTimed(now)
 }
 
 const maxSeq = media.Seq(1<<62 - 1)
@@ -227,7 +237,7 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 			f.frame(now, c, m.Data)
 		}
 		if f.timed {
-			f.measure(now, c, len(m.Data))
+			f.measure(now, c, m)
 		}
 	case wire.Mark:
 		f.marked(now, m)
@@ -280,6 +290,7 @@ func (f *Feed) begin(now time.Time, m wire.Begin) {
 		if c != nil {
 			f.abort(c) // the frames that follow don't go on from its last
 		}
+		f.noteStale(now, m.Seq, m.Born)
 		return
 	case c == nil:
 		c = &Copy{Seq: m.Seq, Life: m.Life, Born: m.Born}

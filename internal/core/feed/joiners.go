@@ -27,8 +27,8 @@ type trackName struct{ channel, name string }
 func (f *Feed) trackName() trackName { return trackName{f.origin.Channel, f.origin.Name} }
 
 // noteCrossing takes a whole group from upstream.
-func (f *Feed) noteCrossing() {
-	if l := f.link; l != nil && l.narrow && f.keep > 0 {
+func (f *Feed) noteCrossing(now time.Time) {
+	if l := f.link; l != nil && l.narrow(now) && f.keep > 0 {
 		if l.crossing == nil {
 			l.crossing = map[trackName]*Feed{}
 		}
@@ -38,7 +38,7 @@ func (f *Feed) noteCrossing() {
 
 // holdsBack reports whether a request for frames must wait before it goes out on l.
 func (f *Feed) holdsBack(now time.Time, l *link, want wire.Want) bool {
-	if !want.Carry || f.asked.Carry || !l.narrow || slices.ContainsFunc(f.requesters, (*requester).plays) {
+	if !want.Carry || f.asked.Carry || !l.narrow(now) || slices.ContainsFunc(f.requesters, (*requester).plays) {
 		f.endHold()
 		return false
 	}

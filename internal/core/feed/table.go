@@ -74,8 +74,8 @@ type link struct {
 	down   map[wire.FeedID]*requester // what the peer asked of us
 	tried  int                        // of asked: those that have brought something, or are closed, up to the first that may be neither
 
-	narrow   bool                // its latest backlog showed no room for a second copy
-	crossing map[trackName]*Feed // while it is: the feed that last brought each track a whole group
+	narrowUntil time.Time           // it has no room for a second copy
+	crossing    map[trackName]*Feed // while it is: the feed that last brought each track a whole group
 }
 
 // Table holds the feeds of one shard of a relay.
@@ -301,7 +301,7 @@ func (t *Table) Tick(now time.Time) {
 		for _, r := range f.requesters {
 			r.retry(now)
 		}
-		if len(f.requesters) > 0 && (f.crowdedOut || f.asked.Carry && !f.merged().Carry) {
+		if len(f.requesters) > 0 && (f.crowdedOut || f.asksTooMuch(now)) {
 			t.touch(f)
 		}
 		if len(f.requesters) == 0 && !f.dirty && now.Sub(f.idle) > sourceLinger {

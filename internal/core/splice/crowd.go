@@ -243,7 +243,7 @@ func (s *Splicer) wouldBringOld(c *candidate) bool {
 }
 
 // waitsWith reports whether c can bring nothing until the active route can too, when the copies would only hold each other up.
-// Either their source is away, or they share a link that has gone quiet, or that a frame of the active route is crossing.
+// Either their source is away, or they share a link that has gone quiet, or that sparse frames of the active route keep busy.
 func (s *Splicer) waitsWith(now time.Time, c *candidate) bool {
 	a := s.active
 	if !a.usable() {
@@ -252,7 +252,7 @@ func (s *Splicer) waitsWith(now time.Time, c *candidate) bool {
 	quiet := func(c *candidate) bool {
 		return c.report.Doubt || a.heard.Before(c.heardAgain) && now.Sub(c.heardAgain) < answerWithin
 	}
-	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.report.Gap > feed.SparseGap && a.hold.OnItsWay(now))
+	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.hold.OnItsWay(now))
 }
 
 // thinOut leaves one copy on a link where two are holding each other up. It reports whether that has changed the active route.
