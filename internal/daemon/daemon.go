@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,10 +38,12 @@ type daemon struct {
 	auth  *auth.Store
 	relay *relay.Relay
 
-	// Only Run's goroutine uses these.
+	// Once the relay runs, only follow uses these.
 	started, settings config.Settings // at the start, and in force
 	mesh              *config.Mesh    // the file in force, if there is one
 	watched           []string        // the files of the latest attempt to load
+
+	drainTimeout atomic.Int64
 
 	mu      sync.Mutex
 	process admin.Process
@@ -102,11 +105,13 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	d.log.Info("started", "relay", s.Name, "version", version, "listen", d.relay.Addr().String(),
 		"admin", "http://"+adminPort.Addr().String(), "peers", len(s.Peers), "dev", s.Dev)
 
-	d.follow(ctx, hangup)
-	// Those who hold a drain open may be the ones whom a change of the files is to remove.
-	draining, drained := context.WithCancel(context.Background())
-	go func(timeout time.Duration) { defer drained(); d.drain(timeout) }(d.settings.DrainTimeout)
-	d.follow(draining, hangup)
+	// Files are followed through the drain, since those who hold it open may be the ones whom a change is to remove.
+	// Nothing waits for that goroutine, as a read can hang.
+	running, stop := context.WithCancel(context.Background())
+	defer stop()
+	go d.follow(running, hangup)
+	<-ctx.Done()
+	d.drain(time.Duration(d.drainTimeout.Load()))
 	return nil
 }
 

@@ -108,6 +108,7 @@ func (d *daemon) watch(s config.Settings) {
 func (d *daemon) adopt(s config.Settings, mesh *config.Mesh) {
 	d.settings, d.mesh = s, mesh
 	d.level.Set(s.LogLevel)
+	d.drainTimeout.Store(int64(s.DrainTimeout))
 	d.update(func(p *admin.Process) {
 		if p.Sites = s.Sites; mesh != nil {
 			p.Callers = mesh.Callers(s.Name)

@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/daemon/config"
 )
 
@@ -57,4 +59,27 @@ func TestAnEditThatIsUndoneAfterSIGHUPDoesNotStayInForce(t *testing.T) {
 	o.awaitText("a", "/metrics", `hitless_link_cost{peer="b"} 9`)
 	o.describe("", "a,b:7")
 	o.awaitText("a", "/metrics", `hitless_link_cost{peer="b"} 7`)
+}
+
+// A pipe that nobody writes to stands in for a mount that hangs.
+func TestARelayDrainsWhileAReadOfItsFileHangs(t *testing.T) {
+	o := operate(t, "", "a,b")
+	o.check(syscall.Mkfifo(o.file+".new", 0o600))
+	o.check(os.Rename(o.file+".new", o.file))
+	o.Relay("b").Kill()
+	writer, err := os.OpenFile(o.file, os.O_WRONLY, 0) // this returns once the relay is reading
+	o.check(err)
+	defer writer.Close()
+	o.check(o.Relay("a").Stop(meshtest.Context(t)))
+}
+
+func TestTheLinkToARelayThatOnlyDialsIsSeenToBeDown(t *testing.T) {
+	o := operate(t, "", "a,van")
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	o.rewrite(strings.Replace(string(file), fmt.Sprintf("address: %q, ", o.Relay("van").Addr), "", 1))
+	o.Restart("a")
+	o.awaitText("a", "/metrics", `hitless_link_up{peer="van"} 1`)
+	o.Relay("van").Kill()
+	o.awaitText("a", "/metrics", `hitless_link_up{peer="van"} 0`)
 }

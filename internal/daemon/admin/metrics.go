@@ -34,8 +34,11 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	c.collectChannels(out)
 	c.collectViewers(out)
 	c.collectMesh(out, p)
-	seen := map[string]bool{}
-	for _, l := range c.relay.Links() {
+	seen, links := map[string]bool{}, c.relay.Links()
+	for _, peer := range peers(c.relay.Topology(), links, p) {
+		links = append(links, link.Status{Peer: peer.Name}) // one that dials this relay has no link while it is away
+	}
+	for _, l := range links {
 		// A peer may be listed under two addresses, and a series must be unique.
 		if name := peerName(l); !seen[name] {
 			seen[name] = true

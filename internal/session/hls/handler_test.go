@@ -170,6 +170,23 @@ func TestIdleTracksAreReleased(t *testing.T) {
 	})
 }
 
+func TestOtherLanguagesAreKeptWhileOneIsPlayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		r.catalog.Audio.Renditions["audio1"] = r.catalog.Audio.Renditions["audio"]
+		play(100, 102, "a", r)
+		expect(t, r.get("index.m3u8"), http.StatusOK)
+		for seq := media.Seq(103); seq < 140; seq++ {
+			play(seq, seq, "a", r)
+			expect(t, r.get("audio.list.m3u8"), http.StatusOK)
+		}
+		equal(t, r.tapped(), 3) // the catalog too, and no picture
+		expect(t, r.get("audio1.134.m4s"), http.StatusOK)
+		time.Sleep(idleAfter + 2*time.Second)
+		equal(t, r.tapped(), 0)
+	})
+}
+
 func TestChannelsThatDoNotExistTakeNoPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRelay()

@@ -141,6 +141,12 @@ func (t *table) track(e *entry, name string) (*track, error) {
 		}
 	}
 	e.taps[name].lastUsed = time.Now()
+	// A player that changes language needs the segments that it has reached, and a track that starts anew may lack them.
+	for other := range c.Audio.Renditions {
+		if tap := e.taps[other]; tap != nil && !tr.video {
+			tap.lastUsed = time.Now()
+		}
+	}
 	return tr, nil
 }
 
