@@ -57,14 +57,18 @@ func (u *uplink) takesTiming(timeout <-chan time.Time) bool {
 // the relay's notices, so the answer errs towards older by the time that the quickest took.
 func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 	u.mu.Lock()
-	takes, zero := u.timing, u.clock.latest
+	takes, covers, zero := u.timing, u.covers, u.clock.latest
 	u.mu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch now := time.Now(); {
 	case !takes || len(g.frames) == 0:
 	case t.declaration().Period > 0:
-		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
+		birth := lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
+		if covers {
+			birth.Cover = t.timetable.Cover()
+		}
+		return birth
 	case !t.cfg.State && g.finished && g.written.Before(t.asked): // the relay has no earlier group to date it by
 		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(g.born)}
 	}

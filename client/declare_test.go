@@ -54,3 +54,35 @@ func TestARelayIsToldWhenALateGroupWasDue(t *testing.T) {
 		})
 	})
 }
+
+// The picture goes still: a group of 50 frames is followed by one of a single frame, which is written when its time is over.
+func TestARelayIsToldWhatFramesABirthGoesBy(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		const frame, period = 40 * time.Millisecond, 2 * time.Second
+		r := w.relays[0]
+		r.with(func() { r.stalled = true })
+		p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Abort()
+		track, err := p.AddTrack(client.TrackConfig{Name: "video", Timescale: 1000, Period: period})
+		err = errors.Join(err, track.Begin(0))
+		for at := time.Duration(0); at < period; at += frame {
+			time.Sleep(frame)
+			err = errors.Join(err, track.Write(at.Milliseconds(), nil))
+		}
+		err = errors.Join(err, track.Finish())
+		time.Sleep(period)
+		if err = errors.Join(err, track.Begin(1), track.Write(period.Milliseconds(), nil)); err != nil {
+			t.Fatal(err)
+		}
+		r.with(func() { r.lives[0].puller.Pull("video") })
+		time.Sleep(time.Second)
+		r.with(func() {
+			if covers := r.lives[0].covers; len(covers) == 0 || covers[len(covers)-1] != frame {
+				t.Errorf("the relay was told %v", covers)
+			}
+		})
+	})
+}

@@ -59,6 +59,7 @@ type uplink struct {
 	heard     time.Time       // its last notice
 	received  time.Time       // it has what was written until then
 	timing    bool            // the relay takes declarations
+	covers    bool            // and a cover with a birth
 	departing bool            // it has the announcement of the end, and will say
 	departed  bool            // when it has told the mesh
 	clock     relayClock
@@ -159,6 +160,7 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 		case lite.NoticeClock:
 			u.mu.Lock()
 			u.answered, u.timing = uint64(n.Seq)+1, u.timing || n.Text == lite.TakesTiming
+			u.covers = u.covers || n.Track == lite.TakesCover
 			if u.heard = time.Now(); n.Seq > 0 {
 				u.isolated, u.reaches = n.Code == lite.CodeCutOff, n.Text
 			}

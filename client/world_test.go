@@ -343,6 +343,7 @@ type life struct {
 	frames map[media.Seq]int
 	log    []string
 	births []time.Time
+	covers []time.Duration
 	left   bool
 }
 
@@ -371,8 +372,8 @@ func (l *life) note(format string, args ...any) {
 }
 
 func (l *life) Declare(track string, _ media.Declaration) { l.note("%s:declared", track) }
-func (l *life) Born(_ string, _ media.Seq, born time.Time) {
-	l.r.with(func() { l.births = append(l.births, born) })
+func (l *life) Born(_ string, _ media.Seq, born time.Time, cover time.Duration) {
+	l.r.with(func() { l.births, l.covers = append(l.births, born), append(l.covers, cover) })
 }
 func (l *life) Info(string, media.Info)                      {}
 func (l *life) Begin(string, media.Seq)                      {}

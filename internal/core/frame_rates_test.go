@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -165,7 +164,6 @@ func TestALateSourceThatRaisesItsFrameRateIsStillLate(t *testing.T) {
 }
 
 func TestAScreenThatHasJustGoneStillKeepsItsDatesAtANewIngress(t *testing.T) {
-	knownbug.Always(t, `misdated by -1\.9`)
 	m := pair(t)
 	e := m.airVideo("in1", "main", 0, changingRate(fullRate, 40*time.Second, 2*time.Second))
 	viewer := m.view("video", media.DefaultBudget)
@@ -193,18 +191,38 @@ func TestTheFirstGroupsOfAnUndeclaredSlowSourceAreDatedByItsLead(t *testing.T) {
 }
 
 func TestAnUndeclaredSourceThatStallsAsItsFrameRateRisesKeepsItsDates(t *testing.T) {
-	knownbug.Always(t, `misdated by \d+`)
-	m := pair(t)
-	p := changingRate(2*time.Second, 38*time.Second, 200*time.Millisecond)
-	onTime := p.sent
-	p.declared = media.Declaration{}
-	p.sent = func(at time.Duration) time.Duration {
-		return heldUp(38175*time.Millisecond, 40880*time.Millisecond)(onTime(at))
+	for name, declared := range map[string]media.Declaration{"undeclared": {}, "library": byLibrary} {
+		for _, gap := range []time.Duration{200 * time.Millisecond, fullRate} {
+			for _, resumes := range []time.Duration{38600 * time.Millisecond, 39500 * time.Millisecond, 40880 * time.Millisecond, 41700 * time.Millisecond} {
+				t.Run(fmt.Sprintf("%s/%v/until %v", name, gap, resumes), func(t *testing.T) {
+					m := pair(t)
+					p := changingRate(2*time.Second, 38*time.Second, gap)
+					onTime := p.sent
+					p.declared = declared
+					p.sent = func(at time.Duration) time.Duration {
+						return heldUp(38175*time.Millisecond, resumes)(onTime(at))
+					}
+					m.airVideo("in1", "main", 0, p)
+					m.watch("in1", "news", "video")
+					m.run(12 * time.Second)
+					viewer := m.view("video", media.DefaultBudget)
+					m.run(20 * time.Second)
+					viewer.wantDated(t, 0, 0)
+				})
+			}
+		}
 	}
-	m.airVideo("in1", "main", 0, p)
-	m.watch("in1", "news", "video")
-	m.run(12 * time.Second)
-	viewer := m.view("video", media.DefaultBudget)
-	m.run(20 * time.Second)
-	viewer.wantDated(t, 0, 0)
+}
+
+func TestAnUndeclaredScreenThatFallsToAFewPicturesAGroupLosesNone(t *testing.T) {
+	for _, gap := range []time.Duration{time.Second, 500 * time.Millisecond} {
+		t.Run(gap.String(), func(t *testing.T) {
+			m, p := pair(t), changingRate(fullRate, 40*time.Second, gap)
+			p.declared, p.sent = media.Declaration{}, p.stamp
+			m.airVideo("in1", "main", 0, p)
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(50 * time.Second)
+			viewer.wantUnbroken(t, 0)
+		})
+	}
 }

@@ -112,6 +112,7 @@ func (e *encoder) air(track string, p programme) {
 			reach = min(max(reach, stamp-first), p.declared.Period)
 			if times.Frame(m.now, seq, reach); i == 0 && p.declared.Whole {
 				e.Born(track, seq, times.Born(seq))
+				e.Covers(track, seq, times.Cover())
 			}
 			ticks := stamp.Microseconds() * timescale / 1e6
 			e.Frame(m.now, track, seq, media.AppendFrame(nil, ticks-last, fmt.Append(nil, track, n, i)))

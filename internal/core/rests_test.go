@@ -460,3 +460,31 @@ func TestEvenCaptionsCoverNoTimeWithoutACatalog(t *testing.T) {
 	knownbug.Always(t, `groups came; signals|has just been sent`)
 	watchEvenCaptions(t, "").wantNew(t, 0)
 }
+
+// Talkback, or captions word by word, come in brief groups that begin 5 s apart.
+func TestBurstsWithRestsBetweenAreNotTooLong(t *testing.T) {
+	for _, frames := range []int{5, 10} {
+		t.Run(fmt.Sprint(frames, " frames"), func(t *testing.T) {
+			m, p := pair(t), programme{period: 5 * time.Second, gap: 100 * time.Millisecond, frames: func(int) int { return frames }}
+			p.begins = func(n int) time.Duration {
+				return time.Duration(n)*p.period + time.Duration(n*n%3)*400*time.Millisecond
+			}
+			m.airVideo("in1", "main", 0, programme{declared: byLibrary}).air("talkback", p)
+			m.view("video", media.DefaultBudget)
+			s := m.view("talkback", media.DefaultBudget)
+			m.run(time.Minute)
+			s.wantUnbroken(t, 0)
+			s.wantFresh(t, time.Duration(frames+1)*p.gap, p.begins)
+		})
+	}
+}
+
+func TestBurstsThatGrowToFillTheirTimeAreTooLong(t *testing.T) {
+	m := pair(t)
+	frames := func(n int) int { return map[bool]int{true: 5, false: 50}[n < 10] }
+	m.encode("in1", "news", "main", 0, nil).air("talkback", programme{period: 5 * time.Second, gap: 100 * time.Millisecond, frames: frames})
+	s := m.view("talkback", media.DefaultBudget)
+	if m.run(45 * time.Second); s.now != port.TooLong {
+		t.Errorf("the signals were %v", s.signals)
+	}
+}

@@ -66,7 +66,7 @@ func churnPlay(ctx context.Context, r *Relay, channel, name string, cost uint32,
 				seq, index, delta := media.Seq(sent[i]/churnFrames), sent[i]%churnFrames, int64(1)
 				if index == 0 {
 					in.Begin(track, seq)
-					in.Born(track, seq, start.Add(time.Duration(sent[i])*step))
+					in.Born(track, seq, start.Add(time.Duration(sent[i])*step), 0)
 					delta = int64(sent[i])
 				}
 				payload := fmt.Appendf(nil, "%s %s %s %d %d|%d|", channel, track, name, life, seq, index)

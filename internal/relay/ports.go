@@ -66,8 +66,11 @@ func (in *ingest) Declare(track string, d media.Declaration) {
 	in.do(func(*core.Shard, time.Time) { in.source.Declare(track, d) })
 }
 
-func (in *ingest) Born(track string, seq media.Seq, born time.Time) {
-	in.do(func(*core.Shard, time.Time) { in.source.Born(track, seq, born) })
+func (in *ingest) Born(track string, seq media.Seq, born time.Time, cover time.Duration) {
+	in.do(func(*core.Shard, time.Time) {
+		in.source.Born(track, seq, born)
+		in.source.Covers(track, seq, cover)
+	})
 }
 
 func (in *ingest) Info(track string, info media.Info) {

@@ -88,8 +88,8 @@ func (r *rig) Attach(channel, name string, cost uint32, p port.Puller) (port.Ing
 	return r, nil
 }
 
-func (*rig) Declare(string, media.Declaration) {}
-func (*rig) Born(string, media.Seq, time.Time) {}
+func (*rig) Declare(string, media.Declaration)                {}
+func (*rig) Born(string, media.Seq, time.Time, time.Duration) {}
 
 func (r *rig) Info(_ string, info media.Info) { r.note("info", info.Timescale) }
 func (r *rig) Begin(_ string, seq media.Seq)  { r.note("begin", seq) }

@@ -14,3 +14,7 @@
 
 **Still open.** If the first group was under way when it was asked for, and the line is thin, that group is hurried too, and no group has shown the real length. Live groups are then dated 1 to 5 s early, in 4 of those 3,000 draws.
 `TestASourceWhoseFirstGroupsAreAllHurriedIsLive` is marked as expected to fail.
+In its draw, the one live group that is misdated is that in which the backlog ends. The next shows the real length, and is dated rightly.
+
+**Tried.** Taking the length from the last quarter of a group whose frames slow down by half. That test then passes, and 1,000 other draws are as before. It was not kept: a line that slows within a group, with
+some of the backlog still to come, sends just the same frames at the same times, and its group would be dated seconds too young. No earlier group has shown the real length, so nothing tells the two apart.

@@ -20,4 +20,6 @@ One that ends them at once would seem to lead by a frame. Its births stay as the
 
 **Cost.** Up to 10 bytes in each report, in protocol version 4. Below 10 frames a second, ages can be up to 100 ms too high.
 
-**Still open** [at a new ingress](still-screen-is-misdated-at-a-new-ingress.md), and [behind relays of version 3](frame-rates-are-misdated-behind-older-relays.md).
+[A new ingress](still-screen-is-misdated-at-a-new-ingress.md) needed a fix of its own.
+
+**Still open** [behind relays of version 3](frame-rates-are-misdated-behind-older-relays.md).

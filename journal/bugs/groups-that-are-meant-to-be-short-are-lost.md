@@ -9,13 +9,13 @@ Only this build lost groups, and only from sources that finish a group straight 
 - the last sound before each brief mute, in groups of 0.1, 0.2 and 1 s;
 - a screen's last pictures before it went still, and short captions, every time that the next group began on the usual grid.
 
-Variable frame rates and changes of scene lost nothing. Nor did a source that finishes a group when it begins the next, as moq's browser publisher does.
+A tester of the core later found one more: the first group of a screen that fell to two pictures, 1 s apart. Other variable frame rates and changes of scene lost nothing. Nor did a source that finishes a group when it begins the next, as moq's browser publisher does.
 
 **Cause.** `guess/tail.go` took a hang-up for proof of a cut, though a source that dies finishes no group. It also forgot after seven groups that the source's count varies.
 
-**Fix.** A hang-up cuts nothing. Nor is a group cut on a track whose period is under 250 ms, or if two others were short within 5 minutes.
+**Fix.** A hang-up cuts nothing. Nor is a group cut on a track whose period is under 250 ms, or if two others were short within 5 minutes. Two frames leave no hole if the next follows at their step.
 
-**Tests.** `TestAGroupThatIsMeantToBeShortIsDelivered`, `TestASourceThatOftenFinishesGroupsEarlyIsBelieved` and `TestRareShortGroupsOfAnUndeclaredSourceAreAllSkipped` in `internal/core`.
+**Tests.** `TestAGroupThatIsMeantToBeShortIsDelivered`, `TestAnUndeclaredScreenThatFallsToAFewPicturesAGroupLosesNone`, `TestASourceThatOftenFinishesGroupsEarlyIsBelieved` and `TestRareShortGroupsOfAnUndeclaredSourceAreAllSkipped` in `internal/core`.
 
 **Cost.** A lone source's group that really was cut passes for whole in those three cases.
 

@@ -29,4 +29,5 @@ Declare `frames`, or publish with the Go library or `hitless publish`. `TestAnUn
 
 **Tried.** Skipping all that falls short of an exact count [lost those groups](groups-that-are-meant-to-be-short-are-lost.md) in ordinary use.
 
-**Not tried.** Holding the group across a hang-up, in case the source is back before the next is due. A lost connection is no sign of a cut, since a publisher that exits without closing leaves one too.
+**Not tried.** Holding the group across a hang-up, in case the source is back before the next is due. It could only change which history loses: a lost connection is no sign of a cut, since a publisher that exits without closing leaves one too,
+and the next programme may follow on the same grid.

@@ -1,12 +1,13 @@
-# An undeclared source that stalls as its frame rate rises has a group dated too late (open)
+# A source that stalled as its frame rate rose had a group dated too late
 
-**Found by** a tester who read the fix for [frame rates](change-of-frame-rate-misdates-groups.md), in one of 400 random runs in virtual time. It shows before that fix too.
+**Found by** a tester who read the fix for [frame rates](change-of-frame-rate-misdates-groups.md), in one of 400 random runs in virtual time.
 
-**How it shows.** A lone source declares nothing, and goes from one picture in 2 s to five a second. It stalls for 2.7 s in the first group at the new rate. That group is dated 0.8 s too late, of which
-the allowance for an unseen source makes up 0.5 s. A slow reader could get it 0.3 s over its budget.
+**How it showed.** A lone source went from one picture in 2 s to five a second. It stalled for 2.7 s in the first group at the new rate. That group was dated 0.8 s too late, so a slow reader could get it 0.3 s over its budget.
 
-**Cause.** Not traced. The source was not seen to be late before the change, so [the fix for late sources](late-source-that-raises-its-frame-rate-looks-younger.md) does not apply.
+**Cause.** A birth goes by the frame that came soonest. None of the short frames came when it was due, so the birth still followed the group's start by 1.1 s. The ingress allowed only one of the new frames for that.
 
-**Test.** `TestAnUndeclaredSourceThatStallsAsItsFrameRateRisesKeepsItsDates` in `internal/core`, expected to fail.
+**Fix.** If a group of shorter frames comes faster than its timestamps run, the earlier groups' start and the longer frame still bound its cover (`heldUp` in `ingress/cover.go`).
 
-**Tried.** Nothing yet.
+**Test.** `TestAnUndeclaredSourceThatStallsAsItsFrameRateRisesKeepsItsDates` in `internal/core`, for undeclared sources and the library.
+
+**Cost.** None was seen.

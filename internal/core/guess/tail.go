@@ -46,8 +46,11 @@ func (k *Track) AwaitTail(now time.Time, g *Group) {
 
 // leavesHole reports whether next begins where it would have if g had all its frames, and g's stop well before that.
 func (g *Group) leavesHole(next *Group) bool {
-	slack := g.usual / 20
-	return g.usual > 0 && (next.first-g.first-g.usual).Abs() <= slack && next.first-g.last > g.length()/time.Duration(g.frames)+slack
+	slack, frame := g.usual/20, g.length()/time.Duration(g.frames)
+	if g.frames == 2 { // which have no length if they are far apart
+		frame = g.step()
+	}
+	return g.usual > 0 && (next.first-g.first-g.usual).Abs() <= slack && next.first-g.last > frame+slack
 }
 
 // Cut reports whether what followed g has shown that it lacks its end.

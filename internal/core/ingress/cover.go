@@ -17,6 +17,8 @@ type cover struct {
 	start time.Time
 	frame time.Duration // the most by which its birth can have followed its start
 
+	stated time.Duration // by the source, with its latest birth; 0 if it has not
+
 	late      time.Duration // how long after its time it ended,
 	lateSince time.Time     // and since when groups have been about as late
 }
@@ -30,7 +32,7 @@ const lateSlack = 300 * time.Millisecond
 // of returns a group's cover, in whole µs, or 0 if that is not known.
 func (c *cover) of(seq media.Seq, born time.Time, period time.Duration) time.Duration {
 	if c.start.IsZero() {
-		return 0
+		return c.stated.Truncate(time.Microsecond)
 	}
 	since := born.Sub(c.startOf(seq, period))
 	if since < -startSlack || since > c.frame {
@@ -51,6 +53,13 @@ func (c *cover) staysLate(g *group, born time.Time, period time.Duration) bool {
 		g.endedAt.Sub(c.lateSince) < timetable.LateForGood && born.Sub(start) < c.frame+startSlack
 }
 
+// heldUp reports whether a source that was on time has sent a group of shorter frames in a burst. None of them came
+// when it was due, so the birth may still follow the start by as much as one of the longer frames.
+func (c *cover) heldUp(g *group, born time.Time, period, frame time.Duration) bool {
+	since := born.Sub(c.startOf(g.seq, period))
+	return !c.start.IsZero() && c.late <= lateSlack && g.grew.Sub(g.begun) < g.reach-startSlack && since > frame+startSlack && since < c.frame+startSlack
+}
+
 // learn takes a whole group. unstamped says that timestamps are only times of arrival.
 func (c *cover) learn(g *group, born time.Time, period time.Duration, unstamped bool) {
 	if g.frames == 0 {
@@ -62,13 +71,15 @@ func (c *cover) learn(g *group, born time.Time, period time.Duration, unstamped 
 	}
 	// A source that ends a group long after its last frame sends each one as its time begins.
 	frame = max(frame-g.endedAt.Sub(g.grew), 0)
-	if c.staysLate(g, born, period) {
+	if c.staysLate(g, born, period) || c.heldUp(g, born, period, frame) {
 		frame = max(frame, c.frame) // shorter frames come no sooner, so its births still follow its starts by a long one
 	}
 	c.frame = frame
 	took := c.frame
 	if !c.start.IsZero() { // a group can't end before its time is over
 		took = min(max(c.of(g.seq, born, period), born.Add(period).Sub(g.endedAt)), c.frame)
+	} else if c.stated > 0 {
+		took = min(took, c.stated)
 	}
 	c.seq, c.start = g.seq, born.Add(-took)
 	if late := g.endedAt.Sub(c.start) - period; (late - c.late).Abs() >= lateSlack {

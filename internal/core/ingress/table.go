@@ -244,6 +244,13 @@ func (s *Source) Born(track string, seq media.Seq, born time.Time) {
 	}
 }
 
+// Covers follows Born, with the most by which that birth followed the group's start, or 0.
+func (s *Source) Covers(track string, seq media.Seq, cover time.Duration) {
+	if k, g := s.group(track, seq); g != nil && g.frames == 0 {
+		k.cover.stated = min(cover, k.declared.Period)
+	}
+}
+
 // Frame adds a frame to an open group.
 func (s *Source) Frame(now time.Time, track string, seq media.Seq, f media.Frame) {
 	if k, g := s.group(track, seq); g != nil {

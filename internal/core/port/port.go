@@ -78,7 +78,8 @@ type Ingest interface {
 	Info(track string, info media.Info)
 	Begin(track string, seq media.Seq)
 	// Born follows Begin if the source gives the time at which the group's first frame was due.
-	Born(track string, seq media.Seq, born time.Time)
+	// Unless cover is 0, the time that the group covers began at most so long before that.
+	Born(track string, seq media.Seq, born time.Time, cover time.Duration)
 	Frame(track string, seq media.Seq, f media.Frame)
 	// End says that the source finished the group; Abort that it never will.
 	End(track string, seq media.Seq)

@@ -147,8 +147,16 @@ func (s *Splicer) updateCondition(now time.Time) {
 // tooLong reports whether no group could meet the budget. By arrival times, that may only
 // mean that the source is running slow, so it is then no more than a reason for Unavailable.
 func (s *Splicer) tooLong() bool {
-	instants := s.output.frames == 1 && !s.edge.declared && s.channel.kinds.isOther(s.track)
-	return s.edge.period+sendMargin > s.budget && !instants
+	return s.edge.period+sendMargin > s.budget && !s.restsBetween()
+}
+
+// restsBetween reports whether the groups that are being delivered fill far less than the time from one to the next.
+func (s *Splicer) restsBetween() bool {
+	o := &s.output
+	if s.edge.declared || !o.started || s.edge.latest.Sub(o.at) > 2*s.edge.period {
+		return false
+	}
+	return o.frames == 1 && s.channel.kinds.isOther(s.track) || o.frames > 1 && o.played > 0 && 2*o.played*time.Duration(o.frames) < s.edge.period*time.Duration(o.frames-1)
 }
 
 func (s *Splicer) whyTooLong() string {

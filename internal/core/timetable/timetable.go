@@ -43,6 +43,9 @@ type Timetable struct {
 	heard time.Time     // the latest frame,
 	late  time.Duration // and how late it was
 
+	frames int           // in the highest group
+	cover  time.Duration // see Cover
+
 	steps steps
 	// short is how far the timestamps of groups have lately fallen short of their numbers, and odd
 	// says that the latest group's were not a period after the one before.
@@ -97,7 +100,7 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 	}
 	// A group that was abandoned has no End to break the run.
 	if t.keepsPace() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
-		t.forgiven, t.lateSince, t.moved = t.late, time.Time{}, 0
+		t.forgiven, t.lateSince, t.moved, t.cover = t.late, time.Time{}, 0, 0
 	}
 	passed := t.since(seq)
 	off := stamp - t.stamp - passed
@@ -122,7 +125,7 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 		passed += min(off, t.steps.gained) // they leapt, so the frames that seemed early were not
 	}
 	t.seq, t.stamp, t.born, t.odd = seq, stamp, t.born.Add(passed), odd
-	t.steps = steps{usual: cmp.Or(t.steps.longest, t.steps.usual)}
+	t.steps, t.frames = steps{usual: cmp.Or(t.steps.longest, t.steps.usual)}, 0
 }
 
 // Set takes the word of whoever saw the frames first for when the highest group began.
@@ -153,7 +156,7 @@ func Young(seq media.Seq, period time.Duration) bool {
 // Frame takes a frame that lies so far into its group.
 func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 	if seq == t.seq {
-		into = t.steps.advance(into, now.Sub(t.heard))
+		into, t.frames = t.steps.advance(into, now.Sub(t.heard)), t.frames+1
 	}
 	t.born, t.heard = t.born.Add(min(now.Sub(t.heard), time.Minute)/drift), now
 	late := now.Sub(t.born) - t.since(seq) - into
@@ -177,6 +180,9 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 // there, since earlier frames may have waited for a batch.
 func (t *Timetable) End() {
 	late := t.late - t.forgiven
+	if late < lateAt && t.frames > 0 {
+		t.cover = t.Period / time.Duration(t.frames)
+	}
 	if late < lateAt || t.keepsPace() {
 		return
 	}
@@ -192,6 +198,15 @@ func (t *Timetable) keepsPace() bool {
 
 // Born returns when a group's first frame was due.
 func (t *Timetable) Born(seq media.Seq) time.Time { return t.born.Add(t.since(seq) + t.forgiven) }
+
+// Cover returns the most by which births follow the starts of their groups, while frames come late, and else 0. It is the length of the
+// last frames that came on time. Longer ones seem late, as each is sent when its time is over, and they don't move the births.
+func (t *Timetable) Cover() time.Duration {
+	if t.late-t.forgiven < lateAt {
+		return 0
+	}
+	return t.cover
+}
 
 func (t *Timetable) since(seq media.Seq) time.Duration {
 	return time.Duration(min(max(int64(seq-t.seq), -farthest), farthest)) * t.Period

@@ -10,21 +10,34 @@ import (
 // declarations and births. They follow moq-lite's own fields, which any other server would refuse.
 const TakesTiming = "timing"
 
+// TakesCover is the Track of that notice if a birth may have a cover.
+const TakesCover = "cover"
+
 // Birth is when a group began: Age before the relay's clock read Now. The zero value says nothing.
-type Birth struct{ Now, Age time.Duration }
+type Birth struct {
+	Now, Age time.Duration
+	Cover    time.Duration // the most by which that followed the start of the time that the group covers; 0 if not said
+}
 
 func appendBirth(b []byte, m Birth) []byte {
 	if m == (Birth{}) {
 		return b
 	}
-	return appendDuration(appendDuration(b, m.Now, time.Microsecond), m.Age, time.Microsecond)
+	if b = appendDuration(appendDuration(b, m.Now, time.Microsecond), m.Age, time.Microsecond); m.Cover > 0 {
+		b = appendDuration(b, m.Cover, time.Microsecond)
+	}
+	return b
 }
 
 func (f *fields) birth() Birth {
 	if len(f.b) == 0 {
 		return Birth{}
 	}
-	return Birth{Now: f.duration(time.Microsecond), Age: f.duration(time.Microsecond)}
+	m := Birth{Now: f.duration(time.Microsecond), Age: f.duration(time.Microsecond)}
+	if len(f.b) > 0 {
+		m.Cover = f.duration(time.Microsecond)
+	}
+	return m
 }
 
 func appendDeclaration(b []byte, d media.Declaration) []byte {

@@ -297,7 +297,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 			if b := header.Birth; b.Now > 0 {
 				// No birth lies ahead, and one that is older than any budget is only that.
 				epoch := p.life.session.Epoch
-				ingest.Born(p.track, seq, epoch.Add(min(b.Now, time.Since(epoch))-min(b.Age, time.Hour)))
+				ingest.Born(p.track, seq, epoch.Add(min(b.Now, time.Since(epoch))-min(b.Age, time.Hour)), b.Cover)
 			}
 		}
 	})

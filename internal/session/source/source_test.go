@@ -32,15 +32,15 @@ func (c *core) Attach(_, _ string, _ uint32, p port.Puller) (port.Ingest, error)
 	return c, nil
 }
 
-func (c *core) Frame(_ string, _ media.Seq, f media.Frame) { c.size += len(f) }
-func (c *core) End(string, media.Seq)                      { c.whole <- c.size }
-func (*core) Declare(string, media.Declaration)            {}
-func (*core) Born(string, media.Seq, time.Time)            {}
-func (*core) Info(string, media.Info)                      {}
-func (*core) Begin(string, media.Seq)                      {}
-func (*core) Abort(string, media.Seq)                      {}
-func (*core) TrackOver(string, bool)                       {}
-func (*core) Leave(bool)                                   {}
+func (c *core) Frame(_ string, _ media.Seq, f media.Frame)     { c.size += len(f) }
+func (c *core) End(string, media.Seq)                          { c.whole <- c.size }
+func (*core) Declare(string, media.Declaration)                {}
+func (*core) Born(string, media.Seq, time.Time, time.Duration) {}
+func (*core) Info(string, media.Info)                          {}
+func (*core) Begin(string, media.Seq)                          {}
+func (*core) Abort(string, media.Seq)                          {}
+func (*core) TrackOver(string, bool)                           {}
+func (*core) Leave(bool)                                       {}
 
 // watched notes that a stream was postponed.
 type watched struct {

@@ -42,7 +42,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	out := &outbox{session: v.Session, stream: group}
 	out.put(0, func(b []byte) []byte {
-		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: uint64(v.hub.viewers.Load()), Text: lite.TakesTiming}
+		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: uint64(v.hub.viewers.Load()), Text: lite.TakesTiming, Track: lite.TakesCover}
 		clock.Seq, _ = m.Start.Seq()
 		if v.Spare {
 			clock.Code = lite.CodeSpare
