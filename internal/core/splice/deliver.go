@@ -151,9 +151,15 @@ func (s *Splicer) startOn(c *candidate) media.Seq {
 // A group may have been under way when its ingress asked for it, or already whole, and a few frames don't show for how long.
 func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
 	const fewFrames = 4
+	head := c.report.Head
+	for _, other := range s.candidates {
+		if other.live() && other.aligned() {
+			head = max(head, other.report.Head)
+		}
+	}
 	for _, g := range c.hold.Copies() {
 		few := len(g.Frames) > 1 && len(g.Frames) <= fewFrames
-		if few && g.Whole && (c.report.Unstamped || c.report.Basis != media.Declared) && c.report.Head > g.Seq && s.channel.kinds.isMedia(s.track) {
+		if few && g.Whole && (c.report.Unstamped || c.report.Basis != media.Declared) && head > g.Seq && s.channel.kinds.isMedia(s.track) {
 			start = g.Seq + 1
 		}
 	}

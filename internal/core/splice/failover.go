@@ -64,7 +64,7 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 	switch {
 	case g != nil && g.Whole && c.clock != nil && !s.short(c, g) && s.fresh(now, s.bornOf(c, g)):
 		return ""
-	case g != nil && (g.Dead || s.short(c, g)), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
+	case g != nil && (g.Dead || s.short(c, g)), s.leavesJoinerOut(now, c), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
 		return causeIncomplete
 	case s.silent(read, c):
 		return causeSilent

@@ -63,6 +63,9 @@ func (e *liveEdge) byHeir(k *clock, seq media.Seq) (time.Time, bool) {
 	if h == nil || h.misaligned || seq <= k.seq {
 		return time.Time{}, false
 	}
+	if h.progress.Sub(h.fellBehind) < countLasts {
+		return time.Time{}, false // it may be called live again, and its dates would then be no measure of the other's
+	}
 	born, known := h.bornAt(seq)
 	if seq > h.seq {
 		born, known = e.project(h.mark, seq), e.steady

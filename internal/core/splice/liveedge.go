@@ -49,6 +49,7 @@ type clock struct {
 	onPace     mark // since which it has neither gained nor lost time
 	past       []mark
 	heir       heir
+	fellBehind time.Time // when its own dates last showed it late
 	appeared   time.Time
 	opening    opening
 	found      *clock // the live edge when it appeared; see Splicer.reinstate
@@ -105,6 +106,9 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift 
 		i, e.clocks = len(e.clocks), append(e.clocks, k)
 	}
 	k := e.clocks[i]
+	if r.Head > k.seq && r.Born.Before(k.progress.Add(-workingSlack)) {
+		k.fellBehind = now // this group was due long before the last was finished
+	}
 	k.opening.update(now, r)
 	if r.Head > k.seq || r.Head == k.seq && r.Whole && !k.whole {
 		k.progress = now

@@ -80,6 +80,12 @@ func (s *Splicer) outlastedElsewhere(from *candidate, g *feed.Copy) bool {
 	})
 }
 
+// leavesJoinerOut reports whether a joiner has passed over c's copy of a group as short, and could still start on another source's.
+func (s *Splicer) leavesJoinerOut(now time.Time, c *candidate) bool {
+	g := c.hold.Copy(s.outlasted.seq)
+	return !s.output.started && g != nil && s.outlastedElsewhere(c, g) && s.fresh(now, s.bornOf(c, g))
+}
+
 // matched reports whether another source's whole copy of g has come, and has no more frames.
 func (s *Splicer) matched(g *feed.Copy) bool {
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
