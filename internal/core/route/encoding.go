@@ -26,6 +26,7 @@ const (
 	kindHealthBlocked
 	kindHealth
 	kindStranded
+	kindUnseen
 )
 
 const (
@@ -206,6 +207,10 @@ func (it strandedItem) append(b []byte) []byte {
 	return append(appendString(b, it.ingress), bit(it.replaced))
 }
 
+func (it unseenItem) append(b []byte) []byte {
+	return appendString(binary.BigEndian.AppendUint64(append(b, kindUnseen), uint64(it.witness)), it.relay)
+}
+
 // reader decodes items. After the first error it returns zeros.
 type reader struct {
 	b   []byte
@@ -275,6 +280,8 @@ func (r *reader) item() (item, error) {
 		it = r.health()
 	case kindStranded:
 		it = r.stranded()
+	case kindUnseen:
+		it = unseenItem{lifeID(r.fixed()), r.text("length of a relay's name", media.MaxName)}
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}

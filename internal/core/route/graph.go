@@ -2,8 +2,10 @@ package route
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
 // maxTrees bounds the cache of trees, at 16 bytes a relay each.
@@ -88,6 +90,7 @@ func (t *Table) setReachable(n *node, reachable bool) {
 		t.wasLinked = true
 		delete(t.unseen, n.name)
 		delete(t.awaited, n.name)
+		maps.DeleteFunc(t.hearsay, func(it unseenItem, _ time.Time) bool { return it.relay == n.name })
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil

@@ -221,9 +221,6 @@ func TestARelayKnowsOfEveryCutThatHidesViewers(t *testing.T) {
 	})
 	for name, meshFile := range map[string][]string{"the relay starts during it": {"a", "b", "c", "d"}, "and has no mesh file": nil} {
 		t.Run(name, func(t *testing.T) {
-			if meshFile == nil {
-				knownbug.Always(t, `b does not count itself cut off`)
-			}
 			m := start(t, "d-a a-b b-c")
 			m.Host("a").LinkTo("b").Cut(m.Host("a"))
 			m.Host("a").LinkTo("b").Cut(m.Host("b"))
@@ -235,6 +232,56 @@ func TestARelayKnowsOfEveryCutThatHidesViewers(t *testing.T) {
 				t.Error("b does not count itself cut off")
 			}
 		})
+	}
+}
+
+// Nothing that b and c have heard differs from a mesh of only those two.
+func TestRelaysThatAllStartDuringACutWithNoMeshFileKnowOfIt(t *testing.T) {
+	knownbug.Always(t, `b does not count itself cut off`)
+	m := start(t, "d-a a-b b-c")
+	m.Host("a").LinkTo("b").Cut(m.Host("a"))
+	m.Host("a").LinkTo("b").Cut(m.Host("b"))
+	m.Host("b").Crash()
+	m.Host("c").Crash()
+	m.Run(2 * time.Second)
+	m.Host("b").Start()
+	m.Host("c").Start()
+	if m.Run(10 * time.Second); !m.at("b").CutOff() {
+		t.Error("b does not count itself cut off")
+	}
+}
+
+func TestWordOfAMissingRelayLastsUntilItIsBackOrEveryWitnessHasRestarted(t *testing.T) {
+	for _, comesBack := range []bool{false, true} {
+		m := start(t, "gone-a a-b b-c c-d")
+		restart := func(names ...string) {
+			for _, name := range names {
+				m.Host(name).Crash()
+			}
+			m.Run(time.Second)
+			for _, name := range names {
+				m.Host(name).Start()
+			}
+			m.Run(5 * time.Second)
+		}
+		expect := func(want bool) {
+			t.Helper()
+			for _, name := range []string{"a", "b", "c", "d"} {
+				if m.at(name).CutOff() != want {
+					t.Errorf("at %v, %s's cut off is %v", m.Elapsed(), name, !want)
+				}
+			}
+		}
+		m.Host("gone").Crash()
+		m.Run(2 * time.Second)
+		restart("a", "b")
+		restart("c")
+		if expect(true); comesBack {
+			restart("gone")
+		} else {
+			restart("d")
+		}
+		expect(false)
 	}
 }
 

@@ -76,8 +76,9 @@ type Table struct {
 	lostChannels missing[string]
 	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
-	unseen       missing[string] // relays that went out of reach without draining, however long ago
-	awaited      missing[string] // relays of the mesh file that have not shown up, by when they were due
+	unseen       missing[string]          // relays that went out of reach without draining, however long ago
+	awaited      missing[string]          // relays of the mesh file that have not shown up, by when they were due
+	hearsay      map[unseenItem]time.Time // relays that others have lost sight of, by when this one was told
 	expected     map[string]bool
 
 	// Work for the next flush.
@@ -129,6 +130,7 @@ func New(cfg Config) *Table {
 		failures:     missing[Part]{},
 		unseen:       missing[string]{},
 		awaited:      missing[string]{},
+		hearsay:      map[unseenItem]time.Time{},
 	}
 	t.self = t.node(lifeOf(cfg.Name, cfg.Incarnation))
 	t.name(t.self, cfg.Name, cfg.Incarnation)
@@ -230,6 +232,8 @@ func (t *Table) handle(p *peer, it item) error {
 		t.receiveRoster(p, it)
 	case strandedItem:
 		t.receiveStranded(p, it)
+	case unseenItem:
+		t.receiveUnseen(p, it)
 	case healthItem:
 		return t.receiveHealth(p, it)
 	case requestItem:
@@ -290,6 +294,7 @@ func (t *Table) Tick(now time.Time) {
 		t.reviewLocal()
 		t.forgetUnreachable()
 		t.forgetDepartures()
+		t.forgetHearsay()
 		t.lostChannels.expire(now)
 		t.lostSources.expire(now)
 		t.failures.expire(now)
@@ -346,6 +351,7 @@ func (t *Table) flush() {
 	for _, p := range t.peers {
 		if p.node != nil && !p.offered {
 			t.offerRosters(p)
+			t.offerUnseen(p)
 			t.offerAll(p)
 		}
 		t.transmit(p)

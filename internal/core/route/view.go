@@ -115,7 +115,7 @@ func (t *Table) CutOff() bool {
 			}
 		}
 	}
-	return len(t.unseen) >= 2 || t.wasLinked && !t.Linked()
+	return len(t.unseen) >= 2 || t.wasLinked && !t.Linked() || t.heardOfCut()
 }
 
 // DoubtsCut reports whether the relay has a link and has lost sight of one relay at most, as after a crash.
@@ -133,7 +133,9 @@ func (t *Table) Expect(now time.Time, relays []string) {
 	dropped := func(name string, _ time.Time) bool { return len(relays) > 0 && !expected[name] }
 	maps.DeleteFunc(t.unseen, dropped)
 	maps.DeleteFunc(t.awaited, dropped)
-	t.expected = expected
+	if t.expected = expected; len(relays) > 0 {
+		clear(t.hearsay)
+	}
 }
 
 const (
