@@ -101,6 +101,20 @@ func (k *keeper) settleSides(now time.Time) {
 	}
 }
 
+// vouchForCut tells relays whether the Publisher reaches two sides. One that took its loss for a crash then tells its other sources sooner.
+func (k *keeper) vouchForCut() {
+	for _, u := range k.uplinks {
+		if !u.isCutOff() {
+			continue
+		}
+		standing := lite.Unready
+		if slices.ContainsFunc(k.uplinks, func(other *uplink) bool { return other.works() && other.side != u.side }) {
+			standing = lite.Spanning
+		}
+		u.sess.standing.Store(uint32(standing))
+	}
+}
+
 // spokeWithin tells a relay that is getting a backlog from one that has stopped.
 func (u *uplink) spokeWithin(d time.Duration, now time.Time) bool { return now.Sub(u.lastHeard()) < d }
 

@@ -194,9 +194,17 @@ func TestSourcesAreToldOfADoubtfulCutAFewAtATime(t *testing.T) {
 }
 
 // The missing relay may live beyond a cut. Its viewers have about a second of their 3 s left by the time that the loss is known.
-func TestEverySourceLooksBeyondADoubtfulCutInTime(t *testing.T) {
+func TestEverySourceLooksBeyondADoubtfulCutInTime(t *testing.T) { lookBeyondADoubtfulCut(t, 400) }
+
+func TestThousandsOfSourcesLookBeyondADoubtfulCutInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow with the race detector")
+	}
 	knownbug.Always(t, `sources have yet to ask`)
-	const sources = 400
+	lookBeyondADoubtfulCut(t, 1500)
+}
+
+func lookBeyondADoubtfulCut(t *testing.T, sources int) {
 	inWorld(t, 2, func(w *world) {
 		for i := range sources {
 			p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: fmt.Sprint(i), Source: fmt.Sprint(i)})

@@ -231,6 +231,7 @@ func (k *keeper) remove(u *uplink, now time.Time) {
 func (k *keeper) step(now time.Time) (again time.Time) {
 	serving := false
 	k.settleSides(now)
+	k.vouchForCut()
 	for _, u := range slices.Clone(k.uplinks) {
 		var limit time.Time
 		switch {

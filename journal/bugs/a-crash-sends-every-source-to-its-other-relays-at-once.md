@@ -8,8 +8,13 @@ All processes shared four cores. With 300 sources nobody was harmed.
 **Cause.** Every source was told of the missing relay at its next probe, so 2,000 handshakes came within 200 ms. They delayed media and probes, and sources took their own relay for silent.
 
 **Fix.** While it has lost sight of one relay at most, a relay tells 100 sources at once and then 200 a second (`SetDoubtfulSide` in internal/session/viewer). One that has no link, or has lost sight of two, still tells all at once.
+That alone made the viewers of a relay that did live beyond a cut wait up to 4.5 s more with 1,000 sources. So a source that finds the other side says so in its probes, and its relay then tells 200 at once and 1,000 a second.
 
-**Test.** `TestSourcesAreToldOfADoubtfulCutAFewAtATime` in `client`. The tester's run now harms nobody.
+**Tests.** `TestSourcesAreToldOfADoubtfulCutAFewAtATime` and `TestEverySourceLooksBeyondADoubtfulCutInTime` in `client`. The tester's run now harms nobody.
+With a listed relay on another side, 1,000 sources had all reached it 1.8 to 2.0 s after the loss, where it had taken 5.1 s. That was three runs, with every process on three cores.
 
-**Cost.** If a missing relay does live beyond a cut, its viewers wait for their source's turn: up to 4.5 s more with 1,000 sources at an ingress, and no more with 100. That is open, and `TestEverySourceLooksBeyondADoubtfulCutInTime` is marked as expected to fail.
+**Cost.** In one of those runs, 5 groups of 1,000 came over 0.4 s late to viewers whom the cut had not touched. None was skipped.
+
+**Still open.** Each 1,000 sources at an ingress still take about 1 s, so with several hundred the viewers beyond the cut can resume late.
+Telling them faster is what cost other viewers their groups. `TestThousandsOfSourcesLookBeyondADoubtfulCutInTime` is marked as expected to fail.
 A later change of the mesh [takes new turns](moves-cost-more-while-a-relay-is-missing.md).

@@ -53,4 +53,5 @@ const (
 	Unready  Standing = iota // a move would need a handshake
 	Ready                    // it holds a spare connection to another relay
 	Stranded                 // it has found every other relay of its list dead
+	Spanning                 // it is a publisher, and has found relays on two sides of a cut
 )

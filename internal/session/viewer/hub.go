@@ -89,8 +89,9 @@ type trackKey struct{ channel, name string }
 
 // Hub holds the tracks that a relay's viewers watch.
 type Hub struct {
-	side   atomic.Pointer[side]
-	doubts *rate.Limiter
+	side           atomic.Pointer[side]
+	doubts, proofs *rate.Limiter
+	provenCut      atomic.Pointer[side] // the last beyond which a source has found a relay
 
 	edge      port.Edge
 	directory *Directory
@@ -126,6 +127,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Hub{
 		doubts:    rate.NewLimiter(doubtsPerSecond, doubtBurst),
+		proofs:    rate.NewLimiter(provenPerSecond, provenBurst),
 		stop:      stop,
 		edge:      edge,
 		directory: directory,

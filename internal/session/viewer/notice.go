@@ -74,7 +74,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
-		code, side := v.sourceAdvice()
+		code, side := v.sourceAdvice(lite.Standing(terms.Priority))
 		v.notify(&lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.viewers.Load()), Code: code, Text: side}, time.Time{}, time.Time{})
 		v.refer()
 	}, gone)

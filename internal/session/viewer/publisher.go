@@ -15,6 +15,8 @@ const (
 	heardEvery = 300 * time.Millisecond
 	// A source that is told of a cut dials all its other relays. So many are told of a doubtful one.
 	doubtsPerSecond, doubtBurst = 200, 100
+	// And so many, once one of them has found the other side.
+	provenPerSecond, provenBurst = 1000, 200
 )
 
 // side is a relay's part of the mesh.
@@ -38,7 +40,7 @@ func (h *Hub) SetDoubtfulSide(name string) {
 }
 
 // sourceAdvice returns the code and the text for the answer to a probe.
-func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
+func (v *Viewer) sourceAdvice(standing lite.Standing) (code lite.Code, text string) {
 	v.spoke.Store(int64(time.Since(v.hub.started)))
 	if !v.Grant.Publishes() {
 		return 0, ""
@@ -46,11 +48,23 @@ func (v *Viewer) sourceAdvice() (code lite.Code, text string) {
 	s := v.hub.ownSide()
 	// A new name has a source ask its other relays again, so that takes a new turn.
 	last := v.toldOfCut.Swap(nil)
-	if s.cutOff && (!s.doubtful || last != nil && last.name == s.name || v.hub.doubts.Allow()) {
+	told := last != nil && last.name == s.name
+	if told && standing == lite.Spanning {
+		v.hub.provenCut.Store(s)
+	}
+	if s.cutOff && (!s.doubtful || told || v.hub.takeTurn(s)) {
 		v.toldOfCut.Store(s)
 		code = lite.CodeCutOff
 	}
 	return code, s.name
+}
+
+// takeTurn reports whether one more source may be told of a doubtful cut.
+func (h *Hub) takeTurn(s *side) bool {
+	if proven := h.provenCut.Load(); proven != nil && proven.name == s.name {
+		return h.proofs.Allow()
+	}
+	return h.doubts.Allow()
 }
 
 // Heard says that a frame has come from the session. A publisher whose probes wait behind its media is told.
