@@ -36,3 +36,6 @@ require groups with just such timestamps to be published.
 **No rule on the MP4 can close that.** Take a feed without B-frames, and remove the last picture of a group. Nothing refers to that picture, and the next keyframe resets every count.
 An encoder that was never given the picture can write those very bytes. The first group is short and must be dropped; the second is whole, and to drop it loses what a lone source sent.
 So the fact has to come from outside the MP4: from the transport, through `hitless mend`, or from the operator, through `--frame-rate`.
+
+**Not reached.** MPEG-TS's counter has four bits, so `hitless mend` misses a loss of a multiple of 16 packets. Such a loss usually takes some sound or a table too, whose counters would show it.
+But they also jump when no picture is lost, and only at their next packet, when the group may have been finished. Going by them would drop whole groups of a lone source, and it has not been tried.

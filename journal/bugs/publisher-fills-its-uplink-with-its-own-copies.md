@@ -28,4 +28,4 @@ Part of that is arithmetic. A relay knows of a cut after 1 s, and the publisher 
 The rest is spent in learning that the line is narrow, which a source that sends at its own pace cannot see beforehand: on a group that turns out stale, and on the copy to the old side.
 
 **What was considered.** Leaving out every finished group, or sending the newest first, costs a group on lines that carry it in time. Judging the line by its first 200 ms would take TCP's slow start for a narrow line.
-Holding back the copy to a side with no viewers, while the other catches up, was not tried.
+Holding back the copy to a side with no viewers, while the other catches up, was not reached.
