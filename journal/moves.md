@@ -69,7 +69,7 @@ field that an application can set and a server can read that early, and servers 
 
 | Option | |
 |---|---|
-| Refuse at `accept`, or at QUIC's first packet | Cheapest, but can't tell a viewer from a peer or a source. Kept only as QUIC's last limit. |
+| Refuse at `accept`, or at QUIC's first packet unopened | Cheapest, but can't tell a viewer from a peer or a source. Kept only as QUIC's last limit. |
 | Sources mark themselves, and the rest are refused | Locks out stock sources. |
 | **Viewers mark themselves, and only they are refused** | A stock viewer costs a whole handshake, as before. |
 | Refuse viewers when many TCP handshakes are unfinished | It would notice a full network, but 300 stalled hellos a second would lock everybody out. |

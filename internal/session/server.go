@@ -39,6 +39,8 @@ type Stats struct {
 
 // Server serves sources and viewers.
 type Server struct {
+	handshakes *transport.HandshakeQueue
+
 	origin port.Origin
 	hub    *viewer.Hub
 	auth   Authorizer
@@ -57,10 +59,12 @@ type Server struct {
 
 // NewServer returns a Server that gives sources to origin and viewers to hub.
 func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *slog.Logger) *Server {
-	return &Server{
+	srv := &Server{
 		origin: origin, hub: hub, auth: authorizer, log: log,
 		complaints: rate.NewLimiter(5, 50), spareRoom: MaxSessions * 3 / 4, sessions: make(map[*session]struct{}),
 	}
+	srv.handshakes = &transport.HandshakeQueue{Busy: srv.busy, Pause: hub.HandshakePause, InVain: hub.RefusesACrowd, OnRefusal: hub.CountRefusal}
+	return srv
 }
 
 // Stats returns the Server's present figures.
@@ -73,8 +77,7 @@ func (srv *Server) Stats() Stats {
 // Guard returns conf with its handshakes giving way to the viewers who are watching,
 // and refused early for viewers who would be turned away afterwards.
 func (srv *Server) Guard(conf *tls.Config) *tls.Config {
-	handshakes := &transport.HandshakeQueue{Busy: srv.busy, Pause: srv.hub.HandshakePause, OnRefusal: srv.hub.CountRefusal}
-	conf = handshakes.Guard(conf)
+	conf = srv.handshakes.Guard(conf)
 	enter := conf.GetConfigForClient
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// Sessions are not all that holds files: so do HLS and handshakes.
@@ -99,10 +102,10 @@ func (srv *Server) busy(p transport.Purpose) bool {
 	return srv.hub.ClosedToNewcomers()
 }
 
-// TurnAway reports whether a newcomer is to be refused at its first packet, and counts it if so.
-func (srv *Server) TurnAway() bool {
-	busy := srv.busy(transport.Join)
-	if busy {
+// TurnAway reports whether a client is to be refused at its first packet, and counts it if so.
+func (srv *Server) TurnAway(p transport.Purpose) bool {
+	busy := srv.handshakes.WouldRefuse(p)
+	if busy && p != transport.Spare {
 		srv.hub.CountEarlyRefusal()
 	}
 	return busy

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -16,7 +15,7 @@ import (
 func TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections(t *testing.T) {
 	var full atomic.Bool
 	var built atomic.Int64
-	l, sessions := listen(t, transport.Config{TurnAway: full.Load, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	l, sessions := listen(t, transport.Config{TurnAway: func(p transport.Purpose) bool { return p == transport.Join && full.Load() }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		built.Add(1)
 		return nil, nil
 	}}})
@@ -47,12 +46,11 @@ func TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections(t *testing.T
 	}
 }
 
-// Browsers, stock clients and the first release's library show no purpose in their first packet, so each still costs a connection.
+// Browsers and stock clients state no purpose, and are refused in the same way once their queue is too long.
 func TestAFullRelayPacesItsRefusalsOfOtherClients(t *testing.T) {
-	knownbug.Sometimes(t, "refusals a second") // a busy machine is slow enough by itself
 	const crowd, perSecond = 600, 1000
 	var refused atomic.Int64
-	l, _ := listen(t, transport.Config{TurnAway: func() bool { return true }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	l, _ := listen(t, transport.Config{TurnAway: func(transport.Purpose) bool { return true }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		refused.Add(1)
 		return nil, transport.ErrBusy
 	}}})
@@ -71,4 +69,42 @@ func TestAFullRelayPacesItsRefusalsOfOtherClients(t *testing.T) {
 	if rate := float64(refused.Load()) / time.Since(began).Seconds(); rate > perSecond {
 		t.Errorf("the relay built connections for %.0f refusals a second", rate)
 	}
+}
+
+func TestEveryPurposeIsReadFromTheFirstPacket(t *testing.T) {
+	var read atomic.Uint32
+	l, _ := listen(t, transport.Config{TLS: &tls.Config{Certificates: testCertificates()}, TurnAway: func(p transport.Purpose) bool {
+		read.Store(uint32(p))
+		return true
+	}})
+	long := insecure.Clone() // its hello takes two packets
+	long.CurvePreferences, long.ServerName = []tls.CurveID{tls.X25519MLKEM768}, "relay.example"
+	for _, conf := range []*tls.Config{insecure, long} {
+		for _, scheme := range []string{"moql://", "https://"} {
+			for _, p := range []transport.Purpose{transport.Join, transport.Unstated, transport.Move, transport.Publish, transport.Spare} {
+				_, err := (&transport.Dialer{TLS: conf}).DialFor(t.Context(), scheme+l.Addr().String(), p)
+				if got := transport.Purpose(read.Load()); got != p || !errors.Is(err, transport.ErrBusy) {
+					t.Errorf("%s, %v: %q was read as %q, and got %v", scheme, conf.CurvePreferences, p, got, err)
+				}
+			}
+		}
+	}
+}
+
+// It repeats its first packet while it waits.
+func TestAClientThatWaitsForItsHandshakeIsNotRefusedWithThoseBehindIt(t *testing.T) {
+	var asked atomic.Int64
+	l, sessions := listen(t, transport.Config{
+		TurnAway: func(transport.Purpose) bool { return asked.Add(1) > 1 },
+		TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			time.Sleep(700 * time.Millisecond)
+			return nil, nil
+		}},
+	})
+	s, err := (&transport.Dialer{TLS: insecure}).DialFor(t.Context(), "moql://"+l.Addr().String(), transport.Publish)
+	if err != nil {
+		t.Fatal(err)
+	}
+	await(t, sessions)
+	s.Close(0, "")
 }

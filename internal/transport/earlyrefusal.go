@@ -2,54 +2,74 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"net"
 	"slices"
+	"time"
 
-	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
+	"golang.org/x/time/rate"
 )
 
-// quic-go builds a whole connection before it shows a hello, so a refusal there takes 150 µs or more, and a crowd
-// that a full relay refuses would take the time of those who are watching. So a newcomer also shows its purpose by the
-// size of its first packet, and is refused as that is read, by the one answer that needs no keys: Version Negotiation.
+// quic-go builds a whole connection before it shows a hello, so a refusal there takes 150 µs or more, and a crowd that a full
+// relay refuses would take the time of those who are watching. So whoever would be refused at its hello is refused as its first packet is read.
 
 const (
-	// joinPacket is that size. QUIC's implementations pad to 1,200, 1,220, 1,230, 1,232, 1,250, 1,252, 1,280 or more.
-	joinPacket = 1277
-	// busyVersion is the only one that the refusal offers. It is among those reserved never to be spoken (RFC 9000, section 15).
-	busyVersion quic.Version = 0xba5aba5a
-	// These bits of its first byte mark an Initial packet of version 1.
-	packetType, initialPacket = 0xf0, 0xc0
+	// restOfHello is how long after a refusal a client's packets are dropped. One that sends more has not heard it.
+	restOfHello = 100 * time.Millisecond
+	// remembered is how many clients are, at the least. It is more than may wait for a handshake.
+	remembered = udpFactor * maxHandshakes
+	// openRate is how many first packets a socket's reader opens in a second, in about a fifth of its time.
+	// It reads the viewers' acknowledgements too, so the rest of a flood is left to quic-go's queue.
+	openRate = 10_000
 )
 
-func refusedEarly(err error) bool {
-	e, ok := errors.AsType[*quic.VersionNegotiationError](err)
-	return ok && slices.Contains(e.Theirs, busyVersion)
+// doorman decides once for each client that begins a connection, by the ID that it has picked.
+type doorman struct {
+	turnAway func(Purpose) bool // Config.TurnAway
+	opens    *rate.Limiter
+	// When each was refused, or the zero time. One that waits for its turn repeats its first packet, and must keep its place.
+	recent, older map[string]time.Time
 }
 
-// newcomersIDs returns the connection IDs of a packet with which a newcomer begins, each after its length.
-func (c connectionIDs) newcomersIDs(p []byte) (destination, source []byte, ok bool) {
-	const versionEnd = 5
-	if len(p) != joinPacket || p[0]&packetType != initialPacket || quic.Version(binary.BigEndian.Uint32(p[1:])) != quic.Version1 {
-		return nil, nil, false
+// purposeIn returns the purpose that these pieces of a hello state. The libraries put it in their first packet.
+func purposeIn(pieces [][]byte) Purpose {
+	return findPurpose(func(token string) bool {
+		return slices.ContainsFunc(pieces, func(piece []byte) bool { return bytes.Contains(piece, []byte(token)) })
+	})
+}
+
+// meet reports whether a packet is a refused client's, and returns any answer to it.
+func (d *doorman) meet(in *initial) (refused bool, answer []byte) {
+	at, known := d.recent[string(in.destination)]
+	if !known {
+		at, known = d.older[string(in.destination)]
 	}
-	rest := p[versionEnd:] // longer than any two IDs
-	destination, rest = rest[:1+int(rest[0])], rest[1+int(rest[0]):]
-	source, rest = rest[:1+int(rest[0])], rest[1+int(rest[0]):]
-	// One that has had an answer, which gave it an ID or a token, would ignore this one.
-	answered := len(destination) == 1+idSize && bytes.HasPrefix(destination[1:], c.mark[:]) || rest[0] != 0
-	return destination, source, !answered
+	if known && (at.IsZero() || time.Since(at) < restOfHello) {
+		return !at.IsZero(), nil
+	}
+	if at = (time.Time{}); !d.opens.Allow() {
+		return false, nil
+	}
+	if pieces := in.helloPieces(); pieces != nil && d.turnAway(purposeIn(pieces)) {
+		at, answer = time.Now(), in.refusal()
+	}
+	if d.recent == nil || len(d.recent) == remembered {
+		d.recent, d.older = map[string]time.Time{}, d.recent
+	}
+	d.recent[string(in.destination)] = at
+	return answer != nil, answer
 }
 
-// refuseNewcomer reports whether packet p of m was a newcomer's, and has been answered with a refusal.
-func (r *resetter) refuseNewcomer(p []byte, m *ipv4.Message) bool {
-	destination, source, ok := r.newcomersIDs(p)
-	if !ok || r.turnAway == nil || !r.turnAway() {
+// refuseEarly reports whether packet p of m is of a client that has been refused.
+func (r *resetter) refuseEarly(p []byte, m *ipv4.Message) bool {
+	in, ok := parseInitial(p)
+	// One that has an ID of ours has been let in.
+	if !ok || r.doorman.turnAway == nil || len(in.destination) == idSize && bytes.HasPrefix(in.destination, r.mark[:]) {
 		return false
 	}
-	refusal := binary.BigEndian.AppendUint32(slices.Concat([]byte{initialPacket, 0, 0, 0, 0}, source, destination), uint32(busyVersion))
-	_, _, _ = r.WriteMsgUDP(refusal, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
-	return true
+	refused, answer := r.doorman.meet(&in)
+	if answer != nil {
+		_, _, _ = r.WriteMsgUDP(answer, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
+	}
+	return refused
 }

@@ -25,9 +25,6 @@ var busyRecord = []byte{21, 3, 3, 0, 2, 2, byte(busyAlert)}
 
 // refusedAsBusy recognises a HandshakeQueue's refusal, and a QUIC listener's.
 func refusedAsBusy(err error) bool {
-	if refusedEarly(err) {
-		return true
-	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok {
 		const cryptoError = 0x100
 		return e.Remote && (e.ErrorCode == quic.ConnectionRefused || e.ErrorCode == cryptoError+quic.TransportErrorCode(busyAlert))
@@ -49,6 +46,8 @@ type HandshakeQueue struct {
 	Busy func(Purpose) bool
 	// Pause is how long each core should rest between handshakes just now.
 	Pause func(newcomer bool) time.Duration
+	// InVain, if set, reports whether most clients that state no purpose are turning out to be newcomers who don't fit.
+	InVain func() bool
 	// OnRefusal is called for each client that is refused, spares aside.
 	OnRefusal func()
 
@@ -73,6 +72,15 @@ func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
 	return conf
 }
 
+// WouldRefuse reports whether a hello that came now would be refused at once.
+func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
+	q, t := &h.queues[p], &policies[p]
+	q.mu.Lock()
+	tooLong := q.outlasts(t.patience)
+	q.mu.Unlock()
+	return tooLong || h.waiting.Load() >= t.maxWaiting || p.watches() && h.Busy(p)
+}
+
 func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 	full := func() bool { return p.watches() && h.Busy(p) }
 	q, t := &h.queues[p], &policies[p]
@@ -89,7 +97,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(h.Pause(p == Join || p == Spare))
+	time.Sleep(h.Pause(p == Join || p == Spare || p == Unstated && h.InVain != nil && h.InVain()))
 	runtime.Gosched()
 	return nil
 }
@@ -116,7 +124,7 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration, smoothing
 	if q.waiting == 0 {
 		q.moved, q.step = time.Now(), 0
 	}
-	if time.Duration(q.waiting)*q.step > patience {
+	if q.outlasts(patience) {
 		q.mu.Unlock()
 		return false
 	}
@@ -142,6 +150,11 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration, smoothing
 		q.moved = now
 	}
 	return served
+}
+
+// outlasts reports whether the wait would be longer than patience. The caller holds mu.
+func (q *turnQueue) outlasts(patience time.Duration) bool {
+	return time.Duration(q.waiting)*q.step > patience
 }
 
 func (q *turnQueue) leave() { <-q.turns }

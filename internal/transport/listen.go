@@ -56,8 +56,8 @@ type Config struct {
 	Ledger *ledger.Ledger
 	// OnRefusal, if set, is called for each client, spares aside, that is refused for want of files or of room for its handshake.
 	OnRefusal func()
-	// TurnAway, if set, reports whether a newcomer on QUIC is to be refused at its first packet. It must be quick.
-	TurnAway func() bool
+	// TurnAway, if set, reports whether a client on QUIC is to be refused at its first packet. It must be quick.
+	TurnAway func(Purpose) bool
 	// Log receives the reasons for refused handshakes, and a warning if BBR is missing. Nil discards them.
 	Log *slog.Logger
 }

@@ -80,8 +80,12 @@ func (p Purpose) offer(protocols ...string) []string {
 }
 
 func purposeOf(offered []string) Purpose {
+	return findPurpose(func(token string) bool { return slices.Contains(offered, token) })
+}
+
+func findPurpose(offers func(token string) bool) Purpose {
 	for p := Spare; p > Unstated; p-- {
-		if slices.Contains(offered, p.token()) {
+		if offers(p.token()) {
 			return p
 		}
 	}

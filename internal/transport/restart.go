@@ -41,13 +41,13 @@ type resetter struct {
 	tokens hash.Hash // as quic-go derives those that it gives to clients
 	limit  *rate.Limiter
 
-	turnAway func() bool // Config.TurnAway
+	doorman doorman
 }
 
 // newResetters keys resets by the sockets' address too: a process that is started beside
 // another with the same secret must not hand out the tokens of the other's connections.
-func newResetters(conns []*net.UDPConn, secret []byte, turnAway func() bool) (all []*resetter) {
-	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate), turnAway: turnAway}
+func newResetters(conns []*net.UDPConn, secret []byte, turnAway func(Purpose) bool) (all []*resetter) {
+	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate)}
 	_, _ = rand.Read(shared.mark[:])
 	if secret == nil {
 		secret = []byte(rand.Text())
@@ -59,6 +59,7 @@ func newResetters(conns []*net.UDPConn, secret []byte, turnAway func() bool) (al
 		r := shared
 		r.index, r.sockets = byte(i), byte(len(conns))
 		r.UDP, r.tokens = socket.NewUDP(conn), hmac.New(sha256.New, r.key[:])
+		r.doorman = doorman{turnAway: turnAway, opens: rate.NewLimiter(openRate, openRate/10)}
 		all = append(all, &r)
 	}
 	return all
@@ -85,7 +86,7 @@ func (r *resetter) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
 	for i := range max(n, 0) {
 		m := &batch[i]
 		switch p := m.Buffers[0][:m.N]; {
-		case r.refuseNewcomer(p, m):
+		case r.refuseEarly(p, m):
 			m.N = 0
 		case len(p) <= leastReset || p[0]&headerForm != shortHeader:
 		case !bytes.HasPrefix(p[1:], r.mark[:]):

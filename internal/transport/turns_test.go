@@ -9,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/room"
 )
 
 func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
@@ -93,4 +96,44 @@ func TestABurstOfSendsTurnsNoNewcomerAway(t *testing.T) {
 			t.Errorf("%d were refused by a queue that keeps up", refused.Load())
 		}
 	})
+}
+
+func TestClientsOfNoPurposeGiveWayAsNewcomersWhileMostAreRefused(t *testing.T) {
+	var inVain, asNewcomer bool
+	h := &HandshakeQueue{Busy: func(Purpose) bool { return false }, InVain: func() bool { return inVain }, Pause: func(newcomer bool) time.Duration {
+		asNewcomer = newcomer
+		return 0
+	}}
+	h.Guard(new(tls.Config))
+	for _, inVain = range []bool{false, true} {
+		for _, p := range []Purpose{Unstated, Move, Publish} {
+			if err := h.enter(t.Context(), p, nil); err != nil || asNewcomer != (inVain && p == Unstated) {
+				t.Errorf("in vain %v, purpose %q: as a newcomer %v, %v", inVain, p, asNewcomer, err)
+			}
+		}
+	}
+}
+
+// Only a session can be told overloaded. A core that is behind rests for 9 ms between newcomers' handshakes.
+func TestEveryStockViewerOfARefusedCrowdGetsAHandshake(t *testing.T) {
+	knownbug.Always(t, `\d+ were refused before it`)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var refused atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		h := &HandshakeQueue{InVain: func() bool { return true }, Pause: func(newcomer bool) time.Duration { return room.HandshakeRest(450*time.Millisecond, 0, newcomer) }}
+		h.Guard(new(tls.Config))
+		var all sync.WaitGroup
+		for range 2000 {
+			all.Go(func() {
+				if h.enter(t.Context(), Unstated, nil) != nil {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(2500 * time.Microsecond)
+		}
+		all.Wait()
+	})
+	if n := refused.Load(); n > 0 {
+		t.Errorf("%d were refused before it", n)
+	}
 }

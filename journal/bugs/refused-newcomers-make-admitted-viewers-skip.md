@@ -2,25 +2,38 @@
 
 **Found by** a tester of crowded relays.
 
+**Partly open.**
+
 **How it showed.** A relay's one core was full of 3 Mbit/s viewers. 6,000 more asked on QUIC within 5 s, and made about 40,000 dials, up to 4,600 a second.
 Those who were watching skipped 564 to 3,199 groups in three runs of four, with no fault. The same crowd on TLS cost 47.
 
 **Cause.** quic-go builds a whole connection before it shows a hello, so each refusal took 150 µs on an idle core, and more on a busy one.
+Browsers and stock clients state no purpose, so each also had a handshake, which was hurried as a mover's is.
 
-**Fix.** A newcomer's first packet has a size of its own. A full relay answers it as it is read, with a Version Negotiation packet that the library takes for a refusal (`transport/earlyrefusal.go`).
-That needs no keys and no state, and every newcomer hears it. An older relay ignores the size, and an older library is refused as before.
-The drill then held in four runs of four with nobody frozen. The build before skipped 758 groups in one run of two. A crowd on TLS held in one run, and so did 3,000 stock viewers, who each cost a handshake; 30 froze then.
+**Fix.** The socket's reader opens a client's first packet with QUIC's public keys, and finds the purpose in it. If the hello would be refused at once, it answers `CONNECTION_REFUSED`, and drops the hello's other packets (`transport/earlyrefusal.go`).
+That refuses nobody who would have got in, and every client understands it. And while most sessions are being refused, handshakes with no purpose give way to sends as a newcomer's do (`room/unwanted.go`).
+
+| The crowd, on QUIC, on a busy machine | Before | After |
+|---|---|---|
+| 6,000 of the Go library | Held with the packet size below | Held twice, and nobody froze |
+| 6,000 of the first release's library | 1,619 groups skipped and 1,087 froze; in a second run, 11 froze | Held twice, and nobody froze |
+| 2,000 stock viewers | 307 skipped, 916 froze, and gaps of 5.9 s | **60 skipped, 173 froze**, gaps of 2.9 s, and **P4 breached** |
 
 | Tried before | Outcome |
 |---|---|
-| Open a newcomer's first packet with QUIC's public keys, and refuse it before quic-go sees it | 61 µs a refusal. They still took a third of the core, and viewers still skipped. |
+| A first packet of a size of its own, answered by Version Negotiation | It held, but only for libraries that knew the size. |
+| An earlier way of opening the first packet | 61 µs a refusal, and viewers still skipped. Deriving the keys and opening now take about 20. |
 | Read only 300 newcomers' packets a second while refusing | Thousands never heard that the relay was full, which breaks P4. |
 | Do that only to those who have just been refused | First dials still took a fifth of the core, and viewers still skipped. |
 
-**Test.** `TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections` in `internal/transport`. It replaces a marked test that asked for under 1,000 such connections a second, and allows none.
+**Tests.** `TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections`, `TestAFullRelayPacesItsRefusalsOfOtherClients`, `TestEveryPurposeIsReadFromTheFirstPacket` and
+`TestClientsOfNoPurposeGiveWayAsNewcomersWhileMostAreRefused` in `internal/transport`, and `TestARelayKnowsWhenMostHandshakesAreInVain` in `internal/session/viewer`.
 
-**Left open.** Browsers, stock clients and the first release's library still cost a connection each, at any rate. The older test is kept for them, and is expected to fail: `TestAFullRelayPacesItsRefusalsOfOtherClients`.
-A limit would have to act before the connection is built, and there a browser that is new, one that is moving and a stock source all look alike. Under a crowd of twice the limit, half of the movers' first packets would be dropped too,
-and each would lose much of the half second that it has. So a limit only moves the harm, from those who are watching here to those who were watching next door.
+**Cost.** While such a crowd is being refused and sends are behind, a core takes about 100 handshakes a second from browsers and stock clients. Movers and sources among them wait with the crowd, or fail and dial again.
+More stock newcomers hear nothing for 10 s.
 
-**Cost.** Another client whose first QUIC packet has exactly 1,277 bytes would be refused by a full relay, even a source.
+**Left open: tried and failed.** A crowd of browsers or stock clients still harms those who are watching. With 6,000 stock viewers, who dial twice a second each, the core was saturated and thousands of groups were skipped,
+with either half of the fix or neither; the load ran late in most of those runs. A ration on first packets would bound that, but a browser that is new, one that is moving and a stock source send the same hello, so it would drop movers' too.
+
+Nor can all of them have their signal. `overloaded` takes a handshake, and 6,000 of those count for 14 s of a core, of which a full one has 4 s to spare in P4's ten.
+`TestEveryStockViewerOfARefusedCrowdGetsAHandshake` is expected to fail.

@@ -131,6 +131,7 @@ type Room struct {
 	ramp                  ramp
 	collapse              collapse
 	exodus                exodus
+	unwanted              unwanted
 }
 
 // New returns the Room of a relay that starts at now.

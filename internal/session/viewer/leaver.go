@@ -35,11 +35,15 @@ func (v *Viewer) noteStanding(s lite.Standing) {
 	}
 }
 
-// needsSpare reports whether the relay wants this viewer's spare for its room to move. One that would not tell of it is no help.
+// needsSpare reports whether the relay wants this viewer's spare for its move.
 func (v *Viewer) needsSpare() (needs bool) {
-	if v.Others != nil {
-		v.hub.meter.locked(func(r *room.Room, _ time.Time) { needs = r.NeedsSpare(&v.leaver) })
-	}
+	v.hub.meter.locked(func(r *room.Room, _ time.Time) {
+		if v.Others != nil {
+			needs = r.NeedsSpare(&v.leaver)
+		} else {
+			needs = r.MayNeedSpare(&v.leaver)
+		}
+	})
 	return needs
 }
 

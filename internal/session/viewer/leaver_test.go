@@ -1,7 +1,10 @@
 package viewer_test
 
 import (
+	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
@@ -75,4 +78,28 @@ func TestOlderLibrariesAreRefusedOnceATwinCouldNotTakeThemInTime(t *testing.T) {
 			r.Errorf("%d are in, of whom 500 could move in time", in)
 		}
 	})
+}
+
+// One that lists the twin then needs no handshake, and any other ignores the advice.
+func TestOlderLibrariesKeepSparesOnADenseRelayOfASmallSite(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for near, want := range map[int]lite.Code{1: lite.CodeSpare, 11: 0} {
+		inRig(t, viewer.Options{Egress: egressFor(1e9)}, func(r *rig) {
+			r.hub.SetNeighbours(make([]room.Neighbour, near))
+			sink := r.sink("video")
+			sink.Deliver(openSmall(sink, 0, time.Now(), 20_000, frames))
+			for range 1100 {
+				r.connectAs(0, viewer.Config{Ahead: true, Near: true}).subscribe("video", lite.Terms{})
+			}
+			c := r.connectAs(0, viewer.Config{Ahead: true, Near: true})
+			c.Subscribe(&stream{client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
+			c.subscribe("video", lite.Terms{})
+			sink.Deliver(openSmall(sink, 1, time.Now(), 20_000, frames))
+			sleep(time.Second)
+			notices := slices.DeleteFunc(c.notices(), func(n lite.Notice) bool { return n.Kind != lite.NoticeGroup })
+			if len(notices) == 0 || notices[len(notices)-1].Code != want {
+				r.Errorf("with %d near relays it was told %+v", near, notices)
+			}
+		})
+	}
 }
