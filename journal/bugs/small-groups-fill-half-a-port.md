@@ -19,9 +19,9 @@ A second tester filled each of a pair to 37-39% of a 50 Mbit/s port, at 64, 128,
 A full relay also has less time to spare in a failover. When an ingress paused at 95% of a group, 4 to 11% of the viewers skipped that group, which P2 allows. So did 5 to 8% at 3 Mbit/s, and under 1% on the half-full port before.
 At 128 kbit/s on 100 Mbit/s, 563 viewers took 27% of a core, where 322 had taken 17%. Each figure is from one run, on a busy machine.
 
-**The smallest groups.** A batch was at least 8 KB, since admission allows only 5% for headers. With `egress` it now has no least size, and each further write of under 8 KB counts 100 bytes more.
+**The smallest groups.** A batch was at least 8 KB, since admission allows only 5% for headers. With `egress` it may now be 400 bytes, and each further write of under 8 KB counts 100 bytes more.
 A pair with 250 viewers of 20 kbit/s on each port of 15 Mbit/s had refused 69 movers, and 1,505 groups were skipped. It then held, through a source's death too, though 124 froze.
-`TestARelayHasRoomForItsTwinsViewersOfGroupsOfAFewPackets` goes down to 16 kbit/s.
+`TestARelayHasRoomForItsTwinsViewersOfGroupsOfAFewPackets` goes down to 16 kbit/s. With no least size, groups of 30 bytes were cut up, and `TestALateSourceSendsNobodyAwayThoughTheirSlotsAreLateToo` in `client` saw a needless dial.
 
 **Left open: tried and failed.** Without `egress` a batch is still at least 8 KB, so aligned channels of 32 kbit/s or less fill only 45% of a port, and those under 64 kbit/s less than four fifths.
 `TestARelayWithoutEgressHasRoomForItsTwinsViewersOfGroupsOfAFewPackets`, in `internal/core/room`, is expected to fail. Writes of under 3 KB are no probes, so the rate could not be found from them.

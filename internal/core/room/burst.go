@@ -35,11 +35,11 @@ func (r *Room) Batch(rate float64, period time.Duration) float64 {
 	if wholeShare >= l.mean || wholeShare*port*(size+writes*groupWork)/size > l.cores*slowCore*r.cores.count {
 		return 0
 	}
+	least := 8 * 400.0 // smaller writes would spend on headers most of what they gain
 	if r.cfg.Egress == 0 {
-		const leastProbed = 8 * 8 << 10 // the probes of smaller writes overrate a port, if they are probes at all
-		return max(rate*span.Seconds(), leastProbed)
+		least = 8 * 8 << 10 // and the probes of these overrate a port, if they are probes at all
 	}
-	return rate * span.Seconds()
+	return max(rate*span.Seconds(), least)
 }
 
 // add counts n viewers of one price. Groups that are short beside a burst cause none.
