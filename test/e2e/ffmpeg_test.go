@@ -93,7 +93,7 @@ func (s studio) join(from, to *exec.Cmd) (release func()) {
 // receiveTS starts the manual's receiver of MPEG-TS, and returns the ffmpeg that writes its MP4.
 func (s studio) receiveTS(name string, cost int, url, output string) *localmesh.Process {
 	raw, mend := ffmpegtest.Command(s.t, "-f data -i "+url+ffmpegtest.Recipe(s.t, "RAW")+"-"), s.Command("mend")
-	ffmpeg := ffmpegtest.Command(s.t, ffmpegtest.Recipe(s.t, "TS")+"-i -"+output)
+	ffmpeg := ffmpegtest.Command(s.t, ffmpegtest.Recipe(s.t, "TS")+"-i -"+ffmpegtest.Recipe(s.t, "UNWRAP")+output)
 	defer s.join(raw, mend)()
 	defer s.join(mend, ffmpeg)()
 	s.Exec(name+"-raw", raw)

@@ -28,7 +28,7 @@ func receiveTS(t *testing.T, input []byte, recipe string) []*recorder {
 	if err := mpegts.Mend(&mended, bytes.NewReader(raw)); err != nil {
 		t.Fatal(err)
 	}
-	movie, _ := ffmpegtest.Filter(t, mended.Bytes(), "-loglevel fatal"+ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, recipe)+"-")
+	movie, _ := ffmpegtest.Filter(t, mended.Bytes(), "-loglevel fatal"+ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, "UNWRAP")+ffmpegtest.Recipe(t, recipe)+"-")
 	tracks, _, err := cut(movie, 2*time.Second)
 	if !errors.Is(err, fmp4.ErrCutOff) {
 		t.Fatal(err)
@@ -90,9 +90,9 @@ func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	words := func(text string) string { return strings.Join(strings.Fields(strings.ReplaceAll(text, `\`, "")), " ") }
+	words := func(text string) string { return strings.Join(strings.Fields(strings.NewReplacer(`\`, "", "'", "").Replace(text)), " ") }
 	if want := words("ffmpeg -f data -i udp://0.0.0.0:5000" + ffmpegtest.Recipe(t, "RAW") + "- | /usr/bin/hitless mend | ffmpeg" +
-		ffmpegtest.Recipe(t, "TS") + "-i -" + ffmpegtest.Recipe(t, "COPY")); !strings.Contains(words(strings.ReplaceAll(string(settings), "-nostdin -v warning", "")), want) {
+		ffmpegtest.Recipe(t, "TS") + "-i -" + ffmpegtest.Recipe(t, "UNWRAP") + ffmpegtest.Recipe(t, "COPY")); !strings.Contains(words(strings.ReplaceAll(string(settings), "-nostdin -v warning", "")), want) {
 		t.Errorf("publish.env lacks %s", want)
 	}
 }
