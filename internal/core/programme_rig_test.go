@@ -23,6 +23,7 @@ type programme struct {
 	awaited   bool                                 // it answers pings until its first group
 	lingers   bool                                 // it finishes a group only when it begins the next
 	captured  bool                                 // its catalog says that its timestamps are times of capture
+	resends   bool                                 // it starts with the group that is under way
 	ahead     int                                  // groups by which its numbers are
 }
 
@@ -83,6 +84,9 @@ func (e *encoder) air(track string, p programme) {
 	n, i := 0, 0
 	for p.begins(n) <= m.clock() {
 		n++
+	}
+	if p.resends {
+		n--
 	}
 	var last int64
 	var first, reach time.Duration

@@ -15,6 +15,7 @@ type Route struct {
 	Hops            []string // from this relay to the ingress, both included; read-only
 	Unstable        bool     // the source is flapping, and may be away just now
 	Reserve         bool     // the source has a cost of its own, which is given to rank it behind another
+	Draining        bool     // its ingress is
 }
 
 // Ingress returns the relay that the source publishes to.
@@ -139,7 +140,8 @@ func (p path) route() Route {
 	for i, n := range p.nodes {
 		hops[i] = n.name
 	}
-	return Route{Channel: p.record.channel, Source: p.record.source, Cost: p.cost, Hops: hops, Unstable: p.record.unstable, Reserve: p.record.cost > 0}
+	r := p.record
+	return Route{Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, Reserve: r.cost > 0, Draining: r.ingress.draining}
 }
 
 func routes(paths []path) []Route {

@@ -214,9 +214,28 @@ func (s *Splicer) behindEdge(c *candidate, g *feed.Copy) time.Duration {
 	return g.Grew.Sub(s.edge.born(g.Seq, c.birth(g))) - s.edge.period + s.edge.cover
 }
 
-// moveAtBoundary ends a successful trial. It is called just after a delivery,
+// newHome returns the route to the active source's next ingress, if its present one drains. Its publisher sends
+// to both for less time than a hold and a trial take, and then leaves in the middle of a group.
+func (s *Splicer) newHome(now time.Time) *candidate {
+	if !s.active.route.Draining {
+		return nil
+	}
+	for _, c := range s.candidates {
+		if c.role == planned && !c.route.Draining && c.source.name == s.active.source.name && c.healthy() &&
+			c.report.Head+1 >= s.output.next && s.delay(now, c) <= lateAllowance {
+			return c
+		}
+	}
+	return nil
+}
+
+// moveAtBoundary ends a successful trial, or follows a source that moves. It is called just after a delivery,
 // so the successor's segment starts with a group of which nothing has been sent.
 func (s *Splicer) moveAtBoundary(now time.Time) {
+	if c := s.newHome(now); c != nil {
+		s.promote(now, c, causeReroute)
+		return
+	}
 	f := &s.failback
 	c := f.successor
 	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.healthy() || s.silent(s.readUntil(now, c), c) {

@@ -1,0 +1,35 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A publisher whose relay drains sends to its next one too, and leaves the first 6 s later, wherever in a group that falls.
+func TestAnEdgeFollowsAPublisherFromADrainingIngressAtABoundary(t *testing.T) {
+	for _, period := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		for phase := time.Duration(0); phase < period; phase += 300 * time.Millisecond {
+			t.Run(fmt.Sprint(period, " ", phase), func(t *testing.T) {
+				p := programme{declared: media.Declaration{Period: period, Whole: true}, period: period}
+				m := pair(t)
+				old := m.airVideo("in1", "main", 0, p)
+				viewer := m.view("video", media.DefaultBudget)
+				m.run(20*time.Second + phase)
+				m.at("in1").Routes.SetDraining(m.now)
+				m.run(100 * time.Millisecond)
+				p.resends = true
+				m.airVideo("in2", "main", 0, p)
+				m.run(6 * time.Second)
+				old.leave(false)
+				m.run(10 * time.Second)
+				if switches := m.at("edge").switches; len(switches) != 1 || switches[0].Cause != "reroute" || switches[0].Hit > 50*time.Millisecond {
+					t.Errorf("the switches are %+v", switches)
+				}
+				viewer.wantUnbroken(t, 0)
+			})
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# Draining an ingress freezes viewers, or costs them a group
+
+**Found by** a tester of the operator's tools. 9e1a9ae has the freeze. The skip came with [the doubt about a lone source](late-group-of-a-source-whose-partner-no-relay-knew.md).
+
+**How it showed.** A publisher listed two relays, which were restarted in turn. The edge logged each drain as `source_lost`.
+On a link of 1.5 times the channel the hit was 1.2 to 1.35 s. With 3 s groups, or on a link of 1.35 times, a group was skipped.
+
+**Cause.** The publisher sends to both relays for 6 s, and then leaves the first in mid-group. To the edge, the same name at another ingress was another source. That needed a hold of 3 s and a trial of two groups, which don't fit in 6 s.
+So the open group was fetched again. The route was blamed as well, which doubled the next hold.
+
+**Fix.** A route says whether its ingress drains. If the active one's does, and the same name is healthy at another, the edge moves there at the next boundary (`newHome` in `splice/failback.go`).
+In the tester's three cases, all nine drains then had a hit of 0.
+
+**Test.** `TestAnEdgeFollowsAPublisherFromADrainingIngressAtABoundary` in `internal/core`.
+
+**Cost.** The new path is taken on its reports, untried. If it is too slow, that shows as a failover. Groups of over 6 s can still be cut by the publisher's leaving.
