@@ -90,7 +90,9 @@ func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	words := func(text string) string { return strings.Join(strings.Fields(strings.NewReplacer(`\`, "", "'", "").Replace(text)), " ") }
+	words := func(text string) string {
+		return strings.Join(strings.Fields(strings.NewReplacer(`\`, "", "'", "").Replace(text)), " ")
+	}
 	if want := words("ffmpeg -f data -i udp://0.0.0.0:5000" + ffmpegtest.Recipe(t, "RAW") + "- | /usr/bin/hitless mend | ffmpeg" +
 		ffmpegtest.Recipe(t, "TS") + "-i -" + ffmpegtest.Recipe(t, "UNWRAP") + ffmpegtest.Recipe(t, "COPY")); !strings.Contains(words(strings.ReplaceAll(string(settings), "-nostdin -v warning", "")), want) {
 		t.Errorf("publish.env lacks %s", want)
