@@ -14,6 +14,6 @@
 
 **Cost.** Hogs that take one answer can keep that half, which leaves newcomers the other.
 
-**Open.** A cache that connects during a flood, and asks only for segments that are still to come, is closed before its first answer, and so is each of its later connections. All 800 of its requests failed, under either kind of flood.
+**Open: not reached.** A cache that connects during a flood, and asks only for segments that are still to come, is closed before its first answer, and so is each of its later connections. All 800 of its requests failed, under either kind of flood.
 None failed without a flood, or if it first fetched one segment that was there. `TestFloodsSpareACacheThatHasHadNoAnswerYet` is marked as expected to fail, and needs `-floods 6s`.
 No fix was tried. Until it has taken an answer, such a cache looks the same as a hog that asks for those segments and will read nothing.

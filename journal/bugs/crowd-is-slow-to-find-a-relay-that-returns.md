@@ -17,5 +17,5 @@ A browser can send no such packet: every dial that it has is a whole handshake i
 
 **Cost.** A dark viewer holds up to eight connections, and a site that wakes at once has that many handshakes to finish for it. On QUIC each sends an absent relay 1,200 bytes a second.
 
-**Left open.** Those 12,000, with 36% on QUIC, now all dial within 2 s of the return. But their handshakes count for 17.6 s of a core, and the relay has four, so no policy has them all back within 3 s.
+**Left open: no fix is possible.** Those 12,000, with 36% on QUIC, now all dial within 2 s of the return. But their handshakes count for 17.6 s of a core, and the relay has four, so no policy has them all back within 3 s.
 It refuses those who would queue for over 2 s, and they wait out their spacing. In one run each, nearly all played 10 s after the return both with knocks and without, and 1,702 (void) and 2,209 breached P4.

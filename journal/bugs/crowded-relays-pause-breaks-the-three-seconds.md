@@ -21,7 +21,7 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 
 **Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC, or [four times that with spares](a-pair-refuses-an-audience-that-it-once-carried.md). A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
 
-**Left open.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing.
+**Left open: no fix is possible.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing.
 They are asked for spares, which bring the relay back under its limit unless it has more than spares allow. But none can be made before the twin is back, and then their handshakes take the same time as those of a move: 2 s of each core for a relay at its limit.
 So a window remains, unless the survivor of a pair refuses viewers whom it could serve. Viewers once tried an absent twin less and less often, which kept it open for up to 6 minutes.
 They now try within 35 s, and wait longer only after a refusal (`TestAViewerHasASpareSoonAfterATwinThatWasLongAwayReturns`, in `internal/clients/move`). That costs the absent relay's address one dial for each viewer in about 14 s.

@@ -18,7 +18,7 @@ the standing in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns
 
 **Cost.** Those viewers go on dialling the dead twin, each about every 14 s. A silent one takes them some seconds to find dead, in which a rush is refused.
 
-**Open.** Viewers with `NoSpare` never try the twin, and still count. Beside a dead twin that it has not heard fail, a relay admits only 500 of them a core on TLS, or 217 on QUIC.
+**Open: not reached.** Viewers with `NoSpare` never try the twin, and still count. Beside a dead twin that it has not heard fail, a relay admits only 500 of them a core on TLS, or 217 on QUIC.
 `TestViewersWithoutSparesAskForNoRoomAtADeadTwinThatNobodyHasTried`, in `client`, is expected to fail. With nobody dialling it, a dead twin looks the same as a live one, for which that room is needed.
 A fix needs a dial: by those viewers, which `NoSpare` is there to save, or by the relay, of an address that is only a viewer's word. Neither was built.
 

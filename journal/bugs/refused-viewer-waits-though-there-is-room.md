@@ -12,9 +12,9 @@
 
 **Cost.** Viewers who have lost their seats are refused more often.
 
-**Tried and not kept.** A wait of 8.8 to 9.8 s passes the marked test, and fails the other by one dial in two minutes. With 7,700 Go viewers refused on TLS by one full core, nobody who was watching skipped or froze, in one run.
+**Open: tried and failed.** A wait of 8.8 to 9.8 s passes the marked test, and fails the other by one dial in two minutes. With 7,700 Go viewers refused on TLS by one full core, nobody who was watching skipped or froze, in one run.
 But refusals settled at about 900 a second in place of 400, and the crowd stayed in step. That doubles what a refused crowd of browsers [costs those who are watching](refused-newcomers-make-admitted-viewers-skip.md), which is the worse fault.
 A viewer that lists five relays would still take 50 s to ask each.
 
 No fixed wait serves every crowd: n viewers who each ask within 10 s cost n/10 refusals a second, and a refused viewer cannot tell whether n is 1 or 100,000.
-A fix needs the relay to say so, in each of its refusals: the TLS alert, the Version Negotiation packet, the end of a session and the end of a subscription. That has not been built.
+A fix needs the relay to say so, in each of its refusals: the TLS alert, QUIC's `CONNECTION_REFUSED`, the end of a session and the end of a subscription. That has not been built.

@@ -15,7 +15,7 @@ Many sessions could still hold 24 Mbit/s each for good. So on a nearly full rela
 **Cost.** On a loaded relay, a session that asks for dozens of video tracks at once gets them about eight at a time. A viewer whose line carries no group may be told `overloaded` by a nearly full one.
 In drills, newcomers and movers whose lines were stalled for 6 to 16 s before their first group skipped nothing, and no promise broke. The movers played again within about 2 s of the line's return.
 
-**Limits.** Sessions that ask afresh every few seconds still take every seat. That is open, and `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` is marked as expected to fail.
+**Open: no fix is possible without a limit on an address or a token.** Sessions that ask afresh every few seconds still take every seat. That is open, and `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` is marked as expected to fail.
 No rule on reading can stop it. Until its first group is due, such a session looks the same as a mover on a slow line, whose seat P2 forbids giving away. It takes a limit on one address or one token, and an audience may share both.
 A bound on all unread seats together would let the same sessions keep everybody out more cheaply, since a newcomer has read nothing either. Taking seats from the oldest only makes them dial again. One that has read, and then leaves even its notices unread, can keep its seats until it is closed for that after 60 s.
 

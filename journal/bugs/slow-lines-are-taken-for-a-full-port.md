@@ -19,6 +19,6 @@ while anybody else plays such groups steadily, or with `egress`. Groups are weig
 **What failed.** Any one finished group as a sign that the port is well: on a full port some are lucky, which put the trial off by 18 s. And stock viewers subscribe anew after each signal,
 so losses are remembered for the session, and a group that is given up as hopeless counts at once.
 
-**Open.** Without `egress`, if a relay's whole audience is behind one slow line, that line is taken for its port, and newcomers on other lines are refused until [the rate has risen again](low-port-rate-stays-low.md).
+**Open: not reached.** Without `egress`, if a relay's whole audience is behind one slow line, that line is taken for its port, and newcomers on other lines are refused until [the rate has risen again](low-port-rate-stays-low.md).
 `TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut` is expected to fail: 7 of 10 are refused, and none if one other viewer was playing. It has been shown only in virtual time.
 Every send, answer and loss is the same as behind a port of that rate, where those newcomers must be refused. Only sending to one would tell, and on a full port that is at the others' cost. That was not tried.

@@ -14,12 +14,12 @@ Six runs of the 900 viewers then skipped nothing. One to six of them froze in ea
 
 **Cost.** That port takes 410 to 470 of them, where about 550 fit. A few viewers who share one poor line can make a relay take its port for as little as 5 Mbit/s, until [that rises again](low-port-rate-stays-low.md).
 
-**Still open.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and everybody loses groups [until the excess is turned out](overfilled-port-never-recovers.md). `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
+**Still open: tried and failed.** A crowd that comes within a second or two is in before a port of 100 Mbit/s or less has shown, and everybody loses groups [until the excess is turned out](overfilled-port-never-recovers.md). `TestASuddenCrowdDoesNotOverfillASmallPort` shows it, and is marked as expected to fail.
 Setting `egress` avoids it.
 
 A crowd that takes 13 s can also overfill a token bucket of 20 or 30 Mbit/s, since its burst hides the queue from probes. With 200 viewers of 128 kbit/s on 20 Mbit/s, the relay paced at up to four times that rate,
 and four drills of six breached P2 or more, with up to 1,007 groups skipped. Before [small groups went ahead](small-groups-fill-half-a-port.md) all six did, with up to 1,075. With `egress` it held.
-`TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` is marked as expected to fail, and its port holds without the burst. No fix was tried for this.
+`TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` is marked as expected to fail, and its port holds without the burst.
 
 A lower start for the slow start was tried, with 60 viewers of 3 Mbit/s asking within 1 s, and six seeds each. So small a port gives too few probes to tell within a step, and every cold relay's crowd would wait 1 to 2 s longer.
 
@@ -32,3 +32,14 @@ A lower start for the slow start was tried, with 60 viewers of 3 Mbit/s asking w
 A start from 10 Mbit/s was also tried with more evidence: a first figure from the time that the crowd's first groups took, while their probes were late, and a higher start once one group had been quick.
 In simulation no crowd then overfilled 30 to 100 Mbit/s, and 500 seeds passed. Of seven drills on a token bucket, one held. There only half of the probes of a full port were late, and none behind lines of 40 ms.
 It also put joins on a large port off by up to 5.6 s, so it was not kept. The time of those first groups did give the port, 43 to 46 for 50 Mbit/s. What is missing is a way to tell that from slow lines.
+
+A gate that needs no probes was tried in simulation only. Between 10 and 100 Mbit/s, newcomers waited while the load was over three quarters of the best rate at which any 12 Mbit of writes had been acknowledged.
+Both marked tests then passed, and no other test of the Room failed. But it refused viewers on a large port, where slow lines give the same rate. With 60 viewers of 3 Mbit/s, round trips of 40 ms and one seed:
+
+| Port | Lines | Admitted of a crowd within 1 s | Within 13 s |
+|---|---|---|---|
+| 30 Mbit/s, where 10 fit | 4.5 Mbit/s or more | 8 | 6 to 8 |
+| 10 Gbit/s | 6 Mbit/s or more | 60, up to 1 s later | 60 |
+| 10 Gbit/s | 4.5 Mbit/s | 60, up to 1.5 s later | **20** |
+
+A few viewers whose lines are too slow to play would close such a relay too. It lacks a way to try one more viewer without overfilling a real port, and the relay does not yet time the acknowledgement of every write.
