@@ -270,6 +270,11 @@ func (s *Splicer) allowRest(now time.Time) {
 	k := &s.condition
 	k.declared = k.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.report.Basis == media.Declared })
 	if k.declared || s.edge.declared {
+		// Word of that may follow a sibling's first group. The wait then counts from when it began, if P4 can still be kept.
+		began := slices.MaxFunc([]time.Time{s.created, s.output.at}, time.Time.Compare)
+		if from := began.Add(workingSlack); k.since.Equal(k.rested) && from.Before(k.since) && now.Sub(began) < signalBy {
+			k.since = from
+		}
 		return // a period says that the track never rests
 	}
 	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() && !s.videoStalled() {

@@ -180,8 +180,8 @@ func (e *liveEdge) countsApart(k, other *clock) bool {
 // part later, one of them is late, whether or not its ingress can see that.
 func (e *liveEdge) noteAgreement() {
 	for _, k := range e.clocks {
-		if k.leeway == 0 || !k.steady || e.agreed[k.source] == k.leeway || !slices.ContainsFunc(e.clocks, func(other *clock) bool {
-			return other.source != k.source && other.steady && e.project(other.mark, k.seq).Sub(k.born).Abs() <= maxSkew+lagStep
+		if k.leeway == 0 || !k.dated() || e.agreed[k.source] == k.leeway || !slices.ContainsFunc(e.clocks, func(other *clock) bool {
+			return other.source != k.source && other.dated() && e.project(other.mark, k.seq).Sub(k.born).Abs() <= maxSkew+lagStep
 		}) {
 			continue
 		}
@@ -191,6 +191,9 @@ func (e *liveEdge) noteAgreement() {
 		e.agreed[k.source] = k.leeway
 	}
 }
+
+// dated reports whether k's births can be compared closely. Its first group's is only an estimate until that is whole.
+func (k *clock) dated() bool { return k.steady && (k.whole || k.seq > k.first.seq) }
 
 // firstCount returns the route whose numbers a track goes by until it has delivered a group.
 func (s *Splicer) firstCount(now time.Time) *candidate {
