@@ -13,7 +13,7 @@ That ends if the source in use is lost or out of step, or falls more than a grou
 
 **Cost.** Behind such a link, a group that the source in use cuts short is skipped, though the other had it.
 
-**Still open.** With two edges and two tracks behind a link of 45%, one edge can change source twice in the 5 s before the link sheds, and once more to share the other edge's copy.
-`TestTwoEdgesBehindAnOverfullLinkSettleBeforeItSheds` is marked as expected to fail.
+**Still open.** With two edges and two tracks behind a link of 45%, one edge can change source three times. That was so in 302 of 400 scenarios near `TestTwoEdgesBehindAnOverfullLinkSettleBeforeItSheds`,
+and is in 27 since [changes to the links](stall-of-few-frames-costs-a-group-on-a-narrow-link.md) that were not aimed at it. Those have not been traced. `TestTwoEdgesBehindAnOverfullLinkSettleAtEveryPhase` is one, and is marked as expected to fail.
 
 **Tried.** Applying the rule as soon as frames wait for 1 s, always or only after a change of source. The two edges then stayed on different sources for longer, and 233 and 210 of the 300 failed.

@@ -1,23 +1,29 @@
-# A stall in a track of few frames costs a group on a narrow link (open)
+# A stall in a track of few frames costs a group on a narrow link (partly open)
 
 **Found by** a tester of the fixes for narrow links, on real processes. The long hiccup was found by a second one, in the simulator.
 
 **How it shows.** A pair sends four frames in each group of 2 s, and the edge's only link carries 1.6 times the channel.
 
-- The active source stalls before a group's last frame. Viewers skip that group, and the next comes 3.6 s after the stall, where P2 allows 3 s.
-- It stalls there for 600 ms and goes on. In the simulator viewers skip three groups and are told `unavailable`. One run of this on real processes skipped none.
+- Open: the active source stalls before a group's last frame. Viewers skip that group, and the next comes 3.5 s after the stall, where P2 allows 3 s.
+- Fixed: it stalls there for 600 ms and goes on. In the simulator viewers skipped up to three groups.
 
-**Cause.** On a link that it knows to be narrow, an edge asks for a second copy only once the active route has been silent for a further 300 ms (`competes` in `splice/crowd.go`), so 860 ms after the last frame here.
-The standby's copy then needs 1.24 s of the link and misses the budget by under 100 ms. Asked after 560 ms, it is in time.
+**Cause.** On a link that it knows to be narrow, an edge asks for a second copy only once the active route has been silent for a further 345 ms (`competes` and `waitsWith` in `splice/crowd.go`), so 900 ms after the last frame here.
+The standby's copy then needs 1.24 s of the link and misses the budget by under 100 ms. On real processes the group was lost in 11 of 12 runs.
 
-On real processes the outcome depends on what happened when the link became narrow. Its first late frame often starts a hedge, whose backlog marks the link as narrow for 30 s. In the traced run without that hedge, the group was in time.
-The group was lost in 11 of 12 runs, and in 7 of 12 of a build from before [such frames showed a backlog](second-copies-pile-up-behind-an-outage.md). That change doesn't explain the difference: its commit lost the group in 1 of 3 runs, and its parent in 2 of 3.
+After the hiccup the two copies share the link. The active route's last frame came in time, but a large frame ends its feed's turn, so the group's `End` waited behind a whole frame of the other copy.
 
-After the hiccup the two copies share the link. The edge withdraws the hedge just before its last frame, and the active route's copy is too old when it ends. It then changes source for the next group, whose frames wait behind those that were withdrawn.
+**Fix.** A group's `End`, and the report before it, go in the turn of its last frame (`link/queue.go`, and the simulator's links).
 
-**Tests.** `TestAStallBeforeTheLastOfFewFramesCostsNoGroupOnANarrowLink` and `TestALongHiccupOfFewFramesCostsNoGroupOnANarrowLink` in `internal/check/sim` are marked as expected to fail.
-`TestAShortHiccupOfFewFramesCostsNoGroupOnANarrowLink` passes, and guards against the attempt below.
+**Tests.** `TestAGroupsEndGoesWithItsLastFrame` in `internal/session/link`. In `internal/check/sim`, `TestALongHiccupOfFewFramesCostsNoGroupOnANarrowLink` passes, and `TestAStallBeforeTheLastOfFewFramesCostsNoGroupOnANarrowLink` is marked as expected to fail.
+`TestAShortHiccupOfFewFramesCostsNoGroupOnANarrowLink` guards against the attempts below. A simulated source sends its backlog at its next frame's time, so a hiccup of 100 ms there makes a frame 500 ms late.
 
-**Tried.** Leaving out the further 300 ms if frames are over 200 ms apart and no mark shows one on its way. That saved the group in the simulator and in 3 of 3 real runs. But a hiccup of 100 ms then starts a second copy too,
-and in the simulator that cost up to 5 groups on this link and 10 or more on one of 1.15 copies, where it costs none now. Over about 690 stalls and hiccups (1 to 8 frames, 1.15 to 2 copies), skipped groups rose from 1,299 to 1,415.
-The edge must first recover from a needless hedge without loss, which is the second case. Asking sooner would then be safe.
+**Tried.** Each of the first three saves the stall's group. The last two were measured on 240 stalls and hiccups, with 2 to 8 frames and 1.15 to 1.9 copies.
+
+| Change | How it failed |
+|---|---|
+| No further wait if frames are over 200 ms apart | A short hiccup starts a second copy too, which cost up to 5 groups on this link and 10 or more on one of 1.15 copies. |
+| Count silence from a frame's mark, not from its arrival | The same: all three of the guard's hiccups lost groups. |
+| Ask at the last moment at which the other copy can still cross, going by the latest group's time on the link | 21 cases gained groups and 6 lost up to three each. In those the frame came just after the request, and both copies were late. The long hiccup then lost its next group. |
+| With that, leave out a new request's first group if it can't cross in time | That mended five of the six, but seven stalls with two frames a group lost up to four. The request was withdrawn and made again, for no known reason, and the group after the hole was sent twice. |
+
+The edge must first recover from a needless second copy without loss. Asking at the last moment would then be safe.

@@ -209,9 +209,36 @@ faults:
 	}
 }
 
-// The source changes twice before the link sheds, and once more to agree with the other edge.
-func TestTwoEdgesBehindAnOverfullLinkSettleBeforeItSheds(t *testing.T) {
+// The source still changes three times at a few phases of the next test's scenario.
+func TestTwoEdgesBehindAnOverfullLinkSettleAtEveryPhase(t *testing.T) {
 	knownbug.Always(t, `P5 at .*the source changed`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 20ms}
+    - {between: [r2, r0]}
+    - {between: [r3, r1], rtt: 2ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3]}
+      - {name: spare, at: [r3]}
+viewers:
+  - {at: [r2], join: 895ms}
+  - {at: [r1], join: 14.898s, budget: 10s}
+faults:
+  - {do: slow, links: [[r1, r3]], at: 21.012s, rate: 36.864kbit}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+func TestTwoEdgesBehindAnOverfullLinkSettleBeforeItSheds(t *testing.T) {
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -272,7 +299,6 @@ faults:
 
 // The link has recovered, but no group has been whole since it shed.
 func TestASlowSourceIsLeftInTimeJustAfterALinkHasShed(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came`)
 	if r, err := Run("scenario", `
 mesh:
   links:

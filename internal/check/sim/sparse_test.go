@@ -57,7 +57,6 @@ func TestAStallBeforeTheLastOfFewFramesCostsNoGroupOnANarrowLink(t *testing.T) {
 
 // The frame comes just after the other copy has been asked for.
 func TestALongHiccupOfFewFramesCostsNoGroupOnANarrowLink(t *testing.T) {
-	knownbug.Always(t, `groups were skipped`)
 	skipsNothingOfFewFrames(t, 0, "at: 15.49s, for: 600ms")
 }
 

@@ -178,6 +178,7 @@ func (f *Feed) noteSurge(now time.Time, size int) {
 	}
 	if b.frameAt = now; b.surplus > surgeProof {
 		b.surged = now
+		f.endOmission()
 		f.link.setNarrow(now, false)
 	}
 }
@@ -242,7 +243,7 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	}
 	ahead := budget
 	if each > period {
-		ahead = max(budget-losingMargin, each)
+		ahead = max(budget-losingMargin+min(f.upstream.Lag, media.MaxSkew), each) // that source is seen, and counted below
 	}
 	born := func(after int) time.Time { return c.Born.Add(time.Duration(after)*period - f.upstream.Lag) }
 	free := now.Add(b.takes(max(b.mark.Size-c.Size, 0))) // when c will have come

@@ -113,6 +113,18 @@ func (b *backlog) continues() bool {
 	return i >= 0 && entries[i].size > 0
 }
 
+// endsGroup reports whether a group's End is next, or follows only the report of it. Its
+// frames are of no use without that, so it doesn't wait for another feed's turn.
+func (b *backlog) endsGroup() bool {
+	for _, e := range b.entries.all() {
+		if _, report := e.msg.(wire.Progress); !report {
+			_, end := e.msg.(wire.End)
+			return end
+		}
+	}
+	return false
+}
+
 // over reports whether a feed, whose backlog may be nil, is past the bounds.
 func (q *queue) over(b *backlog, now time.Duration) bool {
 	total := q.bytes + q.entries*entryBytes
@@ -226,7 +238,7 @@ func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts
 			continue
 		}
 		sent := 0
-		for sent < min(liveTurn, room) && b.entries.len() > 0 {
+		for b.entries.len() > 0 && (sent < min(liveTurn, room) || b.endsGroup()) {
 			if e := q.pop(b); !e.expires.passed(now) {
 				out, sent = append(out, e.msg), sent+weight(e)
 			}

@@ -165,3 +165,22 @@ func TestABurstThatGoesOnWithAGroupGoesFirst(t *testing.T) {
 		t.Error("the rest of a group waits behind the whole of another")
 	}
 }
+
+func TestAGroupsEndGoesWithItsLastFrame(t *testing.T) {
+	var q queue
+	last, other := frame(1, 2*liveTurn), frame(2, 2*liveTurn)
+	want := []wire.Message{last, wire.Progress{ID: 1}, wire.End{ID: 1}, other, wire.Begin{ID: 1}}
+	for _, m := range want {
+		id, _ := wire.FeedOf(m)
+		e := entry{msg: m}
+		if f, ok := m.(wire.Frame); ok {
+			e.size = len(f.Data)
+		}
+		q.push(id, e)
+	}
+	for i, m := range q.take(nil, 0, 1<<20, true) {
+		if !reflect.DeepEqual(m, want[i]) {
+			t.Fatalf("message %d is a %T, want a %T", i, m, want[i])
+		}
+	}
+}

@@ -132,10 +132,16 @@ func (t *throttle) takeTurn() wire.Message {
 	m := b.waiting[0].Message
 	if b.waiting = b.waiting[1:]; len(b.waiting) == 0 {
 		t.feeds = t.feeds[1:]
-	} else if !isA[wire.Mark](m) && !isA[wire.End](b.waiting[0].Message) { // a real turn has room for those
+	} else if !isA[wire.Mark](m) && !b.endsGroup() { // a real turn has room for those
 		t.feeds = append(t.feeds[1:], b)
 	}
 	return m
+}
+
+// endsGroup reports whether a group's End is next, or follows only the report of it.
+func (b *backlog) endsGroup() bool {
+	i := slices.IndexFunc(b.waiting, func(w waiting) bool { return !isA[wire.Progress](w.Message) })
+	return i >= 0 && isA[wire.End](b.waiting[i].Message)
 }
 
 func isA[M wire.Message](m wire.Message) bool {
