@@ -25,7 +25,7 @@ A link that recovers within a second of a hole may have given up a group that wo
 The limit was tested in virtual time and through proxies on loopback, not on a real long path. A token bucket that passes every live frame at once shows no rate until its first backlog.
 
 **What is left.** Finding that the backlog's first group is hopeless takes 0.4 s, and 0.3 s more of it is on its way by then. The next group is fetched for viewers with the default budget, so the one after that can come 0.5 to 0.7 s after its end.
-A viewer of a lone source with a budget of 3 s allows 0.47 s, and skips it, though it resumes in time. That was so at 3 of 6 phases.
+A viewer of a lone source with a budget of 3 s allows 0.47 s, and skips it, though it resumes in time. That was so at 2 of 8 phases.
 Leaving out the group before would save it, at the cost of a group for everybody else. The scenario's mark matches only a run with this one breach.
 
 **Considered, and not built.**

@@ -3,12 +3,19 @@
 **Found by** the developer who was fixing a related bug.
 
 **How it shows.** The only link carries 1.1 times the channel. If the source stalls in a group's last 100 ms, playback resumes after 3.1 s. If it slows to half speed, after 3.1 s or more, and up to three groups are skipped.
-About 2 in 100 seeds of `go run ./bench/sim -narrow` break P2 or P4. Most of those that were read are of these kinds:
+Of 12,000 fresh seeds of `go run ./bench/sim -narrow -first 1130000000`, 188 break P2 or P4. They were shrunk and sorted by a script, by the first row that fits. Few were traced.
 
-- The source sends a whole group at once, or one or two frames a second. The last of it then needs most of a period on the link, and a relay that has just started holds 500 ms of the budget back. Backlogs also show late in so few frames.
-- A joiner, or a link that has come back, is sent an old group first, which turns out to be too late.
-- Two edges behind the link take different sources. Unless [one is joining](joiner-makes-another-edge-skip-on-a-narrow-link.md), they agree on one only once groups are shed.
-- The active path is too slow as well, and the search for another keeps starting copies on the narrow one.
+| Seeds | Kind | |
+|---|---|---|
+| 66 | A source sends whole groups of 2 s at once | See the first two rows of the arithmetic below. It was not checked seed by seed. |
+| 5 | The same, with shorter groups | Not reached |
+| 61 | Frames or batches are over 200 ms apart | [Mended in part](sparse-frame-on-a-narrow-link-starts-a-second-copy.md), and [tried further](stall-of-few-frames-costs-a-group-on-a-narrow-link.md). With two frames of 256 bytes, each catalog takes the link for half a group. |
+| 6 | A joiner, with no other fault | It is sent an old group first, which turns out to be too late. Tried, below. |
+| 8 | A second link is slow too | Not reached. The search for another path keeps starting copies on the narrow one. |
+| 26 | A fault, with groups of 2 s and under 1.43 copies | The third row below covers those in which the source stalls near a group's end. |
+| 16 | Others | Not reached |
+
+Of 6,000 other seeds, on which the latest fixes were tuned, 105 failed before them and 89 do. The simulator's sockets hold 500 ms of a feed, and real lanes now [write about 200 ms ahead](backlog-on-a-narrow-link-costs-a-fresh-group.md). With 120 ms, 79 failed in place of the 105.
 
 **Cause.** The standby's copy needs 1.82 s of such a link, and can be asked for only once the fault shows: after 0.2 s for a stall, and 1.1 s for a source that slows.
 A copy that turns out to be too late is given up, but what the sockets hold of it still has to cross.
@@ -30,3 +37,4 @@ delays that players can wait out, on every link, since nothing shows that a link
 
 Three more changes each broke as many seeds of 3,000 as they mended, or more: having a link shed by the budget less the edge's margin for doubt, starting a joiner with a backlog again at the newest whole group,
 and leaving other tracks' bytes out of a first group's rate.
+Giving a joiner's first group a margin of 550 ms in place of 300 ms mended no seed of 6,000, and broke some whose source sends whole groups.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -97,4 +98,23 @@ faults:
 			})
 		}
 	}
+}
+
+// nineTenths has a link carry 90% of the payloads of a pair with 20 frames a group.
+func nineTenths(kbit float64) string {
+	return fmt.Sprintf(`
+mesh: {links: [{between: [edge, near], rtt: 12ms}, {between: [near, a], rtt: 2ms}]}
+channels:
+  - {path: news/one, bitrate: %gkbit, frames: 20, keyframe: 1, sources: [{name: main, at: [a], skew: 261ms}, {name: spare, at: [a]}]}
+viewers: [{at: [edge], join: 1.748s}]
+faults:
+  - {do: slow, links: [[edge, near]], at: 10.046s, rate: %.3fkbit}`, kbit, 0.9*kbit)
+}
+
+func TestALinkOfNineTenthsCarriesWhatIsOwed(t *testing.T) { pass(t, nineTenths(2048)) }
+
+// Headers leave it 83% of such a track.
+func TestALinkOfNineTenthsCarriesWhatIsOwedOfSmallFrames(t *testing.T) {
+	knownbug.Always(t, `groups came over a link that carries 90%`)
+	pass(t, nineTenths(20.48))
 }
