@@ -152,3 +152,32 @@ func TestAStalledSourcesLastSinglePictureIsNotServedAsFresh(t *testing.T) {
 	m.run(16 * time.Second)
 	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
 }
+
+// wantDatedBacklog has a source stalled within group 1012 when it is first heard. From 35.2 s on it sends its backlog, at so much a frame.
+func wantDatedBacklog(t *testing.T, unstamped bool, perFrame time.Duration) {
+	const stalls = 25 * time.Second
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{unstamped: unstamped, sent: func(at time.Duration) time.Duration {
+		if at < stalls {
+			return 28300 * time.Millisecond
+		}
+		return max(at, 35200*time.Millisecond+time.Duration(int64((at-stalls)/fullRate)*int64(perFrame)))
+	}})
+	s := m.view("video", media.DefaultBudget)
+	if m.run(24 * time.Second); len(s.groups) < 4 {
+		t.Errorf("only %d groups came", len(s.groups))
+	}
+	s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * 2 * time.Second })
+}
+
+func TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld(t *testing.T) {
+	for _, perFrame := range []time.Duration{0, 200 * time.Microsecond, 2 * time.Millisecond} {
+		t.Run(perFrame.String(), func(t *testing.T) { wantDatedBacklog(t, false, perFrame) })
+	}
+	t.Run("without timestamps", func(t *testing.T) { wantDatedBacklog(t, true, 0) })
+}
+
+func TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore(t *testing.T) {
+	knownbug.Always(t, `was delivered at the age of`)
+	wantDatedBacklog(t, true, 500*time.Microsecond)
+}

@@ -112,6 +112,7 @@ func (k *Track) Frame(now time.Time, g *Group, sent time.Duration, alone bool) {
 }
 
 func (k *Track) advance(now time.Time, g *Group) {
+	k.noteGain(now)
 	k.clock.advance(g, &k.cadence)
 	g.burst.frame(g, k.Opening(now))
 	g.joined = g.opening && now.After(k.Settles())

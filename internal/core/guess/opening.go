@@ -11,12 +11,26 @@ type opening struct {
 	due  time.Time // the frame that should follow, if the burst ended with a whole group
 	// awaited: the source had no group when it was asked, so the burst is as new as it seems.
 	awaited bool
-	counted bool // its numbers date it
+	counted bool          // its numbers date it
+	gaining time.Time     // until when a burst that has outlasted its window may go on
+	gained  time.Duration // the clock's, at the frame before
 }
 
 // silent takes a frame of g, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
 func (o *opening) silent(now, heard time.Time, g *Group) bool {
 	return heard.Before(o.ends) && (!o.due.IsZero() && !now.Before(o.due) || g.frames > 0 && now.Sub(heard) > minSilence)
+}
+
+// longestBurst bounds the wait for the end of an opening burst.
+const longestBurst = time.Second
+
+// noteGain takes a frame that the clock has seen. A burst goes on while its frames come far sooner than their timestamps say.
+func (k *Track) noteGain(now time.Time) {
+	o := &k.opening
+	gain := k.clock.gained - min(o.gained, 0)
+	if o.gained = k.clock.gained; gain > edgeSlack && (k.Opening(now) || now.Before(o.gaining)) && now.Sub(k.firstData) < longestBurst {
+		o.gaining = now.Add(backlogWindow)
+	}
 }
 
 // Await says that the subscription's first group, which has yet to begin, is new.
@@ -45,7 +59,7 @@ func (k *Track) AwaitLive(g *Group) {
 
 // Ready reports whether a group that has ended can be judged.
 func (k *Track) Ready(now time.Time, g *Group) bool {
-	if k.Opening(now) || now.Before(g.heldUntil) || k.flood.holds(now, g) {
+	if k.Opening(now) || now.Before(k.opening.gaining) || now.Before(g.heldUntil) || k.flood.holds(now, g) {
 		return false
 	}
 	if g.liveBy.IsZero() || !k.clock.heardAt.Before(k.opening.ends) {

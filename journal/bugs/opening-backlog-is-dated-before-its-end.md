@@ -1,0 +1,17 @@
+# A backlog that outlasts the opening 40 ms is dated before its end (partly open)
+
+**Found by** the developer who fixed [a stalled source's opening group](stalled-source-opens-with-an-old-group.md), in virtual time.
+
+**How it showed.** An undeclared source was stalled within a group when its ingress first heard it, and sent 10 s of backlog 7 s later, at 0.2 ms a frame. A group was delivered 5.25 s old, with a budget of 4 s.
+
+**Cause.** The ingress has seen no frame on time, so only the backlog's end dates it. Its groups waited 40 ms for that, and were then dated by the newest frame so far.
+
+**Fix.** They go on waiting while frames come over 10 ms sooner than their timestamps say, for at most 1 s (`noteGain` in `guess/opening.go`).
+
+**Test.** `TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld` in `internal/core`.
+
+**Cost.** A joiner's first group waits for the end of such a burst, and 40 ms more.
+
+**Still open** for a backlog that takes over 1 s, and for one without timestamps that takes over 40 ms. `TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore` is marked as expected to fail.
+
+**Tried.** Without timestamps, counting the burst as open while a group's frames come under 2 ms apart. That dated such backlogs rightly up to 1 ms a frame, but the simulator's `leader-stops-in-its-first-group` then served a group 4.34 s old.
