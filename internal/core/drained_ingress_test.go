@@ -33,3 +33,22 @@ func TestAnEdgeFollowsAPublisherFromADrainingIngressAtABoundary(t *testing.T) {
 		}
 	}
 }
+
+// A trial would carry two copies, which a narrow link has no room for, and the drain ends whether or not one passes.
+func TestAnEdgeLeavesADrainingIngressForTheStandbyWithNoTrial(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*time.Second; phase += 300 * time.Millisecond {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+			m.airVideo("in2", "backup", 100, programme{declared: byLibrary})
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(20*time.Second + phase)
+			m.at("in1").Routes.SetDraining(m.now)
+			m.run(5200 * time.Millisecond) // to the next boundary after a second, and one group
+			viewer.wantUnbroken(t, 0)
+			if switches := m.at("edge").switches; len(switches) != 1 || switches[0].Hit > 50*time.Millisecond {
+				t.Errorf("the switches are %+v", switches)
+			}
+		})
+	}
+}

@@ -89,3 +89,37 @@ func TestUnevenGroupsKeepTheirAgeWhenTheEarlierSourceDies(t *testing.T) {
 		})
 	}
 }
+
+func TestALateStandbyCostsNoGroupThatASceneCutShortens(t *testing.T) {
+	for _, frames := range []int{10, 22, 37} {
+		for _, unstamped := range []bool{false, true} {
+			t.Run(fmt.Sprint(frames, " unstamped ", unstamped), func(t *testing.T) {
+				p := cutBy(func(n int) int { return map[bool]int{false: 50, true: frames}[n >= 22 && n%4 == 2] })
+				p.unstamped = unstamped
+				m := pair(t)
+				m.airVideo("in1", "main", 0, p)
+				p.sent = stepAt(38*time.Second, 3*time.Second)
+				m.airVideo("in2", "backup", 100, p)
+				viewer := m.view("video", media.DefaultBudget)
+				m.run(34 * time.Second)
+				viewer.wantUnbroken(t, 0)
+				for i, g := range viewer.groups {
+					if late := viewer.times[i] - p.begins(int(g.Seq-1000)+1); late > 800*time.Millisecond {
+						t.Errorf("group %d came %v after its end", g.Seq, late)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestQuickSceneCutsDoNotCostTheGroupBeforeThem(t *testing.T) {
+	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 5}[n == 20 || n == 21] })
+	m := pair(t)
+	m.airVideo("in2", "backup", 100, p)
+	p.sent = stepAt(0, unevenSkew)
+	m.airVideo("in1", "main", 0, p)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(30 * time.Second)
+	viewer.wantUnbroken(t, 0)
+}

@@ -8,9 +8,12 @@ On a link of 1.5 times the channel the hit was 1.2 to 1.35 s. With 3 s groups, o
 **Cause.** The publisher sends to both relays for 6 s, and then leaves the first in mid-group. To the edge, the same name at another ingress was another source. That needed a hold of 3 s and a trial of two groups, which don't fit in 6 s.
 So the open group was fetched again. The route was blamed as well, which doubled the next hold.
 
-**Fix.** A route says whether its ingress drains. If the active one's does, and the same name is healthy at another, the edge moves there at the next boundary (`newHome` in `splice/failback.go`).
+**Fix.** A route says whether its ingress drains. If the active one's does, and the same name is healthy at another, the edge moves there at the next boundary (`refuge` in `splice/failback.go`).
 In the tester's three cases, all nine drains then had a hit of 0.
 
-**Test.** `TestAnEdgeFollowsAPublisherFromADrainingIngressAtABoundary` in `internal/core`.
+The same tester found that behind a link of under twice the channel, an edge never left a draining ingress for the standby. No trial fits there, and the drain's end cost 1.1 to 1.5 s.
+So a standby is taken in the same way, once the source has had 1 s to turn up elsewhere.
+
+**Tests.** `TestAnEdgeFollowsAPublisherFromADrainingIngressAtABoundary` and `TestAnEdgeLeavesADrainingIngressForTheStandbyWithNoTrial` in `internal/core`.
 
 **Cost.** The new path is taken on its reports, untried. If it is too slow, that shows as a failover. Groups of over 6 s can still be cut by the publisher's leaving.

@@ -308,6 +308,10 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		}
 		theirs := c.hold.Copy(g.Seq)
 		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
+		// A source that has gone on with the next group was not stopped. Only one that is in step is then worth a wait.
+		if next := from.hold.Copy(g.Seq + 1); next != nil && next.Life == g.Life && !coming && now.Sub(g.Grew) > inStep {
+			return false
+		}
 		if (!coming || !affordable) && now.Sub(from.birth(g)) > s.edge.period+shortWait {
 			return false
 		}

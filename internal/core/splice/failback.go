@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -26,12 +27,16 @@ const (
 
 	// unfitFor is how long one track's complaint about a source holds for the others.
 	unfitFor = time.Second
+
+	// publisherMoves is how long a source is given to turn up at another ingress, once its own drains.
+	publisherMoves = time.Second
 )
 
 // failback moves the track to a better route, with no hurry and no risk.
 type failback struct {
 	failures  map[string]failure
 	displaced bool       // the active route has its place through a failure
+	drained   time.Time  // since when its ingress drains
 	successor *candidate // on trial
 	since     time.Time
 	awaited   media.Seq // the trial's next group
@@ -148,12 +153,15 @@ func (s *Splicer) replacesPath(c *candidate) bool {
 // planMove starts, follows and calls off the trial of a better route.
 func (s *Splicer) planMove(now time.Time) {
 	f := &s.failback
+	if f.drained = cmp.Or(f.drained, now); !s.active.route.Draining {
+		f.drained = time.Time{}
+	}
 	if s.failover.troubleAt.Equal(now) {
 		return
 	}
 	c := s.preferred(now)
 	switch {
-	case c == s.active:
+	case c == s.active, s.active.route.Draining && !c.route.Draining:
 		f.successor = nil
 	case c != f.successor && (s.competes(now, c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
 		f.successor = nil
@@ -214,25 +222,30 @@ func (s *Splicer) behindEdge(c *candidate, g *feed.Copy) time.Duration {
 	return g.Grew.Sub(s.edge.born(g.Seq, c.birth(g))) - s.edge.period + s.edge.cover
 }
 
-// newHome returns the route to the active source's next ingress, if its present one drains. Its publisher sends
-// to both for less time than a hold and a trial take, and then leaves in the middle of a group.
-func (s *Splicer) newHome(now time.Time) *candidate {
+// refuge returns the route to go on with, if the active one's ingress drains. That ends in the middle of a group, maybe before a
+// hold and a trial could, and a narrow link has no room for a trial. The same source at its next ingress goes first.
+func (s *Splicer) refuge(now time.Time) *candidate {
 	if !s.active.route.Draining {
 		return nil
 	}
+	ready := func(c *candidate) bool {
+		return c.role == planned && !c.route.Draining && c.healthy() && c.report.Head+1 >= s.output.next && s.delay(now, c) <= lateAllowance
+	}
 	for _, c := range s.candidates {
-		if c.role == planned && !c.route.Draining && c.source.name == s.active.source.name && c.healthy() &&
-			c.report.Head+1 >= s.output.next && s.delay(now, c) <= lateAllowance {
+		if c.source.name == s.active.source.name && ready(c) {
 			return c
 		}
+	}
+	if c := s.preferred(now); ready(c) && !c.jerky() && !s.failback.drained.IsZero() && now.Sub(s.failback.drained) > publisherMoves {
+		return c
 	}
 	return nil
 }
 
-// moveAtBoundary ends a successful trial, or follows a source that moves. It is called just after a delivery,
+// moveAtBoundary ends a successful trial, or leaves an ingress that drains. It is called just after a delivery,
 // so the successor's segment starts with a group of which nothing has been sent.
 func (s *Splicer) moveAtBoundary(now time.Time) {
-	if c := s.newHome(now); c != nil {
+	if c := s.refuge(now); c != nil {
 		s.promote(now, c, causeReroute)
 		return
 	}

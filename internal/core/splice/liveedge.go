@@ -231,6 +231,9 @@ func (e *liveEdge) meanPeriod() (mean time.Duration) {
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *liveEdge) bornBy(k *clock, seq media.Seq) (time.Time, bool) {
 	born, ok := e.byCount(k, seq)
+	if seen, known := k.bornAt(seq); known && seen.Sub(born) > lagStep {
+		return seen, true // groups since have been shorter
+	}
 	if inherited, known := e.byHeir(k, seq); known && (!ok || inherited.Sub(born).Abs() > lagStep) {
 		return inherited, true
 	}

@@ -1,0 +1,14 @@
+# A late standby costs viewers every group that a scene cut shortens
+
+**Found by** a tester of the core. 9e1a9ae has it too.
+
+**How it showed.** An undeclared pair cut 2 s groups, and now and then one of 0.4 to 0.9 s. While the standby lagged by 3 s, viewers of the healthy main source lost each short one.
+With no fault, two groups of 200 ms cost the full one before them, if the played source trailed the other.
+
+**Cause.** The edge held a short group for up to 2.9 s, in case the other source had more of it. Meanwhile it dated the group a whole period before the next, so the wait ended with a group that seemed stale.
+
+**Fix.** A source's earlier groups keep the births that it gave them, where counting back by the period says earlier. A source that has gone on with the next group was not stopped, so only a copy that is in step is then waited for.
+
+**Tests.** `TestALateStandbyCostsNoGroupThatASceneCutShortens` and `TestQuickSceneCutsDoNotCostTheGroupBeforeThem` in `internal/core`.
+
+**Cost.** Beside a late standby, a short group still comes 0.6 s late. A source's first few groups are still dated by counting back.
