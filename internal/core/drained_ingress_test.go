@@ -20,7 +20,7 @@ func TestAnEdgeFollowsAPublisherFromADrainingIngressAtABoundary(t *testing.T) {
 				m.run(20*time.Second + phase)
 				m.at("in1").Routes.SetDraining(m.now)
 				m.run(100 * time.Millisecond)
-				p.resends = true
+				p.resends, p.sent = true, stepAt(0, 30*time.Millisecond)
 				m.airVideo("in2", "main", 0, p)
 				m.run(6 * time.Second)
 				old.leave(false)
@@ -40,13 +40,13 @@ func TestAnEdgeLeavesADrainingIngressForTheStandbyWithNoTrial(t *testing.T) {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			m := pair(t)
 			m.airVideo("in1", "main", 0, programme{declared: byLibrary})
-			m.airVideo("in2", "backup", 100, programme{declared: byLibrary})
+			m.airVideo("in2", "backup", 100, programme{declared: byLibrary, sent: stepAt(0, phase/4)})
 			viewer := m.view("video", media.DefaultBudget)
 			m.run(20*time.Second + phase)
 			m.at("in1").Routes.SetDraining(m.now)
-			m.run(5200 * time.Millisecond) // to the next boundary after a second, and one group
+			m.run(5600 * time.Millisecond) // to the next boundary after a second, and one group
 			viewer.wantUnbroken(t, 0)
-			if switches := m.at("edge").switches; len(switches) != 1 || switches[0].Hit > 50*time.Millisecond {
+			if switches := m.at("edge").switches; len(switches) != 1 || switches[0].Hit > phase/4+50*time.Millisecond {
 				t.Errorf("the switches are %+v", switches)
 			}
 		})

@@ -229,7 +229,7 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 		return nil
 	}
 	ready := func(c *candidate) bool {
-		return c.role == planned && !c.route.Draining && c.healthy() && c.report.Head+1 >= s.output.next && s.delay(now, c) <= lateAllowance
+		return c.role == planned && !c.route.Draining && c.healthy() && c.inProgress()+1 >= s.output.next && s.delay(now, c) <= lateAllowance
 	}
 	for _, c := range s.candidates {
 		if c.source.name == s.active.source.name && ready(c) {
@@ -246,7 +246,11 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 // so the successor's segment starts with a group of which nothing has been sent.
 func (s *Splicer) moveAtBoundary(now time.Time) {
 	if c := s.refuge(now); c != nil {
-		s.promote(now, c, causeReroute)
+		cause := causeFailback
+		if c.source.name == s.active.source.name {
+			cause = causeReroute
+		}
+		s.promote(now, c, cause)
 		return
 	}
 	f := &s.failback
