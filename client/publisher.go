@@ -45,6 +45,7 @@ type Publisher struct {
 
 	furthest atomic.Pointer[Count]
 	paired   atomic.Bool // a relay has told of another source
+	recounts atomic.Bool // see AbortCount
 
 	flushed bool // a relay knows of the clean finish; read only after done
 }
@@ -150,6 +151,13 @@ func (p *Publisher) Close(ctx context.Context) error {
 func (p *Publisher) Abort() {
 	p.stop(ErrClosed)
 	<-p.done
+}
+
+// AbortCount is Abort for a source whose times have gone back. It tells the relay that the next
+// publisher of this name counts afresh, which would otherwise be taken for late, for 20 s.
+func (p *Publisher) AbortCount() {
+	p.recounts.Store(true)
+	p.Abort()
 }
 
 func isClosed(c <-chan struct{}) bool {

@@ -139,7 +139,7 @@ func (u *uplink) run() {
 		u.report(uplinkDown, err)
 		return
 	}
-	defer sess.close()
+	defer u.hangUp()
 	u.sess, u.hop = sess, 1+rand.Uint64N(1<<53-1)
 	sess.Accept(u.acceptUni, u.serve)
 	if err := u.watch(); err != nil {
@@ -147,6 +147,14 @@ func (u *uplink) run() {
 			err = cause
 		}
 		u.report(uplinkDown, err)
+	}
+}
+
+func (u *uplink) hangUp() {
+	if u.p.recounts.Load() {
+		u.sess.Close(transport.Code(lite.CodeRenumbered), "the source's times have gone back")
+	} else {
+		u.sess.close()
 	}
 }
 

@@ -113,6 +113,9 @@ func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed
 	case <-p.Done():
 		return p.Err()
 	case err := <-interruptible(ctx, group+time.Second, feed): // it stops at a boundary
+		if errors.Is(err, grouping.ErrGoBack) {
+			p.AbortCount()
+		}
 		// Ctrl-C reaches the encoder too, which may then stop without its trailer.
 		if err != nil && (ctx.Err() == nil || !errors.Is(err, fmp4.ErrCutOff)) {
 			return err

@@ -44,7 +44,7 @@ func TestAFeedWhoseTimesGoBackEndsThePublisher(t *testing.T) {
 	t.Parallel()
 	restarted := append(feed(t, "96x64", 6, 5000, "-f mpegts"), feed(t, "96x64", 4, 4972, "-f mpegts")...)
 	for _, name := range []string{"COPY", "RECODE"} {
-		if _, _, err := receive(t, restarted, ffmpegtest.Recipe(t, name)); err == nil || !strings.Contains(err.Error(), "stand still") {
+		if _, _, err := receive(t, restarted, ffmpegtest.Recipe(t, name)); !errors.Is(err, ErrGoBack) || !strings.Contains(err.Error(), "stand still") {
 			t.Errorf("$%s: got %v", name, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -24,6 +25,9 @@ const (
 	restartAdvice = "run the pipeline under a supervisor that starts it again"
 )
 
+// ErrGoBack ends an input whose times go back.
+var ErrGoBack = errors.New("go back")
+
 // checkProgress refuses input that keeps coming and makes no groups. A source that stayed
 // connected then would never be started again.
 func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
@@ -39,9 +43,9 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 	}
 	switch {
 	case dts < t.dts-maxReorder: // an encoder that takes over starts decoding a little before its first frame
-		return fmt.Errorf("the timestamps of %s go back, from %v to %v; %s", t.name, t.dts, dts, restartAdvice)
+		return fmt.Errorf("the timestamps of %s %w, from %v to %v; %s", t.name, ErrGoBack, t.dts, dts, restartAdvice)
 	case t.frozen >= maxFrozen:
-		return fmt.Errorf("the timestamps of %s stand still at %v, as ffmpeg's do when its feed's go back; %s", t.name, dts, restartAdvice)
+		return fmt.Errorf("the timestamps of %s stand still at %v, as ffmpeg's do when its feed's %w; %s", t.name, dts, ErrGoBack, restartAdvice)
 	case t.idle > maxIdleGroups*c.length && !t.video && c.made > t.madeBy: // the other tracks must not go with it
 		c.log.Warn("a track comes only in pieces, and makes no groups", "track", t.name)
 		t.idle, t.madeBy = 0, c.made

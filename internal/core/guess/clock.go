@@ -37,6 +37,7 @@ type clock struct {
 	reached time.Time     // when the latest frame was due by this source's own time,
 	lag     time.Duration // which edges saw so far behind another's
 	leeway  time.Duration // see wire.Report
+	over    bool          // the source has said that this count has stopped
 
 	// The run of groups that have all been about equally late.
 	lateSince time.Time
@@ -68,6 +69,9 @@ const (
 	maxNumberStep = 1000
 	maxReplay     = 30
 )
+
+// CountOver takes the word of a source that is leaving: its next connection counts afresh.
+func (k *Track) CountOver() { k.clock.over = k.clock.latest != nil }
 
 func (c *clock) newLife() { c.stampAt, c.fresh, c.lateSince = time.Time{}, true, time.Time{} }
 
@@ -129,7 +133,8 @@ func (c *clock) passed(g *Group, byNumbers, ran time.Duration) time.Duration {
 
 // begin takes a group's first frame, and returns when the group was born.
 func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
-	recounts := timetable.Young(g.seq, k.period) && c.seq > g.seq+1
+	recounts := c.over || timetable.Young(g.seq, k.period) && c.seq > g.seq+1
+	c.over = false
 	if c.fresh && (recounts || min(g.seq, c.seq) <= 1 || c.seq > g.seq+maxReplay) {
 		c.seqAt = time.Time{} // the new life counts afresh, or the old count had barely begun
 	}

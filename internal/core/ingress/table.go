@@ -319,8 +319,13 @@ func (s *Source) detach(now time.Time, clean bool) {
 	if len(t.channels[s.key.channel]) == 0 {
 		delete(t.channels, s.key.channel)
 	}
+	p, ok := s.puller.(port.Recounter)
+	countOver := ok && p.CountOver()
 	for _, k := range t.tracksOf(s.key) {
 		k.source = nil
-		k.over(now, clean || k.report.State == wire.Ended)
+		if k.over(now, clean || k.report.State == wire.Ended); countOver {
+			k.guess.CountOver()
+			k.declared, k.whole = newDeclared(k.declared.Declaration), wire.Report{}
+		}
 	}
 }

@@ -34,6 +34,12 @@ type Pairer interface {
 	HadPartner() bool
 }
 
+// Recounter is a Puller that may know, as it leaves, that its source's times have gone back.
+type Recounter interface {
+	// CountOver reports whether the source has said that its numbers will not go on from where they are.
+	CountOver() bool
+}
+
 // Audience is an Origin that also knows whether a source is wanted.
 type Audience interface {
 	// Watched reports whether a local source's channel has a viewer in the relay's reach.

@@ -316,9 +316,9 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 			continue
 		}
 		// A source that trails another is late, not renumbered, unless it has only
-		// just started from nothing.
+		// just started afresh.
 		k := c.clock
-		restarted := timetable.Young(k.first.seq, s.edge.likelyPeriod()) && k.appeared.After(o.at.Add(-s.edge.period))
+		restarted := (k.recounted || timetable.Young(k.first.seq, s.edge.likelyPeriod())) && k.appeared.After(o.at.Add(-s.edge.period))
 		// A first report looks punctual even if a backlog is about to follow it.
 		onTime := s.passed(now, k.appeared.Add(lateAllowance)) && s.edge.age(now, k.seq, k.born.Add(-c.report.Lag)) < 2*s.edge.period+workingSlack
 		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.

@@ -61,6 +61,7 @@ type clock struct {
 	whole      bool
 	withdrawn  bool // its ingress gave a period, and has found that its groups are events
 	unstamped  bool
+	recounted  bool // its ingress knows that it does not go on from the source's last life
 	misaligned bool
 	witnessed  bool // it has been in step with another source
 	outvoted   bool // see Splicer.outvote
@@ -92,14 +93,18 @@ type liveEdge struct {
 func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift time.Duration) *clock {
 	i := slices.IndexFunc(e.clocks, func(k *clock) bool { return k.source == source && k.life == r.Life })
 	if i < 0 {
+		// Each restart that an ingress knows of has its own leeway.
+		recounted := r.Leeway > 0 && slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.source == source }) &&
+			!slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.source == source && (k.leeway == r.Leeway || k.born.After(r.Born)) })
 		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool {
-			// A count that had barely begun is abandoned, and one that starts from nothing is not late by the last.
-			return k.source.name == source.name && (k.seq <= 1 || timetable.Young(r.Head, k.period) && r.Head <= max(k.seq, 1) && e.offset(k, mark{r.Head, r.Born}) <= farAtStart)
+			// A count that had barely begun is abandoned, and one that starts afresh is not late by the last.
+			afresh := recounted || timetable.Young(r.Head, k.period) && r.Head <= max(k.seq, 1)
+			return k.source.name == source.name && (k.seq <= 1 || afresh && e.offset(k, mark{r.Head, r.Born}) <= farAtStart)
 		})
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}
-		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: mark{r.Head, r.Born}, whole: r.Whole, unstamped: r.Unstamped, appeared: now, progress: now}
+		k := &clock{mark: mark{r.Head, r.Born}, source: source, life: r.Life, first: mark{r.Head, r.Born}, whole: r.Whole, unstamped: r.Unstamped, recounted: recounted, appeared: now, progress: now}
 		if r.Period > 0 && r.Born.Add(r.Period).Before(now) {
 			k.progress = r.Born.Add(r.Period)
 		}

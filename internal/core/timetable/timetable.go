@@ -95,12 +95,12 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 	if t.born.IsZero() {
 		t.seq, t.stamp, t.born, t.heard = seq, stamp, now, now
 	}
-	if seq <= t.seq {
-		return
-	}
-	// A group that was abandoned has no End to break the run.
+	// A group that was abandoned has no End to break the run. A publisher that has taken over may be below the highest for long.
 	if t.keepsPace() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
 		t.forgiven, t.lateSince, t.moved, t.cover = t.late, time.Time{}, 0, 0
+	}
+	if seq <= t.seq {
+		return
 	}
 	passed := t.since(seq)
 	off := stamp - t.stamp - passed

@@ -156,6 +156,12 @@ func (l *life) Yields() bool { return l.session.Yields }
 // HadPartner implements port.Pairer.
 func (l *life) HadPartner() bool { return l.session.Paired }
 
+// CountOver implements port.Recounter.
+func (l *life) CountOver() bool {
+	closed, ok := errors.AsType[*transport.SessionError](context.Cause(l.session.Session.Context()))
+	return ok && closed.Remote && lite.ClosedWith(uint32(closed.Code)) == lite.CodeRenumbered
+}
+
 // Replaced implements port.Puller.
 func (l *life) Replaced() {
 	l.cancel(errReplaced)

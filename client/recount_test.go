@@ -1,0 +1,28 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/core/port"
+)
+
+func TestOnlyAbortCountTellsTheRelayThatTheCountIsOver(t *testing.T) {
+	for want, stop := range map[bool]func(*client.Publisher){false: (*client.Publisher).Abort, true: (*client.Publisher).AbortCount} {
+		inWorld(t, 1, func(w *world) {
+			p, track := w.publisher()
+			go w.encode(track, 10)
+			w.until(2700 * time.Millisecond)
+			stop(p)
+			w.until(10 * time.Second)
+			w.expectReceived(0, "0:4 1:aborted lost")
+			r := w.relays[0]
+			r.with(func() {
+				if got := r.lives[0].puller.(port.Recounter).CountOver(); got != want {
+					t.Errorf("the relay takes the count for over: %v, want %v", got, want)
+				}
+			})
+		})
+	}
+}
