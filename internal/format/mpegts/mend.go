@@ -29,7 +29,7 @@ func Mend(out io.Writer, in io.Reader) error {
 			return err
 		}
 		if seen[p.pid()] == nil && p.startsPES() {
-			seen[p.pid()] = new(repeats)
+			seen[p.pid()] = &repeats{contents: map[uint64]int{}}
 		}
 		if r := seen[p.pid()]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {
 			continue

@@ -113,6 +113,26 @@ func TestALossThatEndsInFillerIsNotTakenForARepeat(t *testing.T) {
 	}
 }
 
+// The keyframes of a still picture are alike, and here their counters are too.
+func TestALossInAStillPictureIsNotTakenForARepeat(t *testing.T) {
+	const size = 32 // packets in a picture
+	var words []string
+	for n := range 4 * size {
+		words = append(words, fmt.Sprintf("%c%d", ("s" + strings.Repeat("m", size-2) + "e")[n%size], n%16))
+	}
+	feed := packets(strings.Join(words, " "))
+	for n := range words {
+		feed[n*packetSize+100] = byte(n % size)
+	}
+	for at := size + 2; at < 3*size; at++ {
+		var out bytes.Buffer
+		in := slices.Concat(feed[:at*packetSize], feed[(at+7)*packetSize:])
+		if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Contains(out.Bytes(), []byte(fmp4.BreakUnit)) {
+			t.Errorf("the loss of 7 packets from %d was not marked, and the error is %v", at, err)
+		}
+	}
+}
+
 func TestStrayBytesAreSkippedAndOtherInputIsRefused(t *testing.T) {
 	var out bytes.Buffer
 	in := slices.Concat([]byte("a stray G"), packets("s1 m2"), []byte("more"), packets("e3 s4"))

@@ -12,27 +12,54 @@ var seed = maphash.MakeSeed()
 
 // repeats finds the packets of one PID that the network has delivered twice, as multicast does when its route changes.
 type repeats struct {
-	recent   []uint64 // hashes, oldest first
-	expected []uint64 // those after the last repeat
-	counter  byte     // of the latest that was no repeat
+	recent   []mark         // oldest first
+	expected []mark         // those after the last repeat
+	contents map[uint64]int // how often each is in recent
+	counter  byte           // of the latest that was no repeat
+	still    bool           // that one was like an earlier one, as the keyframes of a still picture are
+}
+
+type mark struct {
+	content uint64 // a hash
+	counter byte
 }
 
 // has takes the PID's next packet with a payload, and reports whether it has come before.
-// Packets can be alike by chance, so a run of repeats begins only with a time, or where the counter jumps.
 func (r *repeats) has(p packet) bool {
-	hash := maphash.Bytes(seed, p[:])
-	if len(r.expected) > 0 && r.expected[0] == hash {
+	content := p.counted(0)
+	m := mark{maphash.Bytes(seed, content[:]), p.counter()}
+	if len(r.expected) > 0 && r.expected[0] == m {
 		r.expected = r.expected[1:]
 		return true
 	}
-	if _, timed := p.decodeTime(); timed || !p.follows(r.counter) && !p.isFiller() {
+	if r.mayBeginRun(p, m) {
 		for i, old := range slices.Backward(r.recent) {
-			if old == hash {
+			if old == m {
 				r.expected = r.recent[i+1:]
 				return true
 			}
 		}
 	}
-	r.recent, r.expected, r.counter = append(r.recent[max(len(r.recent)+1-remembered, 0):], hash), nil, p.counter()
+	r.expected, r.counter, r.still = nil, p.counter(), r.contents[m.content] > 0 && !p.isFiller()
+	r.remember(m)
 	return false
+}
+
+// mayBeginRun reports whether p is a repeat if it equals an earlier packet. After a loss, the rest of a picture
+// may do so by chance. Leaving that out could bring the loss to a multiple of 16 packets, which the counter hides.
+func (r *repeats) mayBeginRun(p packet, m mark) bool {
+	_, timed := p.decodeTime()
+	return timed || !p.follows(r.counter) && !p.isFiller() && r.contents[m.content] == 1 && (p.startsPES() || !r.still)
+}
+
+func (r *repeats) remember(m mark) {
+	if len(r.recent) == remembered {
+		oldest := r.recent[0].content
+		if r.contents[oldest]--; r.contents[oldest] == 0 {
+			delete(r.contents, oldest)
+		}
+		r.recent = r.recent[1:]
+	}
+	r.recent = append(r.recent, m)
+	r.contents[m.content]++
 }
