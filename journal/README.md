@@ -91,12 +91,15 @@ One entry for each: who found it, how it showed, its cause, the fix, its test an
 Those that are still open are under [known issues](../README.md#known-issues).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
+- [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
 - [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)
-- [A backlog on a narrow link costs a fresh group (open)](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
+- [A backlog on a narrow link costs a fresh group (open for short budgets)](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
 - [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
+- [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
+- [A browser's screen is dark after a still picture](bugs/browser-screen-is-dark-after-a-still.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
@@ -106,6 +109,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)
 - [A crowd takes up to 29 s to find a relay that has returned](bugs/crowd-is-slow-to-find-a-relay-that-returns.md)
+- [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
 - [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
@@ -135,22 +139,29 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
 - [A joiner loses a whole first group when the standby's report is slow](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
 - [A joiner makes another edge's viewers skip behind a narrow link](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
+- [A joiner takes the wrong count, and an old report renumbers a track](bugs/joiner-takes-the-wrong-count.md)
 - [A joiner waits on a count that is too late for its budget, beside a punctual new one](bugs/joiner-waits-on-a-count-that-is-too-late.md)
 - [A joiner waits over 3 s beside a restarted source without timestamps](bugs/joiner-waits-for-a-restarted-source-without-timestamps.md)
 - [A joiner with a budget of 3 s lets a whole, fresh group go stale](bugs/joiner-lets-a-fresh-group-go-stale.md)
 - [A joiner's edge flips between a stalled count and a new one](bugs/joiners-edge-flips-between-two-counts.md)
+- [A joiner's first group is passed over, or kept too long](bugs/first-group-is-passed-over-or-kept-too-long.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
 - [A lag outlasts a source that has caught up, and the channel is dark for 17 s](bugs/lag-outlasts-a-source-that-has-caught-up.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
 - [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open in part)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late heir moves the live edge](bugs/late-heir-moves-the-live-edge.md)
 - [A late or slow source without timestamps is served over the budget](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
 - [A late source of batches is dated ahead of a punctual one](bugs/late-source-of-batches-is-dated-ahead.md)
 - [A late source of single frames passes for one that has rested](bugs/late-single-frames-pass-for-a-rest.md)
+- [A late source or a slow path is not left in time (partly open)](bugs/late-source-is-not-left-in-time.md)
 - [A late source that raises its frame rate looks younger](bugs/late-source-that-raises-its-frame-rate-looks-younger.md)
+- [A late standby costs viewers every group that a scene cut shortens](bugs/late-standby-costs-groups-that-a-scene-cut-shortens.md)
 - [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
+- [A link of nine tenths carries too few groups of small frames (open)](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
+- [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
@@ -163,6 +174,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
 - [A new token key voids every token that has no `kid`](bugs/new-token-key-voids-tokens-without-a-key-id.md)
 - [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
+- [A pair flaps behind an overfull link (partly open)](bugs/pair-flaps-behind-an-overfull-link.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
@@ -170,6 +182,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
 - [A publisher sends a copy to every relay that is cut off, and replaces itself without end](bugs/publisher-sends-a-copy-to-every-relay-that-is-cut-off.md)
 - [A publisher that has moved does not end its channel](bugs/publisher-that-has-moved-never-ends.md)
+- [A receiver of a feed over 20 Mbit/s fails to start](bugs/receiver-of-a-heavy-feed-fails-to-start.md)
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
@@ -183,15 +196,18 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A relay's crash costs groups to the viewers of sources that never used it](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md)
 - [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
 - [A restart during an ingress's outage keeps a channel from ever ending](bugs/restart-during-an-outage-keeps-a-channel-from-ending.md)
+- [A revoked or expired token goes on playing behind nginx](bugs/revoked-token-plays-on-behind-nginx.md)
 - [A rise in the round trip starves a QUIC viewer](bugs/a-rise-in-the-round-trip-starves-a-quic-viewer.md)
 - [A route is dropped just after it has been asked](bugs/route-is-dropped-just-after-it-is-asked.md)
 - [A scene cut just before a boundary costs a group, and two end the publisher](bugs/scene-cut-beside-a-boundary-ends-the-publisher.md)
-- [A screen that has just gone still is misdated at a new ingress (open)](bugs/still-screen-is-misdated-at-a-new-ingress.md)
+- [A screen that had just gone still was misdated at a new ingress](bugs/still-screen-is-misdated-at-a-new-ingress.md)
 - [A second group of two batched frames is dated too young](bugs/second-group-of-two-batched-frames-is-dated-late.md)
 - [A second path through an older relay hides a source's cover](bugs/second-path-through-an-older-relay-hides-the-cover.md)
 - [A second relay with a name in use raises no alert](bugs/name-conflict-raises-no-alert.md)
+- [A sender that restarts within a minute darkens the channel for up to a minute](bugs/sender-that-restarts-soon-darkens-the-channel.md)
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
 - [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
+- [A slow source is left late after a link was narrow](bugs/slow-source-is-left-late-after-a-link-was-narrow.md)
 - [A slow source without timestamps is served however late it runs](bugs/slow-source-without-timestamps-is-served-stale.md)
 - [A small leap in the timestamps hides that much of an undeclared source's lateness](bugs/leap-hides-an-undeclared-sources-lateness.md)
 - [A small port is overfilled, and its viewers skip with no fault](bugs/small-port-is-overfilled.md)
@@ -209,14 +225,16 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
 - [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
+- [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
 - [A source's next group holds up the standby's copy of one that it gave up](bugs/next-group-holds-up-the-one-that-is-fetched-again.md)
+- [A sparse frame's time on a narrow link starts a second copy](bugs/sparse-frame-on-a-narrow-link-starts-a-second-copy.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
-- [A stall in a track of few frames costs a group on a narrow link (open)](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
+- [A stall in a track of few frames costs a group on a narrow link (partly open)](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
@@ -243,7 +261,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A viewer on QUIC resumes late after its only relay wakes](bugs/quic-viewer-resumes-late-after-its-only-relay-wakes.md)
 - [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
-- [A viewer stays too long on a count that can't serve it, beside a punctual one (partly open)](bugs/viewer-stays-on-a-count-that-is-too-late.md)
+- [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
@@ -261,7 +279,9 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [After both relays of a pair pause, half of their viewers stay dark](bugs/earlier-viewers-stay-dark-after-both-relays-pause.md)
 - [An HLS player stops between a relay that saw a discontinuity and one that missed it](bugs/hls-player-stops-between-relays-that-count-differently.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
+- [An HLS viewer who chooses another language freezes](bugs/hls-viewer-freezes-at-a-change-of-language.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
+- [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
 - [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
@@ -271,15 +291,18 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
 - [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
-- [An undeclared source that sends whole groups at once loses its first (open)](bugs/source-of-whole-groups-loses-its-first.md)
-- [An undeclared source that stalls as its frame rate rises has a group dated too late (open)](bugs/undeclared-slow-source-is-dated-too-late.md)
+- [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
+- [An undeclared source is misdated in three ways](bugs/undeclared-source-is-misdated-in-three-ways.md)
+- [An undeclared source that sent whole groups at once lost its first](bugs/source-of-whole-groups-loses-its-first.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
-- [Captions that have come evenly are dated an interval too old (open)](bugs/even-captions-are-dated-an-interval-too-old.md)
+- [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
+- [Draining an ingress freezes viewers, or costs them a group](bugs/draining-an-ingress-is-a-crash-to-the-edge.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
+- [Every MPEG-TS receiver dies after 26.5 hours, and a pair dies together](bugs/receivers-die-together-after-26-hours.md)
 - [Frame rates that fall or differ are misdated behind relays of version 3 (open)](bugs/frame-rates-are-misdated-behind-older-relays.md)
 - [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
 - [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
@@ -295,6 +318,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
 - [Many viewers leaving at once darken a site](bugs/many-viewers-leaving-darken-a-site.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
+- [No alert when the link to a relay without an address is down](bugs/no-alert-for-a-relay-that-only-dials.md)
 - [Older viewers are refused for the sake of an ingress that they never use](bugs/older-viewers-are-refused-for-an-ingress.md)
 - [On QUIC only a name's first address is dialled](bugs/on-quic-only-a-names-first-address-is-dialled.md)
 - [On QUIC, a source's clean exit becomes a loss](bugs/clean-exit-on-quic-becomes-a-loss.md)
@@ -320,16 +344,19 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Pings and tiny frames run a relay out of memory](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
 - [Relays that play different sources of a pair answer 404 for each other's initialization segment](bugs/hls-relays-refuse-each-others-initialization-segment.md)
+- [SIGTERM does nothing while a read of the mesh file hangs](bugs/sigterm-does-nothing-while-a-read-hangs.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
+- [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
 - [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
 - [Sound stops for 20 s after its source restarts its count](bugs/restarted-count-of-short-groups-is-taken-for-late.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
 - [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
-- [Sources behind one link that is too narrow take turns (open)](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
+- [Sources behind one link that is too narrow take turns](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
+- [The RTMP recipe rounds pictures' times, and groups are delivered short](bugs/encoding-again-rounds-times-and-shortens-groups.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
 - [The alert for low headroom is too late for a site of two or three relays](bugs/headroom-alert-is-too-late-for-a-small-site.md)
 - [The browser library drops groups with negative timestamps, or numbers from 2^53](bugs/browsers-cannot-read-negative-timestamps.md)
@@ -355,16 +382,17 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
-- [Three crowded seeds fail (open)](bugs/three-crowded-seeds-fail.md)
-- [Three more seeds fail (open)](bugs/three-more-seeds-fail.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
 - [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
+- [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
+- [Viewers get `unavailable` for `ended` when the ingress fails during `Close`](bugs/end-is-lost-with-the-ingress-during-close.md)
+- [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)
@@ -375,6 +403,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
 - [`hitless check --strict` passes a mesh that is too wide for a route](bugs/check-passes-a-mesh-too-wide-for-a-route.md)
+- [`hitless mend` takes the stamp of a 192-byte packet for its start](bugs/mend-takes-a-stamp-for-a-packet.md)
 - [`hitless publish` advises `--group 501ms`, which loses pictures](bugs/advised-group-length-loses-pictures.md)
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
