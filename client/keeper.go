@@ -87,10 +87,7 @@ func (k *keeper) use(u *uplink) {
 	k.current = u
 	k.p.mu.Lock()
 	defer k.p.mu.Unlock()
-	k.p.relay = ""
-	if u != nil {
-		k.p.relay = u.relay
-	}
+	k.p.serving = u
 }
 
 func (k *keeper) handle(e uplinkEvent, now time.Time) {

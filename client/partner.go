@@ -16,21 +16,26 @@ type Partner struct {
 	// Current says that the source is in the relay's reach, or else that no other is making video anywhere in the mesh.
 	// It is false while the relay cannot know, as when it is cut off, and with an older relay.
 	Current bool
+	// Present says that another source is connected just now, though it may have made no group yet.
+	Present bool
 }
 
-// Partner returns what a relay has last said of the channel's other sources.
+// Partner returns what is known of the channel's other sources. Current and Present are the word of the relay in use.
 func (p *Publisher) Partner() Partner {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	partner := p.partner
-	partner.Current = partner.Current && p.relay != ""
+	if u := p.serving; u != nil {
+		partner.Current, partner.Present = u.partnerWord&lite.PartnerCurrent != 0, u.partnerWord&lite.PartnerPresent != 0
+	}
 	return partner
 }
 
-func (p *Publisher) hearOfPartner(n lite.Notice) {
+func (u *uplink) hearOfPartner(n lite.Notice) {
+	p := u.p
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.partner.Current = n.Frames > 0; n.Seq > 0 || n.Age > 0 {
+	if u.partnerWord = n.Frames; n.Seq > 0 || n.Age > 0 {
 		p.partner.Seq, p.partner.Timestamp = uint64(n.Seq), n.Age
 	}
 }

@@ -37,7 +37,7 @@ type Publisher struct {
 	mu      sync.Mutex
 	tracks  map[string]*Track
 	added   broadcast // a track was added
-	relay   string
+	serving *uplink   // the one in use, if any
 	partner Partner
 	excused time.Time     // see excuseBacklog
 	crowded time.Time     // until then two copies may be in the line
@@ -111,7 +111,10 @@ func (p *Publisher) Source() string { return p.cfg.Source }
 func (p *Publisher) Relay() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.relay
+	if p.serving == nil {
+		return ""
+	}
+	return p.serving.relay
 }
 
 // Done is closed when the publisher has stopped; Err then says why.

@@ -67,6 +67,8 @@ type uplink struct {
 
 	announcing sync.Mutex
 
+	partnerWord uint64 // the flags of its last NoticePartner, under the Publisher's lock
+
 	// These belong to the keeper.
 	state     uplinkState
 	side      string
@@ -189,7 +191,7 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.changed.signal()
 			u.mu.Unlock()
 		case lite.NoticePartner:
-			u.p.hearOfPartner(n)
+			u.hearOfPartner(n)
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:

@@ -68,7 +68,10 @@ func (s *session) tellNeed(origin port.Origin) {
 
 // tellPartner lets a publisher whose timestamps leave two numberings open start at once, with the one that is on the air.
 func (s *session) tellPartner(origin port.Origin) {
-	marks, ok := origin.(port.Marks)
+	marks, ok := origin.(interface {
+		port.Marks
+		port.Partners
+	})
 	told := lite.Notice{}
 	for wait := newcomerEvery; ok; {
 		select {
@@ -87,7 +90,7 @@ func (s *session) tellPartner(origin port.Origin) {
 			if numbering.Starting {
 				wait = newcomerEvery
 			}
-			told = s.viewer.TellPartner(path, numbering, told)
+			told = s.viewer.TellPartner(path, numbering, marks.Partnered(channel, s.source.Name), told)
 		}
 	}
 }

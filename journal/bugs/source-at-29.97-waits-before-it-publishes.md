@@ -15,7 +15,7 @@ At 29.97 it was one start in 60 with a keyframe every 2 s, and one in 15 with fo
 |---|---|
 | The keyframe is the first of ffmpeg's MPEG-TS, which is decoded at 1.4 s | Takes the higher numbers. No forced keyframe is earlier on the clock than a feed's first, so later ones will reach them. |
 | A partner is on the air | Takes its numbers. Health records have one group's number and timestamp, and the relay passes those on in the notice `partner`, which needs no token to watch. |
-| No other source is making video, and no relay is missing | Starts with the lower numbers, and raises them at the first keyframe that passes the point. Any other receiver does so at the same keyframe. |
+| No other source is making video, and no relay is missing | Starts with the lower numbers, and raises them at the first keyframe that passes the point. Any other receiver does so at the same keyframe. If another is connected, it first [waits 1.5 s for word of it](receivers-that-start-a-moment-apart-repeat-a-group.md). |
 
 **Tests.** `partner_test.go` in `internal/clients/grouping`, and `numbers_test.go` in `test/e2e`.
 
@@ -29,4 +29,4 @@ Keeping the lower numbers for as long as the source is alone would leave none ou
 the two feeds have [the very same keyframes for a while](receivers-of-a-29.97-feed-number-it-differently.md), and the relay hears the same silence. So it must wait, or risk giving one number to two pictures. It stops waiting as soon as the relay can say.
 `TestKeyframesJustBeforeABoundaryArePublishedAtOnce` is that case, and is marked as expected to fail. The log, and the error for an input that ends meanwhile, give two cures: the exact `--group`, or times that are 0.1 s later on both sources.
 
-For the same reason a source can start one lower than a partner that is connected to no relay just then, or whose first group with the higher numbers is under about 0.3 s old. It follows at the first keyframe after it is told, within 3 s.
+For the same reason a source can start one lower than a partner that is [connected to no relay just then](receivers-that-start-a-moment-apart-repeat-a-group.md).

@@ -55,6 +55,9 @@ type Cutter struct {
 	backed bool          // it has just followed one that came early
 	made   int           // groups, of all tracks
 	wander wander
+	// While the lower numbers are unsure: until when no group begins, and the latest whose keyframe never came.
+	quietUntil time.Time
+	lostUpTo   int64
 	// The groups that it has followed, and how much they outlasted length. One alone may have been rounded to milliseconds.
 	followed int
 	excess   time.Duration
@@ -114,7 +117,7 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
-	t := &track{name: name, out: leaper{Output: out}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	t := &track{name: name, out: leaper{Output: &gate{Output: out, shut: c.quiet}}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
 	t.rate.declared = c.FrameRate
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
@@ -306,6 +309,9 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 			return err
 		}
 		return c.sample(t, s)
+	}
+	if t == c.lead {
+		c.noticeLoss(t, s)
 	}
 	if s.Key {
 		if g, ok := c.raise(c.grid, t, s, t.lastKey); ok {

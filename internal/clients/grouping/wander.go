@@ -28,7 +28,8 @@ const (
 )
 
 type wander struct {
-	seen bool // the group that showed the grid was a part of a frame longer or shorter than its length
+	seen bool          // the group that showed the grid was a part of a frame longer or shorter than its length
+	rise time.Duration // by how much each keyframe is later than the one before, but for one in each turn
 
 	waited time.Duration // for keyframes that show their numbers
 	rising bool          // the latest came later than the one before
@@ -55,18 +56,26 @@ func (c *Cutter) settle(t *track, g grid) (grid, bool) {
 		keys = append([]time.Duration{2*keys[0] - keys[1]}, keys...)
 	}
 	before := c.wander
-	c.wander = wander{seen: t.even() && t.predicts && excess.Abs() > ticks && excess.Abs() < t.frame-ticks}
 	old := c.grid.nearest(g.start)
+	unmoved := t.seq >= 0 && (g.start-c.grid.boundary(old)).Abs() <= tolerance(t.frame, c.length)
+	c.wander = wander{seen: t.even() && t.predicts && excess.Abs() > ticks && excess.Abs() < t.frame-ticks, rise: excess}
+	if excess < 0 {
+		c.wander.rise += t.frame
+	}
+	if unmoved && before.seen { // losses make a feed look uneven for a while
+		c.wander.seen, c.wander.rise = true, before.rise
+	}
 	switch {
 	case !c.wander.seen || !slices.ContainsFunc(keys, func(key time.Duration) bool { return c.justEarly(key, t.frame) }):
-	case t.seq >= 0 && (g.start-c.grid.boundary(old)).Abs() <= tolerance(t.frame, c.length):
-		g.seq, c.wander.unsure = old, before.unsure // the keyframes have not moved
+	case unmoved:
+		g.seq, c.wander.unsure = old, before.unsure
 	case before.rising && excess < 0, before.waited > wanderFrames*t.frame:
 		c.wander.unsure = before.rising && excess < 0
 		return c.raiseHeld(t, g), true
 	default:
 		c.wander.unsure = true
 		if g = c.raiseHeld(t, g); !c.wander.unsure || c.Partner().Current && last-c.keys[len(c.keys)-2] > sceneCutFrames*t.frame {
+			c.awaitWord(startWord)
 			return g, true
 		}
 		if before.waited == 0 {

@@ -21,8 +21,9 @@ type clockFeed struct {
 	frame                  int64 // in 1/120,000 s
 	interval, group, phase time.Duration
 	lasts                  time.Duration
-	lost                   time.Duration // the keyframe of this interval never comes
-	milliseconds           bool          // its times are rounded, as RTMP's are
+	lost                   time.Duration   // the keyframe of this interval never comes
+	stretched              []time.Duration // the picture at each of these times lasts over the next, which is lost
+	milliseconds           bool            // its times are rounded, as RTMP's are
 	partner                client.Partner
 }
 
@@ -49,6 +50,9 @@ func (f clockFeed) write(t *testing.T, joins time.Duration) (cutter *Cutter, vid
 		s := fmp4.Sample{Track: track, DTS: stamp(at), Duration: uint32(stamp(at+f.frame) - stamp(at)), Key: key}
 		if key {
 			due += f.interval
+		}
+		if slices.ContainsFunc(f.stretched, func(when time.Duration) bool { return track.Time(at) <= when && when < track.Time(at+f.frame) }) {
+			s.Duration, at = 2*s.Duration, at+f.frame
 		}
 		if due <= joins || key && f.lost > 0 && due == f.lost+f.interval {
 			continue

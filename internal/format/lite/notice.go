@@ -51,10 +51,16 @@ const (
 	// NoticePaired tells a publisher that its channel has another source, which it says in its URL from then on: Frames, 1.
 	NoticePaired
 	// NoticePartner tells a publisher how its channel's other sources number their video: Seq and as Age its timestamp, or
-	// neither. Frames is 1 if that is all there is to know, and 0 if a source may be making groups that the relay knows nothing of.
+	// neither. Frames has PartnerCurrent and PartnerPresent.
 	NoticePartner
 	// NoticeDeparted answers a publisher that has announced its end: Frames, 0 at once, and 1 when the mesh has been told.
 	NoticeDeparted
+)
+
+// The flags of NoticePartner.
+const (
+	PartnerCurrent = 1 << iota // no source can be making groups that the relay knows nothing of
+	PartnerPresent             // the channel has another source, which may have made none yet
 )
 
 // Notice is what a relay tells our libraries beyond moq-lite.

@@ -85,11 +85,14 @@ func (v *Viewer) TellWhether(kind lite.NoticeKind, path string, yes bool) {
 }
 
 // TellPartner tells a publisher how the other sources number their video, unless that is the same as last. It returns the notice.
-func (v *Viewer) TellPartner(path string, others port.Numbering, last lite.Notice) lite.Notice {
+func (v *Viewer) TellPartner(path string, others port.Numbering, present bool, last lite.Notice) lite.Notice {
 	n := lite.Notice{Kind: lite.NoticePartner, Path: path, Seq: others.Highest.Seq, Age: others.Highest.Timestamp}
 	s := v.hub.ownSide()
 	if seesAll := !s.cutOff && !strings.HasPrefix(s.name, "0-"); others.Highest != (media.Mark{}) || seesAll && !others.Unmarked {
-		n.Frames = 1
+		n.Frames = lite.PartnerCurrent
+	}
+	if present {
+		n.Frames |= lite.PartnerPresent
 	}
 	if sent := n; n != last {
 		v.notify(&sent, time.Time{}, time.Time{})
