@@ -69,6 +69,7 @@ func (d *daemon) reload(first, asked bool) {
 	}
 	d.adopt(s, mesh)
 	for key, same := range map[string]bool{
+		"address":        s.ViewerAddress() == d.started.ViewerAddress() || s.Address == d.started.Address,
 		"listen":         s.Listen == d.started.Listen,
 		"public-address": s.PublicAddress == d.started.PublicAddress,
 		"admin":          s.Admin == d.started.Admin,

@@ -83,3 +83,13 @@ func TestTheLinkToARelayThatOnlyDialsIsSeenToBeDown(t *testing.T) {
 	o.Relay("van").Kill()
 	o.awaitText("a", "/metrics", `hitless_link_up{peer="van"} 0`)
 }
+
+func TestARelayWarnsThatItAdvertisesItsOldAddressUntilARestart(t *testing.T) {
+	o := operate(t, "", "a,b")
+	whole, err := os.ReadFile(o.file)
+	o.check(err)
+	address := `address: "` + o.Relay("a").Addr
+	o.rewrite(strings.Replace(string(whole), address, strings.Replace(address, "127.0.0.1", "localhost", 1), 1))
+	o.hangUp("a")
+	o.awaitLog("a", `waits for a restart" key=address`)
+}
