@@ -47,6 +47,11 @@ func (r *Relay) Tracks() []status.Track {
 			runtime.Gosched() // or this goroutine takes the lock again before a waiter that it woke can
 		}
 	}
+	for i, t := range tracks {
+		if t.Condition != "flowing" { // the hub's lock is busy, and only these need it
+			tracks[i].Taps = r.hub.Taps(t.Channel, t.Track)
+		}
+	}
 	slices.SortFunc(tracks, func(a, b status.Track) int {
 		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Track, b.Track))
 	})

@@ -32,6 +32,8 @@ type Track struct {
 	Track     string `json:"track"`
 	Viewers   int    `json:"viewers"`
 	Condition string `json:"condition"`
+	// Taps is how many of the viewers are the relay's own HLS. It is counted only while the track does not flow.
+	Taps int `json:"-"`
 	// Feeds are the routes in use, with the hop lists that they are pinned to.
 	Feeds []Route `json:"feeds"`
 	// NoStandby: no second source is working.

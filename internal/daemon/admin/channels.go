@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 )
@@ -45,6 +46,9 @@ func (s *server) channels() ([]report.Channel, report.Totals) {
 func addWatched(c *report.Channel, tracks []status.Track) {
 	routes, most := c.Routes, -1
 	for _, t := range tracks {
+		if withdrawn(t, routes) {
+			continue
+		}
 		risks := trackRisks(t)
 		if len(risks) > most && len(t.Feeds) > 0 {
 			c.Routes, most = describeFeeds(t.Feeds, routes), len(risks)
@@ -54,6 +58,23 @@ func addWatched(c *report.Channel, tracks []status.Track) {
 		}
 		c.Risks, c.Viewers = append(c.Risks, risks...), max(c.Viewers, t.Viewers)
 	}
+}
+
+// withdrawn reports whether a track has stopped because no source has it any more, and nobody here misses it.
+// The relay watches such a track for some minutes. HLS puts something in its place while there is a picture.
+func withdrawn(t status.Track, routes []status.Route) bool {
+	if t.Condition == "flowing" || t.Viewers > t.Taps || len(routes) == 0 {
+		return false
+	}
+	picture := false
+	for i := range routes {
+		s := newSource(&routes[i])
+		if _, listed := s.track(t.Track); listed || len(s.tracks) == 0 && !s.waiting {
+			return false
+		}
+		picture = picture || slices.ContainsFunc(s.tracks, func(k health.Track) bool { return k.Video })
+	}
+	return t.Viewers == 0 || picture
 }
 
 // describeFeeds gives each feed its source's health, and tells a second path to the active source from a standby source.

@@ -200,3 +200,40 @@ func TestThePathsThatWereTriedToAStalledSourceAreListedAsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestATrackThatNoSourceListsIsARiskOnlyWhileAViewerWaitsForIt(t *testing.T) {
+	video, audio, second := health.Track{Name: "video", Video: true}, health.Track{Name: "audio"}, health.Track{Name: "audio1"}
+	has := func(tracks ...health.Track) string { return health.Record{Tracks: tracks}.Encode() }
+	for name, c := range map[string]struct {
+		standby       string // its record
+		viewers, taps int
+		risks, state  string
+	}{
+		"nobody waits":         {has(audio, video), 0, 0, "[]", "idle"},
+		"HLS keeps it":         {has(audio, video), 1, 1, "[]", "idle"},
+		"a viewer waits":       {has(audio, video), 2, 1, "[off_air]", "failed"},
+		"a source lists it":    {has(audio, second, video), 0, 0, "[off_air]", "failed"},
+		"a source may have it": {"", 0, 0, "[off_air]", "failed"},
+	} {
+		relay := fakeRelay{
+			routes: []status.Route{{Channel: "c", Source: "main", Hops: []string{"a"}, State: "idle", Record: has(audio, video)}, {Channel: "c", Source: "backup", Record: c.standby}},
+			tracks: []status.Track{{
+				Channel: "c", Track: "audio1", Condition: "unavailable", Viewers: c.viewers, Taps: c.taps,
+				Feeds: []status.Route{{Source: "main", Hops: []string{"a"}, State: "failed"}},
+			}},
+		}
+		if got := getStatus(t, relay, "").Channels[0]; fmt.Sprint(got.Risks) != c.risks || got.Routes[0].State != c.state {
+			t.Errorf("%s: %v, and a route is %s", name, got.Risks, got.Routes[0].State)
+		}
+	}
+}
+
+func TestHLSPlayersWhoseSourcesHaveNoPictureLeftAreOffTheAir(t *testing.T) {
+	relay := fakeRelay{
+		routes: []status.Route{{Channel: "c", Record: health.Record{Tracks: []health.Track{{Name: "audio"}}}.Encode()}},
+		tracks: []status.Track{{Channel: "c", Track: "video", Condition: "unavailable", Viewers: 1, Taps: 1}},
+	}
+	if r := getStatus(t, relay, ""); r.Totals.Risks[report.OffAir] != 1 {
+		t.Errorf("%+v", r.Totals)
+	}
+}

@@ -52,5 +52,18 @@ func (t *Tap) Close() {
 	})
 }
 
+// Taps returns how many taps a track has.
+func (h *Hub) Taps(channel, track string) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if t := h.tracks[trackKey{channel, track}]; t != nil {
+		return int(t.taps.Load())
+	}
+	return 0
+}
+
 // Live reports whether a channel can be watched, without taking a place for it.
 func (h *Hub) Live(channel string) bool { return h.directory.has(channel) }
+
+// CutOff reports whether the relay has lost sight of part of the mesh.
+func (h *Hub) CutOff() bool { return h.ownSide().cutOff }
