@@ -238,7 +238,7 @@ func (t *target) connect(ctx context.Context, conn *quic.Conn) (Session, error) 
 	if protocol == "" {
 		return nil, errNotLite
 	}
-	return quicmux.Web(conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}), nil
+	return quicmux.Web(conn, wt, nil, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}), nil
 }
 
 func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {

@@ -222,7 +222,7 @@ func (u *udpServer) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.hasSession.Store(true)
-	u.admit(quicmux.Web(a.conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: r.URL, Held: a.account}))
+	u.admit(quicmux.Web(a.conn, wt, w.(http3.HTTPStreamer).HTTPStream(), mux.Info{Over: WebTransport, Speaks: protocol, Request: r.URL, Held: a.account}))
 }
 
 func (u *udpServer) close() error {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tests the browser library, then a fresh hitless binary with npm clients, Chromium and ffmpeg.
-# Needs go, npm, chromium and ffmpeg. With test files as arguments, it runs only those.
+# Needs go, npm, chromium, ffmpeg and openssl. With test files as arguments, it runs only those.
 # Logs and screenshots are left in test/interop/out.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)

@@ -14,11 +14,17 @@ const protocol = "moq-lite-05";
  */
 const maxData = 2n ** 60n;
 
+/** The code with which a relay closes a session for its token. */
+const unauthorized = 0x2;
+
+/** Is told the reason if the relay closes the session for its token, before anything else fails. */
+export type OnRefusal = (reason: string) => void;
+
 /** Relays at which WebSocket has won, so that WebTransport gets no head start there. */
 const webSocketWon = new Set<string>();
 
 /** Connects by WebTransport or by WebSocket, whichever is first. */
-export async function dial(url: URL, signal: AbortSignal, { webtransport, websocket = {} }: DialOptions): Promise<Connection> {
+export async function dial(url: URL, signal: AbortSignal, onRefusal: OnRefusal, { webtransport, websocket = {} }: DialOptions): Promise<Connection> {
   const [overUDP, overTCP] = [new AbortController(), new AbortController()];
   const turn = Promise.withResolvers<undefined>();
   const cancel = after(webSocketWon.has(url.host) ? 0 : (websocket.delay ?? webSocketDelay), () => turn.resolve(undefined));
@@ -26,7 +32,8 @@ export async function dial(url: URL, signal: AbortSignal, { webtransport, websoc
   const byWebTransport = async (): Promise<Connection> => {
     try {
       if (url.protocol.startsWith("ws")) throw new Error("WebTransport needs an https URL");
-      const connection = await Moq.Connection.connect(url, { webtransport, websocket: { enabled: false }, signal: AbortSignal.any([signal, overUDP.signal]) });
+      const wanted = AbortSignal.any([signal, overUDP.signal]);
+      const connection = await establish(url, await openWebTransport(url, wanted, webtransport), wanted, onRefusal);
       overTCP.abort();
       return connection;
     } finally {
@@ -37,7 +44,10 @@ export async function dial(url: URL, signal: AbortSignal, { webtransport, websoc
   const byWebSocket = async (): Promise<Connection> => {
     if (websocket.enabled === false) throw new Error("WebSocket is disabled");
     await turn.promise;
-    const connection = await dialWebSocket(url, websocket.url ?? url, AbortSignal.any([signal, overTCP.signal]));
+    const wanted = AbortSignal.any([signal, overTCP.signal]);
+    wanted.throwIfAborted();
+    const transport = new QMux(websocket.url ?? url, { protocols: [protocol], versions: { [protocol]: null }, config: { maxData } });
+    const connection = await establish(url, transport, wanted, onRefusal);
     overUDP.abort();
     webSocketWon.add(url.host);
     return connection;
@@ -45,16 +55,42 @@ export async function dial(url: URL, signal: AbortSignal, { webtransport, websoc
   return Promise.any([byWebTransport(), byWebSocket()]);
 }
 
-async function dialWebSocket(url: URL, via: URL, signal: AbortSignal): Promise<Connection> {
+/** Takes the options that @moq/net does. That would keep the transport to itself, and hide the code that closes it. */
+async function openWebTransport(url: URL, signal: AbortSignal, options: DialOptions["webtransport"] = {}): Promise<WebTransport> {
+  if (!Moq.Connection.isWebTransportSupported()) throw new Error("this browser has no usable WebTransport");
+  const { serverCertificate, serverCertificateHashes = [], ...rest } = options;
+  const [pins, target] = [[...serverCertificateHashes], new URL(url)];
+  if (serverCertificate !== undefined) pins.push({ value: await Moq.Connection.certificateHash(serverCertificate) });
+  if (url.protocol === "http:") {
+    // A relay with --dev serves its certificate's hash.
+    pins.push({ value: await (await fetch(new URL("/certificate.sha256", url), { signal })).text() });
+    target.protocol = "https:";
+  }
   signal.throwIfAborted();
-  const transport = new QMux(via, { protocols: [protocol], versions: { [protocol]: null }, config: { maxData } });
+  const hashes = pins.map(({ algorithm = "sha-256", value }) => ({ algorithm, value: typeof value === "string" ? fromHex(value) : value }));
+  const usual = { allowPooling: false, congestionControl: "low-latency" as const, protocols: [protocol] };
+  return new WebTransport(target, { ...usual, ...rest, ...(hashes.length > 0 && { serverCertificateHashes: hashes }) });
+}
+
+function fromHex(text: string): Uint8Array<ArrayBuffer> {
+  const digits = text.trim().replace(/^0x/, "");
+  if (!/^([\da-f]{2})+$/i.test(digits)) throw new Error("a certificate's hash must be hexadecimal");
+  return Uint8Array.from(digits.match(/../g) ?? [], (pair) => parseInt(pair, 16));
+}
+
+async function establish(url: URL, transport: WebTransport, signal: AbortSignal, onRefusal: OnRefusal): Promise<Connection> {
   const aborted = Promise.withResolvers<undefined>();
   const abort = (): void => {
     transport.close();
     aborted.resolve(undefined);
   };
   signal.addEventListener("abort", abort);
-  transport.closed.catch(() => undefined); // It also fails `ready`, or ends the notices.
+  transport.closed.then(
+    ({ closeCode, reason = "" }) => {
+      if (closeCode === unauthorized) onRefusal(reason);
+    },
+    () => undefined, // It also fails `ready`, or ends the notices.
+  );
   try {
     await Promise.race([transport.ready, aborted.promise]);
     return await Moq.Connection.connect(url, { transport, signal });

@@ -1,5 +1,6 @@
 import type * as Moq from "@moq/net";
 import type { Clock } from "./clock.ts";
+import type { OnRefusal } from "./dial.ts";
 import { type Action, type Event, never } from "./move/event.ts";
 import { Policy } from "./move/policy.ts";
 import { others, referral, Standing, stranded } from "./referral.ts";
@@ -13,7 +14,7 @@ export interface Settings {
   relays: string[];
   inOrder: boolean;
   listedOnly: boolean;
-  dial: (url: URL, signal: AbortSignal) => Promise<Moq.Connection.Established>;
+  dial: (url: URL, signal: AbortSignal, onRefusal: OnRefusal) => Promise<Moq.Connection.Established>;
   now: Clock;
   /** Whether the device is known to have no network. */
   offline: () => boolean;
@@ -184,11 +185,14 @@ export class Driver {
     const waited = Math.max(0, ...[...this.#tracks.values()].map(({ since }) => (since === undefined ? 0 : Math.floor(now() - since))));
     if (waited > 0) url.searchParams.set("waited", String(Math.min(waited, maxBudget)));
     if (name) url.searchParams.set("standby", name);
-    const session = new Session(url.host, (signal) => dial(url, signal), now, {
+    const session = new Session(url.host, (...args) => dial(url, ...args), now, {
       tell: (event) => this.tell({ ...event, conn }),
       refer: (text) => this.tell({ ...referral(text, relay, relays, listedOnly), conn }),
       fail: (cause, detail) => {
-        for (const track of this.#tracks.values()) track.details.set("unavailable", `${url.host}: ${detail}`);
+        for (const { details } of this.#tracks.values()) {
+          details.set("unavailable", `${url.host}: ${detail}`);
+          if (cause === "rejected") details.set(cause, detail);
+        }
         // A dial that never left the device burdened no relay, so it must not slow the next.
         this.tell({ kind: "down", conn, cause: cause === "lost" && offline() ? "gone" : cause });
       },

@@ -1,11 +1,12 @@
 import * as Moq from "@moq/net";
 import { type Clock, RelayClock } from "./clock.ts";
+import type { OnRefusal } from "./dial.ts";
 import type { Event, Failure, Verdict } from "./move/event.ts";
 import { Code, Kind, type Notice, noticePath, noticeTrack, parseNotice } from "./notice.ts";
 import { causeOf, type Request } from "./request.ts";
 import { subscribe } from "./subscribe.ts";
 
-type Connect = (signal: AbortSignal) => Promise<Moq.Connection.Established>;
+type Connect = (signal: AbortSignal, onRefusal: OnRefusal) => Promise<Moq.Connection.Established>;
 
 /** No call reaches it after close. */
 interface Listener {
@@ -81,7 +82,9 @@ export class Session {
     const { signal } = this.#abort;
     let failure: unknown;
     try {
-      const connection = await connect(signal);
+      const connection = await connect(signal, (reason) => {
+        if (!signal.aborted) this.#listener.fail("rejected", reason);
+      });
       signal.addEventListener("abort", () => connection.close());
       if (signal.aborted) connection.close();
       signal.throwIfAborted();

@@ -22,7 +22,7 @@ export interface ViewerOptions {
    * must fail. That gain was not measured. See journal/site.md.
    */
   listedOnly?: boolean;
-  /** Passed to `Connection.connect` of @moq/net, to pin a certificate, for example. */
+  /** As for `Connection.connect` of @moq/net, to pin a certificate, for example. */
   connect?: DialOptions;
 }
 
@@ -41,7 +41,7 @@ export class Viewer {
     if ("WebSocketStream" in globalThis) Object.assign(globalThis, { WebSocketStream });
     const { inOrder = false, listedOnly = false, connect = {} } = options;
     const order = [...new Set((inOrder ? relays : shuffled(relays)).map(({ href }) => href))];
-    this.#settings = { relays: order, inOrder, listedOnly, dial: (url, signal) => dial(url, signal, connect), now: wakefulClock(), offline };
+    this.#settings = { relays: order, inOrder, listedOnly, dial: (...args) => dial(...args, connect), now: wakefulClock(), offline };
   }
 
   /** Starts watching a track, from its newest whole group. */

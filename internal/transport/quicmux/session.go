@@ -4,14 +4,18 @@ package quicmux
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/http3"
+	"github.com/quic-go/quic-go/quicvarint"
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/hitless/hitless/internal/transport/mux"
@@ -181,12 +185,15 @@ func (s *raw) Close(code mux.Code, reason string) {
 type web struct {
 	session
 	wt *webtransport.Session
+	// request is the stream that asked for the session, at the server, until the session is first used.
+	request atomic.Pointer[http3.Stream]
 }
 
 // Web returns the session for wt, which must be the only one on conn. The
-// connection ends with it.
-func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info) mux.Session {
+// connection ends with it. A server gives the stream that asked for it, and a client nil.
+func Web(conn *quic.Conn, wt *webtransport.Session, request *http3.Stream, info mux.Info) mux.Session {
 	s := &web{wt: wt}
+	s.request.Store(request)
 	s.init(conn, info)
 	context.AfterFunc(wt.Context(), func() {
 		// The library gives the reason only as the error of a later call.
@@ -208,11 +215,13 @@ const H3NoError quic.ApplicationErrorCode = 0x100
 func (s *web) Ping() func() bool { return s.ping(s.wt.SendDatagram) }
 
 func (s *web) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
+	s.request.Store(nil)
 	go acceptAll(s.wt.AcceptUniStream, func(str *webtransport.ReceiveStream) { uni(newReceiver(&s.session, str)) })
 	go acceptAll(s.wt.AcceptStream, func(str *webtransport.Stream) { bidi(newStream(&s.session, str)) })
 }
 
 func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {
+	s.request.Store(nil)
 	str, err := openNowOrWait(ctx, &s.session, s.wt.OpenUniStream, s.wt.OpenUniStreamSync)
 	if err != nil {
 		return nil, s.openError(ctx, err)
@@ -221,6 +230,7 @@ func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {
 }
 
 func (s *web) OpenBidi(ctx context.Context) (mux.Stream, error) {
+	s.request.Store(nil)
 	str, err := s.wt.OpenStreamSync(ctx)
 	if err != nil {
 		return nil, s.openError(ctx, err)
@@ -230,5 +240,28 @@ func (s *web) OpenBidi(ctx context.Context) (mux.Stream, error) {
 
 func (s *web) Close(code mux.Code, reason string) {
 	s.cancel(&mux.SessionError{Code: code, Reason: reason})
-	go func() { _ = s.wt.CloseWithError(webtransport.SessionErrorCode(code), reason) }()
+	request := s.request.Swap(nil)
+	go func() {
+		if request != nil {
+			s.refuse(request, code, reason)
+		}
+		_ = s.wt.CloseWithError(webtransport.SessionErrorCode(code), reason)
+	}()
+}
+
+// refuse says why a session closes, and waits for the client to close it too. The library would also stop reading
+// the request's stream, on which Chromium reports a lost connection and no code. Once a session is in use, only
+// the library may write to that stream.
+func (s *web) refuse(request *http3.Stream, code mux.Code, reason string) {
+	const closeSession, maxReason = 0x2843, 1024
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "")
+	capsule := quicvarint.Append(quicvarint.Append(nil, closeSession), uint64(4+len(reason)))
+	capsule = append(binary.BigEndian.AppendUint32(capsule, uint32(code)), reason...)
+	if request.TryWriteAll(capsule) != nil || request.Close() != nil {
+		return
+	}
+	select {
+	case <-s.wt.Context().Done():
+	case <-time.After(linger):
+	}
 }
