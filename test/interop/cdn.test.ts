@@ -1,10 +1,12 @@
 // The recipe in packaging/nginx-hls.conf, in front of a relay that wants tokens.
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { startBrowser } from "./harness/browser.ts";
 import { decode } from "./harness/decode.ts";
 import { freeAddress } from "./harness/mesh.ts";
@@ -13,6 +15,17 @@ import { artifact, hitless, start, until } from "./harness/process.ts";
 import { channel, startEncoder } from "./harness/studio.ts";
 
 const skip = spawnSync("nginx", ["-v"]).error ? "nginx is not on PATH" : false;
+
+function startNginx(t: TestContext, dir: string, cdn: string, [first, backup]: [string, string], edit = (recipe: string) => recipe): void {
+  const recipe = edit(readFileSync(join(import.meta.dirname, "../../packaging/nginx-hls.conf"), "utf8"))
+    .replace("lon1.example.com:4443", first).replace("lon2.example.com:4443", backup)
+    .replace(/listen 443 ssl;\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
+    .replaceAll(/\/(var\/cache|var\/log|etc)\/nginx/g, dir);
+  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
+  writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events {} http { access_log off; ${temporary}\n${recipe} }`);
+  start(t, "nginx", "nginx", ["-e", "stderr", "-c", join(dir, "nginx.conf")]);
+  t.after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
+}
 
 test("nginx checks each viewer's token, and fetches each segment once", { skip }, async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "hitless-cdn-"));
@@ -25,14 +38,7 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   startEncoder(t, "a", "red", 1000).stdout.pipe(start(t, "publish", hitless, publish).stdin);
 
   // The first relay is dead, so the backup serves.
-  const recipe = readFileSync(join(import.meta.dirname, "../../packaging/nginx-hls.conf"), "utf8")
-    .replace("lon1.example.com:4443", dead).replace("lon2.example.com:4443", relay)
-    .replace(/listen 443 ssl;\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
-    .replaceAll(/\/(var\/cache|var\/log|etc)\/nginx/g, dir);
-  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
-  writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events {} http { access_log off; ${temporary}\n${recipe} }`);
-  start(t, "nginx", "nginx", ["-e", "stderr", "-c", join(dir, "nginx.conf")]);
-  t.after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
+  startNginx(t, dir, cdn, [dead, relay]);
 
   const url = (jwt: string, file = "index.m3u8"): string => `http://${cdn}/${jwt}/hls/${channel}/${file}`;
   const status = (jwt: string, file?: string): Promise<number> => fetch(url(jwt, file)).then(async (r) => (await r.arrayBuffer(), r.status), () => 0);
@@ -68,4 +74,34 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   const fetched = segments.filter((line) => !line.includes(" HIT ")).map((line) => line.split(" ").at(-1));
   t.diagnostic(`${segments.length} segments were served, and ${fetched.length} fetched`);
   assert.deepEqual(fetched.sort(), [...new Set(segments.map((line) => line.split(" ").at(-1)))].sort());
+});
+
+test("nginx asks the backup when its relay is cut off or paused, and insists if that does no better", { skip }, async (t) => {
+  const [first, backup, cdn] = [await freeAddress(), await freeAddress(), await freeAddress()];
+  // These stand for relays. A channel's name says how each answers a cache that tries: 0 is never.
+  for (const [i, address] of [first, backup].entries()) {
+    const relay = createServer(({ url = "", headers }, response) => {
+      const attempt = String(headers["hitless-failover"]);
+      if (url.endsWith("/access")) response.writeHead(headers.authorization === "Bearer good" ? 204 : 403).end();
+      else response.statusCode = attempt === "try" ? Number(url.split("/")[2]?.split("-")[i]) : 200;
+      if (!response.writableEnded && response.statusCode > 0) response.end(`${i} ${attempt}`);
+    });
+    await once(relay.listen(Number(address.split(":")[1]), "127.0.0.1"), "listening");
+    t.after(() => relay.close().closeAllConnections());
+  }
+  startNginx(t, mkdtempSync(join(tmpdir(), "hitless-cdn-")), cdn, [first, backup], (recipe) => recipe.replaceAll(/proxy_ssl_.*/g, "").replaceAll("https://", "http://"));
+  const get = (token: string, file: string): Promise<string> => fetch(`http://${cdn}/${token}/hls/${file}`).then((r) => (r.ok ? r.text() : String(r.status)), () => "");
+  await until("nginx to start", async () => (await get("good", "200-200/index.m3u8")) !== "");
+
+  // After each refusal the first relay still has the other channels.
+  const cases = { "403-200": "1 try", "403-403": "0 insist", "504-200": "0 insist", "200-200": "0 try" };
+  for (const file of ["video.list.m3u8", "video.7.m4s"]) {
+    for (const [channel, want] of Object.entries(cases)) {
+      assert.equal(await get("good", `${channel}/${file}`), want, `${channel}/${file}`);
+      assert.equal(await get("bad", `${channel}/${file}`), "403");
+    }
+  }
+  const began = performance.now();
+  assert.equal(await get("good", "0-200/video.list.m3u8"), "1 try");
+  assert.ok(performance.now() - began < 9000, "it waited for as long as a relay may hold a request");
 });

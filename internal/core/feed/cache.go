@@ -146,7 +146,11 @@ func (h Hold) Latest() *Copy {
 
 // expired reports whether c must go. It is asked of the lowest numbers first.
 func (f *Feed) expired(now time.Time, c *Copy) bool {
-	return f.stale(now, c.Born, f.keep) || f.size > MaxCacheBytes
+	keep := f.keep
+	if keep > 0 && now.Before(f.former.until) {
+		keep = max(keep, f.former.keep)
+	}
+	return f.stale(now, c.Born, keep) || f.size > MaxCacheBytes
 }
 
 // evict drops expired groups wherever they are: after a new count the highest numbers may be the oldest.

@@ -32,6 +32,11 @@ type Feed struct {
 	pace     pace  // likewise
 	backlog  backlog
 	held     held
+	// An ingress goes on caching for a while as a requester that has left asked, since its viewers may turn up at another relay.
+	former struct {
+		keep  time.Duration
+		until time.Time
+	}
 
 	crowdedOut bool // its link has no room for it
 
@@ -102,8 +107,12 @@ const shortestCarry = 100 * time.Millisecond
 // request brings the upstream's idea of what we want up to date.
 func (f *Feed) request(now time.Time) {
 	want := f.merged()
+	kept := f.keep
 	f.keepFor(want)
 	if f.local() {
+		if f.keep > 0 && kept > f.keep && (kept >= f.former.keep || now.After(f.former.until)) {
+			f.former.keep, f.former.until = kept, now.Add(sourceLinger)
+		}
 		f.asked = want
 		if !f.opened {
 			f.opened = true

@@ -99,3 +99,23 @@ func BenchmarkGroupAFrame(b *testing.B) {
 		})
 	}
 }
+
+func TestAnIngressKeepsGroupsAWhileForTheViewersOfARequesterThatHasLeft(t *testing.T) {
+	now := time.Unix(1000, 0)
+	table, f := localFeed(now, feed.NewMemory(1<<20), media.DefaultBudget)
+	long := table.Hold(f.Track(), f.Hops(), unheard{})
+	long.Want(now, wire.Want{Keep: 16 * time.Second}, 1)
+	table.Flush(now)
+	supply(now, f, 1, sized(1))
+	long.Release()
+	table.Flush(now)
+	for _, c := range []struct {
+		after time.Duration
+		kept  bool
+	}{{4500 * time.Millisecond, true}, {5500 * time.Millisecond, false}} {
+		table.Tick(now.Add(c.after))
+		if kept := f.Copy(1) != nil; kept != c.kept {
+			t.Errorf("after %v: kept %v", c.after, kept)
+		}
+	}
+}

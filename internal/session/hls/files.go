@@ -27,8 +27,8 @@ const (
 	catchUpWait = time.Second
 )
 
-func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links) (file, error) {
-	e, err := h.table.channel(ctx, n, from)
+func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links, a attempt) (file, error) {
+	e, err := h.table.channel(ctx, n, from, a)
 	if err != nil {
 		return file{}, err
 	}

@@ -72,7 +72,8 @@ type relay struct {
 	*Handler
 	catalog *catalog.Catalog
 	full    bool
-	gone    bool     // the mesh has no source
+	gone    bool // the mesh has no source
+	cutOff  bool
 	stated  fmp4.Run // by the groups that send delivers
 	source  string   // of those
 
@@ -89,6 +90,8 @@ func newRelay() *relay {
 }
 
 func (r *relay) Live(channel string) bool { return channel == "news/one" && !r.gone }
+
+func (r *relay) CutOff() bool { return r.cutOff }
 
 func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
 	r.mu.Lock()

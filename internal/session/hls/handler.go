@@ -128,7 +128,12 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	f, err := h.open(ctx, n, parseBookmark(r.URL.Query().Get("from")), p.links)
+	var f file
+	if from, a := parseBookmark(r.URL.Query().Get("from")), attempt(r.Header.Get(failoverHeader)); a == trying {
+		f, err = h.openOrDecline(ctx, n, from, p.links)
+	} else {
+		f, err = h.open(ctx, n, from, p.links, a)
+	}
 	if err != nil {
 		return err
 	}

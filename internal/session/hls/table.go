@@ -59,6 +59,8 @@ type entry struct {
 	*channel
 	path string
 	taps map[string]*tap
+
+	desertion desertion // guarded by the table's lock
 }
 
 type tap struct {
@@ -68,8 +70,8 @@ type tap struct {
 }
 
 // channel returns the count that serves a request, with its catalog watched. A name that leads nowhere takes no place.
-func (t *table) channel(ctx context.Context, n name, from *bookmark) (*entry, error) {
-	if e, err := t.enter(n, from); !errors.Is(err, errUnknown) {
+func (t *table) channel(ctx context.Context, n name, from *bookmark, a attempt) (*entry, error) {
+	if e, err := t.enter(n, from, a); !errors.Is(err, errUnknown) {
 		return e, err
 	}
 	defer t.early.Add(-1)
@@ -85,18 +87,18 @@ func (t *table) channel(ctx context.Context, n name, from *bookmark) (*entry, er
 		case <-time.After(earlyPoll):
 		}
 	}
-	return t.enter(n, from)
+	return t.enter(n, from, a)
 }
 
-func (t *table) enter(n name, from *bookmark) (*entry, error) {
+func (t *table) enter(n name, from *bookmark, a attempt) (*entry, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var e *entry
 	outdated := true
-	if cs := t.channels[n.channel]; len(cs) > 0 {
+	if cs := t.channels[n.channel].openTo(n, a); len(cs) > 0 {
 		e, outdated = cs.serving(n, from, time.Now())
 	}
-	if outdated {
+	if outdated && len(t.channels[n.channel]) < maxCounts || e == nil {
 		if fresh, err := t.startCount(n.channel); err == nil {
 			e = fresh
 		} else if e == nil {

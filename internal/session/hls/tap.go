@@ -12,6 +12,8 @@ import (
 type Edge interface {
 	// Live reports whether the mesh has a source for a channel.
 	Live(channel string) bool
+	// CutOff reports whether the relay has lost sight of another, which may have a source.
+	CutOff() bool
 	// Tap starts calls to deliver with a track's whole groups, from the oldest within
 	// the budget, and to signal with its changes of condition. None comes after stop
 	// has returned.
