@@ -52,11 +52,21 @@ func TestARelayThatOnlyMakesPromisesIsLeftWithinThreeSeconds(t *testing.T) {
 	}
 }
 
-func TestALateSourceSendsNobodyAwayThoughTheirSlotsAreLateToo(t *testing.T) {
+func TestALateSourceSendsNobodyAwayThoughTheirSlotsAreLateToo(t *testing.T) { lateSourceAndSlots(t, 0) }
+
+func TestALateSourceSendsNobodyAwayWhoseGroupsGoAhead(t *testing.T) {
+	for _, padding := range []int{2000, 10_000} {
+		t.Run(fmt.Sprint(padding), func(t *testing.T) { lateSourceAndSlots(t, padding) })
+	}
+}
+
+func lateSourceAndSlots(t *testing.T, padding int) {
+	t.Helper()
 	for lag := 100 * time.Millisecond; lag < 1900*time.Millisecond; lag += 170 * time.Millisecond {
 		for _, slot := range []time.Duration{0, 500 * time.Millisecond} {
 			t.Run(fmt.Sprint(lag, slot), func(t *testing.T) {
 				inWorld(t, 3, func(w *world) {
+					w.all(func(r *relay) { r.with(func() { r.padding = padding }) })
 					w.cloggable()
 					r := w.relays[0]
 					w.watch()

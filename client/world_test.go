@@ -163,7 +163,9 @@ type relay struct {
 	sinks     map[*demand]bool
 	condition port.Condition
 	stalled   bool
-	lag       time.Duration // by which a whole group reaches the relay late
+	lag       time.Duration     // by which a whole group reaches the relay late
+	backlog   []func(port.Sink) // not nil while it is
+	padding   int               // bytes added to each frame
 	first     media.Seq
 	catalog   string
 	timescale uint64 // 0 means 1,000
@@ -285,11 +287,29 @@ func replay(sink port.Sink, g *media.Group) {
 }
 
 func (r *relay) tell(f func(port.Sink)) {
+	if r.backlog != nil {
+		r.backlog = append(r.backlog, f)
+		return
+	}
 	for d := range r.sinks {
 		if !d.state {
 			f(d.sink)
 		}
 	}
+}
+
+// holdBack tells sinks nothing for d, and then everything in order: no group opens before the last is delivered.
+func (r *relay) holdBack(d time.Duration) {
+	r.backlog = []func(port.Sink){}
+	time.AfterFunc(d, func() {
+		r.with(func() {
+			held := r.backlog
+			r.backlog = nil
+			for _, f := range held {
+				r.tell(f)
+			}
+		})
+	})
 }
 
 // signal stops the flow with a condition, or resumes it.
@@ -318,17 +338,15 @@ func (r *relay) flow(ctx context.Context) {
 			if g == nil {
 				return
 			}
-			frame := media.AppendFrame(nil, 500, fmt.Appendf(nil, "%d/%d", g.Seq, len(g.Frames)))
+			frame := media.AppendFrame(nil, 500, fmt.Appendf(nil, "%d/%d%*s", g.Seq, len(g.Frames), r.padding, ""))
 			g.Frames, g.Size = append(g.Frames, frame), g.Size+len(frame)
 			r.tell(func(s port.Sink) { s.Append(frame) })
 			if len(g.Frames) == groupFrames {
 				r.whole, r.open = append(r.whole[max(0, len(r.whole)-1):], g), nil
-				deliver := func() { r.tell(func(s port.Sink) { s.Deliver(g) }) }
-				if r.lag == 0 {
-					deliver()
-				} else {
-					time.AfterFunc(r.lag, func() { r.with(deliver) })
+				if r.lag != 0 {
+					r.holdBack(r.lag)
 				}
+				r.tell(func(s port.Sink) { s.Deliver(g) })
 			}
 		})
 		time.Sleep(groupLength / groupFrames)
