@@ -63,7 +63,7 @@ func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *
 		origin: origin, hub: hub, auth: authorizer, log: log,
 		complaints: rate.NewLimiter(5, 50), spareRoom: MaxSessions * 3 / 4, sessions: make(map[*session]struct{}),
 	}
-	srv.handshakes = &transport.HandshakeQueue{Busy: srv.busy, Pause: hub.HandshakePause, InVain: hub.RefusesACrowd, OnRefusal: hub.CountRefusal}
+	srv.handshakes = &transport.HandshakeQueue{Busy: srv.busy, Pause: hub.HandshakePause, OnRefusal: hub.CountRefusal}
 	return srv
 }
 

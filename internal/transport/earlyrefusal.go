@@ -34,8 +34,20 @@ type doorman struct {
 // purposeIn returns the purpose that these pieces of a hello state. The libraries put it in their first packet.
 func purposeIn(pieces [][]byte) Purpose {
 	return findPurpose(func(token string) bool {
-		return slices.ContainsFunc(pieces, func(piece []byte) bool { return bytes.Contains(piece, []byte(token)) })
+		return slices.ContainsFunc(pieces, func(piece []byte) bool { return listsToken(piece, token) })
 	})
+}
+
+// listsToken reports whether a piece holds an ALPN token that follows another. A host may have such a name too, but its length takes two bytes.
+func listsToken(piece []byte, token string) bool {
+	entry := append([]byte{byte(len(token))}, token...)
+	for found := true; found; {
+		var before []byte
+		if before, piece, found = bytes.Cut(piece, entry); found && len(before) > 0 && before[len(before)-1] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // meet reports whether a packet is a refused client's, and returns any answer to it.

@@ -46,8 +46,6 @@ type HandshakeQueue struct {
 	Busy func(Purpose) bool
 	// Pause is how long each core should rest between handshakes just now.
 	Pause func(newcomer bool) time.Duration
-	// InVain, if set, reports whether most clients that state no purpose are turning out to be newcomers who don't fit.
-	InVain func() bool
 	// OnRefusal is called for each client that is refused, spares aside.
 	OnRefusal func()
 
@@ -97,7 +95,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(h.Pause(p == Join || p == Spare || p == Unstated && h.InVain != nil && h.InVain()))
+	time.Sleep(h.Pause(p == Join || p == Spare))
 	runtime.Gosched()
 	return nil
 }

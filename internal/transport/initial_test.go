@@ -47,3 +47,17 @@ func FuzzInitial(f *testing.F) {
 		}
 	})
 }
+
+// Other clients than quic-go leave the host's name in one piece.
+func TestAPurposeIsReadOnlyFromTheListOfProtocols(t *testing.T) {
+	const host = "\x00\x00\x0dhitless-spare"
+	for hello, want := range map[string]Purpose{
+		host + "\x02h3":                                  Unstated,
+		host + "\x02h3\x0fhitless-publish":               Publish,
+		host + "\x02h3\x0chitless-join\x0dhitless-spare": Spare,
+	} {
+		if got := purposeIn([][]byte{[]byte(hello)}); got != want {
+			t.Errorf("%q was read as %q", hello, got)
+		}
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/room"
 )
 
@@ -98,29 +97,12 @@ func TestABurstOfSendsTurnsNoNewcomerAway(t *testing.T) {
 	})
 }
 
-func TestClientsOfNoPurposeGiveWayAsNewcomersWhileMostAreRefused(t *testing.T) {
-	var inVain, asNewcomer bool
-	h := &HandshakeQueue{Busy: func(Purpose) bool { return false }, InVain: func() bool { return inVain }, Pause: func(newcomer bool) time.Duration {
-		asNewcomer = newcomer
-		return 0
-	}}
-	h.Guard(new(tls.Config))
-	for _, inVain = range []bool{false, true} {
-		for _, p := range []Purpose{Unstated, Move, Publish} {
-			if err := h.enter(t.Context(), p, nil); err != nil || asNewcomer != (inVain && p == Unstated) {
-				t.Errorf("in vain %v, purpose %q: as a newcomer %v, %v", inVain, p, asNewcomer, err)
-			}
-		}
-	}
-}
-
-// Only a session can be told overloaded. A core that is behind rests for 9 ms between newcomers' handshakes.
+// Only a session can be told overloaded. So its handshake does not give way as a newcomer's does, though the core is behind.
 func TestEveryStockViewerOfARefusedCrowdGetsAHandshake(t *testing.T) {
-	knownbug.Always(t, `\d+ were refused before it`)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var refused atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
-		h := &HandshakeQueue{InVain: func() bool { return true }, Pause: func(newcomer bool) time.Duration { return room.HandshakeRest(450*time.Millisecond, 0, newcomer) }}
+		h := &HandshakeQueue{Pause: func(newcomer bool) time.Duration { return room.HandshakeRest(450*time.Millisecond, 0, newcomer) }}
 		h.Guard(new(tls.Config))
 		var all sync.WaitGroup
 		for range 2000 {

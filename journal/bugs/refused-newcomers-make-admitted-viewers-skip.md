@@ -11,13 +11,13 @@ Those who were watching skipped 564 to 3,199 groups in three runs of four, with 
 Browsers and stock clients state no purpose, so each also had a handshake, which was hurried as a mover's is.
 
 **Fix.** The socket's reader opens a client's first packet with QUIC's public keys, and finds the purpose in it. If the hello would be refused at once, it answers `CONNECTION_REFUSED`, and drops the hello's other packets (`transport/earlyrefusal.go`).
-That refuses nobody who would have got in, and every client understands it. And while most sessions are being refused, handshakes with no purpose give way to sends as a newcomer's do (`room/unwanted.go`).
+That refuses nobody who would have got in, and every client understands it.
 
 | The crowd, on QUIC, on a busy machine | Before | After |
 |---|---|---|
 | 6,000 of the Go library | Held with the packet size below | Held twice, and nobody froze |
 | 6,000 of the first release's library | 1,619 groups skipped and 1,087 froze; in a second run, 11 froze | Held twice, and nobody froze |
-| 2,000 stock viewers | 307 skipped, 916 froze, and gaps of 5.9 s | **60 skipped, 173 froze**, gaps of 2.9 s, and **P4 breached** |
+| 2,000 stock viewers | 7 to 307 skipped, and 296 to 916 froze, in three runs | **0 and 64 skipped, 230 and 568 froze**, in two |
 
 | Tried before | Outcome |
 |---|---|
@@ -25,15 +25,12 @@ That refuses nobody who would have got in, and every client understands it. And 
 | An earlier way of opening the first packet | 61 µs a refusal, and viewers still skipped. Deriving the keys and opening now take about 20. |
 | Read only 300 newcomers' packets a second while refusing | Thousands never heard that the relay was full, which breaks P4. |
 | Do that only to those who have just been refused | First dials still took a fifth of the core, and viewers still skipped. |
+| While most sessions are refused, let handshakes with no purpose give way to sends as a newcomer's do | With 2,000 stock viewers, 60 to 350 groups were still skipped, and **P4 was breached** in three runs of three, against none of four without it. Browsers that move and stock sources wait in that queue too. |
 
-**Tests.** `TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections`, `TestAFullRelayPacesItsRefusalsOfOtherClients`, `TestEveryPurposeIsReadFromTheFirstPacket` and
-`TestClientsOfNoPurposeGiveWayAsNewcomersWhileMostAreRefused` in `internal/transport`, and `TestARelayKnowsWhenMostHandshakesAreInVain` in `internal/session/viewer`.
-
-**Cost.** While such a crowd is being refused and sends are behind, a core takes about 100 handshakes a second from browsers and stock clients. Movers and sources among them wait with the crowd, or fail and dial again.
-More stock newcomers hear nothing for 10 s.
+**Tests.** `TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections`, `TestEveryPurposeIsReadFromTheFirstPacket` and `TestEveryStockViewerOfARefusedCrowdGetsAHandshake`, in `internal/transport`.
 
 **Left open: tried and failed.** A crowd of browsers or stock clients still harms those who are watching. With 6,000 stock viewers, who dial twice a second each, the core was saturated and thousands of groups were skipped,
-with either half of the fix or neither; the load ran late in most of those runs. A ration on first packets would bound that, but a browser that is new, one that is moving and a stock source send the same hello, so it would drop movers' too.
+with the fix or without; the load ran late in most of those runs. A ration on first packets would bound that, but a browser that is new, one that is moving and a stock source send the same hello, so it would drop movers' too.
 
 Nor can all of them have their signal. `overloaded` takes a handshake, and 6,000 of those count for 14 s of a core, of which a full one has 4 s to spare in P4's ten.
-`TestEveryStockViewerOfARefusedCrowdGetsAHandshake` is expected to fail.
+`TestAFullRelayPacesItsRefusalsOfOtherClients` is expected to fail.

@@ -131,7 +131,6 @@ type Room struct {
 	ramp                  ramp
 	collapse              collapse
 	exodus                exodus
-	unwanted              unwanted
 }
 
 // New returns the Room of a relay that starts at now.

@@ -121,9 +121,6 @@ func (s *subscription) takeSeat(v *view, mover, paced bool) (patience time.Durat
 		price.Untimed = s.terms.Start == 0 && !first
 		if s.seat, s.admitted = r.Admit(s.track.classes[t], price, mover, now); s.admitted && first {
 			s.viewer.countLeaver(r)
-			if mover {
-				r.MovedIn(now)
-			}
 		}
 	})
 	return patience
@@ -169,9 +166,6 @@ func (s *subscription) refuse() {
 	if wait := time.Until(s.roomBy); wait > 0 {
 		s.cursor.recheck(min(wait, overtaking/10), s)
 		return
-	}
-	if !s.viewer.admitted.Load() && !s.viewer.refused.Swap(true) {
-		s.viewer.hub.meter.locked((*room.Room).InVain)
 	}
 	s.viewer.hub.countRefusal(s.viewer.Session.Kind())
 	s.fail(lite.CodeOverloaded, "this relay is full")
@@ -230,12 +224,6 @@ func (h *Hub) CountEarlyRefusal() {
 func (h *Hub) countRefusal(kind transport.Kind) {
 	h.meter.arrived(kind, refusalCost, quicRefusalCost)
 	h.CountEarlyRefusal()
-}
-
-// RefusesACrowd reports whether a client that does not state its purpose is most likely one of many newcomers for whom there is no room.
-func (h *Hub) RefusesACrowd() (refuses bool) {
-	h.meter.locked(func(r *room.Room, now time.Time) { refuses = r.RefusesACrowd(now) })
-	return refuses
 }
 
 // HandshakePause is how long each core should rest between handshakes.

@@ -65,7 +65,6 @@ type Viewer struct {
 	notices  atomic.Pointer[outbox]
 	requests atomic.Int32 // streams being served
 	admitted atomic.Bool  // it has been let in once, so it is no newcomer
-	refused  atomic.Bool  // before it was admitted
 	draining atomic.Bool
 
 	seating sync.Mutex   // held while a subscription asks for its seat, so that each sees what the last took
