@@ -103,6 +103,7 @@ func (t *Track) change(f func() error) error {
 }
 
 // Begin opens group seq, which must be above the last, and aborts a group still open. Browsers need it below 2^53.
+// Numbers should rise by one. Without a Period they may rise by any regular step.
 func (t *Track) Begin(seq uint64) error {
 	return t.change(func() error {
 		if seq < t.next || seq >= quicvarint.Max {

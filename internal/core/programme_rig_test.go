@@ -24,6 +24,7 @@ type programme struct {
 	lingers   bool                                 // it finishes a group only when it begins the next
 	captured  bool                                 // its catalog says that its timestamps are times of capture
 	resends   bool                                 // it starts with the group that is under way
+	number    func(n int) media.Seq                // if not 1000+n
 	ahead     int                                  // groups by which its numbers are
 }
 
@@ -67,6 +68,9 @@ func (e *encoder) air(track string, p programme) {
 	if p.begins == nil {
 		p.begins = func(n int) time.Duration { return time.Duration(n) * p.period }
 	}
+	if p.number == nil {
+		p.number = func(n int) media.Seq { return media.Seq(1000 + n) }
+	}
 	if p.sent == nil {
 		p.sent = unchanged
 	}
@@ -93,7 +97,7 @@ func (e *encoder) air(track string, p programme) {
 	times := timetable.Timetable{Period: p.declared.Period, OwnStamps: true}
 	m.each = append(m.each, func() {
 		for !e.gone && p.sent(p.begins(n)+time.Duration(i)*p.gap) <= m.clock() {
-			seq, stamp := media.Seq(1000+n+p.ahead), p.stamp(p.begins(n)+time.Duration(i)*p.gap)
+			seq, stamp := p.number(n+p.ahead), p.stamp(p.begins(n)+time.Duration(i)*p.gap)
 			if p.frames(n) == 0 {
 				n++
 				continue

@@ -46,7 +46,7 @@ func (l *lag) update(now time.Time, told time.Duration, r *wire.Report) {
 		return
 	}
 	// A source that has caught up since is not held to the old figure.
-	since := time.Duration(min(r.Head-l.seq, 1<<20)) * l.period
+	since := r.Stride.Span(l.seq, r.Head, l.period)
 	switch {
 	case r.Born.Sub(l.born)-since < l.told/2:
 	case told == 0 && now.After(l.until):

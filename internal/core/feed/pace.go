@@ -23,7 +23,7 @@ type pace struct {
 
 // update takes the source's progress, and the lag that edges have seen.
 func (p *pace) update(now time.Time, lag time.Duration, r *wire.Report) {
-	due := p.born.Add(time.Duration(min(r.Head-p.seq, 1<<20)) * r.Period)
+	due := p.born.Add(r.Stride.Span(p.seq, r.Head, r.Period))
 	if r.Life != p.life || !r.Steady || r.Head < p.seq || r.Born.Sub(due).Abs() > onPace {
 		*p = pace{life: r.Life, seq: r.Head, born: r.Born, unchallenged: now}
 	}

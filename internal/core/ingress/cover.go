@@ -12,6 +12,8 @@ import (
 // A frame is sent once the time that it covers is over, so that is a frame's time. But births go by
 // the frame that came soonest, which may have been of another frame rate. The starts keep to the period.
 type cover struct {
+	stride media.Stride // the track's
+
 	// Of the latest whole group. start is zero before the first.
 	seq   media.Seq
 	start time.Time
@@ -43,7 +45,7 @@ func (c *cover) of(seq media.Seq, born time.Time, period time.Duration) time.Dur
 
 // startOf returns when a group's time begins, going by the latest.
 func (c *cover) startOf(seq media.Seq, period time.Duration) time.Time {
-	return c.start.Add(time.Duration(min(max(int64(seq-c.seq), -1<<20), 1<<20)) * period)
+	return c.start.Add(c.stride.Span(c.seq, seq, period))
 }
 
 // staysLate reports whether a group is as late as those before it, and the source has not yet been called live again.

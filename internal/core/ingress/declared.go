@@ -86,7 +86,7 @@ func (d *declared) timing(guessed media.Timing) media.Timing {
 }
 
 // begin takes a group's first frame. unstamped says that timestamps are only times of arrival.
-func (d *declared) begin(now time.Time, g *group, unstamped bool) {
+func (d *declared) begin(now time.Time, g *group, unstamped bool, stride media.Stride) {
 	if d.Period == 0 {
 		return
 	}
@@ -102,6 +102,9 @@ func (d *declared) begin(now time.Time, g *group, unstamped bool) {
 		} else if !catchingUp && !slow {
 			d.period.note(false)
 		}
+	} else if last != nil && stride > 0 && g.seq > last.seq && last.runsInto(g) {
+		// Groups that last for several periods skip numbers, and rightly.
+		d.period.note(g.first-last.first > media.Stride(0).Span(last.seq, g.seq, d.Period)*3/4)
 	}
 	if d.latest == nil && d.earlier.Period == d.Period && d.earlier.Resume(now, g.seq) {
 		d.timetable = d.earlier

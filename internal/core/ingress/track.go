@@ -45,6 +45,7 @@ type track struct {
 
 	open     []*group
 	order    order
+	stride   stride
 	gaps     gaps
 	cover    cover
 	declared declared
@@ -91,6 +92,7 @@ func (k *track) pull(now time.Time, s *Source) {
 func (k *track) start(now time.Time, info media.Info) {
 	k.declared.renew(media.Declaration{})
 	k.guess.Subscribed()
+	k.stride.renew()
 	k.report = wire.Report{}
 	k.describe(info, k.source.declared[k.name])
 	if !k.repullAt.IsZero() {
@@ -143,6 +145,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		k.report.Life = 0
 		k.guess.Recounted()
 		k.cover = cover{}
+		k.stride.renew()
 		k.declared = newDeclared(k.declared.Declaration)
 	case inOrder:
 	}
@@ -153,7 +156,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		k.rest, k.repullAt = 0, time.Time{}
 		k.start(now, k.report.Info)
 	}
-	g := &group{seq: seq, begun: now, guess: guess.NewGroup(seq)}
+	g := &group{seq: seq, begun: now, guess: guess.NewGroup(k.stride.place(seq))}
 	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
 		k.giveUp(now, k.open[i])
 	}
@@ -183,7 +186,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	k.guess.Frame(now, g.guess, stamp, len(k.open) == 1)
 	if g.frames++; g.frames == 1 {
 		g.first = stamp
-		if before := k.find(g.seq - 1); before != nil && before.guess.FollowedBy(g.guess) {
+		if before := k.find(g.seq - k.report.Stride.Step()); before != nil && before.guess.FollowedBy(g.guess) {
 			k.finish(now, before)
 		}
 		k.announce(now, g)
@@ -231,7 +234,10 @@ func (k *track) announce(now time.Time, g *group) {
 	if d := k.source.declared[k.name]; d.Period > 0 && k.declared.Period == 0 && !k.feed.HoldsState() {
 		k.declared.renew(d)
 	}
-	k.declared.begin(now, g, k.report.Unstamped)
+	if !k.feed.HoldsState() {
+		k.stride.begin(g)
+	}
+	k.declared.begin(now, g, k.report.Unstamped, k.stride.usual)
 	// The library states the birth of an undeclared group only if that has been lying there.
 	if p, ok := k.source.puller.(port.Awaiter); ok && k.report.Life == 0 && g.stated.IsZero() && p.Awaited(k.name) {
 		k.guess.Await()
@@ -242,6 +248,7 @@ func (k *track) announce(now time.Time, g *group) {
 		k.later()
 	}
 	r := &k.report
+	stride := r.Stride
 	first, retimed := r.Life == 0, k.reportTiming()
 	if first {
 		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
@@ -250,11 +257,11 @@ func (k *track) announce(now time.Time, g *group) {
 	r.Leeway = k.guess.Leeway().Truncate(time.Millisecond)
 	if first || g.seq > r.Head {
 		// The report of the last group's end already implies that the next has begun. But a joiner must know when to pass over one of unknown age.
-		expected := !first && r.Whole && g.seq == r.Head+1 && !k.guess.LastUndated()
+		expected := !first && r.Whole && g.seq == r.Stride.Next(r.Head) && !k.guess.LastUndated()
 		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
 		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
 		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
-		if moved := k.reportCover(); first || redated || moved {
+		if moved := k.reportCover(); first || redated || moved || r.Stride != stride {
 			k.send(now)
 		} else if !expected || retimed {
 			k.sendSoon(now)
@@ -272,7 +279,7 @@ func (k *track) end(now time.Time, g *group) {
 		return
 	}
 	var next *guess.Group
-	if after := k.find(g.seq + 1); after != nil {
+	if after := k.find(k.report.Stride.Next(g.seq)); after != nil {
 		next = after.guess
 	}
 	k.guess.End(now, g.guess, next)
@@ -346,7 +353,7 @@ func (k *track) noteSlip() {
 	r, last := &k.report, &k.whole
 	// After a long absence a source is taken as it comes, like a new one.
 	if since := r.Born.Sub(last.Born) - r.Cover + cmp.Or(last.Cover, r.Cover); r.Steady && last.Steady && r.Head > last.Head && since < 3*timetable.LateForGood {
-		r.Slip = timetable.Slip(last.Slip, since-time.Duration(min(r.Head-last.Head, 1<<20))*r.Period).Round(time.Millisecond)
+		r.Slip = timetable.Slip(last.Slip, since-r.Stride.Span(last.Head, r.Head, r.Period)).Round(time.Millisecond)
 	} else {
 		r.Slip = 0
 	}
@@ -355,12 +362,14 @@ func (k *track) noteSlip() {
 
 // reportTiming brings the report's period up to date, and says whether it has changed.
 func (k *track) reportTiming() bool {
-	timing := k.declared.timing(k.guess.Timing())
+	guessed := k.guess.Timing()
+	guessed.Stride = k.stride.usual
+	timing := k.declared.timing(guessed)
 	if k.guess.Declared = 0; k.declared.believed() {
 		k.guess.Declared = k.declared.Period
 	}
 	changed := timing != k.report.Timing
-	k.report.Timing = timing
+	k.report.Timing, k.cover.stride = timing, timing.Stride
 	return changed
 }
 

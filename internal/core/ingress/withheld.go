@@ -54,7 +54,7 @@ func (k *track) resolve(now time.Time) {
 	waiting := k.withheld
 	k.withheld = nil
 	for _, w := range waiting {
-		if w.seq >= from {
+		if k.stride.placeOf(w.seq) >= from {
 			w.message = younger(w.message, refund)
 		}
 		k.feed.Apply(now, w.message)

@@ -82,7 +82,7 @@ func (k *track) period() time.Duration {
 // count returns the track's count, given the last that was told and how long ago that was.
 func (k *track) count(now time.Time, told health.Count, age time.Duration) health.Count {
 	r := k.hold.Report()
-	if r.State != wire.Live || !r.Steady || r.Period == 0 {
+	if r.State != wire.Live || !r.Steady || r.Period == 0 || r.Stride > 0 {
 		return health.Count{}
 	}
 	c := health.Count{At: float64(r.Head), Period: r.Period, Slack: health.LeastSlack}.After(now.Sub(r.Born))

@@ -132,7 +132,7 @@ func (c *candidate) meets(other *candidate) bool {
 // inProgress returns the group that the source should finish next.
 func (c *candidate) inProgress() media.Seq {
 	if c.report.Whole {
-		return c.report.Head + 1
+		return c.splicer.edge.stride.Next(c.report.Head)
 	}
 	return c.report.Head
 }
@@ -226,7 +226,7 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 	if s.edge.steady {
 		return s.edge.age(now, awaited, s.reported(c, awaited)) < s.edge.period+workingSlack
 	}
-	return awaited >= s.output.next || awaited+1 == s.output.next && now.Sub(s.output.at) < workingSlack
+	return awaited >= s.output.next || s.edge.stride.Next(awaited) == s.output.next && now.Sub(s.output.at) < workingSlack
 }
 
 // request tells a candidate's feed what is wanted of it.
@@ -271,7 +271,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
 			want.Need = max(s.least, media.DefaultBudget)
 		}
-		if want.Carry, want.From = true, s.output.next; c.want.Carry {
+		if want.Carry, want.From = true, s.output.floor(); c.want.Carry {
 			want.From = min(want.From, c.want.From)
 		}
 	}

@@ -111,7 +111,7 @@ func (s *Splicer) ledBy(newcomer *clock) *clock {
 
 // leads returns how much sooner than another k begins a group.
 func (k *clock) leads(other *clock) time.Duration {
-	return other.born.Sub(k.born) + periods(other.seq, k.seq, other.period)
+	return other.born.Sub(k.born) + other.stride.Span(other.seq, k.seq, other.period)
 }
 
 // quicker reports whether k's period is by times of arrival, and markedly shorter than another's.
@@ -123,19 +123,19 @@ func (k *clock) quicker(other *clock) bool {
 func (k *clock) outruns(other *clock) bool {
 	next := func(k *clock) media.Seq {
 		if k.whole {
-			return k.seq + 1
+			return other.stride.Next(k.seq)
 		}
 		return k.seq
 	}
-	return other.progress.Sub(k.progress)+periods(next(other), next(k), other.own.period) > outvoteLead
+	return other.progress.Sub(k.progress)+other.stride.Span(next(other), next(k), other.own.period) > outvoteLead
 }
 
 // offset is how far k's numbers are ahead of those that m stands for.
 func (e *liveEdge) offset(k *clock, m mark) time.Duration {
-	if k.seq+nearGroups > m.seq && m.seq+nearGroups > k.seq {
+	if near := nearGroups * e.stride.Step(); k.seq+near > m.seq && m.seq+near > k.seq {
 		return 0
 	}
-	d := float64(int64(k.seq-m.seq))*float64(e.likelyPeriod()) - float64(k.born.Sub(m.born))
+	d := float64(int64(k.seq-m.seq))*float64(e.likelyPeriod())/float64(e.stride.Step()) - float64(k.born.Sub(m.born))
 	if away := k.born.Sub(m.born) - unavailableAfter; e.period == 0 && away > 0 && d > 0 {
 		d = max(d-float64(away/leastPeriod)*float64(guessedPeriod), 0) // the guess may be far too long
 	}
@@ -169,9 +169,9 @@ func (e *liveEdge) countsApart(k, other *clock) bool {
 	// By their own periods only. The track's depends on who is misaligned, so the answer would flip with every step.
 	at, known := other.born, k.seq <= other.seq
 	if other.own.steady {
-		at, known = at.Add(periods(other.seq, k.seq, other.own.period)), true
+		at, known = at.Add(e.stride.Span(other.seq, k.seq, other.own.period)), true
 	} else if k.own.steady {
-		at, known = at.Add(periods(other.seq, k.seq, k.own.period)), true
+		at, known = at.Add(e.stride.Span(other.seq, k.seq, k.own.period)), true
 	}
 	return known && k.leeway > 0 && e.agreed[k.source] != k.leeway && k.born.Sub(at) > k.leeway+maxSkew+lagStep
 }
@@ -231,7 +231,7 @@ func (s *Splicer) nextIsNear(now time.Time, c *candidate) bool {
 // just started again from nothing, as long as some other keeps up. Then it passes over those that don't.
 func (s *Splicer) leastAstray(now time.Time) []*candidate {
 	restarted := func(c *candidate) bool {
-		return c.report.Leeway > 0 && periods(0, c.report.Head, c.report.Period) < countLasts
+		return c.report.Leeway > 0 && s.edge.stride.Span(0, c.report.Head, c.report.Period) < countLasts
 	}
 	keepsUp := func(c *candidate) bool {
 		inTime := c.report.Whole || c.clock != nil && c.report.Head > c.clock.first.seq || c.report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
@@ -281,7 +281,7 @@ func (c *candidate) ownDelay(now time.Time) time.Duration {
 	if !r.Steady {
 		return 0
 	}
-	return max(c.lateBy, now.Sub(r.Born.Add(periods(r.Head, c.inProgress()+1, r.Period)+c.transit)))
+	return max(c.lateBy, now.Sub(r.Born.Add(r.Stride.Span(r.Head, c.inProgress(), r.Period)+r.Period+c.transit)))
 }
 
 func (c *candidate) stray() bool { return c.live() && c.report.Stray }
@@ -324,7 +324,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.
 		useless := s.condition.now == port.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
 		// A path that has been cut still gives its last report, which is of a group from before the latest.
-		if k.misaligned || k.seq+1 < o.next && k.born.After(o.last.born) && (restarted || onTime) {
+		if k.misaligned || k.seq < o.last.seq && k.born.After(o.last.born) && (restarted || onTime) {
 			found = found || !s.awaitsRival(now, c)
 		} else if !useless {
 			return false

@@ -39,7 +39,7 @@ func (s *Splicer) rebased(c *candidate) wire.Report {
 			// It comes by way of a relay that gives no cover. Sources are mostly alike, and the gap shows one that is not.
 			c.shift = max(c.shift, min(shiftOf(its), r.Gap-longFrame))
 		case other.source != c.source && its.Cover <= r.Cover: // an equal one takes back what a passing cover showed
-			trails := r.Born.Sub(its.Born.Add(periods(its.Head, r.Head, r.Period)))
+			trails := r.Born.Sub(its.Born.Add(s.edge.stride.Span(its.Head, r.Head, r.Period)))
 			compared, atOnce = true, atOnce || trails.Abs() <= inStep && r.Cover-its.Cover-trails > inStep
 		}
 	}
@@ -62,8 +62,8 @@ func (s *Splicer) rebased(c *candidate) wire.Report {
 // coverByAnotherPath returns the cover for a report that came without one, or 0. All paths to a source set the same clock.
 func (s *Splicer) coverByAnotherPath(c *candidate, r *wire.Report) time.Duration {
 	for _, other := range s.candidates {
-		if its := other.hold.Report(); other.source == c.source && its.Life == r.Life && its.Cover > 0 && its.Head+1 >= r.Head {
-			start := its.Born.Add(periods(its.Head, r.Head, r.Period) - its.Cover)
+		if its := other.hold.Report(); other.source == c.source && its.Life == r.Life && its.Cover > 0 && s.edge.stride.Next(its.Head) >= r.Head {
+			start := its.Born.Add(s.edge.stride.Span(its.Head, r.Head, r.Period) - its.Cover)
 			return max(r.Born.Sub(start), time.Microsecond)
 		}
 	}

@@ -230,16 +230,16 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 
 // bringsOld reports whether c's backlog has much left of a group that has been settled without it.
 func (s *Splicer) bringsOld(now time.Time, c *candidate) bool {
-	if !s.output.started || !c.want.Carry || !c.queues() || c.want.From >= s.output.next || now.Sub(c.couldSend) < answerWithin {
+	if !s.output.started || !c.want.Carry || !c.queues() || c.want.From >= s.output.floor() || now.Sub(c.couldSend) < answerWithin {
 		return false
 	}
-	g := c.hold.Copy(s.output.next - 1)
+	g := c.hold.Copy(s.output.last.seq)
 	return g != nil && !g.Whole && !g.Dead && playTime(c, g) < s.edge.period-slowAllowance
 }
 
 // wouldBringOld reports whether c's path is broken, and would be sent groups that are settled when it heals.
 func (s *Splicer) wouldBringOld(c *candidate) bool {
-	return c.report.State == wire.Broken && c.want.Carry && c.want.From < s.output.next
+	return c.report.State == wire.Broken && c.want.Carry && c.want.From < s.output.floor()
 }
 
 // waitsWith reports whether c can bring nothing until the active route can too, when the copies would only hold each other up.

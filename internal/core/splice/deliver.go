@@ -27,7 +27,7 @@ const (
 // output is what the sink has been given.
 type output struct {
 	started bool
-	next    media.Seq // lower numbers are settled for good
+	next    media.Seq // the number that is expected; see floor
 	last    mark
 	slip    time.Duration // see slipAt
 	count   *clock        // of the source that supplied it
@@ -108,7 +108,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 	}
 	for _, g := range c.hold.Since(s.startOn(c)) {
 		switch {
-		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups:
+		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups*s.edge.stride.Step():
 		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
 			// An earlier life left it unfinished, or counted differently.
 		case !s.output.started && s.outlastedElsewhere(c, g):
@@ -128,17 +128,17 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 
 // startOn returns the lowest number that c may supply. A joiner starts after any hole in a cache, which would be a skip.
 func (s *Splicer) startOn(c *candidate) media.Seq {
-	start := s.output.next
+	start := s.output.floor()
 	if s.output.started {
 		return start
 	}
 	if !s.edge.steady {
 		return max(start, s.afterUndated(c))
 	}
-	later := false
-	for _, g := range c.hold.Copies() {
+	later, copies := false, c.hold.Copies()
+	for i, g := range copies {
 		if g.Whole && g.Life == c.report.Life {
-			if before := c.hold.Copy(g.Seq - 1); later && (before == nil || before.Dead) {
+			if later && (copies[i-1].Dead || !s.edge.stride.Follows(copies[i-1].Seq, g.Seq)) {
 				start = g.Seq
 			}
 			later = true
@@ -251,7 +251,7 @@ func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool 
 	if g.Seq == from.clock.first.seq {           // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.period)
 	}
-	return g.Seq != s.output.next && s.edge.age(now, g.Seq-1, before) <= s.usualBudget()-sendMargin
+	return g.Seq != s.output.next && s.edge.age(now, g.Seq-s.edge.stride.Step(), before) <= s.usualBudget()-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.
@@ -278,14 +278,14 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 // aboutToSend reports whether the active source sends whole groups at once, and the next is not yet overdue.
 func (s *Splicer) aboutToSend(now time.Time, c *candidate) bool {
 	next := s.output.next
-	return c == s.active && c.live() && s.edge.steady && c.report.Whole && c.report.Head+1 == next && s.delay(now, c) < gapAllowance &&
+	return c == s.active && c.live() && s.edge.steady && c.report.Whole && s.edge.stride.Follows(c.report.Head, next) && s.delay(now, c) < gapAllowance &&
 		c.report.Gap+s.frameTime()/2 > s.edge.period
 }
 
 // cannotFill reports whether the groups missing before g are here already, whole, and stale by
 // their own dates, which no later report can change. Nor may another source have them.
 func (s *Splicer) cannotFill(now time.Time, from *candidate, g *feed.Copy) bool {
-	for seq := s.output.next; seq < g.Seq; seq++ {
+	for seq := s.output.next; seq < g.Seq; seq = s.edge.stride.Next(seq) {
 		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(from.birth(own)) <= s.budget-s.edge.cover-sendMargin {
 			return false
 		}
@@ -333,7 +333,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
 	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: s.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size, Overtaken: c.finished(g.Seq + 1)})
+	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: s.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size, Overtaken: c.finished(g.Seq + 1), Stride: s.edge.stride})
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
@@ -344,6 +344,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o.forgetOpen()
 	o.slip = s.slipAt(g.Seq, born)
 	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
+	s.expectNext()
 	o.count, o.rests, s.edge.supplier = c.clock, false, g.Life
 	s.condition.since, s.condition.pathLost, s.condition.hasEnded, s.condition.declared = now, false, false, false
 	s.channel.lead, s.channel.flowing = c.source, now

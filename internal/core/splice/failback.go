@@ -166,9 +166,9 @@ func (s *Splicer) planMove(now time.Time) {
 	case c != f.successor && (s.competes(now, c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
 		f.successor = nil
 	case c != f.successor:
-		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.next, 0, forever
+		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.floor(), 0, forever
 	case s.replacesPath(c):
-		behind := s.output.started && s.active.healthy() && !c.finished(s.output.next-1) // between two groups, only its reports show that
+		behind := s.output.started && s.active.healthy() && !c.finished(s.output.last.seq) // between two groups, only its reports show that
 		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.healthy() && !behind && s.trouble(now, c) == "" &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
 			s.promote(now, c, causeReroute)
@@ -205,7 +205,7 @@ func (s *Splicer) followTrial(now time.Time, c *candidate) {
 			f.passed, f.since, f.quickest = 0, now, took
 		}
 	}
-	if f.awaited >= o.next {
+	if f.awaited >= o.floor() {
 		return
 	}
 	if s.lookAgain(now); now.Sub(o.at)+s.edge.span(f.awaited, o.last.seq) > trialSlack {
@@ -229,7 +229,7 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 		return nil
 	}
 	ready := func(c *candidate) bool {
-		return c.role == planned && !c.route.Draining && c.healthy() && c.inProgress()+1 >= s.output.next && s.delay(now, c) <= lateAllowance
+		return c.role == planned && !c.route.Draining && c.healthy() && s.edge.stride.Next(c.inProgress()) >= s.output.next && s.delay(now, c) <= lateAllowance
 	}
 	for _, c := range s.candidates {
 		if c.source.name == s.active.source.name && ready(c) {

@@ -200,7 +200,7 @@ func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
 	at := c.doneAt.Add(s.edge.span(c.done, seq))
 	if s.edge.steady { // c.done may have been cut short
 		// Without timestamps, a group is born with its first batch, and its last comes a gap before the next.
-		if next := s.reported(c, seq+1).Add(c.shift - max(s.frameTime(), c.report.Gap)); next.After(at) {
+		if next := s.reported(c, s.edge.stride.Next(seq)).Add(c.shift - max(s.frameTime(), c.report.Gap)); next.After(at) {
 			return next
 		}
 	}

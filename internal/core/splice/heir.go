@@ -42,7 +42,7 @@ func (k *clock) bornAt(seq media.Seq) (time.Time, bool) {
 // inherit has k, which is moving on to a later group, become the heir of those that are left behind in step with it.
 func (e *liveEdge) inherit(k *clock) {
 	// An ingress needs some groups to learn what a late one looks like.
-	young := !k.sighted && k.seq-k.first.seq < youngGroups
+	young := !k.sighted && e.stride.Groups(k.first.seq, k.seq) < youngGroups
 	if k.declared || k.misaligned || young || e.period < longGroup {
 		return
 	}

@@ -42,7 +42,8 @@ type cadence struct {
 type clock struct {
 	mark
 	cadence
-	own        cadence // as its ingress reports it
+	own        cadence      // as its ingress reports it
+	stride     media.Stride // the track's
 	source     sourceID
 	life       wire.Life
 	first      mark
@@ -76,6 +77,7 @@ type clock struct {
 type liveEdge struct {
 	clocks []*clock
 	cadence
+	stride    media.Stride
 	cover     time.Duration // how long before its birth a group's age begins
 	unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
@@ -134,7 +136,7 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift 
 		k.withdrawn = r.Period == 0 && (k.withdrawn || k.own.period > 0)
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
 		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > outvoteLead
-		if !r.Steady || k.born.Sub(k.onPace.born.Add(periods(k.onPace.seq, k.seq, r.Period))).Abs() > inStep {
+		if !r.Steady || k.born.Sub(k.onPace.born.Add(e.stride.Span(k.onPace.seq, k.seq, r.Period))).Abs() > inStep {
 			k.onPace = k.mark
 		}
 	}
@@ -203,12 +205,7 @@ func (e *liveEdge) discountSlowness() {
 }
 
 // span is the usual time from the start of one group to the start of another.
-func (e *liveEdge) span(from, to media.Seq) time.Duration { return periods(from, to, e.period) }
-
-func periods(from, to media.Seq, period time.Duration) time.Duration {
-	d := float64(int64(to-from)) * float64(period)
-	return time.Duration(max(min(d, float64(forever)), -float64(forever)))
-}
+func (e *liveEdge) span(from, to media.Seq) time.Duration { return e.stride.Span(from, to, e.period) }
 
 // project returns when seq begins, if groups keep their usual length from m on.
 func (e *liveEdge) project(m mark, seq media.Seq) time.Time { return m.born.Add(e.span(m.seq, seq)) }
@@ -219,14 +216,14 @@ func (e *liveEdge) projectBy(m mark, seq media.Seq, period time.Duration) time.T
 	if seq > m.seq && period < longGroup && !e.declared {
 		period = max(period, e.meanPeriod())
 	}
-	return m.born.Add(periods(m.seq, seq, period))
+	return m.born.Add(e.stride.Span(m.seq, seq, period))
 }
 
 // meanPeriod returns the mean length of groups in the longest run of them that has been watched.
 func (e *liveEdge) meanPeriod() (mean time.Duration) {
 	var most media.Seq
 	for _, k := range e.clocks {
-		if groups := k.seq - k.first.seq; groups > most && !k.misaligned {
+		if groups := media.Seq(e.stride.Groups(k.first.seq, k.seq)); groups > most && !k.misaligned {
 			most, mean = groups, k.born.Sub(k.first.born)/time.Duration(groups)
 		}
 	}
@@ -269,12 +266,12 @@ func (e *liveEdge) byCount(k *clock, seq media.Seq) (time.Time, bool) {
 		// Of several long groups, all but one can be assumed to be of the usual length.
 		// A joiner loses little by waiting for k's own group, so it assumes that of all.
 		if e.playing {
-			seq++
+			seq = e.stride.Next(seq)
 		}
 		return e.project(k.mark, seq), true
-	case seq > k.seq && k.seq <= k.first.seq+2 && !e.playing && e.supplier != 0:
+	case seq > k.seq && e.stride.Groups(k.first.seq, k.seq) <= 2 && !e.playing && e.supplier != 0:
 		// An outage came before the track could be steady. What follows it may be a backlog.
-		return k.born.Add(periods(k.seq, seq, max(k.period, guessedPeriod))), true
+		return k.born.Add(e.stride.Span(k.seq, seq, max(k.period, guessedPeriod))), true
 	}
 	return k.born, seq <= k.seq
 }
@@ -310,9 +307,9 @@ func (e *liveEdge) lag(now time.Time, k *clock, told time.Duration) time.Duratio
 	lag := time.Duration(0)
 	for _, other := range e.clocks {
 		if other.source != k.source && !other.misaligned && !e.countsApart(k, other) && e.keptBy(other) && now.Sub(other.progress) < e.period+workingSlack {
-			at := other.born.Add(periods(other.seq, k.seq, other.period))
+			at := other.born.Add(e.stride.Span(other.seq, k.seq, other.period))
 			if k.steady {
-				at = other.born.Add(max(at.Sub(other.born), periods(other.seq, k.seq, k.period)))
+				at = other.born.Add(max(at.Sub(other.born), e.stride.Span(other.seq, k.seq, k.period)))
 			} else if k.born.Sub(at) < 2*other.period {
 				continue // its first dates are rough, and show only a lag of whole groups
 			}

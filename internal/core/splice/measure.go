@@ -32,17 +32,17 @@ func (s *Splicer) awaitsMeasure(now time.Time, from *candidate, g *feed.Copy) (w
 	}
 	began, ended := extent(from, g)
 	for _, c := range s.candidates {
-		if c.source == from.source || !c.usable() || c.inProgress() > g.Seq+1 {
+		if c.source == from.source || !c.usable() || c.inProgress() > s.edge.stride.Next(g.Seq) {
 			continue
 		}
 		// Its reports don't say when a group begins that follows a whole one. A period says so only of several frames.
-		follows := c.report.Whole && c.report.Head+1 == g.Seq
+		follows := c.report.Whole && s.edge.stride.Follows(c.report.Head, g.Seq)
 		if c.waiting() || c.inProgress() < g.Seq || c.report.Head != g.Seq && (c.report.Period == 0 && !follows || len(g.Frames) < 2) {
 			waits = waits || len(g.Frames) > 1 && !c.finished(g.Seq) && now.Sub(from.birth(g)) < unknownSkew // it may have yet to begin
 			waits = waits || len(g.Frames) > 1 && c.waiting() && now.Sub(g.Grew) < answerWithin              // its numbers may show g to be old
 			continue
 		}
-		theirs := c.report.Born.Add(periods(c.report.Head, g.Seq, c.report.Period))
+		theirs := c.report.Born.Add(s.edge.stride.Span(c.report.Head, g.Seq, c.report.Period))
 		if follows && c.report.Period == 0 {
 			theirs = c.doneAt // without timestamps, a group that was joined shows no period
 		}

@@ -102,7 +102,7 @@ func (s *Splicer) lastFrame(c *candidate) time.Time {
 	if c.clock == nil {
 		return time.Time{}
 	}
-	return s.edge.project(c.clock.mark, s.output.next+1).Add(c.clock.shift - s.frameTime())
+	return s.edge.project(c.clock.mark, s.edge.stride.Next(s.output.next)).Add(c.clock.shift - s.frameTime())
 }
 
 // reached returns when the latest frame of a carrying route should have come.

@@ -241,6 +241,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	if s.active == nil {
 		return
 	}
+	s.learnStride()
 	if s.edge.learnPeriod(s.active.clock); !s.settled(now) {
 		return
 	}

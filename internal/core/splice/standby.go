@@ -56,7 +56,7 @@ func (s *Splicer) sourceFinished(source sourceID) (at time.Time, finished bool) 
 func (s *Splicer) mayLack(c *candidate) bool {
 	next := s.output.next
 	g := c.hold.Copy(next)
-	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && c.report.Head == next+1 && (g == nil || g.Dead)
+	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && s.edge.stride.Follows(next, c.report.Head) && (g == nil || g.Dead)
 }
 
 // othersAreReady reports whether viewers would wait for c's group while another standby has it, or a joiner while one has any.

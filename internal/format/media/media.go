@@ -87,4 +87,5 @@ type Group struct {
 	Size   int // sum of the frames' encoded lengths
 	// Overtaken says that its source had finished a later group when it was delivered, as when it comes from a cache.
 	Overtaken bool
+	Stride    Stride // its track's
 }

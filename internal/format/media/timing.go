@@ -46,6 +46,7 @@ type Timing struct {
 	Period time.Duration // the usual time from the start of one group to the next; 0 if unknown
 	Steady bool          // groups keep to Period, so their numbers tell the time
 	Basis  Basis
+	Stride Stride
 }
 
 // TimeOf converts a timestamp. Only differences matter, so it may wrap.

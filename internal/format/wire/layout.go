@@ -300,7 +300,7 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
-	backlog := m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Cover != 0
+	backlog := m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Cover != 0 || m.Stride != 0
 	if c.optional(m.Basis != media.Guessed || m.Slip != 0 || backlog) {
 		number(c, &m.Basis, media.Contradicted)
 		c.duration(&m.Slip, time.Millisecond)
@@ -310,8 +310,11 @@ func (m *Progress) code(c *coder) kind {
 		number(c, &m.Backlog.Link, MaxHops)
 		c.flags(&m.Backlog.Shed, &m.Backlog.Blind, &m.Silent, &m.Paired, &m.Awaited, &m.Unheard, &m.Established)
 	}
-	if c.optional(m.Cover != 0) {
+	if c.optional(m.Cover != 0 || m.Stride != 0) {
 		c.duration(&m.Cover, time.Microsecond)
+	}
+	if c.optional(m.Stride != 0) {
+		number(c, &m.Stride, media.MaxStride)
 	}
 	if c.reading && m.Life != 0 && m.Timescale == 0 {
 		c.fail("a track's timescale is 0")

@@ -62,7 +62,7 @@ func forVersion3(m Message) Message {
 		return m
 	case Progress:
 		m.Backlog, m.Silent, m.Paired, m.Cover = Backlog{}, false, false, 0
-		m.Awaited, m.Unheard, m.Established = false, false, false
+		m.Awaited, m.Unheard, m.Established, m.Stride = false, false, false, 0
 		return m
 	default:
 		return m

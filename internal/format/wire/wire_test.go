@@ -143,6 +143,7 @@ func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
 		{Progress{Report: Report{Awaited: true, Unheard: true}}, Progress{}},
 		{Progress{Report: Report{Established: true}}, Progress{}},
 		{Progress{Report: Report{Cover: time.Second}}, Progress{}},
+		{Progress{Report: Report{Info: media.Info{Timing: media.Timing{Stride: 5}}}}, Progress{}},
 	} {
 		if !reflect.DeepEqual(ForVersion(c.full, 3), c.old) || !reflect.DeepEqual(ForVersion(c.full, 4), c.full) {
 			t.Errorf("%T goes to the wrong versions", c.full)

@@ -64,6 +64,7 @@ type segment struct {
 	header   *header
 	run      fmp4.Run // if its publisher states one
 	source   string
+	stride   media.Stride
 
 	came            time.Time // when its group, or the one that it keeps in step with, reached this relay
 	born            time.Time
@@ -125,7 +126,7 @@ func newSegment(g *media.Group, listed *header) (*segment, error) {
 	for i, f := range g.Frames {
 		_, parts[i], _ = f.Split()
 	}
-	s := &segment{header: listed, born: g.Born, run: fmp4.RunOf(parts[0]), source: g.Source}
+	s := &segment{header: listed, born: g.Born, run: fmp4.RunOf(parts[0]), source: g.Source, stride: g.Stride}
 	s.setParts(parts...)
 	if init := fmp4.InitOf(parts[0]); init != nil && !bytes.Equal(init, listed.Container.Init) {
 		var err error

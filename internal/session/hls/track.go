@@ -124,9 +124,15 @@ func (t *track) place(seq media.Seq, s *segment) (continues bool) {
 	if !t.empty() && t.newest().era.number > s.era.number {
 		s.era = t.newest().era
 	}
+	if continues && s.stride > longestStride && seq > last.number-last.shift {
+		s.shift = last.number + media.Seq(max(s.stride.Groups(last.number-last.shift, seq), 1)) - seq
+	}
 	s.number = seq + s.shift
 	return continues
 }
+
+// longestStride is the most for which the numbers between two groups are listed as gaps, which keeps them alike at every relay.
+const longestStride = 30
 
 // interchangeable reports whether segments of two headers may follow each other with no discontinuity.
 // Each relay chooses between the sources of a pair for itself, so it must not count such changes.

@@ -21,24 +21,32 @@ import (
 // send delivers to some tracks a group that has just finished, of samples that last 100 ms.
 func (r *relay) send(seq media.Seq, start, duration time.Duration, tracks ...string) {
 	for _, name := range tracks {
-		rendition, _ := r.catalog.Rendition(name)
-		mp4 := must(rendition.MP4())
-		g := &media.Group{Seq: seq, Born: time.Now().Add(-duration), Source: r.source}
-		const length = 100 * time.Millisecond
-		for at := start; at < start+duration; at += length {
-			sample := fmp4.Sample{Track: mp4, DTS: ticks(mp4, at), Duration: uint32(ticks(mp4, length)), Key: at == start, Data: []byte(name + g.Born.String())}
-			payload := must(fmp4.Fragment(1, sample))
-			if at == start && r.stated.ID != 0 {
-				payload = fmp4.WithRun(payload, r.stated)
-			}
-			g.Frames = append(g.Frames, media.AppendFrame(nil, 0, payload))
-		}
-		r.each(func(k key, l listener) {
-			if k.track == name {
-				l.deliver(g)
-			}
-		})
+		r.deliverTo(name, r.group(name, seq, start, duration))
 	}
+}
+
+func (r *relay) group(name string, seq media.Seq, start, duration time.Duration) *media.Group {
+	rendition, _ := r.catalog.Rendition(name)
+	mp4 := must(rendition.MP4())
+	g := &media.Group{Seq: seq, Born: time.Now().Add(-duration), Source: r.source}
+	const length = 100 * time.Millisecond
+	for at := start; at < start+duration; at += length {
+		sample := fmp4.Sample{Track: mp4, DTS: ticks(mp4, at), Duration: uint32(ticks(mp4, length)), Key: at == start, Data: []byte(name + g.Born.String())}
+		payload := must(fmp4.Fragment(1, sample))
+		if at == start && r.stated.ID != 0 {
+			payload = fmp4.WithRun(payload, r.stated)
+		}
+		g.Frames = append(g.Frames, media.AppendFrame(nil, 0, payload))
+	}
+	return g
+}
+
+func (r *relay) deliverTo(name string, g *media.Group) {
+	r.each(func(k key, l listener) {
+		if k.track == name {
+			l.deliver(g)
+		}
+	})
 }
 
 // run sends groups in real time, numbered by their timestamps.

@@ -24,12 +24,12 @@ func (t *track) noteGap(groups []*media.Group, previous *media.Group) {
 			return
 		}
 	}
-	switch seq := latest.Seq; {
-	case previous == nil || seq <= previous.Seq+1:
+	switch seq, stride := latest.Seq, t.source.Stride; {
+	case previous == nil || seq <= previous.Seq || stride.Follows(previous.Seq, seq):
 	case t.taps.Load() > 0:
-		t.hub.skipped.Add(uint64(seq - previous.Seq - 1))
+		t.hub.skipped.Add(stride.Groups(previous.Seq, seq) - 1)
 	default:
-		t.gaps[seq] = previous.Seq + 1
+		t.gaps[seq] = stride.Next(previous.Seq)
 	}
 }
 
@@ -39,7 +39,7 @@ func (t *track) countGaps(awaited, sent media.Seq) {
 	defer t.mu.Unlock()
 	for after, first := range t.gaps {
 		if awaited < after && after <= sent {
-			t.hub.skipped.Add(uint64(after - max(first, awaited)))
+			t.hub.skipped.Add(t.source.Stride.Groups(max(first, awaited), after))
 			delete(t.gaps, after)
 		}
 	}

@@ -1,0 +1,86 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	strideSteps = 7
+	// leastReach is more than a backlog's group takes to be stamped as it comes.
+	leastReach = 50 * time.Millisecond
+	// leastTurn is more than lies between the groups of a burst, which may come in any order.
+	leastTurn = 5 * time.Millisecond
+)
+
+// stride learns how far a source's numbers rise from one group to the next, as when they are Unix seconds.
+// A step counts only if the timestamps leave no room for a group in between. Single frames can't show that, and go by its being like the last.
+type stride struct {
+	last  *group
+	steps []media.Seq // the latest last
+	ones  int         // steps of 1 in a row. After two, any longer step in this subscription is a hole.
+	usual media.Stride
+
+	step        media.Seq // the latest, whether or not it counted
+	seq, placed media.Seq // the latest number given to place, and its answer
+}
+
+// renew starts a subscription, which most likely numbers as the last did.
+func (s *stride) renew() { s.last, s.ones = nil, 0 }
+
+// begin takes a group that has had its first frame.
+func (s *stride) begin(g *group) {
+	last := s.last
+	if s.ones >= 2 {
+		return
+	}
+	if last != nil && g.seq <= last.seq {
+		if last.seq-g.seq == 1 { // it was only overtaken
+			s.steps, s.usual = nil, 0
+		}
+		return
+	}
+	if s.last = g; last == nil {
+		return
+	}
+	step := g.seq - last.seq
+	regular := last.frames == 1 && last.ended && g.begun.Sub(last.begun) >= leastTurn && max(step, s.step)-min(step, s.step) <= step/10
+	s.step = step
+	if step == 1 {
+		s.ones++
+	} else if s.ones = 0; !regular && !last.runsInto(g) || step > media.MaxStride.Step() {
+		return
+	}
+	if s.steps = append(s.steps[max(len(s.steps)-strideSteps+1, 0):], step); s.ones == 2 {
+		s.last, s.steps = nil, []media.Seq{1}
+	}
+	if s.usual = media.Stride(slices.Sorted(slices.Values(s.steps))[(len(s.steps)-1)/2]); s.usual == 1 {
+		s.usual = 0
+	}
+}
+
+// place numbers a new group on a count that rises by one, as package guess needs.
+func (s *stride) place(seq media.Seq) media.Seq {
+	s.seq, s.placed = seq, s.placeOf(seq)
+	return s.placed
+}
+
+// placeOf returns a recent group's number on that count.
+func (s *stride) placeOf(seq media.Seq) media.Seq {
+	switch {
+	case s.usual == 0:
+		return seq
+	case seq > s.seq:
+		return s.placed + media.Seq(max(s.usual.Groups(s.seq, seq), 1))
+	case seq < s.seq:
+		return s.placed - min(media.Seq(max(s.usual.Groups(seq, s.seq), 1)), s.placed)
+	}
+	return s.placed
+}
+
+// runsInto reports whether next begins less than half a group after g's frames end.
+func (g *group) runsInto(next *group) bool {
+	return g.reach >= leastReach && next.frames > 0 && (next.first-g.first-g.reach-g.step).Abs() < (g.reach+g.step)/2 && (g.frames == 2 || g.step <= g.reach/2)
+}
