@@ -124,7 +124,7 @@ func (t *Track) Begin(seq uint64) error {
 }
 
 // Write adds a frame to the open group. It copies payload. A frame that takes the
-// group past a limit is an error, and aborts the group. Browsers cannot read a group with a negative timestamp.
+// group past a limit is an error, and aborts the group. Stock browser players cannot read a group with a negative timestamp.
 func (t *Track) Write(timestamp int64, payload []byte) error {
 	return t.change(func() error {
 		g := t.open

@@ -7,7 +7,7 @@ const maxBrowserSeq = 1<<53 - 1
 func (t *Track) warnIfUnreadable(g *outgoing) {
 	if !t.warned && (g.timestamp < 0 || g.seq > maxBrowserSeq) {
 		t.warned = true
-		t.p.cfg.Logger.Warn("browsers cannot read a group with a negative timestamp, or a number from 2^53",
+		t.p.cfg.Logger.Warn("stock browser players cannot read a group with a negative timestamp, or a number from 2^53",
 			"track", t.cfg.Name, "group", g.seq, "timestamp", g.timestamp)
 	}
 }

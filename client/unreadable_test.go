@@ -18,7 +18,7 @@ type warnings struct {
 func (warnings) Enabled(context.Context, slog.Level) bool { return true }
 
 func (h warnings) Handle(_ context.Context, r slog.Record) error {
-	if r.Level == slog.LevelWarn && strings.Contains(r.Message, "browsers cannot read") {
+	if r.Level == slog.LevelWarn && strings.Contains(r.Message, "browser players cannot read") {
 		h.count.Add(1)
 	}
 	return nil

@@ -42,10 +42,11 @@ async function firstEvent(t: TestContext, sequence: number, ms: number): Promise
 
 // A mark holds only while the library names the cause.
 void describe("the library plays a source", { concurrency: 2 }, () => {
-  void test("whose timestamps are negative", knownBug(/timestamps are negative/, "always", async (t) => {
+  void test("whose timestamps are negative", async (t) => {
     const event = await firstEvent(t, 0, -10_000_000);
     assert.equal(event?.type, "group", event?.detail);
-  }));
+    assert.ok(Math.abs((event.ms ?? 0) + 10_000_000) < 180_000, `its timestamp is ${event.ms} ms`);
+  });
 
   void test("whose group numbers are over 2^53", knownBug(/numbers groups from 2\^53/, "always", async (t) => {
     const event = await firstEvent(t, 2 ** 53, 0);

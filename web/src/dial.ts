@@ -1,6 +1,7 @@
 import * as Moq from "@moq/net";
 import QMux from "@moq/qmux";
 import { after } from "./timer.ts";
+import { raiseTimestamps } from "./timestamps.ts";
 
 export type DialOptions = Pick<Moq.Connection.ConnectProps, "webtransport" | "websocket">;
 type Connection = Moq.Connection.Established;
@@ -68,8 +69,8 @@ async function openWebTransport(url: URL, signal: AbortSignal, options: DialOpti
   }
   signal.throwIfAborted();
   const hashes = pins.map(({ algorithm = "sha-256", value }) => ({ algorithm, value: typeof value === "string" ? fromHex(value) : value }));
-  const usual = { allowPooling: false, congestionControl: "low-latency" as const, protocols: [protocol] };
-  return new WebTransport(target, { ...usual, ...rest, ...(hashes.length > 0 && { serverCertificateHashes: hashes }) });
+  const usual = { allowPooling: false, congestionControl: "low-latency" as const };
+  return new WebTransport(target, { ...usual, ...rest, protocols: [protocol], ...(hashes.length > 0 && { serverCertificateHashes: hashes }) });
 }
 
 function fromHex(text: string): Uint8Array<ArrayBuffer> {
@@ -93,6 +94,7 @@ async function establish(url: URL, transport: WebTransport, signal: AbortSignal,
   );
   try {
     await Promise.race([transport.ready, aborted.promise]);
+    raiseTimestamps(transport);
     return await Moq.Connection.connect(url, { transport, signal });
   } finally {
     signal.removeEventListener("abort", abort);

@@ -6,6 +6,7 @@ import { Code, Kind, type Notice } from "./notice.ts";
 import type { Session } from "./session.ts";
 import { subscribe } from "./subscribe.ts";
 import { after, sleep } from "./timer.ts";
+import { lowered } from "./timestamps.ts";
 import type { Track } from "./watch.ts";
 
 /** More groups than the largest budget holds, even if each is one frame of audio. */
@@ -202,14 +203,14 @@ export class Request {
     this.#tell({ kind: "tick" }); // It may have to share the line with another relay's copy.
     try {
       for (let frame; (frame = await group.readFrame()); ) {
-        arrival.frames.push(frame);
+        arrival.frames.push(lowered(frame));
         arrival.bytes += frame.payload.length;
         [arrival.pause, arrival.at] = [Math.max(arrival.pause, now() - arrival.at), now()];
         this.#fedAt = arrival.at;
       }
       arrival.finished = true;
     } catch (error) {
-      if (error instanceof Error && error.message.startsWith("invalid timestamp: -")) this.track.unreadable = "its source's timestamps are negative, which @moq/net cannot read";
+      if (error instanceof Error && error.message.startsWith("invalid timestamp: -")) this.track.unreadable = "its source's timestamps are below -2^52, which the library cannot read";
       // The relay reset it, so it is skipped whole, unless it comes again from another source.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
       if (error instanceof Moq.RemoteError && error.code === Code.cut) this.#cut = arrival.sequence;
