@@ -15,7 +15,8 @@ This is open. Each case has a test in `internal/session/hls` that is marked as e
 **Why the later relay cannot work out the count.** It has the bookmark and the present groups. Those are the same whether the source restarted once or twice in between, and however far its clock had drifted, and the other relay's numbers and
 discontinuity sequence are not. A guess that is one out stops hls.js at once, where a leap lets it play on. After a long group, nothing at all shows that a number was added.
 
-**What would fix the first.** Every relay could leap at every restart, by the difference between the run's origin and the bookmark's. That needs no history. But each restart would then cut every player's playlist to one segment, which RFC 8216 forbids,
+**What would fix the first.** A cache that a relay has [sent elsewhere during a cut](hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) gets a new count on its return, so it is spared. For other moves the relay cannot know where the player has been.
+Every relay could leap at every restart, by the difference between the run's origin and the bookmark's. That needs no history. But each restart would then cut every player's playlist to one segment, which RFC 8216 forbids,
 to help those who alternate between relays. It was not built. [The other designs](../hls.md#a-relay-that-missed-the-restart) keep the count in the mesh, which forgets it.
 
 **What would help the second.** A leap grows with each hour by which the timestamps went back, and could grow with each minute. But each relay measures that for itself, and two that round it differently stop a player that alternates between them.
