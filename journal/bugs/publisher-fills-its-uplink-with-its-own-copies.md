@@ -28,4 +28,15 @@ Part of that is arithmetic. A relay knows of a cut after 1 s, and the publisher 
 The rest is spent in learning that the line is narrow, which a source that sends at its own pace cannot see beforehand: on a group that turns out stale, and on the copy to the old side.
 
 **What was considered.** Leaving out every finished group, or sending the newest first, costs a group on lines that carry it in time. Judging the line by its first 200 ms would take TCP's slow start for a narrow line.
-Holding back the copy to a side with no viewers, while the other catches up, was not reached.
+
+**What failed.** Each was tried at ten times in a group, on a line of 1.5 times the bitrate with a queue of about 128 KiB. The real runs had three relays and a proxy for the line. Unchanged, their ten cuts skipped 9 groups in one run and 13 in another.
+
+| Tried | Result |
+|---|---|
+| Sending nothing to a silent relay while another is dialled or works | In the model, the worst pause went from 4.7 s to 3.5. The group that turns out stale takes the rest. |
+| Holding back the copy to a side with no viewers for the new side's first second | The model skipped 3 groups for 8, and real relays 14. What was held then fills the line while the new side is still behind. |
+| Leaving out that side's groups instead | Real relays skipped 9. The old relay often has yet to say that its viewers are gone, since it looks every 3 s. |
+| The same, with a relay that looks every 0.2 s | They skipped 6, but the worst cut still took 6.0 s. The old side loses up to two groups on any line, also when the publisher then stays there or the cut heals, which fails three tests. |
+
+The missing fact is the line's rate before the move. Told it, the model left out the stale group, and resumed in 2.2 s after nine pauses of ten, and in 3.5 s after the other.
+A source whose frames are all of one size cannot learn it without sending padding. Working it out from the bursts of real keyframes was not reached.
