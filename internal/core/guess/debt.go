@@ -19,6 +19,7 @@ type debt struct {
 	away  bool          // the source has reconnected since
 	step  time.Duration // mean time between groups
 	steps int           // that went into the mean
+	burst bool          // all groups since a silence have come at once
 	turn  time.Duration // from one batch to the next, if groups come in long ones
 	owed  time.Duration
 	slip  time.Duration // lost just now, before anything was owed
@@ -62,6 +63,11 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 	if !away && !g.captured && d.beginsBatches(ran) {
 		return d.owed
 	}
+	// A backlog would make the mean too short, and the source seem late by the rest when it has been away.
+	atOnce := ran/time.Duration(groups) < minFrameStep
+	if d.burst = away || ran >= d.silence() || d.burst && atOnce && d.step >= minFrameStep; !d.burst && !atOnce && d.step < minFrameStep {
+		d.steps = 0 // it opened with one
+	}
 	lost := took - time.Duration(groups)*d.step
 	switch { // times of capture show all that was lost, unless they started anew
 	case g.captured && !away:
@@ -72,7 +78,7 @@ func (d *debt) begin(g *Group, video witness, reconnected bool) time.Duration {
 	if d.owed == 0 {
 		if !d.knowsPace() || g.captured && !away || took < d.silence() && !video.slowed {
 			d.slip = min(max(d.slip+lost-took/10, 0), minSilence)
-			if !away && ran < d.silence() {
+			if !d.burst {
 				d.steps = min(d.steps+1, meanOver)
 				d.step += (ran/time.Duration(groups) - d.step) / time.Duration(d.steps)
 			}
