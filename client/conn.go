@@ -27,6 +27,7 @@ type conn struct {
 	spare  bool               // it was dialled as one
 	cancel context.CancelFunc // of the dial
 
+	dialled  time.Time
 	sess     *session // nil while dialling
 	requests []*request
 	lastID   uint64
@@ -40,8 +41,11 @@ var purposes = map[move.Purpose]transport.Purpose{
 
 func (w *Watcher) dial(a move.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &conn{w: w, id: a.Conn, relay: a.Relay, spare: a.Purpose == move.ToSpare, cancel: cancel}
+	c := &conn{w: w, id: a.Conn, relay: a.Relay, spare: a.Purpose == move.ToSpare, cancel: cancel, dialled: time.Now()}
 	w.conns = append(w.conns, c)
+	if purposes[a.Purpose] == transport.Join {
+		w.noteUnanswered()
+	}
 	params := url.Values{"near": {"1"}, "others": {w.others(a.Relay).String()}}
 	if a.Name != "" {
 		params.Set("standby", a.Name)
@@ -61,9 +65,18 @@ func (w *Watcher) dial(a move.Action) {
 	if waited := w.longestWait(); waited > 0 {
 		params.Set("waited", strconv.FormatInt(waited.Milliseconds(), 10))
 	}
+	// A relay that is out of room to move refuses newcomers at the hello, and then at their first request, which may overtake their standing.
+	purpose, listed := purposes[a.Purpose], w.listedBesides(a.Relay)
+	stranded := w.allFailed(listed)
+	if stranded {
+		params.Set("stranded", "1")
+	}
+	if purpose == transport.Join && (stranded || len(listed) == 0) {
+		purpose = transport.Alone
+	}
 	go func() {
 		defer cancel()
-		sess, err := w.cfg.connect(ctx, a.Relay, purposes[a.Purpose], a.Hurry, params)
+		sess, err := w.cfg.connect(ctx, a.Relay, purpose, a.Hurry, params)
 		w.update(func(time.Time) {
 			switch {
 			case err != nil:

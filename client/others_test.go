@@ -141,3 +141,47 @@ func TestAViewerThatFoundItsTwinDeadCountsAgainOnceThatIsHeard(t *testing.T) {
 		}
 	})
 }
+
+// Nobody dials the twin until a newcomer is refused, since they keep no spares.
+func TestANewcomerWithNowhereToMoveIsLetInWithoutRoomToMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		listed     int
+		dead, mute bool
+		within     time.Duration
+		want       int
+	}{
+		"dead twin":      {2, true, false, 4 * time.Second, 1},
+		"silent twin":    {2, true, true, 12 * time.Second, 1}, // its fifth dial comes after 3.3 to 8.6 s
+		"no twin listed": {1, false, false, time.Second, 1},
+		"full twin":      {2, false, false, 20 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCrowdedWorld(t, 2, func(w *world) {
+				home, twin := w.relays[0], w.relays[1]
+				cores := runtime.GOMAXPROCS(1)
+				home.serve(viewer.Options{})
+				runtime.GOMAXPROCS(cores)
+				home.guard = home.server.Guard(w.tls)
+				if twin.full, twin.mute = true, c.mute; c.dead {
+					twin.crash()
+				}
+				join := func(listed int) {
+					mesh := client.Mesh{Relays: []string{home.url(), twin.url()}[:listed], InOrder: true}
+					w.view(client.WatcherConfig{Mesh: mesh, NoSpare: true}, "video", client.SubscribeOptions{})
+					time.Sleep(15 * time.Millisecond)
+				}
+				w.until(2 * time.Second)
+				for range 500 { // a core's room to move
+					join(2)
+				}
+				time.Sleep(groupLength)
+				before := home.hub.Stats()
+				join(c.listed)
+				time.Sleep(c.within)
+				if after := home.hub.Stats(); before.MoveUse < 1 || after.Viewers-before.Viewers != c.want {
+					t.Errorf("from %+v to %+v", before, after)
+				}
+			})
+		})
+	}
+}

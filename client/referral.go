@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -37,6 +38,17 @@ func (c *conn) noteFailed(failed bool) {
 	address := addressOf(u)
 	if c.w.failed = without(c.w.failed, address); failed && c.w.listed[address] != "" {
 		c.w.failed = append(c.w.failed, address)
+	}
+}
+
+// noteUnanswered counts a relay as failed until it answers, if a live one would have let a newcomer in or refused it by now.
+// A dead one is silent on QUIC, and by the time that its dial fails, a newcomer whom another refuses asks only every 20 s.
+func (w *Watcher) noteUnanswered() {
+	const answeredWithin = 3 * time.Second
+	for _, c := range w.conns {
+		if c.sess == nil && c.err == nil && time.Since(c.dialled) > answeredWithin {
+			c.noteFailed(true)
+		}
 	}
 }
 

@@ -123,6 +123,9 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	go r.carry(w.ctx, nearWire, farWire)
 	go r.carry(w.ctx, farWire, nearWire)
 	conf := w.tls
+	if r.guard != nil {
+		conf = r.guard
+	}
 	if r.full {
 		conf = (&transport.HandshakeQueue{Busy: func(transport.Purpose) bool { return true }, OnRefusal: func() {}}).Guard(conf)
 	}
@@ -157,8 +160,9 @@ type relay struct {
 	conns   []net.Conn
 	chunks  int // the reads that the network holds of each; 0 means 256
 	rejects bool
-	full    bool // it refuses viewers' handshakes
-	busy    bool // and here anybody's
+	full    bool        // it refuses viewers' handshakes
+	busy    bool        // and here anybody's
+	guard   *tls.Config // if set, it judges them as a real relay does
 
 	sinks     map[*demand]bool
 	condition port.Condition

@@ -30,6 +30,7 @@ type request struct {
 	standby  string
 	near     bool
 	others   *lite.Others
+	stranded bool
 	declared source.Declarations
 }
 
@@ -81,7 +82,7 @@ func parseRequest(target string) (request, error) {
 		if err != nil {
 			return request{}, err
 		}
-		r.others = &others
+		r.others, r.stranded = &others, query.Get("stranded") == "1"
 	}
 	// delivery=stream sends frames as they come. It is off because a failover can then withdraw them,
 	// and a stock player with its default buffer gained nothing: 3.2 s to the screen either way. It is

@@ -98,6 +98,8 @@ func (srv *Server) busy(p transport.Purpose) bool {
 		return true
 	case p == transport.Move:
 		return srv.hub.Busy(true)
+	case p == transport.Alone:
+		return srv.hub.ClosedToLoneNewcomers()
 	}
 	return srv.hub.ClosedToNewcomers()
 }

@@ -139,7 +139,7 @@ func (s *session) authorize(target string) bool {
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
 		Mover: spare || req.purpose == transport.Move.String(), Rejoins: req.purpose == "rejoin", Waited: req.waited,
-		Spare: spare, Standby: req.standby, Near: req.near, Others: req.others,
+		Spare: spare, Standby: req.standby, Near: req.near, Others: req.others, Stranded: req.stranded,
 	})
 	if grant.Publishes() {
 		s.source = source.New(source.Config{

@@ -42,7 +42,7 @@ func refusedAsBusy(err error) bool {
 // here instead, in a queue for each Purpose, where no crowd of another can hold them up.
 type HandshakeQueue struct {
 	// Busy reports whether the relay would turn a viewer away. It is asked only
-	// for Join, Move and Spare, so it can never lock out a source.
+	// for a viewer's purposes, so it can never lock out a source.
 	Busy func(Purpose) bool
 	// Pause is how long each core should rest between handshakes just now.
 	Pause func(newcomer bool) time.Duration
@@ -70,9 +70,17 @@ func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
 	return conf
 }
 
+// queue gives all newcomers one, so that together they take no more of the cores.
+func (h *HandshakeQueue) queue(p Purpose) *turnQueue {
+	if p == Alone {
+		p = Join
+	}
+	return &h.queues[p]
+}
+
 // WouldRefuse reports whether a hello that came now would be refused at once.
 func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
-	q, t := &h.queues[p], &policies[p]
+	q, t := h.queue(p), &policies[p]
 	q.mu.Lock()
 	tooLong := q.outlasts(t.patience)
 	q.mu.Unlock()
@@ -81,7 +89,7 @@ func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
 
 func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 	full := func() bool { return p.watches() && h.Busy(p) }
-	q, t := &h.queues[p], &policies[p]
+	q, t := h.queue(p), &policies[p]
 	defer h.waiting.Add(-1)
 	if h.waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience, t.smoothing) {
 		return ErrBusy
@@ -95,7 +103,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(h.Pause(p == Join || p == Spare))
+	time.Sleep(h.Pause(p == Join || p == Alone || p == Spare))
 	runtime.Gosched()
 	return nil
 }

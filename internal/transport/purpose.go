@@ -18,6 +18,7 @@ const (
 	Move                    // a viewer that is leaving another relay
 	Publish                 // a source
 	Spare                   // a viewer that may have to leave another relay later
+	Alone                   // a Join that has no other relay in its list, or has found them all dead
 )
 
 // policies are how a relay treats each purpose. Waiting clients and files are counted over
@@ -31,6 +32,7 @@ var policies = [...]struct {
 }{
 	Spare:    {"spare", time.Second, 64, 512, spareShare},
 	Join:     {"join", 2 * time.Second, 512, 2048, 0.95},
+	Alone:    {"alone", 2 * time.Second, 512, 2048, 0.95}, // it waits in Join's queue
 	Move:     {"move", 2 * time.Second, 64, 3072, 0.975},
 	Unstated: {"", 4 * time.Second, 64, 3328, 0.98}, // stock QUIC clients give up after 5 s
 	Publish:  {"publish", 4 * time.Second, 64, 3584, 0.985},
@@ -65,15 +67,15 @@ func (p Purpose) String() string { return policies[p].name }
 
 func (p Purpose) token() string { return "hitless-" + policies[p].name }
 
-func (p Purpose) watches() bool { return p == Join || p == Move || p == Spare }
+func (p Purpose) watches() bool { return p != Unstated && p != Publish }
 
 // offer returns the ALPN tokens for a client that speaks protocols.
 func (p Purpose) offer(protocols ...string) []string {
 	switch p {
 	case Unstated:
 		return protocols
-	case Spare:
-		protocols = Join.offer(protocols...) // for a relay that knows no spares
+	case Spare, Alone:
+		protocols = Join.offer(protocols...) // for a relay that knows neither
 	case Join, Move, Publish:
 	}
 	return append(slices.Clip(protocols), p.token())
@@ -84,7 +86,7 @@ func purposeOf(offered []string) Purpose {
 }
 
 func findPurpose(offers func(token string) bool) Purpose {
-	for p := Spare; p > Unstated; p-- {
+	for p := Alone; p > Unstated; p-- {
 		if offers(p.token()) {
 			return p
 		}

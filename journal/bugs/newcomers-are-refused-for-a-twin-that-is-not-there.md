@@ -13,14 +13,20 @@ Nor can it if viewers know the twin by another address than its own, as with `pu
 **Fix.** Viewers tell their relay when they have found all their other relays dead. Long before the limit it [asks them for spares](a-pair-refuses-an-audience-that-it-once-carried.md), so they do try.
 A first fix only left dead relays out of `others=`, which missed every viewer who had not tried the twin.
 
-**Test.** `TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried`, `TestAViewerAsksForNoRoomAtARelayThatItFoundDead` and `TestASecondNameForARelayKeepsNoNewcomerOutOfIt` in `client`,
+Viewers with `NoSpare` never try it, and others take seconds to. But a newcomer who is refused does, and was still refused when it came back, since its hello did not say that it had nowhere to move.
+So was one that lists no other relay. Now the hello says so (`hitless-alone`), and so does the URL (`stranded=1`), since its first request may overtake its standing.
+A Go newcomer takes a twin for dead once its dial has had no answer for 3 s. Of 700 `NoSpare` viewers at one core, half on QUIC, 316 had got in, and now all do.
+
+**Test.** `TestANewcomerWithNowhereToMoveIsLetInWithoutRoomToMove`, `TestARelayKeepsNoRoomToMoveAtADeadTwinThatNobodyHasTried`, `TestAViewerAsksForNoRoomAtARelayThatItFoundDead` and `TestASecondNameForARelayKeepsNoNewcomerOutOfIt` in `client`,
 the standing in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns`.
 
 **Cost.** Those viewers go on dialling the dead twin, each about every 14 s. A silent one takes them some seconds to find dead, in which a rush is refused.
+A live twin that takes over 3 s to answer a newcomer is kept no room for that viewer, unless the relay hears it in its site.
 
-**Open: not reached.** Viewers with `NoSpare` never try the twin, and still count. Beside a dead twin that it has not heard fail, a relay admits only 500 of them a core on TLS, or 217 on QUIC.
+**Open: tried, and fixed only in part.** Viewers with `NoSpare` still count. Past 500 of them a core on TLS, or 217 on QUIC, beside a dead twin that it has not heard fail, a relay's headroom reads 0, and it refuses each newcomer until that has tried the twin.
+That takes one dial if the twin's port is closed, and up to 9 s if it is silent, as on QUIC: 102 of those 700 were first told that the relay was full. The first release's Go library stays out.
 `TestViewersWithoutSparesAskForNoRoomAtADeadTwinThatNobodyHasTried`, in `client`, is expected to fail. With nobody dialling it, a dead twin looks the same as a live one, for which that room is needed.
-A fix needs a dial: by those viewers, which `NoSpare` is there to save, or by the relay, of an address that is only a viewer's word. Neither was built.
+To free the room takes a dial by those viewers, which `NoSpare` is there to save, or by the relay, of an address that is only a viewer's word. Neither was built.
 
 **Limits.** A second name for the relay itself is given spares, and so has a twin's limit of 2,000 viewers a core on TLS.
 It cannot be left out, since it looks the same as a name for several relays that led here by chance.

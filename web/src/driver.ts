@@ -179,6 +179,8 @@ export class Driver {
     url.searchParams.set("ahead", "1");
     url.searchParams.set("near", "1");
     url.searchParams.set("others", others(relay, relays, inOrder, listedOnly, this.#failed));
+    // A newcomer's first request may overtake its standing, and be refused for want of room to move.
+    if (purpose !== "move" && stranded(relay, relays, this.#failed)) url.searchParams.set("stranded", "1");
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
     // A track that has had no group has no number to start from.

@@ -84,7 +84,7 @@ test("a viewer that has had no group tells the next relay how long it has waited
   video.close();
   notices.close();
   await welcome("y");
-  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&waited=400"]);
+  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&stranded=1&waited=400"]);
 });
 
 test("a relay is told where the viewer could go from it", () => {

@@ -39,10 +39,10 @@ type Leaver struct {
 	Listed    []string      // its other relays, in order
 	Public    bool          // it may use public neighbours too
 	Handshake time.Duration // of a core
+	Stranded  bool          // it has found all of Listed dead; once it counts, SetStanding changes that
 
-	spare    bool // it holds a connection to another relay
-	stranded bool // it has found all of Listed dead
-	asked    bool // to keep a spare
+	spare bool // it holds a connection to another relay
+	asked bool // to keep a spare
 
 	counted bool
 	to      []*destination
@@ -90,7 +90,7 @@ func (e *exodus) addresses(l *Leaver) (to []string, dead bool) {
 	if next < 0 || len(e.destinations) >= maxStrangers && e.destinations[l.Listed[next]] == nil {
 		return lost, true
 	}
-	return l.Listed[next:][:1], l.stranded
+	return l.Listed[next:][:1], l.Stranded
 }
 
 // destination takes one that has not said how many cores it has to be like this relay.
@@ -170,14 +170,14 @@ func (r *Room) RemoveLeaver(l *Leaver) {
 // SetStanding takes a viewer's word that it holds a spare, or that it has found all of its other relays dead.
 // A neighbour that this relay hears counts all the same.
 func (r *Room) SetStanding(l *Leaver, spare, stranded bool) {
-	if l.spare == spare && l.stranded == stranded {
+	if l.spare == spare && l.Stranded == stranded {
 		return
 	}
 	if l.counted {
 		r.RemoveLeaver(l)
 		defer r.AddLeaver(l)
 	}
-	l.spare, l.stranded = spare, stranded
+	l.spare, l.Stranded = spare, stranded
 }
 
 // NeedsSpare reports whether a viewer is to keep a spare. Just enough are asked to leave spareMargin, since near a

@@ -12,7 +12,7 @@ import (
 func (v *Viewer) asLeaver() room.Leaver {
 	l := room.Leaver{Handshake: joinCost, Public: v.Near}
 	if v.Others != nil {
-		l.Listed, l.Public = v.Others.Listed, v.Others.Public
+		l.Listed, l.Public, l.Stranded = v.Others.Listed, v.Others.Public, v.Stranded
 	}
 	if isQUIC(v.Session.Kind()) {
 		l.Handshake += quicJoinCost
@@ -60,3 +60,10 @@ func (h *Hub) moveUse() (use float64) {
 // ClosedToNewcomers is Busy for a library's newcomer, who also needs room at the relay that it would move to.
 // Its hello does not say which that is.
 func (h *Hub) ClosedToNewcomers() bool { return h.moveUse() >= 1 || h.Busy(false) }
+
+// ClosedToLoneNewcomers is that for one whose list has no other relay that lives. It may still go to a public neighbour.
+func (h *Hub) ClosedToLoneNewcomers() bool {
+	var couldMove bool
+	h.meter.locked(func(r *room.Room, _ time.Time) { couldMove = r.CouldMove(&room.Leaver{Public: true}) })
+	return !couldMove || h.Busy(false)
+}

@@ -48,6 +48,8 @@ type Config struct {
 	Waited time.Duration
 	// Others is where it could move to, if it has said.
 	Others *lite.Others
+	// Stranded says that it had found all of those dead when it dialled.
+	Stranded bool
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
