@@ -52,3 +52,52 @@ func TestAnEdgeLeavesADrainingIngressForTheStandbyWithNoTrial(t *testing.T) {
 		})
 	}
 }
+
+// A skew of several short groups is still only skew.
+func TestAnEdgeLeavesADrainingIngressForAStandbyThatIsSeveralShortGroupsBehind(t *testing.T) {
+	for _, period := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 240 * time.Millisecond, 400 * time.Millisecond} {
+		for _, skew := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 450 * time.Millisecond} {
+			for name, d := range map[string]media.Declaration{"library": {Period: period, Whole: true}, "undeclared": {}} {
+				t.Run(fmt.Sprint(period, " ", skew, " ", name), func(t *testing.T) {
+					p := programme{declared: d, period: period, gap: 20 * time.Millisecond}
+					m := pair(t)
+					m.airVideo("in1", "main", 0, p)
+					p.sent = stepAt(0, skew)
+					m.airVideo("in2", "backup", 100, p)
+					viewer := m.view("video", media.DefaultBudget)
+					m.run(20 * time.Second)
+					m.at("in1").Routes.SetDraining(m.now)
+					m.run(5500 * time.Millisecond) // a second, and a trial
+					viewer.wantUnbroken(t, 0)
+					if switches := m.at("edge").switches; len(switches) != 1 || switches[0].Cause != "failback" || switches[0].Hit > skew+50*time.Millisecond {
+						t.Errorf("the switches are %+v", switches)
+					}
+				})
+			}
+		}
+	}
+}
+
+// At its next ingress the source stops for 0.9 s in every 3 s. Each return to it must wait twice as long as the last.
+func TestAnEdgeDoesNotKeepLeavingADrainingIngressForOneThatHasFailedIt(t *testing.T) {
+	const every, stops = 3 * time.Second, 900 * time.Millisecond
+	for _, period := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		for phase := time.Duration(0); phase < every; phase += 500 * time.Millisecond {
+			t.Run(fmt.Sprint(period, " ", phase), func(t *testing.T) {
+				p := programme{declared: media.Declaration{Period: period, Whole: true}, period: period, gap: 20 * time.Millisecond}
+				m := pair(t)
+				m.airVideo("in1", "main", 0, p)
+				viewer := m.view("video", media.DefaultBudget)
+				m.run(20 * time.Second)
+				m.at("in1").Routes.SetDraining(m.now)
+				p.sent = func(at time.Duration) time.Duration { return at + max(stops-(at+phase)%every, 0) }
+				m.airVideo("in2", "main", 0, p)
+				m.run(18 * time.Second)
+				viewer.wantUnbroken(t, 0)
+				if switches := m.at("edge").switches; len(switches) > 4 {
+					t.Errorf("there were %d switches", len(switches))
+				}
+			})
+		}
+	}
+}

@@ -161,8 +161,8 @@ func (s *Splicer) planMove(now time.Time) {
 	}
 	c := s.preferred(now)
 	switch {
-	case c == s.active, s.active.route.Draining && !c.route.Draining:
-		f.successor = nil
+	case c == s.active, s.active.route.Draining && !c.route.Draining && now.Sub(f.drained) <= publisherMoves:
+		f.successor = nil // later, a trial starts only at a boundary at which c was no refuge
 	case c != f.successor && (s.competes(now, c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
 		f.successor = nil
 	case c != f.successor:
@@ -228,15 +228,19 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 	if !s.active.route.Draining {
 		return nil
 	}
+	f := &s.failback
 	ready := func(c *candidate) bool {
-		return c.role == planned && !c.route.Draining && c.healthy() && s.edge.stride.Next(c.inProgress()) >= s.output.next && s.delay(now, c) <= lateAllowance
+		// One that trails by about a group would seem silent until the old route had the next. It needs a trial.
+		near := s.edge.stride.Next(c.inProgress()) >= s.output.next && s.trails(c) <= max(s.edge.period-lateAllowance, lateAllowance)
+		return c.role == planned && !c.route.Draining && c.healthy() && near && s.delay(now, c) <= lateAllowance
 	}
 	for _, c := range s.candidates {
-		if c.source.name == s.active.source.name && ready(c) {
+		// One that has failed since the drain began waits out its hold, like any other.
+		if c.source.name == s.active.source.name && ready(c) && f.failures[c.key()].at.Before(f.drained) {
 			return c
 		}
 	}
-	if c := s.preferred(now); ready(c) && !c.jerky() && !s.failback.drained.IsZero() && now.Sub(s.failback.drained) > publisherMoves {
+	if c := s.preferred(now); ready(c) && !c.jerky() && !f.drained.IsZero() && now.Sub(f.drained) > publisherMoves {
 		return c
 	}
 	return nil
