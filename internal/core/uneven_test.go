@@ -113,6 +113,36 @@ func TestALateStandbyCostsNoGroupThatASceneCutShortens(t *testing.T) {
 	}
 }
 
+// The standby has begun the short group when the main source ends it. Its copy is worth the wait only if the main source left a hole.
+func TestAStandbyThatIsLessThanAGroupLateHoldsUpOnlyAGroupThatLacksFrames(t *testing.T) {
+	for _, frames := range []int{22, 37, 46} {
+		for _, lag := range []time.Duration{1200 * time.Millisecond, 1800 * time.Millisecond} {
+			for _, unstamped := range []bool{false, true} {
+				for _, sceneCut := range []bool{false, true} {
+					t.Run(fmt.Sprint(frames, " ", lag, " unstamped ", unstamped, " scene cut ", sceneCut), func(t *testing.T) {
+						main, backup, want, wait := programme{frames: func(n int) int { return map[bool]int{false: 50, true: frames}[n == 22] }}, programme{}, 50, lag
+						if sceneCut {
+							main = cutBy(main.frames)
+							backup, want, wait = main, frames, 600*time.Millisecond
+						}
+						main.unstamped, backup.unstamped, backup.sent = unstamped, unstamped, stepAt(38*time.Second, lag)
+						m := pair(t)
+						m.airVideo("in1", "main", 0, main)
+						m.airVideo("in2", "backup", 100, backup)
+						viewer := m.view("video", media.DefaultBudget)
+						m.run(34 * time.Second)
+						viewer.wantUnbroken(t, 0)
+						i := 1022 - viewer.groups[0].Seq
+						if got, late := len(viewer.groups[i].Frames), viewer.times[i]-44*time.Second-time.Duration(want)*fullRate; got != want || late > wait+100*time.Millisecond {
+							t.Errorf("the group has %d frames, and came %v after its end", got, late)
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
 func TestQuickSceneCutsDoNotCostTheGroupBeforeThem(t *testing.T) {
 	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 5}[n == 20 || n == 21] })
 	m := pair(t)

@@ -309,14 +309,23 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		theirs := c.hold.Copy(g.Seq)
 		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
 		// A source that has gone on with the next group was not stopped. Only one that is in step is then worth a wait.
-		if next := from.hold.Copy(g.Seq + 1); next != nil && next.Life == g.Life && !coming && now.Sub(g.Grew) > inStep {
-			return false
+		if next := from.hold.Copy(g.Seq + 1); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
+			behind := theirs != nil && !c.finished(g.Seq) && playTime(c, theirs) <= playTime(from, g)
+			if !coming || behind && runsInto(from, g, next) {
+				return false
+			}
 		}
 		if (!coming || !affordable) && now.Sub(from.birth(g)) > s.edge.period+shortWait {
 			return false
 		}
 		return !c.want.Carry || theirs == nil || !theirs.Whole && !theirs.Dead
 	})
+}
+
+// runsInto reports whether the next group began within two frames of g's last, which leaves no time for any that are missing.
+func runsInto(c *candidate, g, next *feed.Copy) bool {
+	played := playTime(c, g)
+	return len(g.Frames) > 1 && c.birth(next).Sub(c.birth(g)) < played+2*played/time.Duration(len(g.Frames)-1)
 }
 
 // cutShortAt reports whether a source's copy of a group has come, by any path, and is short.
