@@ -230,6 +230,33 @@ func TestAnEdgeThatHasJustComeIsToldThatASourceKeptPace(t *testing.T) {
 	}
 }
 
+// The standby has been 5 s late since its first frame, while nobody watched. It has never been the last source.
+func TestALateStandbyThatNobodyWatchedWaitsLikeAnyLastSource(t *testing.T) {
+	for _, period := range []time.Duration{500 * time.Millisecond, 2 * time.Second} {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			p := programme{declared: media.Declaration{Period: period, Whole: true}, period: period}
+			m := pair(t)
+			main := m.airVideo("in1", "main", 0, p)
+			p.sent = stepAt(0, 5*time.Second)
+			m.airVideo("in2", "backup", 100, p)
+			m.run(40 * time.Second)
+			s := m.view("video", media.DefaultBudget)
+			m.run(6 * time.Second)
+			main.leave(false)
+			m.run(18 * time.Second)
+			for i, g := range s.groups {
+				if age := s.times[i] - time.Duration(g.Seq-1000)*period; age > media.DefaultBudget {
+					t.Fatalf("group %d of %s came at the age of %v", g.Seq, g.Source, age)
+				}
+			}
+			s.groups = nil
+			if m.run(8 * time.Second); len(s.groups) == 0 {
+				t.Error("the last source is not served after 20 s")
+			}
+		})
+	}
+}
+
 // The main source has been late since its first frame, and nothing shows that until the standby comes.
 func TestAPunctualStandbyShowsThatASourceHasAlwaysBeenLate(t *testing.T) {
 	for name, d := range declarations {

@@ -16,6 +16,8 @@
 that is the live edge again after a group and 1 s (`reinstate`). Its ingress is told to forget the lag. P3 allows this even if the main source really is late, as a last source that has kept pace for 20 s.
 Viewers play again when its numbers have caught up, or are `renumbered` after 6 s. `TestASourceThatKeptPaceIsServedSoonAfterAStandbyThatLedItStops` shows it.
 An edge that has watched for less time, or came after the standby did, has the ingress's word for those 20 s: the flag *established* (`feed/pace.go`). The test is `TestAnEdgeThatHasJustComeIsToldThatASourceKeptPace`.
+Only time in which an edge watches counts. A tester who read the fix found that the flag was also set while nobody did, for a standby that had been 5 s late beside a punctual source all along.
+Its groups were served 5.5 to 7 s old as soon as that source died. That was never in a release, and `TestALateStandbyThatNobodyWatchedWaitsLikeAnyLastSource` shows it.
 
 **Still open.** Viewers skip ahead when such a standby comes, and wait up to 6 s when it stops, or 20 s if no relay had watched the main source for 20 s when it came. Those cases of the first test are marked as expected to fail. No relay can avoid the skip and the shorter wait, as shown below.
 

@@ -256,7 +256,7 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 			f.keepFor(f.asked)
 			f.lag.update(now, f.asked.Lag, &f.upstream)
 			f.stray.update(now, f.asked)
-			f.pace.update(now, f.lag.now, &f.upstream)
+			f.pace.update(now, (f.AskedByPeer() || f.viewers > 0) && f.lag.now <= onPace, &f.upstream)
 		} else if newLife && f.resumed && f.asked.Carry && f.recounts() {
 			f.asked.From = maxSeq // so that the request is made again, from where it was meant to start
 			f.table.touch(f)

@@ -101,7 +101,7 @@ type Report struct {
 	Awaited bool
 	// Unheard says that all the source has sent came with the subscription, and is of unknown age: it may have stalled long ago.
 	Unheard bool
-	// Established says that the source kept real-time pace for 20 s in which no edge saw it late, and has kept pace since.
+	// Established says that the source kept real-time pace for 20 s in which edges watched it and none saw it late, and has kept pace since.
 	Established bool
 }
 
