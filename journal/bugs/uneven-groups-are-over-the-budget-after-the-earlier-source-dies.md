@@ -9,6 +9,9 @@
 **Fix.** Such a track's groups carry the whole doubt of 0.5 s while a source of its pair is missing (`leadUnknown` in `splice/skew.go`). It stays so if the groups look even for a while.
 Until the track is seen to be uneven, [the dead source's heir](standby-goes-dark-when-groups-change-length.md) keeps the lead. The tester's scenario then held.
 
-**Test.** `TestUnevenGroupsKeepTheirAgeWhenTheEarlierSourceDies` in `internal/core`, on 150 programmes.
+A tester who read that fix found a gap that was never in a release. A standby that has fallen behind is no heir, and one scene cut leaves a track steady, so the lead was lost and there was no doubt either. Groups came 4.27 s old.
+A source's lead now counts as unknown once its projected dates are later than the others' groups show (`leftBehind`).
+
+**Tests.** `TestUnevenGroupsKeepTheirAgeWhenTheEarlierSourceDies` in `internal/core`, on 150 programmes, and `TestASceneCutAfterTheEarlierSourceHasDiedDoesNotHideItsLead`.
 
 **Cost.** While a source is missing, late uneven groups have 0.5 s less of the budget, as a lone source's do.

@@ -33,7 +33,7 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 		if k.steady && !k.misaligned {
 			// Only a group that ends on time has a date that is more than an estimate.
 			punctual := now.Sub(k.born) < 2*k.period+workingSlack && k.whole && k.progress.Sub(k.born) < k.period+maxSkew
-			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep
+			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep && !e.leftBehind(k)
 			e.sighted = e.sighted || k.sighted
 		}
 	}
@@ -54,6 +54,18 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 	young := now.Sub(s.host.Started) < countLasts && now.Sub(e.since) < joinTime
 	// One that finished counts however long ago that was: those that are left may all have trailed it.
 	return alone && (!e.paired && !s.output.started || now.Sub(s.host.Started) < countLasts) || young || slices.ContainsFunc(s.channel.Absent(time.Time{}), unsighted)
+}
+
+// leftBehind reports whether groups have been shorter since k's last, and no heir can be trusted to say by how much. Its dates then show no lead.
+func (e *liveEdge) leftBehind(k *clock) bool {
+	return slices.ContainsFunc(e.clocks, func(other *clock) bool {
+		if other.seq <= k.seq || other.misaligned {
+			return false
+		}
+		at, known := e.bornBy(k, other.seq)
+		later := at.Sub(other.born)
+		return known && (later > inStep || other == k.heir.of && later+k.heir.lead > 2*lagStep)
+	})
 }
 
 // lacksASource reports whether a source that the channel has had is gone, or is not getting on by any route.
