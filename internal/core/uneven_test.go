@@ -153,3 +153,52 @@ func TestQuickSceneCutsDoNotCostTheGroupBeforeThem(t *testing.T) {
 	m.run(30 * time.Second)
 	viewer.wantUnbroken(t, 0)
 }
+
+// wantWithinBudget fails if a group of p came more than the default budget after it began.
+func (s *screen) wantWithinBudget(t *testing.T, p programme) {
+	t.Helper()
+	if len(s.groups) < 10 {
+		t.Fatalf("only %d groups came", len(s.groups))
+	}
+	for i, g := range s.groups {
+		if age := s.times[i] - p.begins(int(g.Seq-1000)); age > media.DefaultBudget {
+			t.Errorf("group %d of %s came at the age of %v", g.Seq, g.Source, age)
+		}
+	}
+}
+
+// The standby has fallen behind, so it is no heir, and the main source's period misdates what follows the scene cut.
+func TestASceneCutAfterTheEarlierSourceHasDiedDoesNotHideItsLead(t *testing.T) {
+	for _, frames := range []int{10, 21, 30, 40} {
+		t.Run(fmt.Sprint(frames), func(t *testing.T) {
+			p := cutBy(func(n int) int { return map[bool]int{false: 50, true: frames}[n == 26] })
+			m := pair(t)
+			main := m.airVideo("in1", "main", 0, p)
+			late := stepAt(43*time.Second, 1850*time.Millisecond)
+			p.sent = func(at time.Duration) time.Duration { return late(at) + unevenSkew }
+			m.airVideo("in2", "backup", 100, p)
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(49*time.Second - m.clock())
+			main.leave(false)
+			m.run(12 * time.Second)
+			viewer.wantWithinBudget(t, p)
+		})
+	}
+}
+
+// For one group, the usual number of frames is the new one while the period is still the old.
+func TestALateSourceWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
+	for _, frames := range []int{12, 25} {
+		for from := 42 * time.Second; from < 52*time.Second; from += 700 * time.Millisecond {
+			t.Run(fmt.Sprint(frames, " ", from), func(t *testing.T) {
+				p := cutBy(func(n int) int { return map[bool]int{false: 50, true: frames}[n >= 23] })
+				p.sent = func(at time.Duration) time.Duration { return at + max(at-from, 0)/3 }
+				m := pair(t)
+				m.airVideo("in1", "main", 0, p)
+				viewer := m.view("video", media.DefaultBudget)
+				m.run(42 * time.Second)
+				viewer.wantWithinBudget(t, p)
+			})
+		}
+	}
+}

@@ -177,9 +177,10 @@ func (c *clock) begin(now time.Time, g *Group, k *cadence) time.Time {
 }
 
 // steppedBack reports whether the group before g had all its frames, in far less than the usual time by their timestamps.
+// When groups get shorter, the usual number of frames may follow before the period does.
 func (c *clock) steppedBack(g *Group, k *cadence) bool {
 	last := k.turns.last
-	return k.steady && !c.fresh && g.seq == c.seq+1 && last.seq == c.seq && last.frames >= k.frames && g.first-c.first < k.period-lateAt
+	return k.steady && !c.fresh && g.seq == c.seq+1 && last.seq == c.seq && last.frames >= k.frames && g.first-c.first < min(k.period, k.step*time.Duration(last.frames))-lateAt
 }
 
 // advance takes a later frame of a group. It goes by their count, as a stall stretches arrival times.
