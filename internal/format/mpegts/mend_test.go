@@ -198,6 +198,19 @@ func TestAStampIsNotTakenForTheStartOfAPacket(t *testing.T) {
 	}
 }
 
+// Stray bytes pass for packets of 188 bytes, and so does each packet with the stamp after it.
+func TestAFalseStartAmongStampsIsPutRight(t *testing.T) {
+	const words = "s1 m2 e3 s4 e5 s6 e7"
+	in := bytes.Repeat(append([]byte{syncByte}, make([]byte, packetSize-1)...), 2)
+	for p := range slices.Chunk(packets(words), packetSize) {
+		in = slices.Concat(in, []byte{syncByte, 2, 3, 4}, p)
+	}
+	var out bytes.Buffer
+	if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.HasSuffix(out.Bytes(), packets(words)[3*packetSize:]) {
+		t.Errorf("got %q and %v", spell(out.Bytes()), err)
+	}
+}
+
 func TestNoPacketWaitsForTheNext(t *testing.T) {
 	in, feed := io.Pipe()
 	mended, out := io.Pipe()

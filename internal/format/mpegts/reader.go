@@ -48,7 +48,7 @@ func (r *reader) next() (packet, error) {
 		case r.inStep && b[r.gap] == syncByte:
 			return r.take(b[:size]), nil
 		}
-		if !r.inStep && r.taken == 0 && b[packetSize] == syncByte && b[packetSize+stampSize] == syncByte {
+		if !r.inStep && r.gap != stampSize && b[packetSize] == syncByte && b[packetSize+stampSize] == syncByte {
 			// The first of the two may be a stamp's. Only a third packet tells.
 			if b, err = r.in.Peek(2*packetSize + 1); err == nil && b[0] == syncByte && b[2*packetSize] != syncByte {
 				r.gap = stampSize
