@@ -232,13 +232,14 @@ func (q *queue) discard(b *backlog, i int) {
 // take appends the next messages to out, until their frames fill room or none is left. It drops
 // frames that have expired, so that a backlog clears in the time that its fresh part needs.
 func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts bool) []wire.Message {
+	turn := min(liveTurn, room) // whole even for the last feed in a write, or the same ones would always come short
 	for room > 0 && q.live.len() > 0 {
 		b := q.live.pop()
 		if b.burst {
 			continue
 		}
 		sent := 0
-		for b.entries.len() > 0 && (sent < min(liveTurn, room) || b.endsGroup()) {
+		for b.entries.len() > 0 && (sent < turn || b.endsGroup()) {
 			if e := q.pop(b); !e.expires.passed(now) {
 				out, sent = append(out, e.msg), sent+weight(e)
 			}

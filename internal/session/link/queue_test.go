@@ -184,3 +184,26 @@ func TestAGroupsEndGoesWithItsLastFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestLiveFeedsShareSmallWritesEvenly(t *testing.T) {
+	const feeds, size = 8, 1500
+	for _, room := range []int{2000, 10_000, 20_000, writeSize} {
+		var q queue
+		for now := time.Duration(0); now < 3*time.Second; now += frameGap {
+			for id := range wire.FeedID(feeds) {
+				pushAll(&q, now, frame(id, size))
+			}
+		}
+		sent := make([]int, feeds)
+		for len(q.feeds) == feeds {
+			for _, m := range q.take(nil, 0, room, true) {
+				if f, ok := m.(wire.Frame); ok {
+					sent[f.ID] += size
+				}
+			}
+		}
+		if slices.Max(sent)-slices.Min(sent) > 2*min(room, liveTurn) {
+			t.Errorf("in writes of %d bytes, the feeds sent %v", room, sent)
+		}
+	}
+}
