@@ -28,6 +28,8 @@ const (
 	gaugeLasts = 30 * time.Second
 	// deliverySpan is long enough that a lane's rate doesn't depend on how its reader was scheduled.
 	deliverySpan = 500 * time.Millisecond
+	// pausedGap between a peer's heartbeats, by its own clock, means that it has missed one.
+	pausedGap = 2*ticksPerHeartbeat*tickInterval - 10*time.Millisecond
 )
 
 // A gauge knows how many bytes each lane of a link may have on their way.
@@ -36,6 +38,7 @@ type gauge struct {
 	best, before int // in this spell and the last
 	measures     int // in this one
 	began, last  time.Duration
+	beat         time.Duration // the peer's clock in its latest heartbeat
 }
 
 // limit returns those bytes, or unlimited.
@@ -61,6 +64,17 @@ func (g *gauge) note(now time.Duration, bytes int) {
 		g.before, g.best, g.measures, g.began = g.best, 0, 0, now
 	}
 	g.best, g.measures, g.last = max(g.best, bytes), g.measures+1, now
+}
+
+// heartbeat takes a reading of the peer's clock. If the peer has been paused, the measures are forgotten: probes wait
+// for such a peer however wide the link is, and it can take no more than the limit each time that it runs.
+func (g *gauge) heartbeat(reading time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if reading-g.beat >= pausedGap {
+		g.measures = 0
+	}
+	g.beat = reading
 }
 
 // An account is what one lane has written of feeds, and what of that is known to have arrived.

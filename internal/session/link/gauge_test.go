@@ -1,8 +1,10 @@
 package link
 
 import (
+	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
@@ -96,4 +98,67 @@ func TestAReceiptThatIsNotDueClosesTheLink(t *testing.T) {
 			b.expect("down a")
 		})
 	}
+}
+
+// pause stops b's end of its link to a for a time: it reads nothing, and misses its ticks.
+func (n *network) pause(a, b *relay, d time.Duration) {
+	synctest.Wait()
+	m := b.Manager
+	m.mu.Lock()
+	l := m.links["a"]
+	delete(m.links, "a")
+	m.mu.Unlock()
+	n.mute(true, a)
+	time.Sleep(d)
+	n.mute(false, a)
+	l.tick(d, true)
+	m.mu.Lock()
+	m.links["a"] = l
+	m.mu.Unlock()
+}
+
+func TestAStarvedPeerDoesNotMakeAWideLinkSlow(t *testing.T) {
+	const stopped, running = 180 * time.Millisecond, 20 * time.Millisecond
+	simulate(t, func(t *testing.T, n *network) {
+		a, b := n.behindAProxy(0)
+		time.Sleep(running + time.Millisecond) // no tick falls in the time that it runs
+		cycle := func(frames int) {
+			a.post("b", slices.Repeat([]wire.Message{frame(1, frameSize)}, frames)...)
+			n.pause(a, b, stopped)
+			time.Sleep(running)
+		}
+		for range 25 {
+			cycle(1)
+		}
+		b.received()
+		cycle(100)
+		if got, _ := b.received(); len(got) != 100 {
+			t.Errorf("%d frames of 100 had come when the peer next ran", len(got))
+		}
+		b.expect()
+	})
+}
+
+func TestAReceiptWithAWildWaitLeavesALaneRoom(t *testing.T) {
+	for _, wait := range []time.Duration{math.MinInt64, -time.Hour, 0, time.Hour, math.MaxInt64} {
+		a := account{gauge: new(gauge)}
+		for now := time.Second; now < time.Minute; now += probeEvery {
+			limit := a.limit(now)
+			if room := a.room(limit); room < leastAhead-frameSize {
+				t.Fatalf("after waits of %v there is room for %d bytes", wait, room)
+			}
+			if a.wrote(now, frameSize, limit) && !a.answered(now+oneWay, wait) {
+				t.Fatal("a receipt was refused")
+			}
+		}
+	}
+}
+
+func TestAProbeOnTheControlLaneClosesTheLink(t *testing.T) {
+	simulate(t, func(_ *testing.T, n *network) {
+		a, b := n.pair()
+		a.post("b", wire.Probe{})
+		time.Sleep(oneWay + 20*time.Millisecond)
+		b.expect("down a")
+	})
 }

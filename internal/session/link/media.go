@@ -12,6 +12,7 @@ import (
 type mediaLanes struct {
 	senders []*mediaSender // the thin lane's, then the wide lanes'
 	moves   atomic.Uint64  // of feeds to wide lanes, which are silent until the first
+	gauge   gauge
 }
 
 // newMediaLanes returns the senders for a peer that speaks a version of the protocol.
@@ -26,9 +27,8 @@ func newMediaLanes(lanes []*lane, version uint64) *mediaLanes {
 		ml.senders = append(ml.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
 	}
 	if wire.ForVersion(wire.Probe{}, version) != nil {
-		shared := new(gauge)
 		for _, s := range ml.senders {
-			s.account.gauge = shared
+			s.account.gauge = &ml.gauge
 		}
 	}
 	ml.senders[0].spacing = thinSpacing

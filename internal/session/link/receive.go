@@ -66,6 +66,7 @@ func (l *link) handleControl(m wire.Message) (bool, error) {
 		return true, nil
 	case wire.Heartbeat:
 		l.clock.exchange(m.Clock, m.Transit, l.clock.now())
+		l.media.gauge.heartbeat(m.Clock)
 		if m.Wide {
 			l.peerWide.Store(true)
 		}
