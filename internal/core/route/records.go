@@ -242,8 +242,8 @@ func (r *record) entry(key sourceKey) recordEntry {
 // withdrawn: every other relay draws the same conclusion from the links.
 func (t *Table) dropRecords(n *node) {
 	s := &n.records
-	for _, r := range s.all {
-		t.unlist(r, false)
+	for _, key := range slices.SortedFunc(maps.Keys(s.all), sourceKey.compare) { // the last to go is remembered, and told to peers
+		t.unlist(s.all[key], false)
 	}
 	s.held, s.all, s.news, s.dirty, s.finished = false, nil, false, nil, nil
 }
