@@ -43,3 +43,22 @@ Both marked tests then passed, and no other test of the Room failed. But it refu
 | 10 Gbit/s | 4.5 Mbit/s | 60, up to 1.5 s later | **20** |
 
 A few viewers whose lines are too slow to play would close such a relay too. It lacks a way to try one more viewer without overfilling a real port, and the relay does not yet time the acknowledgement of every write.
+
+That gate was then built into the relay, with steps to try more viewers, and not kept. Every 50 ms it read what each connection had had acknowledged. From a load of 5 to 100 Mbit/s, newcomers came in as far as the best total rate carried them.
+Beyond that the load could grow by 60% in 400 ms if it took most viewers to reach that rate, and otherwise by a quarter in 2.2 s. If twice as many busy connections delivered no more, the rate was taken for the port's.
+In simulation both marked tests passed, and a large port admitted all 60 viewers on lines down to 1 Mbit/s. These drills had 19 to 60 viewers of 3 Mbit/s on a token bucket, on a busy machine. Each is one run unless it says otherwise:
+
+| Port | Viewers, within 1 s unless a time is given | Without the gate | With it |
+|---|---|---|---|
+| 50 Mbit/s | Library on TLS; on QUIC; stock | 72, 66 and 68 groups skipped | Held, with 12, 13 and 8 admitted |
+| 20 and 100 Mbit/s | Library | Not run | Held, with 4 and 25 admitted |
+| 30 Mbit/s | Lines of 20 Mbit/s and 40 ms | 30 skipped | One of three held. One admitted 11 and skipped 47, and one left newcomers waiting too long between refusals. |
+| 10 Gbit/s | Lines of 4.5 Mbit/s | Held; joins took up to 2.8 s | Held; up to 5.0 s |
+| 10 Gbit/s | The same on QUIC | Held | **2 refusals**, since the wait had used up the patience of the slow start |
+| 10 Gbit/s | Lines of 4.1 Mbit/s, staggered channels | Two of two held | **4 and 6 skipped**. Those looked at were first groups of viewers who had waited. |
+| 10 Gbit/s | Stock, on lines of 6.3 Mbit/s | Held | **15 skipped** in one of two |
+| 10 Gbit/s | One line of 30 Mbit/s, then eight of 0.5, and from 6 s later ten of 30 | Held | **Nine of the ten did not play** in the 10 s that were left |
+
+So the delivered rate finds a token bucket well: 47.5 Mbit/s of payload for 50, within 150 ms on TCP with no round trip to speak of. But totals cannot tell a port from one fast line beside several that carry little: there too, many deliver no more than one.
+That takes evidence that single connections slow down as others join, which was not tried. And with a round trip of 40 ms a fast line looks slow for its first second, so steps that are quick enough for slow lines overfill a small port.
+On QUIC the library counts only bytes sent and lost, which overrated a full port by half unless the rate was taken over 900 ms.
