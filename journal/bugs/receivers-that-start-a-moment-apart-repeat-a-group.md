@@ -19,7 +19,7 @@ A word counts only from the relay in use, and keyframes that have not moved keep
 
 **Tests.** `quiet_test.go` in `internal/clients/grouping`, and `TestARelaysWordOnThePartnerEndsWithAMoveToOneThatSaysNothing` in `client`.
 
-**Cost.** A source that starts with the lower numbers beside a partner leaves out the groups that begin in 1.5 s. With 2 s groups that is two groups, in one start of 60, and viewers notice if the partner is starting too.
+**Cost.** A source that starts with the lower numbers beside a partner leaves out the groups that begin in 1.5 s. With 2 s groups that is two or three, since the first has been waiting. It happens in one start of 60, and viewers notice if the partner is starting too.
 One that loses the keyframe waits for up to a group and 4 s. That also holds the channel up if both lose it.
 
 **What is open.** The relay can speak only of a partner that is connected. One that has the higher numbers and no relay looks like none at all, so the source must either wait for up to 42 s whenever it is alone, or take this risk.
