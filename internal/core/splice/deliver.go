@@ -309,7 +309,7 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		theirs := c.hold.Copy(g.Seq)
 		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
 		// A source that has gone on with the next group was not stopped. Only one that is in step is then worth a wait.
-		if next := from.hold.Copy(g.Seq + 1); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
+		if next := from.hold.Copy(s.edge.stride.Next(g.Seq)); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
 			behind := theirs != nil && !c.finished(g.Seq) && playTime(c, theirs) <= playTime(from, g)
 			if !coming || behind && runsInto(from, g, next) {
 				return false
