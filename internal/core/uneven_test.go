@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -201,4 +202,16 @@ func TestALateSourceWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Without timestamps only the numbers show lateness, and they are counted in groups of the old length.
+func TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
+	knownbug.Always(t, `of main came at the age of`)
+	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 23] })
+	p.unstamped, p.sent = true, stepAt(46100*time.Millisecond, 4130*time.Millisecond)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, p)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(40 * time.Second)
+	viewer.wantWithinBudget(t, p)
 }
