@@ -18,7 +18,7 @@ Each track asks once on every connection that has answered (`tryAbsent`).
 **Tried.** Dialling absent relays alone passed the model with one track, and failed on real processes: the catalog's search found the relay, and the picture's did not.
 
 **A second part.** The last check of the promises cut all six edges off, froze the lines, and then healed one edge. 34 of 80 viewers resumed late, against 64 before the fix. Each dial after `unavailable` had closed the requests at relays that had answered,
-so the one that healed was no longer being asked. After a silence or a cut, a viewer that knows up to eight relays now waits at all that answer (`TestARelayThatHealsIsFoundThoughTheLineFrozeInTheOutage`).
-The 80 viewers then all resumed in time, in one run. That keeps up to eight connections open through such an outage, as a viewer whose line never froze already did.
+so the one that healed was no longer being asked. After a silence or a cut, a viewer now waits at all that answer (`TestARelayThatHealsIsFoundThoughTheLineFrozeInTheOutage`).
+The 80 viewers then all resumed in time, in one run. That keeps a connection to each open through such an outage, as a viewer whose line never froze already did.
 A tester of that part ran 2,096 random outages in the library's model: 84 ended sooner and 4 later, each of those with a draining relay. Off the air, a viewer of eight relays and a catalog made 552 requests a minute after a freeze, against 209.
 In the model a draining relay is dialled again every few seconds for as long as it drains.

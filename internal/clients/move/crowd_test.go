@@ -115,6 +115,66 @@ func TestSeveralChannelsFindTheOneGoodRelayOfALongListInTime(t *testing.T) {
 	}
 }
 
+// Tries grow far apart in a long outage, so only a request that is already waiting finds the relay in time.
+func TestAnyRelayOfALongListIsFoundInTimeWhenItHeals(t *testing.T) {
+	const listed = "abcdefghijkl"
+	for _, healed := range listed {
+		for _, browser := range []bool{false, true} {
+			for _, outage := range []move.Time{8000, 25_000, 60_000} {
+				w := newWorld(t, listed, listed, inOrder)
+				w.browser = browser
+				w.watch()
+				w.until(6000)
+				w.each(listed, func(r *relay) { r.cutOff = true })
+				w.until(6000 + outage)
+				w.relay(string(healed)).cutOff, w.story = false, nil
+				if w.until(9000 + outage); !slices.ContainsFunc(w.story, func(e string) bool { return strings.Contains(e, "@") }) {
+					t.Errorf("after %d ms, browser %v: nothing came from %c", outage, browser, healed)
+				}
+				if healed == 'e' && browser && outage == 25_000 {
+					w.share("long-list-heals")
+				}
+			}
+		}
+	}
+}
+
+func TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime(t *testing.T) {
+	knownbug.Always(t, `silent, at \d+: took`)
+	const listed = "abcdefghijkz"
+	for _, silent := range []string{"bdfhj", "bcde", "a", "acegik", "efgh"} {
+		for position := move.Time(20); position < period; position += 200 {
+			w := newWorld(t, listed, listed, inOrder)
+			w.browser = true
+			w.watch()
+			w.until(6000 + position)
+			w.each(strings.TrimSuffix(listed, "z"), func(r *relay) { r.cutOff = true })
+			w.pause(silent, forever)
+			if took := w.resumed(); took > 3000 {
+				t.Fatalf("%s silent, at %d: took %d ms", silent, position, took)
+			}
+		}
+	}
+}
+
+func TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes(t *testing.T) {
+	knownbug.Always(t, `wakes after \d+ ms: took`)
+	const listed = "abcdefghijklmn"
+	for _, wakes := range listed {
+		for outage := move.Time(6000); outage <= 30_000; outage += 4000 {
+			w := newWorld(t, listed, listed, inOrder)
+			w.watch()
+			w.until(6000)
+			w.pause(listed, forever)
+			w.until(6000 + outage)
+			w.relay(string(wakes)).thaw = 0
+			if took := w.resumed(); took > 6000 {
+				t.Fatalf("%c wakes after %d ms: took %d ms", wakes, outage, took)
+			}
+		}
+	}
+}
+
 // A path counts from 3 s after it heals, and playback has 3 s more.
 func expectReturn(t *testing.T, name string, during func(*world), back func(*world)) {
 	t.Helper()

@@ -1,9 +1,6 @@
 package move
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 const (
 	// A new leg gets this long to answer, and again to bring a group that is due,
@@ -39,7 +36,6 @@ type search struct {
 	contests     int      // how often they have
 	renumbered   Time     // when a relay first said that
 	triedAt      []int    // open connections that had answered when they were tried
-	gaveUp       []int    // open connections that it has dropped a leg on, for lack of room
 	rejecters    []string // relays that reject the token
 }
 
@@ -270,20 +266,15 @@ func (s *subscription) untried() bool {
 // open. If there is none it returns when to ask again.
 func (s *subscription) pick() (*conn, Time) {
 	p, again := s.p, Never
-	var spent *conn // other tracks keep it open, but relays that have had no turn go first
 	for _, c := range append([]*conn{p.home}, p.conns...) {
 		if c == nil || !c.usable() || s.legAt(c) != nil {
 			continue
 		}
 		until := p.roster.restsUntil(c.relay)
-		switch {
-		case until > p.now:
-			again = min(again, until)
-		case s.urgent && slices.Contains(s.gaveUp, c.id):
-			spent = cmp.Or(spent, c)
-		default:
+		if until <= p.now {
 			return c, Never
 		}
+		again = min(again, until)
 	}
 	for _, at := range []Time{p.budget.next, p.crowding.nextDial} {
 		if p.now < at {
@@ -302,7 +293,7 @@ func (s *subscription) pick() (*conn, Time) {
 			}
 		}
 	}
-	return spent, again
+	return nil, again
 }
 
 // dial opens a connection for the search, in place of any that has expired.
@@ -342,13 +333,16 @@ func (s *subscription) lastHeard() Time {
 
 func (s *subscription) try(c *conn) {
 	// The first leg stays: that relay is the likeliest to come back. In a long outage few others do.
-	// But a silence or a cut may heal at any one relay, so the viewer waits at each that answers, if it knows few enough.
-	waitsAtAll := s.urgent && s.p.known() <= maxLegs
+	// But a silence or a cut may heal at any one relay, so the viewer waits at each that answers.
+	room := maxLegs
+	if s.urgent {
+		room = max(room, s.p.known())
+	}
 	for len(s.legs) > 2 {
 		i := slices.IndexFunc(s.legs[1:], func(l *leg) bool {
-			return l.doubted() && !l.conn.expired && (!waitsAtAll || l.conn.silent || l.conn.answers == 0)
+			return l.doubted() && !l.conn.expired && (!s.urgent || l.conn.silent || l.conn.answers == 0)
 		})
-		if len(s.legs) < maxLegs && (i < 0 || s.signalled == "") {
+		if len(s.legs) < room && (i < 0 || s.signalled == "") {
 			break
 		}
 		old := s.legs[1+max(i, 0)]
@@ -358,7 +352,6 @@ func (s *subscription) try(c *conn) {
 		if old.close(); len(old.conn.legs) == 0 && old.conn.usable() && !s.p.keeps(old.conn) {
 			old.conn.close(Action{Cause: Unused}) // or the rest of the wave would pick it again
 		}
-		s.gaveUp = append(slices.DeleteFunc(s.gaveUp, func(id int) bool { return id == old.conn.id || s.p.conn(id) == nil }), old.conn.id)
 	}
 	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)

@@ -35,8 +35,6 @@ export class Search {
   renumbered: Time = never;
   /** Connections that had answered when they were tried. */
   readonly triedAt = new WeakSet<Conn>();
-  /** Connections that it has dropped a leg on, for lack of room. */
-  readonly gaveUp = new WeakSet<Conn>();
   readonly rejecters = new Set<string>();
 }
 
@@ -181,14 +179,11 @@ function untried({ p, legs }: Subscription): boolean {
 function pick(sub: Subscription): Conn | Time {
   const { p, search } = sub;
   let again = never;
-  // Other tracks keep it open, but relays that have had no turn go first.
-  let spent: Conn | undefined;
   for (const conn of [p.home, ...p.conns]) {
     if (!conn?.usable || sub.legAt(conn)) continue;
     const until = p.roster.restsUntil(conn.relay);
-    if (until > p.now) again = Math.min(again, until);
-    else if (search.urgent && search.gaveUp.has(conn)) spent ??= conn;
-    else return conn;
+    if (until <= p.now) return conn;
+    again = Math.min(again, until);
   }
   for (const at of [p.budget.next, p.crowding.nextDial]) if (p.now < at) again = Math.min(again, at);
   for (const replacing of [false, true]) {
@@ -202,7 +197,7 @@ function pick(sub: Subscription): Conn | Time {
       if (relay !== undefined) return dial(sub, relay);
     }
   }
-  return spent ?? again;
+  return again;
 }
 
 /** Opens a connection for the search, in place of any that has expired. */
@@ -224,14 +219,15 @@ function lastHeard({ p: { crowding }, legs }: Subscription): Time {
 
 /** Opens a leg. The first stays: that relay is the likeliest to come back. */
 export function attempt(sub: Subscription, conn: Conn): void {
-  const waitsAtAll = sub.search.urgent && known(sub.p) <= maxLegs;
+  const { urgent } = sub.search;
+  // A silence or a cut may heal at any one relay, so the viewer waits at each that answers.
+  const room = urgent ? Math.max(maxLegs, known(sub.p)) : maxLegs;
   while (sub.legs.length > 2) {
-    const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!waitsAtAll || conn.silent || conn.answers === 0));
-    if (sub.legs.length < maxLegs && (!doubted || !sub.signalled)) break;
+    const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!urgent || conn.silent || conn.answers === 0));
+    if (sub.legs.length < room && (!doubted || !sub.signalled)) break;
     const old = doubted ?? sub.legs[1];
     if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.crowding.down.delete(old.conn.relay);
     old?.close();
-    if (old) sub.search.gaveUp.add(old.conn);
     if (old?.conn.legs.length === 0 && old.conn.usable && !sub.p.keeps(old.conn)) old.conn.close("unused");
   }
   const leg = new Leg(sub, conn);
