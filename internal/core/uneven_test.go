@@ -215,3 +215,21 @@ func TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing
 	m.run(40 * time.Second)
 	viewer.wantWithinBudget(t, p)
 }
+
+// The standby stamps its pictures as it sends them, so its ingress can't tell a delay from a longer group.
+func TestALateStandbyOfSinglePicturesIsNoHeir(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 2 * time.Second} {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			p := programme{period: period, gap: period, begins: func(n int) time.Duration { return time.Duration(n) * period }}
+			m := pair(t)
+			main := m.airVideo("in1", "main", 0, p)
+			p.sent, p.stamp = stepAt(53*time.Second, 5*time.Second), stepAt(53*time.Second, 5*time.Second)
+			m.airVideo("in2", "backup", 100, p)
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(49*time.Second - m.clock())
+			main.leave(false)
+			m.run(18 * time.Second)
+			viewer.wantWithinBudget(t, p)
+		})
+	}
+}

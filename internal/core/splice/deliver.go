@@ -349,6 +349,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	if !s.short(c, g) {
 		o.frames, o.played = len(g.Frames), playTime(c, g)
 	}
+	s.edge.single = len(g.Frames) == 1
 	s.learnSkews(now, g, c.birth(g))
 	o.forgetOpen()
 	o.slip = s.slipAt(g.Seq, born)

@@ -63,6 +63,9 @@ func (e *liveEdge) byHeir(k *clock, seq media.Seq) (time.Time, bool) {
 	if h == nil || h.misaligned || seq <= k.seq {
 		return time.Time{}, false
 	}
+	if e.single {
+		return time.Time{}, false // no count of frames shows its ingress whether a group is longer, or late
+	}
 	if h.progress.Sub(h.fellBehind) < countLasts {
 		return time.Time{}, false // it may be called live again, and its dates would then be no measure of the other's
 	}

@@ -81,6 +81,7 @@ type liveEdge struct {
 	cover     time.Duration // how long before its birth a group's age begins
 	unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
+	single    bool          // that group had one frame
 	playing   bool          // viewers have not just joined, or come back
 	// agreed is the leeway of each restarted count that has been in step with another source's.
 	agreed map[sourceID]time.Duration
