@@ -18,7 +18,7 @@ const skip = spawnSync("nginx", ["-v"]).error ? "nginx is not on PATH" : false;
 
 function startNginx(t: TestContext, dir: string, cdn: string, [first, backup]: [string, string], edit = (recipe: string) => recipe): void {
   const recipe = edit(readFileSync(join(import.meta.dirname, "../../packaging/nginx-hls.conf"), "utf8"))
-    .replace("lon1.example.com:4443", first).replace("lon2.example.com:4443", backup)
+    .replaceAll("lon1.example.com:4443", first).replaceAll("lon2.example.com:4443", backup)
     .replace(/listen 443 ssl;\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
     .replaceAll(/\/(var\/cache|var\/log|etc)\/nginx/g, dir);
   const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
@@ -104,4 +104,25 @@ test("nginx asks the backup when its relay is cut off or paused, and insists if 
   const began = performance.now();
   assert.equal(await get("good", "0-200/video.list.m3u8"), "1 try");
   assert.ok(performance.now() - began < 9000, "it waited for as long as a relay may hold a request");
+});
+
+test("nginx waits for a relay that is paused if the other is dead", { skip }, async (t) => {
+  const [first, dead] = [await freeAddress(), await freeAddress()];
+  let pausedUntil = 0;
+  const relay = createServer(({ url = "", headers }, response) => {
+    const status = !url.endsWith("/access") ? 200 : headers.authorization === "Bearer bad" ? 401 : 204;
+    setTimeout(() => response.writeHead(status).end(), Math.max(pausedUntil - performance.now(), 0));
+  });
+  await once(relay.listen(Number(first.split(":")[1]), "127.0.0.1"), "listening");
+  t.after(() => relay.close().closeAllConnections());
+  const cdn = await freeAddress();
+  startNginx(t, mkdtempSync(join(tmpdir(), "hitless-cdn-")), cdn, [first, dead], (recipe) => recipe.replaceAll(/proxy_ssl_.*/g, "").replaceAll("https://", "http://"));
+  const status = (token: string, file: string): Promise<number> => fetch(`http://${cdn}/${token}/hls/tv/${file}`).then((r) => r.status, () => 0);
+  await until("nginx to start", async () => (await status("known", "index.m3u8")) === 200);
+
+  pausedUntil = performance.now() + 3000;
+  for (const [when, track] of [["during", "video"], ["after", "audio"]]) {
+    const asked = [status("known", `${track}.list.m3u8`), status("known", `${track}.7.m4s`), status(`new-${when}`, `${track}.8.m4s`), status("bad", "index.m3u8")];
+    assert.deepEqual(await Promise.all(asked), [200, 200, 200, 401], `${when} the pause`);
+  }
 });
