@@ -58,8 +58,9 @@ func (s *Sockets) Close() error { return s.dialer.Close() }
 var (
 	// ErrClosed follows Close or Abort.
 	ErrClosed = errors.New("closed")
-	// ErrRefused means that three listed relays reject the token or the request, or all if there are
-	// fewer. Until a relay has taken the token, those that cannot be reached do not count.
+	// ErrRefused means that relays reject the token or the request: for a viewer every listed one that
+	// it can reach, and for a publisher three, or all if there are fewer. Until a relay has taken a
+	// publisher's token, those that cannot be reached do not count.
 	ErrRefused = errors.New("refused")
 	// ErrReplaced means that a newer publisher took this source's name.
 	ErrReplaced = errors.New("replaced by a newer source of the same name")

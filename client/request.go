@@ -211,7 +211,7 @@ func (r *request) ended(err error, now time.Time) {
 			r.conn.trace(Trace{Kind: TraceRefused})
 		}
 		r.sub.failed(r.conn.relay, fmt.Errorf("subscription ended as %q: %w", code, err))
-		r.tell(move.Event{Kind: move.Over, Cause: causeOf(err)})
+		r.tell(move.Event{Kind: move.Over, Cause: r.conn.w.causeOf(err)})
 	}
 }
 

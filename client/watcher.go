@@ -97,6 +97,8 @@ type Watcher struct {
 	lastSub int
 	closed  bool
 
+	keyRefusals keyRefusals
+
 	timer *time.Timer
 	alarm time.Time // when it is set for, or zero
 }

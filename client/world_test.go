@@ -160,6 +160,7 @@ type relay struct {
 	conns   []net.Conn
 	chunks  int // the reads that the network holds of each; 0 means 256
 	rejects bool
+	reason  string      // for which it does, if not a bad signature
 	full    bool        // it refuses viewers' handshakes
 	busy    bool        // and here anybody's
 	guard   *tls.Config // if set, it judges them as a real relay does
@@ -243,7 +244,7 @@ func (r *relay) Authorize(path, token string) (auth.Grant, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.rejects {
-		return auth.Grant{}, fmt.Errorf("%w: a bad signature", auth.ErrUnauthorized)
+		return auth.Grant{}, fmt.Errorf("%w: %s", auth.ErrUnauthorized, cmp.Or(r.reason, "a bad signature"))
 	}
 	return r.store.Authorize(path, token)
 }

@@ -12,4 +12,4 @@ Reading `exp` from the token would have missed a revocation, and trusted the dev
 
 **Test.** `test/interop/tokens.test.ts`, on both transports.
 
-**Cost.** A missing or invalid token now ends a watch, as it does in the Go library, where it was `unavailable`. On WebTransport the relay must be upgraded too. A refused client that doesn't answer holds its connection 1 s longer.
+**Cost.** Only an expired or revoked token, or one that allows nothing, ends a watch, since [other refusals may pass](refusal-that-would-pass-ends-a-watch.md). On WebTransport the relay must be upgraded too. A refused client that doesn't answer holds its connection 1 s longer.

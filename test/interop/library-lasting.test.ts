@@ -83,7 +83,7 @@ async function startLine(t: TestContext, relay: Relay): Promise<string> {
 
 test("a WebSocket outlasts many groups that are given up half-way", async (t) => {
   const relay = await startChannels(t, ["one"], ["--group", "1s", "--bitrate", "4000000"]);
-  const connection = await dial(new URL(`ws://${await startLine(t, relay)}`), t.signal, assert.fail, {});
+  const connection = await dial(new URL(`ws://${await startLine(t, relay)}`), t.signal, (reason) => assert.fail(reason), {});
   connection.closed.catch(() => undefined);
   t.after(() => connection.close());
   for (let change = 1; change <= 20; change++) {

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -50,4 +50,18 @@ test("the library says unauthorized of a token that has expired, and plays with 
       assert.equal((await first(good))?.type, "group");
     });
   }
+
+  await t.test("a token whose key the relay gets late", async () => {
+    mkdirSync(join(dir, "later"));
+    run(hitless, "init", "--config", "later/mesh.yaml", `a=${relay}`);
+    const early = run(hitless, "token", "--config", "later/mesh.yaml", "--watch", "tv");
+    const refusals = async (): Promise<string | undefined> => /sessions_rejected_total\{reason="unauthorized"\} (\d+)/.exec(await (await fetch(`http://${admin}/metrics`)).text())?.[1];
+    const before = Number(await refusals());
+    const lines = jsonLines<Line>(start(t, "early", process.execPath, [join(import.meta.dirname, "peers/library.ts"), "tv", "video", `wss://${relay}/?jwt=${early}`]));
+    await until("a refusal", async () => Number(await refusals()) > before);
+    const keys = (mesh: string): unknown[] => (JSON.parse(readFileSync(join(dir, mesh, "token-keys.json"), "utf8")) as { keys: unknown[] }).keys;
+    writeFileSync(join(dir, "relays/a/token-keys.json"), JSON.stringify({ keys: [...keys("."), ...keys("later")] }));
+    await until("a group or the end", () => lines.some(({ type }) => type !== "unavailable"));
+    assert.equal(lines.find(({ type }) => type !== "unavailable")?.type, "group");
+  });
 });

@@ -18,8 +18,11 @@ const maxData = 2n ** 60n;
 /** The code with which a relay closes a session for its token. */
 const unauthorized = 0x2;
 
+/** The reasons that waiting does not mend. A relay may yet get a token's key, and a token's time may yet come. */
+const lasting = /expired|revoked|allows nothing/;
+
 /** Is told the reason if the relay closes the session for its token, before anything else fails. */
-export type OnRefusal = (reason: string) => void;
+export type OnRefusal = (reason: string, lasting: boolean) => void;
 
 /** Relays at which WebSocket has won, so that WebTransport gets no head start there. */
 const webSocketWon = new Set<string>();
@@ -88,7 +91,7 @@ async function establish(url: URL, transport: WebTransport, signal: AbortSignal,
   signal.addEventListener("abort", abort);
   transport.closed.then(
     ({ closeCode, reason = "" }) => {
-      if (closeCode === unauthorized) onRefusal(reason);
+      if (closeCode === unauthorized) onRefusal(reason, lasting.test(reason));
     },
     () => undefined, // It also fails `ready`, or ends the notices.
   );

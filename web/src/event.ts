@@ -20,7 +20,7 @@ export interface Group {
  *
  * - `ended`: every source finished cleanly.
  * - `renumbered`: the sources that are left count differently. Watch anew.
- * - `unauthorized`: the token does not allow the channel, or is missing, invalid, expired or revoked.
+ * - `unauthorized`: the token does not allow the channel, or has expired or been revoked. A missing or invalid one shows as `unavailable`.
  * - `too-long`: groups last longer than the budget.
  */
 export interface Signal {

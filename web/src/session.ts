@@ -82,8 +82,8 @@ export class Session {
     const { signal } = this.#abort;
     let failure: unknown;
     try {
-      const connection = await connect(signal, (reason) => {
-        if (!signal.aborted) this.#listener.fail("rejected", reason);
+      const connection = await connect(signal, (reason, lasting) => {
+        if (!signal.aborted) this.#listener.fail(lasting ? "rejected" : "lost", reason);
       });
       signal.addEventListener("abort", () => connection.close());
       if (signal.aborted) connection.close();

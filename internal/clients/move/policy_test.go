@@ -448,8 +448,8 @@ func TestSilenceOnASparseTrackIsNoOutageButHavingNoRelayIs(t *testing.T) {
 	w.share("sparse")
 }
 
-func TestATokenIsGivenUpOnlyWhenSeveralRelaysRejectIt(t *testing.T) {
-	for rejecters, want := range map[string]string{"ab": "1@c", "abc": "rejected"} {
+func TestATokenIsGivenUpOnlyWhenEveryRelayRejectsIt(t *testing.T) {
+	for rejecters, want := range map[string]string{"ab": "1@c", "abc": "1@d", "abcd": "rejected"} {
 		w := newWorld(t, "abcd", "abcd", inOrder)
 		w.each(rejecters, func(r *relay) { r.refuses = move.Rejected })
 		w.watch()

@@ -43,7 +43,8 @@ type subscription struct {
 	asked        Time // when the last request was sent
 	over         bool
 
-	legs []*leg
+	legs     []*leg
+	heardOut []string // the listed relays that have had their turn since one last brought a group
 	search
 }
 
@@ -136,7 +137,7 @@ func (s *subscription) flowing(l *leg, born Time) {
 	} else if !slices.ContainsFunc(p.subs, func(s *subscription) bool { return !s.state }) {
 		p.crowding = newCrowding(p.crowding.played) // it has all that it wants, so its refusals are over
 	}
-	s.lastRelay = l.conn.relay
+	s.lastRelay, s.heardOut = l.conn.relay, nil
 	p.budget.played(p.now, l.conn.crowd)
 	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
 	s.due, s.renumbered = longAgo, Never
@@ -168,10 +169,21 @@ func (s *subscription) lost(l *leg, cause Cause) {
 	}
 	l.close()
 	s.searching = true
-	if cause == Rejected && p.roster.lists(relay) && !slices.Contains(s.rejecters, relay) {
-		if s.rejecters = append(s.rejecters, relay); len(s.rejecters) >= Quorum(p.roster.Len()) {
-			s.signal(Rejected)
-		}
+	s.hearOut(relay)
+	if cause != Rejected || !p.roster.lists(relay) || slices.Contains(s.rejecters, relay) {
+		return
+	}
+	switch s.rejecters = append(s.rejecters, relay); {
+	case len(s.rejecters) == p.roster.Len():
+		s.signal(Rejected)
+	case len(s.rejecters) >= Quorum(p.roster.Len()) && s.signalled == Unavailable:
+		s.deadline = min(s.deadline, p.now+unavailableAfter) // the rest get their time
+	}
+}
+
+func (s *subscription) hearOut(relay string) {
+	if s.p.roster.lists(relay) && !slices.Contains(s.heardOut, relay) {
+		s.heardOut = append(s.heardOut, relay)
 	}
 }
 
@@ -229,7 +241,9 @@ func (s *subscription) end() {
 func (s *subscription) step() Time {
 	again := s.shareLine()
 	for _, l := range s.legs {
-		again = min(again, l.step())
+		if again = min(again, l.step()); s.p.now >= l.opened+secondOpinion {
+			s.hearOut(l.conn.relay)
+		}
 	}
 	s.between = false
 	s.releaseDraining()
@@ -267,17 +281,21 @@ func (s *subscription) limit() Time {
 	return limit
 }
 
-// vouchedFor reports whether the listed relay that last served the viewer has yet to reject its token.
+// vouchedFor reports whether the listed relay that last served the viewer has yet to reject its token, and is not outvoted.
 func (s *subscription) vouchedFor() bool {
 	at := s.p.plans.playedAt
-	return at != nil && s.p.roster.lists(at.relay) && !slices.Contains(s.rejecters, at.relay)
+	return at != nil && s.p.roster.lists(at.relay) && !slices.Contains(s.rejecters, at.relay) && len(s.rejecters) < Quorum(s.p.roster.Len())
 }
 
 // giveUp tells the application that there are no groups. The search goes on.
 func (s *subscription) giveUp() {
 	s.deadline = Never
+	refused := len(s.rejecters) > 0 && !s.vouchedFor() && !s.anyLeg(func(l *leg) bool { return l.answered != Never })
+	if refused && len(s.heardOut) < s.p.roster.Len() {
+		refused, s.deadline = false, s.p.now+secondOpinion // one that has not had its turn may take the token
+	}
 	switch {
-	case len(s.rejecters) > 0 && !s.vouchedFor() && !s.anyLeg(func(l *leg) bool { return l.answered != Never }):
+	case refused:
 		s.signal(Rejected) // by every relay that can be reached
 	case s.renumbered != Never:
 		s.signal(Renumbered)

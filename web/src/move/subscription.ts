@@ -54,6 +54,8 @@ export class Subscription {
   readonly #spread: number;
   #ages: Time[] = [];
   #over = false;
+  /** The listed relays that have had their turn since one last brought a group. */
+  readonly #heardOut = new Set<string>();
 
   constructor(p: Policy, { sub = 0, channel = "", budget = 0, seq = 0, early = false, sparse = false }: Event) {
     [this.p, this.id, this.channel, this.budget, this.next, this.early, this.sparse] = [p, sub, channel, budget, seq, early, sparse];
@@ -121,8 +123,11 @@ export class Subscription {
     }
     leg.close();
     search.searching = true;
+    this.#hearOut(conn.relay);
     if (cause !== "rejected" || !p.roster.queue.includes(conn.relay) || search.rejecters.has(conn.relay)) return;
-    if (search.rejecters.add(conn.relay).size >= quorum(p.roster.queue.length)) this.#signal("rejected");
+    const [rejecters, listed] = [search.rejecters.add(conn.relay).size, p.roster.queue.length];
+    if (rejecters === listed) this.#signal("rejected");
+    else if (rejecters >= quorum(listed) && this.signalled === "unavailable") this.deadline = Math.min(this.deadline, p.now + unavailableAfter);
   }
 
   /** Acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others. */
@@ -153,7 +158,10 @@ export class Subscription {
   /** Does what is due, and returns when to step again. */
   step(): Time {
     let again = shareLine(this);
-    for (const leg of this.legs) again = Math.min(again, leg.step());
+    for (const leg of this.legs) {
+      again = Math.min(again, leg.step());
+      if (this.p.now >= leg.opened + secondOpinion) this.#hearOut(leg.conn.relay);
+    }
     this.between = false;
     this.#releaseDraining();
     again = Math.min(again, seek(this));
@@ -161,6 +169,10 @@ export class Subscription {
     if (this.p.now < limit) return Math.min(again, limit);
     this.#giveUp();
     return this.p.now;
+  }
+
+  #hearOut(relay: string): void {
+    if (this.p.roster.queue.includes(relay)) this.#heardOut.add(relay);
   }
 
   #deliver(seq: number): void {
@@ -176,6 +188,7 @@ export class Subscription {
     if (!this.state) p.crowding = new Crowding(p.now);
     else if (p.subs.every(({ state }) => state)) p.crowding = new Crowding(p.crowding.played); // its refusals are over
     this.lastRelay = leg.conn.relay;
+    this.#heardOut.clear();
     p.budget.played(p.now, leg.conn.crowd);
     p.roster.backoff.clear();
     if (this.restful) this.deadline = never;
@@ -213,8 +226,11 @@ export class Subscription {
   #giveUp(): void {
     this.deadline = never;
     const at = this.p.plans.playedAt?.relay ?? "";
-    const vouchedFor = this.p.roster.queue.includes(at) && !this.search.rejecters.has(at);
-    if (this.search.rejecters.size > 0 && !vouchedFor && this.legs.every(({ answered }) => answered === never)) {
+    const [{ queue }, { rejecters }] = [this.p.roster, this.search];
+    const vouchedFor = queue.includes(at) && !rejecters.has(at) && rejecters.size < quorum(queue.length);
+    let refused = rejecters.size > 0 && !vouchedFor && this.legs.every(({ answered }) => answered === never);
+    if (refused && this.#heardOut.size < queue.length) [refused, this.deadline] = [false, this.p.now + secondOpinion];
+    if (refused) {
       this.#signal("rejected");
     } else if (this.search.renumbered !== never) {
       this.#signal("renumbered");
