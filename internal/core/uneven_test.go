@@ -233,3 +233,43 @@ func TestALateStandbyOfSinglePicturesIsNoHeir(t *testing.T) {
 		})
 	}
 }
+
+// Its timestamps are times of sending, and as even as a camera's, so its own ingress sees only a lower frame rate.
+func TestAStandbyThatSlowsIsNoHeir(t *testing.T) {
+	for _, percent := range []int{125, 150, 175} {
+		for _, from := range []time.Duration{50 * time.Second, 53 * time.Second} {
+			t.Run(fmt.Sprint(percent, " from ", from), func(t *testing.T) {
+				p := cutBy(func(int) int { return 50 })
+				m := pair(t)
+				main := m.airVideo("in1", "main", 0, p)
+				p.sent = func(at time.Duration) time.Duration {
+					return min(at, from) + max(at-from, 0)*time.Duration(percent)/100
+				}
+				p.stamp = p.sent
+				m.airVideo("in2", "backup", 100, p)
+				viewer := m.view("video", media.DefaultBudget)
+				m.run(49*time.Second - m.clock())
+				main.leave(false)
+				m.run(18 * time.Second)
+				viewer.wantWithinBudget(t, p)
+			})
+		}
+	}
+}
+
+func TestCaptionsGoOnAfterAFailoverAndAPause(t *testing.T) {
+	const every = 2500 * time.Millisecond
+	lines := programme{period: every, gap: every, begins: func(n int) time.Duration { return stepAt(51*time.Second, 5*time.Second)(time.Duration(n) * every) }}
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	main.air("captions", lines)
+	m.airVideo("in2", "backup", 100, programme{declared: byLibrary}).air("captions", lines)
+	m.view("video", media.DefaultBudget)
+	viewer := m.view("captions", media.DefaultBudget)
+	m.run(49*time.Second - m.clock())
+	main.leave(false)
+	m.run(30 * time.Second)
+	if len(viewer.groups) < 19 || viewer.skipped() > 0 || len(viewer.signals) > 0 {
+		t.Errorf("%d captions came and %d were skipped; signals: %v", len(viewer.groups), viewer.skipped(), viewer.signals)
+	}
+}

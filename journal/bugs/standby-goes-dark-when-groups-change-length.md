@@ -10,9 +10,9 @@ Once the period had got shorter, the dead source's was taken for wrong, and the 
 
 **Fix.** An undeclared source that was in step with the silent one, and whose ingress has seen enough of it, is its heir (`splice/heir.go`). Later groups are dated by the heir, less the lead that the other had.
 A silent source with no heir is counted on by the longer of the two periods. The tester's six scenarios then held.
-A track with one frame to a group has no heir. A tester who read the fix found that such a standby, if it stamps frames as it sends them, was served 5 s late: its ingress can't tell a delay from a longer group. That was never in a release.
+Video or sound with one frame to a group has no heir. Captions do, or a pause after even ones would cost the next four. A tester who read the fix found that such a standby, if it stamps frames as it sends them, was served 5 s late: its ingress can't tell a delay from a longer group. That was never in a release.
+The same tester found that an heir that slows, with timestamps that stretch evenly, was served up to 8 s old. So an heir is believed only while its longer groups have the frames to show for it (`weigh`).
 
-**Tests.** `TestAStandbyWhoseGroupsGetLongerPlaysOn`, `TestASourceWhoseGroupsChangeLengthAfterAMovePlaysOn` and `TestALateStandbyOfSinglePicturesIsNoHeir` in `internal/core`.
+**Tests.** `TestAStandbyWhoseGroupsGetLongerPlaysOn`, `TestASourceWhoseGroupsChangeLengthAfterAMovePlaysOn`, `TestALateStandbyOfSinglePicturesIsNoHeir`, `TestAStandbyThatSlowsIsNoHeir` and `TestCaptionsGoOnAfterAFailoverAndAPause` in `internal/core`.
 
-**Cost.** For those 20 s, an heir that falls behind is found out only by its own ingress, as a lone source is. So one that slows, with timestamps that stretch evenly, passes for a lower frame rate.
-Single frames that lower their rate in those 20 s pass for late until they are over. An edge keeps up to 80 births for each undeclared source of a track.
+**Cost.** Groups that get longer in those 20 s with no more frames, single frames among them, pass for late until they are over. A slow source arrives just so, and freshness wins. An edge keeps up to 80 births for each undeclared source of a track.

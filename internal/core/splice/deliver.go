@@ -349,7 +349,8 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	if !s.short(c, g) {
 		o.frames, o.played = len(g.Frames), playTime(c, g)
 	}
-	s.edge.single = len(g.Frames) == 1
+	s.edge.single = len(g.Frames) == 1 && s.channel.kinds.isMedia(s.track)
+	s.edge.weigh(c.clock, len(g.Frames), playTime(c, g))
 	s.learnSkews(now, g, c.birth(g))
 	o.forgetOpen()
 	o.slip = s.slipAt(g.Seq, born)

@@ -17,6 +17,10 @@ const youngGroups = 7
 type heir struct {
 	of   *clock
 	lead time.Duration
+
+	step      time.Duration // between frames, while the two were in step
+	weighed   bool          // a group of the heir's has been delivered
+	stretched time.Duration // how much longer those have lasted than their frames account for
 }
 
 // remember keeps k's latest birth, as it is about to move on to a later group.
@@ -52,7 +56,24 @@ func (e *liveEdge) inherit(k *clock) {
 			continue
 		}
 		if lead := k.born.Sub(e.projectBy(left.mark, k.seq, left.period)); lead.Abs() <= inStep {
-			left.heir = heir{k, lead}
+			left.heir = heir{of: k, lead: lead, step: e.step}
+		}
+	}
+}
+
+// weigh takes a group that k has supplied, with the time from its first frame to its last. A longer group with no
+// more frames is either a lower frame rate or a source that has slowed, and freshness wins.
+func (e *liveEdge) weigh(k *clock, frames int, played time.Duration) {
+	if e.step = 0; frames < 2 {
+		return
+	}
+	e.step = played / time.Duration(frames-1)
+	for _, left := range e.clocks {
+		if h := &left.heir; h.of == k {
+			if !h.weighed && played+e.step <= left.period+left.period/20 {
+				h.step = e.step // the two may differ in frame rate
+			}
+			h.weighed, h.stretched = true, max(h.stretched+(e.step-h.step)*time.Duration(frames), 0)
 		}
 	}
 }
@@ -65,6 +86,9 @@ func (e *liveEdge) byHeir(k *clock, seq media.Seq) (time.Time, bool) {
 	}
 	if e.single {
 		return time.Time{}, false // no count of frames shows its ingress whether a group is longer, or late
+	}
+	if k.heir.stretched > 2*lateAllowance {
+		return e.projectBy(k.mark, seq, k.period), k.steady // the track's period may be the slow one by now
 	}
 	if h.progress.Sub(h.fellBehind) < countLasts {
 		return time.Time{}, false // it may be called live again, and its dates would then be no measure of the other's

@@ -79,9 +79,10 @@ type liveEdge struct {
 	cadence
 	stride    media.Stride
 	cover     time.Duration // how long before its birth a group's age begins
+	step      time.Duration // between the frames of the last group delivered
 	unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
-	single    bool          // that group had one frame
+	single    bool          // that group was one frame of video or sound
 	playing   bool          // viewers have not just joined, or come back
 	// agreed is the leeway of each restarted count that has been in step with another source's.
 	agreed map[sourceID]time.Duration
