@@ -232,6 +232,13 @@ func Allow(r *http.Request) {
 	}
 }
 
+// KeptWaiting says that the request whose context this is has to wait for its answer, as a cache's do for the next segments.
+func KeptWaiting(ctx context.Context) {
+	if c, ok := ctx.Value(httpConnKey{}).(*httpConn); ok {
+		c.account.KeptWaiting()
+	}
+}
+
 // allow returns what to call when the request is over.
 func (c *httpConn) allow() (done func()) {
 	if c.allowed.Add(1) == 1 {

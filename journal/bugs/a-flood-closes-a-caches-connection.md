@@ -9,11 +9,13 @@
 **Cause.** Whoever has held the most for the longest gives way, and a cache that waits for the next segments holds more than any one hog.
 
 **Fix.** A sweep leaves half the share to the connections that have had an answer, in the order of their first. Their requests are not paced.
+A cache that connected during a flood, and asked only for segments that were still to come, was still closed before its first answer, and all 800 requests failed again. So what is left of that half goes to connections that the relay has kept waiting.
+They come after all who have been answered, or a flood that only waits would push out a cache that has taken a segment.
+And they stay paced: unpaced, such a flood took a relay from about 330 MiB to 400 or more, and once to 791.
 
-**Tests.** `TestThoseWhoWereServedFirstKeepHalfAShare` in `transport/ledger`, and `TestFloodsSpareACache` in test/e2e, with `-floods 6s`.
+**Tests.** `TestThoseWhoWereServedFirstKeepHalfAShare` and `TestThoseWhoAreKeptWaitingComeAfterThoseWhoWereServed` in `transport/ledger`, and `TestFloodsSpareACache` and `TestFloodsSpareACacheThatHasHadNoAnswerYet` in test/e2e, with `-floods 6s`.
 
-**Cost.** Hogs that take one answer can keep that half, which leaves newcomers the other.
+**Cost.** Hogs that take one answer, or wait for one, can keep that half, which leaves newcomers the other.
 
-**Open: not reached.** A cache that connects during a flood, and asks only for segments that are still to come, is closed before its first answer, and so is each of its later connections. All 800 of its requests failed, under either kind of flood.
-None failed without a flood, or if it first fetched one segment that was there. `TestFloodsSpareACacheThatHasHadNoAnswerYet` is marked as expected to fail, and needs `-floods 6s`.
-No fix was tried. Until it has taken an answer, such a cache looks the same as a hog that asks for those segments and will read nothing.
+**Open: no fix is possible.** A flood whose own connections take an answer, or wait for segments, can fill that half before a cache connects. The cache is then one of many connections that have sent the same requests and have had no answer.
+They do not all fit, and whichever rule closes some of them closes the cache in some order of arrival. `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`, is expected to fail.

@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/clients/synthetic"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -415,10 +414,7 @@ func TestFloodOfRequestsFromACacheIsServed(t *testing.T) {
 // A cache's one connection holds as much as 200 players' do.
 func TestFloodsSpareACache(t *testing.T) { floodBesideACache(t, true) }
 
-func TestFloodsSpareACacheThatHasHadNoAnswerYet(t *testing.T) {
-	knownbug.Sometimes(t, `of the cache's 800 requests failed`)
-	floodBesideACache(t, false)
-}
+func TestFloodsSpareACacheThatHasHadNoAnswerYet(t *testing.T) { floodBesideACache(t, false) }
 
 func floodBesideACache(t *testing.T, answered bool) {
 	t.Helper()

@@ -9,6 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // channel is what HLS holds of one channel: its catalog, and the tracks that players ask for.
@@ -112,6 +113,7 @@ func (c *channel) read(ctx context.Context, ready func() bool, use func()) {
 	for !ready() && ctx.Err() == nil {
 		changed := c.changed
 		c.mu.Unlock()
+		transport.KeptWaiting(ctx)
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -30,7 +30,7 @@ type Account struct {
 	ledger *Ledger
 	abort  func()
 	holder atomic.Pointer[Holder]
-	// served is its place in the order of first answers, or 0.
+	// served is its place in the order of first answers, and then of first waits for one, or 0.
 	served atomic.Uint64
 	// See pace.go. shared is nil unless it is open and paced.
 	allowance *rate.Limiter
@@ -111,8 +111,21 @@ func (a *Account) Settle() { a.change(func() { a.read = 0 }) }
 
 // Served says that the connection has had an answer. Sweeps leave half a share to those who had one first.
 func (a *Account) Served() {
+	if a == nil {
+		return
+	}
+	if place := a.served.Load(); place == 0 || place > unanswered {
+		a.served.Store(a.ledger.served.Add(1))
+	}
+}
+
+// unanswered puts a place behind those of all who have been served.
+const unanswered = 1 << 62
+
+// KeptWaiting says that the relay cannot answer yet. Sweeps leave such connections what those that were served leave of their half.
+func (a *Account) KeptWaiting() {
 	if a != nil && a.served.Load() == 0 {
-		a.served.CompareAndSwap(0, a.ledger.served.Add(1))
+		a.served.CompareAndSwap(0, unanswered+a.ledger.served.Add(1))
 	}
 }
 

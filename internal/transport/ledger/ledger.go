@@ -145,7 +145,7 @@ func withoutSeniors(all []holding, room int64) []holding {
 			room -= h.now
 			spared[h.Account] = true
 			h.mu.Lock()
-			h.spared = true
+			h.spared = h.served < unanswered // or those who only wait could ask at any rate
 			h.mu.Unlock()
 		}
 	}

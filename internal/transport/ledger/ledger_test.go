@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
@@ -176,4 +177,41 @@ func TestThoseWhoWereServedFirstKeepHalfAShare(t *testing.T) {
 			t.Error("the cache keeps over half the share")
 		}
 	})
+}
+
+func TestThoseWhoAreKeptWaitingComeAfterThoseWhoWereServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := ledger.New(memory)
+		first := open(l, 1)[0]
+		first.KeptWaiting()
+		first.Add(30 * cost)
+		if open(l, 1000); first.closed.Load() {
+			t.Fatal("one that waits was closed")
+		}
+		second := open(l, 1)[0]
+		second.KeptWaiting()
+		second.Served()
+		second.Add(30 * cost)
+		if open(l, 1000); !first.closed.Load() || second.closed.Load() {
+			t.Errorf("closed: the one that waits %v, and the one served later %v", first.closed.Load(), second.closed.Load())
+		}
+	})
+}
+
+func TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame(t *testing.T) {
+	knownbug.Always(t, "the cache was closed")
+	var closed bool
+	synctest.Test(t, func(*testing.T) {
+		l := ledger.New(memory)
+		all := open(l, 2)
+		for _, c := range all {
+			c.KeptWaiting()
+			c.Add(30 * cost)
+		}
+		open(l, 1000)
+		closed = all[1].closed.Load()
+	})
+	if closed {
+		t.Error("the cache was closed")
+	}
 }
