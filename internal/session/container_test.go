@@ -3,6 +3,7 @@ package session_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
@@ -34,16 +35,27 @@ func TestVideoOnLite04HasItsPayloadsTimestampsIfItsCatalogSaysSo(t *testing.T) {
 			catalog := fmt.Sprintf(`{"video":{"renditions":{"video":{"container":{"kind":%q}}}}}`, kind)
 			p.send(p.id, 0, []byte(catalog))
 			r.expect("begin 0", "frame "+catalog+" true", "end 0")
+			captured := func() bool { return source.(port.Capturer).Captured("video") }
+
+			// The payloads keep time until they are believed, or for longer than that takes.
+			seq, start := media.Seq(0), time.Now()
+			limit := map[string]time.Duration{"legacy": time.Minute, "cmaf": 1500 * time.Millisecond}[kind]
+			for ; !captured() && time.Since(start) < limit; seq++ {
+				time.Sleep(100 * time.Millisecond)
+				p.send(video, seq, quicvarint.Append(nil, uint64(time.Since(start).Microseconds())))
+				for receive(t, r.calls) != fmt.Sprint("end ", seq) {
+					continue
+				}
+			}
+			if captured() != (kind == "legacy") {
+				t.Fatalf("said to be times of capture: %v", captured())
+			}
 
 			// The rig tells of each frame whether its timestamp is higher than the last. Those of arrival never fall.
-			first, earlier := quicvarint.Append(nil, 60), quicvarint.Append(nil, 50)
-			if p.send(video, 7, first, earlier, nil); kind == "cmaf" {
-				r.expect("begin 7", "frame < true")
-				return
-			}
-			r.expect("info 1000000", "begin 7", "frame < true", "frame 2 false", "frame  false", "end 7")
-			if !source.(port.Capturer).Captured("video") {
-				t.Error("they are not said to be times of capture")
+			first, earlier := quicvarint.Append(nil, 1e8), quicvarint.Append(nil, 1e8-10)
+			p.send(video, seq, first, earlier, nil)
+			if r.expect(fmt.Sprint("begin ", seq), "frame "+string(first)+" true"); kind == "legacy" {
+				r.expect("frame "+string(earlier)+" false", "frame  false", fmt.Sprint("end ", seq))
 			}
 		})
 	}

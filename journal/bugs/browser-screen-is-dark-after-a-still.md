@@ -6,14 +6,13 @@
 
 **Cause.** That publisher speaks lite-04, which has no timestamps, and its numbers stand still with the picture. By arrivals that is a source falling behind, which must keep pace for 20 s to be believed. Each still began those anew.
 
-**Fix.** Its catalog gives the container `legacy`, in which each payload begins with the time by which it is played. The session reads that for the video that the catalog so lists (`session/source/container.go`).
+**Fix.** Its catalog gives the container `legacy`, in which each payload begins with the time by which it is played. The session reads that for the video that the catalog so lists, [once it has kept time](payloads-that-keep-no-time-darken-video.md) (`session/source/container.go`).
 The ingress takes those for times of capture, and believes a long step between groups if it waited as long for it (`byNumber` in `guess/clock.go`).
 In the same run, the viewer now loses only the five groups that hold a still, which are themselves over the budget.
 
 **Tests.** `TestVideoOnLite04HasItsPayloadsTimestampsIfItsCatalogSaysSo` in `internal/session`. `TestAScreenWithTimesOfCaptureGoesOnAfterAnyStill`, `TestSinglePicturesWithTimesOfCaptureMayLowerTheirRate` and their control, `TestAScreenWithTimesOfCaptureThatFallsBehindIsLate`, in `internal/core`.
 
-**Cost.** One more copy of each such frame. A first group of a track named `video…` waits 50 ms for a catalog that doesn't list it yet, and if that comes later the subscription keeps to arrivals.
-Viewers on lite-05 get the payloads' timestamps for those frames, moved so that the subscription's first is its arrival time, as the sound's are.
+**Cost.** One more copy of each such frame. Viewers on lite-05 get the payloads' timestamps for those frames, moved to the times of arrival, which the sound has.
 
 **Tried.** Reading the timestamps without vouching for them. A still in the last tenth of a group was then read as a lag, which the first run in Chromium met.
 

@@ -1,8 +1,8 @@
 package source
 
 import (
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
@@ -17,8 +17,10 @@ import (
 
 const (
 	maxCatalog = 256 << 10
-	// catalogWait is how long a first group of video waits for a catalog that it may have overtaken.
-	catalogWait = 50 * time.Millisecond
+	// The catalog is believed once the payloads have kept to their arrivals for trialLasts, within one part in trialDrift.
+	trialLasts, trialDrift = time.Second, 50
+	// trialJitter is the most that a longer trial may yet show to have been jitter.
+	trialJitter = 250 * time.Millisecond
 )
 
 // containers is what a lite-04 source's latest catalog says of its video.
@@ -40,47 +42,81 @@ func (c *containers) read(frame media.Frame) {
 	}
 }
 
-func (c *containers) of(track string) (kind string, listed bool) {
+func (c *containers) isLegacy(track string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r, listed := c.videos[track]
-	return r.Container.Kind, listed
+	return c.videos[track].Container.Kind == catalog.Legacy
 }
 
-// chooseStamps decides, before a lite-04 subscription's first group, whether its payloads have timestamps.
-func (p *pull) chooseStamps() {
-	l := p.life
-	kind, listed := l.containers.of(p.track)
-	if !listed && strings.HasPrefix(p.track, "video") && l.pullOf(catalog.Track) != nil {
-		time.Sleep(catalogWait)
-		kind, _ = l.containers.of(p.track)
+// payloadClock relates the timestamps in a subscription's payloads to the times of arrival. Both are in µs.
+type payloadClock struct {
+	believed atomic.Bool
+
+	// Guarded by life.gate.
+	trying bool
+	since  int64 // when the trial began
+	zero   int64 // the payloads' timestamp at the session's start
+}
+
+// try takes a group's first frame, and reports whether the payloads have now been seen to tell the time.
+func (c *payloadClock) try(micros, arrived int64) bool {
+	off, lasted := max(micros-c.zero-arrived, arrived+c.zero-micros), arrived-c.since
+	if !c.trying || off > trialJitter.Microseconds() {
+		c.trying, c.since, c.zero = true, arrived, micros-arrived
+		return false
 	}
-	if kind != catalog.Legacy {
-		return
+	return lasted >= trialLasts.Microseconds() && off <= lasted/trialDrift
+}
+
+// payloadStamp returns the timestamp that a payload begins with, if it is one that a step could carry.
+func payloadStamp(payload []byte) (micros int64, ok bool) {
+	n, _, err := quicvarint.Parse(payload)
+	return int64(n), err == nil && n < 1<<59
+}
+
+// chooseStamps takes the first frame of the highest group, and tells the core if timestamps have another origin from now on. It needs life.gate.
+func (p *pull) chooseStamps(ingest port.Ingest, payload []byte, arrived int64) {
+	c := &p.payloads
+	micros, ok := payloadStamp(payload)
+	believed := p.life.containers.isLegacy(p.track) && (c.believed.Load() || ok && c.try(micros, arrived))
+	if c.believed.Swap(believed) != believed {
+		c.trying = false
+		info := p.described
+		info.Unstamped = !believed
+		ingest.Info(p.track, info)
 	}
-	p.inPayload.Store(true)
-	l.tell(func(ingest port.Ingest) {
-		if info := p.described; !p.over {
-			info.Unstamped = false
-			ingest.Info(p.track, info)
-		}
-	})
 }
 
 // Captured implements port.Capturer.
 func (l *life) Captured(track string) bool {
 	p := l.pullOf(track)
-	return p != nil && p.inPayload.Load()
+	return p != nil && p.payloads.believed.Load()
 }
 
-// restamp gives a frame the timestamp that its payload begins with. One that has none keeps the last.
-// They count from the arrival of the subscription's first, so that they are in step with the sound's.
-func (p *pull) restamp(frame media.Frame, last int64) (_ media.Frame, stamp int64) {
-	_, payload, _ := frame.Split()
-	stamp = last
-	if micros, _, err := quicvarint.Parse(payload); err == nil && micros < 1<<59 { // no step could carry more
-		p.zeroed.Do(func() { p.zero = int64(micros) - time.Since(p.life.session.started).Microseconds() })
-		stamp = int64(micros) - p.zero
+// stamper gives the frames of one lite-04 group their timestamps. They come with the steps between their arrivals.
+type stamper struct {
+	frames  int
+	arrived int64 // the latest
+	stamp   int64 // and its timestamp
+}
+
+// restamp gives a frame its payload's timestamp, if those are believed. One that has none keeps the last. It needs life.gate.
+func (p *pull) restamp(ingest port.Ingest, seq media.Seq, g *stamper, frame media.Frame) media.Frame {
+	step, payload, _ := frame.Split()
+	c, last, highest := &p.payloads, g.stamp, seq+1 == p.next
+	if g.frames, g.arrived = g.frames+1, g.arrived+step; g.frames == 1 && highest {
+		p.chooseStamps(ingest, payload, g.arrived)
 	}
-	return media.AppendFrame(nil, stamp-last, payload), stamp
+	switch micros, ok := payloadStamp(payload); {
+	case !c.believed.Load(), !ok && g.frames == 1:
+		g.stamp = g.arrived
+	case ok && micros >= c.zero:
+		g.stamp = micros - c.zero
+	case ok && highest: // they have started over, and browsers can't read a negative one
+		c.zero, g.stamp = micros-g.arrived, g.arrived
+	}
+	if g.stamp-last == step {
+		return frame
+	}
+	return media.AppendFrame(nil, g.stamp-last, payload)
 }

@@ -8,8 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
@@ -49,10 +47,7 @@ type pull struct {
 	repeated bool // the source refused the track last time
 
 	described media.Info // set before informed is closed
-	chosen    sync.Once
-	inPayload atomic.Bool // its timestamps are; set by chooseStamps
-	zeroed    sync.Once
-	zero      int64 // of those; see restamp
+	payloads  payloadClock
 
 	wait   wait
 	inVain time.Time // since when it has been asked for and has brought nothing; guarded by Session.mu
@@ -280,9 +275,6 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 			return lite.CodeCancel
 		}
 	}
-	if p.life.session.Version < lite.V05 {
-		p.chosen.Do(p.chooseStamps)
-	}
 	began := false
 	p.life.tell(func(ingest port.Ingest) {
 		if began = !p.over && p.open[seq] == nil; began {
@@ -344,6 +336,7 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 	r := lite.NewReader(stream, s.Version)
 	var total int
 	var stamp int64
+	var stamps stamper
 	for count := 1; ; count++ {
 		delta, size, err := r.FrameHeader()
 		if errors.Is(err, io.EOF) {
@@ -354,7 +347,7 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 		if total += size; total > media.MaxGroup || count > media.MaxGroupFrames {
 			return fmt.Errorf("%w: a group may have %d bytes and %d frames", ErrLimit, media.MaxGroup, media.MaxGroupFrames)
 		}
-		if s.Version < lite.V05 && !p.inPayload.Load() {
+		if s.Version < lite.V05 {
 			delta = time.Since(s.started).Microseconds() - stamp
 			stamp += delta
 		}
@@ -362,18 +355,20 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 		if err != nil {
 			return err
 		}
-		if p.inPayload.Load() {
-			frame, stamp = p.restamp(frame, stamp)
-		} else if s.Version < lite.V05 && p.track == catalog.Track {
+		if s.Version < lite.V05 && p.track == catalog.Track {
 			p.life.containers.read(frame)
 		}
 		if s.library.Load() {
 			s.Heard()
 		}
 		p.life.tell(func(ingest port.Ingest) {
-			if p.open[seq] == stream {
-				ingest.Frame(p.track, seq, frame)
+			if p.open[seq] != stream {
+				return
 			}
+			if s.Version < lite.V05 {
+				frame = p.restamp(ingest, seq, &stamps, frame)
+			}
+			ingest.Frame(p.track, seq, frame)
 		})
 	}
 }

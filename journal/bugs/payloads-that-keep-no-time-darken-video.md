@@ -1,0 +1,18 @@
+# Video on lite-04 was dark if its payloads did not keep time as its catalog said
+
+**Found by** a tester who read the fix for [a browser's still screen](browser-screen-is-dark-after-a-still.md), which caused it. It was never released.
+
+**How it showed.** A stock lite-04 source with no fault listed its video as `legacy`. If the payloads began with 90 kHz ticks, or ran a sixth slow, viewers got `unavailable`. If they ran twice or ten times too fast, `too long`.
+If they started over from 0, or were random, timestamps became negative and browsers lost every group. The last release plays all of them.
+
+**Cause.** The catalog's word was taken at the first frame, for good.
+
+**Fix.** A subscription starts with times of arrival. The payloads' are used from the first group by which they have kept to those for 1 s, within 2%, and for as long as the catalog says `legacy`.
+So a catalog may come late or change, and no group waits for it. Timestamps that would be negative count anew from their arrival. Other leaps are left to the ingress, as on lite-05.
+
+**Tests.** `TestPayloadsThatDoNotKeepTimeAreNotBelieved`, `TestPayloadsTimestampsThatStartOverStayPositive` and `TestACatalogThatComesLateOrChangesIsFollowed` in `internal/session/source`.
+On real processes, 18 kinds of payload now play without a finding, of which six were dark or lost groups.
+
+**Cost.** The first group or two have times of arrival.
+
+**What no relay can tell.** A source that lists `legacy`, writes times of sending there, and falls behind between two groups sends the same bytes at the same times as a screen that was still. Its groups are then served over the budget.
