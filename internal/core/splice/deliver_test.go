@@ -1,6 +1,7 @@
 package splice_test
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -15,18 +16,25 @@ func TestAGroupDoesNotWaitForOneThatIsHereAndStale(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var trace strings.Builder
-	if _, err := sim.Run("", string(text), &trace); err != nil {
-		t.Fatal(err)
+	// The link is back at a time that the seed draws, and only the later ones leave a hole.
+	holes := 0
+	for seed := range 16 {
+		var trace strings.Builder
+		if _, err := sim.Run("", fmt.Sprintf("seed: %d\n%s", seed, text), &trace); err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(trace.String(), "edge video: group 1000004") {
+			holes++
+		}
+		line := regexp.MustCompile(`(\S+) edge video: group 1000005`).FindStringSubmatch(trace.String())
+		if line == nil {
+			t.Fatalf("seed %d: the group after the hole was not delivered", seed)
+		}
+		if at, err := time.ParseDuration(line[1] + "s"); err != nil || at > 6100*ms {
+			t.Fatalf("seed %d: the group that ends at 5.9 s was delivered at %s s", seed, line[1])
+		}
 	}
-	if strings.Contains(trace.String(), "edge video: group 1000004") {
+	if holes == 0 {
 		t.Fatal("the scenario no longer leaves a hole")
-	}
-	line := regexp.MustCompile(`(\S+) edge video: group 1000005`).FindStringSubmatch(trace.String())
-	if line == nil {
-		t.Fatal("the group after the hole was not delivered")
-	}
-	if at, err := time.ParseDuration(line[1] + "s"); err != nil || at > 6100*ms {
-		t.Fatalf("the group that ends at 5.9 s was delivered at %s s", line[1])
 	}
 }

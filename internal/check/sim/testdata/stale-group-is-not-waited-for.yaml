@@ -1,6 +1,5 @@
 # A pause of the ingress leaves two groups whole but stale. Nothing can fill that hole,
 # so the next group does not wait.
-seed: 8 # by which the link is back after 5.4 s
 mesh:
   links:
     - {between: [edge, a], rtt: 20ms}
