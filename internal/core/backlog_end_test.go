@@ -178,6 +178,10 @@ func TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld(t *testing.T) {
 }
 
 func TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore(t *testing.T) {
-	knownbug.Always(t, `was delivered at the age of`)
 	wantDatedBacklog(t, true, 500*time.Microsecond)
+}
+
+func TestABacklogWithoutTimestampsAtTenTimesItsPaceIsOldThoughNoGroupCameBefore(t *testing.T) {
+	knownbug.Always(t, `was delivered at the age of`)
+	wantDatedBacklog(t, true, 4*time.Millisecond)
 }

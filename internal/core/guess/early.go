@@ -53,6 +53,9 @@ func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) 
 // paysOff reports whether g has come faster than the groups before a silence that is still owed, or that a later group has made up.
 // It is then part of a backlog, whose pace is the line's. Taken for the period, that would make all live groups look slow.
 func (e *earlyStalls) paysOff(g *Group) bool {
+	if g.backlog && g.frames > fewFrames {
+		return true // even if it ended on time, it began late
+	}
 	if e.owed == 0 && g.seq >= e.seq || g.frames <= fewFrames || g.moves <= 2 {
 		return false
 	}
@@ -62,5 +65,5 @@ func (e *earlyStalls) paysOff(g *Group) bool {
 	// The group that holds the first silence ends in a backlog too. One that holds a later may be the source's way.
 	stalled := !e.stalled && g.longest[0] > max(minSilence, 2*g.longest[1])
 	e.stalled = e.stalled || stalled
-	return stalled || g.length() < e.period-e.period/10
+	return stalled || e.period < minNumberPeriod || g.length() < e.period-e.period/10
 }

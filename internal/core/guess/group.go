@@ -16,6 +16,7 @@ type Group struct {
 	numbered  bool // dated by its number, which said earlier than its timestamp
 	opening   bool // it came in a subscription's opening burst
 	joined    bool // and went on after that
+	backlog   bool // see Track.noteBlindBacklog
 	inFlood   bool
 	burst     burst
 	heldUntil time.Time // see Track.End

@@ -169,6 +169,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 		k.opening.ends = k.Settles()
 	}
 	g.opening = k.Opening(now)
+	k.noteBlindBacklog(now, g)
 	if !k.live && (g.seq < k.debt.seq || now.Sub(k.clock.heardAt) > lateForGood) {
 		k.debt = debt{} // a new life owes what the old one did only if it goes on from there
 	}
@@ -194,7 +195,9 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 }
 
 // Datable reports whether enough is known of a group that has ended to say when it began. It precedes Finish.
-func (g *Group) Datable() bool { return !g.undatable && g.burst.date(g) || g.counted }
+func (g *Group) Datable() bool {
+	return !g.undatable && (!g.backlog || !g.rushed()) && g.burst.date(g) || g.counted
+}
 
 // Estimate is what is thought of a group that has ended.
 type Estimate struct {

@@ -14,6 +14,7 @@ type opening struct {
 	counted bool          // its numbers date it
 	gaining time.Time     // until when a burst that has outlasted its window may go on
 	gained  time.Duration // the clock's, at the frame before
+	leader  *Group        // see Track.noteBlindBacklog
 }
 
 // silent takes a frame of g, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
@@ -31,6 +32,27 @@ func (k *Track) noteGain(now time.Time) {
 	if o.gained = k.clock.gained; gain > edgeSlack && (k.Opening(now) || now.Before(o.gaining)) && now.Sub(k.firstData) < longestBurst {
 		o.gaining = now.Add(backlogWindow)
 	}
+}
+
+// noteBlindBacklog takes a group that begins. Several that come out of a silence together are a backlog, which
+// nothing dates if there are neither timestamps nor a pace yet. The first waits to see whether others follow.
+func (k *Track) noteBlindBacklog(now time.Time, g *Group) {
+	c, o := &k.clock, &k.opening
+	switch {
+	case !k.unstamped() || k.Declared > 0 || k.cadence.steady || c.early.period >= minNumberPeriod || c.early.owed <= minSilence:
+		o.leader = nil
+	case now.Sub(c.heardAt) >= minSilence:
+		o.leader = g
+	case now.Sub(c.resumed) < longestBurst:
+		if g.backlog = true; o.leader != nil {
+			o.leader.backlog, o.leader = true, nil
+		}
+	}
+}
+
+// rushed reports whether g's frames came faster than any are made.
+func (g *Group) rushed() bool {
+	return g.frames > fewFrames && g.last-g.first < time.Duration(g.frames)*minFrameStep
 }
 
 // Await says that the subscription's first group, which has yet to begin, is new.
@@ -60,6 +82,9 @@ func (k *Track) AwaitLive(g *Group) {
 // Ready reports whether a group that has ended can be judged.
 func (k *Track) Ready(now time.Time, g *Group) bool {
 	if k.Opening(now) || now.Before(k.opening.gaining) || now.Before(g.heldUntil) || k.flood.holds(now, g) {
+		return false
+	}
+	if g == k.opening.leader && g.rushed() && now.Sub(k.clock.heardAt) < floodGap {
 		return false
 	}
 	if g.liveBy.IsZero() || !k.clock.heardAt.Before(k.opening.ends) {
