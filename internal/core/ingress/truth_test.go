@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -245,5 +246,16 @@ func TestTrueTimestampsGiveTrueAges(t *testing.T) {
 		if what := newBroadcast(seed).misdated(t); what != "" {
 			t.Errorf("seed %d, %s", seed, what)
 		}
+	}
+}
+
+func TestTrueTimestampsGiveTrueAgesWithAStallAndAReconnect(t *testing.T) {
+	for _, seed := range []uint64{160, 971} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.Always(t, `is dated \S+ early`)
+			if what := newBroadcast(seed).misdated(t); what != "" {
+				t.Error(what)
+			}
+		})
 	}
 }
