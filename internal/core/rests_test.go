@@ -263,6 +263,18 @@ func TestAScreenWithTimesOfCaptureThatFallsBehindIsLate(t *testing.T) {
 	}
 }
 
+// Its catalog says that its timestamps are times of capture, and they are times of sending. A still screen sends the same.
+func TestASourceThatMistakesItsTimesOfSendingForCaptureIsSeenToBeLate(t *testing.T) {
+	knownbug.Always(t, `came at the age of`)
+	lags := stepAt(46*time.Second, 4*time.Second)
+	m, p := pair(t), cutBy(func(int) int { return 50 })
+	p.captured, p.sent, p.stamp = true, lags, lags
+	m.airVideo("in1", "main", 0, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(40 * time.Second)
+	s.wantWithinBudget(t, p)
+}
+
 func TestSinglePicturesWithTimesOfCaptureMayLowerTheirRate(t *testing.T) {
 	m := pair(t)
 	m.airVideo("in1", "main", 0, browserScreen(programme{frames: oneFrame, begins: func(n int) time.Duration {

@@ -204,15 +204,26 @@ func TestALateSourceWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
 	}
 }
 
-// Without timestamps only the numbers show lateness, and they are counted in groups of the old length.
+// Without timestamps only the numbers show lateness.
 func TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
-	knownbug.Always(t, `of main came at the age of`)
 	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 23] })
 	p.unstamped, p.sent = true, stepAt(46100*time.Millisecond, 4130*time.Millisecond)
 	m := pair(t)
 	m.airVideo("in1", "main", 0, p)
 	viewer := m.view("video", media.DefaultBudget)
 	m.run(40 * time.Second)
+	viewer.wantWithinBudget(t, p)
+}
+
+// A slow source's frames don't show their usual pace, and its shorter groups take about as long as the old ones.
+func TestASlowSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
+	knownbug.Always(t, `of main came at the age of`)
+	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 23] })
+	p.unstamped, p.sent = true, func(at time.Duration) time.Duration { return at + max(at-43*time.Second, 0)/3 }
+	m := pair(t)
+	m.airVideo("in1", "main", 0, p)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(39 * time.Second)
 	viewer.wantWithinBudget(t, p)
 }
 

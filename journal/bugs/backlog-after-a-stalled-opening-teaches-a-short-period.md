@@ -11,6 +11,6 @@ That was learnt twice, as its own length and as the turn to the next, and two al
 
 **Test.** `TestLiveGroupsAreOnTimeAfterTheBacklogOfAStalledOpening` in `internal/core/ingress`.
 
-**Cost.** Such a track is steady a group later. If the relay is held up for over 0.25 s in all while it reads the backlog, later dates can still err old by 0.4 s.
+**Cost.** Such a track is steady a group later. If the relay is held up for over 0.25 s in all while it reads the backlog, later dates can still err old by 0.4 s. That is open, and the test's last case is marked as expected to fail.
 
 **Tried.** Passing over only the groups that follow others. The live group is often the first to be read, and the scenario failed as before.

@@ -1,13 +1,20 @@
-# Uneven groups without timestamps hide that their source is late (open)
+# Uneven groups without timestamps hide that their source is late (partly open)
 
-**Found by** a tester who read the fixes for uneven groups, with random programmes and faults in virtual time. It has not been run on real processes.
+**Found by** a tester who read the fixes for uneven groups, with random programmes and faults in virtual time.
 
-**How it shows.** An undeclared lite-04 source falls behind while its groups get shorter, or vary. They are then served at the age of up to 7.3 s.
-That happened in 72 of 2,500 random runs, all without timestamps, and in none whose groups kept their length.
+**How it showed.** An undeclared lite-04 source fell behind while its groups got shorter, or varied. They were then served at the age of up to 7.3 s.
+That happened in 77 of 2,500 random runs, all without timestamps, and in none whose groups kept their length.
 
-**Cause,** from reading. Only a group's number shows such a source's lateness (`byNumber` in `guess/clock.go`). That allows each group the usual length, so every shorter one makes the source look less late than it is.
-A track that has turned uneven is not dated by its numbers at all.
+**Cause.** Only a group's number shows such a source's lateness (`byNumber` in `guess/clock.go`). That allowed each group the usual length, so every shorter one made the source look less late than it was.
 
-**Test.** `TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge` in `internal/core` is marked as expected to fail.
+**Fix.** While a source is late by its numbers, a group that came at the usual pace is allowed only the time that its frames last. The numbers also go on counting though the groups are shorter.
+With real processes, a source that fell 4.1 s behind as its groups halved was served 5.1 s old before, and held after.
 
-**Tried.** Nothing. It was not reached. Counting frames in place of groups might do, but would take a lower frame rate for lateness.
+**Test.** `TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge` in `internal/core`.
+
+**Cost.** In about one random run in 100, a late source had up to three more of its groups dropped.
+
+**Still open** in 40 of those runs, at up to 5.4 s. In most the source slows while its groups get shorter, and in some a backlog has short groups in it.
+`TestASlowSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge` is marked as expected to fail.
+
+**Tried.** Counting a backlog's groups by their frames too left 30 runs. But the errors added up, and a source stayed 0.5 s late after it had caught up (`TestUnevenSourceIsOnTimeAgainAfterItsBacklog`).

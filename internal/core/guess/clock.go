@@ -45,6 +45,7 @@ type clock struct {
 	lastLate  time.Duration
 	// Only its numbers show that it is late, so they count until then, even if its groups turn uneven.
 	countUntil time.Time
+	behind     bool // they have shown that of the highest group
 	// forgiven is the drift allowed since the source fell behind. It is held against
 	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
 	forgiven time.Duration
@@ -112,6 +113,12 @@ func (c *clock) byNumber(g *Group, k *cadence) (time.Time, bool) {
 			most = min(most, ran)
 		}
 		since = max(since, most)
+	}
+	// A source that is late gains only by sending frames sooner than usual, and not by putting fewer in a group.
+	if steps == 1 && c.behind {
+		if lasted := k.step * time.Duration(c.latest.frames); ran > lasted*9/10 {
+			since = min(since, max(ran, lasted))
+		}
 	}
 	// Times of capture know better, unless they have jumped. A long step is no jump if the source vouches for it, and it was waited for.
 	still := g.vouched && ran < g.arrived.Sub(c.came)+lateAt
@@ -220,7 +227,7 @@ func (c *clock) finish(now time.Time, g *Group, k *cadence) time.Time {
 			c.seqAt = own
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
-		if !g.numbered || c.lastLate < lateAt || g.frames < k.frames*9/10 { // fewer frames explain a longer group
+		if c.behind = g.numbered && c.lastLate >= lateAt; !c.behind || g.frames < k.frames*9/10 && g.length() > k.period*9/10 { // fewer frames explain a longer group
 			c.countUntil = time.Time{}
 		} else if k.steady {
 			c.countUntil = now.Add(lateForGood)

@@ -3,15 +3,17 @@ package ingress_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // stalledOpening has a source whose timestamps tell no time open with its last group, stay silent, and send its backlog,
 // which a busy relay reads in fits and in any order. It returns the ages at which the live groups after that end.
-func stalledOpening(t *testing.T, seed uint64, unstamped bool) (ages []time.Duration) {
+func stalledOpening(t *testing.T, seed uint64, unstamped bool, heldUp time.Duration) (ages []time.Duration) {
 	const backlog = 5
 	b, d := newBench(t), dice{rand.New(rand.NewPCG(seed, 1))}
 	b.source.Info("video", media.Info{Timescale: 1e6, Unstamped: unstamped})
@@ -35,7 +37,7 @@ func stalledOpening(t *testing.T, seed uint64, unstamped bool) (ages []time.Dura
 			b.wait(min(at.Sub(b.now), 10*time.Millisecond))
 		}
 	}
-	fits, switches := d.between(0, 30*time.Millisecond), 2+d.IntN(2*frames)
+	fits, switches := d.between(0, heldUp), 2+d.IntN(2*frames)
 	read := func(seq media.Seq) {
 		if frame(seq); d.oneIn(frames) {
 			until(b.now.Add(d.between(0, fits+1)))
@@ -77,19 +79,24 @@ func stalledOpening(t *testing.T, seed uint64, unstamped bool) (ages []time.Dura
 	return ages
 }
 
+func wantOnTimeAfterAStalledOpening(t *testing.T, unstamped bool, heldUp time.Duration) {
+	for seed := *firstSeed; seed < *firstSeed+runs(*seeds); seed++ {
+		if ages := stalledOpening(t, seed, unstamped, heldUp); slices.Max(ages) > period+100*time.Millisecond {
+			t.Errorf("seed %d: groups end at the ages of %v", seed, ages)
+		}
+	}
+}
+
 func TestLiveGroupsAreOnTimeAfterTheBacklogOfAStalledOpening(t *testing.T) {
 	for _, unstamped := range []bool{false, true} {
-		t.Run(fmt.Sprint("unstamped=", unstamped), func(t *testing.T) {
-			for seed := *firstSeed; seed < *firstSeed+runs(*seeds); seed++ {
-				for _, age := range stalledOpening(t, seed, unstamped) {
-					if age > period+100*time.Millisecond {
-						t.Errorf("seed %d: groups end at the ages of %v", seed, stalledOpening(t, seed, unstamped))
-						break
-					}
-				}
-			}
-		})
+		t.Run(fmt.Sprint("unstamped=", unstamped), func(t *testing.T) { wantOnTimeAfterAStalledOpening(t, unstamped, 30*time.Millisecond) })
 	}
+	t.Run("at a relay that is held up for longer", func(t *testing.T) {
+		knownbug.Sometimes(t, `groups end at the ages of`)
+		for _, unstamped := range []bool{false, true} {
+			wantOnTimeAfterAStalledOpening(t, unstamped, 60*time.Millisecond)
+		}
+	})
 }
 
 // The source makes a whole group every 2 s, without timestamps, and has sent only one when it stalls.
