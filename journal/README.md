@@ -100,6 +100,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's screen is dark after a still picture](bugs/browser-screen-is-dark-after-a-still.md)
+- [A browser's track that has not started is called ended (open)](bugs/track-that-has-not-started-is-called-ended.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
@@ -132,6 +133,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A group that the main source's feed damaged is delivered, though the standby has it whole](bugs/lost-datagram-spoils-a-group.md)
 - [A group that was cut holds up the next for 1 s](bugs/cut-group-holds-up-the-next.md)
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
+- [A healthy channel is `off_air` for six minutes after a track is removed](bugs/removed-track-raises-off-air.md)
 - [A joiner at an isolated ingress starts late](bugs/joiner-at-an-isolated-ingress-starts-late.md)
 - [A joiner behind a narrow link starts late, beside a source with another count](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
 - [A joiner changes path behind a narrow link, and skips a group](bugs/joiner-changes-path-behind-a-narrow-link.md)
@@ -155,6 +157,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A late source of single frames passes for one that has rested](bugs/late-single-frames-pass-for-a-rest.md)
 - [A late source or a slow path is not left in time (partly open)](bugs/late-source-is-not-left-in-time.md)
 - [A late source that raises its frame rate looks younger](bugs/late-source-that-raises-its-frame-rate-looks-younger.md)
+- [A late source whose groups get shorter looks younger than it is](bugs/late-source-whose-groups-get-shorter-looks-younger.md)
 - [A late standby costs viewers every group that a scene cut shortens](bugs/late-standby-costs-groups-that-a-scene-cut-shortens.md)
 - [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
@@ -164,10 +167,12 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
+- [A live group is dated too old after a stall and a reconnect (open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
+- [A loss in a still picture passes for a repeat](bugs/loss-in-a-still-picture-passes-for-a-repeat.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
 - [A new count behind a long link changes source twice too often](bugs/new-count-behind-a-long-link-changes-source-twice.md)
 - [A new count that answers first after an outage renumbers the track](bugs/new-count-that-answers-first-renumbers-the-track.md)
@@ -188,12 +193,14 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
+- [A relay gives no warning that a changed `address` waits for a restart](bugs/changed-address-waits-for-a-restart-unannounced.md)
 - [A relay refuses viewers with half of its port free, or movers by a hair](bugs/port-is-underrated-for-half-a-minute.md)
 - [A relay that is behind gives an HLS player the header from before a restart](bugs/hls-relay-that-is-behind-serves-the-old-header.md)
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
 - [A relay's crash costs groups to the viewers of sources that never used it](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md)
+- [A relay's name is taken for a client's purpose](bugs/a-relays-name-is-taken-for-a-purpose.md)
 - [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
 - [A restart during an ingress's outage keeps a channel from ever ending](bugs/restart-during-an-outage-keeps-a-channel-from-ending.md)
 - [A revoked or expired token goes on playing behind nginx](bugs/revoked-token-plays-on-behind-nginx.md)
@@ -227,6 +234,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
+- [A source whose numbers rise by more than one loses most groups (open for HLS players that change relay)](bugs/numbers-that-rise-by-more-than-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
@@ -234,6 +242,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A sparse frame's time on a narrow link starts a second copy](bugs/sparse-frame-on-a-narrow-link-starts-a-second-copy.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
+- [A splice that sets the times back a little costs a group of each track (open, not reached)](bugs/splice-a-little-backwards-costs-a-group.md)
 - [A stall in a track of few frames costs a group on a narrow link (partly open)](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
@@ -242,6 +251,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A standby's punctual group is passed over as too late for players](bugs/doubt-passes-over-a-punctual-group.md)
 - [A starved edge is slow to leave a source that sends whole groups](bugs/starved-edge-is-slow-to-leave-a-batching-source.md)
 - [A starved edge resumes late after a batching source skips a group](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
+- [A starved relay makes a wide link slow](bugs/starved-relay-makes-a-wide-link-slow.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
@@ -253,6 +263,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
+- [A viewer finds the one good relay of a long list late (open)](bugs/long-list-of-silent-relays-is-searched-late.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)
@@ -262,12 +273,14 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
 - [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
+- [A viewer stops for good on a token that a relay would take](bugs/refusal-that-would-pass-ends-a-watch.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
 - [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
 - [A viewer whose relay dies as the channel ends is never told `ended`](bugs/mover-is-never-told-that-the-channel-ended.md)
+- [A viewer with a budget of 3 s lost a group 8 s after a backlog](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md)
 - [A viewer with a short budget stays dark on a source that the others can use (open)](bugs/short-budget-among-longer-ones-stays-dark.md)
 - [A viewer with a short budget stays dark on a source that trails, and no risk is shown](bugs/short-budget-stays-on-a-source-that-trails.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
@@ -293,9 +306,11 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
 - [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
 - [An undeclared source is misdated in three ways](bugs/undeclared-source-is-misdated-in-three-ways.md)
+- [An undeclared source that falls to one frame a group loses a group (open)](bugs/fall-to-one-frame-a-group-loses-a-group.md)
 - [An undeclared source that sent whole groups at once lost its first](bugs/source-of-whole-groups-loses-its-first.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
+- [Behind the nginx recipe, a short pause of the last relay ends players](bugs/nginx-answers-502-after-a-short-pause.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
 - [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)
@@ -312,6 +327,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
+- [HLS viewers behind a cache stay dark while its relay is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md)
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
@@ -347,8 +363,10 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [SIGTERM does nothing while a read of the mesh file hangs](bugs/sigterm-does-nothing-while-a-read-hangs.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
+- [Single frames without timestamps are dark for up to 20 s after their source reconnects](bugs/single-frames-are-dark-after-a-reconnect.md)
 - [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
+- [Some feeds of a full link get a third of their share](bugs/some-feeds-of-a-full-link-get-a-third-of-their-share.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
 - [Sound stops for 20 s after its source restarts its count](bugs/restarted-count-of-short-groups-is-taken-for-late.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
@@ -362,6 +380,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The browser library drops groups with negative timestamps, or numbers from 2^53](bugs/browsers-cannot-read-negative-timestamps.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
 - [The browser library loses a channel's last group, and says `ended`](bugs/browser-loses-the-last-group-at-the-end.md)
+- [The browser library never says `unauthorized` if its token expires during a pause](bugs/browser-is-not-told-of-a-refused-token.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
@@ -382,13 +401,17 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
+- [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
 - [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
+- [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
 - [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
+- [Uneven groups without timestamps hide that their source is late (partly open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
+- [Video on lite-04 was dark if its payloads did not keep time as its catalog said](bugs/payloads-that-keep-no-time-darken-video.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
 - [Viewers get `unavailable` for `ended` when the ingress fails during `Close`](bugs/end-is-lost-with-the-ingress-during-close.md)
