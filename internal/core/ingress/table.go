@@ -288,10 +288,11 @@ func (s *Source) group(name string, seq media.Seq) (*track, *group) {
 	return nil, nil
 }
 
-// TrackOver ends a subscription. One that was refused or reset is tried again.
+// TrackOver ends a subscription. One that was refused or reset is tried again. So is one that
+// was finished though the track has had no group, since its source may have yet to start it.
 func (s *Source) TrackOver(now time.Time, track string, clean bool) {
 	if k := s.track(track); k != nil {
-		k.over(now, clean && !s.table.cfg.Lost(s.key.channel))
+		k.over(now, clean && k.report.Life != 0 && !s.table.cfg.Lost(s.key.channel))
 	}
 }
 
