@@ -115,3 +115,27 @@ func TestAStandbyWhoseTimesGoBackDisturbsNobody(t *testing.T) {
 		s.wantUnbroken(t, 0)
 	})
 }
+
+// Nor does it hold at the relay that heard it, once the source has carried on at another.
+func TestASourceThatHasCarriedOnElsewhereIsLateAtTheRelayThatHeardItsWord(t *testing.T) {
+	for name, declared := range declarations {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			main := m.airVideo("in1", "main", 0, programme{declared: declared})
+			s := m.view("video", media.DefaultBudget)
+			m.run(11 * time.Second)
+			main.recounts = true
+			main.leave(false)
+			m.run(time.Second / 2)
+			main = m.airVideo("in2", "main", 0, programme{declared: declared})
+			m.run(3 * time.Second)
+			main.leave(false)
+			m.run(4 * time.Second)
+			n := len(s.groups)
+			m.airVideo("in1", "main", 0, programme{declared: declared, ahead: -3})
+			if m.run(12 * time.Second); len(s.groups) > n {
+				t.Errorf("groups that are 6 s late came at %v; signals: %v", s.times[n:], s.signals)
+			}
+		})
+	}
+}

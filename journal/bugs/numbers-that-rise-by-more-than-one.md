@@ -1,4 +1,4 @@
-# A source whose numbers rise by more than one loses most groups (open for HLS players that change relay)
+# A source whose numbers rise by more than one loses most groups (open for HLS players that change relay, and small steps of single frames)
 
 **Found by** a tester of the core.
 
@@ -13,13 +13,14 @@
 **Cause.** An edge waited for the numbers in between, and took each for a period, so the source was misaligned with itself.
 
 **Fix.** The ingress learns the stride (`ingress/stride.go`) and reports it. A step counts only if the timestamps leave no room for a group, so a source that drops every other group has none.
+A small step [must also recur](source-that-skips-groups-passes-for-a-stride.md).
 Its estimator gets numbers that rise by one. An edge measures in strides (`media.Stride`), and expects the number that a source has shown, since steps in milliseconds wander (`splice/stride.go`).
 With no stride, the arithmetic and the bytes on the wire are as before. Above a stride of 30, HLS counts on by one; it listed a single segment.
 
 **Tests.** `TestNumbersMayRiseByMoreThanOne`, `TestAPairWhoseNumbersRiseByMoreThanOneFailsOverAndBack`, `TestALateSourceWhoseNumbersRiseByMoreThanOneIsNotServed`,
 `TestNumbersThatRiseFasterThanADeclaredPeriodContradictIt` and `TestGroupsThatAreNumberedInMillisecondsAreListedInARow`. `TestASourceThatLeavesOutEveryOtherGroupHasNoStride` is the control.
 
-**Cost.** A field in reports, which a relay of the last release doesn't pass on. Health records carry no count for such a track, so an unwatched pair raises no `misaligned`.
+**Cost.** A field in reports, which a relay of the last release doesn't pass on. It is [told the time of one number](strides-break-in-a-half-upgraded-mesh.md) instead. Health records carry no count for such a track, so an unwatched pair raises no `misaligned`.
 The simulator's sources have no strides, so no sweep covers them.
 
 **Still open, not reached.** Above a stride of 30, each relay counts HLS segments from the first group that it saw, so a player that changes relay can stop.

@@ -17,6 +17,10 @@ forgets the timetable, and gives the next life a leeway, as for a count from 0. 
 `TestOnlyAbortCountTellsTheRelayThatTheCountIsOver`. `TestASourceIsLateAgainAfterItHasCountedAfresh` and `TestAStandbyWhoseTimesGoBackDisturbsNobody` bound what the word does.
 
 **Cost.** A lone feed that replays its past, with times that go back while its publisher runs, is a new count at once. It was held off for 20 s.
+In 4 of 3,000 random runs with a held link just after such a word, a group that was 3.4 to 3.8 s old was skipped, where it was delivered without the word.
+
+**A bug in the fix,** found in virtual time by a tester who read it. A source said so at one relay, carried on in step at a second, and came back to the first 6 s late within 20 s. Its late groups passed for fresh.
+An edge now ignores the word once it has seen the source elsewhere (`TestASourceThatHasCarriedOnElsewhereIsLateAtTheRelayThatHeardItsWord`).
 
 **Rejected.** The `hrun` box: every new publisher has a new run, and the origin of one that is 30 s late moves as far as that of one that has restarted.
 So a publisher that is killed, or that comes back at another relay, still waits 20 s. It sends [the same bytes at the same times](../counts.md#two-counts-that-are-alike) as a late one.

@@ -1,4 +1,4 @@
-# Single frames without timestamps are dark for up to 20 s after their source reconnects
+# Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)
 
 **Found by** a tester of the core, once, on busy cores: a lite-04 track of ten frames a second was dark for 13 s. That run left no record, so this is the cause that a search for its symptom found.
 
@@ -13,6 +13,7 @@ It was then far too short, and the source seemed late by much of the time that i
 
 **Cost.** After an opening backlog, the pace is known 20 groups later.
 
-**The run that is left.** That source had sent next to nothing but one backlog before it left, so it had shown no pace, and freshness wins.
+**Still open, not reached.** That source had sent next to nothing but one backlog before it left, so it had shown no pace, and freshness wins.
+Its groups after the return would show one, by which the debt could be worked out again. `TestSingleFramesThatHaveOnlyComeAsABacklogAreNotLateWhenTheyReturn` is marked as expected to fail.
 
 **Tried.** Leaving out every burst after a silence: sound that comes in long batches was then never seen to, and was misdated by up to 10 s.

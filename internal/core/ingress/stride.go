@@ -13,10 +13,12 @@ const (
 	leastReach = 50 * time.Millisecond
 	// leastTurn is more than lies between the groups of a burst, which may come in any order.
 	leastTurn = 5 * time.Millisecond
+	// leastFine is the least step that is taken at once for one of a fine count, such as milliseconds.
+	leastFine = 10
 )
 
 // stride learns how far a source's numbers rise from one group to the next, as when they are Unix seconds.
-// A step counts only if the timestamps leave no room for a group in between. Single frames can't show that, and go by its being like the last.
+// A source that skips groups must not pass for such a one, or a standby that is late by those groups would seem less so.
 type stride struct {
 	last  *group
 	steps []media.Seq // the latest last
@@ -24,6 +26,7 @@ type stride struct {
 	usual media.Stride
 
 	step        media.Seq // the latest, whether or not it counted
+	alike       int       // steps in a row that were like it
 	seq, placed media.Seq // the latest number given to place, and its answer
 }
 
@@ -31,7 +34,7 @@ type stride struct {
 func (s *stride) renew() { s.last, s.ones = nil, 0 }
 
 // begin takes a group that has had its first frame.
-func (s *stride) begin(g *group) {
+func (s *stride) begin(g *group, unstamped bool) {
 	last := s.last
 	if s.ones >= 2 {
 		return
@@ -46,11 +49,13 @@ func (s *stride) begin(g *group) {
 		return
 	}
 	step := g.seq - last.seq
-	regular := last.frames == 1 && last.ended && g.begun.Sub(last.begun) >= leastTurn && max(step, s.step)-min(step, s.step) <= step/10
-	s.step = step
+	if max(step, s.step)-min(step, s.step) > step/10 {
+		s.alike = 0
+	}
+	s.step, s.alike = step, s.alike+1
 	if step == 1 {
 		s.ones++
-	} else if s.ones = 0; !regular && !last.runsInto(g) || step > media.MaxStride.Step() {
+	} else if s.ones = 0; !s.counts(last, g, unstamped) {
 		return
 	}
 	if s.steps = append(s.steps[max(len(s.steps)-strideSteps+1, 0):], step); s.ones == 2 {
@@ -59,6 +64,23 @@ func (s *stride) begin(g *group) {
 	if s.usual = media.Stride(slices.Sorted(slices.Values(s.steps))[(len(s.steps)-1)/2]); s.usual == 1 {
 		s.usual = 0
 	}
+}
+
+// counts reports whether the latest step, from last to g, is more than a hole. The timestamps must leave no room for a group in between,
+// but those of sending or arrival leave none when a late source skips ahead. So a small step must also recur. Single frames
+// show no room either way, and a source may well send only every n-th.
+func (s *stride) counts(last, g *group, unstamped bool) bool {
+	turn := g.begun.Sub(last.begun)
+	fine := s.step >= leastFine && s.step > media.Seq(turn/media.LeastFrame)
+	switch {
+	case s.step > media.MaxStride.Step():
+		return false
+	case last.frames == 1:
+		return last.ended && turn >= leastTurn && fine && s.alike >= 2
+	case !last.runsInto(g):
+		return false
+	}
+	return fine || s.alike >= strideSteps || !unstamped && s.alike >= 2
 }
 
 // place numbers a new group on a count that rises by one, as package guess needs.

@@ -235,7 +235,7 @@ func (k *track) announce(now time.Time, g *group) {
 		k.declared.renew(d)
 	}
 	if !k.feed.HoldsState() {
-		k.stride.begin(g)
+		k.stride.begin(g, k.report.Unstamped)
 	}
 	k.declared.begin(now, g, k.report.Unstamped, k.stride.usual)
 	// The library states the birth of an undeclared group only if that has been lying there.

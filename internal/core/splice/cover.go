@@ -23,6 +23,7 @@ func (s *Splicer) rebased(c *candidate) wire.Report {
 	if r.Life == 0 || s.isState {
 		return r
 	}
+	s.restoreStride(&r.Timing)
 	if r.Basis != media.Declared && s.channel.kinds.isOther(s.track) {
 		r.Cover, c.shift = 0, 0 // a caption covers no time before it is sent, however evenly they come
 		return r

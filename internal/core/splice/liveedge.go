@@ -97,9 +97,7 @@ type liveEdge struct {
 func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift time.Duration) *clock {
 	i := slices.IndexFunc(e.clocks, func(k *clock) bool { return k.source == source && k.life == r.Life })
 	if i < 0 {
-		// Each restart that an ingress knows of has its own leeway.
-		recounted := r.Leeway > 0 && slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.source == source }) &&
-			!slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.source == source && (k.leeway == r.Leeway || k.born.After(r.Born)) })
+		recounted := e.recounts(source, r)
 		e.clocks = slices.DeleteFunc(e.clocks, func(k *clock) bool {
 			// A count that had barely begun is abandoned, and one that starts afresh is not late by the last.
 			afresh := recounted || timetable.Young(r.Head, k.period) && r.Head <= max(k.seq, 1)
@@ -143,6 +141,25 @@ func (e *liveEdge) update(now time.Time, source sourceID, r *wire.Report, shift 
 		}
 	}
 	return k
+}
+
+// recounts reports whether the first report of a life is of a restart that its ingress knows of. Each has its own leeway.
+// That ingress doesn't know if the source has been at another since it left.
+func (e *liveEdge) recounts(source sourceID, r *wire.Report) bool {
+	var left time.Time
+	for _, k := range e.clocks {
+		if k.source != source {
+			continue
+		}
+		if k.leeway == r.Leeway || k.born.After(r.Born) {
+			return false
+		}
+		if k.progress.After(left) {
+			left = k.progress
+		}
+	}
+	return r.Leeway > 0 && !left.IsZero() &&
+		!slices.ContainsFunc(e.clocks, func(k *clock) bool { return k.source.name == source.name && k.appeared.After(left) })
 }
 
 // keptBy reports whether k keeps the track's cadence. A period far shorter than

@@ -1,6 +1,10 @@
 package splice
 
-import "github.com/hitless/hitless/internal/format/media"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
 
 // learnStride takes the track's stride from a source that has had a chance to show one. The active source goes first.
 func (s *Splicer) learnStride() {
@@ -21,6 +25,19 @@ func (s *Splicer) learnStride() {
 		k.stride = e.stride
 	}
 	s.expectNext()
+}
+
+// restoreStride mends a timing that came by way of a relay that passes on no stride. Its period is then the time
+// of one number, which is too short for a group's. All of a track's clocks must go by one stride.
+func (s *Splicer) restoreStride(t *media.Timing) {
+	if t.Stride > 0 || t.Period == 0 || t.Period >= media.LeastFrame {
+		return
+	}
+	t.Stride = s.edge.stride
+	for _, c := range s.candidates {
+		t.Stride = max(t.Stride, c.hold.Report().Stride)
+	}
+	t.Period *= time.Duration(t.Stride.Step())
 }
 
 // expectNext works out the number of the group after the last. Steps may differ a little, so a source's word for it beats the stride.

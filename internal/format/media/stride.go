@@ -8,6 +8,9 @@ type Stride uint64
 // MaxStride is more than an hour in nanoseconds, and safe to multiply and to add to a number.
 const MaxStride Stride = 1 << 42
 
+// LeastFrame is less than any frame lasts. Numbers that rise faster, as milliseconds do, are no count of groups.
+const LeastFrame = 2 * time.Millisecond
+
 // Step returns the stride as a difference of numbers.
 func (s Stride) Step() Seq { return Seq(max(s, 1)) }
 

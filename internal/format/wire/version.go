@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/hitless/hitless/internal/format/media"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
 
 // The protocol versions that this build speaks.
 const (
@@ -62,9 +66,18 @@ func forVersion3(m Message) Message {
 		return m
 	case Progress:
 		m.Backlog, m.Silent, m.Paired, m.Cover = Backlog{}, false, false, 0
-		m.Awaited, m.Unheard, m.Established, m.Stride = false, false, false, 0
+		m.Awaited, m.Unheard, m.Established, m.Timing = false, false, false, withoutStride(m.Timing)
 		return m
 	default:
 		return m
 	}
+}
+
+// withoutStride gives the time of one number as the period, since that is what the peer takes it for.
+func withoutStride(t media.Timing) media.Timing {
+	if t.Stride > 0 {
+		t.Period, t.Stride = t.Stride.Span(0, 1, t.Period).Round(time.Microsecond), 0
+		t.Steady = t.Steady && t.Period > 0
+	}
+	return t
 }
