@@ -121,6 +121,15 @@ func TestAHealthySourceOfWholeGroupsIsServedFromItsFirst(t *testing.T) {
 			}
 		})
 	}
+	t.Run("if it answers no pings", func(t *testing.T) {
+		knownbug.Always(t, `the first group is 1013`)
+		m := pair(t)
+		m.airVideo("in1", "main", 0, programme{sent: p.sent})
+		s := m.view("video", media.DefaultBudget)
+		if m.run(10 * time.Second); s.groups[0].Seq != 1012 {
+			t.Errorf("the first group is %d", s.groups[0].Seq)
+		}
+	})
 }
 
 func TestAStalledSourcesLastFewPicturesAreNotServedAsFresh(t *testing.T) {

@@ -13,4 +13,7 @@ That copy is now waited for only if it has got further than the short one, or th
 
 **Tests.** `TestALateStandbyCostsNoGroupThatASceneCutShortens`, `TestAStandbyThatIsLessThanAGroupLateHoldsUpOnlyAGroupThatLacksFrames` and `TestQuickSceneCutsDoNotCostTheGroupBeforeThem` in `internal/core`.
 
+At first any next group ended the wait, even one that began a period later. Two of 100,000 mixed seeds then got a cut group that the other source was about to send whole.
+The next group must now follow at once (`runsInto`), which the simulator's `cut-group-waits-for-a-source-of-whole-groups` holds.
+
 **Cost.** Beside a late standby, a short group still comes 0.6 s late. A source's first few groups are still dated by counting back.

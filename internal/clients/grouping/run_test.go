@@ -17,6 +17,9 @@ func TestARunStandsStillWhileItsTimestampsKeepTime(t *testing.T) {
 		c.observe(origin.Add(at+slip+time.Second), at)
 		c.observe(origin.Add(at+slip+time.Second), at+time.Second)
 		first := c.begin(seq)
+		if !c.earliest.IsZero() {
+			t.Fatalf("the samples before group %d still count towards the next", seq)
+		}
 		c.observe(origin.Add(at+slip+time.Second), at+period)
 		if second := fmp4.RunOf(fmp4.WithRun(nil, c.begin(seq))); second != first {
 			t.Fatalf("the tracks of group %d state %v and %v", seq, first, second)

@@ -308,10 +308,10 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		}
 		theirs := c.hold.Copy(g.Seq)
 		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
-		// A source that has gone on with the next group was not stopped. Only one that is in step is then worth a wait.
+		// A source that has gone straight on with the next group left nothing out. Only one that is in step is then worth a wait.
 		if next := from.hold.Copy(s.edge.stride.Next(g.Seq)); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
 			behind := theirs != nil && !c.finished(g.Seq) && playTime(c, theirs) <= playTime(from, g)
-			if !coming || behind && runsInto(from, g, next) {
+			if (!coming || behind) && s.runsInto(from, g, next) {
 				return false
 			}
 		}
@@ -323,9 +323,13 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 }
 
 // runsInto reports whether the next group began within two frames of g's last, which leaves no time for any that are missing.
-func runsInto(c *candidate, g, next *feed.Copy) bool {
-	played := playTime(c, g)
-	return len(g.Frames) > 1 && c.birth(next).Sub(c.birth(g)) < played+2*played/time.Duration(len(g.Frames)-1)
+// Births that go by arrivals are too rough for that, and show only that it began early.
+func (s *Splicer) runsInto(c *candidate, g, next *feed.Copy) bool {
+	played, turn := playTime(c, g), c.birth(next).Sub(c.birth(g))
+	if c.report.Unstamped && turn < s.edge.period-s.edge.period/10 {
+		return true
+	}
+	return len(g.Frames) > 1 && turn < played+2*played/time.Duration(len(g.Frames)-1)
 }
 
 // cutShortAt reports whether a source's copy of a group has come, by any path, and is short.
