@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,5 +36,62 @@ func TestACrowdFindsTheOneRelayThatTakesItsToken(t *testing.T) {
 	w.until(90_000)
 	if story := strings.Join(w.story, " "); !strings.HasSuffix(story, "@g") {
 		t.Errorf("%q", story)
+	}
+}
+
+func TestAnExpiryIsReportedThoughOneRelayIsAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		verdict move.Cause
+		viewers int
+		away    func(*relay)
+		want    string
+	}{
+		"ended":   {move.Ended, 0, func(r *relay) { r.refuses = move.Gone }, "ended rejected"},
+		"off-air": {move.Unavailable, 5000, func(r *relay) { r.thaw = move.Never }, "unavailable rejected"},
+		"crowd":   {"", 5000, func(r *relay) { r.thaw = move.Never }, "rejected"},
+	} {
+		w := newWorld(t, "abcd", "abcd", inOrder)
+		w.each("abcd", func(r *relay) { r.viewers = c.viewers })
+		w.watch()
+		w.until(5000)
+		w.each("abcd", func(r *relay) { r.verdict = c.verdict })
+		w.until(15_000)
+		c.away(w.relay("a"))
+		w.each("bcd", func(r *relay) { r.refuses = move.Rejected })
+		w.dismiss("bcd")
+		w.until(30_000)
+		if story := strings.Join(w.story, " "); !strings.HasSuffix(story, c.want) {
+			t.Errorf("%s: %q", name, story)
+		}
+		w.share("expiry-" + name)
+	}
+}
+
+// No group comes to end the search while a channel is off the air, however long that is.
+func TestARejectionIsForgottenOnceThatRelayTakesTheToken(t *testing.T) {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.each("ab", func(r *relay) { r.verdict = move.Unavailable })
+	w.relay("a").refuses = move.Rejected
+	w.watch()
+	w.until(1000)
+	w.relay("a").refuses = ""
+	w.until(40_000)
+	w.relay("b").refuses = move.Rejected
+	w.dismiss("b")
+	w.until(45_000)
+	w.relay("a").verdict = ""
+	w.until(50_000)
+	if story := strings.Join(w.story, " "); !strings.HasSuffix(story, "@a") {
+		t.Errorf("%q", story)
+	}
+	w.share("rejection-forgotten")
+}
+
+// dismiss has relays close the viewer's connections for its token.
+func (w *world) dismiss(names string) {
+	for _, c := range slices.Clone(w.conns) {
+		if c.up && strings.Contains(names, c.relay.name) {
+			w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Rejected})
+		}
 	}
 }

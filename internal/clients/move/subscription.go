@@ -170,13 +170,13 @@ func (s *subscription) lost(l *leg, cause Cause) {
 	l.close()
 	s.searching = true
 	s.hearOut(relay)
-	if cause != Rejected || !p.roster.lists(relay) || slices.Contains(s.rejecters, relay) {
+	if cause != Rejected || !p.roster.lists(relay) {
 		return
 	}
-	switch s.rejecters = append(s.rejecters, relay); {
+	switch s.rejecters = append(without(s.rejecters, relay), relay); {
 	case len(s.rejecters) == p.roster.Len():
 		s.signal(Rejected)
-	case len(s.rejecters) >= Quorum(p.roster.Len()) && s.signalled == Unavailable:
+	case s.signalled != "" && s.outvoted() && !s.admitted():
 		s.deadline = min(s.deadline, p.now+unavailableAfter) // the rest get their time
 	}
 }
@@ -196,6 +196,7 @@ func (s *subscription) healthy() bool {
 func (s *subscription) told(l *leg, cause Cause) {
 	now := s.p.now
 	s.offAir = s.state && cause != Renumbered
+	s.rejecters = without(s.rejecters, l.conn.relay) // it has taken the token since
 	switch {
 	case cause == Renumbered && (s.state || s.next == 0):
 		// No number that was handed over can fall, so simply ask again.
@@ -281,16 +282,24 @@ func (s *subscription) limit() Time {
 	return limit
 }
 
+// outvoted reports whether so many relays reject the token that those which say nothing don't count.
+func (s *subscription) outvoted() bool { return len(s.rejecters) >= Quorum(s.p.roster.Len()) }
+
+// admitted reports whether a relay that has taken the token still counts.
+func (s *subscription) admitted() bool {
+	return s.anyLeg(func(l *leg) bool { return l.answered != Never && (!l.conn.silent || !s.outvoted()) })
+}
+
 // vouchedFor reports whether the listed relay that last served the viewer has yet to reject its token, and is not outvoted.
 func (s *subscription) vouchedFor() bool {
 	at := s.p.plans.playedAt
-	return at != nil && s.p.roster.lists(at.relay) && !slices.Contains(s.rejecters, at.relay) && len(s.rejecters) < Quorum(s.p.roster.Len())
+	return at != nil && s.p.roster.lists(at.relay) && !slices.Contains(s.rejecters, at.relay) && !s.outvoted()
 }
 
 // giveUp tells the application that there are no groups. The search goes on.
 func (s *subscription) giveUp() {
 	s.deadline = Never
-	refused := len(s.rejecters) > 0 && !s.vouchedFor() && !s.anyLeg(func(l *leg) bool { return l.answered != Never })
+	refused := len(s.rejecters) > 0 && !s.vouchedFor() && !s.admitted()
 	if refused && len(s.heardOut) < s.p.roster.Len() {
 		refused, s.deadline = false, s.p.now+secondOpinion // one that has not had its turn may take the token
 	}
@@ -299,7 +308,7 @@ func (s *subscription) giveUp() {
 		s.signal(Rejected) // by every relay that can be reached
 	case s.renumbered != Never:
 		s.signal(Renumbered)
-	case s.signalled != Unavailable:
+	case s.signalled != Unavailable && s.signalled != Ended:
 		s.signal(Unavailable)
 		for _, l := range s.legs {
 			l.verdict, l.proven = Unavailable, false

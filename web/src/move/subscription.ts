@@ -124,16 +124,16 @@ export class Subscription {
     leg.close();
     search.searching = true;
     this.#hearOut(conn.relay);
-    if (cause !== "rejected" || !p.roster.queue.includes(conn.relay) || search.rejecters.has(conn.relay)) return;
-    const [rejecters, listed] = [search.rejecters.add(conn.relay).size, p.roster.queue.length];
-    if (rejecters === listed) this.#signal("rejected");
-    else if (rejecters >= quorum(listed) && this.signalled === "unavailable") this.deadline = Math.min(this.deadline, p.now + unavailableAfter);
+    if (cause !== "rejected" || !p.roster.queue.includes(conn.relay)) return;
+    if (search.rejecters.add(conn.relay).size === p.roster.queue.length) this.#signal("rejected");
+    else if (this.signalled && this.#outvoted() && !this.#admitted()) this.deadline = Math.min(this.deadline, p.now + unavailableAfter);
   }
 
   /** Acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others. */
   told(leg: Leg, cause: Verdict): void {
     const { p, search } = this;
     search.offAir = this.state && cause !== "renumbered";
+    search.rejecters.delete(leg.conn.relay); // it has taken the token since
     if (cause === "renumbered" && (this.state || this.next === 0)) return;
     if (cause === "renumbered" && !this.signalled && known(p) > 1) {
       [leg.verdict, search.renumbered] = ["unavailable", Math.min(search.renumbered, p.now)];
@@ -169,6 +169,16 @@ export class Subscription {
     if (this.p.now < limit) return Math.min(again, limit);
     this.#giveUp();
     return this.p.now;
+  }
+
+  /** So many relays reject the token that those which say nothing don't count. */
+  #outvoted(): boolean {
+    return this.search.rejecters.size >= quorum(this.p.roster.queue.length);
+  }
+
+  /** A relay that has taken the token still counts. */
+  #admitted(): boolean {
+    return this.legs.some(({ answered, conn }) => answered !== never && (!conn.silent || !this.#outvoted()));
   }
 
   #hearOut(relay: string): void {
@@ -227,14 +237,14 @@ export class Subscription {
     this.deadline = never;
     const at = this.p.plans.playedAt?.relay ?? "";
     const [{ queue }, { rejecters }] = [this.p.roster, this.search];
-    const vouchedFor = queue.includes(at) && !rejecters.has(at) && rejecters.size < quorum(queue.length);
-    let refused = rejecters.size > 0 && !vouchedFor && this.legs.every(({ answered }) => answered === never);
+    const vouchedFor = queue.includes(at) && !rejecters.has(at) && !this.#outvoted();
+    let refused = rejecters.size > 0 && !vouchedFor && !this.#admitted();
     if (refused && this.#heardOut.size < queue.length) [refused, this.deadline] = [false, this.p.now + secondOpinion];
     if (refused) {
       this.#signal("rejected");
     } else if (this.search.renumbered !== never) {
       this.#signal("renumbered");
-    } else if (this.signalled !== "unavailable") {
+    } else if (this.signalled !== "unavailable" && this.signalled !== "ended") {
       this.#signal("unavailable");
       for (const leg of this.legs) {
         [leg.verdict, leg.proven] = ["unavailable", false];

@@ -1,0 +1,16 @@
+# A viewer is never told of its token's expiry while one relay is away
+
+**Found by** a tester who read [the fix for refusals that would pass](refusal-that-would-pass-ends-a-watch.md), in the library's model. It came with that fix, and never was in a release. It has not been run on real processes.
+
+**How it showed.** A viewer listed four or more relays, and its token expired. If its own relay was silent, and it was in a crowd or its channel was off the air, it stayed `unavailable` and went on dialling.
+A Go viewer that was waiting for an ended channel did the same if any relay was down. Three rejections had ended both.
+
+In a second, older case, one of two relays refused a token for a moment while the channel was off the air. A later refusal by the other ended the watch, though the first had taken the token since.
+
+**Cause.** Rejections by only some relays are judged at a deadline. A silent relay that had once answered passed for one that takes the token, and nothing set the deadline again, or at all after `ended`. And only a group made a viewer forget a rejection.
+
+**Fix.** In both libraries, once three relays reject a token, a silent one does not count, and each further rejection sets the deadline unless a relay has taken the token. A relay that gives its reason for having no groups is no longer a rejecter.
+
+**Tests.** `TestAnExpiryIsReportedThoughOneRelayIsAway` and `TestARejectionIsForgottenOnceThatRelayTakesTheToken` in `internal/clients/move`, whose traces the browser library replays.
+
+**Cost.** If three relays refuse a token and the only one that takes it is silent for 8 s, the watch ends, as it already did outside a crowd.
