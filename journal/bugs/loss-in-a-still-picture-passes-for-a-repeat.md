@@ -12,5 +12,5 @@ It came with the fix for [repeated datagrams](repeated-datagram-spoils-a-group.m
 
 **Test.** `TestALossInAStillPictureIsNotTakenForARepeat`. The feeds above now have every loss marked.
 
-**Cost.** A datagram that comes twice within a still picture's keyframe counts as a loss, so its group is dropped.
+**Cost.** A datagram that comes twice within a still picture's keyframe counts as a loss, so its group is dropped. Some repeats within silent sound are passed on too: for 19 of 100 repeated datagrams of a feed with silent MP2, where none had been. What ffmpeg then makes of them was not measured.
 A loss that begins at the second packet of the first keyframe that is like another can still be hidden, once in 256 times.

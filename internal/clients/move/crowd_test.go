@@ -403,3 +403,20 @@ func TestAViewerThatWasWatchingComesBeforeNewcomersAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList(t *testing.T) {
+	knownbug.Always(t, `connections, and 3 with no pause`)
+	const listed = "abcdefghijklmnop"
+	held := func(pause move.Time) int {
+		w := newWorld(t, listed, listed, inOrder)
+		w.watch()
+		w.until(5000)
+		w.each(listed, func(r *relay) { r.verdict = move.Unavailable })
+		w.pause("a", pause)
+		w.until(120_000)
+		return len(w.conns)
+	}
+	if with, without := held(4000), held(0); with > max(without, 8) {
+		t.Errorf("it holds %d connections, and %d with no pause", with, without)
+	}
+}
