@@ -161,8 +161,13 @@ func (s *screen) wantWithinBudget(t *testing.T, p programme) {
 	if len(s.groups) < 10 {
 		t.Fatalf("only %d groups came", len(s.groups))
 	}
+	s.wantNoOlderThan(t, p, media.DefaultBudget)
+}
+
+func (s *screen) wantNoOlderThan(t *testing.T, p programme, budget time.Duration) {
+	t.Helper()
 	for i, g := range s.groups {
-		if age := s.times[i] - p.begins(int(g.Seq-1000)); age > media.DefaultBudget {
+		if age := s.times[i] - p.begins(int(g.Seq-1000)); age > budget {
 			t.Errorf("group %d of %s came at the age of %v", g.Seq, g.Source, age)
 		}
 	}

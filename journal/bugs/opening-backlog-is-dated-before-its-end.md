@@ -13,7 +13,7 @@
 **Cost.** A joiner's first group waits for the end of such a burst, and 40 ms more.
 
 **Without timestamps**, a tester saw a group delivered 8.8 s old by real processes on busy cores, in `odd-ingress-restarts-in-a-stall`. While no pace is known, groups that come out of a silence together, at under 2 ms a frame, are now dropped as undatable (`noteBlindBacklog`).
-The first waits until 0.2 s after its last frame, to see whether others follow. The backlog's newest whole group is dropped too, though it may be fresh.
+The first waits until 0.2 s after its last frame, to see whether others follow. The backlog's newest whole group is dropped too, though it may be fresh. Bursts that repeat evenly are [segments, and are played](segments-without-timestamps-never-play.md).
 The tests are `TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore` there, and `TestABacklogOfWholeGroupsIsNotFreshThoughNoPaceIsKnown` in `internal/core/ingress`.
 
 **Still open**, and not reached, for a backlog that takes over 1 s, and for one without timestamps that takes over 2 ms a frame or has groups of up to four frames.

@@ -16,3 +16,8 @@ The same tester found that an heir that slows, with timestamps that stretch even
 **Tests.** `TestAStandbyWhoseGroupsGetLongerPlaysOn`, `TestASourceWhoseGroupsChangeLengthAfterAMovePlaysOn`, `TestALateStandbyOfSinglePicturesIsNoHeir`, `TestAStandbyThatSlowsIsNoHeir` and `TestCaptionsGoOnAfterAFailoverAndAPause` in `internal/core`.
 
 **Cost.** Groups that get longer in those 20 s with no more frames, single frames among them, pass for late until they are over. A slow source arrives just so, and freshness wins. An edge keeps up to 80 births for each undeclared source of a track.
+
+**Still open.** With real processes, such a standby lost four groups and gave `unavailable`, where the last release lost one or two. `TestAStandbyWhoseGroupsGetLongerWithNoMoreFramesPlaysOn` is marked as expected to fail.
+It sends the same bytes at the same times as the standby of `TestAStandbyThatSlowsIsNoHeir`, so no relay can get both right.
+
+**Tried.** Taking only the unexplained time off the heir's dates. A standby that merely halved its frame rate then lost eight groups.

@@ -12,7 +12,7 @@ With real processes, a source that fell 4.1 s behind as its groups halved was se
 
 **Test.** `TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge` in `internal/core`.
 
-**Cost.** In about one random run in 100, a late source had up to three more of its groups dropped.
+**Cost.** In about one random run in 100, a late source had up to three more of its groups dropped. One that really catches up with shorter groups [goes dark](source-that-makes-up-a-gap-goes-dark.md).
 
 **Still open** in 40 of those runs, at up to 5.4 s. In most the source slows while its groups get shorter, and in some a backlog has short groups in it.
 `TestASlowSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge` is marked as expected to fail.

@@ -20,6 +20,7 @@ type Group struct {
 	inFlood   bool
 	burst     burst
 	heldUntil time.Time // see Track.End
+	segment   time.Time // when its backlog began, if that is a segment
 	liveBy    time.Time // see Track.AwaitLive
 	undatable bool
 	seamless  bool // it has a frame fewer than usual, but none is missing

@@ -196,7 +196,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 
 // Datable reports whether enough is known of a group that has ended to say when it began. It precedes Finish.
 func (g *Group) Datable() bool {
-	return !g.undatable && (!g.backlog || !g.rushed()) && g.burst.date(g) || g.counted
+	return !g.undatable && (!g.backlog || !g.rushed() || !g.segment.IsZero()) && g.burst.date(g) || g.counted
 }
 
 // Estimate is what is thought of a group that has ended.
@@ -221,6 +221,9 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	k.clock.lag = lag
 	k.publishCadence()
 	g.born = k.flood.date(g, born.Add(-k.cadence.noise))
+	if !g.segment.IsZero() && g.rushed() && g.segment.Before(g.born) {
+		g.born, born = g.segment, g.segment
+	}
 	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.
 	if since := now.Sub(k.woke); since < wakeWindow || since < lateForGood && k.clock.lastLate >= lateAt {
 		counted := time.Duration(0) // as a silence

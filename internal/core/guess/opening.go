@@ -14,7 +14,10 @@ type opening struct {
 	counted bool          // its numbers date it
 	gaining time.Time     // until when a burst that has outlasted its window may go on
 	gained  time.Duration // the clock's, at the frame before
-	leader  *Group        // see Track.noteBlindBacklog
+	// See Track.noteBlindBacklog.
+	leader    *Group
+	silence   time.Duration // before it
+	segmented bool          // the silence before was as long
 }
 
 // silent takes a frame of g, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
@@ -36,17 +39,26 @@ func (k *Track) noteGain(now time.Time) {
 
 // noteBlindBacklog takes a group that begins. Several that come out of a silence together are a backlog, which
 // nothing dates if there are neither timestamps nor a pace yet. The first waits to see whether others follow.
+// If that repeats at even intervals, the source sends segments, which are no older than the silence before them.
 func (k *Track) noteBlindBacklog(now time.Time, g *Group) {
 	c, o := &k.clock, &k.opening
 	switch {
 	case !k.unstamped() || k.Declared > 0 || k.cadence.steady || c.early.period >= minNumberPeriod || c.early.owed <= minSilence:
 		o.leader = nil
 	case now.Sub(c.heardAt) >= minSilence:
-		o.leader = g
+		silence := now.Sub(c.heardAt)
+		o.leader, o.silence, o.segmented = g, silence, (silence-o.silence).Abs() < silence/4
 	case now.Sub(c.resumed) < longestBurst:
-		if g.backlog = true; o.leader != nil {
-			o.leader.backlog, o.leader = true, nil
+		if o.flag(g, c.resumed); o.leader != nil {
+			o.flag(o.leader, c.resumed)
+			o.leader = nil
 		}
+	}
+}
+
+func (o *opening) flag(g *Group, resumed time.Time) {
+	if g.backlog = true; o.segmented {
+		g.segment = resumed.Add(-o.silence)
 	}
 }
 

@@ -1,0 +1,107 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func viewLone(t *testing.T, p programme, budget time.Duration) *screen {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, p)
+	viewer := m.view("video", budget)
+	m.run(58 * time.Second)
+	return viewer
+}
+
+// Every fifth keyframe comes late, and its group ends when the next is due.
+func TestASourceThatMakesUpForALateKeyframePlaysOn(t *testing.T) {
+	for _, gap := range []time.Duration{400 * time.Millisecond, time.Second, 1600 * time.Millisecond} {
+		for _, unstamped := range []bool{false, true} {
+			t.Run(fmt.Sprint(gap, " unstamped=", unstamped), func(t *testing.T) {
+				if unstamped || gap > time.Second {
+					knownbug.Always(t, `were skipped`)
+				}
+				lost := func(n int) time.Duration { return map[bool]time.Duration{true: gap}[n > 20 && n%5 == 0] }
+				viewLone(t, programme{
+					unstamped: unstamped,
+					begins:    func(n int) time.Duration { return time.Duration(n)*2*time.Second + lost(n) },
+					frames:    func(n int) int { return 50 - int(lost(n)/fullRate) },
+				}, media.DefaultBudget).wantUnbroken(t, 0)
+			})
+		}
+	}
+}
+
+// It falls 3 s behind, and gains 1 s with each of three groups that have half their frames. A late source whose groups are shorter sends the same.
+func TestASourceThatCatchesUpByDroppingFramesIsOnTimeAgain(t *testing.T) {
+	knownbug.Always(t, `groups came since it caught up`)
+	viewer := viewLone(t, programme{
+		unstamped: true,
+		frames:    func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 25 && n < 28] },
+		sent: func(at time.Duration) time.Duration {
+			return stepAt(45*time.Second, time.Duration(min(max(28-int(at.Seconds())/2, 0), 3))*time.Second)(at)
+		},
+	}, media.DefaultBudget)
+	since := 0
+	for _, g := range viewer.groups {
+		if g.Seq >= 1028 {
+			since++
+		}
+	}
+	if since < 10 {
+		t.Errorf("only %d groups came since it caught up", since)
+	}
+}
+
+// It sends the same as one that makes up for a late keyframe.
+func TestASourceThatIsLessThanAGroupLateKeepsItsAgeAtASceneCut(t *testing.T) {
+	const budget = 3 * time.Second
+	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 10}[n == 25] })
+	p.unstamped, p.sent = true, stepAt(46*time.Second, 1600*time.Millisecond)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, p)
+	viewer := m.view("video", budget)
+	m.run(39 * time.Second) // before it has been late for good
+	viewer.wantNoOlderThan(t, p, budget)
+}
+
+func TestSegmentsOfSeveralGroupsWithoutTimestampsPlay(t *testing.T) {
+	for _, c := range []struct{ period, segment, budget time.Duration }{
+		{time.Second, 3 * time.Second, media.DefaultBudget},
+		{500 * time.Millisecond, 3 * time.Second, media.DefaultBudget},
+		{2 * time.Second, 6 * time.Second, 10 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			p := programme{
+				unstamped: true, period: c.period,
+				begins: func(n int) time.Duration { return time.Duration(n) * c.period },
+				sent:   func(at time.Duration) time.Duration { return at.Truncate(c.segment) + c.segment },
+			}
+			viewer := viewLone(t, p, c.budget)
+			if want := int((58*time.Second - 3*c.segment) / c.period); len(viewer.groups) < want {
+				t.Errorf("%d groups came, want %d", len(viewer.groups), want)
+			}
+			viewer.wantNoOlderThan(t, p, c.budget)
+			viewLone(t, p, c.segment-c.period/2).wantNoOlderThan(t, p, c.segment-c.period/2)
+		})
+	}
+}
+
+// A standby that slows sends the same.
+func TestAStandbyWhoseGroupsGetLongerWithNoMoreFramesPlaysOn(t *testing.T) {
+	knownbug.Always(t, `were skipped`)
+	halved := func(at time.Duration) time.Duration { return at + max(at-52*time.Second, 0) }
+	p := programme{period: time.Second, sent: halved, stamp: halved}
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, p)
+	m.airVideo("in2", "backup", 100, p)
+	viewer := m.view("video", media.DefaultBudget)
+	m.run(49500*time.Millisecond - m.clock())
+	main.leave(false)
+	m.run(30 * time.Second)
+	viewer.wantUnbroken(t, 0)
+}
