@@ -70,16 +70,24 @@ func TestASourceThatIsLessThanAGroupLateKeepsItsAgeAtASceneCut(t *testing.T) {
 }
 
 func TestSegmentsOfSeveralGroupsWithoutTimestampsPlay(t *testing.T) {
-	for _, c := range []struct{ period, segment, budget time.Duration }{
-		{time.Second, 3 * time.Second, media.DefaultBudget},
-		{500 * time.Millisecond, 3 * time.Second, media.DefaultBudget},
-		{2 * time.Second, 6 * time.Second, 10 * time.Second},
+	for _, c := range []struct{ period, segment, budget, takes time.Duration }{
+		{time.Second, 3 * time.Second, media.DefaultBudget, 0},
+		{500 * time.Millisecond, 3 * time.Second, media.DefaultBudget, 0},
+		{2 * time.Second, 6 * time.Second, 10 * time.Second, 0},
+		{time.Second, 3 * time.Second, media.DefaultBudget, 20 * time.Millisecond},
+		{time.Second, 3 * time.Second, media.DefaultBudget, 60 * time.Millisecond},
+		{time.Second, 3 * time.Second, media.DefaultBudget, 120 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			if c.takes > 0 {
+				knownbug.Always(t, `groups came, want`)
+			}
 			p := programme{
 				unstamped: true, period: c.period,
 				begins: func(n int) time.Duration { return time.Duration(n) * c.period },
-				sent:   func(at time.Duration) time.Duration { return at.Truncate(c.segment) + c.segment },
+				sent: func(at time.Duration) time.Duration {
+					return at.Truncate(c.segment) + c.segment + time.Duration(c.takes.Seconds()*float64(at%c.segment)/c.segment.Seconds())
+				},
 			}
 			viewer := viewLone(t, p, c.budget)
 			if want := int((58*time.Second - 3*c.segment) / c.period); len(viewer.groups) < want {
