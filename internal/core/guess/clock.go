@@ -45,7 +45,7 @@ type clock struct {
 	lastLate  time.Duration
 	// Only its numbers show that it is late, so they count until then, even if its groups turn uneven.
 	countUntil time.Time
-	behind     bool // they have shown that of the highest group
+	behind     bool // they have shown the highest group to be a period late, or more
 	// forgiven is the drift allowed since the source fell behind. It is held against
 	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
 	forgiven time.Duration
@@ -114,9 +114,10 @@ func (c *clock) byNumber(g *Group, k *cadence) (time.Time, bool) {
 		}
 		since = max(since, most)
 	}
-	// A source that is late gains only by sending frames sooner than usual, and not by putting fewer in a group.
+	// A source that is a group late gains only by sending frames sooner than usual, and not by putting fewer in a group.
+	// Less than that is what a healthy one makes up with one short group, after a keyframe that came late.
 	if steps == 1 && c.behind {
-		if lasted := k.step * time.Duration(c.latest.frames); ran > lasted*9/10 {
+		if lasted := k.step * time.Duration(c.latest.frames); ran > lasted*9/10 && lasted < since*9/10 {
 			since = min(since, max(ran, lasted))
 		}
 	}
@@ -227,7 +228,9 @@ func (c *clock) finish(now time.Time, g *Group, k *cadence) time.Time {
 			c.seqAt = own
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
-		if c.behind = g.numbered && c.lastLate >= lateAt; !c.behind || g.frames < k.frames*9/10 && g.length() > k.period*9/10 { // fewer frames explain a longer group
+		late := g.numbered && c.lastLate >= lateAt
+		c.behind = late && c.lastLate >= k.period
+		if !late || g.frames < k.frames*9/10 && (!c.behind || g.length() > k.period*9/10) { // fewer frames explain a longer group
 			c.countUntil = time.Time{}
 		} else if k.steady {
 			c.countUntil = now.Add(lateForGood)

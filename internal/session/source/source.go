@@ -4,7 +4,6 @@
 package source
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -114,9 +113,8 @@ func (s *Session) check(err error) {
 // Discover asks the peer what it publishes, and follows the answers. It keeps no
 // goroutine between them, since most peers are viewers with nothing to say.
 func (s *Session) Discover() {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-	defer cancel()
-	stream, err := s.Session.OpenBidi(ctx)
+	// Nothing would ask again, so a peer that is stalled is waited for as long as its session lasts.
+	stream, err := s.Session.OpenBidi(s.Session.Context())
 	if err == nil && ask(stream, lite.AnnounceRequest{ExcludeHop: s.Hop}.Append(nil)) == nil {
 		s.await(stream, s.Version >= lite.V05)
 	}
