@@ -100,7 +100,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's screen is dark after a still picture](bugs/browser-screen-is-dark-after-a-still.md)
-- [A browser's track that has not started is called ended (open)](bugs/track-that-has-not-started-is-called-ended.md)
+- [A browser's track that has not started is called ended](bugs/track-that-has-not-started-is-called-ended.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
@@ -167,6 +167,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
+- [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
 - [A live group is dated too old after a stall and a reconnect (open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
@@ -182,6 +183,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A pair flaps behind an overfull link (partly open)](bugs/pair-flaps-behind-an-overfull-link.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
+- [A pause during an outage keeps a viewer connected to every relay (open)](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
@@ -232,9 +234,11 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
 - [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
+- [A source that makes up a gap with a short group goes dark (partly open)](bugs/source-that-makes-up-a-gap-goes-dark.md)
+- [A source that skips groups passes for one whose numbers rise by more than one (open for small steps of single frames)](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
-- [A source whose numbers rise by more than one loses most groups (open for HLS players that change relay)](bugs/numbers-that-rise-by-more-than-one.md)
+- [A source whose numbers rise by more than one loses most groups (open for HLS players that change relay, and small steps of single frames)](bugs/numbers-that-rise-by-more-than-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
@@ -264,6 +268,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
 - [A viewer finds the one good relay of a long list late (open)](bugs/long-list-of-silent-relays-is-searched-late.md)
+- [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)
@@ -362,8 +367,9 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Relays that play different sources of a pair answer 404 for each other's initialization segment](bugs/hls-relays-refuse-each-others-initialization-segment.md)
 - [SIGTERM does nothing while a read of the mesh file hangs](bugs/sigterm-does-nothing-while-a-read-hangs.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
+- [Segments of several groups without timestamps never play (partly open)](bugs/segments-without-timestamps-never-play.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
-- [Single frames without timestamps are dark for up to 20 s after their source reconnects](bugs/single-frames-are-dark-after-a-reconnect.md)
+- [Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)](bugs/single-frames-are-dark-after-a-reconnect.md)
 - [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some feeds of a full link get a third of their share](bugs/some-feeds-of-a-full-link-get-a-third-of-their-share.md)
@@ -411,6 +417,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
 - [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
 - [Uneven groups without timestamps hide that their source is late (partly open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
+- [Upgrading an ingress breaks a channel that is numbered in milliseconds](bugs/strides-break-in-a-half-upgraded-mesh.md)
 - [Video on lite-04 was dark if its payloads did not keep time as its catalog said](bugs/payloads-that-keep-no-time-darken-video.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
