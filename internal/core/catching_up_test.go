@@ -56,7 +56,9 @@ func TestASourceThatCatchesUpByDroppingFramesIsOnTimeAgain(t *testing.T) {
 
 // Each of its groups has the usual frames, and only their arrivals are uneven.
 func TestASourceWithoutTimestampsThatStaysLateIsNotDatedEverOlder(t *testing.T) {
-	jitter := func(at time.Duration) time.Duration { return at / time.Second % 3 * 20 * time.Millisecond }
+	jitter := func(at time.Duration) time.Duration {
+		return time.Duration(int(at.Seconds())%3) * 20 * time.Millisecond
+	}
 	for _, late := range []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond} {
 		m := pair(t)
 		m.airVideo("in1", "main", 0, programme{unstamped: true, sent: func(at time.Duration) time.Duration {
