@@ -322,3 +322,32 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The only source cuts a group, and the path fails silently as the next ends, behind a link that has slowed.
+func TestASilentCutAfterACutGroupOnASlowedLinkIsMendedInTime(t *testing.T) {
+	knownbug.Always(t, `no group that ended after the fault`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r2, r1], rtt: 14ms}
+    - {between: [r3, r2], rtt: 12ms}
+    - {between: [r0, r2], rtt: 24ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], skew: 85ms}
+viewers:
+  - {at: [r3], join: 1.916s}
+faults:
+  - {do: slow, links: [[r2, r3]], at: 11.992s, for: 9.272s, by: 357ms}
+  - {do: truncate, sources: {name: main}, at: 13.989s}
+  - {do: cut, links: [[r2, r1]], at: 15.961s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}

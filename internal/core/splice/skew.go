@@ -159,6 +159,21 @@ func (s *Splicer) startInStep() {
 	}
 }
 
+// startInTime has a track that has yet to deliver leave a source whose groups are too old as soon as they are whole, for one that is ahead of it.
+// Its lateness may have been there since its first report, and then passes for the path's usual delay.
+func (s *Splicer) startInTime(now time.Time) {
+	a := s.active
+	if s.output.started || !a.live() || now.Sub(a.tooOldAt) >= a.report.Period+workingSlack {
+		return
+	}
+	for _, c := range s.candidates {
+		if c.healthy() && c.aligned() && !s.failsJoiner(now, c) && c.report.Head > s.edge.stride.Next(a.report.Head) {
+			s.active = c
+			return
+		}
+	}
+}
+
 // startOnBetter has a track that is waiting for its first group move to a better route that has turned up meanwhile, if that
 // is as far on. Encoders that start together connect in any order, and the viewer would be moved a few groups later.
 func (s *Splicer) startOnBetter(now time.Time) {

@@ -251,6 +251,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.edge.inDoubt = s.leadUnknown(now)
 	s.learnCover()
 	s.noteTooOld(now)
+	s.startInTime(now)
 	s.startOnBetter(now)
 	s.startInStep()
 	for s.deliverNext(now) {
