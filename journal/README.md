@@ -83,7 +83,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
 | [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
-| [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md) | The builds that later ones are measured against |
+| [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md) | The builds that later ones are measured against |
 
 ## Bugs
 
@@ -141,6 +141,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
 - [A joiner loses a whole first group when the standby's report is slow](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
 - [A joiner makes another edge's viewers skip behind a narrow link](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
+- [A joiner stays on a source that was too late from the start, beside a punctual one](bugs/joiner-stays-on-a-source-that-was-always-too-late.md)
 - [A joiner takes the wrong count, and an old report renumbers a track](bugs/joiner-takes-the-wrong-count.md)
 - [A joiner waits on a count that is too late for its budget, beside a punctual new one](bugs/joiner-waits-on-a-count-that-is-too-late.md)
 - [A joiner waits over 3 s beside a restarted source without timestamps](bugs/joiner-waits-for-a-restarted-source-without-timestamps.md)
@@ -409,6 +410,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
+- [Two overlaps of faults resume just after 3 s (open)](bugs/two-overlaps-resume-just-late.md)
 - [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)

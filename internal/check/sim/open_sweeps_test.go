@@ -351,3 +351,31 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The cheaper source has been 1.4 s late for long enough to be the live edge, when the other returns on time.
+func TestALateSourceThatBecameTheLiveEdgeIsLeftInTime(t *testing.T) {
+	knownbug.Always(t, `no new group came within 3s`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r2, r1], rtt: 10ms}
+    - {between: [r3, r0], rtt: 16ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 380ms}
+      - {name: spare, at: [r3]}
+viewers:
+  - {at: [r2], join: 1.277s}
+faults:
+  - {do: stall, sources: {name: spare}, at: 10.357s, for: 27.973s}
+  - {do: lag, sources: {name: main}, at: 10.693s, by: 1.058s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
