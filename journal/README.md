@@ -235,7 +235,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
 - [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
-- [A source that makes up a gap with a short group goes dark (partly open)](bugs/source-that-makes-up-a-gap-goes-dark.md)
+- [A source that makes up a gap, or catches up, went dark](bugs/source-that-makes-up-a-gap-goes-dark.md)
 - [A source that skips groups passes for one whose numbers rise by more than one (open for small steps of single frames)](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
@@ -418,7 +418,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
 - [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
-- [Uneven groups without timestamps hide that their source is late (partly open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
+- [Uneven groups without timestamps hide that their source is late (open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
 - [Upgrading an ingress breaks a channel that is numbered in milliseconds](bugs/strides-break-in-a-half-upgraded-mesh.md)
 - [Video on lite-04 was dark if its payloads did not keep time as its catalog said](bugs/payloads-that-keep-no-time-darken-video.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)

@@ -35,7 +35,6 @@ func TestASourceThatMakesUpForALateKeyframePlaysOn(t *testing.T) {
 
 // It falls 3 s behind, and gains 1 s with each of three groups that have half their frames. A late source whose groups are shorter sends the same.
 func TestASourceThatCatchesUpByDroppingFramesIsOnTimeAgain(t *testing.T) {
-	knownbug.Always(t, `groups came since it caught up`)
 	viewer := viewLone(t, programme{
 		unstamped: true,
 		frames:    func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 25 && n < 28] },

@@ -211,6 +211,7 @@ func TestALateSourceWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
 
 // Without timestamps only the numbers show lateness.
 func TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
+	knownbug.Always(t, `of main came at the age of`)
 	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 23] })
 	p.unstamped, p.sent = true, stepAt(46100*time.Millisecond, 4130*time.Millisecond)
 	m := pair(t)

@@ -45,7 +45,6 @@ type clock struct {
 	lastLate  time.Duration
 	// Only its numbers show that it is late, so they count until then, even if its groups turn uneven.
 	countUntil time.Time
-	behind     bool // they have shown the highest group to be a period late, or more
 	// forgiven is the drift allowed since the source fell behind. It is held against
 	// its groups, but kept out of seqAt, so that it is gone once the source catches up.
 	forgiven time.Duration
@@ -113,13 +112,6 @@ func (c *clock) byNumber(g *Group, k *cadence) (time.Time, bool) {
 			most = min(most, ran)
 		}
 		since = max(since, most)
-	}
-	// A source that is a group late gains only by sending frames sooner than usual, and not by putting fewer in a group.
-	// Less than that is what a healthy one makes up with one short group, after a keyframe that came late.
-	if steps == 1 && c.behind {
-		if lasted := k.step * time.Duration(c.latest.frames); ran > lasted*9/10 && lasted < since*9/10 {
-			since = min(since, max(ran, lasted))
-		}
 	}
 	// Times of capture know better, unless they have jumped. A long step is no jump if the source vouches for it, and it was waited for.
 	still := g.vouched && ran < g.arrived.Sub(c.came)+lateAt
@@ -228,9 +220,7 @@ func (c *clock) finish(now time.Time, g *Group, k *cadence) time.Time {
 			c.seqAt = own
 		}
 		c.pace(now.Add(-min(g.last-g.first, now.Sub(c.resumed))), now.Sub(born)-(g.last-g.first))
-		late := g.numbered && c.lastLate >= lateAt
-		c.behind = late && c.lastLate >= k.period
-		if !late || g.frames < k.frames*9/10 && (!c.behind || g.length() > k.period*9/10) { // fewer frames explain a longer group
+		if !g.numbered || c.lastLate < lateAt || g.frames < k.frames*9/10 { // fewer frames explain a longer group
 			c.countUntil = time.Time{}
 		} else if k.steady {
 			c.countUntil = now.Add(lateForGood)
