@@ -83,7 +83,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
 | [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
-| [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md) | The builds that later ones are measured against |
+| [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md), [seen-once](seen-once.md) | The builds that later ones are measured against |
 
 ## Bugs
 
@@ -301,6 +301,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An HLS viewer who chooses another language freezes](bugs/hls-viewer-freezes-at-a-change-of-language.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
+- [An edge that is cut off goes on saying `ended` after the source has returned (open)](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
 - [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)

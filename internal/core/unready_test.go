@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -22,5 +23,27 @@ func TestATrackThatIsFinishedBeforeItsFirstGroupHasNotEnded(t *testing.T) {
 	e.leave(true)
 	if m.run(4 * time.Second); s.now != port.Ended {
 		t.Errorf("after the source's clean exit the signals are %v", s.signals)
+	}
+}
+
+// An earlier viewer has stayed subscribed since the end.
+func TestAnEdgeThatIsCutOffTellsNoNewcomerThatAChannelHasEnded(t *testing.T) {
+	knownbug.Always(t, `the newcomer was told that it had ended`)
+	m := pair(t)
+	e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	m.view("video", media.DefaultBudget)
+	m.run(10 * time.Second)
+	e.leave(true)
+	m.run(8 * time.Second)
+	m.flight = nil
+	for _, ingress := range []string{"in1", "in2"} {
+		m.at("edge").LinkDown(m.now, ingress)
+		m.at(ingress).LinkDown(m.now, "edge")
+	}
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	m.run(2 * time.Second)
+	newcomer := m.view("video", media.DefaultBudget)
+	if m.run(time.Second); newcomer.now == port.Ended {
+		t.Error("the newcomer was told that it had ended")
 	}
 }

@@ -1,6 +1,6 @@
 # A backlog on a narrow link costs a fresh group (open for short budgets)
 
-**Found by** the check of the promises from outside, once. The lead brought it back with a scenario for `test/promises`.
+**Found by** the check of the promises from outside, once. A developer brought it back with a scenario for `test/promises`.
 
 **How it showed.** A lone source stalls from 12 to 17 s and sends its backlog, over a link of 1.33 copies behind a proxy that queues up to 1 MB.
 Playback resumed 4.6 to 13 s after the stall, by the phase. Viewers skipped up to four groups that were sent in time, and stock viewers got `unavailable`.

@@ -1,6 +1,6 @@
 # Sound stops for 20 s after its source restarts its count
 
-**Found by** the check of the promises from outside, once, on an overloaded machine (`restarts-from-zero-twice`). The lead found the cause in the code.
+**Found by** the check of the promises from outside, once, on an overloaded machine (`restarts-from-zero-twice`). A developer found the cause in the code.
 
 **How it showed.** A declared source with a group for each frame of sound restarted from 0, within a minute of its last start. Viewers got `renumbered`, and then nothing for 20 s. Its ingress called it stalled.
 

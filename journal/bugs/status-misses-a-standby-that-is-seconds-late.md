@@ -1,6 +1,6 @@
 # `hitless status` shows no risk for a standby that is 2 to 3.5 s late
 
-**Found by** a tester of the operator's tools. The lead found the second case while fixing the first.
+**Found by** a tester of the operator's tools. A developer found the second case while fixing the first.
 
 **How it showed.** The standby's feed came 2.6 s after the main source's. Status at an ingress showed no risk, the operator stopped the main source, and viewers were dark for 20 s.
 A standby that had been on time and then fell 2.6 s behind showed no risk on any relay for 22 s, even where the channel was watched.

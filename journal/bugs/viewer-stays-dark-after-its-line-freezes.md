@@ -1,6 +1,6 @@
 # A viewer stays dark after a silence, if most of its relays are cut off
 
-**Found by** the lead, with new scenarios for `test/promises`.
+**Found by** a developer, with new scenarios for `test/promises`.
 
 **How it showed.** A viewer listed six edges, five of which had no path. Its own line froze for 7 s. Seven of nine such viewers had nothing in the 14 s that were left.
 In the model of the library it also took only a pause of 15 s at the one good relay.
