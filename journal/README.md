@@ -269,7 +269,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
 - [A viewer finds the one good relay of a long list late (open)](bugs/long-list-of-silent-relays-is-searched-late.md)
-- [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
+- [A viewer is never told of its token's expiry while one relay is away (partly open)](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)

@@ -153,7 +153,7 @@ func (srv *Server) count() int {
 	return len(srv.sessions)
 }
 
-// Serve takes over a session. It returns soon, and the session goes on until either end closes it.
+// Serve takes over a session. It returns soon, unless a peer that may publish allows it no stream, and the session goes on until either end closes it.
 func (srv *Server) Serve(conn transport.Session) {
 	version, ok := lite.ParseVersion(conn.Protocol())
 	if !ok {

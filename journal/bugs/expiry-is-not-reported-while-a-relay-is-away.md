@@ -1,4 +1,4 @@
-# A viewer is never told of its token's expiry while one relay is away
+# A viewer is never told of its token's expiry while one relay is away (partly open)
 
 **Found by** a tester who read [the fix for refusals that would pass](refusal-that-would-pass-ends-a-watch.md), in the library's model. It came with that fix, and never was in a release. It has not been run on real processes.
 
@@ -9,8 +9,11 @@ In a second, older case, one of two relays refused a token for a moment while th
 
 **Cause.** Rejections by only some relays are judged at a deadline. A silent relay that had once answered passed for one that takes the token, and nothing set the deadline again, or at all after `ended`. And only a group made a viewer forget a rejection.
 
-**Fix.** In both libraries, once three relays reject a token, a silent one does not count, and each further rejection sets the deadline unless a relay has taken the token. A relay that gives its reason for having no groups is no longer a rejecter.
+**Fix.** In both libraries, once three relays reject a token, each further rejection sets the deadline unless a relay has taken the token. A relay that gives its reason for having no groups is no longer a rejecter.
 
 **Tests.** `TestAnExpiryIsReportedThoughOneRelayIsAway` and `TestARejectionIsForgottenOnceThatRelayTakesTheToken` in `internal/clients/move`, whose traces the browser library replays.
 
-**Cost.** If three relays refuse a token and the only one that takes it is silent for 8 s, the watch ends, as it already did outside a crowd.
+**Still open** if the viewer's own relay is silent. Those two cases of the first test are marked as expected to fail.
+
+**Tried, and undone.** Not counting a silent relay once three have rejected the token. A reader found that a pause of 1 s at the only relay that takes the token then ended the watch, at 4 of 40 moments.
+`TestAPauseOfTheOneRelayThatTakesTheTokenEndsNoWatch` holds that. Counting it until it has been silent for 8 s, and setting the deadline again, is left to try.

@@ -156,6 +156,12 @@ var sequences = []struct {
 		w.at(6).narrow("e2-i1", 4)
 		w.at(40).crash("e1")
 	}},
+	{"returns-behind-a-cut", chain, cast{knownBug: `P4 at .*: ended, but not every source`}, func(w *world) {
+		w.at(10).ease(finish, "main")
+		w.at(18).cut("e1-t1", true, true)
+		w.at(18.5).start("main")
+		w.at(28).heal("e1-t1")
+	}},
 }
 
 func (w *world) all(do func(string), relays ...string) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
@@ -50,20 +51,27 @@ func TestAnExpiryIsReportedThoughOneRelayIsAway(t *testing.T) {
 		"off-air": {move.Unavailable, 5000, func(r *relay) { r.thaw = move.Never }, "unavailable rejected"},
 		"crowd":   {"", 5000, func(r *relay) { r.thaw = move.Never }, "rejected"},
 	} {
-		w := newWorld(t, "abcd", "abcd", inOrder)
-		w.each("abcd", func(r *relay) { r.viewers = c.viewers })
-		w.watch()
-		w.until(5000)
-		w.each("abcd", func(r *relay) { r.verdict = c.verdict })
-		w.until(15_000)
-		c.away(w.relay("a"))
-		w.each("bcd", func(r *relay) { r.refuses = move.Rejected })
-		w.dismiss("bcd")
-		w.until(30_000)
-		if story := strings.Join(w.story, " "); !strings.HasSuffix(story, c.want) {
-			t.Errorf("%s: %q", name, story)
-		}
-		w.share("expiry-" + name)
+		t.Run(name, func(t *testing.T) {
+			if name != "ended" {
+				knownbug.Always(t, name+`: ".*unavailable"`)
+			}
+			w := newWorld(t, "abcd", "abcd", inOrder)
+			w.each("abcd", func(r *relay) { r.viewers = c.viewers })
+			w.watch()
+			w.until(5000)
+			w.each("abcd", func(r *relay) { r.verdict = c.verdict })
+			w.until(15_000)
+			c.away(w.relay("a"))
+			w.each("bcd", func(r *relay) { r.refuses = move.Rejected })
+			w.dismiss("bcd")
+			w.until(30_000)
+			if story := strings.Join(w.story, " "); !strings.HasSuffix(story, c.want) {
+				t.Errorf("%s: %q", name, story)
+			}
+			if name == "ended" {
+				w.share("expiry-" + name)
+			}
+		})
 	}
 }
 
@@ -92,6 +100,24 @@ func (w *world) dismiss(names string) {
 	for _, c := range slices.Clone(w.conns) {
 		if c.up && strings.Contains(names, c.relay.name) {
 			w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Rejected})
+		}
+	}
+}
+
+func TestAPauseOfTheOneRelayThatTakesTheTokenEndsNoWatch(t *testing.T) {
+	for from := move.Time(5000); from < 25_000; from += 500 {
+		w := newWorld(t, "abcd", "abcd", inOrder)
+		w.each("bcd", func(r *relay) { r.refuses = move.Rejected })
+		w.watch()
+		w.until(5000)
+		w.relay("a").verdict = move.Unavailable
+		w.until(from)
+		w.pause("a", 2000)
+		w.until(40_000)
+		w.relay("a").verdict = ""
+		w.until(50_000)
+		if story := strings.Join(w.story, " "); !strings.HasSuffix(story, "@a") {
+			t.Errorf("from %d: %q", from, story)
 		}
 	}
 }

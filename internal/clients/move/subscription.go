@@ -282,12 +282,12 @@ func (s *subscription) limit() Time {
 	return limit
 }
 
-// outvoted reports whether so many relays reject the token that those which say nothing don't count.
+// outvoted reports whether so many relays reject the token that those which never answered don't count.
 func (s *subscription) outvoted() bool { return len(s.rejecters) >= Quorum(s.p.roster.Len()) }
 
-// admitted reports whether a relay that has taken the token still counts.
+// admitted reports whether a relay has taken the token. One that is silent may only be pausing.
 func (s *subscription) admitted() bool {
-	return s.anyLeg(func(l *leg) bool { return l.answered != Never && (!l.conn.silent || !s.outvoted()) })
+	return s.anyLeg(func(l *leg) bool { return l.answered != Never })
 }
 
 // vouchedFor reports whether the listed relay that last served the viewer has yet to reject its token, and is not outvoted.

@@ -292,7 +292,8 @@ func (s *Source) group(name string, seq media.Seq) (*track, *group) {
 // was finished though the track has had no group, since its source may have yet to start it.
 func (s *Source) TrackOver(now time.Time, track string, clean bool) {
 	if k := s.track(track); k != nil {
-		k.over(now, clean && k.report.Life != 0 && !s.table.cfg.Lost(s.key.channel))
+		hadGroup := k.report.Life != 0 || k.whole.Life != 0
+		k.over(now, clean && hadGroup && !s.table.cfg.Lost(s.key.channel))
 	}
 }
 

@@ -171,14 +171,14 @@ export class Subscription {
     return this.p.now;
   }
 
-  /** So many relays reject the token that those which say nothing don't count. */
+  /** So many relays reject the token that those which never answered don't count. */
   #outvoted(): boolean {
     return this.search.rejecters.size >= quorum(this.p.roster.queue.length);
   }
 
-  /** A relay that has taken the token still counts. */
+  /** A relay has taken the token. One that is silent may only be pausing. */
   #admitted(): boolean {
-    return this.legs.some(({ answered, conn }) => answered !== never && (!conn.silent || !this.#outvoted()));
+    return this.legs.some(({ answered }) => answered !== never);
   }
 
   #hearOut(relay: string): void {
