@@ -18,3 +18,10 @@ A check with seed 92417, at 5b8ddbeb and load averages of 80 to 280, saw these o
 | `TestPromises/last-source-slows` | At the backlog, single frames of lite-04 sound were served up to 8 s old. | Not in 21 |
 | The outside check's `planned` | With no fault, a declared source's first 6 s group was cut at its end, and a viewer with `delivery=stream` had no group or signal for 10.3 s. | Not on 16 more such channels |
 | `TestSequences/one-of-six-edges-heals` | A library viewer changed channel 1.6 s after one of its six edges healed, and played 0.14 s after the limit. | Also with 2a4d492's relay. The times fit the 3 s that a joiner gives an edge that is cut off. |
+
+The same seed at 4dbecccd, with load averages of up to 330, added these.
+
+| Run | What happened | Since |
+|---|---|---|
+| `TestSequences/partitions`, `TestPromises/source-slows-at-a-starved-edge` | A viewer with a budget of 3 s skipped the same lite-04 group in both checks. | Both held once on an idle machine, at a812b4ee. |
+| The drill `faults/random.yaml` | One relay listed a dead source's route 5.3 s after its death, just as the other source died. | From reading, a damped route shows as `active` once it is chosen, before it has answered. It was not rerun. |
