@@ -394,6 +394,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
 - [The demo begins on the backup, and its first fault misses the viewers](bugs/demo-begins-on-the-backup.md)
 - [The documented copy leaves a mesh file that the service cannot read](bugs/deployment-steps-fail-with-a-strict-umask.md)
+- [The end-to-end tests starve one another under the race detector](bugs/race-tests-starve-one-another.md)
 - [The example player never starts at time 0, and dies of a long pause](bugs/example-player-never-starts-or-dies-of-a-pause.md)
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)
