@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
@@ -52,9 +51,6 @@ func TestAnExpiryIsReportedThoughOneRelayIsAway(t *testing.T) {
 		"crowd":   {"", 5000, func(r *relay) { r.thaw = move.Never }, "rejected"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name != "ended" {
-				knownbug.Always(t, name+`: ".*unavailable"`)
-			}
 			w := newWorld(t, "abcd", "abcd", inOrder)
 			w.each("abcd", func(r *relay) { r.viewers = c.viewers })
 			w.watch()
@@ -68,9 +64,7 @@ func TestAnExpiryIsReportedThoughOneRelayIsAway(t *testing.T) {
 			if story := strings.Join(w.story, " "); !strings.HasSuffix(story, c.want) {
 				t.Errorf("%s: %q", name, story)
 			}
-			if name == "ended" {
-				w.share("expiry-" + name)
-			}
+			w.share("expiry-" + name)
 		})
 	}
 }
@@ -118,6 +112,33 @@ func TestAPauseOfTheOneRelayThatTakesTheTokenEndsNoWatch(t *testing.T) {
 		w.until(50_000)
 		if story := strings.Join(w.story, " "); !strings.HasSuffix(story, "@a") {
 			t.Errorf("from %d: %q", from, story)
+		}
+	}
+}
+
+// Without a crowd the connection is given up after 3 s of silence, and in one it is kept.
+func TestALongerPauseOfThatRelayEndsNoWatchEither(t *testing.T) {
+	for _, viewers := range []int{0, 5000} {
+		for _, lasts := range []move.Time{1000, 4000, 6000} {
+			for from := move.Time(5000); from < 25_000; from += 500 {
+				w := newWorld(t, "abcd", "abcd", inOrder)
+				w.each("abcd", func(r *relay) { r.viewers = viewers })
+				w.each("bcd", func(r *relay) { r.refuses = move.Rejected })
+				w.watch()
+				w.until(5000)
+				w.relay("a").verdict = move.Unavailable
+				w.until(from)
+				w.pause("a", lasts)
+				w.until(40_000)
+				w.relay("a").verdict = ""
+				w.until(50_000)
+				if story := strings.Join(w.story, " "); !strings.HasSuffix(story, "@a") {
+					t.Errorf("%d viewers, for %d from %d: %q", viewers, lasts, from, story)
+				}
+				if viewers == 0 && lasts == 6000 && from == 7000 {
+					w.share("pause-among-rejections")
+				}
+			}
 		}
 	}
 }

@@ -37,9 +37,12 @@ type search struct {
 	renumbered   Time     // when a relay first said that
 	triedAt      []int    // open connections that had answered when they were tried
 	rejecters    []string // relays that reject the token
+	takerHeard   Time     // when a relay that took it was last heard, of those given up for their silence
 }
 
-func noSearch() search { return search{lastTry: longAgo, contested: Never, renumbered: Never} }
+func noSearch() search {
+	return search{lastTry: longAgo, contested: Never, renumbered: Never, takerHeard: longAgo}
+}
 
 // quickTries returns how many tries go in waves. A silence or a cut may have spared only the last
 // relay of a list, but a channel that is off the air must not send every viewer round it.

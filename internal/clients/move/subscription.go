@@ -167,6 +167,9 @@ func (s *subscription) lost(l *leg, cause Cause) {
 	if spare := l.promise - moveLead - p.now; l.conn.crowd >= leastCrowd && l.proven && l.bytes == 0 && p.spares.conn == nil && l.promise != Never && spare > 0 {
 		s.lastTry = p.now + p.random.below(spare)
 	}
+	if cause == Silent && l.answered != Never {
+		s.takerHeard = max(s.takerHeard, l.conn.lastHeard())
+	}
 	l.close()
 	s.searching = true
 	s.hearOut(relay)
@@ -176,7 +179,7 @@ func (s *subscription) lost(l *leg, cause Cause) {
 	switch s.rejecters = append(without(s.rejecters, relay), relay); {
 	case len(s.rejecters) == p.roster.Len():
 		s.signal(Rejected)
-	case s.signalled != "" && s.outvoted() && !s.admitted():
+	case s.signalled != "" && s.outvoted() && s.admittedUntil() != Never:
 		s.deadline = min(s.deadline, p.now+unavailableAfter) // the rest get their time
 	}
 }
@@ -285,9 +288,19 @@ func (s *subscription) limit() Time {
 // outvoted reports whether so many relays reject the token that those which never answered don't count.
 func (s *subscription) outvoted() bool { return len(s.rejecters) >= Quorum(s.p.roster.Len()) }
 
-// admitted reports whether a relay has taken the token. One that is silent may only be pausing.
-func (s *subscription) admitted() bool {
-	return s.anyLeg(func(l *leg) bool { return l.answered != Never })
+// admittedUntil returns until when some relay counts as taking the token. One that is silent may only be pausing.
+func (s *subscription) admittedUntil() Time {
+	heard := s.takerHeard
+	for _, l := range s.legs {
+		if l.answered == Never {
+			continue
+		}
+		if !l.conn.silent || !s.outvoted() {
+			return Never
+		}
+		heard = max(heard, l.conn.lastHeard())
+	}
+	return heard + unavailableAfter
 }
 
 // vouchedFor reports whether the listed relay that last served the viewer has yet to reject its token, and is not outvoted.
@@ -299,7 +312,10 @@ func (s *subscription) vouchedFor() bool {
 // giveUp tells the application that there are no groups. The search goes on.
 func (s *subscription) giveUp() {
 	s.deadline = Never
-	refused := len(s.rejecters) > 0 && !s.vouchedFor() && !s.admitted()
+	refused := len(s.rejecters) > 0 && !s.vouchedFor()
+	if until := s.admittedUntil(); refused && s.p.now < until {
+		refused, s.deadline = false, until
+	}
 	if refused && len(s.heardOut) < s.p.roster.Len() {
 		refused, s.deadline = false, s.p.now+secondOpinion // one that has not had its turn may take the token
 	}

@@ -36,6 +36,8 @@ export class Search {
   /** Connections that had answered when they were tried. */
   readonly triedAt = new WeakSet<Conn>();
   readonly rejecters = new Set<string>();
+  /** When a relay that took the token was last heard, of those given up for their silence. */
+  takerHeard: Time = longAgo;
 }
 
 /** How many tries go in waves. */

@@ -121,12 +121,13 @@ export class Subscription {
     if (conn.crowd >= leastCrowd && leg.proven && request.bytes === 0 && !p.spares.conn && request.promise !== never && spare > 0) {
       search.lastTry = p.now + p.random.below(spare);
     }
+    if (cause === "silent" && leg.answered !== never) search.takerHeard = Math.max(search.takerHeard, conn.lastHeard);
     leg.close();
     search.searching = true;
     this.#hearOut(conn.relay);
     if (cause !== "rejected" || !p.roster.queue.includes(conn.relay)) return;
     if (search.rejecters.add(conn.relay).size === p.roster.queue.length) this.#signal("rejected");
-    else if (this.signalled && this.#outvoted() && !this.#admitted()) this.deadline = Math.min(this.deadline, p.now + unavailableAfter);
+    else if (this.signalled && this.#outvoted() && this.#admittedUntil() !== never) this.deadline = Math.min(this.deadline, p.now + unavailableAfter);
   }
 
   /** Acts on a relay's reason for having no groups. What may differ from relay to relay is first put to others. */
@@ -176,9 +177,11 @@ export class Subscription {
     return this.search.rejecters.size >= quorum(this.p.roster.queue.length);
   }
 
-  /** A relay has taken the token. One that is silent may only be pausing. */
-  #admitted(): boolean {
-    return this.legs.some(({ answered }) => answered !== never);
+  /** Until when some relay counts as taking the token. One that is silent may only be pausing. */
+  #admittedUntil(): Time {
+    const takers = this.legs.filter(({ answered }) => answered !== never);
+    if (takers.some(({ conn }) => !conn.silent || !this.#outvoted())) return never;
+    return Math.max(this.search.takerHeard, ...takers.map(({ conn }) => conn.lastHeard)) + unavailableAfter;
   }
 
   #hearOut(relay: string): void {
@@ -238,7 +241,9 @@ export class Subscription {
     const at = this.p.plans.playedAt?.relay ?? "";
     const [{ queue }, { rejecters }] = [this.p.roster, this.search];
     const vouchedFor = queue.includes(at) && !rejecters.has(at) && !this.#outvoted();
-    let refused = rejecters.size > 0 && !vouchedFor && !this.#admitted();
+    let refused = rejecters.size > 0 && !vouchedFor;
+    const until = this.#admittedUntil();
+    if (refused && this.p.now < until) [refused, this.deadline] = [false, until];
     if (refused && this.#heardOut.size < queue.length) [refused, this.deadline] = [false, this.p.now + secondOpinion];
     if (refused) {
       this.#signal("rejected");
