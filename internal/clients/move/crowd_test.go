@@ -405,7 +405,6 @@ func TestAViewerThatWasWatchingComesBeforeNewcomersAfterAnOutage(t *testing.T) {
 }
 
 func TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList(t *testing.T) {
-	knownbug.Always(t, `connections, and 3 with no pause`)
 	const listed = "abcdefghijklmnop"
 	held := func(pause move.Time) int {
 		w := newWorld(t, listed, listed, inOrder)
@@ -416,7 +415,7 @@ func TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList(t *testing.T) {
 		w.until(120_000)
 		return len(w.conns)
 	}
-	if with, without := held(4000), held(0); with > max(without, 8) {
+	if with, without := held(4000), held(0); with > without {
 		t.Errorf("it holds %d connections, and %d with no pause", with, without)
 	}
 }

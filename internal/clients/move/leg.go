@@ -5,6 +5,8 @@ import "slices"
 const (
 	// retryInterval spaces requests to a relay that answers each with a signal.
 	retryInterval Time = 1000
+	// relayGivesUp is how long after its last group a relay says unavailable. From then on it says nothing of a cut.
+	relayGivesUp Time = 6000
 	// lineGap is the longest pause in the bytes of a line that is merely slow.
 	lineGap Time = 500
 	// leastOverdue is how late a long group must be, since 3 s leave it no time anyway.
@@ -186,10 +188,16 @@ func (l *leg) over(cause Cause) {
 		return
 	}
 	l.verdict, l.proven, l.answered = cause, false, min(l.answered, s.p.now)
+	s.noSource = s.noSource || cause == Unavailable && (!s.urgent || l.wouldHaveHeardOfCut())
 	// A relay holds a request that it cannot serve yet, so this rarely waits.
 	l.retry = l.sent + s.jittered(retryInterval)
 	l.unsubscribe()
 	s.told(l, cause)
+}
+
+// wouldHaveHeardOfCut reports whether the request was open at the viewer's own relay before that gave up on the track.
+func (l *leg) wouldHaveHeardOfCut() bool {
+	return l.spoken && l.conn.relay == l.sub.lastRelay && l.sent < l.sub.lastBorn+relayGivesUp
 }
 
 func (l *leg) unsubscribe() {

@@ -61,3 +61,50 @@ func TestARelayThatHealsIsFoundThoughTheLineFrozeInTheOutage(t *testing.T) {
 		}
 	}
 }
+
+const longList = "abcdefghijklmnop"
+
+// Once the viewer's relay has said that there is no source, with no word of a cut, a silence hides nothing.
+func TestAPauseInAnOutageCostsNoConnectionsAfterwards(t *testing.T) {
+	for _, listed := range []string{longList[:5], longList[:8], longList} {
+		for _, viewers := range []int{0, 5000} {
+			for _, pause := range []struct{ from, lasts move.Time }{{5000, 2000}, {5000, 4000}, {20_000, 4000}, {20_000, 30_000}} {
+				w := newWorld(t, listed, listed, inOrder)
+				w.each(listed, func(r *relay) { r.viewers = viewers })
+				w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+				w.watch()
+				w.until(5000)
+				w.each(listed, func(r *relay) { r.verdict = move.Unavailable })
+				w.until(pause.from)
+				w.pause("a", pause.lasts)
+				if w.until(30_000); len(listed) == 8 && viewers == 0 && pause.from == 5000 && pause.lasts == 4000 {
+					w.share("pause-in-an-outage")
+				}
+				w.until(150_000)
+				held := len(w.conns)
+				w.each(listed, func(r *relay) { r.verdict = "" })
+				if took := w.resumed(); held > 5 || took > 3000 {
+					t.Errorf("%d relays of %d viewers, %+v: held %d connections, and took %d ms", len(listed), viewers, pause, held, took)
+				}
+			}
+		}
+	}
+}
+
+// A relay speaks of a cut only until it says unavailable, so a viewer that heard nothing then must allow for one.
+func TestACutThatASilenceHidIsWaitedOutAtEveryRelay(t *testing.T) {
+	for _, healed := range []string{"b", "h", "p"} {
+		for _, silence := range []move.Time{9000, 20_000} {
+			w := newWorld(t, longList, longList, inOrder)
+			w.watch()
+			w.until(5000)
+			w.pause(longList, silence)
+			w.each(longList, func(r *relay) { r.verdict = move.Unavailable })
+			w.until(150_000)
+			w.relay(healed).verdict = ""
+			if took := w.resumed(); took > 3000 {
+				t.Errorf("after a silence of %d ms, %s was found in %d ms", silence, healed, took)
+			}
+		}
+	}
+}

@@ -27,6 +27,8 @@ const (
 type search struct {
 	searching    bool
 	urgent       bool // a relay went silent or was cut off
+	cut          bool // one said that it was cut off
+	noSource     bool // one gave up on the track, and no silence can have hidden a cut
 	sweep        bool // the channel seems to be off the air, which only other sites can disprove
 	offAir       bool // a relay has said so of a state track
 	waitedInVain bool // a relay sat on a group
@@ -172,7 +174,8 @@ func (s *subscription) doubt(l *leg) {
 			s.lastTry = longAgo // no time is left to spread viewers over
 		}
 	}
-	s.urgent = s.urgent || cause == Silent || cause == NoPath
+	s.cut = s.cut || cause == NoPath
+	s.urgent = s.urgent || cause == Silent || s.cut
 	s.sweep = s.sweep || l.verdict == Unavailable && !s.state && !s.healthy()
 }
 
@@ -334,16 +337,23 @@ func (s *subscription) lastHeard() Time {
 	return heard
 }
 
-func (s *subscription) try(c *conn) {
-	// The first leg stays: that relay is the likeliest to come back. In a long outage few others do.
-	// But a silence or a cut may heal at any one relay, so the viewer waits at each that answers.
-	room := maxLegs
-	if s.urgent {
+// mayBeCutOff reports whether the channel may come back at just one relay. A state track goes by its channel's others too.
+func (s *subscription) mayBeCutOff() bool {
+	return s.cut || s.urgent && !slices.ContainsFunc(s.p.subs, func(other *subscription) bool {
+		return other.noSource && (other == s || s.state && other.channel == s.channel && !other.cut)
+	})
+}
+
+// makeRoom closes legs for the sake of a new one. The first stays: that relay is the likeliest to come back.
+// In a long outage few others do. But a cut may heal at any one relay, so the viewer waits at each that answers.
+func (s *subscription) makeRoom() {
+	room, everywhere := maxLegs, s.mayBeCutOff()
+	if everywhere {
 		room = max(room, s.p.known())
 	}
 	for len(s.legs) > 2 {
 		i := slices.IndexFunc(s.legs[1:], func(l *leg) bool {
-			return l.doubted() && !l.conn.expired && (!s.urgent || l.conn.silent || l.conn.answers == 0)
+			return l.doubted() && !l.conn.expired && (!everywhere || l.conn.silent || l.conn.answers == 0)
 		})
 		if len(s.legs) < room && (i < 0 || s.signalled == "") {
 			break
@@ -356,6 +366,10 @@ func (s *subscription) try(c *conn) {
 			old.conn.close(Action{Cause: Unused}) // or the rest of the wave would pick it again
 		}
 	}
+}
+
+func (s *subscription) try(c *conn) {
+	s.makeRoom()
 	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)
 	s.tries, s.lastTry = s.tries+1, s.p.now

@@ -220,6 +220,9 @@ func (s *subscription) told(l *leg, cause Cause) {
 		if len(s.legs) >= s.p.known() && !s.anyLeg(func(l *leg) bool { return l.verdict != Unavailable }) {
 			s.deadline = now
 		}
+		if s.urgent && len(s.legs) >= max(s.p.known(), 4) && !s.mayBeCutOff() {
+			s.makeRoom() // no relay is left to try, which would do this
+		}
 	}
 }
 

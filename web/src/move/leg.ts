@@ -6,6 +6,7 @@ import { share, without } from "./roster.ts";
 import { leastCrowd, type Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
+const relayGivesUp = 6000;
 export const lineGap = 500;
 const leastOverdue = 600;
 const sendWindow = 1600;
@@ -207,6 +208,8 @@ export class Leg {
       return;
     }
     [this.verdict, this.proven, this.answered] = [cause, false, Math.min(this.answered, sub.p.now)];
+    const wouldHaveHeardOfCut = request.spoken && this.conn.relay === sub.lastRelay && request.sent < sub.lastBorn + relayGivesUp;
+    sub.search.noSource ||= cause === "unavailable" && (!sub.search.urgent || wouldHaveHeardOfCut);
     this.#retry = request.sent + sub.jittered(retryInterval);
     this.unsubscribe();
     sub.told(this, cause);

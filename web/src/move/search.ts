@@ -19,6 +19,10 @@ export class Search {
   searching = false;
   /** A relay went silent or was cut off. */
   urgent = false;
+  /** One said that it was cut off. */
+  cut = false;
+  /** One gave up on the track, and no silence can have hidden a cut. */
+  noSource = false;
   /** The channel seems to be off the air, which only other sites can disprove. */
   sweep = false;
   /** A relay has said so of a state track. */
@@ -117,7 +121,8 @@ function doubt(sub: Subscription, leg: Leg, cause: Doubt): void {
     p.act({ kind: "doubt", sub: sub.id, conn: leg.conn.id, cause });
     [search.searching, search.tries, search.lastTry] = [true, 0, cause === "overdue" ? longAgo : p.now];
   }
-  search.urgent ||= cause === "silent" || cause === "cut-off";
+  search.cut ||= cause === "cut-off";
+  search.urgent ||= cause === "silent" || search.cut;
   search.sweep ||= leg.verdict === "unavailable" && !sub.state && !sub.healthy;
 }
 
@@ -219,19 +224,30 @@ function lastHeard({ p: { crowding }, legs }: Subscription): Time {
   return crowding.played === longAgo ? never : Math.max(crowding.played, ...legs.filter(({ proven }) => proven).map(({ conn }) => conn.fed));
 }
 
-/** Opens a leg. The first stays: that relay is the likeliest to come back. */
-export function attempt(sub: Subscription, conn: Conn): void {
-  const { urgent } = sub.search;
-  // A silence or a cut may heal at any one relay, so the viewer waits at each that answers.
-  const room = urgent ? Math.max(maxLegs, known(sub.p)) : maxLegs;
+/** Whether the channel may come back at just one relay. A state track goes by its channel's others too. */
+export function mayBeCutOff(sub: Subscription): boolean {
+  const explains = (other: Subscription): boolean => other.search.noSource && (other === sub || (sub.state && other.channel === sub.channel && !other.search.cut));
+  return sub.search.cut || (sub.search.urgent && !sub.p.subs.some(explains));
+}
+
+/** Closes legs for the sake of a new one. The first stays: that relay is the likeliest to come back. */
+export function makeRoom(sub: Subscription): void {
+  // A cut may heal at any one relay, so the viewer waits at each that answers.
+  const everywhere = mayBeCutOff(sub);
+  const room = everywhere ? Math.max(maxLegs, known(sub.p)) : maxLegs;
   while (sub.legs.length > 2) {
-    const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!urgent || conn.silent || conn.answers === 0));
+    const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!everywhere || conn.silent || conn.answers === 0));
     if (sub.legs.length < room && (!doubted || !sub.signalled)) break;
     const old = doubted ?? sub.legs[1];
     if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.crowding.down.delete(old.conn.relay);
     old?.close();
     if (old?.conn.legs.length === 0 && old.conn.usable && !sub.p.keeps(old.conn)) old.conn.close("unused");
   }
+}
+
+/** Opens a leg. */
+export function attempt(sub: Subscription, conn: Conn): void {
+  makeRoom(sub);
   const leg = new Leg(sub, conn);
   [sub.legs, conn.legs] = [[...sub.legs, leg], [...conn.legs, leg]];
   [sub.search.tries, sub.search.lastTry] = [sub.search.tries + 1, sub.p.now];

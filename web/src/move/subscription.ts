@@ -7,7 +7,7 @@ import { shareLine } from "./line.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { quorum, share, without } from "./roster.ts";
-import { keep, Search, seek, sweeping } from "./search.ts";
+import { keep, makeRoom, mayBeCutOff, Search, seek, sweeping } from "./search.ts";
 
 export const unavailableAfter = 8000;
 const overtime = 1200;
@@ -148,6 +148,7 @@ export class Subscription {
     } else {
       if (this.deadline === never && !this.healthy) this.deadline = p.now + secondOpinion;
       if (this.legs.length >= known(p) && this.legs.every(({ verdict }) => verdict === "unavailable")) this.deadline = p.now;
+      if (search.urgent && this.legs.length >= Math.max(known(p), 4) && !mayBeCutOff(this)) makeRoom(this);
     }
   }
 
