@@ -18,4 +18,4 @@ What is left is [in its own entry](long-list-of-silent-relays-is-searched-late.m
 
 **Tests.** `TestTheOneGoodRelayOfALongListIsFoundInTime`, `TestSeveralChannelsFindTheOneGoodRelayOfALongListInTime` and `TestAnyRelayOfALongListIsFoundInTimeWhenItHeals`, in `internal/clients/move`.
 
-**Cost.** With a list of more than seven, a cut can cost a dial to each, and a connection to each for as long as all are cut off. It also keeps them [while a channel is off the air](pause-in-an-outage-keeps-a-viewer-at-every-relay.md).
+**Cost.** With a list of more than seven, a cut can cost a dial to each, and a connection to each for as long as all are cut off. So can [a silence that may have hidden a cut](pause-in-an-outage-keeps-a-viewer-at-every-relay.md).

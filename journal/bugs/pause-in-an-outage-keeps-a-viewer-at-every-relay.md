@@ -1,12 +1,19 @@
-# A pause during an outage keeps a viewer connected to every relay (open)
+# A pause during an outage keeps a viewer connected to every relay
 
-**Found by** a tester who read [the fix for long lists](browser-misses-its-one-good-relay.md), in the library's model. It came with that fix, and has not been run on real processes.
+**Found by** a tester who read [the fix for long lists](browser-misses-its-one-good-relay.md), in the library's model. It came with that fix, never was in a release, and has not been run on real processes.
 
-**How it shows.** A channel is off the air, and a viewer's relay pauses for 4 s. With 16 relays listed, the viewer then holds 16 connections until the channel is back, and makes 1,600 requests in five minutes.
-With no pause, or before that fix, it holds three and makes about 330. A crowd does the same, more slowly, so each relay can come to hold the audience of all. Lists of up to eight are as they were.
+**How it showed.** A channel was off the air, and a viewer's relay paused for 4 s. With 16 relays listed, the viewer then held 16 connections until the channel was back, and made 1,600 requests in five minutes.
+With no pause, or before that fix, it held three and made about 330. A crowd did the same, more slowly, so each relay could come to hold the audience of all.
 
-**Cause.** After a silence or a cut a viewer waits at every relay that answers. Only a group ends that, though the silent relay is back and all say that the channel has no source.
+**Cause.** After a silence or a cut a viewer waited at every relay that answered, since a cut may heal at any one. Only a group ended that, though the silent relay was back and all said that the channel had no source.
 
-**Test.** `TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList` in `internal/clients/move` is marked as expected to fail.
+**Fix.** In both libraries a viewer goes back to about three relays if no relay has spoken of a cut, and the silence cannot have hidden one (`mayBeCutOff` in `move/search.go`).
+That is so if a relay had said `unavailable` before the silence, or if the viewer's own relay says it of a request that was open within 6 s of the last group's start.
 
-**Tried.** Nothing. It was not reached.
+**Tests.** `TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList`, `TestAPauseInAnOutageCostsNoConnectionsAfterwards` and `TestACutThatASilenceHidIsWaitedOutAtEveryRelay` in `internal/clients/move`.
+
+**Cost.** A crowd whose few relays are all silent when the source returns must dial again, at its spacing. Of 2,500 random outages of 2 to 13 relays in the model, 82 ended after more than 3 s, where 81 had.
+The four that were newly late were crowds, and took 3.6 to 11 s.
+
+**What stays, and why.** A viewer still waits everywhere if its relay goes silent as the channel stops, and is not back within those seconds. A relay speaks of a cut only until it says `unavailable`, so from then on a cut and a channel with no source look the same.
+With three connections such a viewer would find a cut that heals at a fourth relay tens of seconds late.
