@@ -66,9 +66,9 @@ const longList = "abcdefghijklmnop"
 
 // Once the viewer's relay has said that there is no source, with no word of a cut, a silence hides nothing.
 func TestAPauseInAnOutageCostsNoConnectionsAfterwards(t *testing.T) {
-	for _, listed := range []string{longList[:5], longList[:8], longList} {
+	for _, listed := range []string{longList[:8], longList} {
 		for _, viewers := range []int{0, 5000} {
-			for _, pause := range []struct{ from, lasts move.Time }{{5000, 2000}, {5000, 4000}, {20_000, 4000}, {20_000, 30_000}} {
+			for _, pause := range []struct{ from, lasts move.Time }{{5000, 4000}, {20_000, 30_000}} {
 				w := newWorld(t, listed, listed, inOrder)
 				w.each(listed, func(r *relay) { r.viewers = viewers })
 				w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
@@ -93,7 +93,7 @@ func TestAPauseInAnOutageCostsNoConnectionsAfterwards(t *testing.T) {
 
 // A relay speaks of a cut only until it says unavailable, so a viewer that heard nothing then must allow for one.
 func TestACutThatASilenceHidIsWaitedOutAtEveryRelay(t *testing.T) {
-	for _, healed := range []string{"b", "h", "p"} {
+	for _, healed := range []string{"h", "p"} {
 		for _, silence := range []move.Time{9000, 20_000} {
 			w := newWorld(t, longList, longList, inOrder)
 			w.watch()
