@@ -381,6 +381,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
 - [Sources behind one link that is too narrow take turns](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
+- [Tests in real time starve on a shared host](bugs/tests-starve-on-a-shared-host.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
 - [The RTMP recipe rounds pictures' times, and groups are delivered short](bugs/encoding-again-rounds-times-and-shortens-groups.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
@@ -394,7 +395,6 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
 - [The demo begins on the backup, and its first fault misses the viewers](bugs/demo-begins-on-the-backup.md)
 - [The documented copy leaves a mesh file that the service cannot read](bugs/deployment-steps-fail-with-a-strict-umask.md)
-- [The end-to-end tests starve one another under the race detector](bugs/race-tests-starve-one-another.md)
 - [The example player never starts at time 0, and dies of a long pause](bugs/example-player-never-starts-or-dies-of-a-pause.md)
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)

@@ -210,14 +210,23 @@ func (o *operated) httpClient(h2 bool) *http.Client {
 
 // getPublic asks the port that viewers use.
 func (o *operated) getPublic(c *http.Client, path string) (string, error) {
+	var body strings.Builder
+	err := o.copyPublic(&body, c, path)
+	return body.String(), err
+}
+
+func (o *operated) copyPublic(to io.Writer, c *http.Client, path string) error {
 	r, err := c.Get("https://" + o.Relay("a").Addr + path)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer r.Body.Close()
-	body, err := io.ReadAll(r.Body)
-	if err == nil && r.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s: %s", path, r.Status, body)
+	if r.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(r.Body)
+		return fmt.Errorf("%s: %s: %s", path, r.Status, reason)
 	}
-	return string(body), err
+	if n, err := io.Copy(to, r.Body); err != nil {
+		return fmt.Errorf("%s: after %d of %d bytes: %w", path, n, r.ContentLength, err)
+	}
+	return nil
 }

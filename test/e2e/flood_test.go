@@ -5,12 +5,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"math/rand/v2"
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -400,15 +402,22 @@ func TestFloodOfRequestsFromACacheIsServed(t *testing.T) {
 	next, cache := later(o.hlsChannel()(), 1), o.httpClient(true)
 	_, err := o.getPublic(cache, "/readyz")
 	o.check(err)
+	// To keep the bodies would take this process nearly 1 GB, and longer than the relay takes to send them.
+	sums := make([]uint32, 500)
 	var all sync.WaitGroup
-	for range 500 {
+	for i := range sums {
 		all.Go(func() {
-			if _, err := o.getPublic(cache, next); err != nil {
+			sum := crc32.NewIEEE()
+			if err := o.copyPublic(sum, cache, next); err != nil {
 				t.Error(err)
 			}
+			sums[i] = sum.Sum32()
 		})
 	}
 	all.Wait()
+	if len(slices.Compact(sums)) != 1 {
+		t.Error("the answers differ")
+	}
 }
 
 // A cache's one connection holds as much as 200 players' do.
