@@ -24,4 +24,4 @@ The same seed at 4dbecccd, with load averages of up to 330, added these.
 | Run | What happened | Since |
 |---|---|---|
 | `TestSequences/partitions`, `TestPromises/source-slows-at-a-starved-edge` | A viewer with a budget of 3 s skipped the same lite-04 group in both checks. | Both held once on an idle machine, at a812b4ee. |
-| The drill `faults/random.yaml` | One relay listed a dead source's route 5.3 s after its death, just as the other source died. | From reading, a damped route shows as `active` once it is chosen, before it has answered. It was not rerun. |
+| The drill `faults/random.yaml` | One relay listed a dead source's route 5.3 s after its death, just as the other source died. | [Explained and fixed](dead-damped-route-is-shown-as-active.md). |

@@ -50,7 +50,7 @@ func (s *Splicer) describeRoute(c *candidate) status.Route {
 	switch {
 	case !c.aligned():
 		r.State = "misaligned"
-	case c == s.active && c.usable() && s.condition.now == port.Flowing:
+	case c == s.active && c.live() && s.condition.now == port.Flowing:
 		r.State = "active"
 	case !s.standing(c):
 		r.State = "failed"
