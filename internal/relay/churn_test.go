@@ -93,6 +93,7 @@ type churnSink struct {
 }
 
 func (s *churnSink) Info(media.Info) {}
+func (s *churnSink) Lapsed(bool)     {}
 func (s *churnSink) Failover()       {}
 func (s *churnSink) Cut()            { s.open = false }
 func (s *churnSink) Open(seq media.Seq, _ time.Time) {

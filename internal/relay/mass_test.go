@@ -158,5 +158,6 @@ func (*timedSink) Info(media.Info)               {}
 func (*timedSink) Open(media.Seq, time.Time)     {}
 func (*timedSink) Append(media.Frame)            {}
 func (*timedSink) Cut()                          {}
+func (*timedSink) Lapsed(bool)                   {}
 func (*timedSink) Failover()                     {}
 func (*timedSink) Signal(port.Condition, string) {}

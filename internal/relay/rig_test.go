@@ -109,6 +109,7 @@ func (sink) Info(media.Info)               {}
 func (sink) Open(media.Seq, time.Time)     {}
 func (sink) Append(media.Frame)            {}
 func (sink) Cut()                          {}
+func (sink) Lapsed(bool)                   {}
 func (sink) Failover()                     {}
 func (sink) Signal(port.Condition, string) {}
 

@@ -1,11 +1,23 @@
-# An edge that is cut off goes on saying `ended` after the source has returned (open)
+# An edge that is cut off goes on saying `ended` after the source has returned
 
 **Found by** the check of the promises from outside. 2a4d492 has it too.
 
-**How it shows.** A lone source finished. An edge lost its last link 8 s later, and the source then started again. Viewers who asked that edge were told `ended` until its links were back, where `unavailable` would have been true.
+**How it showed.** A lone source finished. An edge lost its last link 8 s later, and the source then started again. Viewers who asked that edge were told `ended` until its links were back, where `unavailable` would have been true.
 
-**Cause,** from reading. A track keeps its `ended` for as long as any viewer stays subscribed, and a newcomer shares that.
+**Cause.** A track kept its `ended` for as long as anybody held it, and newcomers shared that. A Go viewer goes on asking, an HLS request holds it for 40 s, and so did newcomers who came under 3 s apart.
+An edge with no such holder said `unavailable` from 4 s after the end.
 
-**Test.** `go test ./test/promises -faults -run TestSequences/returns-behind-a-cut` is marked as expected to fail.
+**Fix.** The splicer tells its sink when the end has lapsed: when a first viewer would no longer be told of it (`updateLapse`). A request that is made after that is treated as on a track that is unavailable.
+One that was made before still gets its last groups and `ended`, and the libraries give no second signal.
 
-**Left to try.** Giving `ended` only to those who ask within 4 s of the end, as an edge with no earlier viewer does, without sending the earlier ones another signal. No fix has been tried.
+HLS has no requests that last, so a newcomer can't be told from a player that is reloading. A relay that sees the whole mesh knows that the channel is still over, and keeps its `EXT-X-ENDLIST`.
+One that misses part of it answers 503 for playlists, and 403 to a cache that can try another, from two target durations or 4 s after the end, whichever is longer. Segments are still served.
+
+**Tests.** `TestANewcomerToAnEndedTrackIsToldWhatItsFirstViewerWouldBe` in `internal/core`, `TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt` in `internal/session/viewer`, and `TestARelayThatIsCutOffDoesNotRepeatAnOldEnd` in `internal/session/hls`.
+`go test ./test/promises -faults -run TestSequences/returns-behind-a-cut` had 588 findings, and has none.
+
+**Cost.** With no fault too, one who asks over 4 s after the end now waits for the next programme, whoever else is at its relay. While any relay is missing, an HLS player that has not reloaded in the time above gets 503 and not the end.
+
+**Left as it is.** For those 4 s, or two target durations, an edge that is cut off just after the end still says `ended`. That is for viewers whose relay died as the channel ended.
+
+**Not tried.** Making the whole track unavailable after 4 s. That would take the end from a slow viewer, and from HLS players of long groups, with no fault at all.

@@ -156,7 +156,7 @@ var sequences = []struct {
 		w.at(6).narrow("e2-i1", 4)
 		w.at(40).crash("e1")
 	}},
-	{"returns-behind-a-cut", chain, cast{knownBug: `P4 at .*: ended, but not every source`}, func(w *world) {
+	{"returns-behind-a-cut", chain, cast{}, func(w *world) {
 		w.at(10).ease(finish, "main")
 		w.at(18).cut("e1-t1", true, true)
 		w.at(18.5).start("main")

@@ -144,6 +144,8 @@ func (v *viewer) Append(f media.Frame) {
 
 func (*viewer) Failover() {}
 
+func (*viewer) Lapsed(bool) {}
+
 func (v *viewer) Cut() {
 	v.logf("%v: cut %d after %d frames", v, v.openSeq, len(v.appended))
 	v.open = false

@@ -127,6 +127,9 @@ type Sink interface {
 	Deliver(g *media.Group)
 	// Signal reports a change of condition; detail is for people.
 	Signal(c Condition, detail string)
+	// Lapsed reports whether Ended has stopped being the answer for newcomers, to whom the track is
+	// then Unavailable. Those who asked before are still owed their end. Each Signal sets it to false.
+	Lapsed(bool)
 }
 
 // Condition is what a track's viewers should expect. A track starts as Flowing.

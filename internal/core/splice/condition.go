@@ -40,6 +40,7 @@ type condition struct {
 	gone     []string
 	endedAt  time.Time
 	declared bool // a source has declared a period since the last delivery
+	lapsed   bool // see port.Sink
 	hasEnded bool // since the last delivery
 	exists   bool // some source has supplied the track
 	// finished: the last source to stop said that it had finished. Whether any other
@@ -100,8 +101,23 @@ func (s *Splicer) setCondition(now time.Time, c port.Condition, detail string) {
 	if k.now == port.Ended || k.now == port.TooLong {
 		k.since = now
 	}
-	k.now, k.detail = c, detail
+	k.now, k.detail, k.lapsed = c, detail, false
 	s.sink.Signal(c, detail)
+}
+
+// updateLapse has newcomers to a track that has ended told what they would be if they were its first viewers.
+// The relay may have been cut off since, and would not know that a source is back.
+func (s *Splicer) updateLapse(now time.Time) {
+	k := &s.condition
+	if k.now != port.Ended {
+		return
+	}
+	connected := slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned })
+	stands := !k.endedAt.IsZero() && !s.channel.Lost() && (connected || len(s.channel.Absent(now.Add(-movesWithin))) > 0)
+	if k.lapsed == stands {
+		k.lapsed = !stands
+		s.sink.Lapsed(k.lapsed)
+	}
 }
 
 // updateCondition decides the track's condition. Only a delivery ends Unavailable.

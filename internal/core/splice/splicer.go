@@ -136,6 +136,7 @@ func (s *Splicer) SetSink(sink port.Sink) {
 	s.output.forgetOpen()
 	if c := &s.condition; c.now != port.Flowing {
 		sink.Signal(c.now, c.detail)
+		sink.Lapsed(c.lapsed)
 	}
 	s.host.Wake(s)
 }
@@ -235,6 +236,7 @@ func (s *Splicer) Step(now time.Time) {
 		s.request(now, c)
 	}
 	s.updateCondition(now)
+	s.updateLapse(now)
 }
 
 func (s *Splicer) stepMedia(now time.Time) {
@@ -322,6 +324,7 @@ func (discard) Info(media.Info)               {}
 func (discard) Open(media.Seq, time.Time)     {}
 func (discard) Append(media.Frame)            {}
 func (discard) Cut()                          {}
+func (discard) Lapsed(bool)                   {}
 func (discard) Failover()                     {}
 func (discard) Deliver(*media.Group)          {}
 func (discard) Signal(port.Condition, string) {}

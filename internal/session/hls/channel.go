@@ -46,6 +46,14 @@ func (c *channel) ended() (ended bool) {
 	return ended
 }
 
+// endedLongAgo reports whether the programme is over, and its players have had the time to reload their playlists and see that.
+func (c *channel) endedLongAgo(now time.Time) bool {
+	const leastWait = 4 * time.Second
+	return c.ended() && !slices.ContainsFunc(c.tracks, func(t *track) bool {
+		return t.condition == port.Ended && now.Sub(t.signalled) <= max(leastWait, 2*t.target)
+	})
+}
+
 func (c *channel) deliverCatalog(g *media.Group) {
 	var payload []byte
 	if len(g.Frames) > 0 {

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ const promptly = time.Second
 var (
 	// A cache takes a 5xx for the whole relay's failure, and would move its other channels too.
 	errElsewhere = refusal{http.StatusForbidden, "this relay is cut off from part of the mesh, and is not getting the channel; try another"}
+	errMayBeBack = errors.New("the channel is unavailable: it has ended, but this relay is cut off from part of the mesh, where it may be back")
 	errNotYet    = refusal{http.StatusGatewayTimeout, "the file is not ready; insist"}
 )
 
@@ -52,7 +54,7 @@ func (h *Handler) openOrDecline(ctx context.Context, n name, from *bookmark, l l
 	defer cancel()
 	f, err := h.open(ctx, n, from, l, trying)
 	switch {
-	case cutOff && !h.table.underWay(n.channel):
+	case cutOff && !h.table.underWay(n.channel), errors.Is(err, errMayBeBack):
 		return file{}, errElsewhere
 	case ctx.Err() != nil:
 		return file{}, errNotYet

@@ -36,6 +36,8 @@ func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links, a a
 	e.read(ctx, func() bool { return e.catalog != nil || e.stopped() }, func() {
 		if c = e.catalog; c == nil {
 			err = e.why()
+		} else if (n.kind == indexFile || n.kind == listSuffix) && h.table.edge.CutOff() && e.endedLongAgo(time.Now()) {
+			err = errMayBeBack
 		}
 	})
 	switch {

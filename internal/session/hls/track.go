@@ -30,8 +30,9 @@ type track struct {
 	status
 	meter meter
 
-	since  time.Time // when it was first asked for
-	filled time.Time // when it got its first segment
+	since     time.Time // when it was first asked for
+	filled    time.Time // when it got its first segment
+	signalled time.Time // when its condition last changed
 
 	last   *segment      // the latest group, whole, even if it came too late to be listed
 	lag    time.Duration // how long after its end that group came
@@ -56,7 +57,7 @@ func (t *track) signal(c port.Condition, detail string) {
 	if c == port.Renumbered || c == port.Ended {
 		t.listRest()
 	}
-	t.condition, t.detail = c, detail
+	t.condition, t.detail, t.signalled = c, detail, time.Now()
 }
 
 // add lists group seq.

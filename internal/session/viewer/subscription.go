@@ -52,6 +52,7 @@ type subscription struct {
 	hold        hold
 	terms       lite.Terms
 	epoch       uint64
+	asked       time.Time // it subscribed
 	wanted      time.Time // it first asked for the track, perhaps in an earlier request
 	since       time.Time // it subscribed, or last had a group to send
 	served      time.Time // it subscribed, or last had a group finished
@@ -90,7 +91,8 @@ type subscription struct {
 func newSubscription(v *Viewer, held hold, control transport.Stream, m lite.Subscribe) *subscription {
 	s := &subscription{
 		viewer: v, track: held.track, control: control, id: m.ID, path: m.Path,
-		joining: true, hold: held, epoch: held.look().epoch, since: time.Now(), served: time.Now(), wanted: v.resumeWait(held.key),
+		joining: true, hold: held, epoch: held.look().epoch, wanted: v.resumeWait(held.key),
+		asked: time.Now(), since: time.Now(), served: time.Now(),
 	}
 	switch {
 	case v.Stream || held.isState:
@@ -247,7 +249,7 @@ func (s *subscription) step() (more bool) {
 	if s.queuedAt.Sub(s.rttAt) > rttLifetime {
 		s.rtt, s.rttAt = s.readRTT(), s.queuedAt
 	}
-	v := s.track.look()
+	v := s.track.lookAs(s.asked)
 	switch {
 	case !s.finishAt.IsZero():
 		s.awaitFinish()

@@ -95,6 +95,8 @@ func (c *converter) Cut() { c.do(c.next.Cut) }
 
 func (c *converter) Failover() { c.do(c.next.Failover) }
 
+func (c *converter) Lapsed(lapsed bool) { c.do(func() { c.next.Lapsed(lapsed) }) }
+
 func (c *converter) Deliver(g *media.Group) {
 	c.settled = true
 	c.do(func() {

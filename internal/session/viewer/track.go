@@ -55,6 +55,7 @@ type view struct {
 	open      opening
 	condition port.Condition
 	detail    string
+	lapsedAt  time.Time     // see port.Sink; zero while the condition holds for everybody
 	tooLongAt time.Duration // the budget that the core found too short
 	epoch     uint64        // rises when the numbering changes
 
@@ -119,6 +120,15 @@ func (t *track) look() view {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.view
+}
+
+// lookAs is look for a request that was made at some time.
+func (t *track) lookAs(asked time.Time) view {
+	v := t.look()
+	if !v.lapsedAt.IsZero() && !asked.Before(v.lapsedAt) {
+		v.condition, v.detail = port.Unavailable, "no source of this channel can be reached"
+	}
+	return v
 }
 
 func (t *track) poke() {
@@ -270,7 +280,7 @@ func (t *track) dropOld(now time.Time, groups []*media.Group) []*media.Group {
 // Signal implements port.Sink.
 func (t *track) Signal(c port.Condition, detail string) {
 	t.change(func(v *view) {
-		v.condition, v.detail, v.tooLongAt = c, detail, t.budget
+		v.condition, v.detail, v.tooLongAt, v.lapsedAt = c, detail, t.budget, time.Time{}
 		if c == port.Unavailable && !t.isState {
 			t.interrupted = true
 			t.hub.directory.outages.note(t.key, v, time.Now())
@@ -281,6 +291,15 @@ func (t *track) Signal(c port.Condition, detail string) {
 			v.open.cut()
 			clear(t.gaps)
 			t.rhythm = rhythm{started: time.Now()}
+		}
+	})
+}
+
+// Lapsed implements port.Sink.
+func (t *track) Lapsed(lapsed bool) {
+	t.change(func(v *view) {
+		if v.lapsedAt = (time.Time{}); lapsed {
+			v.lapsedAt = time.Now()
 		}
 	})
 }

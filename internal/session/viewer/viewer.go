@@ -216,7 +216,7 @@ func (v *Viewer) awaitInfo(m lite.TrackRequest) (media.Info, lite.Code) {
 	timeout := time.NewTimer(infoTimeout)
 	defer timeout.Stop()
 	for {
-		now := held.look()
+		now := held.lookAs(asked)
 		switch {
 		case now.info.Timescale != 0:
 			return now.info, lite.CodeCancel

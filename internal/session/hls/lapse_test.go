@@ -1,0 +1,28 @@
+package hls
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+)
+
+func TestARelayThatIsCutOffDoesNotRepeatAnOldEnd(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		r.signal(port.Ended)
+		r.gone, r.cutOff = true, true
+		time.Sleep(3 * time.Second)
+		equal(t, r.outline(t), "100 101 102 end")
+
+		time.Sleep(2 * time.Second)
+		for _, file := range []string{indexFile, "video.list.m3u8"} {
+			expect(t, r.get(file), http.StatusServiceUnavailable)
+			expect(t, r.try(file), http.StatusForbidden)
+		}
+		expect(t, r.get("video.102.m4s"), http.StatusOK)
+
+		r.cutOff = false
+		equal(t, r.outline(t), "100 101 102 end")
+	})
+}
