@@ -17,8 +17,20 @@ behind 300 ms there and back. The library now keeps a track that has sent groups
 
 **Cost.** `Close` takes up to 1.5 s longer on a connection that is newer than that.
 
-**What failed.** Having the relay keep the route of a finished source for 1.5 s. The edge then reached the ingress, heard that the track had ended, and did not ask for the group.
+**What failed.** Having the relay keep the route of a finished source for 1.5 s. The edge then reached the ingress and heard that the track had ended, but delivered nothing, for the reason below.
 
-**What is open.** A stock source that leaves before an edge has asked for its track. If no relay had asked, the group was never sent, since moq-lite sends nothing unasked and does not name a channel's tracks.
-That is the shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce`, which is marked as expected to fail.
-If another had, the ingress has the group, and an edge could fetch it from a finished source whose route was kept. That was not reached.
+## A stock source that leaves as soon
+
+**Cause.** The far edge did ask, and the ingress sent it the groups that it had. But a splicer offered a source's groups only once it had seen that source live, and this one's first report said that it had finished.
+
+**Fix.** A track that has delivered nothing takes the groups of its only source, though that has finished, if they are within the budget (`cameTooLate` in `splice/candidate.go`).
+With real relays 600 ms apart there and back, and the Go library's wait taken out, the far viewers of 20 channels got the group in none before, and in all 20 in each of three runs after.
+
+**Tests.** `TestAFarEdgeGetsTheGroupsOfASourceThatFinishedBeforeItCouldAsk` and `TestAFinishedTracksLastGroupIsServedOnlyWithinTheBudget` in `internal/core`. **Cost.** None.
+
+**Open: no relay had asked.** The group is then never sent, since moq-lite sends nothing unasked and does not name a channel's tracks. Take two meshes that differ only in the name of the track that a far viewer waits for.
+Until a round trip after the source's announcement, the ingress has had the same messages in both, and it can't ask for every name. So with the messages that relays have, no ingress can get that group from a source that leaves sooner.
+Edges would have to tell every relay in advance what their viewers wait for, which is a new message and has not been built. An ingress asks by itself for the tracks that a catalog lists.
+This is the shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce`, which is marked as expected to fail.
+
+**Not reached.** Two sources of a channel that both come and finish within that round trip. The fix is kept to a lone source, so that a finished one can't set the count for a viewer who joins its partner.
