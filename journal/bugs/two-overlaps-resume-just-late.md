@@ -1,6 +1,6 @@
 # Two overlaps of faults resume just after 3 s (open)
 
-**Found by** sweeps of the simulator. 2a4d492 has both. No fix has been tried, and the causes are from reading the traces.
+**Found by** sweeps of the simulator. 2a4d492 has both. The causes are from reading the traces.
 
 | Seed | How it shows | Cause | Test, marked as expected to fail |
 |---|---|---|---|
@@ -8,3 +8,9 @@
 | 1702092015 | A source has been 1.4 s late for 28 s when the other returns on time. A group that the other has comes 40 ms after P2's limit. | The late one has become the live edge, so the other must wait out a hold and a trial. Groups go on coming every 2 s. | `TestALateSourceThatBecameTheLiveEdgeIsLeftInTime` |
 
 Both are in `internal/check/sim`.
+
+**The first can't be mended by the edge.** The limit is at 16.989 s, and the path is cut at 15.961 s, before the last frame of the group that is needed. The edge's only link takes 0.363 s each way,
+so until 16.324 s it has seen the same as with no cut. A request at that instant brings the frame at 17.05 s. It comes at 17.126 s now. Only a second copy that is carried with no sign of a fault,
+or a relay in the middle that changes a feed's path by itself, could be in time. The first would double the load of a link that has just slowed, and the second is another design.
+
+**The second was not reached.** No fix has been tried. The source that returns is 1.4 s ahead of the live edge, and its count is doubted at first, which also guards against a standby that is numbered ahead.
