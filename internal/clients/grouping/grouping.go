@@ -83,6 +83,7 @@ type track struct {
 	leads bool // it has had a picture that is shown before its group's keyframe
 
 	frozen int           // samples in a row whose time has hardly moved
+	froze  time.Duration // the decode time of the latest such
 	idle   time.Duration // media that has come since the last finished group
 	made   *int          // the Cutter's
 	madeBy int           // that count, when idle began
@@ -117,7 +118,7 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
-	t := &track{name: name, out: leaper{Output: &gate{Output: out, shut: c.quiet}}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1}
+	t := &track{name: name, out: leaper{Output: &gate{Output: out, shut: c.quiet}}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1, froze: -1}
 	t.rate.declared = c.FrameRate
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
@@ -211,6 +212,12 @@ func (t *track) openEnded() bool { return t.reorders && t.changes != [2]int{} }
 // Only its own length is odd, as when it has been stretched over the next keyframe.
 func (t *track) endsEvenly(length time.Duration) bool {
 	return t.changes[0] == 1 && t.last > t.step*3/2 && t.dts+t.step-t.startDTS > length-t.step/2
+}
+
+// steppedBack reports whether the open group's times stood still, and the next keyframe came within it.
+// None is due at its end, so it has lost nothing for the lack of one.
+func (t *track) steppedBack() bool {
+	return t.startDTS <= t.froze && t.start < t.lastKey
 }
 
 // wholeGroup reports whether samples hold all of t's open group, up to its boundary.
@@ -372,6 +379,11 @@ func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 			c.grid.start, c.drift, c.backed = pts, c.drift+off, false
 		}
 	case t.adjacent, t.open && pts > c.grid.boundary(t.seq+1)+tol:
+		if t.open && t.steppedBack() {
+			if err := t.finish(); err != nil {
+				return err
+			}
+		}
 		return c.missed(t, s)
 	case !t.open:
 		if (seq > c.grid.seq+probeGroups && t.seq < 0 || t.seq >= 0 && seq > t.seq+probeGroups) && !t.lossy {

@@ -1,9 +1,11 @@
 package grouping
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
@@ -17,5 +19,17 @@ func TestASpliceALittleBackwardsLeavesNoLongWait(t *testing.T) {
 				t.Errorf("%s: no group was finished for %v", r.name, wait)
 			}
 		}
+	}
+}
+
+// With B-frames only the next keyframe shows where such a group ends, and none comes at its boundary.
+func TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn(t *testing.T) {
+	t.Parallel()
+	const options = "-bf 2 -mpegts_flags +initial_discontinuity -f mpegts"
+	spliced := append(feed(t, "96x64", 8, 1000, options), feed(t, "96x64", 7, 1007.6, options)...)
+	tracks, _ := mustReceive(t, spliced, ffmpegtest.Recipe(t, "COPY"))
+	video := tracks[0]
+	if !slices.Equal(video.seqs, []uint64{500, 501, 502, 503, 504, 505}) || len(video.groups[3]) < 50 {
+		t.Fatalf("the picture has groups %v", video.seqs)
 	}
 }
