@@ -24,4 +24,6 @@ One that loses the keyframe waits for up to a group and 4 s. That also holds the
 
 **What is open.** The relay can speak only of a partner that is connected. One that has the higher numbers and no relay looks like none at all, so the source must either wait for up to 42 s whenever it is alone, or take this risk.
 It follows within 3 s and a group of the partner's return, and viewers can get one group twice. `TestAReceiverAgreesWithAPartnerThatHadNoRelayWhenItStarted` is marked as expected to fail.
-The same goes for a partner that starts earlier and whose pipeline is over about 1 s slower. An edge that compared timestamps before it changed source would spare viewers the repeat. That was not reached.
+The same goes for a partner that starts earlier and whose pipeline is over about 1 s slower, which `TestAReceiverAgreesWithAnEarlierPartnerWhosePipelineIsSlower` shows, also marked.
+No length of wait closes that: until its first group, such a partner looks like one that is connected and has no input, and a source that waited for that one would keep the channel dark.
+An edge that compared timestamps before it changed source would spare viewers the repeat. That was not reached.

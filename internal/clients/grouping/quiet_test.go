@@ -21,6 +21,7 @@ type receiver struct {
 	lost    [][2]time.Duration // the pictures from one time to another never come
 	hears   time.Duration      // how long after one of its partner's groups is whole
 	offline time.Duration      // until then it has no relay
+	trails  int                // pictures that its pipeline holds; it is slower than the other only if they outlast analysis
 
 	cutter *Cutter
 	video  *recorder
@@ -68,7 +69,7 @@ func (r *receiver) take(t *testing.T, s fmp4.Sample, at time.Duration) {
 	if at >= r.joins && !slices.ContainsFunc(r.lost, func(span [2]time.Duration) bool { return span[0] <= at && at < span[1] }) {
 		r.coming = append(r.coming, s)
 	}
-	for ; at >= r.joins+analysis && len(r.coming) > 0; r.coming = r.coming[1:] {
+	for ; at >= r.joins+analysis && len(r.coming) > r.trails; r.coming = r.coming[1:] {
 		if err := r.cutter.Write(r.coming[:1]); err != nil {
 			t.Fatal(err)
 		}
@@ -140,5 +141,14 @@ func TestAReceiverAgreesWithAPartnerThatHadNoRelayWhenItStarted(t *testing.T) {
 	knownbug.Always(t, "one receiver has group")
 	a, b := &receiver{hears: time.Second, offline: 40 * time.Second}, &receiver{hears: time.Second, joins: 33 * time.Second}
 	runPair(t, 2*time.Second, -30*time.Millisecond, a, b)
+	expectOneNumbering(t, a, b)
+}
+
+// The partner saw the keyframe that shows the higher numbers, and has yet to say so when the wait for word is over.
+func TestAReceiverAgreesWithAnEarlierPartnerWhosePipelineIsSlower(t *testing.T) {
+	knownbug.Always(t, "one receiver has group")
+	const ms = time.Millisecond
+	a, b := &receiver{joins: 32_950 * ms, hears: 700 * ms, trails: 120}, &receiver{joins: 33_050 * ms, hears: 700 * ms}
+	runPair(t, 500*ms, -30*ms, a, b)
 	expectOneNumbering(t, a, b)
 }
