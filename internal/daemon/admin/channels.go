@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
@@ -61,7 +62,8 @@ func addWatched(c *report.Channel, tracks []status.Track) {
 }
 
 // withdrawn reports whether a track has stopped because no source has it any more, and nobody here misses it.
-// The relay watches such a track for some minutes. HLS puts something in its place while there is a picture.
+// The relay watches such a track for some minutes. HLS puts something in its place while there is a picture,
+// and silence in place of sound beside any track. No catalog lists it now, so only its name says that it was sound.
 func withdrawn(t status.Track, routes []status.Route) bool {
 	if t.Condition == "flowing" || t.Viewers > t.Taps || len(routes) == 0 {
 		return false
@@ -74,7 +76,7 @@ func withdrawn(t status.Track, routes []status.Route) bool {
 		}
 		picture = picture || slices.ContainsFunc(s.tracks, func(k health.Track) bool { return k.Video })
 	}
-	return t.Viewers == 0 || picture
+	return t.Viewers == 0 || picture || strings.HasPrefix(t.Track, "audio")
 }
 
 // describeFeeds gives each feed its source's health, and tells a second path to the active source from a standby source.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -225,6 +226,23 @@ func TestATrackThatNoSourceListsIsARiskOnlyWhileAViewerWaitsForIt(t *testing.T) 
 		if got := getStatus(t, relay, "").Channels[0]; fmt.Sprint(got.Risks) != c.risks || got.Routes[0].State != c.state {
 			t.Errorf("%s: %v, and a route is %s", name, got.Risks, got.Routes[0].State)
 		}
+	}
+}
+
+func TestAChannelOfSoundAloneIsNotOffTheAirForALanguageThatOnlyHLSKeeps(t *testing.T) {
+	for _, gone := range []string{"audio1", "french"} {
+		t.Run(gone, func(t *testing.T) {
+			if gone == "french" {
+				knownbug.Always(t, "is off the air")
+			}
+			relay := fakeRelay{
+				routes: []status.Route{{Channel: "c", Record: health.Record{Tracks: []health.Track{{Name: "audio"}}}.Encode()}},
+				tracks: []status.Track{{Channel: "c", Track: gone, Condition: "unavailable", Viewers: 1, Taps: 1}},
+			}
+			if r := getStatus(t, relay, ""); r.Totals.Risks[report.OffAir] != 0 {
+				t.Errorf("the channel is off the air: %+v", r.Totals)
+			}
+		})
 	}
 }
 
