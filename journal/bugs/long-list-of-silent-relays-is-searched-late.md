@@ -1,13 +1,19 @@
-# A viewer finds the one good relay of a long list late (open)
+# A viewer finds the one good relay of a long list late (partly open)
 
 **Found by** a tester who read [the fix for long lists](browser-misses-its-one-good-relay.md), with random outages in the library's model. It has not been run on real processes.
 
-**How it shows.** A browser lists seven or more relays, and all but one fail at once, some by going silent and some by being cut off. It resumes after 3 to 5.2 s in some orders of the list.
-If eleven or more are all silent for several seconds and one wakes, either library can take 6 to 8.4 s to play again.
+**How it showed.** If eleven or more relays were all silent for several seconds and one woke, either library could take 6 to 8.4 s to play again.
 
-**Cause.** From reading: a browser hears nothing of a track that its relay cannot reach. If its own relay went silent, nothing suggests a cut, so each wave gets 700 ms to fetch the channel (`patience` in `move/search.go`).
-The second case was not traced.
+**Cause.** After the first waves, the patience doubled with each dial that had no answer. So three were under way at a time, for 2 s each, and one round of 14 relays took 10 s.
 
-**Test.** `TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime` and `TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes` in `internal/clients/move` are marked as expected to fail.
+**Fix.** With a list of over eight and no crowd, an unanswered dial holds up the next for only 200 ms, or a little over a handshake (`patience` in `move/search.go`).
 
-**Tried.** Nothing. It was not reached.
+**Test.** `TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes` in `internal/clients/move`, one of whose traces the browser library replays.
+
+**Cost.** Such a viewer dials silent relays up to five times a second, where it was about three times in 2 s. In 2,500 random outages of 2 to 13 relays it made 12% more dials, and 67 ended after more than 3 s where 82 had.
+
+**Still open.** A browser lists seven or more relays, and all but one fail at once: its own and maybe others go silent, and the rest are cut off. It resumes after 3 to 5.2 s in some orders of the list.
+A browser hears nothing of a track that its relay cannot reach, so nothing suggests a cut, and each wave gets 700 ms to fetch the channel. `TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime` is marked as expected to fail.
+
+**Tried, and failed.** Taking 700 ms without a word of the track for a sign of a cut brought the worst case down to 4.2 s, which is still late. The silence can take 2.2 s to show, so the first wave's 700 ms are already too many.
+Less patience there would have browsers dial more relays in each ordinary move to a relay that must fetch the channel.

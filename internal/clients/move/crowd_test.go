@@ -158,7 +158,6 @@ func TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime(t *testing.T) {
 }
 
 func TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes(t *testing.T) {
-	knownbug.Always(t, `wakes after \d+ ms: took`)
 	const listed = "abcdefghijklmn"
 	for _, wakes := range listed {
 		for outage := move.Time(6000); outage <= 30_000; outage += 4000 {
@@ -170,6 +169,9 @@ func TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes(t *testing.T) {
 			w.relay(string(wakes)).thaw = 0
 			if took := w.resumed(); took > 6000 {
 				t.Fatalf("%c wakes after %d ms: took %d ms", wakes, outage, took)
+			}
+			if wakes == 'j' && outage == 10_000 {
+				w.share("one-of-many-wakes")
 			}
 		}
 	}

@@ -190,6 +190,8 @@ func (s *subscription) patience(l *leg, pending int) Time {
 		wait = max(sweepPatience, p.handshake*5/4)
 	case s.urgent && s.tries < s.quickTries() && !l.spoken && p.budget.crowd < leastCrowd:
 		wait = max(urgentPatience, p.handshake*5/4) // without a crowd, relays that say nothing of the track are not busy
+	case s.urgent && l.answered == Never && p.roster.Len() > maxLegs && p.budget.crowd < leastCrowd:
+		wait = max(urgentPatience, p.handshake*5/4) // three dials at a time would take too long to go round
 	case s.urgent:
 		wait = doubled(max(urgentPatience, p.handshake*5/4), pending-1, maxPatience)
 	}

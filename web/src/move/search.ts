@@ -134,6 +134,7 @@ function patience(sub: Subscription, leg: Leg, pending: number): Time {
   let wait = doubled(calmPatience, pending - 1, maxPatience);
   if (search.sweep && search.tries < quickTries(sub)) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
   else if (search.urgent && search.tries < quickTries(sub) && !request.spoken && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && leg.answered === never && p.roster.queue.length > maxLegs && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
