@@ -10,15 +10,15 @@ With B-frames, a group whose pictures change length stays open until the next ke
 
 Numbers go by timestamps, so the new boundaries are 1.6 s later than the old ones. The group of sound that is open at the move lasts 3.6 s, which is over the budget.
 
-**Fix.** A group whose times stood still, and which holds the next keyframe, is finished at the miss (`steppedBack` in `internal/clients/grouping`). With real processes, viewers of a pair then got every group of video, with a wait of 3.5 s and no signal.
-The same held for a step of 0.12 s, with a wait of 3.8 s.
+**Fix.** A group whose times stood still, and which holds the next keyframe, is finished at the miss (`steppedBack` in `internal/clients/grouping`). That keyframe also counts towards the search, so the first moved group is sent as it is made.
+Held back, it came too late for the viewers of a lone source. With real processes, one source or two, and steps of 0.4 and 0.12 s, viewers got every group of video, with a wait of 3.5 to 3.9 s and no signal.
 
-**Tests.** `TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn`. `TestASpliceALittleBackwardsLeavesNoLongWait` is marked as expected to fail.
+**Tests.** `TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn` and `TestTheFirstGroupAfterASpliceBackwardsIsSentAsItIsMade`. `TestASpliceALittleBackwardsLeavesNoLongWait` is marked as expected to fail.
 
-**What is open.** Video lacks the 1.6 s between the old boundary and the new, and sound loses its long group. In one run a lone source also lost the first moved group of video, and viewers waited 5.5 s.
+**What is open.** Video lacks the 1.6 s between the old boundary and the new, and sound loses its long group. If the moved keyframe has the next number, sound loses nothing and video skips that number.
+If the step falls on a keyframe, ffmpeg changes its time, so it cannot count, and the first moved group is still held back.
 
 **Why one group cannot be saved whole.** A receiver that starts after the splice has only the timestamps, so both must number by those. Keyframes at 10, 11.6 and 13.6 s then get the numbers 5, 5 and 6, and number 5 stands for 3.6 s.
 That group is either too long for a default budget, or has a hole. Sharing the 1.6 s out over later groups would give one number to different media at the two receivers.
 
 **Weighed, and not built.** Ending the sound's group on the old grid would lose 1.6 s of it and not 3.6 s. But no skipped number would show the hole, and browsers play sound end to end, which would put it ahead of the picture.
-Counting the inner keyframe towards the search would send the first moved group as it is made, which should save it for a lone source. That was not reached.

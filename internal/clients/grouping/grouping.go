@@ -461,6 +461,9 @@ func (c *Cutter) missed(t *track, s fmp4.Sample) error {
 		c.grid.seq, c.grid.start, t.tooEarly = t.seq, t.tooEarly, 0
 	}
 	c.locked = false // the keyframes may have moved for good
+	if t.steppedBack() && t.lastKey > t.froze+rounding && t.lastKey < s.PTS() {
+		c.keys = []time.Duration{t.lastKey} // the first that has, and late enough to bear its true time
+	}
 	return c.probe(t, s)
 }
 

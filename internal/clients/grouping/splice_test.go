@@ -22,6 +22,27 @@ func TestASpliceALittleBackwardsLeavesNoLongWait(t *testing.T) {
 	}
 }
 
+// A group that is held back until the next keyframe shows the grid comes too late for the viewers of a lone source.
+func TestTheFirstGroupAfterASpliceBackwardsIsSentAsItIsMade(t *testing.T) {
+	for _, pictures := range []int{3, 10, 20} {
+		for _, from := range []int{252, 262, 275} {
+			shift := func(n int) float64 { return -0.0399 * float64(min(max(n-from, 0), pictures)) }
+			video, audio := fakeFeed{to: 25, shift: shift}.cut(t)
+			for i, g := range video.groups[2:] {
+				if held := time.Duration(video.began[i+2])*time.Millisecond + fakeStart - g[0].PTS(); held > 100*time.Millisecond {
+					t.Errorf("%d pictures from %d: group %d was held for %v", pictures, from, video.seqs[i+2], held)
+				}
+			}
+			if len(video.lacks(11))+len(audio.lacks(11)) > 0 {
+				t.Errorf("%d pictures from %d: the tracks lack %v and %v", pictures, from, video.lacks(11), audio.lacks(11))
+			}
+			laterVideo, laterAudio := fakeFeed{from: 15, to: 25, shift: shift}.cut(t)
+			agree(t, video, laterVideo)
+			agree(t, audio, laterAudio)
+		}
+	}
+}
+
 // With B-frames only the next keyframe shows where such a group ends, and none comes at its boundary.
 func TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn(t *testing.T) {
 	t.Parallel()
