@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { createInterface } from "node:readline";
+import type { Readable } from "node:stream";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
@@ -21,20 +22,38 @@ interface Feed {
   options?: string[];
 }
 
-/** Publishes source a, which is red, or b, which is blue and costs more. Groups last 1 s. */
-function publish(t: TestContext, relay: Relay, name: "a" | "b", { offset, rate = 48_000, sizes = ["160x90"], options = [] }: Feed): Process {
-  const encoder = start(t, `ffmpeg-${name}`, "ffmpeg", [
-    ["-v", "error", "-re", "-f", "lavfi", "-i", `color=${name === "a" ? "red" : "blue"}:s=160x90:r=${frameRate}${rate ? `[out0];sine=r=${rate}[out1]` : ""}`],
-    sizes.flatMap((size, i) => ["-map", "0:v", `-s:v:${i}`, size]),
-    ["-map", "0:a?", "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-tune", "zerolatency", "-c:a", "aac", "-ac", "2"],
-    ["-g", String(frameRate), "-sc_threshold", "0", ...options],
-    ["-output_ts_offset", String(offset), "-avoid_negative_ts", "disabled", "-use_editlist", "0", "-max_interleave_delta", "500000"],
-    ["-f", "mp4", "-movflags", "empty_moov+delay_moov+default_base_moof+frag_discont", "-frag_duration", "1", "-"],
-  ].flat());
-  const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", "--group", "1s", channel];
-  const publisher = start(t, `publish-${name}`, hitless, args);
-  encoder.stdout.pipe(publisher.stdin);
-  return publisher;
+type Name = "a" | "b";
+
+/** ffmpeg's options for an input and its output. Source a is red, and b is blue. Groups last 1 s. */
+function encoding(name: Name, index: number, { offset, rate = 48_000, sizes = ["160x90"], options = [] }: Feed): { input: string[]; output: string[] } {
+  return {
+    input: ["-re", "-f", "lavfi", "-i", `color=${name === "a" ? "red" : "blue"}:s=160x90:r=${frameRate}${rate ? `[out0];sine=r=${rate}[out1]` : ""}`],
+    output: [
+      sizes.flatMap((size, i) => ["-map", `${index}:v`, `-s:v:${i}`, size]),
+      ["-map", `${index}:a?`, "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-tune", "zerolatency", "-c:a", "aac", "-ac", "2"],
+      ["-g", String(frameRate), "-sc_threshold", "0", ...options],
+      ["-output_ts_offset", String(offset), "-avoid_negative_ts", "disabled", "-use_editlist", "0", "-max_interleave_delta", "500000"],
+      ["-f", "mp4", "-movflags", "empty_moov+delay_moov+default_base_moof+frag_discont", "-frag_duration", "1", index === 0 ? "pipe:1" : "pipe:3"],
+    ].flat(),
+  };
+}
+
+/**
+ * Publishes a source, and perhaps b as its standby, which costs more. It returns the first one's publisher.
+ * One ffmpeg encodes both, since two would be as far apart as their start-up times, and a relay leaves a source that trails.
+ */
+function publish(t: TestContext, relay: Relay, name: Name, feed: Feed, standby?: Feed): Process {
+  const encodings = [encoding(name, 0, feed), ...(standby ? [encoding("b", 1, standby)] : [])];
+  const encoder = start(t, `ffmpeg-${name}`, "ffmpeg", ["-v", "error", ...encodings.flatMap(({ input }) => input), ...encodings.flatMap(({ output }) => output)]);
+  const source = (name: Name, output: Readable): Process => {
+    const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", "--group", "1s", channel];
+    const publisher = start(t, `publish-${name}`, hitless, args);
+    // A pipe would stop when its publisher is killed, and hold up the other source.
+    output.on("data", (chunk) => publisher.stdin.write(chunk));
+    return publisher;
+  };
+  if (standby) source("b", encoder.stdio[3] as Readable);
+  return source(name, encoder.stdout);
 }
 
 interface Players {
@@ -59,7 +78,7 @@ async function startPlayers(t: TestContext, relay: Relay): Promise<Players> {
 }
 
 /** Waits until both players have had so many more seconds of picture and sound from a source. */
-async function playOn({ page, decoded }: Players, source: "a" | "b", seconds: number): Promise<void> {
+async function playOn({ page, decoded }: Players, source: Name, seconds: number): Promise<void> {
   await until(`hls.js to show ${source}`, async () => (await sourceOnScreen(page)) === source);
   const [read, before] = [await recordVideo(page), { ...decoded }];
   await until("hls.js to play on", async () => (await read()).frames > seconds * frameRate);
@@ -70,8 +89,7 @@ async function playOn({ page, decoded }: Players, source: "a" | "b", seconds: nu
 async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<Feed, "offset">, offset = 1000) {
   const relay = await startRelay(t, "relay", []);
   const began = performance.now();
-  const main = publish(t, relay, "a", { ...feed, offset });
-  if (standby) publish(t, relay, "b", { ...standby, offset });
+  const main = publish(t, relay, "a", { ...feed, offset }, standby && { ...standby, offset });
   await untilRoutes(relay, channel, standby ? 2 : 1);
   return { relay, main, players: await startPlayers(t, relay), clock: () => offset + Math.round((performance.now() - began) / 1000) };
 }
@@ -82,8 +100,8 @@ async function runOnAir(relay: Relay): Promise<string | undefined> {
   return /from=([\w-]+)/.exec(await index.text())?.[1]?.split("_")[5];
 }
 
-// These wait far more than they work.
-void describe("HLS players go on", { concurrency: availableParallelism() + 1 }, () => {
+// These wait far more than they work, but each keeps several cores busy while its browser starts.
+void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableParallelism() / 6), 3) }, () => {
   void test("after an outage that outlasts the playlist", async (t) => {
     const { relay, main, players, clock } = await onAir(t, {});
     main.kill("SIGKILL");

@@ -27,9 +27,9 @@ run() {
 }
 
 # A test plays in real time, and keeps two cores busy while it starts its mesh and browser. The first
-# all start together, and a shared host may withhold a quarter of the cores, so each gets six. Files
-# that start several tests at once go afterwards, since they would starve the players of the others.
+# all start together, and a shared host may withhold most of the cores, so each gets ten. Files that
+# start several tests at once go afterwards and one by one, since they would starve the players of the others.
 failed=0
-{ grep -L 'concurrency:' "$@" || true; } | run 6 || failed=1
-{ grep -l 'concurrency:' "$@" || true; } | run 8 || failed=1
+{ grep -L 'concurrency:' "$@" || true; } | run 10 || failed=1
+{ grep -l 'concurrency:' "$@" || true; } | run "$(nproc)" || failed=1
 exit "$failed"
