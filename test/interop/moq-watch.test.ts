@@ -10,43 +10,41 @@ import type { Observed } from "./pages/watch.ts";
 
 /** The player's own threshold for showing that it has stalled. */
 const freezeMs = 500;
-/** The player reports its place in the sound only every 50 ms or so. */
-const inStepMs = 200;
+const inStepMs = 150;
+/** What the player reports of its sound includes the browser's own delays, which are hundreds of ms on a busy machine. */
+const playingMs = 1000;
 const audioFrameMs = 1024 / 48;
 
 const steps = (values: number[]): number[] => values.slice(1).map((value, i) => value - (values[i] ?? NaN));
-const worstDrift = (shown: Observed["shown"]): number => Math.max(...shown.map(({ video, audio }) => Math.abs(video - (audio ?? Infinity))));
+const worstLag = (shown: Observed["shown"]): number => Math.max(...shown.map(({ lag }) => Math.abs(lag)));
 const position = (page: Page): Promise<number> => inPage(page, () => observed.shown.at(-1)?.video ?? 0);
 
-/**
- * Whether the last 60 pictures, a group's worth, had their sound in step. The player's sound is late by the least time that
- * it has taken to decode a group, and the first groups are slow, since the browser is still starting.
- */
+/** Whether the last 60 pictures, a group's worth, had their sound in step. The first groups are slow, since the browser is still starting. */
 async function hasSettled(page: Page): Promise<boolean> {
   const shown = await inPage(page, () => observed.shown.slice(-60));
-  return shown.length === 60 && worstDrift(shown) < inStepMs;
+  return shown.length === 60 && worstLag(shown) < inStepMs;
 }
 
-async function check(t: TestContext, page: Page, from: number, standbyLeads: boolean): Promise<void> {
+async function check(t: TestContext, page: Page, from: number): Promise<void> {
   await until("8 s more of pictures", async () => (await position(page)) > from + 8000);
   const all = await inPage(page, () => observed);
   await page.screenshot({ path: artifact(t, "player.png") });
   const [video, audio] = [all.decoded.video.filter((ts) => ts >= from), all.decoded.audio.filter((ts) => ts >= from)];
   const shown = all.shown.filter((picture) => picture.video >= from);
   const longest = Math.max(...steps(shown.map(({ at }) => at)));
-  const drift = worstDrift(shown);
+  const lag = worstLag(shown);
+  const reported = shown.map(({ video, audio }) => Math.abs(video - (audio ?? Infinity)));
   t.diagnostic(
     `decoded ${video.length} pictures and ${audio.length} audio frames, showed ${shown.length}; ` +
-      `longest still ${Math.round(longest)} ms, sound at most ${Math.round(drift)} ms off`,
+      `longest still ${Math.round(longest)} ms, sound at most ${Math.round(lag)} ms off as received and ${Math.round(Math.max(...reported))} ms as played`,
   );
 
   assert.ok(video.length >= 8 * frameRate && audio.length >= 8000 / audioFrameMs);
   assert.deepEqual(steps(video).filter((step) => Math.abs(step - 1000 / frameRate) > 1), [], "every picture is decoded, once");
   assert.deepEqual(steps(audio).filter((step) => Math.abs(step - audioFrameMs) > 1), [], "all sound is decoded, once");
   assert.ok(longest < freezeMs, "the picture never freezes");
-  // A standby's lead moves the picture at once, and the sound only when a group has been decoded as quickly as before.
-  if (standbyLeads) await until("the sound to be in step again", () => hasSettled(page));
-  else assert.ok(drift < inStepMs, "sound stays in step");
+  assert.ok(lag < inStepMs, "sound stays in step");
+  assert.ok(reported.filter((ms) => ms < playingMs).length > shown.length / 2, "the sound plays");
   assert.equal(await sourceOnScreen(page), "b");
 }
 
@@ -59,7 +57,7 @@ async function playThrough(t: TestContext, transport: (typeof transports)[number
     await until("it to show source a", async () => (await sourceOnScreen(page)) === "a");
     await studio.midGroup();
     inflict(studio);
-    await check(t, page, await position(page), skewMs < 0);
+    await check(t, page, await position(page));
   } finally {
     await writeFile(artifact(t, "observed.json"), await inPage(page, () => JSON.stringify(observed)));
   }

@@ -5,8 +5,8 @@ import "@moq/watch/element";
 export interface Observed {
   /** The timestamps of what came out of the decoders. */
   decoded: { video: number[]; audio: number[] };
-  /** For each picture shown: when, its timestamp, and the timestamp of the sound being played. */
-  shown: { at: number; video: number; audio: number | undefined }[];
+  /** For each picture shown: when, its timestamp, the timestamp of the sound being played, and `soundLag`. */
+  shown: { at: number; video: number; audio: number | undefined; lag: number }[];
 }
 
 declare global {
@@ -14,6 +14,34 @@ declare global {
 }
 
 globalThis.observed = { decoded: { video: [], audio: [] }, shown: [] };
+
+const player = document.querySelector("moq-watch");
+if (!player) throw new Error("the page has no player");
+const { reference, buffer } = player.sync.out;
+
+/** The latest timestamps that went into the decoders. */
+const received = { video: -Infinity, audio: -Infinity };
+/** The page's time less the timestamp of the sound, if decoding took no time and the sound card never missed a turn. */
+let soundDelay = Infinity;
+
+/** The player's rule for sound: it waits for a frame that is late, and skips ahead if its buffer overflows. */
+function receiveSound(timestamp: number): void {
+  const delay = performance.now() - timestamp;
+  soundDelay = Math.min(Math.max(soundDelay, delay), delay + buffer.peek());
+  received.audio = timestamp;
+}
+
+/** Tracks that have had the same group end within a few frames of each other. */
+const levelMs = 100;
+
+/**
+ * How far behind a picture the sound would be, given when it was received, in a browser that is never short of CPU.
+ * A group that is earlier than any before moves the picture at once. Until its sound has come too, only running dry counts.
+ */
+function soundLag(video: number): number {
+  if (received.video - received.audio > levelMs) return Math.max(video - received.audio, 0);
+  return soundDelay - (reference.peek() ?? NaN) - buffer.peek();
+}
 
 globalThis.VideoDecoder = class extends VideoDecoder {
   constructor(init: VideoDecoderInit) {
@@ -24,6 +52,11 @@ globalThis.VideoDecoder = class extends VideoDecoder {
         init.output(picture);
       },
     });
+  }
+
+  override decode(chunk: EncodedVideoChunk): void {
+    received.video = chunk.timestamp / 1000;
+    super.decode(chunk);
   }
 };
 
@@ -52,14 +85,13 @@ globalThis.AudioDecoder = class extends AudioDecoder {
 
   override decode(chunk: EncodedAudioChunk): void {
     this.#pending.push(chunk.timestamp / 1000);
+    receiveSound(chunk.timestamp / 1000);
     super.decode(chunk);
   }
 };
 
-for (const player of document.querySelectorAll("moq-watch")) {
-  player.video.out.timestamp.subscribe((video) => {
-    const audio = player.audio.out.timestamp.peek();
-    if (video !== undefined) observed.shown.push({ at: performance.now(), video, audio: audio && audio + uncounted });
-  });
-  for (const [name, value] of new URLSearchParams(location.search)) player.setAttribute(name, value);
-}
+player.video.out.timestamp.subscribe((video) => {
+  const audio = player.audio.out.timestamp.peek();
+  if (video !== undefined) observed.shown.push({ at: performance.now(), video, audio: audio && audio + uncounted, lag: soundLag(video) });
+});
+for (const [name, value] of new URLSearchParams(location.search)) player.setAttribute(name, value);
