@@ -34,6 +34,19 @@ func TestATightBudgetResumesWithinThreeSecondsOfSilence(t *testing.T) {
 	}
 }
 
+func TestATightBudgetLosesNothingWhenTheNextRelayIsPausedToo(t *testing.T) {
+	for _, delivery := range []client.Delivery{client.DeliveryAhead, client.DeliveryWhole} {
+		inWorld(t, 3, func(w *world) {
+			// This leaves 0.45 s, as 2,750 ms do with groups of 2 s from a lone source.
+			v := w.view(client.WatcherConfig{Delivery: delivery}, "video", client.SubscribeOptions{Budget: 2000 * time.Millisecond})
+			w.until(3750 * time.Millisecond)
+			w.relays[0].freeze(time.Hour)
+			w.relays[1].freeze(time.Hour)
+			v.expect(8*time.Second, "100@a, 101@a, 102@c, 103@c")
+		})
+	}
+}
+
 func TestATightBudgetLeavesNoRelayThatIsMerelyLate(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.view(client.WatcherConfig{}, "video", tightBudget)

@@ -28,6 +28,35 @@ with ages such as 2255, 2278, 2269, 2267 and 2274 ms, and left at the first grou
 
 The test now starves the relay for four groups and then stops it. The page must have left by the end, as before, and no two groups may be more than 3 s apart, which only the first pair was held to.
 
+## When the host withholds the CPU
+
+Three tests failed in a run during which the host took most of the CPU. None was a fault of the relay or the library, and the first had failed in this way before the changes that were suspected.
+To imitate the host, a real-time process on each core spun in random bursts of 60 ms on average. Busy loops are much milder, since the scheduler favours a process that has slept.
+
+**Sound in step, again.** The reported place of the sound was 215 and 274 ms off. In the second, it crept from 140 to 220 ms in five seconds while the pictures kept their time to within 20 ms.
+Chromium's sound card drops the turns that it misses, and the player catches up only after a group that it decodes quickly. Before the fault it had been 290 ms.
+
+The page now applies the player's rule to the times at which it received the sound, which leaves out decoding and missed turns, and the test holds that to 150 ms where the reported place had 200.
+On idle cores the two differ by 10 to 40 ms. A standby that leads, which was exempt, is now held to it too. A relay that was altered to hold groups back failed the test in each of three ways:
+
+| Alteration | As received | As played |
+|---|---|---|
+| Sound is 1.3 s late after the fault, and runs dry | 194 ms | 215 ms |
+| Both are 220 ms late, and after the fault only the sound | 236 ms | 263 ms |
+| Sound is always 220 ms late | 226 ms | 232 ms |
+
+**A tight budget.** Of its 2,750 ms, a mover loses 250 to the doubt about a lone source and 50 to the last mile. The page doubts its relay at an age of 1,820 ms, and gives the paused second one 200 ms or
+5/4 of its own first handshake. That leaves at most 430 ms for the move. With three busy loops a core the group came at up to 2,368 ms in 8 runs each before and after the suspected changes, alike in both.
+With 70% of three cores withheld, handshakes took up to 700 ms or more and 9 of 10 runs failed. Reloading the pages, so that the first handshake is a warm one, did not help: 5 of 7 failed.
+
+So the test measured how quickly a starved browser connects. It is unchanged, but runs only with `HITLESS_TEST_IDLE=1`. In its place the case runs in virtual time for both libraries, in `web/test/driver.test.ts`
+and, against the relay's real sessions, as `TestATightBudgetLosesNothingWhenTheNextRelayIsPausedToo`. Both fail if the question that a tight budget asks is taken out. The same fault with the default budget still runs in Chromium.
+
+**HLS players that never started.** The main source and its standby had an ffmpeg each, as far apart as their start-up times. The test waited for a main source that trailed, and that the relay therefore did not use.
+Starting it 1 or 3 s late failed in 4 of 4 runs, before the suspected changes too. One ffmpeg now encodes both.
+
+That file also began 15 browsers at once, beside three other files. It now runs a test for every six cores, such files run one by one, and the other files have ten cores each.
+
 ## The same kind in the Go tests
 
 On two cores the end-to-end test of the contribution recipes failed in 2 of 2 runs: both sources fell seconds behind the clock, and their groups were dropped as stale. Each mesh with

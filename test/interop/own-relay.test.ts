@@ -73,7 +73,10 @@ test("a page keeps its margin when its relay and the next are both paused", asyn
   assert.ok(late <= 1000, `a group came ${late} ms later than the earliest`);
 });
 
-test("a page with a tight budget notices that in time to lose nothing", async (t) => {
+// The move has some 400 ms, which a browser on a busy machine needs for itself. web/test/driver.test.ts has this case in virtual time.
+const needsIdleCores = { skip: !process.env.HITLESS_TEST_IDLE && "it needs idle cores: set HITLESS_TEST_IDLE=1" };
+
+test("a page with a tight budget notices that in time to lose nothing", needsIdleCores, async (t) => {
   await playThrough(t, { budget: 2750 }, pauseBothEdges);
 });
 

@@ -78,6 +78,26 @@ test("a group that a dead connection cut short is not delivered, and the next re
   assert.equal(relay("y").standing(), Standing.stranded, "a relay that has failed is nowhere to go");
 });
 
+test("a viewer with a tight budget loses nothing when its relay and the next are both paused", async (t) => {
+  const { state, story, send, say, wait, welcome, question } = await scene(t, "x y z", { budget: 2750 });
+  // A relay promises the next group with a margin, and adds its doubt about a lone source to the age.
+  const [group, doubt, moveMs] = [{ next: 2100, period: 2000 }, 250, 50];
+  await send("x", 6, { ...group, age: 2000 + doubt });
+  await wait(1500);
+  await say({ kind: Kind.clock, path: "", sequence: question() ?? 0 });
+  await wait(500);
+  await send("x", 7, { ...group, age: 2000 + doubt });
+
+  const born = state.now;
+  while (state.dialled.length < 3 && state.now < born + 4000) await wait(10);
+  assert.ok(state.now - born <= 2100, `the third relay was dialled when the group was ${state.now - born} ms old`);
+  await wait(Math.max(moveMs, born + 2000 - state.now));
+  await welcome("z");
+  await send("z", 8, { ...group, age: state.now - born + doubt });
+  await send("z", 9, group);
+  assert.equal(story(), "6@x 7@x 8@z 9@z");
+});
+
 test("a viewer that has had no group tells the next relay how long it has waited", async (t) => {
   const { state, wait, welcome, video, notices } = await scene(t, "x y", { kind: "sparse" });
   await wait(400);
