@@ -37,5 +37,8 @@ require groups with just such timestamps to be published.
 An encoder that was never given the picture can write those very bytes. The first group is short and must be dropped; the second is whole, and to drop it loses what a lone source sent.
 So the fact has to come from outside the MP4: from the transport, through `hitless mend`, or from the operator, through `--frame-rate`.
 
-**Not reached.** MPEG-TS's counter has four bits, so `hitless mend` misses a loss of a multiple of 16 packets. Such a loss usually takes some sound or a table too, whose counters would show it.
-But they also jump when no picture is lost, and only at their next packet, when the group may have been finished. Going by them would drop whole groups of a lone source, and it has not been tried.
+**A loss of a multiple of 16 packets** does not show in the pictures' counter, which has four bits. `hitless mend` therefore also marks a pause in the pictures across which the counter of the sound or of a table jumped.
+Of 40 such losses of one H.265 picture, none had been caught, and now 22 are (`TestTheRecipesPublishNoGroupThatLostSixteenPackets`). It costs a group whose encoder paused just as only sound or tables were lost.
+
+**Still open** if no other counter jumps, which is the marked half of that test, or if the other PID's next packet comes after the group's end. The first leaves no trace in the transport.
+The second would need every pause to be held for up to 0.5 s, until the next table, which was not built.

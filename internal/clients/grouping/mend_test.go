@@ -7,7 +7,10 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
+
+const x265 = " -c:v libx265 -preset ultrafast -x265-params log-level=error:pools=1:frame-threads=1:open-gop=0:scenecut=0:keyint=50:"
 
 // lose returns MPEG-TS without some packets of its pictures, both of which count from 0.
 func lose(input []byte, lost func(picture, part int) bool) (rest []byte) {
@@ -29,7 +32,6 @@ func lose(input []byte, lost func(picture, part int) bool) (rest []byte) {
 
 // None of these losses shows in the codec's own count, or to one who goes by the rate so far.
 func TestTheRecipesPublishNoGroupThatLostAPicture(t *testing.T) {
-	const x265 = " -c:v libx265 -preset ultrafast -x265-params log-level=error:pools=1:frame-threads=1:open-gop=0:scenecut=0:keyint=50:"
 	for codec, encoder := range map[string]string{
 		"H.264":           x264 + "-tune zerolatency -g 50 -sc_threshold 0",
 		"H.264, B-frames": x264 + "-bf 3 -x264-params b-adapt=0 -g 50 -sc_threshold 0",
@@ -113,5 +115,51 @@ func TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice(t *testing.T) {
 	}
 	if video := receiveTS(t, input, "COPY")[0]; len(video.lacks(4)) > 0 || len(slices.Concat(video.groups[:4]...)) != 200 {
 		t.Errorf("groups %v have %d pictures", video.seqs, len(slices.Concat(video.groups...)))
+	}
+}
+
+// loseSixteen returns MPEG-TS without a run of packets that has 16 of its pictures', half of them before the start of picture n.
+// It also reports whether the run has a table.
+func loseSixteen(input []byte, n int) (rest []byte, table bool) {
+	const packetSize, pictures = 188, 256
+	var offsets, starts []int
+	for at := 0; at < len(input); at += packetSize {
+		if int(input[at+1]&0x1f)<<8|int(input[at+2]) == pictures {
+			if input[at+1]&0x40 != 0 {
+				starts = append(starts, len(offsets))
+			}
+			offsets = append(offsets, at)
+		}
+	}
+	from, to := offsets[starts[n]-8], offsets[starts[n]+7]+packetSize
+	for packet := range slices.Chunk(input[from:to], packetSize) {
+		table = table || packet[1]&0x1f == 0 && packet[2] == 0
+	}
+	return slices.Concat(input[:from], input[to:]), table
+}
+
+// The pictures' counter has four bits, so it shows none of these losses. H.265 has no count of its own.
+func TestTheRecipesPublishNoGroupThatLostSixteenPackets(t *testing.T) {
+	input := ffmpegtest.Output(t, "-f lavfi -i testsrc2=s=160x120:r=25,noise=alls=40:allf=t"+sound+"-t 7"+x265+"bframes=0 -crf 12 -c:a mp2 -output_ts_offset 1000 -f mpegts -")
+	for name, withTable := range map[string]bool{"and a table": true, "and no table": false} {
+		t.Run(name, func(t *testing.T) {
+			if !withTable {
+				knownbug.Sometimes(t, "passed for whole")
+			}
+			var tried, passed []int
+			for n := 60; n < 70; n++ {
+				if rest, table := loseSixteen(input, n); table == withTable {
+					if tried = append(tried, n); !slices.Equal(receiveTS(t, rest, "COPY")[0].lacks(3), []uint64{1}) {
+						passed = append(passed, n)
+					}
+				}
+			}
+			if len(tried) == 0 {
+				t.Fatal("the feed has no place for such a loss")
+			}
+			if len(passed) > 0 {
+				t.Errorf("without one of the pictures %v, the group passed for whole", passed)
+			}
+		})
 	}
 }

@@ -14,13 +14,14 @@ import (
 )
 
 // Mend copies a feed until it ends. Where the counter of an H.264 or H.265 stream jumps, it hides the jump if
-// the picture before is whole, and adds a fmp4.BreakUnit. Otherwise it changes only those streams' counters,
+// the picture before is whole, and adds a fmp4.BreakUnit. It also adds one where another counter jumps across
+// a pause in the pictures. Otherwise it changes only those streams' counters,
 // and leaves out what lies between packets, and media that comes twice.
 func Mend(out io.Writer, in io.Reader) error {
 	w := bufio.NewWriter(out)
 	r := reader{in: bufio.NewReader(in), beforeWait: w.Flush}
-	streams, tables, seen := map[int]*stream{}, table{}, map[int]*repeats{}
-	for {
+	streams, others, seen := map[int]*stream{}, map[int]count{}, map[int]*repeats{}
+	for n := 1; ; n++ {
 		p, err := r.next()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -34,32 +35,33 @@ func Mend(out io.Writer, in io.Reader) error {
 		if r := seen[p.pid()]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {
 			continue
 		}
-		if p.pid() == tablePID && tables.jumps(p) {
-			for _, s := range streams {
-				s.tableJumped = true
-			}
-		}
 		if streams[p.pid()] == nil && p.opensPicture() {
 			streams[p.pid()] = &stream{in: p.counter() - 1, out: p.counter() - 1}
 		}
 		if s := streams[p.pid()]; s != nil {
-			s.pass(w, p)
-		} else {
-			p.write(w)
+			s.pass(w, p, n)
+			continue
+		}
+		p.write(w)
+		if !p.hasPayload() || p.damaged() || p.pid() == paddingPID {
+			continue
+		}
+		before := others[p.pid()]
+		others[p.pid()] = count{at: n, counter: p.counter(), counts: p.follows(before.counter)}
+		if before.counts && !p.follows(before.counter) {
+			for _, s := range streams {
+				s.tableJumped = s.tableJumped || p.pid() == tablePID
+				s.doubted = s.doubted || s.pausedAt > before.at && !p.discontinuity()
+			}
 		}
 	}
 }
 
-// table follows the counter of a table that the feed repeats.
-type table struct {
+// count follows the counter of a PID without pictures, such as sound or a table.
+type count struct {
+	at      int // its latest packet's place in the feed
 	counter byte
 	counts  bool // its last step was right, which some muxers' never is
-}
-
-func (t *table) jumps(p packet) bool {
-	counted := t.counts
-	t.counter, t.counts = p.counter(), p.follows(t.counter)
-	return counted && !t.counts
 }
 
 // stream is a PID that has carried H.264 or H.265.
@@ -72,6 +74,10 @@ type stream struct {
 
 	time, step  uint32 // of the latest picture, and since the one before
 	tableJumped bool   // since its last packet
+
+	// Its counter hides a loss of a multiple of 16 packets. That looks like a pause, unless another PID lost some too.
+	pausedAt int  // the place in the feed of the latest picture that came after a pause, with no jump
+	doubted  bool // another counter has jumped across that pause
 }
 
 // wholeBefore reports whether the picture in hand is whole, though the counter jumps at p. It is if it
@@ -81,7 +87,8 @@ func (s *stream) wholeBefore(p packet) bool {
 	return s.pictures && (s.last.stuffed() && !s.loose || s.tableJumped && timed && at-s.time <= s.step+s.step/2)
 }
 
-func (s *stream) pass(w *bufio.Writer, p packet) {
+// pass takes the packet at place n in the feed.
+func (s *stream) pass(w *bufio.Writer, p packet, n int) {
 	switch {
 	case p.damaged(), p == s.last && p.hasPayload(): // a packet may be sent twice
 		return
@@ -105,6 +112,13 @@ func (s *stream) pass(w *bufio.Writer, p packet) {
 		}
 	}
 	if at, timed := p.decodeTime(); timed {
+		if s.doubted && !jumped && !s.broken && s.pictures {
+			s.out++
+			breakPacket(p.pid()).counted(s.out).write(w)
+		}
+		if s.doubted = false; !jumped && !s.broken && !p.discontinuity() && s.step > 0 && at-s.time > s.step+s.step/2 {
+			s.pausedAt = n
+		}
 		if s.time, s.step = at, at-s.time; jumped || s.broken || s.last == (packet{}) {
 			s.step = 0 // it may span lost pictures
 		}

@@ -15,9 +15,10 @@ const (
 	fieldFlag, payloadFlag, counterMask = 0x20, 0x10, 0x0f // in byte 3
 	discontinuityFlag                   = 0x80             // in the adaptation field
 
-	tablePID     = 0    // of the programme association table
-	firstVideoID = 0xe0 // of 16
-	pesFixed     = 9    // bytes of a PES header, the last of which counts the rest
+	tablePID     = 0      // of the programme association table
+	paddingPID   = 0x1fff // whose counter means nothing
+	firstVideoID = 0xe0   // of 16
+	pesFixed     = 9      // bytes of a PES header, the last of which counts the rest
 )
 
 type packet [packetSize]byte
