@@ -33,6 +33,8 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 			if watcher.Changed(d.watched) {
 				d.reload(first, false)
 				first = false
+			} else if watcher.Restless() {
+				d.keepUp()
 			}
 		}
 	}
@@ -80,6 +82,19 @@ func (d *daemon) reload(first, asked bool) {
 	} {
 		if !same {
 			d.log.Warn("a changed setting waits for a restart", "key", key)
+		}
+	}
+}
+
+// keepUp takes what it safely can from files that keep changing. A mesh file that does not load is reported once it settles.
+func (d *daemon) keepUp() {
+	switch s, mesh, err := d.input.Resolve(); {
+	case err != nil || mesh == nil:
+	case mesh.Whole():
+		d.reload(false, false)
+	case !s.Dev:
+		if err := d.revokeToo(s.RevokedTokens); err != nil {
+			d.log.Error("cannot apply the revocations of a file that keeps changing", "error", err)
 		}
 	}
 }

@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/daemon/config"
 )
@@ -92,4 +95,26 @@ func TestARelayWarnsThatItAdvertisesItsOldAddressUntilARestart(t *testing.T) {
 	o.rewrite(strings.Replace(string(whole), address, strings.Replace(address, "127.0.0.1", "localhost", 1), 1))
 	o.hangUp("a")
 	o.awaitLog("a", `waits for a restart" key=address`)
+}
+
+func TestAFileThatKeepsChangingStillRevokes(t *testing.T) {
+	for name, end := range map[string]string{"marked as whole": "...\n", "with no mark": ""} {
+		t.Run(name, func(t *testing.T) {
+			o := operate(t, "revoked-tokens: []", "a,b")
+			file, err := os.ReadFile(o.file)
+			o.check(err)
+			token := o.run("token", "--publish", "news")
+			source := o.publish("news", "main", 0, o.reach(token, "a"))
+			o.WaitRoutes("b", "news", 1)
+			text := strings.Replace(string(file), "revoked-tokens: []", "revoked-tokens: ["+token+"]", 1) + end
+			for edit := 0; source.Err() == nil && edit < 600; edit++ {
+				o.check(os.WriteFile(o.file+".new", fmt.Appendf(nil, "# edit %d\n%s", edit, text), 0o600))
+				o.check(os.Rename(o.file+".new", o.file))
+				time.Sleep(50 * time.Millisecond)
+			}
+			if !errors.Is(source.Err(), client.ErrRefused) {
+				t.Fatalf("the revoked source got %v", source.Err())
+			}
+		})
+	}
 }

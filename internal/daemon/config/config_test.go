@@ -222,3 +222,19 @@ func TestViewersAreToldOnlyAnAddressThatTheyCanUse(t *testing.T) {
 		}
 	}
 }
+
+func TestWatcherReportsTheUndoingOfEditsThatNeverSettled(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	var w Watcher
+	for i, step := range []struct {
+		text              string
+		changed, restless bool
+	}{{"a", false, false}, {"a", true, false}, {"b", false, false}, {"c", false, true}, {"a", false, true}, {"a", true, false}} {
+		if err := os.WriteFile(path, []byte(step.text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if w.Changed([]string{path}) != step.changed || w.Restless() != step.restless {
+			t.Fatalf("step %d: want %+v", i, step)
+		}
+	}
+}

@@ -32,11 +32,14 @@ func checkEnd(path string, text []byte) error {
 	return Problems{{path, bytes.Count(bytes.TrimSpace(text), []byte("\n")) + 1, "", advice}}
 }
 
+// Whole reports whether the file shows where it ends.
+func (m *Mesh) Whole() bool { return endMarker.Match(m.text) }
+
 // CheckWhole returns an error if m may be only the first part of a file, and a relay that
 // took it in place of the one in force would lose a peer, or let in somebody whom it keeps out.
 // Most of the ways to cut YAML short leave a valid file.
 func (m *Mesh) CheckWhole(inForce *Mesh, relay string) error {
-	if endMarker.Match(m.text) {
+	if m.Whole() {
 		return nil
 	}
 	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostPrivacy} {

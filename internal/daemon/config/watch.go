@@ -10,6 +10,7 @@ import (
 // swapped symbolic links and network file systems alike.
 type Watcher struct {
 	applied, last [sha256.Size]byte
+	unsettled     int // calls in a row that found the files changed
 }
 
 // Changed reports whether the files differ from when it last said so, and are
@@ -23,8 +24,14 @@ func (w *Watcher) Changed(paths []string) bool {
 	}
 	now := [sha256.Size]byte(hash.Sum(nil))
 	changed := now == w.last && now != w.applied
-	if w.last = now; changed {
-		w.applied = now
+	if w.unsettled++; now == w.last {
+		w.applied, w.unsettled = now, 0
+	} else if w.Restless() {
+		w.applied = [sha256.Size]byte{} // the caller may take this state, so even its undoing is a change
 	}
+	w.last = now
 	return changed
 }
+
+// Restless reports whether the last two calls of Changed have both found the files changed, so that they may never settle.
+func (w *Watcher) Restless() bool { return w.unsettled >= 2 }
