@@ -48,3 +48,26 @@ func TestAStoppedTrackDoesNotHideALiveChannel(t *testing.T) {
 		})
 	}
 }
+
+// A stock player subscribes again only when the channel is announced anew.
+func TestAChannelIsAnnouncedAnewWhenItsCountRestartsWithNoOutage(t *testing.T) {
+	for _, says := range []bool{false, true} {
+		for _, away := range []time.Duration{0, 2 * time.Second} {
+			m := pair(t)
+			e := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {declared: true}})
+			m.run(time.Second)
+			var told []bool
+			m.each = append(m.each, func() { told = slices.Compact(append(told, m.at("edge").announced["news"])) })
+			s := m.watch("edge", "news", "video")
+			m.run(15 * time.Second)
+			e.recounts = says
+			e.leave(false)
+			m.run(away)
+			m.start = m.now // the encoder's clock, by which it numbers its groups
+			m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {declared: true}})
+			if m.run(30 * time.Second); !slices.Equal(told, []bool{true, false, true}) {
+				t.Errorf("away for %v, and says so %v: announcements %v, after the signals %v", away, says, told, s.signals)
+			}
+		}
+	}
+}

@@ -118,9 +118,9 @@ func (s *Shard) step(now time.Time) {
 		if !ch.planned {
 			continue // its first plan will wake it
 		}
-		before := sp.Condition()
+		before, renumbered := sp.Condition(), ch.shared.Renumbered()
 		sp.Step(now)
-		if s.due[sp.Index] = sp.Due(); sp.Condition() != before {
+		if s.due[sp.Index] = sp.Due(); sp.Condition() != before || ch.shared.Renumbered().After(renumbered) {
 			s.reviewLater(ch)
 		}
 	}
