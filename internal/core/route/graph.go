@@ -100,6 +100,8 @@ func (t *Table) setReachable(n *node, reachable bool) {
 			if !t.Reachable(n.name) {
 				t.unseen.add(n.name, t.now)
 			}
+		} else if t.expected[n.name] && !t.Reachable(n.name) {
+			t.awaited.add(n.name, t.now.Add(joinWithin)) // it may start again beyond a cut
 		}
 	}
 }

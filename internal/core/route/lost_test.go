@@ -403,3 +403,27 @@ func TestARelayThatWasNeverSeenMakesNoCrashACut(t *testing.T) {
 	m.Host("c").Crash()
 	expect(false)
 }
+
+func TestADrainedRelayOfTheMeshFileIsMissedUntilItIsBack(t *testing.T) {
+	for _, back := range []bool{false, true} {
+		m := start(t, "a-b b-c")
+		m.at("b").Expect(m.Now(), []string{"a", "b", "c"})
+		m.Host("a").Do(func() { m.at("a").SetDraining(m.Now()) })
+		m.Run(time.Second)
+		m.Host("a").Crash()
+		if m.Run(2 * time.Second); m.at("b").CutOff() {
+			t.Error("b leaves a no time to restart")
+		}
+		if m.Run(2 * time.Second); !m.at("b").CutOff() || !m.at("b").DoubtsCut() {
+			t.Error("b does not miss a, which may have started beyond a cut")
+		}
+		if back {
+			m.Host("a").Start()
+		} else {
+			m.at("b").Expect(m.Now(), []string{"b", "c"})
+		}
+		if m.Run(5 * time.Second); m.at("b").CutOff() {
+			t.Error("b still misses a")
+		}
+	}
+}

@@ -77,7 +77,7 @@ type Table struct {
 	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
 	unseen       missing[string]          // relays that went out of reach without draining, however long ago
-	awaited      missing[string]          // relays of the mesh file that have not shown up, by when they were due
+	awaited      missing[string]          // relays of the mesh file that have not shown up, or not since they drained, by when they were due
 	hearsay      map[unseenItem]time.Time // relays that others have lost sight of, by when this one was told
 	expected     map[string]bool
 

@@ -105,7 +105,7 @@ func (t *Table) Conflicts() []string {
 	return names
 }
 
-// CutOff reports whether this relay has lost every link that it had, or sight of any relay that did not drain. Only
+// CutOff reports whether this relay has lost every link that it had, or misses any relay. Only
 // a source that lists that one can tell whether it lives. A partition may last any time, so they count until they are back.
 func (t *Table) CutOff() bool {
 	for _, relays := range []missing[string]{t.unseen, t.awaited} {
