@@ -59,14 +59,26 @@ func (u *uplink) reach() int {
 	return n
 }
 
-// sides returns the sides of a partition that are being served, or for which the line has no room.
+// sides returns the sides of a partition that are being served or are about to be, or for which the line has no room.
 func (k *keeper) sides() (sides []string) {
 	for _, u := range k.uplinks {
 		if u.hasSide() {
 			sides = append(append(sides, u.side), u.forgone...)
+		} else if u.state == uplinkDialling && u.found != "" {
+			sides = append(sides, u.found)
 		}
 	}
 	return sides
+}
+
+// admit lets u announce the channel on the side that it has found, unless another dial was there first.
+func (k *keeper) admit(u *uplink, side string, now time.Time) {
+	if slices.Contains(k.sides(), side) {
+		k.handle(uplinkEvent{uplink: u, state: uplinkNeedless, side: side}, now)
+		return
+	}
+	u.found = side
+	close(u.needed)
 }
 
 // settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.

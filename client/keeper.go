@@ -17,6 +17,8 @@ import (
 const (
 	// dialStagger is how long one dial is left alone before another joins it.
 	dialStagger = 300 * time.Millisecond
+	// sideStagger takes its place in the search for another side of a cut. Most relays are not there, and 1.7 s have gone already.
+	sideStagger = 40 * time.Millisecond
 	// linger is how long a relay that is being left is still served, so that the
 	// mesh can change over at a group boundary.
 	linger = 6 * time.Second
@@ -103,7 +105,12 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		u.hear(e.notice)
 		return
 	}
-	if u == k.current {
+	if e.state == uplinkFound {
+		k.admit(u, e.side, now)
+		return
+	}
+	// A relay that has lost sight of just one other names its new side first, and says only later that it is cut off.
+	if foretold := e.state == uplinkCutOff && u.state == uplinkUp && e.side == u.side; u == k.current && !foretold {
 		k.troubled = now
 	}
 	if e.state == uplinkCutOff && (e.side != u.side || u.state == uplinkUp) {
@@ -284,7 +291,9 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
 	u.served, u.needed, u.delivered, u.troubled = sides, make(chan struct{}), k.delivered(len(sides) > 0 || now.Sub(k.cutAt) < keepFor), k.troubled
 	u.ctx, u.close = context.WithCancel(k.p.running)
-	k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger)
+	if k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger); u.yields() {
+		k.nextDial = now.Add(sideStagger)
+	}
 	k.workers.Go(u.run)
 	return k.nextDial
 }

@@ -36,7 +36,7 @@ type uplink struct {
 	dialled time.Time
 	moved   bool // it follows an earlier one
 	// served has the sides of a partition that the Publisher reached when it was dialled. If there
-	// are any, the channel is announced only once the relay has said that it is on none of them.
+	// are any, the channel is announced only once the relay has named a side that no other uplink has.
 	served    []string
 	needed    chan struct{} // closed then
 	delivered time.Time     // earlier uplinks have delivered the groups that were finished by then
@@ -72,6 +72,7 @@ type uplink struct {
 	// These belong to the keeper.
 	state     uplinkState
 	side      string
+	found     string   // the side for which it was let announce the channel
 	forgone   []string // other sides, for which the line has no room beside this one
 	preceded  bool     // that side has a source of the channel that was there first
 	watched   bool     // it has a viewer, by the relay's word
@@ -96,6 +97,7 @@ const (
 	uplinkFinished
 	uplinkNeedless // it would reach nobody that another does not
 	uplinkBehind   // an event only: its media or its probe is waiting for the line
+	uplinkFound    // likewise: it has reached a side that was not served when it was dialled
 	uplinkTold     // likewise: the relay says whether its side needs the channel
 )
 
@@ -285,7 +287,7 @@ func (u *uplink) watch() error {
 			return errStarting
 		case !needed:
 			needed = true
-			close(u.needed)
+			u.tell(uplinkEvent{uplink: u, state: uplinkFound, side: reaches})
 		case withdraw == nil:
 			if time.Since(u.sess.asked) > announceWait {
 				return errNotAsked
