@@ -311,7 +311,8 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 		// A source that has gone straight on with the next group left nothing out. Only one that is in step is then worth a wait.
 		if next := from.hold.Copy(s.edge.stride.Next(g.Seq)); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
 			behind := theirs != nil && !c.finished(g.Seq) && playTime(c, theirs) <= playTime(from, g)
-			if (!coming || behind) && s.runsInto(from, g, next) {
+			startedLater := theirs == nil && c.hold.Copy(next.Seq) != nil && !s.outlasted.is(g)
+			if (!coming || behind || startedLater) && s.runsInto(from, g, next) {
 				return false
 			}
 		}
