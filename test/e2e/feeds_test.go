@@ -154,3 +154,30 @@ func TestWatchPlaysOnWhenTheEncoderSendsAnotherHeader(t *testing.T) {
 		t.Errorf("ffmpeg did not decode both kinds of sound:\n%.4000s", log)
 	}
 }
+
+func TestWatchWritesNoTextWhileANamedTrackIsMissing(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	args := testCard + encode + "-tune zerolatency -output_ts_offset 5000 "
+	s.source("standby", 10, args+toMP4)
+	path := filepath.Join(t.TempDir(), "watched.mp4")
+	file, err := os.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	cmd := s.Command("watch", "--relay", s.Relay("edge").URL(), "--track", "video", "--track", "audio1", "tv")
+	cmd.Stdout = file
+	watch := s.Exec("watch", cmd)
+	awaitOutput(t, watch, `lacks a track.*audio1`)
+	video := s.groupsOf("video")
+	video()
+	video() // so that its wait for a catalog is over
+	s.source("main", 0, args+"-map 0 -map 1 -map 1 "+toMP4)
+	meshtest.Eventually(t, func() error {
+		if movie, err := os.ReadFile(path); err != nil || len(movie) < 8 || string(movie[4:8]) != "ftyp" {
+			return fmt.Errorf("it wrote %.40q: %w", movie, err)
+		}
+		return nil
+	})
+}

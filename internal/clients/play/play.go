@@ -80,7 +80,7 @@ func (p *Player) Run(ctx context.Context) error {
 				noCatalog = time.After(catalogWait)
 			}
 		case <-noCatalog:
-			if p.output == nil && !p.Lines && isMP4(p.held[0]) {
+			if p.output == nil && !p.Lines && !slices.ContainsFunc(p.held, isNotMP4) {
 				p.held, noCatalog = nil, nil // text would ruin the pipe; the catalog must be on its way
 			} else if p.output == nil {
 				err = p.start(ctx, lines{p.Out}, guess)
@@ -92,9 +92,9 @@ func (p *Player) Run(ctx context.Context) error {
 	return err
 }
 
-func isMP4(a arrival) bool {
+func isNotMP4(a arrival) bool {
 	g, ok := a.event.(*client.Group)
-	return ok && len(g.Frames) > 0 && bytes.Index(g.Frames[0].Payload, []byte("moof")) == 4
+	return !ok || len(g.Frames) == 0 || bytes.Index(g.Frames[0].Payload, []byte("moof")) != 4
 }
 
 // over reports whether every track has ended. A catalog that is only there to
@@ -211,13 +211,20 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	if len(tracks) == 0 {
 		return nil // a later catalog may list some
 	}
-	cmaf := !p.Lines
+	cmaf, missing := !p.Lines, ""
 	for _, track := range tracks {
-		r, _ := list.Rendition(track)
-		cmaf = cmaf && r.Container.Kind == catalog.CMAF
+		if r, listed := list.Rendition(track); listed {
+			cmaf = cmaf && r.Container.Kind == catalog.CMAF
+		} else {
+			missing = track
+		}
 	}
 	if !cmaf {
 		return p.start(ctx, lines{p.Out}, tracks)
+	}
+	if missing != "" { // an MP4 cannot gain it later
+		p.Log.Warn("the catalog lacks a track; waiting for it", "track", missing)
+		return nil
 	}
 	out, err := newMovie(p.Out, list, tracks, p.Log)
 	if err != nil {
