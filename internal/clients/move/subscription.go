@@ -16,6 +16,8 @@ const (
 	leastCrowd Time = 500
 	// Numbers that are further behind than the longest budget have restarted. A source that lags by less is waited for.
 	renumberedBeyond Time = 30_000
+	// Two relays' dates for one group differ by less than misdated.
+	misdated Time = 4000
 )
 
 // subscription is one track, as one unbroken sequence across relays.
@@ -107,13 +109,22 @@ func (s *subscription) arrived(l *leg, e Event) {
 		s.deliver(e.Seq)
 	case s.signalled == "":
 		// Another leg was quicker, but this one works too.
-	case s.lastBorn != longAgo && s.next-e.Seq > uint64(renumberedBeyond/max(s.periodOr(age), 1)):
+	case s.lastBorn != longAgo && s.next-e.Seq > uint64(max(s.worthWaiting(born)/max(s.periodOr(age), 1), 1)):
 		s.signal(Renumbered)
 		return
 	default:
 		return // a source that merely lags will soon reach the next group
 	}
 	s.flowing(l, born)
+}
+
+// worthWaiting returns how far behind the numbers of a group born then may be, and still be waited for.
+// One that is newer than the last delivered is no copy of an earlier one, and a wait would lose what follows it.
+func (s *subscription) worthWaiting(born Time) Time {
+	if born > s.lastBorn+misdated {
+		return resumeWithin
+	}
+	return renumberedBeyond
 }
 
 func (s *subscription) periodOr(guess Time) Time {

@@ -1,4 +1,4 @@
-import type { Conn } from "./conn.ts";
+import { type Conn, resumeWithin } from "./conn.ts";
 import { Crowding } from "./crowding.ts";
 import { type Event, type Failure, longAgo, never, type Signal, type Time, type Verdict } from "./event.ts";
 import { Crossing } from "./haste.ts";
@@ -15,6 +15,7 @@ const secondOpinion = 2000;
 const moveLead = 900;
 export const leastCrowd = 500;
 const renumberedBeyond = 30_000;
+const misdated = 4000;
 
 /** One track, as one unbroken sequence across relays. */
 export class Subscription {
@@ -108,7 +109,8 @@ export class Subscription {
       [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
     } else if (this.signalled) {
-      if (this.lastBorn !== longAgo && this.next - seq > share(renumberedBeyond, 1, Math.max(this.period || age, 1))) this.#signal("renumbered");
+      const worthWaiting = born > this.lastBorn + misdated ? resumeWithin : renumberedBeyond;
+      if (this.lastBorn !== longAgo && this.next - seq > Math.max(share(worthWaiting, 1, Math.max(this.period || age, 1)), 1)) this.#signal("renumbered");
       return;
     }
     this.#flowing(leg, born);
