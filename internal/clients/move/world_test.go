@@ -52,6 +52,7 @@ type relay struct {
 	verdict  move.Cause // requests end with this, after a while
 	cutOff   bool
 	stalled  bool // it has no new groups, but says that it lives
+	sheds    bool // it never gets a group with an even number
 	draining bool
 	crowded  bool
 	viewers  int
@@ -238,6 +239,19 @@ func (w *world) speak(c *conn, q *request) bool {
 			q.bytes = 0
 			w.tell(move.Event{Kind: move.Reset, Sub: q.sub, Conn: c.id})
 		}
+	}
+	if r.sheds && !q.vouched && q.next%2 == 0 {
+		if q.next == w.newest() {
+			if w.now >= q.promise {
+				say(move.Event{Kind: move.Alive, Seq: q.next - 1, At: w.now, Age: period + w.now%period}, w.now+200)
+			}
+			return false
+		}
+		if q.next < w.newest() {
+			q.next++
+		}
+	} else if r.sheds && !q.vouched && q.next > w.newest() && w.now >= q.promise {
+		say(move.Event{Kind: move.Alive, Seq: q.next - 2, At: w.now, Age: period + w.now%period}, due)
 	}
 	if q.next <= w.newest() && !q.vouched {
 		q.vouched = true

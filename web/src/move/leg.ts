@@ -3,7 +3,7 @@ import { type Doubt, type Event, type Failure, longAgo, never, type Time, type V
 import { needsLead, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { share, without } from "./roster.ts";
-import { leastCrowd, type Subscription } from "./subscription.ts";
+import { distrustFor, leastCrowd, type Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
 const relayGivesUp = 6000;
@@ -218,14 +218,15 @@ export class Leg {
   /** Decides whether the relay is sitting on a group, and returns when to look again. */
   #judgeDelay(): Time {
     const [{ sub, request }, { p }] = [this, this.sub];
-    let limit = never;
+    let [limit, fed] = [never, this.conn.fed];
     if (request.promise !== never && request.owes && request.bytes > 0) {
       limit = request.vouched + lineGap;
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
-      limit = Math.max(sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue), this.#excused);
-      if (this.conn.tardy < sub.usualArrival) limit = Math.max(limit, this.#upstream);
+      limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
+      if (this.#upstream > limit && p.now < sub.distrusted + distrustFor && this.conn.crowd < leastCrowd) fed = longAgo;
+      else limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
     }
-    limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
+    limit = Math.max(limit, fed + lineGap, p.awake);
     this.overdue = p.now >= limit;
     sub.search.waitedInVain ||= this.overdue;
     return this.overdue ? never : limit;

@@ -1,0 +1,52 @@
+package move_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/clients/move"
+)
+
+// shedding has relays lose every other group from 5 s on, as behind a slow link.
+func shedding(t *testing.T, relays string, viewers int) *world {
+	t.Helper()
+	w := newWorld(t, "abc", "abc", inOrder)
+	w.each("abc", func(r *relay) { r.viewers = viewers })
+	w.watch()
+	w.until(5000)
+	w.each(relays, func(r *relay) { r.sheds = true })
+	return w
+}
+
+func (w *world) expectEveryGroupFrom(from, to move.Time) {
+	w.t.Helper()
+	w.until(from)
+	w.story = nil
+	if w.until(to); len(w.story) != int((to-from)/period) {
+		w.t.Errorf("from %d to %d ms it got only %s", from, to, strings.Join(w.story, " "))
+	}
+}
+
+func TestAViewerLeavesARelayThatKeepsLosingGroups(t *testing.T) {
+	w := shedding(t, "a", 0)
+	w.expectEveryGroupFrom(17_000, 41_000)
+	w.share("relay-keeps-losing-groups")
+}
+
+func TestASourceThatKeepsLosingGroupsCostsFewDials(t *testing.T) {
+	w := shedding(t, "abc", 0)
+	if w.until(305_000); len(w.dials) > 16 || len(w.story) < 75 {
+		t.Errorf("in five minutes it made %d dials, and got %d groups", len(w.dials), len(w.story))
+	}
+}
+
+func TestARelayThatLosesGroupsIsLeftAtOnce(t *testing.T) {
+	knownbug.Always(t, "it got only")
+	shedding(t, "a", 0).expectEveryGroupFrom(5000, 41_000)
+}
+
+func TestACrowdLeavesARelayThatKeepsLosingGroups(t *testing.T) {
+	knownbug.Always(t, "it got only")
+	shedding(t, "a", 5000).expectEveryGroupFrom(31_000, 61_000)
+}

@@ -1,0 +1,22 @@
+# Viewers stay at an edge whose link has slowed, and lose every other group (partly open)
+
+**Found by** a tester of the core, with real processes.
+
+**How it showed.** A pair sent 3 Mbit/s, and an edge's only link fell to 2 Mbit/s. Go and browser viewers there waited 8.2 s, and then got every other group for as long as the link was slow, with no signal.
+Their second relay had every group on time.
+
+**Cause.** A punctual sign of life from a relay that lacks the group passes for word that the source is late, and a late source is no reason to move. The edge says `cut off` only for a path that is broken or in doubt, not for one that sheds.
+
+**Fix.** In both libraries, after two holes in a track within 15 s, that word is not believed for 6 s. The next group that is overdue is then asked of another relay (`noteSkip` in `move/subscription.go`).
+In the same run every viewer moved after losing three groups, and lost none after that.
+
+**Tests.** `shed_test.go` in `internal/clients/move`, one of whose traces the browser library replays.
+
+**Cost.** If it is the source that keeps losing groups, or every path is slow, each viewer asks other relays in vain once a minute, and those fetch the channel meanwhile.
+
+**Still open.** The first wait of up to 8 s and those three groups. At a tenth to two fifths of the bitrate, viewers move after 5 to 6 s and two skips, as they did.
+And viewers of a relay that has 500 or more stay, since a source that loses groups would set them all dialling at once.
+`TestARelayThatLosesGroupsIsLeftAtOnce` and `TestACrowdLeavesARelayThatKeepsLosingGroups` are marked as expected to fail.
+
+**Not reached.** Only the edge can tell a slow link from a late source in time, from its source's reports and the link's backlog. It could say `cut off` when every route sheds.
+But a viewer that hears that waits at every relay of its list. Where the narrow link is the ingress's, all of those would then fetch the channel through it, so this needs a gentler notice.
