@@ -294,7 +294,11 @@ func (s *subscription) step() Time {
 // releaseDraining waits for a channel that is off the air at a relay that will stay. No
 // group comes to end that move, so the old relay would wait for the whole of its drain.
 func (s *subscription) releaseDraining() {
-	if s.signalled == "" || !s.anyLeg(func(l *leg) bool { return l.conn.usable() && l.answered != Never && l.cutOff == Never }) {
+	// A relay says that it is cut off from a channel with no source too, and only a group takes that back.
+	stays := func(l *leg) bool {
+		return l.conn.usable() && l.answered != Never && (l.cutOff == Never || l.verdict != "")
+	}
+	if s.signalled == "" || !s.anyLeg(stays) {
 		return
 	}
 	for _, l := range slices.Clone(s.legs) {

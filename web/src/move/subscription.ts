@@ -238,7 +238,7 @@ export class Subscription {
 
   /** Waits for a channel that is off the air at a relay that will stay. */
   #releaseDraining(): void {
-    if (!this.signalled || !this.legs.some((leg) => leg.conn.usable && leg.answered !== never && leg.cutOff === never)) return;
+    if (!this.signalled || !this.legs.some((leg) => leg.conn.usable && leg.answered !== never && (leg.cutOff === never || leg.verdict))) return;
     for (const leg of this.legs) if (leg.conn.draining && leg.request.bytes === 0) leg.close();
   }
 
