@@ -53,7 +53,12 @@ So the test measured how quickly a starved browser connects. It is unchanged, bu
 and, against the relay's real sessions, as `TestATightBudgetLosesNothingWhenTheNextRelayIsPausedToo`. Both fail if the question that a tight budget asks is taken out. The same fault with the default budget still runs in Chromium.
 
 **HLS players that never started.** The main source and its standby had an ffmpeg each, as far apart as their start-up times. The test waited for a main source that trailed, and that the relay therefore did not use.
-Starting it 1 or 3 s late failed in 4 of 4 runs, before the suspected changes too. One ffmpeg now encodes both.
+Starting it 1 or 3 s late failed in 4 of 4 runs, before the suspected changes too. One ffmpeg now encodes both, also in the tests of the example's formats.
+
+The other way to start on the standby needs no starvation. A viewer that joins a channel in its first seconds gets whichever source is first with a group, and the relay goes back to the main one 7 to 22 s later.
+On one relay, an HLS request in the first 3.5 s got the standby in 11 of 12 cases, in 8 of 12 with the released binary, and from 6 s in none. With an Opus standby, going back can stop hls.js before the test's fault.
+Elsewhere it used up most of the wait for the main source, or left the sound on the standby, which the fault then missed. So the tests that must begin on the main source wait until both work, and those of HLS until
+both have filled a playlist. The example's tests still join at once.
 
 That file also began 15 browsers at once, beside three other files. It now runs a test for every six cores, such files run one by one, and the other files have ten cores each.
 

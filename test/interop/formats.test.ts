@@ -1,26 +1,18 @@
 // The example page of web/, when the only source left is unlike the one before.
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { inPage, isPlaying, sourceOnScreen, startBrowser } from "./harness/browser.ts";
-import { type Relay, startMesh } from "./harness/mesh.ts";
-import { hitless, type Process, start, until } from "./harness/process.ts";
+import { type Relay, startMesh, untilBothWork } from "./harness/mesh.ts";
+import { until } from "./harness/process.ts";
+import { type Source, startSources } from "./harness/sources.ts";
 import { channel, groupSeconds } from "./harness/studio.ts";
 
 const x264 = "-c:v libx264 -preset veryfast -tune zerolatency -sc_threshold 0";
 const av1 = "-c:v libaom-av1 -usage realtime -cpu-used 8 -lag-in-frames 0 -keyint_min 30";
 
-/** Starts source a, which is red, or the costlier b, which is blue. */
-function startSource(t: TestContext, name: "a" | "b", relay: Relay, offset: number, codecs: string): Process {
-  const encoder = start(t, `ffmpeg-${name}`, "ffmpeg", [
-    `-v error -re -f lavfi -i color=${name === "a" ? "red" : "blue"}:s=160x90:r=15[out0];sine=r=48000[out1] -threads 1 -g 30 ${codecs}`,
-    `-output_ts_offset ${offset} -avoid_negative_ts disabled -use_editlist 0`,
-    "-f mp4 -movflags empty_moov+delay_moov+default_base_moof+frag_discont -frag_duration 1 -",
-  ].join(" ").split(" "));
-  const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", channel];
-  const publisher = start(t, `publish-${name}`, hitless, args);
-  encoder.stdout.pipe(publisher.stdin);
-  return publisher;
+function source(name: "a" | "b", relay: Relay, offset: number, codecs: string): Source {
+  return { name, relay, frameRate: 15, rate: 48_000, offset, encoding: (input) => `-map ${input} -threads 1 -g 30 ${codecs}`.split(" ") };
 }
 
 const progress = (page: Page) => inPage(page, () => {
@@ -38,13 +30,14 @@ for (const [what, codecs, restarted] of [
     const open = await startBrowser(t, ["web/example/main.ts"]);
     const mesh = await startMesh(t);
     const offset = Math.floor(Date.now() / 1000 / groupSeconds) * groupSeconds;
-    const main = startSource(t, "a", mesh.ingressA, offset, `${x264} -c:a aac -ac 6`);
-    if (!restarted) startSource(t, "b", mesh.ingressB, offset, codecs);
+    const standby = restarted ? undefined : source("b", mesh.ingressB, offset, codecs);
+    const main = startSources(t, source("a", mesh.ingressA, offset, `${x264} -c:a aac -ac 6`), standby);
+    if (standby) await untilBothWork(mesh.edge, channel);
     const page = await open("page", `web/example/?channel=${channel}&relays=http://${mesh.edge.listen}`, "websocket");
     await until("the main source to play", async () => (await isPlaying(page)) && (await sourceOnScreen(page)) === "a");
 
     main.kill("SIGKILL");
-    if (restarted) startSource(t, "b", mesh.ingressB, 1000, codecs);
+    if (restarted) startSources(t, source("b", mesh.ingressB, 1000, codecs));
     await until("the other source to be shown", async () => (await sourceOnScreen(page)) === "b");
     const before = await progress(page);
     await until("it to play on", async () => (await progress(page)).seconds > before.seconds + 2 * groupSeconds);

@@ -2,14 +2,14 @@
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { createInterface } from "node:readline";
-import type { Readable } from "node:stream";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { knownBug } from "../../web/test/known-bug.ts";
 import { inPage, isPlaying, recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
-import { type Relay, startRelay, untilRoutes } from "./harness/mesh.ts";
-import { hitless, type Process, start, until } from "./harness/process.ts";
+import { type Relay, startRelay, untilBothFillAPlaylist, untilRoutes } from "./harness/mesh.ts";
+import { start, until } from "./harness/process.ts";
+import { type Source, startSources } from "./harness/sources.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
 interface Feed {
@@ -22,38 +22,14 @@ interface Feed {
   options?: string[];
 }
 
-type Name = "a" | "b";
-
-/** ffmpeg's options for an input and its output. Source a is red, and b is blue. Groups last 1 s. */
-function encoding(name: Name, index: number, { offset, rate = 48_000, sizes = ["160x90"], options = [] }: Feed): { input: string[]; output: string[] } {
-  return {
-    input: ["-re", "-f", "lavfi", "-i", `color=${name === "a" ? "red" : "blue"}:s=160x90:r=${frameRate}${rate ? `[out0];sine=r=${rate}[out1]` : ""}`],
-    output: [
-      sizes.flatMap((size, i) => ["-map", `${index}:v`, `-s:v:${i}`, size]),
-      ["-map", `${index}:a?`, "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-tune", "zerolatency", "-c:a", "aac", "-ac", "2"],
-      ["-g", String(frameRate), "-sc_threshold", "0", ...options],
-      ["-output_ts_offset", String(offset), "-avoid_negative_ts", "disabled", "-use_editlist", "0", "-max_interleave_delta", "500000"],
-      ["-f", "mp4", "-movflags", "empty_moov+delay_moov+default_base_moof+frag_discont", "-frag_duration", "1", index === 0 ? "pipe:1" : "pipe:3"],
-    ].flat(),
-  };
-}
-
-/**
- * Publishes a source, and perhaps b as its standby, which costs more. It returns the first one's publisher.
- * One ffmpeg encodes both, since two would be as far apart as their start-up times, and a relay leaves a source that trails.
- */
-function publish(t: TestContext, relay: Relay, name: Name, feed: Feed, standby?: Feed): Process {
-  const encodings = [encoding(name, 0, feed), ...(standby ? [encoding("b", 1, standby)] : [])];
-  const encoder = start(t, `ffmpeg-${name}`, "ffmpeg", ["-v", "error", ...encodings.flatMap(({ input }) => input), ...encodings.flatMap(({ output }) => output)]);
-  const source = (name: Name, output: Readable): Process => {
-    const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", "--group", "1s", channel];
-    const publisher = start(t, `publish-${name}`, hitless, args);
-    // A pipe would stop when its publisher is killed, and hold up the other source.
-    output.on("data", (chunk) => publisher.stdin.write(chunk));
-    return publisher;
-  };
-  if (standby) source("b", encoder.stdio[3] as Readable);
-  return source(name, encoder.stdout);
+/** A source whose groups last 1 s. */
+function source(relay: Relay, name: "a" | "b", { offset, rate = 48_000, sizes = ["160x90"], options = [] }: Feed): Source {
+  const encoding = (input: number): string[] => [
+    sizes.flatMap((size, i) => ["-map", `${input}:v`, `-s:v:${i}`, size]),
+    ["-map", `${input}:a?`, "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-tune", "zerolatency", "-c:a", "aac", "-ac", "2"],
+    ["-g", String(frameRate), "-sc_threshold", "0", "-max_interleave_delta", "500000", ...options],
+  ].flat();
+  return { name, relay, frameRate, rate, offset, encoding, publishing: ["--group", "1s"] };
 }
 
 interface Players {
@@ -78,7 +54,7 @@ async function startPlayers(t: TestContext, relay: Relay): Promise<Players> {
 }
 
 /** Waits until both players have had so many more seconds of picture and sound from a source. */
-async function playOn({ page, decoded }: Players, source: Name, seconds: number): Promise<void> {
+async function playOn({ page, decoded }: Players, source: "a" | "b", seconds: number): Promise<void> {
   await until(`hls.js to show ${source}`, async () => (await sourceOnScreen(page)) === source);
   const [read, before] = [await recordVideo(page), { ...decoded }];
   await until("hls.js to play on", async () => (await read()).frames > seconds * frameRate);
@@ -89,8 +65,8 @@ async function playOn({ page, decoded }: Players, source: Name, seconds: number)
 async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<Feed, "offset">, offset = 1000) {
   const relay = await startRelay(t, "relay", []);
   const began = performance.now();
-  const main = publish(t, relay, "a", { ...feed, offset }, standby && { ...standby, offset });
-  await untilRoutes(relay, channel, standby ? 2 : 1);
+  const main = startSources(t, source(relay, "a", { ...feed, offset }), standby && source(relay, "b", { ...standby, offset }));
+  await (standby ? untilBothFillAPlaylist(relay, channel, 1000) : untilRoutes(relay, channel, 1));
   return { relay, main, players: await startPlayers(t, relay), clock: () => offset + Math.round((performance.now() - began) / 1000) };
 }
 
@@ -106,7 +82,7 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
     const { relay, main, players, clock } = await onAir(t, {});
     main.kill("SIGKILL");
     await sleep(14_000);
-    publish(t, relay, "b", { offset: clock() });
+    startSources(t, source(relay, "b", { offset: clock() }));
     await playOn(players, "b", 4);
   });
 
@@ -114,7 +90,7 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
     void test(`after a restart that counts ${name}, with a larger picture`, async (t) => {
       const { relay, main, players } = await onAir(t, {});
       main.kill("SIGKILL");
-      publish(t, relay, "b", { offset, sizes: ["320x180"] });
+      startSources(t, source(relay, "b", { offset, sizes: ["320x180"] }));
       await playOn(players, "b", 4);
     });
   }
@@ -127,7 +103,7 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
         const { relay, main, players, clock } = await onAir(t, {}, undefined, offset);
         const run = await runOnAir(relay);
         main.kill("SIGKILL");
-        publish(t, relay, "b", feed(clock()));
+        startSources(t, source(relay, "b", feed(clock())));
         await playOn(players, "b", 2);
         assert.equal(new Set([run, await runOnAir(relay), "0"]).size, 3, "each publisher states a run of its own");
         await relay.restart();

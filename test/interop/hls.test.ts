@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { decode } from "./harness/decode.ts";
-import type { Relay } from "./harness/mesh.ts";
+import { type Relay, untilBothFillAPlaylist } from "./harness/mesh.ts";
 import { followVideo } from "./harness/playback.ts";
 import { until } from "./harness/process.ts";
-import { channel, sourceFaults, startStudio } from "./harness/studio.ts";
+import { channel, groupSeconds, sourceFaults, startStudio } from "./harness/studio.ts";
 
 const url = (relay: Relay, file: string): string => `http://${relay.listen}/hls/${channel}/${file}`;
 const get = (relay: Relay, file: string): Promise<Response> => fetch(url(relay, file), { signal: AbortSignal.timeout(40_000) });
@@ -28,6 +28,7 @@ for (const [fault, inflict] of Object.entries(sourceFaults)) {
   test(`HLS plays on when the source is ${fault}`, async (t) => {
     const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
     const studio = await startStudio(t);
+    await untilBothFillAPlaylist(studio.mesh.edge, channel, groupSeconds * 1000);
     const index = url(studio.mesh.edge, "index.m3u8");
     const ffmpeg = decode(t, index);
     const page = await open("hls.js", `test/interop/pages/hls.html?url=${index}`);

@@ -4,6 +4,7 @@ import { writeFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { inPage, sourceOnScreen, startBrowser, transports } from "./harness/browser.ts";
+import { untilBothWork } from "./harness/mesh.ts";
 import { artifact, until } from "./harness/process.ts";
 import { channel, frameRate, sourceFaults, startStudio, type Studio } from "./harness/studio.ts";
 import type { Observed } from "./pages/watch.ts";
@@ -51,6 +52,7 @@ async function check(t: TestContext, page: Page, from: number): Promise<void> {
 async function playThrough(t: TestContext, transport: (typeof transports)[number], inflict: (studio: Studio) => unknown, skewMs = 0): Promise<void> {
   const open = await startBrowser(t, ["test/interop/pages/watch.ts"]);
   const studio = await startStudio(t, skewMs);
+  await untilBothWork(studio.mesh.edge, channel);
   const page = await open("player", `test/interop/pages/watch.html?url=http://${studio.mesh.edge.listen}/&name=${channel}`, transport);
   try {
     await until("it to play in step", () => hasSettled(page));

@@ -4,6 +4,7 @@ import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { createServer } from "node:net";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { hitless, type Process, start, until, within } from "./process.ts";
 
 export interface Relay {
@@ -18,6 +19,7 @@ export interface Relay {
 export interface Route {
   source: string;
   hops: string[];
+  health: string;
 }
 
 /** Each relay, with the peers that it dials and their costs. Both edges are two hops from both ingresses. */
@@ -83,4 +85,15 @@ export async function routes(relay: Relay, channel: string): Promise<Route[]> {
 /** Waits until a relay lists that many routes for the channel. */
 export function untilRoutes(relay: Relay, channel: string, count: number): Promise<void> {
   return until(`${count} routes`, async () => (await routes(relay, channel)).length === count);
+}
+
+/** Waits until a main source and its standby have both brought whole groups. A viewer that joins sooner gets whichever finishes one first. */
+export function untilBothWork(relay: Relay, channel: string): Promise<void> {
+  return until("both sources to work", async () => (await routes(relay, channel)).filter(({ health }) => health === "working").length === 2);
+}
+
+/** Waits until they have brought a playlist's worth of six. An HLS player that joins sooner often starts on the standby. */
+export async function untilBothFillAPlaylist(relay: Relay, channel: string, groupMs: number): Promise<void> {
+  await untilBothWork(relay, channel);
+  await sleep(5 * groupMs);
 }
