@@ -191,6 +191,20 @@ func TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore(t *testing.T)
 }
 
 func TestABacklogWithoutTimestampsAtTenTimesItsPaceIsOldThoughNoGroupCameBefore(t *testing.T) {
-	knownbug.Always(t, `was delivered at the age of`)
 	wantDatedBacklog(t, true, 4*time.Millisecond)
+}
+
+func TestABacklogWithoutTimestampsThatTakesOverASecondIsOldThoughNoGroupCameBefore(t *testing.T) {
+	wantDatedBacklog(t, true, 7*time.Millisecond)
+}
+
+func TestASourceWithoutTimestampsPlaysAfterAnOpeningBacklogAtFourTimesItsPace(t *testing.T) {
+	knownbug.Always(t, `only \d+ groups came`)
+	wantDatedBacklog(t, true, 10*time.Millisecond)
+}
+
+func TestABacklogWithTimestampsThatTakesSecondsIsOldThoughNoGroupCameBefore(t *testing.T) {
+	for _, perFrame := range []time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 14 * time.Millisecond} {
+		t.Run(perFrame.String(), func(t *testing.T) { wantDatedBacklog(t, false, perFrame) })
+	}
 }

@@ -86,6 +86,42 @@ func TestASourceThatIsLessThanAGroupLateKeepsItsAgeAtASceneCut(t *testing.T) {
 	viewer.wantNoOlderThan(t, p, budget)
 }
 
+// inSegments has no timestamps, and sends each segment when it is over, which takes some time.
+func inSegments(period, segment, takes time.Duration) programme {
+	return programme{
+		unstamped: true, period: period,
+		begins: func(n int) time.Duration { return time.Duration(n) * period },
+		sent: func(at time.Duration) time.Duration {
+			return at.Truncate(segment) + segment + time.Duration(takes.Seconds()*float64(at%segment)/segment.Seconds())
+		},
+	}
+}
+
+func TestSegmentsWithoutTimestampsKeepTheirAgeWhenTheirSourceFallsBehind(t *testing.T) {
+	for _, c := range []struct{ segment, takes time.Duration }{
+		{3 * time.Second, 0}, {3 * time.Second, 60 * time.Millisecond}, {3 * time.Second, 120 * time.Millisecond}, {2 * time.Second, 60 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(c.segment, " ", c.takes), func(t *testing.T) {
+			if c.segment < 3*time.Second { // such silences are taken for rests, and such groups for live
+				knownbug.Always(t, `came at the age of`)
+			}
+			const falls = 44 * time.Second
+			p := inSegments(time.Second, c.segment, c.takes)
+			punctual := p.sent
+			p.sent = func(at time.Duration) time.Duration { return stepAt(falls-time.Second/2, 5*time.Second)(punctual(at)) }
+			m := pair(t)
+			m.airVideo("in1", "main", 0, p)
+			viewer := m.view("video", media.DefaultBudget)
+			m.run(falls + 20*time.Second - m.clock())
+			viewer.wantWithinBudget(t, p)
+			before := len(viewer.groups)
+			if m.run(15 * time.Second); len(viewer.groups) < before+6 {
+				t.Errorf("%d groups came once it was late for good", len(viewer.groups)-before)
+			}
+		})
+	}
+}
+
 func TestSegmentsOfSeveralGroupsWithoutTimestampsPlay(t *testing.T) {
 	for _, c := range []struct{ period, segment, budget, takes time.Duration }{
 		{time.Second, 3 * time.Second, media.DefaultBudget, 0},
@@ -94,18 +130,13 @@ func TestSegmentsOfSeveralGroupsWithoutTimestampsPlay(t *testing.T) {
 		{time.Second, 3 * time.Second, media.DefaultBudget, 20 * time.Millisecond},
 		{time.Second, 3 * time.Second, media.DefaultBudget, 60 * time.Millisecond},
 		{time.Second, 3 * time.Second, media.DefaultBudget, 120 * time.Millisecond},
+		{time.Second, 3 * time.Second, media.DefaultBudget, 400 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			if c.takes > 0 {
+			if c.takes > 120*time.Millisecond { // in its first 25 s
 				knownbug.Always(t, `groups came, want`)
 			}
-			p := programme{
-				unstamped: true, period: c.period,
-				begins: func(n int) time.Duration { return time.Duration(n) * c.period },
-				sent: func(at time.Duration) time.Duration {
-					return at.Truncate(c.segment) + c.segment + time.Duration(c.takes.Seconds()*float64(at%c.segment)/c.segment.Seconds())
-				},
-			}
+			p := inSegments(c.period, c.segment, c.takes)
 			viewer := viewLone(t, p, c.budget)
 			if want := int((58*time.Second - 3*c.segment) / c.period); len(viewer.groups) < want {
 				t.Errorf("%d groups came, want %d", len(viewer.groups), want)
@@ -129,4 +160,29 @@ func TestAStandbyWhoseGroupsGetLongerWithNoMoreFramesPlaysOn(t *testing.T) {
 	main.leave(false)
 	m.run(30 * time.Second)
 	viewer.wantUnbroken(t, 0)
+}
+
+// The source goes at half speed for 8 s, and then sends what it has held back.
+func TestTheBacklogOfSoundWithoutTimestampsIsOldThoughTheVideosCameFirst(t *testing.T) {
+	const from, ends = 34 * time.Second, 50 * time.Second
+	until := func(backlog time.Duration) func(time.Duration) time.Duration {
+		return func(at time.Duration) time.Duration { return min(at+max(at-from, 0), max(at, backlog)) }
+	}
+	for _, later := range []time.Duration{0, 100 * time.Millisecond, 250 * time.Millisecond, 800 * time.Millisecond} {
+		t.Run(later.String(), func(t *testing.T) {
+			if later > 300*time.Millisecond {
+				knownbug.Always(t, `came at the age of`)
+			}
+			sound := programme{unstamped: true, period: fullRate, begins: func(n int) time.Duration { return time.Duration(n) * fullRate }, sent: until(ends + later)}
+			m := pair(t)
+			m.airVideo("in1", "main", 0, programme{unstamped: true, sent: until(ends)}).air("audio", sound)
+			m.view("video", media.DefaultBudget)
+			viewer := m.view("audio", media.DefaultBudget)
+			m.run(ends + 2*time.Second - m.clock())
+			viewer.wantNoOlderThan(t, sound, media.DefaultBudget+300*time.Millisecond) // arrivals date a slow source only so well
+			if last := len(viewer.groups) - 1; m.clock()-sound.begins(int(viewer.groups[last].Seq-1000)) > time.Second {
+				t.Errorf("the last group is %d, and not live", viewer.groups[last].Seq)
+			}
+		})
+	}
 }

@@ -7,16 +7,21 @@
 **Cause.** The ingress has seen no frame on time, so only the backlog's end dates it. Its groups waited 40 ms for that, and were then dated by the newest frame so far.
 
 **Fix.** They go on waiting while frames come over 10 ms sooner than their timestamps say, for at most 1 s (`noteGain` in `guess/opening.go`).
+If the source fell silent straight after its first frames, they wait for up to 10 s.
 
-**Test.** `TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld` in `internal/core`.
+**Tests.** `TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld` and `TestABacklogWithTimestampsThatTakesSecondsIsOldThoughNoGroupCameBefore` in `internal/core`.
 
 **Cost.** A joiner's first group waits for the end of such a burst, and 40 ms more.
 
-**Without timestamps**, a tester saw a group delivered 8.8 s old by real processes on busy cores, in `odd-ingress-restarts-in-a-stall`. While no pace is known, groups that come out of a silence together, at under 2 ms a frame, are now dropped as undatable (`noteBlindBacklog`).
+**Without timestamps**, a tester saw a group delivered 8.8 s old by real processes on busy cores, in `odd-ingress-restarts-in-a-stall`. While no pace is known, groups that come out of a silence together, at under 8 ms a frame, are now dropped as undatable (`noteBlindBacklog`).
+That goes on for 1 s, and then while they come without a break, for at most half as long as the silences.
 The first waits until 0.2 s after its last frame, to see whether others follow. The backlog's newest whole group is dropped too, though it may be fresh. Bursts that repeat evenly are [segments, and are played](segments-without-timestamps-never-play.md).
-The tests are `TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore` there, and `TestABacklogOfWholeGroupsIsNotFreshThoughNoPaceIsKnown` in `internal/core/ingress`.
+Live frames of under 8 ms pass for such a backlog too, until their pace is known.
+The tests are `TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore`, `TestABacklogWithoutTimestampsAtTenTimesItsPaceIsOldThoughNoGroupCameBefore` and `TestABacklogWithoutTimestampsThatTakesOverASecondIsOldThoughNoGroupCameBefore` there, and `TestABacklogOfWholeGroupsIsNotFreshThoughNoPaceIsKnown` in `internal/core/ingress`.
 
-**Still open**, and not reached, for a backlog that takes over 1 s, and for one without timestamps that takes over 2 ms a frame or has groups of up to four frames.
-`TestABacklogWithoutTimestampsAtTenTimesItsPaceIsOldThoughNoGroupCameBefore` is marked as expected to fail.
+**Still open.** With timestamps, a backlog can be served old if it is the first that its source sends and takes over 1 s, or if it takes over 10 s or comes at under 1.33 times its pace. These have no test.
+A longer wait for the first would hold up every joiner of a healthy source on a thin uplink, whose current group arrives the same way.
+Without timestamps, a backlog of 8 ms or more a frame arrives just as live video of up to 125 pictures a second does, and one of groups of up to four frames as captions do.
+Such a backlog can be served old, or leave the source dark afterwards. `TestASourceWithoutTimestampsPlaysAfterAnOpeningBacklogAtFourTimesItsPace` is marked as expected to fail.
 
 **Tried.** Without timestamps, counting the burst as open while a group's frames come under 2 ms apart. That dated such backlogs rightly up to 1 ms a frame, but the simulator's `leader-stops-in-its-first-group` then served a group 4.34 s old.

@@ -10,12 +10,11 @@ Two other outages of that run have been explained: [a restarted count](restarted
 
 A later tester saw the outside check's `random-702` skip six groups of a lite-04 source, once, on a busy machine, and kept no record. It held in five more runs.
 
-A check with seed 92417, at 5b8ddbeb and load averages of 80 to 280, saw these once each. None has a known cause or a test.
+A check with seed 92417, at 5b8ddbeb and load averages of 80 to 280, saw a late lite-04 source served 5 s old and another 8 s old. Both are explained: [whole groups that taught no pace](whole-groups-without-timestamps-teach-no-pace.md),
+and [a backlog of sound that came after the video's](backlog-of-sound-passes-for-live-after-the-videos.md). It also saw these once each, which have no known cause or test.
 
 | Run | What happened | Since |
 |---|---|---|
-| `TestPromises/odd-late-for-good-alone` | A lite-04 source of whole groups lagged by 5 s, and was served 5 s old from 7 s later. | Not in 21 runs of later commits |
-| `TestPromises/last-source-slows` | At the backlog, single frames of lite-04 sound were served up to 8 s old. | Not in 21 |
 | The outside check's `planned` | With no fault, a declared source's first 6 s group was cut at its end, and a viewer with `delivery=stream` had no group or signal for 10.3 s. | Not on 16 more such channels |
 | `TestSequences/one-of-six-edges-heals` | A library viewer changed channel 1.6 s after one of its six edges healed, and played 0.14 s after the limit. | Also with 2a4d492's relay. The times fit the 3 s that a joiner gives an edge that is cut off. |
 

@@ -18,5 +18,15 @@ in `internal/core` are marked as expected to fail.
 | Groups that came at the usual pace | 40 | Healthy sources with a late keyframe, and a standby that stayed 0.5 s behind |
 | Short groups of a source that is a period late | 49 | A source with even groups stayed dark after slowing and catching up, in 4 of 18 real runs |
 
-**Left to try.** The last form, only for a group that has ended. A backlog's groups overlap, so the rule probably counted one that was still arriving.
-Without times of capture, a late source's scene cut and a source that catches up by dropping frames arrive alike, so some cost remains either way.
+Two more forms were tried on 2,000 other random runs, which also had jitter, still pictures and late keyframes. Without either, 56 runs had an old group.
+
+| The last form, but only | Runs with an old group | Runs that lost fresh groups |
+|---|---|---|
+| For a group that has ended | 46 | 54 |
+| That, without timestamps, and unless the group's own late start explains it | 46 | 41 |
+
+Sources that had caught up lost up to 16 groups, and the second form fails `TestASourceThatCatchesUpByDroppingFramesIsOnTimeAgain`. Neither was kept.
+
+**What no relay can tell.** A source of 50 frames every 2 s is 3 s late, and then sends three groups of 25 frames, a second each. In one history its groups were shorter, and it is still 3 s late.
+In the other it dropped every second frame, and has caught up. Numbers, counts and arrivals are the same from then on. The first needs its groups dropped, and the second needs them served.
+They are served, since the rules that drop them mended under a fifth of the runs. A source that sends times of capture, or declares its timing, has neither problem.

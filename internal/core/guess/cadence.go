@@ -33,7 +33,7 @@ func (c *cadence) finish(g *Group, unstamped bool, early *earlyStalls) (short bo
 	if c.turns.rests && !rested && !c.steady {
 		c.spans, c.counts, c.steps = nil, nil, nil // they were only the time that the frames took
 	}
-	hurried := g.caughtUp() || g.abreast || c.squeezed(g, s) || !c.steady && early.paysOff(g)
+	hurried := g.abreast || c.squeezed(g, s) || !g.usualRest && (g.caughtUp() || !c.steady && early.paysOff(g))
 	c.discountCut(g, unstamped)
 	c.turns.last, c.turns.startKnown = g, !hurried && (!g.opening || g.frames < 2)
 	short = c.short(g)

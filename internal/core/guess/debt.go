@@ -27,6 +27,7 @@ type debt struct {
 
 	since time.Time // when owed last fell markedly,
 	then  time.Duration
+	lag   time.Duration // the video's, at the group before
 	muted time.Duration // what the latest group has shown not to be owed
 }
 
@@ -117,16 +118,16 @@ func (d *debt) knowsPace() bool {
 
 // forgive drops what a track can't really owe, once it has stopped paying off.
 func (d *debt) forgive(took time.Duration, video witness) {
-	owed := d.owed
+	owed, caughtUp := d.owed, video.lag < d.lag-minSilence // the video's backlog may come before the sound's
 	switch steady := d.at.Sub(d.since); {
-	case took >= d.silence() || d.owed < d.then-mutedAfter/2:
+	case took >= d.silence() || d.owed < d.then-mutedAfter/2 || caughtUp:
 		d.since, d.then = d.at, d.owed
 	case steady >= lateForGood && (video.lag == 0 || d.owed < d.then+paceSlack):
 		d.owed = 0
 	case steady > mutedAfter && (!d.firm || video.seen && video.lag == 0):
 		d.owed = min(d.owed, video.lag)
 	}
-	d.firm, d.muted = d.firm && d.owed > 0, owed-d.owed
+	d.firm, d.muted, d.lag = d.firm && d.owed > 0, owed-d.owed, video.lag
 }
 
 // overtaken returns what a group owes that is no higher than the latest, and so is older than that.
@@ -143,7 +144,7 @@ func (k *Track) chargeDebt(now time.Time, g *Group) {
 	d, before := &k.debt, k.debt.owed
 	d.muted = 0
 	owed := d.begin(g, k.video(now, g), !k.live)
-	if !k.cadence.frameSized() {
+	if !k.cadence.frameSized() || k.cadence.turns.last.inSegment() { // segments teach no count of frames
 		return
 	}
 	g.born = g.born.Add(-owed)

@@ -27,7 +27,7 @@ func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) 
 	case k.steady:
 		e.period = k.period + min(k.drift(), k.period/numberDrift)
 	case g.captured:
-		e.period = max(e.period, k.period, k.longest(), g.length())
+		e.period = max(e.period, k.period, k.longest(), g.length(), e.turn)
 	case k.turns.rests && len(k.spans) == 2: // the longer may be the stall itself
 		e.period = max(e.period, min(k.spans[0], k.spans[1]))
 	case k.turns.rests:

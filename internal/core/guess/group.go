@@ -30,6 +30,9 @@ type Group struct {
 	cut   bool
 	still time.Duration // see Track.noteStill
 
+	rest      time.Duration // the silence before it, while there are neither timestamps nor a pace
+	usualRest bool          // the group before followed one as long, so it was no stall
+
 	shift time.Duration // from timestamps as sent to the timeline, on which the rest lie
 	stamp time.Duration // the latest frame's timestamp
 	first time.Duration // the first frame's

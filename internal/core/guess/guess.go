@@ -95,7 +95,7 @@ func (k *Track) Frame(now time.Time, g *Group, sent time.Duration, alone bool) {
 	if g.frames == 0 {
 		k.noteFlood(now, g)
 	}
-	k.noteSilence(now, g, alone)
+	k.noteSilence(now, g, stamp, alone)
 	k.noteRest(now, g, alone)
 	g.still = k.noteStill(now, g, alone)
 	if g.count(stamp); g.frames == 1 {
@@ -138,21 +138,27 @@ func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration
 }
 
 // noteSilence takes a frame, which may end a silence that numbers can't measure yet. alone says that no other group is open.
-func (k *Track) noteSilence(now time.Time, g *Group, alone bool) {
+func (k *Track) noteSilence(now time.Time, g *Group, stamp time.Duration, alone bool) {
 	if k.opening.silent(now, k.clock.heardAt, g) {
-		k.firstData = now
+		k.firstData, k.opening.resumed = now, now
 	}
 	silence := now.Sub(k.clock.heardAt)
 	if k.cadence.steady || silence <= minSilence || k.clock.heardAt.IsZero() {
 		return
 	}
-	if k.paced && silence > reopenAfter {
+	between := !k.clock.fresh && alone && g.seq == k.clock.seq+1
+	if between && k.unstamped() {
+		g.rest, g.usualRest = silence, (silence-k.clock.latest.rest).Abs() < silence/4
+	}
+	if k.paced && silence > reopenAfter && !g.usualRest {
 		k.firstData = now
 	}
 	// A silence between groups that leaves a turn of a likely length is far more often a rest than a stall.
-	rested := !k.clock.fresh && alone && g.seq == k.clock.seq+1 && now.Sub(k.clock.seqAt) <= reopenAfter
-	if rested {
-		k.clock.early.rest, k.clock.early.turn = silence, now.Sub(k.clock.seqAt)
+	if turn := now.Sub(k.clock.seqAt); between && turn <= reopenAfter {
+		if g.captured {
+			turn = min(turn, stamp-k.clock.first)
+		}
+		k.clock.early.rest, k.clock.early.turn = silence, turn
 	} else if (k.unstamped() || k.clock.fresh) && k.cadence.mayBeEven() {
 		k.clock.early.owed += silence
 	}
@@ -196,7 +202,7 @@ func (k *Track) Begin(now time.Time, g *Group) time.Time {
 
 // Datable reports whether enough is known of a group that has ended to say when it began. It precedes Finish.
 func (g *Group) Datable() bool {
-	return !g.undatable && (!g.backlog || !g.rushed() || !g.segment.IsZero()) && g.burst.date(g) || g.counted
+	return !g.undatable && (g.inSegment() || (!g.backlog || !g.rushed()) && g.burst.date(g)) || g.counted
 }
 
 // Estimate is what is thought of a group that has ended.
@@ -221,7 +227,7 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	k.clock.lag = lag
 	k.publishCadence()
 	g.born = k.flood.date(g, born.Add(-k.cadence.noise))
-	if !g.segment.IsZero() && g.rushed() && g.segment.Before(g.born) {
+	if g.inSegment() && g.segment.Before(g.born) {
 		g.born, born = g.segment, g.segment
 	}
 	// A backlog that waited through a pause ends at the live edge only if its source keeps pace.

@@ -13,11 +13,12 @@ type opening struct {
 	awaited bool
 	counted bool          // its numbers date it
 	gaining time.Time     // until when a burst that has outlasted its window may go on
+	resumed time.Time     // the end of a silence that followed the burst
 	gained  time.Duration // the clock's, at the frame before
 	// See Track.noteBlindBacklog.
-	leader    *Group
-	silence   time.Duration // before it
-	segmented bool          // the silence before was as long
+	leader   *Group
+	segment  time.Time // when its segment began, if it leads one
+	segments segments
 }
 
 // silent takes a frame of g, and reports whether it is the first since the burst and is overdue. What comes then is an opening burst too.
@@ -25,46 +26,50 @@ func (o *opening) silent(now, heard time.Time, g *Group) bool {
 	return heard.Before(o.ends) && (!o.due.IsZero() && !now.Before(o.due) || g.frames > 0 && now.Sub(heard) > minSilence)
 }
 
-// longestBurst bounds the wait for the end of an opening burst.
-const longestBurst = time.Second
+// longestBurst bounds the wait for the end of an opening burst, and longestBacklog if its source was seen to be stalled.
+const longestBurst, longestBacklog = time.Second, 10 * time.Second
 
 // noteGain takes a frame that the clock has seen. A burst goes on while its frames come far sooner than their timestamps say.
 func (k *Track) noteGain(now time.Time) {
 	o := &k.opening
 	gain := k.clock.gained - min(o.gained, 0)
-	if o.gained = k.clock.gained; gain > edgeSlack && (k.Opening(now) || now.Before(o.gaining)) && now.Sub(k.firstData) < longestBurst {
+	patient := now.Sub(k.firstData) < longestBurst || k.firstData.Equal(o.resumed) && now.Sub(o.resumed) < longestBacklog
+	if o.gained = k.clock.gained; gain > edgeSlack && (k.Opening(now) || now.Before(o.gaining)) && patient {
 		o.gaining = now.Add(backlogWindow)
 	}
 }
 
 // noteBlindBacklog takes a group that begins. Several that come out of a silence together are a backlog, which
 // nothing dates if there are neither timestamps nor a pace yet. The first waits to see whether others follow.
-// If that repeats at even intervals, the source sends segments, which are no older than the silence before them.
+// If that repeats at even intervals, the source sends segments, which have dates of their own.
 func (k *Track) noteBlindBacklog(now time.Time, g *Group) {
 	c, o := &k.clock, &k.opening
 	switch {
 	case !k.unstamped() || k.Declared > 0 || k.cadence.steady || c.early.period >= minNumberPeriod || c.early.owed <= minSilence:
 		o.leader = nil
 	case now.Sub(c.heardAt) >= minSilence:
-		silence := now.Sub(c.heardAt)
-		o.leader, o.silence, o.segmented = g, silence, (silence-o.silence).Abs() < silence/4
-	case now.Sub(c.resumed) < longestBurst:
-		if o.flag(g, c.resumed); o.leader != nil {
-			o.flag(o.leader, c.resumed)
+		o.leader, o.segment = g, o.segments.begin(now, g.seq, now.Sub(c.heardAt), c.latest.backlog)
+	case now.Sub(c.resumed) < longestBurst || c.stillRushing(now):
+		if o.flag(g); o.leader != nil {
+			o.flag(o.leader)
 			o.leader = nil
 		}
 	}
 }
 
-func (o *opening) flag(g *Group, resumed time.Time) {
-	if g.backlog = true; o.segmented {
-		g.segment = resumed.Add(-o.silence)
-	}
+// stillRushing reports whether a backlog has gone on without a break, and for no longer than its silence explains.
+func (c *clock) stillRushing(now time.Time) bool {
+	return c.latest.backlog && c.latest.rushed() && now.Sub(c.heardAt) < seamSlack && now.Sub(c.resumed) < c.early.owed/2
 }
 
-// rushed reports whether g's frames came faster than any are made.
+func (o *opening) flag(g *Group) { g.backlog, g.segment = true, o.segment }
+
+// rushedStep is less than a picture lasts at 120 a second.
+const rushedStep = 8 * time.Millisecond
+
+// rushed reports whether g's frames came faster than they are likely to be made.
 func (g *Group) rushed() bool {
-	return g.frames > fewFrames && g.last-g.first < time.Duration(g.frames)*minFrameStep
+	return g.frames > fewFrames && g.last-g.first < time.Duration(g.frames-1)*rushedStep
 }
 
 // Await says that the subscription's first group, which has yet to begin, is new.

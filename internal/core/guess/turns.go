@@ -50,7 +50,8 @@ func (t *turns) measure(g *Group, period time.Duration, steady bool) span {
 // noteRest reports whether no frames came for a part of the turn before g. Once, that may be a stall.
 // If it did so again in a turn of about the same length, it is the source's way.
 func (t *turns) noteRest(g *Group, turn time.Duration) (rested, again bool) {
-	rested = g.moves > 0 && g.first-t.last.last-g.longest[len(g.longest)-1] > max(turn/10, seamSlack)
+	spread := g.moves > 0 || g.frames > fewFrames && t.last.moves > 0 // of groups that are sent at once, only some may come so
+	rested = spread && g.first-t.last.last-g.longest[len(g.longest)-1] > max(turn/10, seamSlack)
 	again = rested && (turn-t.lastRest).Abs() <= turn/4
 	if t.lastRest, t.rests = 0, t.rests || again; rested {
 		t.lastRest = turn

@@ -252,7 +252,9 @@ func TestTrueTimestampsGiveTrueAges(t *testing.T) {
 func TestTrueTimestampsGiveTrueAgesWithAStallAndAReconnect(t *testing.T) {
 	for _, seed := range []uint64{160, 971} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.Always(t, `is dated \S+ early`)
+			if seed == 160 {
+				knownbug.Always(t, `is dated \S+ early`)
+			}
 			if what := newBroadcast(seed).misdated(t); what != "" {
 				t.Error(what)
 			}
