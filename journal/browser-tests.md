@@ -60,7 +60,11 @@ On one relay, an HLS request in the first 3.5 s got the standby in 11 of 12 case
 Elsewhere it used up most of the wait for the main source, or left the sound on the standby, which the fault then missed. So the tests that must begin on the main source wait until both work, and those of HLS until
 both have filled a playlist. The example's tests still join at once.
 
-That file also began 15 browsers at once, beside three other files. It now runs a test for every six cores, such files run one by one, and the other files have ten cores each.
+**hls.js at a relay that restarts.** The tests of a relay that never saw the source restart the only relay. If hls.js asked for a playlist while nothing listened, it never asked again: it does not repeat a request that got no status.
+With ten such tests at once on seven cores, 8 of 20 stopped, 7 of them after a refused connection, which none of the others had. That is the player's own limit, and the tests are about what the new relay answers.
+They now repeat the page's failed requests, as a load balancer would, and 20 of 20 played on.
+
+The file of these tests also began 15 browsers at once, beside three other files. It now runs a test for every six cores, such files run one by one, and the other files have ten cores each.
 
 ## The same kind in the Go tests
 

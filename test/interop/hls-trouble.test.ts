@@ -70,6 +70,20 @@ async function onAir(t: TestContext, feed: Omit<Feed, "offset">, standby?: Omit<
   return { relay, main, players: await startPlayers(t, relay), clock: () => offset + Math.round((performance.now() - began) / 1000) };
 }
 
+/** Repeats a page's requests while its relay is away, as a load balancer would. hls.js gives up a playlist if its connection is refused. */
+async function retryRequests(t: TestContext, page: Page): Promise<void> {
+  await page.route(/\/hls\//, async (route) => {
+    while (!t.signal.aborted && !page.isClosed()) {
+      try {
+        await route.fulfill({ response: await route.fetch() });
+        return;
+      } catch {
+        await sleep(50);
+      }
+    }
+  });
+}
+
 /** The publisher's run that a new player's bookmark names. */
 async function runOnAir(relay: Relay): Promise<string | undefined> {
   const index = await fetch(`http://${relay.listen}/hls/${channel}/index.m3u8`);
@@ -101,6 +115,7 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
     for (const offset of [1000, 86_400]) {
       void test(`in hls.js, on a relay that never saw the source before one that ${name}, after ${offset} s on air`, async (t) => {
         const { relay, main, players, clock } = await onAir(t, {}, undefined, offset);
+        await retryRequests(t, players.page);
         const run = await runOnAir(relay);
         main.kill("SIGKILL");
         startSources(t, source(relay, "b", feed(clock())));
