@@ -1,0 +1,39 @@
+# What the fixes since 9e1a9ae cost
+
+The release 9e1a9ae and 14c768da, about 650 commits of fixes later, ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else. Each had its own drill, library and scenario files.
+[performance.md](../docs/performance.md) has the commands. Every run is listed, and none was repeated. Misses are in **bold**.
+
+## Failover on a small mesh
+
+23 drills, once each and six at a time. With one run each, a difference in a single drill may be chance. The host withheld 3% of the cores' time from the last nine drills and third capacity runs of 9e1a9ae, and 5% from those of 14c768da.
+
+| | 9e1a9ae | 14c768da |
+|---|---|---|
+| Promises | Held | **P2 breached for 20 viewers** in `early-fault`, the [price of a fix](bugs/stock-viewer-on-a-slow-line-resumes-late.md) |
+| Groups skipped, needless switches | 0, 0 | 0, 0 |
+| Froze | **8** in `viewers`, **3** in `last-resort` | **8** in `viewers` |
+| The relays' CPU in all, s | 2,420 | 2,482 |
+| Hit p99 in ms: untouched | 71; `tight-links` **168** | 70; `tight-links` **164** |
+| Planned | 89; `lossy` **299**, `last-resort` **674** | 86; `starved-edge` **115**, `lossy` **454**, `last-resort` **713** |
+| Crash | 80; `lossy` **294**, `early-fault` **576**, `viewers` **865** | 99; `lossy` **363**, `early-fault` **588** |
+| Silent | 229; `lossy` **551** | 230; `lossy` **761** |
+| Gray | 526; `last-resort` **900** | 592; `mixed` **768**, `last-resort` **900** |
+| Own relay crashes | 255 | 255 |
+| Own relay is silent | 526; `starved-failover` **834** | 667; `starved-failover` **742** |
+
+## Capacity
+
+Three runs each. The three ports, TLS on 2 cores and QUIC on one ran at once, on separate cores. P1-P5 held in all, none was void, and nobody skipped.
+
+| | 9e1a9ae | 14c768da |
+|---|---|---|
+| Admitted a core, TLS on 2 | 2,430, 2,250, 2,100 | **1,670, 1,780, 1,580** |
+| Admitted a core, QUIC on 1 | 539, 496, 459 | 351, 440, 339 |
+| Watching on a 1 Gbit/s port, `port-overload` | 250, 245, 254 | 256, 254, 247 |
+| The same, `port-crowd` | 245, 241, 245 | 248, 257, 258 |
+| Froze when every source died, `port` | 0, 0, 0 | 0, **2**, 0 |
+| The same, `port-overload` | 0, 0, 0 | **2, 1**, 0 |
+| The same, `port-crowd` | 0, 0, 0 | **1, 3, 3** |
+
+- By the medians a core admits 26% fewer on TLS and 29% fewer on QUIC. A relay now fills its cores to 60%, and 9e1a9ae filled them to 79%.
+- **The freezes on a port are new**: six runs of nine, against none. Their cause has not been found. The fuller port may add to them, but does not explain `port`, which has 233 viewers in both.
