@@ -92,7 +92,11 @@ func (s *Shard) review(now time.Time) {
 	}
 	s.reviewed = now
 	s.toReview = slices.DeleteFunc(s.toReview, func(ch *channel) bool {
+		var resumed []string
 		for _, w := range slices.Clone(ch.watches) {
+			if w.splicer.TakeResumption() {
+				resumed = append(resumed, w.track)
+			}
 			if w.unwatched() && !w.lingers(now) {
 				w.drop()
 			}
@@ -102,6 +106,9 @@ func (s *Shard) review(now time.Time) {
 			return true
 		}
 		ch.toReview = !s.announce(now, ch) || slices.ContainsFunc(ch.watches, (*Watch).unwatched)
+		for _, track := range resumed { // after any announcement, which tells everybody
+			s.cfg.Directory.Resumed(ch.path, track)
+		}
 		return !ch.toReview
 	})
 }

@@ -32,6 +32,7 @@ func (s *signals) Signal(c port.Condition, _ string) { s.last = c }
 type noDirectory struct{}
 
 func (noDirectory) Announce(string, bool) {}
+func (noDirectory) Resumed(_, _ string)   {}
 
 func TestTracksKeepTheirTimersWhenOthersClose(t *testing.T) {
 	n, now := core.New(core.Config{Name: "edge", Directory: noDirectory{}}), time.Unix(1000, 0)

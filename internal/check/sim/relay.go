@@ -92,6 +92,8 @@ func (r *relay) stop(how func(*simnet.Host)) {
 }
 
 // Announce implements port.Directory.
+func (*relay) Resumed(_, _ string) {}
+
 func (r *relay) Announce(path string, active bool) {
 	r.world.logf("%s announces %v", r.Name, active)
 	s := &r.seats[slices.IndexFunc(r.world.channels, func(c *channel) bool { return c.spec.Path == path })]

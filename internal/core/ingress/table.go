@@ -199,6 +199,7 @@ type Source struct {
 	unnamed  bool // its name is this relay's choice
 	puller   port.Puller
 	came     time.Time // zero once it has taken a lost source's place
+	changed  time.Time // when one of its state tracks last did
 	gone     bool
 	declared map[string]media.Declaration // by track
 	silence
@@ -254,7 +255,9 @@ func (s *Source) Covers(track string, seq media.Seq, cover time.Duration) {
 // Frame adds a frame to an open group.
 func (s *Source) Frame(now time.Time, track string, seq media.Seq, f media.Frame) {
 	if k, g := s.group(track, seq); g != nil {
-		if !k.feed.HoldsState() {
+		if k.feed.HoldsState() {
+			s.stateChanged(now)
+		} else {
 			s.heard = now
 		}
 		k.frame(now, g, f)
@@ -292,8 +295,7 @@ func (s *Source) group(name string, seq media.Seq) (*track, *group) {
 // was finished though the track has had no group, since its source may have yet to start it.
 func (s *Source) TrackOver(now time.Time, track string, clean bool) {
 	if k := s.track(track); k != nil {
-		hadGroup := k.report.Life != 0 || k.whole.Life != 0
-		k.over(now, clean && hadGroup && !s.table.cfg.Lost(s.key.channel))
+		k.over(now, clean && k.hadGroup() && !s.table.cfg.Lost(s.key.channel))
 	}
 }
 
@@ -324,7 +326,7 @@ func (s *Source) detach(now time.Time, clean bool) {
 	p, ok := s.puller.(port.Recounter)
 	countOver := ok && p.CountOver()
 	for _, k := range t.tracksOf(s.key) {
-		k.source = nil
+		k.source, k.endedAlone = nil, k.endedAlone && !clean
 		if k.over(now, clean || k.report.State == wire.Ended); countOver {
 			k.guess.CountOver()
 			k.declared, k.whole = newDeclared(k.declared.Declaration), wire.Report{}

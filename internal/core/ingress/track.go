@@ -38,10 +38,11 @@ type track struct {
 	feed  *feed.Feed
 	timed bool // listed in table.timed
 
-	source   *Source
-	pulling  bool
-	repullAt time.Time
-	rest     time.Duration // between requests, from when the source finishes the track until it shows a new group
+	source     *Source
+	pulling    bool
+	repullAt   time.Time
+	endedAlone bool          // its source has finished it, and not the channel
+	rest       time.Duration // between requests, from when the source finishes the track until it shows a new group
 
 	open     []*group
 	order    order
@@ -93,7 +94,7 @@ func (k *track) start(now time.Time, info media.Info) {
 	k.declared.renew(media.Declaration{})
 	k.guess.Subscribed()
 	k.stride.renew()
-	k.report = wire.Report{}
+	k.report, k.endedAlone = wire.Report{}, false
 	k.describe(info, k.source.declared[k.name])
 	if !k.repullAt.IsZero() {
 		k.report.State = wire.Away // a track that was refused stays so until it shows a group
@@ -116,7 +117,10 @@ func (k *track) over(now time.Time, clean bool) {
 	if k.source == nil {
 		k.rest = 0
 	} else {
-		k.repullAt = now.Add(max(k.rest, repullAfter))
+		if k.repullAt = now.Add(max(k.rest, repullAfter)); now.Sub(k.source.changed) < changeSpan {
+			k.askSooner(now)
+		}
+		k.source.noteFinished(now)
 		k.later()
 	}
 	k.send(now)
@@ -155,6 +159,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		}
 		k.rest, k.repullAt = 0, time.Time{}
 		k.start(now, k.report.Info)
+		k.source.noteFinished(now)
 	}
 	g := &group{seq: seq, begun: now, guess: guess.NewGroup(k.stride.place(seq))}
 	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
@@ -409,7 +414,7 @@ func (k *track) close(g *group) {
 
 func (k *track) send(now time.Time) {
 	k.reported, k.unsent = now, false
-	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState()
+	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState() || k.endedAlone
 	k.report.Paired = k.source != nil && k.source.hadPartner()
 	live := k.report.State == wire.Live && !k.feed.HoldsState()
 	k.report.Awaited, k.report.Unheard = live && !k.report.Steady && k.guess.Awaited(), live && !k.stated && k.guess.Unheard()

@@ -158,4 +158,6 @@ const (
 // here; a channel turns inactive when it has ended or become unavailable.
 type Directory interface {
 	Announce(channel string, active bool)
+	// Resumed says that a track which was unavailable brings groups again.
+	Resumed(channel, track string)
 }

@@ -150,7 +150,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 	if r := s.rebased(c); r != c.report {
 		old := c.report
 		c.report, c.returned = r, c.returned && (r.Life == old.Life || r.Life == 0)
-		s.condition.note(c, old.State)
+		s.condition.note(c, &old)
 		if (old.State == wire.Broken || old.State == wire.Away) && c.usable() && c.want.Carry { // it is asked anew
 			c.couldSend, c.trying, c.heard, c.answered = now, now, now, false
 		}

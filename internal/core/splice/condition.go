@@ -40,6 +40,7 @@ type condition struct {
 	gone     []string
 	endedAt  time.Time
 	declared bool // a source has declared a period since the last delivery
+	failed   bool // it has been Unavailable since the last TakeResumption
 	lapsed   bool // see port.Sink
 	hasEnded bool // since the last delivery
 	exists   bool // some source has supplied the track
@@ -68,11 +69,11 @@ func (k *condition) noteMoves(finished *candidate) {
 }
 
 // note records a change in a candidate's report.
-func (k *condition) note(c *candidate, was wire.State) {
-	switch state := c.report.State; {
-	case state == was:
+func (k *condition) note(c *candidate, old *wire.Report) {
+	switch state, was := c.report.State, old.State; {
+	case state == was && (state != wire.Ended || c.report.Silent == old.Silent):
 	case state == wire.Live || state == wire.Ended:
-		if k.exists, k.finished = true, state == wire.Ended; k.finished {
+		if k.exists, k.finished = true, c.sourceEnded(); k.finished {
 			k.noteMoves(c)
 		}
 		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.source.name })
@@ -82,10 +83,23 @@ func (k *condition) note(c *candidate, was wire.State) {
 	}
 }
 
+// sourceEnded reports whether the source has finished the track, and does not go on with others.
+func (c *candidate) sourceEnded() bool {
+	return c.report.State == wire.Ended && (!c.report.Silent || c.splicer.isState)
+}
+
 func (c *candidate) cutOff() bool { return c.report.State == wire.Broken || c.report.Doubt }
 
 // Condition returns what the track's viewers have been told.
 func (s *Splicer) Condition() port.Condition { return s.condition.now }
+
+// TakeResumption reports, once, that a track which has been unavailable can be watched again.
+func (s *Splicer) TakeResumption() bool {
+	k := &s.condition
+	resumed := k.failed && k.now <= port.CutOff
+	k.failed = k.failed && !resumed
+	return resumed
+}
 
 // Exists reports whether any source has ever had this track.
 func (s *Splicer) Exists() bool { return s.condition.exists }
@@ -101,7 +115,7 @@ func (s *Splicer) setCondition(now time.Time, c port.Condition, detail string) {
 	if k.now == port.Ended || k.now == port.TooLong {
 		k.since = now
 	}
-	k.now, k.detail, k.lapsed = c, detail, false
+	k.now, k.detail, k.lapsed, k.failed = c, detail, false, k.failed || c == port.Unavailable
 	s.sink.Signal(c, detail)
 }
 
@@ -258,7 +272,7 @@ func (s *Splicer) ended(now time.Time) bool {
 			return false
 		}
 		// Routing may know that a source is back before a slow feed has even said that it left.
-		return c.live() || c.role == planned && (c.report.State != wire.Ended || c.report.Life == k.departed && k.departed != 0)
+		return c.live() || c.role == planned && (!c.sourceEnded() || c.report.Life == k.departed && k.departed != 0)
 	}
 	over := (k.finished || s.justMissedTheEnd()) && !slices.ContainsFunc(s.candidates, unfinished)
 	if over && k.now != port.Ended && s.channel.Lost() {
@@ -369,6 +383,8 @@ func (s *Splicer) whyUnavailable() string {
 		return s.whyTooLong() + ", unless the source is running slow"
 	case live:
 		return "the channel's sources have stalled or are too far behind"
+	case slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned && c.report.State == wire.Ended && !c.sourceEnded() }):
+		return "the source has stopped this track, and goes on with others"
 	case len(s.candidates) > 0 && !s.Exists():
 		return "no source supplies this track"
 	default:

@@ -94,6 +94,7 @@ type Report struct {
 	// Backlog is known only while the feed is Timed.
 	Backlog Backlog
 	// Silent is for state tracks: the source's media has stopped, so it may have missed a change.
+	// On a media track that has Ended, it says that the source has finished only this one.
 	Silent bool
 	// Paired says that the source knows of a partner, which no running relay may have heard of.
 	Paired bool

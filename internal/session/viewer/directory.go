@@ -29,6 +29,7 @@ type Directory struct {
 type announcement struct {
 	channel string
 	active  bool
+	resumed string // a track, if that is all the news
 }
 
 // listener is one announce stream.
@@ -36,6 +37,7 @@ type listener struct {
 	viewer *Viewer
 	prefix string
 	out    outbox
+	lacks  []lack
 }
 
 // NewDirectory returns an empty Directory.
@@ -45,9 +47,18 @@ func NewDirectory() *Directory {
 
 // Announce implements port.Directory.
 func (d *Directory) Announce(channel string, active bool) {
+	d.post(announcement{channel: channel, active: active})
+}
+
+// Resumed implements port.Directory.
+func (d *Directory) Resumed(channel, track string) {
+	d.post(announcement{channel: channel, active: true, resumed: track})
+}
+
+func (d *Directory) post(a announcement) {
 	d.inboxMu.Lock()
 	defer d.inboxMu.Unlock()
-	d.inbox = append(d.inbox, announcement{channel, active})
+	d.inbox = append(d.inbox, a)
 	if !d.draining {
 		d.draining = true
 		go d.drain()
@@ -76,18 +87,23 @@ func (d *Directory) drain() {
 }
 
 func (d *Directory) apply(a announcement, unflushed []*listener) []*listener {
-	if _, was := d.active[a.channel]; was == a.active {
+	switch _, was := d.active[a.channel]; {
+	case a.resumed != "" && was:
+	case a.resumed != "" || was == a.active:
 		return unflushed
-	}
-	if a.active {
+	case a.active:
 		d.active[a.channel] = struct{}{}
 		d.outages.announced(a.channel)
-	} else {
+	default:
 		delete(d.active, a.channel)
 	}
 	for prefix := a.channel; ; prefix = prefix[:max(0, strings.LastIndexByte(prefix, '/'))] {
 		for l := range d.listeners[prefix] {
-			unflushed = l.tell(a, unflushed)
+			if a.resumed == "" {
+				unflushed = l.tell(a, unflushed)
+			} else if l.endLack(trackKey{a.channel, a.resumed}) {
+				unflushed = l.renew(a.channel, unflushed)
+			}
 		}
 		if prefix == "" {
 			return unflushed
@@ -103,10 +119,14 @@ func (d *Directory) renew(v *Viewer, channel string) {
 		return
 	}
 	for _, l := range v.listeners {
-		for range l.tell(announcement{channel, true}, l.tell(announcement{channel, false}, nil)) {
+		for range l.renew(channel, nil) {
 			go l.out.flush()
 		}
 	}
+}
+
+func (l *listener) renew(channel string, unflushed []*listener) []*listener {
+	return l.tell(announcement{channel: channel, active: true}, l.tell(announcement{channel: channel}, unflushed))
 }
 
 func (d *Directory) has(channel string) bool {
@@ -123,7 +143,7 @@ func (d *Directory) listen(l *listener) {
 	ok := lite.AnnounceOK{Hop: l.viewer.hub.hop}
 	for channel := range d.active {
 		if l.sees(channel) {
-			list = l.append(list, announcement{channel, true})
+			list = l.append(list, announcement{channel: channel, active: true})
 			ok.Active++
 		}
 	}
@@ -145,6 +165,7 @@ func (d *Directory) listen(l *listener) {
 func (d *Directory) forget(l *listener) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	l.forgetLacks(func(trackKey) bool { return true })
 	l.viewer.listeners = slices.DeleteFunc(l.viewer.listeners, func(other *listener) bool { return other == l })
 	if delete(d.listeners[l.prefix], l); len(d.listeners[l.prefix]) == 0 {
 		delete(d.listeners, l.prefix)
@@ -156,6 +177,7 @@ func (l *listener) tell(a announcement, unflushed []*listener) []*listener {
 	if !l.sees(a.channel) {
 		return unflushed
 	}
+	l.forgetLacks(func(key trackKey) bool { return key.channel == a.channel })
 	ok, flush := l.out.put(maxUnreadAnnouncements, func(b []byte) []byte { return l.append(b, a) })
 	if !ok {
 		l.out.stream.Reset(transport.Code(lite.CodeLimit))

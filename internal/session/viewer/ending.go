@@ -39,6 +39,7 @@ func (s *subscription) judge(v *view) {
 		if s.joining {
 			s.viewer.pauseWait(s.track.key, s.wanted)
 		}
+		s.track.hub.directory.noteLack(s.viewer, s.hold)
 		s.fail(lite.CodeUnavailable, v.detail)
 	case v.condition == port.TooLong:
 		// The core says nothing more if a larger budget is still too short.

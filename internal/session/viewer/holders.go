@@ -59,6 +59,14 @@ func (h *Hub) acquireLocked(asker *guesser, channel, name string, budget time.Du
 	return hold{t, budget}, nil
 }
 
+// again makes a second claim, which has to be released too.
+func (c hold) again() hold {
+	c.hub.mu.Lock()
+	defer c.hub.mu.Unlock()
+	c.holds[c.budget]++
+	return c
+}
+
 func (c hold) release() {
 	h, t := c.hub, c.track
 	h.mu.Lock()

@@ -228,6 +228,9 @@ func (v *Viewer) awaitInfo(m lite.TrackRequest) (media.Info, lite.Code) {
 		select {
 		case <-now.changed:
 		case <-timeout.C:
+			if now.condition == port.Unavailable {
+				v.hub.directory.noteLack(v, held)
+			}
 			return media.Info{}, lite.CodeUnavailable
 		case <-v.Session.Context().Done():
 			return media.Info{}, lite.CodeCancel
