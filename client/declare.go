@@ -16,6 +16,30 @@ func (t *Track) declaration() media.Declaration {
 	return media.Declaration{Period: t.cfg.Period, Whole: true}
 }
 
+// Made says that the encoder had made the frame with this timestamp by some time. A track with a Period takes its first
+// frames for on time, so an application that holds those back, or drops them, must call it for each. It does nothing after the first Write.
+func (t *Track) Made(timestamp int64, by time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if stamp := media.TimeOf(timestamp, t.cfg.Timescale); t.soonest.due(stamp, by).Equal(by) {
+		t.soonest = madeFrame{stamp, by}
+	}
+}
+
+// madeFrame is a frame's timestamp, and a time by which it existed.
+type madeFrame struct {
+	stamp time.Duration
+	by    time.Time
+}
+
+// due returns when a frame that has come by now was due, going by f if there is one.
+func (f madeFrame) due(stamp time.Duration, now time.Time) time.Time {
+	if f.by.IsZero() {
+		return now
+	}
+	return earlier(now, f.by.Add(stamp-f.stamp))
+}
+
 // keepTime enters the latest frame of the open group in the timetable.
 func (t *Track) keepTime(g *outgoing) {
 	if len(g.frames) == 1 {
@@ -27,7 +51,11 @@ func (t *Track) keepTime(g *outgoing) {
 	stamp := media.TimeOf(g.timestamp, t.cfg.Timescale)
 	if len(g.frames) == 1 {
 		g.first = stamp
-		t.timetable.Begin(g.written, media.Seq(g.seq), stamp)
+		begun := g.written
+		if !t.timed {
+			begun, t.timed = t.soonest.due(stamp, begun), true
+		}
+		t.timetable.Begin(begun, media.Seq(g.seq), stamp)
 	}
 	g.reach = min(max(g.reach, stamp-g.first), t.cfg.Period)
 	t.timetable.Frame(g.written, media.Seq(g.seq), g.reach)

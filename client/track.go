@@ -62,6 +62,8 @@ type Track struct {
 	changed broadcast
 
 	timetable timetable.Timetable
+	timed     bool      // that has had a frame
+	soonest   madeFrame // for its timestamp, of those given to Made
 }
 
 // outgoing is a group being published. It belongs to its Track's lock, but

@@ -93,8 +93,10 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 	defer s.reportSilence()()
 	s.restartCutter()
 	times, start := unwrapper{question: s.ChannelTime, furthest: s.Publisher.Furthest, group: s.Group, log: s.Log}, time.Now()
+	var arrivals []time.Time // of the fragments that times holds
 	for {
 		samples, stop := in.Next()
+		arrivals = append(arrivals, time.Now())
 		if !slices.Equal(in.Tracks, s.tracks) {
 			if err := s.describe(ctx, in.Tracks); err != nil {
 				return err
@@ -111,9 +113,8 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 			fragments = append(fragments, times.flush()...)
 		}
 		for _, fragment := range fragments {
-			for _, sample := range fragment {
-				s.runs.observe(time.Now(), sample.Track.Time(sample.DTS))
-			}
+			s.observe(fragment, arrivals[0])
+			arrivals = arrivals[1:]
 			if err := s.cutter.Write(fragment); err != nil {
 				return err
 			}
@@ -131,6 +132,18 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 			return stop
 		case ctx.Err() != nil && !slices.ContainsFunc(s.outputs, func(o *cmafOutput) bool { return o.open }):
 			return nil
+		}
+	}
+}
+
+// observe notes when a fragment came. The first ones are held back for a group or two, and the input may stall meanwhile.
+func (s *source) observe(fragment []fmp4.Sample, came time.Time) {
+	for _, sample := range fragment {
+		s.runs.observe(came, sample.Track.Time(sample.DTS))
+		for i, out := range s.outputs {
+			if s.tracks[i].ID == sample.Track.ID {
+				out.Made(sample.On(out.clock).DTS, came)
+			}
 		}
 	}
 }
