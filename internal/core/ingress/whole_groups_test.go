@@ -62,7 +62,7 @@ func TestALateSourceOfWholeGroupsKeepsItsAgeHoweverTheirFramesCome(t *testing.T)
 
 // A busy relay reads some groups in one go and others in two or three. This tries every order of those for six groups.
 func TestALateSourceOfWholeGroupsKeepsItsAgeAtABusyRelay(t *testing.T) {
-	for pattern := range 3 * 3 * 3 * 3 * 3 * 3 {
+	for pattern := range int(runs(3 * 3 * 3 * 3 * 3 * 3)) {
 		w := wholeGroups{every: 2 * time.Second, perFrame: 200 * time.Microsecond}
 		for rest := pattern; len(w.hiccups) < 6; rest /= 3 {
 			w.hiccups = append(w.hiccups, rest%3)

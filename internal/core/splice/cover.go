@@ -104,7 +104,8 @@ func (s *Splicer) frameOf(c *candidate, g *feed.Copy) (frame time.Duration, know
 // learnCover finds how long before its birth a group's age began.
 func (s *Splicer) learnCover() {
 	e, cover := &s.edge, forever
-	if !e.declared && s.channel.kinds.isOther(s.track) {
+	other := !e.declared && s.channel.kinds.isOther(s.track)
+	if e.captions = other && s.output.frames == 1; other {
 		e.cover = 0
 		return
 	}
