@@ -42,7 +42,7 @@ func (r *Router) RoutesOf(path string) []status.Route {
 	for _, found := range r.Routes.Routes(path) {
 		health := r.Routes.Health(found)
 		out := status.Route{
-			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made,
+			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
 		}
 		if found.Unstable {
 			out.State = "unstable"

@@ -16,10 +16,14 @@ const (
 	maxIngressHealth = 16 << 20
 )
 
+// firstRecordWithin is how long a source's first health record takes to be made and to arrive.
+const firstRecordWithin = 2 * time.Second
+
 // Health is what a source's ingress says of it.
 type Health struct {
 	Record string    // empty if none has come
 	Made   time.Time // later than the truth by the time that it spent on links
+	Due    bool      // none has come, but the source is so new that none could have
 }
 
 // healthSet is the health records of the sources at one life of one ingress.
@@ -69,7 +73,10 @@ func (t *Table) Health(r Route) Health {
 			return h
 		}
 	}
-	return Health{}
+	return Health{Due: slices.ContainsFunc(t.byName[r.Ingress()], func(n *node) bool {
+		listed := n.records.all[sourceKey{r.Channel, r.Source}]
+		return listed != nil && t.now.Sub(listed.listed) < firstRecordWithin
+	})}
 }
 
 func (e healthEntry) size() int {
@@ -95,7 +102,7 @@ func (s *healthSet) apply(now time.Time, e healthEntry) {
 	if s.all == nil {
 		s.all = map[sourceKey]Health{}
 	}
-	s.all[e.sourceKey] = Health{e.record, now.Add(-e.age)}
+	s.all[e.sourceKey] = Health{Record: e.record, Made: now.Add(-e.age)}
 }
 
 func (s *healthSet) drop() { s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil }

@@ -19,8 +19,9 @@ type Route struct {
 	Health string `json:"health,omitempty"`
 
 	// The encoded health.Record that this is drawn from, and when it was made. A track's feeds lack them.
-	Record   string    `json:"-"`
-	Recorded time.Time `json:"-"`
+	Record    string    `json:"-"`
+	Recorded  time.Time `json:"-"`
+	RecordDue bool      `json:"-"` // the source is too new to have one
 }
 
 // Ingress returns the relay that the source publishes to.

@@ -45,6 +45,11 @@ func (s source) track(name string) (health.Track, bool) {
 	return s.tracks[i], true
 }
 
+// hasBegun reports whether the source has sent a whole group of a track that has not stalled since.
+func (s source) hasBegun() bool {
+	return slices.ContainsFunc(s.tracks, func(t health.Track) bool { return !t.Stalled && !t.Starting })
+}
+
 // describe fills in the route's Health and Timing.
 func (s source) describe() {
 	r := s.route
@@ -77,7 +82,7 @@ type diagnosis struct {
 	flows   map[string]bool // by track: whether any source supplies it
 	video   map[string]bool // the same, for the video tracks alone
 
-	anyUnknown bool // of the sources
+	anyUnknown bool // of the sources, but for those that have only just come
 }
 
 // diagnose adds to c what the records say, and completes the routes.
@@ -96,7 +101,8 @@ func diagnose(c *report.Channel, routes []status.Route, now time.Time) {
 			}
 		}
 	}
-	if d.anyUnknown = slices.ContainsFunc(d.sources, d.unknown); !d.checkSilence() {
+	d.anyUnknown = slices.ContainsFunc(d.sources, func(s source) bool { return d.unknown(s) && !s.route.RecordDue })
+	if !d.checkSilence() {
 		d.checkStandby()
 	}
 	best := d.sources[:min(len(d.sources), maxCompared)]
@@ -131,6 +137,8 @@ func (d diagnosis) checkSilence() (dark bool) {
 	case len(silent) == len(d.flows):
 		d.found(report.OffAir, "No source is sending")
 		return true
+	case !slices.ContainsFunc(d.sources, source.hasBegun): // or a source that keeps restarting would keep clearing the alarm
+		d.found(report.OffAir, "No source has sent a whole group yet")
 	case len(d.video) > 0 && !slices.Contains(slices.Collect(maps.Values(d.video)), true):
 		d.found(report.OffAir, "No source is sending a picture")
 		d.Risks = append(d.Risks, report.SilentTrack)

@@ -62,6 +62,8 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		"a standby with no input":  {[]status.Route{well, waiting}, "no_standby", "s1 is connected, but has had no input"},
 		"a standby with no tracks": {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
 		"a standby with no group":  {[]status.Route{well, has(audio, health.Track{Name: "video", Starting: true})}, "no_standby", "s1 has yet to send"},
+		"neither has made a group": {[]status.Route{has(health.Track{Name: "video", Starting: true}), waiting}, "off_air no_standby", "No source has sent a whole group"},
+		"one has only just come":   {[]status.Route{{RecordDue: true}, waiting}, "off_air", "No source is sending."},
 		"a standby that flaps":     {[]status.Route{well, {State: "unstable"}}, "no_standby", "s1 keeps disconnecting"},
 		"both hung":                {[]status.Route{has(stalled(video)), has(stalled(video))}, "off_air", "No source is sending."},
 		"sound alone":              {[]status.Route{has(audio, stalled(video))}, "off_air silent_track no_standby", "a picture"},

@@ -1,0 +1,13 @@
+# `off_air` clears at each restart of a source that never makes a group
+
+**Found by** a tester of the operator's tools, with Prometheus and the shipped rules.
+
+**How it showed.** Both receivers exited at every start, and were started again after 1 s. No group came for 130 s, but the gauge was 0 in one sample of seven. The alert resolved now and then, and with scrapes every second it never fired.
+
+**Cause.** A track that had yet to finish its first group counted as being sent. So did a source in its first second, which has no health record yet.
+
+**Fix.** A channel is off the air until some source has sent a whole group.
+
+**Test.** "neither has made a group" and "one has only just come", in `internal/daemon/admin/diagnosis_test.go`.
+
+**Cost.** The gauge also counts a channel during its first group, and during a lone source's first at a new ingress. The alert waits for 15 s.
