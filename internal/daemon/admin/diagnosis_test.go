@@ -257,3 +257,14 @@ func TestHLSPlayersWhoseSourcesHaveNoPictureLeftAreOffTheAir(t *testing.T) {
 		t.Errorf("%+v", r.Totals)
 	}
 }
+
+func TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir(t *testing.T) {
+	knownbug.Always(t, `is not off the air`)
+	routes := []status.Route{
+		{Channel: "c", Source: "main", State: "unstable", Record: health.Record{}.Encode()},
+		{Channel: "c", Source: "backup", State: "unstable", Record: health.Record{Waiting: true}.Encode()},
+	}
+	if got := getStatus(t, fakeRelay{routes: routes}, "").Channels[0]; !strings.Contains(fmt.Sprint(got.Risks), "off_air") {
+		t.Errorf("the channel is not off the air: %v", got.Risks)
+	}
+}
