@@ -69,32 +69,55 @@ func captionsLost(t *testing.T, seed uint64, unstamped bool, unwatched string) (
 	return lost
 }
 
-// evenByChance is the first seed whose captions seem to have a period soon after the return.
-const evenByChance = 35
-
-func TestCaptionsThatSeemEvenGoOnWhenTheirSourceReturns(t *testing.T) {
-	knownbug.Always(t, `captions were lost`)
-	if lost := captionsLost(t, evenByChance, false, ""); lost > 0 {
-		t.Errorf("%d captions were lost", lost)
-	}
-}
-
 func TestCaptionsGoOnWhenTheirSourceReturns(t *testing.T) {
 	for _, c := range []struct {
 		unstamped bool
 		unwatched string
 	}{{false, ""}, {false, "video"}, {false, "catalog.json"}, {true, ""}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			if c.unstamped || c.unwatched != "" {
-				knownbug.Always(t, `captions were lost`)
-			}
-			for seed := range map[bool]uint64{false: evenByChance, true: 7}[testing.Short()] {
+			knownbug.Always(t, `captions were lost`)
+			for seed := range uint64(36) {
 				if lost := captionsLost(t, seed, c.unstamped, c.unwatched); lost > 0 {
 					t.Fatalf("seed %d: %d captions were lost", seed, lost)
 				}
 			}
 		})
 	}
+}
+
+// returnLate has a lone source return 6 s late, with timestamps that don't show it. Only its video's numbers do. It checks the captions' ages.
+func returnLate(t *testing.T, lines programme, leaves time.Duration, ingress string) {
+	const away = 6 * time.Second
+	m := pair(t)
+	first := m.airVideo("in1", "main", 0, programme{})
+	first.air("captions", lines)
+	viewer := first.watchCaptions("")
+	m.run(leaves - m.clock())
+	first.leave(false)
+	m.run(away)
+	late := lines
+	late.begins = func(n int) time.Duration { return lines.begins(n) + away }
+	m.airVideo(ingress, "main", 0, programme{ahead: -3}).air("captions", late)
+	m.run(10 * time.Second)
+	if len(viewer.groups) == 0 {
+		t.Error("no captions came")
+	}
+	viewer.wantNoOlderThan(t, lines, media.DefaultBudget)
+}
+
+func TestTheFirstCaptionsOfASourceThatReturnsLateKeepTheirAge(t *testing.T) {
+	even := programme{frames: func(int) int { return 1 }, begins: func(n int) time.Duration { return time.Duration(n)*2*time.Second + time.Second/2 }}
+	for _, ingress := range []string{"in1", "in2"} {
+		t.Run(ingress, func(t *testing.T) {
+			returnLate(t, even, 27*time.Second, ingress)
+			returnLate(t, unevenCaptions(1, 0, 0), 27*time.Second, ingress)
+		})
+	}
+}
+
+func TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge(t *testing.T) {
+	knownbug.Always(t, `came at the age of`)
+	returnLate(t, unevenCaptions(1, 0, 0), 41*time.Second, "in1")
 }
 
 // The source returns 6 s late, with timestamps that don't show it. Only its video's numbers do.

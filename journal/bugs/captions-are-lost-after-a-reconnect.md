@@ -1,18 +1,23 @@
-# Captions were lost for 10 s and more after a source reconnected (partly open)
+# Captions are lost for 10 s and more after a source reconnects (open)
 
 **Found by** a tester of the core, on real processes.
 
-**How it showed.** A source with uneven, undeclared captions was away for 5 to 8 s, before its ingress had seen seven of them. Its video played again at once, but up to five captions were dropped as stale.
-If it was the standby, viewers of the healthy main source lost captions too.
+**How it shows.** A source with uneven, undeclared captions is away for 5 to 8 s, before its ingress has seen seven of them. Its video plays again at once, but up to five captions are dropped as stale.
+If it is the standby, viewers of the healthy main source lose captions too.
 
-**Cause.** A young track's absence counts as lateness until its numbers make that up, by a period guessed from two or three groups. The ingress did that, and so did the edge. Captions have no period.
+**Cause.** A young track's absence counts as lateness until its numbers make that up, by a period guessed from two or three groups. The ingress does that, and so does the edge. Captions have no period.
 
-**Fix.** At the ingress, groups of up to four frames with timestamps, on a track not named as video, owe nothing for the absence while the source has a track of many frames that is not seen to be late (`videoExcuses` in `guess/events.go`).
-The edge no longer counts on from the first single frames of a track with timestamps that the catalog doesn't list (`byCount` in `splice/liveedge.go`).
+**Test.** `TestCaptionsGoOnWhenTheirSourceReturns` in `internal/core` is marked as expected to fail.
 
-**Tests.** `TestCaptionsGoOnWhenTheirSourceReturns` and `TestCaptionsOfASourceThatReturnsLateKeepTheirAge` in `internal/core`. Of 40 drawn channels, 13 lost captions, and now one does.
+**Tried, and undone.** The ingress forgave the absence unless the source's video was seen to be late, and the edge stopped counting on from a young track's captions.
+A tester who read that fix had 21 such sources return 6 s late at another ingress, on real processes. They served 197 groups over the budget, where they had served 146. Freshness wins, so it was undone.
+`TestTheFirstCaptionsOfASourceThatReturnsLateKeepTheirAge` fails with it.
 
-**Cost.** If the source returns late and its timestamps hide that, a caption that comes before its video shows it passes for fresh. So do all its captions if it returns at another ingress. Both were so already for uneven captions once their ingress had seen seven.
+| Of 100 drawn channels whose source returns on time | Lose captions |
+|---|---|
+| As it is | 32 |
+| With both halves | 1 |
+| With the ingress's half | 22 |
+| With that, only once the video has been seen on time | 30 |
 
-**Still open**, and not reached. Captions are still lost on lite-04, or if nobody watches the video, or nobody at the edge the catalog. Those cases of the first test are marked as expected to fail.
-One is lost if they seem even by chance within 20 s, as the edge then counts on from the last connection (`TestCaptionsThatSeemEvenGoOnWhenTheirSourceReturns`, marked).
+**Not reached.** Dating captions by their source's video at the edge, which would also mend [captions that pass for fresh](captions-of-a-late-source-pass-for-fresh.md).

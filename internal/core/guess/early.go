@@ -18,7 +18,6 @@ type earlyStalls struct {
 	born   time.Time     // and when it began
 
 	stalled bool // a group has held one of them
-	excused bool // see Track.videoExcuses
 }
 
 // date takes a whole group, and returns its birth. It always counts from before
@@ -36,7 +35,7 @@ func (e *earlyStalls) date(now time.Time, g *Group, born time.Time, k *cadence) 
 	case !g.caughtUp() || g.burst.undated():
 		e.period = max(e.period, g.length()+e.rest, e.turn)
 	}
-	if e.period < minNumberPeriod || g.seq < e.seq || e.excused {
+	if e.period < minNumberPeriod || g.seq < e.seq {
 		return born
 	}
 	if g.seq > e.seq && g.seq <= e.seq+maxNumberStep {

@@ -49,23 +49,3 @@ func (k *Track) siblingFlowed(now, since time.Time) bool {
 	}
 	return false
 }
-
-// videoExcuses reports whether g may be a caption, whose source has reconnected and has video that is not seen to be late.
-// A few captions show no pace, so their numbers don't count against that. shown says that the video's numbers have shown it on time.
-func (k *Track) videoExcuses(now time.Time, g *Group) (excused, shown bool) {
-	if k.clock.early.owed == 0 || k.Video || k.unstamped() || max(g.frames, k.cadence.frames) > fewFrames {
-		return false, false
-	}
-	for other := range k.Siblings {
-		c := &other.clock
-		if other.cadence.frames <= fewFrames {
-			continue
-		}
-		back := other.live && !c.fresh
-		if back && (c.lastLate >= lateAt || now.Sub(c.latest.born)-(c.latest.last-c.latest.first) > other.Gap+minSilence) {
-			return false, false
-		}
-		excused, shown = true, shown || back && c.latest.counted
-	}
-	return excused, shown
-}

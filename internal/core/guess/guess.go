@@ -219,8 +219,7 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	}
 	g.gridded, g.abreast = g.onGrid(k.Info), !g.arrived.After(k.flooded)
 	short := k.cadence.finish(g, k.unstamped(), &k.clock.early)
-	excused, shown := k.videoExcuses(now, g)
-	if k.clock.early.excused = excused; k.events() || shown {
+	if k.events() {
 		k.clock.early.owed = 0 // the silences were rests
 	}
 	k.clock.early.period = max(k.clock.early.period, k.Declared)

@@ -104,8 +104,7 @@ func (s *Splicer) frameOf(c *candidate, g *feed.Copy) (frame time.Duration, know
 // learnCover finds how long before its birth a group's age began.
 func (s *Splicer) learnCover() {
 	e, cover := &s.edge, forever
-	other := !e.declared && s.channel.kinds.isOther(s.track)
-	if e.captions = other && s.output.frames == 1; other {
+	if !e.declared && s.channel.kinds.isOther(s.track) {
 		e.cover = 0
 		return
 	}

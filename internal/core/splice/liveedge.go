@@ -83,7 +83,6 @@ type liveEdge struct {
 	unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
 	single    bool          // that group was one frame of video or sound
-	captions  bool          // or one frame of neither, by the catalog
 	playing   bool          // viewers have not just joined, or come back
 	// agreed is the leeway of each restarted count that has been in step with another source's.
 	agreed map[sourceID]time.Duration
@@ -289,8 +288,8 @@ func (e *liveEdge) byCount(k *clock, seq media.Seq) (time.Time, bool) {
 			seq = e.stride.Next(seq)
 		}
 		return e.project(k.mark, seq), true
-	case seq > k.seq && e.stride.Groups(k.first.seq, k.seq) <= 2 && !e.playing && e.supplier != 0 && (!e.captions || k.unstamped):
-		// An outage came before the track could be steady. What follows it may be a backlog. Captions keep no pace, so their timestamps must show that.
+	case seq > k.seq && e.stride.Groups(k.first.seq, k.seq) <= 2 && !e.playing && e.supplier != 0:
+		// An outage came before the track could be steady. What follows it may be a backlog.
 		return k.born.Add(e.stride.Span(k.seq, seq, max(k.period, guessedPeriod))), true
 	}
 	return k.born, seq <= k.seq

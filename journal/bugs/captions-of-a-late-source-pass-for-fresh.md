@@ -1,0 +1,12 @@
+# The captions of a source that returns late pass for fresh (open)
+
+**Found by** a tester who read the fix for [captions that are lost after a reconnect](captions-are-lost-after-a-reconnect.md), on real processes.
+
+**How it shows.** A source with undeclared captions is killed, and comes back 6 s later from where it stopped. Its video is dropped as stale, but most of its captions are served 6 s old, with an age of under 1 s.
+That happens with a lone source, at the same ingress or another, and with a standby that then takes over.
+
+**Cause.** Timestamps start anew with a connection, so only numbers can show that a source is late. Those of captions tell no time, and a track is not dated by the source's other tracks.
+
+**Test.** `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` in `internal/core` is marked as expected to fail.
+
+**Not reached.** A fix would charge captions with their source's video's lateness. It could not help one that comes before the video, or while nobody watches that.
