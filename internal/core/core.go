@@ -55,6 +55,7 @@ type common struct {
 	rations          splice.Rations
 	snapshot         atomic.Pointer[route.Snapshot] // the router's latest
 	catchingUp       atomic.Bool                    // see route.Table.CatchingUp
+	split            atomic.Bool                    // see splice.Routing
 	meshSources      atomic.Int64                   // as the router last counted them
 	sources, spliced atomic.Int64                   // sources and tracks, in all shards
 }

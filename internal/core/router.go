@@ -72,6 +72,7 @@ func (r *Router) Updates() []Update {
 		r.snapshot.Store(now)
 	}
 	r.catchingUp.Store(r.Routes.CatchingUp())
+	r.split.Store(r.Routes.Split() || r.split.Load() && r.catchingUp.Load())
 	r.meshSources.Store(int64(r.Routes.Stats().Sources))
 	count := min(len(r.owed), owedAtOnce)
 	channels := append(r.Routes.Changed(), r.owed[:count]...)

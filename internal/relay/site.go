@@ -60,6 +60,7 @@ const sideEvery = 50 * time.Millisecond
 
 func (r *Relay) updateSide(alone bool) {
 	r.engine.router.post(func(c *core.Router, now time.Time) {
+		r.hub.SetSplit(c.Routes.Split())
 		if cutOff := c.Routes.CutOff(); cutOff && !alone && c.Routes.DoubtsCut() {
 			r.hub.SetDoubtfulSide(c.Routes.Side(now))
 		} else {

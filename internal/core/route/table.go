@@ -77,6 +77,7 @@ type Table struct {
 	lostSources  missing[[2]string] // of those, by channel and name
 	failures     missing[Part]
 	unseen       missing[string]          // relays that went out of reach without draining, however long ago
+	wentLinked   map[string]bool          // those of them that still had a link, to another that went too
 	awaited      missing[string]          // relays of the mesh file that have not shown up, or not since they drained, by when they were due
 	hearsay      map[unseenItem]time.Time // relays that others have lost sight of, by when this one was told
 	expected     map[string]bool
@@ -129,6 +130,7 @@ func New(cfg Config) *Table {
 		lostSources:  missing[[2]string]{},
 		failures:     missing[Part]{},
 		unseen:       missing[string]{},
+		wentLinked:   map[string]bool{},
 		awaited:      missing[string]{},
 		hearsay:      map[unseenItem]time.Time{},
 	}

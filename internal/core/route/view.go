@@ -133,6 +133,7 @@ func (t *Table) Expect(now time.Time, relays []string) {
 	dropped := func(name string, _ time.Time) bool { return len(relays) > 0 && !expected[name] }
 	maps.DeleteFunc(t.unseen, dropped)
 	maps.DeleteFunc(t.awaited, dropped)
+	maps.DeleteFunc(t.wentLinked, func(name string, _ bool) bool { return t.unseen[name].IsZero() })
 	if t.expected = expected; len(relays) > 0 {
 		clear(t.hearsay)
 	}

@@ -18,6 +18,8 @@ const (
 	movesWithin = 4 * time.Second
 	// cutOffAfter is the least silence that goes with doubt about every path.
 	cutOffAfter = 200 * time.Millisecond
+	// guessAfter is that silence where no source is known beyond a cut, so that a hiccup sends nobody looking for one.
+	guessAfter = time.Second
 	// slowAnswer is how long a new route may take to answer while all its links are heard.
 	slowAnswer = 600 * time.Millisecond
 	// A track with long groups is unavailable this long after one was due.
@@ -278,7 +280,7 @@ func (s *Splicer) ended(now time.Time) bool {
 	if over && k.now != port.Ended && s.channel.Lost() {
 		over, k.finished = false, false // routing forgets a channel that has long had no source
 	}
-	if !over {
+	if !over || k.now != port.Ended && s.channel.Split() { // a source may have started beyond the cut, so the end waits for the heal
 		k.endedAt = time.Time{}
 		return false
 	}
@@ -350,16 +352,20 @@ func (s *Splicer) lostInFlow() bool {
 	return !o.rests && o.count.source.name != s.channel.lead.name
 }
 
-const whyStranded = "the sources in this relay's reach have failed, and another is out of its reach"
+const whyStranded = "the sources in this relay's reach have failed, and another may be out of its reach"
 
-// stranded reports whether no route can be counted on, while the channel has a source that
+// stranded reports whether no route can be counted on, while the channel has, or may have, a source that
 // other relays may reach. The path to that one may have been lost long before.
 func (s *Splicer) stranded(now time.Time) bool {
-	since := s.failover.helpless
-	if slices.ContainsFunc(s.candidates, (*candidate).usable) && (since.IsZero() || !s.passed(now, since.Add(cutOffAfter))) {
+	helplessFor := func(d time.Duration) bool {
+		since := s.failover.helpless
+		return !slices.ContainsFunc(s.candidates, (*candidate).usable) || !since.IsZero() && s.passed(now, since.Add(d))
+	}
+	if !helplessFor(cutOffAfter) || s.isState {
 		return false
 	}
-	return !s.isState && slices.ContainsFunc(s.channel.Absent(now.Add(forever)), func(name string) bool { return !slices.Contains(s.condition.gone, name) })
+	mayLive := func(name string) bool { return !slices.Contains(s.condition.gone, name) }
+	return slices.ContainsFunc(s.channel.Absent(now.Add(forever)), mayLive) || s.channel.Split() && helplessFor(guessAfter)
 }
 
 func (s *Splicer) isCutOff(now time.Time) bool {

@@ -70,6 +70,8 @@ type Routing interface {
 	Absent(since time.Time) []string
 	// CatchingUp reports whether a relay has come within reach whose sources are not yet known.
 	CatchingUp() bool
+	// Split reports whether the mesh is partitioned, or the sources beyond a healed cut are not yet known; see route.Table.Split.
+	Split() bool
 }
 
 // Channel is what the splicers of one channel share. Only Routing needs to be set.

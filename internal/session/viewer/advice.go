@@ -26,12 +26,16 @@ type advice struct {
 	counted bool // in Hub.cutOff
 }
 
+// SetSplit says whether the mesh is partitioned. A channel that has ended may then be back beyond the cut.
+func (h *Hub) SetSplit(split bool) { h.split.Store(split) }
+
 // advise tells the viewer that another relay may do better, and takes that back
 // if the paths return. A gateway that is slow for a moment looks like a cut to its
 // whole region, so nobody is told before it matters.
 func (s *subscription) advise(v *view) {
 	a, now := &s.advice, time.Now()
-	if v.condition != port.CutOff || s.viewer.notices.Load() == nil {
+	mayBeBack := v.condition == port.Unavailable && !v.lapsedAt.IsZero() && !s.track.isState && s.viewer.hub.split.Load()
+	if v.condition != port.CutOff && !mayBeBack || s.viewer.notices.Load() == nil {
 		if a.told && v.condition == port.Flowing {
 			s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.due)
 		}

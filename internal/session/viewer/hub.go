@@ -90,6 +90,7 @@ type trackKey struct{ channel, name string }
 // Hub holds the tracks that a relay's viewers watch.
 type Hub struct {
 	side           atomic.Pointer[side]
+	split          atomic.Bool // see SetSplit
 	doubts, proofs *rate.Limiter
 	provenCut      atomic.Pointer[side] // the last beyond which a source has found a relay
 

@@ -1,0 +1,94 @@
+package core_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
+)
+
+// twoSites has a channel playing at e1 from i1, whose link to i2 has been down for 10 s. Beyond i2 is e2, if it is named.
+func twoSites(t *testing.T, far ...string) (*mesh, *encoder, *screen) {
+	m := newMesh(t, append([]string{"e1", "i1", "i2"}, far...)...)
+	m.link("e1", "i1")
+	m.link("i1", "i2")
+	for _, name := range far {
+		m.link(name, "i2")
+	}
+	m.run(22 * time.Second)
+	main := m.encode("i1", "news", "main", 0, map[string]*encoded{"video": {}})
+	s := m.watch("e1", "news", "video")
+	m.run(6 * time.Second)
+	m.at("i1").LinkDown(m.now, "i2")
+	m.at("i2").LinkDown(m.now, "i1")
+	m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.from+p.to == "i1i2" || p.from+p.to == "i2i1" })
+	m.run(10 * time.Second)
+	return m, main, s
+}
+
+func (e *encoder) exit(clean bool) {
+	e.TrackOver(e.m.now, "video", clean)
+	e.leave(clean)
+}
+
+func (s *screen) wasTold(word string) bool {
+	return slices.ContainsFunc(s.signals, func(signal string) bool { return strings.Contains(signal, "s "+word+" (") })
+}
+
+func TestAChannelDoesNotEndWhileASourceMayHaveStartedBeyondACut(t *testing.T) {
+	for name, far := range map[string][]string{"a site": {"e2"}, "one relay": nil} {
+		t.Run(name, func(t *testing.T) {
+			if far == nil {
+				knownbug.Always(t, `a source is live, and the viewer had .* ended`)
+			}
+			m, main, s := twoSites(t, far...)
+			m.encode("i2", "news", "backup", 1, map[string]*encoded{"video": {}})
+			m.run(6 * time.Second)
+			main.exit(true)
+			m.run(10 * time.Second)
+			groups := len(s.groups)
+			m.link("i1", "i2")
+			if m.run(5 * time.Second); s.wasTold("ended") || !s.wasTold("unavailable") || len(s.groups) == groups {
+				t.Errorf("a source is live, and the viewer had %v, with %d groups since the heal", s.signals, len(s.groups)-groups)
+			}
+		})
+	}
+}
+
+func TestAnEndDuringACutIsToldWhenItHeals(t *testing.T) {
+	m, main, s := twoSites(t, "e2")
+	main.exit(true)
+	if m.run(90 * time.Second); s.now != port.Unavailable {
+		t.Errorf("during the cut: %v", s.signals)
+	}
+	m.link("i1", "i2")
+	if m.run(2 * time.Second); s.now != port.Ended {
+		t.Errorf("after it: %v", s.signals)
+	}
+}
+
+func TestAChannelEndsWhileOneRelayIsDead(t *testing.T) {
+	m, main, s := twoSites(t)
+	main.exit(true)
+	if m.run(time.Second); s.now != port.Ended || s.wasTold("cut off") {
+		t.Errorf("the viewer had %v", s.signals)
+	}
+}
+
+func TestViewersLookBeyondACutWhenTheirSourceFails(t *testing.T) {
+	for name, far := range map[string][]string{"a site": {"e2"}, "one relay, which is more likely dead": nil} {
+		for how, fail := range map[string]func(*encoder){"crash": func(e *encoder) { e.exit(false) }, "stall": func(e *encoder) { e.gone = true }} {
+			m, main, s := twoSites(t, far...)
+			if s.wasTold("cut off") {
+				t.Errorf("%s: while the source was well: %v", name, s.signals)
+			}
+			fail(main)
+			if m.run(2 * time.Second); s.wasTold("cut off") != (far != nil) {
+				t.Errorf("%s, after a %s: %v", name, how, s.signals)
+			}
+		}
+	}
+}
