@@ -10,12 +10,15 @@ Their second relay had every group on time.
 **Fix.** In both libraries, after two holes in a track within 15 s, that word is not believed for 6 s. The next group that is overdue is then asked of another relay (`noteSkip` in `move/subscription.go`).
 In the same run every viewer moved after losing three groups, and lost none after that.
 
-**Tests.** `shed_test.go` in `internal/clients/move`, one of whose traces the browser library replays.
+A hole counts only if the group after it came within 100 ms and half a round trip of the relay's notice. The first version counted every hole, and a tester who read it found that this harmed narrow lines.
+With 1.4 times the bitrate, two short groups and a source's pause of 1.5 s then cost three to five more groups and an `unavailable`, since two relays' copies filled the line.
+
+**Tests.** `shed_test.go` in `internal/clients/move`, two of whose traces the browser library replays.
 
 **Cost.** If it is the source that keeps losing groups, or every path is slow, each viewer asks other relays in vain once a minute, and those fetch the channel meanwhile.
 
 **Still open.** The first wait of up to 8 s and those three groups. At a tenth to two fifths of the bitrate, viewers move after 5 to 6 s and two skips, as they did.
-And viewers of a relay that has 500 or more stay, since a source that loses groups would set them all dialling at once.
+Viewers whose own line is tight stay. So do those of a relay that has 500 or more, since a source that loses groups would set them all dialling at once.
 `TestARelayThatLosesGroupsIsLeftAtOnce` and `TestACrowdLeavesARelayThatKeepsLosingGroups` are marked as expected to fail.
 
 **Not reached.** Only the edge can tell a slow link from a late source in time, from its source's reports and the link's backlog. It could say `cut off` when every route sheds.

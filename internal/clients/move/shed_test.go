@@ -41,6 +41,15 @@ func TestASourceThatKeepsLosingGroupsCostsFewDials(t *testing.T) {
 	}
 }
 
+func TestAViewerOnATightLineDoesNotAskAroundForALostGroup(t *testing.T) {
+	w := shedding(t, "abc", 0)
+	w.line = w.size * int(step) / 500 // a group takes half a second
+	if w.until(41_000); len(w.dials) > 1 || len(w.story) < 9 {
+		t.Errorf("it dialled %v, and got %v", w.dials, w.story)
+	}
+	w.share("tight-line-loses-groups")
+}
+
 func TestARelayThatLosesGroupsIsLeftAtOnce(t *testing.T) {
 	knownbug.Always(t, "it got only")
 	shedding(t, "a", 0).expectEveryGroupFrom(5000, 41_000)

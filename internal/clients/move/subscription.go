@@ -106,7 +106,7 @@ func (s *subscription) arrived(l *leg, e Event) {
 		if !s.periodTold && s.lastBorn != longAgo && e.Seq == s.next && s.signalled == "" {
 			s.period = max(born-s.lastBorn, 0)
 		}
-		if e.Seq > s.next && s.lastBorn != longAgo && s.signalled == "" && born-s.lastBorn > s.period*3/2 {
+		if e.Seq > s.next && s.lastBorn != longAgo && s.signalled == "" && born-s.lastBorn > s.period*3/2 && !s.crossing.tight {
 			s.noteSkip()
 		}
 		// After a group that was waited for in vain the older ages are forgotten, so that
@@ -128,6 +128,7 @@ func (s *subscription) arrived(l *leg, e Event) {
 }
 
 // noteSkip counts a hole in the track. A relay behind a slow link has those, and takes the source for late.
+// It is not for a tight line, where asking a second relay in vain costs more groups than the holes.
 func (s *subscription) noteSkip() {
 	now := s.p.now
 	if now < s.skipped+skipMemory && now >= s.distrusted+distrustEvery {

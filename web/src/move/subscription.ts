@@ -111,7 +111,7 @@ export class Subscription {
       return;
     } else if (seq >= this.next) {
       if (!this.periodTold && this.lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.lastBorn, 0);
-      if (seq > this.next && this.lastBorn !== longAgo && !this.signalled && born - this.lastBorn > share(this.period, 3, 2)) this.#noteSkip();
+      if (seq > this.next && this.lastBorn !== longAgo && !this.signalled && born - this.lastBorn > share(this.period, 3, 2) && !this.crossing.tight) this.#noteSkip();
       [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
     } else if (this.signalled) {
@@ -193,7 +193,7 @@ export class Subscription {
     return Math.max(this.search.takerHeard, ...takers.map(({ conn }) => conn.lastHeard)) + unavailableAfter;
   }
 
-  /** Counts a hole in the track. A relay behind a slow link has those, and takes the source for late. */
+  /** Counts a hole in the track. A relay behind a slow link has those, and takes the source for late. It is not for a tight line, where asking in vain costs groups. */
   #noteSkip(): void {
     const { now } = this.p;
     if (now < this.#skipped + skipMemory && now >= this.distrusted + distrustEvery) this.distrusted = now;
