@@ -118,7 +118,7 @@ func (s *subscription) arrived(l *leg, e Event) {
 		s.deliver(e.Seq)
 	case s.signalled == "":
 		// Another leg was quicker, but this one works too.
-	case s.lastBorn != longAgo && s.next-e.Seq > uint64(max(s.worthWaiting(born)/max(s.periodOr(age), 1), 1)):
+	case s.lastBorn != longAgo && s.next-e.Seq > uint64(max(s.worthWaiting(e.Seq, born)/max(s.periodOr(age), 1), 1)):
 		s.signal(Renumbered)
 		return
 	default:
@@ -138,9 +138,10 @@ func (s *subscription) noteSkip() {
 }
 
 // worthWaiting returns how far behind the numbers of a group born then may be, and still be waited for.
-// One that is newer than the last delivered is no copy of an earlier one, and a wait would lose what follows it.
-func (s *subscription) worthWaiting(born Time) Time {
-	if born > s.lastBorn+misdated {
+// A wait would lose the groups of a count that has begun, from 0 or 1, since the last one delivered.
+// A higher number may be a lagging source's, which its relay dates as new.
+func (s *subscription) worthWaiting(seq uint64, born Time) Time {
+	if since := born - s.lastBorn; since > misdated && seq <= uint64(since/max(s.periodOr(s.p.now-born), 1))+1 {
 		return resumeWithin
 	}
 	return renumberedBeyond

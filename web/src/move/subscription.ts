@@ -115,7 +115,9 @@ export class Subscription {
       [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
     } else if (this.signalled) {
-      const worthWaiting = born > this.lastBorn + misdated ? resumeWithin : renumberedBeyond;
+      // A number that no count begun since the last group could have reached may be a lagging source's, which its relay dates as new.
+      const since = born - this.lastBorn;
+      const worthWaiting = since > misdated && seq <= share(since, 1, Math.max(this.period || age, 1)) + 1 ? resumeWithin : renumberedBeyond;
       if (this.lastBorn !== longAgo && this.next - seq > Math.max(share(worthWaiting, 1, Math.max(this.period || age, 1)), 1)) this.#signal("renumbered");
       return;
     }
