@@ -1,0 +1,34 @@
+# Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut (partly open)
+
+**Found by** a tester of the core, with real processes.
+
+**How it showed.** Two sites were cut apart, and a standby started on the far side. Go and browser viewers listed an edge on each side.
+
+- When the main source finished they got `ended`, and nothing more. So they did if the standby was old, but the near relays had restarted.
+- When it was killed they resumed after 5 to 7 s.
+- After a true end, those who stayed subscribed never got a programme that began beyond the cut.
+
+**Cause.** An edge counted only the sources that it had heard of, though it knew that relays were missing.
+
+**Fix.** The mesh is split once two or more relays have been missing for 3 s, which were linked when they went or which this relay has never seen (`route/split.go`). While it is:
+
+- No track ends. Library, stock and HLS viewers get `unavailable`, and `ended` follows the heal if no source has turned up.
+- A track with no usable route, or none that has given hope for 1 s, tells its viewers to move.
+- A library that goes on asking after an end is told to move too.
+
+**Tests.** `split_test.go` in `internal/core`, `internal/core/route` and `internal/session/viewer`. The tester's five scenarios hold.
+
+**Cost.** A dead site looks like a cut one. While two linked relays that died together are both away, or two of the mesh file are not running, channels end with `unavailable`: `hitless watch` does not exit, and HLS has no `EXT-X-ENDLIST`.
+Their library viewers wait at every relay that they list, as do those of a channel that has lost its sources.
+That lasts until all but one are back, or are dropped from the mesh file. With no mesh file it lasts for an hour at most, and a cut that is longer is taken for a removal.
+
+**Why no relay can do better.** Take two histories. In one, some relays are killed, and later the only source finishes. In the other they are cut off at the same moment, a standby starts at one of them, and the same source finishes.
+Nothing crosses in either, so each near relay has the same messages at the same times. The first is owed `ended` and the second must not get it, so any rule is wrong in one.
+
+**Still open.** A relay that goes alone is taken for dead, as are several that had no link to one another or went at different times. If a source starts at one that is only cut off, viewers can still be told `ended`, or move after 5 to 7 s.
+So they can in a cut's first 3 s. The case `one relay` of `TestAChannelDoesNotEndWhileASourceMayHaveStartedBeyondACut` is marked as expected to fail.
+
+The safe answer there would keep every channel of the mesh from ending while any relay is dead, and send the viewers of each failed source round their lists.
+`TestPublishAndWatchOutliveTheirRelaysAndEndCleanly` requires `ended` after two relays with no link between them have been killed.
+
+**Not tried.** A library that lists the missing relay could ask it before believing an end. Every viewer would then dial its whole list at each end while any relay is dead, and stock and HLS viewers would gain nothing.
