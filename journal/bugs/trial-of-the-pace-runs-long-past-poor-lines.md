@@ -5,7 +5,7 @@
 **Found by** repeating a test in virtual time, which failed about once in 300 runs.
 
 **How it shows.** A relay without `egress` has 1,000 viewers behind a full port, and half of them answer 100 ms late for their own reasons. Packets
-usually queue at the port for under 60 ms, against 300 unpaced. In the worst of 350 runs one burst queued for 111 ms. In a few others every
+usually queue at the port for under 60 ms, against 300 unpaced. In 3 of 668 runs a burst queued for 106 to 112 ms. In a few others every
 burst queued for 70 to 90 ms until the run ended, some 20 s later. Links share that queue.
 
 **Cause.** To find whether the port has become faster, `room.pacer` raises the pace for 200 ms, by up to double. It ends that trial when clearly more
@@ -21,4 +21,4 @@ just below the port's rate. The pacer is the same in the last release.
 | Change | Result |
 |---|---|
 | Keep trials to their least gain while many probes are late | No queue in 159 runs, but the rate stayed at under half of the port's: bursts took 860 ms, not 410. |
-| Allow for chance no more than halfway from the usual share to all | The longest queue in 176 runs was 65 ms, and `internal/core/room`'s tests pass. That is too few runs to show a cure. It also lets more trials fail by chance, which [underrates a port](port-is-underrated-for-half-a-minute.md), and it was not run on a real port. Left out. |
+| Allow for chance no more than halfway from the usual share to all | The longest queue in 499 runs was 71 ms, and `internal/core/room`'s tests pass, so this is where to start. But it lets more trials fail by chance, which can [underrate a port](port-is-underrated-for-half-a-minute.md), and it was not run on a real port. Left out. |
