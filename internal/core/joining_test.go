@@ -43,3 +43,39 @@ func TestAStandbyThatJoinsHoldsUpNoGroupThatASceneCutShortens(t *testing.T) {
 		}
 	}
 }
+
+// Such a viewer gets whichever source is first with a group, which may be the standby.
+func TestAViewerThatJoinsAPairInItsFirstSecondsPlaysOnAndComesToTheMainSource(t *testing.T) {
+	const ms = time.Millisecond
+	for name, d := range declarations {
+		for _, lags := range []time.Duration{-150 * ms, 0, 150 * ms} {
+			for joins := time.Duration(0); joins <= 6*time.Second; joins += 750 * ms {
+				for _, dies := range []string{"neither", "main", "backup"} {
+					t.Run(fmt.Sprintf("%s/main lags by %v/joins at %v/%s dies", name, lags, joins, dies), func(t *testing.T) {
+						m := pair(t)
+						sources := map[string]*encoder{
+							"main":   m.airVideo("in1", "main", 0, programme{declared: d, sent: stepAt(0, max(lags, 0))}),
+							"backup": m.airVideo("in2", "backup", 100, programme{declared: d, sent: stepAt(0, max(-lags, 0))}),
+						}
+						m.run(joins)
+						viewer := m.view("video", media.DefaultBudget)
+						if m.run(5 * time.Second); len(viewer.groups) == 0 {
+							t.Fatalf("no group came; signals: %v", viewer.signals)
+						}
+						if e := sources[dies]; e != nil {
+							e.leave(false)
+						}
+						m.run(12 * time.Second)
+						viewer.wantUnbroken(t, 0)
+						if gap := viewer.longestGap(); gap > 3*time.Second {
+							t.Errorf("no group came for %v", gap)
+						}
+						if last := viewer.groups[len(viewer.groups)-1].Source; (last == "main") == (dies == "main") {
+							t.Errorf("it plays %s", last)
+						}
+					})
+				}
+			}
+		}
+	}
+}

@@ -14,19 +14,23 @@ const freezeMs = 500;
 const inStepMs = 150;
 /** What the player reports of its sound includes the browser's own delays, which are hundreds of ms on a busy machine. */
 const playingMs = 1000;
+/** On idle cores it is held to this. The player reports its place in the sound only every 50 ms or so. */
+const playedInStepMs = 200;
 const audioFrameMs = 1024 / 48;
 
 const steps = (values: number[]): number[] => values.slice(1).map((value, i) => value - (values[i] ?? NaN));
 const worstLag = (shown: Observed["shown"]): number => Math.max(...shown.map(({ lag }) => Math.abs(lag)));
+const offAsPlayed = (shown: Observed["shown"]): number[] => shown.map(({ video, audio }) => Math.abs(video - (audio ?? Infinity)));
+const playedInStep = (shown: Observed["shown"]): boolean => !process.env.HITLESS_TEST_IDLE || Math.max(...offAsPlayed(shown)) < playedInStepMs;
 const position = (page: Page): Promise<number> => inPage(page, () => observed.shown.at(-1)?.video ?? 0);
 
 /** Whether the last 60 pictures, a group's worth, had their sound in step. The first groups are slow, since the browser is still starting. */
 async function hasSettled(page: Page): Promise<boolean> {
   const shown = await inPage(page, () => observed.shown.slice(-60));
-  return shown.length === 60 && worstLag(shown) < inStepMs;
+  return shown.length === 60 && worstLag(shown) < inStepMs && playedInStep(shown);
 }
 
-async function check(t: TestContext, page: Page, from: number): Promise<void> {
+async function check(t: TestContext, page: Page, from: number, standbyLeads: boolean): Promise<void> {
   await until("8 s more of pictures", async () => (await position(page)) > from + 8000);
   const all = await inPage(page, () => observed);
   await page.screenshot({ path: artifact(t, "player.png") });
@@ -34,7 +38,7 @@ async function check(t: TestContext, page: Page, from: number): Promise<void> {
   const shown = all.shown.filter((picture) => picture.video >= from);
   const longest = Math.max(...steps(shown.map(({ at }) => at)));
   const lag = worstLag(shown);
-  const reported = shown.map(({ video, audio }) => Math.abs(video - (audio ?? Infinity)));
+  const reported = offAsPlayed(shown);
   t.diagnostic(
     `decoded ${video.length} pictures and ${audio.length} audio frames, showed ${shown.length}; ` +
       `longest still ${Math.round(longest)} ms, sound at most ${Math.round(lag)} ms off as received and ${Math.round(Math.max(...reported))} ms as played`,
@@ -46,6 +50,9 @@ async function check(t: TestContext, page: Page, from: number): Promise<void> {
   assert.ok(longest < freezeMs, "the picture never freezes");
   assert.ok(lag < inStepMs, "sound stays in step");
   assert.ok(reported.filter((ms) => ms < playingMs).length > shown.length / 2, "the sound plays");
+  // A standby's lead moves the picture at once, and the sound only when a group has been decoded as quickly as before.
+  if (standbyLeads) await until("the sound to be in step again", () => hasSettled(page));
+  else assert.ok(playedInStep(shown), "sound is played in step");
   assert.equal(await sourceOnScreen(page), "b");
 }
 
@@ -59,7 +66,7 @@ async function playThrough(t: TestContext, transport: (typeof transports)[number
     await until("it to show source a", async () => (await sourceOnScreen(page)) === "a");
     await studio.midGroup();
     inflict(studio);
-    await check(t, page, await position(page));
+    await check(t, page, await position(page), skewMs < 0);
   } finally {
     await writeFile(artifact(t, "observed.json"), await inPage(page, () => JSON.stringify(observed)));
   }
