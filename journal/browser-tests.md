@@ -37,7 +37,8 @@ To imitate the host, a real-time process on each core spun in random bursts of 6
 Chromium's sound card drops the turns that it misses, and the player catches up only after a group that it decodes quickly. Before the fault it had been 290 ms.
 
 The page now applies the player's rule to the times at which it received the sound, which leaves out decoding and missed turns, and the test holds that to 150 ms where the reported place had 200.
-On idle cores the two differ by 10 to 40 ms. A standby that leads, which was exempt, is now held to it too. A relay that was altered to hold groups back failed the test in each of three ways:
+With `HITLESS_TEST_IDLE=1` the reported place is still held to 200 ms too, and otherwise only to 1 s for most pictures.
+On idle cores the two differ by 10 to 110 ms, and by more just after a leading standby takes over. A standby that leads, which was exempt, is now held to it too. A relay that was altered to hold groups back failed the test in each of three ways:
 
 | Alteration | As received | As played |
 |---|---|---|
@@ -58,7 +59,8 @@ Starting it 1 or 3 s late failed in 4 of 4 runs, before the suspected changes to
 The other way to start on the standby needs no starvation. A viewer that joins a channel in its first seconds gets whichever source is first with a group, and the relay goes back to the main one 7 to 22 s later.
 On one relay, an HLS request in the first 3.5 s got the standby in 11 of 12 cases, in 8 of 12 with the released binary, and from 6 s in none. With an Opus standby, going back can stop hls.js before the test's fault.
 Elsewhere it used up most of the wait for the main source, or left the sound on the standby, which the fault then missed. So the tests that must begin on the main source wait until both work, and those of HLS until
-both have filled a playlist. The example's tests still join at once.
+both have filled a playlist. The example's tests still join at once, and `TestAViewerThatJoinsAPairInItsFirstSecondsPlaysOnAndComesToTheMainSource` has such joins in virtual time, with either source dying.
+No test has an HLS player join so early. In six trials with hls.js and ffmpeg, three began on the standby, the relay went back 10 to 11 s after the sources had started, and all played through the main source's death.
 
 **hls.js at a relay that restarts.** The tests of a relay that never saw the source restart the only relay. If hls.js asked for a playlist while nothing listened, it never asked again: it does not repeat a request that got no status.
 With ten such tests at once on seven cores, 8 of 20 stopped, 7 of them after a refused connection, which none of the others had. That is the player's own limit, and the tests are about what the new relay answers.

@@ -5,6 +5,7 @@
 This is open.
 
 **How it showed.** A standby's sound was Opus and the main source's AAC. At the failover hls.js stopped with `mediaSourceRequiresReset`. `mismatched` had been raised beforehand.
+It can also stop with no fault. A player that joins in the pair's first seconds may start on the standby, and the relay then goes back to the main source.
 
 **Cause.** The relay lists a discontinuity and a new initialization segment. hls.js 1.7.5 reads that segment's codec as `opus`, which its `pickMostCompleteCodecName` takes for
 an incomplete name, so it keeps the index's `mp4a.40.2` and never changes its buffer's type.

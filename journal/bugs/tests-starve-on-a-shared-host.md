@@ -17,3 +17,5 @@ The flood's test kept all 500 answers, which cost its own process 900 MB and 300
 **Cost.** CI takes longer. `internal/core`, its subpackages and `move` no longer run under the race detector; they start no goroutine.
 
 **Tried.** The flood's failure did not come back in about 250 floods on a busy machine, so a rare stall in the relay is not ruled out. The slowest took 18 s, with the test's process stopped for 93% of the time. With checksums that took 14 s.
+A second search kept the answers as before, and watched for pauses in their arrival. In 121 floods, with the relay paused at random in half, and some with a starved client, every request was answered and the slowest took 13 s.
+The client's receive queue was pruned and its window was often shut, but the bytes never stopped for more than a moment while both ran.
