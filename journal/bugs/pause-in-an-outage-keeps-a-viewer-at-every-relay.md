@@ -1,6 +1,6 @@
 # A pause during an outage keeps a viewer connected to every relay
 
-**Found by** a tester who read [the fix for long lists](browser-misses-its-one-good-relay.md), in the library's model. It came with that fix, never was in a release, and has not been run on real processes.
+**Found by** a tester who read [the fix for long lists](browser-misses-its-one-good-relay.md), in the library's model. It came with that fix, and never was in a release.
 
 **How it showed.** A channel was off the air, and a viewer's relay paused for 4 s. With 16 relays listed, the viewer then held 16 connections until the channel was back, and made 1,600 requests in five minutes.
 With no pause, or before that fix, it held three and made about 330. A crowd did the same, more slowly, so each relay could come to hold the audience of all.
@@ -17,3 +17,6 @@ The four that were newly late were crowds, and took 3.6 to 11 s.
 
 **What stays, and why.** A viewer still waits everywhere if its relay goes silent as the channel stops, and is not back within those seconds. A relay speaks of a cut only until it says `unavailable`, so from then on a cut and a channel with no source look the same.
 With three connections such a viewer would find a cut that heals at a fourth relay tens of seconds late.
+
+**Not reached.** On real processes a killed source can be enough. With nine relays listed, Go viewers asked all nine for the whole of a 42 s outage in one run, from before any pause, and went back to three or four in another.
+The likely cause is that a relay says `cut off` of a track that it has no route for, until it says `unavailable`. Playback returned in time in both. No test shows it.
