@@ -153,9 +153,13 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 			}
 		case !u.leaveBy.IsZero() || !kept.spokeWithin(behindAfter, now):
 		case u.state == uplinkDraining && u.spokeWithin(sideBehindAfter, now):
-			u.leaveBy = now.Add(longestGroup) // each group goes to one of the two
-			u.load.relieve(relief{begunSince: now})
-			kept.load.relieve(relief{begunBy: now})
+			if !u.spokeWithin(behindAfter, now) && now.Sub(kept.behindAt) >= behindAfter {
+				continue // it may have paused, and must not be left the only copy of a group
+			}
+			split := earlier(kept.tookOverAt(), now) // each group goes to one of the two
+			u.leaveBy = split.Add(longestGroup)
+			u.load.relieve(relief{begunSince: split})
+			kept.load.relieve(relief{begunBy: split})
 		case u.state == uplinkSilent:
 			k.down(u, errSilent, now)
 		default:

@@ -16,7 +16,10 @@ import (
 )
 
 // publishOverLine publishes 1 Mbit/s, in frames of 40 ms, over one uplink for all its connections.
-func (w *world) publishOverLine(kbit int) *client.Publisher {
+func (w *world) publishOverLine(kbit int) *client.Publisher { return w.declareOverLine(kbit, 0) }
+
+// declareOverLine is publishOverLine for a track with a Period.
+func (w *world) declareOverLine(kbit int, period time.Duration) *client.Publisher {
 	l, mesh := &line{kbit: kbit}, w.mesh()
 	mesh.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		c, err := w.dial(ctx, network, addr)
@@ -33,7 +36,7 @@ func (w *world) publishOverLine(kbit int) *client.Publisher {
 		go pass(far, c)
 		return near, nil
 	}
-	p, track := w.publisherThrough(mesh)
+	p, track := w.publisherWith(mesh, period)
 	go func() {
 		for seq := uint64(0); track.Begin(seq) == nil; seq++ {
 			for range 50 {

@@ -17,12 +17,16 @@ func (w *world) publisher() (*client.Publisher, *client.Track) {
 }
 
 func (w *world) publisherThrough(mesh client.Mesh) (*client.Publisher, *client.Track) {
+	return w.publisherWith(mesh, 0)
+}
+
+func (w *world) publisherWith(mesh client.Mesh, period time.Duration) (*client.Publisher, *client.Track) {
 	p, err := client.NewPublisher(client.PublisherConfig{Mesh: mesh, Channel: "tv", Source: "main"})
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	context.AfterFunc(w.ctx, p.Abort)
-	track, err := p.AddTrack(client.TrackConfig{Name: "video"})
+	track, err := p.AddTrack(client.TrackConfig{Name: "video", Period: period})
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -1,0 +1,77 @@
+package client_test
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/session"
+)
+
+// drainOnALine drains the first relay at seven times in group 5, and calls check for each.
+func drainOnALine(t *testing.T, kbit int, paired bool, check func(*world)) {
+	for at := 10100 * time.Millisecond; at < 12*time.Second; at += 300 * time.Millisecond {
+		t.Run(fmt.Sprint(kbit, " kbit at ", at), func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				first := w.relays[0]
+				if paired {
+					first.server = session.NewServer(partnered{first}, first.hub, first, slog.New(slog.DiscardHandler))
+				}
+				first.attend()
+				w.declareOverLine(kbit, groupLength)
+				w.until(at)
+				go first.server.Drain(w.ctx)
+				check(w)
+			})
+		})
+	}
+}
+
+func (r *relay) hasWhole(seq int) bool {
+	return slices.Contains(strings.Fields(r.received()), fmt.Sprint(seq, ":50"))
+}
+
+func (w *world) expectGroupsWithin(d time.Duration) {
+	for seq := 5; seq < 9; seq++ {
+		w.until(time.Duration(seq)*groupLength + d)
+		if !w.relays[0].hasWhole(seq) && !w.relays[1].hasWhole(seq) {
+			w.t.Errorf("group %d was not whole %v after it began", seq, d)
+		}
+	}
+}
+
+func TestADrainOnANarrowUplinkDelaysNoGroupOfALoneSource(t *testing.T) {
+	drainOnALine(t, 1500, false, func(w *world) { w.expectGroupsWithin(3 * time.Second) })
+}
+
+func TestADrainOnANarrowUplinkDelaysNoGroupOfAPair(t *testing.T) {
+	knownbug.Always(t, "was not whole")
+	drainOnALine(t, 1500, true, func(w *world) { w.expectGroupsWithin(3 * time.Second) })
+}
+
+// Otherwise edges would change to the standby, and back.
+func TestAPairsSourceShowsUpAtItsNextRelayAtOnce(t *testing.T) {
+	drainOnALine(t, 20_000, true, func(w *world) {
+		if w.until(13 * time.Second); !w.relays[1].hasWhole(5) {
+			w.t.Errorf("the next relay received %q", w.relays[1].received())
+		}
+	})
+}
+
+func TestTheNextRelayGetsWhatADrainingOneFailsToTake(t *testing.T) {
+	for name, fail := range map[string]func(*relay){"crash": (*relay).crash, "pause": func(r *relay) { r.freeze(time.Minute) }} {
+		for _, paired := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", paired ", paired), func(t *testing.T) {
+				drainOnALine(t, 20_000, paired, func(w *world) {
+					w.until(11950 * time.Millisecond)
+					fail(w.relays[0])
+					w.expectGroupsWithin(3 * time.Second)
+				})
+			})
+		}
+	}
+}
