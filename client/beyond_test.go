@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // cutOff puts every relay on one side of a cut but the last few.
@@ -20,6 +21,17 @@ func (w *world) cutOff(few int) {
 
 // A link is given up after 1 s, which renames the side. The loss of one relay counts as a cut 0.5 s later.
 func TestTheFarSideOfACutIsSentTheGroupsFromBeforeItWasTold(t *testing.T) {
+	tellOfACut(t, 11*time.Second, 11600*time.Millisecond)
+}
+
+// The second cut stops the news of the first, so the source's relay knows nothing until it gives up its own link.
+func TestTheFarSideOfTwoCutsInARowIsSentTheGroupsFromTheFirst(t *testing.T) {
+	knownbug.Always(t, "the far side received")
+	tellOfACut(t, 11900*time.Millisecond, 11900*time.Millisecond)
+}
+
+// tellOfACut has a cut come at 10 s, and the source's relay name its new side and say that it is cut off at these times.
+func tellOfACut(t *testing.T, named, told time.Duration) {
 	const period = 100 * time.Millisecond
 	inWorld(t, 2, func(w *world) {
 		p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv", Source: "short"})
@@ -38,9 +50,9 @@ func TestTheFarSideOfACutIsSentTheGroupsFromBeforeItWasTold(t *testing.T) {
 				time.Sleep(period)
 			}
 		}()
-		w.until(11 * time.Second)
+		w.until(named)
 		w.relays[0].hub.SetSide("4-west", false)
-		w.until(11600 * time.Millisecond)
+		w.until(told)
 		w.cutOff(1)
 		w.until(13 * time.Second)
 		if got := strings.Fields(w.relays[1].received()); !slices.Contains(got, "100:1") {

@@ -17,8 +17,9 @@ const (
 
 // handsOver returns the uplink to a draining relay that can be left the open groups, if any. A pair's edges give a source 1 s
 // to show up at its next relay, and then change to the standby. A relay that has never told of viewers would not tell of a partner.
+// On QUIC, real relays skipped more groups with a handover than without.
 func (k *keeper) handsOver() *uplink {
-	if u := k.current; u != nil && u.state == uplinkDraining && u.watched && !k.p.paired.Load() {
+	if u := k.current; u != nil && u.state == uplinkDraining && u.watched && !k.p.paired.Load() && !u.sess.Kind().OverQUIC() {
 		return u
 	}
 	return nil

@@ -185,7 +185,7 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 	}
 	u.awaitDescribed(t)
 	ready := u.announcedAt()
-	if hasMoved && u.follows != nil {
+	if hasMoved && u.follows != nil && !u.sess.Kind().OverQUIC() {
 		next = max(next, u.awaitHandover(ctx, t))
 		ready = time.Now()
 	}

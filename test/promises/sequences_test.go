@@ -162,7 +162,14 @@ var sequences = []struct {
 		w.at(18.5).start("main")
 		w.at(28).heal("e1-t1")
 	}},
+	{"sources-ingress-link-slows", layout{"e1-i1 e1-i2", "i1", "", []string{"e1"}}, cast{channels: heavyChannel, spare: "i2", knownBug: staysBehindASlowLink}, func(w *world) {
+		w.at(10).narrow("e1-i1", 0.33)
+		w.at(20)
+	}},
 }
+
+// staysBehindASlowLink matches a run in which viewers get nothing, though the source lists a relay with an idle link.
+const staysBehindASlowLink = `P[24] at .*heavy/video`
 
 func (w *world) all(do func(string), relays ...string) {
 	for _, relay := range relays {

@@ -1,0 +1,19 @@
+# A lone source stays on an ingress whose link has slowed
+
+**Found by** a tester of the core.
+
+**How it showed.** A lone source listed two relays. The only link from its ingress to the edge fell to a third of the bitrate, and the other relay's was idle. Viewers were `unavailable` for as long as that lasted. After a cut they play within 3 s.
+
+**Cause.** A source looks for another relay only if its own is silent, drains or misses a relay. A slow link passes heartbeats, so nobody is missing.
+
+**Open: tried and failed.** `TestSequences/sources-ingress-link-slows`, which needs `-faults`, is marked as expected to fail.
+
+**What failed.** An ingress all of whose links had had a queue for 2 s told its sources for 10 s that it was cut off, under a side's name of its own. On real relays that mended the case, with one group 1.2 s late. But:
+
+- Where both of the edge's links were slow and the source's uplink carried 1.5 times its bitrate, the source left the ingress for no gain. A healthy viewer there, who otherwise got all 29 groups, was `unavailable` after 6.
+- Where four channels overfilled both links, every source dialled the other relay and sent a second copy.
+
+The ingress sees the same queue whether its own link is slow or the edge's whole line, and the source learns nothing of how its second copy fares. Telling them apart needs a new message, or a trial that can cost healthy viewers.
+Keeping quiet while the ingress has viewers of its own was not tried: it leaves the bug wherever there is one, and still moves sources for one edge's slow line.
+
+**To avoid it,** give the ingress a second link, or run a standby at another relay.
