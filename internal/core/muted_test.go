@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // mutedPage returns a source that has just finished its audio, and the viewer of that at the edge.
@@ -91,5 +92,30 @@ func TestTheReturnOfOneTrackIsReportedWhileAnotherPlays(t *testing.T) {
 	e.Pull("audio")
 	if m.run(6 * time.Second); !slices.Equal(edge.resumed, []string{"audio"}) {
 		t.Errorf("resumed: %v", edge.resumed)
+	}
+}
+
+// moq's browser publisher counts from 0 again when a track is turned back on.
+func TestATrackThatWasFinishedAloneMayCountAfresh(t *testing.T) {
+	for _, off := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		m := pair(t)
+		audio := &encoded{back: 1000 + media.Seq(m.clock()/(2*time.Second))}
+		e := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}, "audio": audio})
+		m.watch("edge", "news", "video")
+		stayer := m.watch("edge", "news", "audio")
+		m.run(39980 * time.Millisecond)
+		delete(e.tracks, "audio")
+		e.TrackOver(m.now, "audio", true)
+		m.run(time.Second)
+		joiner := m.watch("in2", "news", "audio")
+		m.run(max(off, 4500*time.Millisecond))
+		audio.back = 1000 + media.Seq(m.clock()/(2*time.Second)) - 2 // it began while nobody was asking
+		e.tracks["audio"] = audio
+		m.run(7 * time.Second)
+		for name, s := range map[string]*screen{"stayer": stayer, "joiner": joiner} {
+			if len(s.groups) == 0 || m.clock()-s.times[len(s.times)-1] > 2*time.Second || strings.Contains(strings.Join(s.signals, " "), "ended") {
+				t.Errorf("off for %v: the %s had groups at %v, and %v", off, name, s.times, s.signals)
+			}
+		}
 	}
 }

@@ -14,7 +14,10 @@ After the first rest, a change of catalog has a finished track asked for within 
 
 With the real page the signal is now `unavailable`, the camera's return shows after 3 s, and a joiner plays at once. The page counts from 0 again, so those who stayed are told `renumbered`.
 
-**Tests.** `TestATrackThatIsFinishedAloneDoesNotEndTheChannel` and `TestAFinishedTrackIsAskedForSoonAfterTheCatalogChanges` in `internal/core`.
+The track's count ends all the same (`muted` in `splice/condition.go`). At first edges kept it, which a tester who read this fix found: a page that counted from 0 after a mute of 2 s was taken for late,
+and its viewers were `unavailable` for 13 s more than when they were told `ended`. They now play 1 s after the relay has asked again.
+
+**Tests.** `TestATrackThatIsFinishedAloneDoesNotEndTheChannel`, `TestATrackThatWasFinishedAloneMayCountAfresh` and `TestAFinishedTrackIsAskedForSoonAfterTheCatalogChanges` in `internal/core`.
 
 **Cost.** At a clean exit, every track's `ended` waits for the last track's finish. A track that is finished for good while its source goes on is `unavailable`. Every relay on the path needs the new version.
 

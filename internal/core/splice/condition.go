@@ -41,6 +41,7 @@ type condition struct {
 	// gone names the sources whose ingress has said that they left. Any other that is lost may only be out of reach.
 	gone     []string
 	endedAt  time.Time
+	mutedAt  time.Time
 	declared bool // a source has declared a period since the last delivery
 	failed   bool // it has been Unavailable since the last TakeResumption
 	lapsed   bool // see port.Sink
@@ -88,6 +89,11 @@ func (k *condition) note(c *candidate, old *wire.Report) {
 // sourceEnded reports whether the source has finished the track, and does not go on with others.
 func (c *candidate) sourceEnded() bool {
 	return c.report.State == wire.Ended && (!c.report.Silent || c.splicer.isState)
+}
+
+// muted reports whether the source has finished the track, and goes on with others.
+func (c *candidate) muted() bool {
+	return c.role == planned && c.report.State == wire.Ended && !c.sourceEnded()
 }
 
 func (c *candidate) cutOff() bool { return c.report.State == wire.Broken || c.report.Doubt }
@@ -143,6 +149,9 @@ func (s *Splicer) updateCondition(now time.Time) {
 		s.edge.clocks, k.hasEnded = nil, true
 		s.setCondition(now, port.Ended, "every source has finished")
 		return
+	}
+	if s.muted(now) {
+		s.edge.clocks, k.hasEnded = nil, true
 	}
 	anyLive := slices.ContainsFunc(s.candidates, (*candidate).live)
 	if k.now == port.Ended && !anyLive {
@@ -290,6 +299,21 @@ func (s *Splicer) ended(now time.Time) bool {
 	return now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
 }
 
+// muted reports whether every source has finished the track, though one goes on with others.
+// That doesn't end the channel, but it does end the track's count.
+func (s *Splicer) muted(now time.Time) bool {
+	k := &s.condition
+	unfinished := func(c *candidate) bool { return c.live() || c.role == planned && c.report.State != wire.Ended }
+	if !slices.ContainsFunc(s.candidates, (*candidate).muted) || slices.ContainsFunc(s.candidates, unfinished) || s.channel.Lost() {
+		k.mutedAt = time.Time{}
+		return false
+	}
+	if k.mutedAt.IsZero() {
+		k.mutedAt = now
+	}
+	return now.Sub(k.mutedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
 // justMissedTheEnd reports whether the track was asked for so soon after its last source left that
 // the viewer may come from a relay that died. Anybody later is waiting for the next programme.
 func (s *Splicer) justMissedTheEnd() bool {
@@ -389,7 +413,7 @@ func (s *Splicer) whyUnavailable() string {
 		return s.whyTooLong() + ", unless the source is running slow"
 	case live:
 		return "the channel's sources have stalled or are too far behind"
-	case slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned && c.report.State == wire.Ended && !c.sourceEnded() }):
+	case slices.ContainsFunc(s.candidates, (*candidate).muted):
 		return "the source has stopped this track, and goes on with others"
 	case len(s.candidates) > 0 && !s.Exists():
 		return "no source supplies this track"
