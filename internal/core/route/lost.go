@@ -72,7 +72,7 @@ func (d *departures) replace() {
 // Lost reports whether one of a channel's sources has vanished without finishing,
 // and nothing has taken its place: its own name anywhere, or else a newcomer, once it is known to be gone. Such a
 // channel has not ended. In doubt the answer is yes, as for a flapping source, or a
-// finish that this relay learnt of only from a snapshot.
+// finish that this relay learnt of only from a snapshot that no longer names it.
 func (t *Table) Lost(channel string) bool {
 	if c := t.channels[channel]; c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.unstable }) {
 		return true
@@ -181,6 +181,7 @@ func (t *Table) settleStranded(channel string, d *departures) {
 
 // forgetDepartures drops what is known of channels that have long had no source.
 func (t *Table) forgetDepartures() {
+	t.forgetFinishes()
 	maps.DeleteFunc(t.departed, func(channel string, d *departures) bool {
 		t.settleStranded(channel, d)
 		expired := t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)

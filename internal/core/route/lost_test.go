@@ -427,3 +427,29 @@ func TestADrainedRelayOfTheMeshFileIsMissedUntilItIsBack(t *testing.T) {
 		}
 	}
 }
+
+// The edge follows the ingress's records at t. By the time that it turns to u, it needs a snapshot.
+func TestASourceThatLeavesWhileATransitRelayIsSilentIsRightlyLostOrFinished(t *testing.T) {
+	for events, want := range map[string]bool{
+		"finish": false, "lose": true, "finish publish lose": true, "lose publish finish": false,
+	} {
+		for _, beyond := range []string{"e", "x"} {
+			m := start(t, "x-e-t-a e-u:5-a", "main@a", "spare@a")
+			s := m.source("main@a")
+			m.Host("t").Pause()
+			for verb := range strings.FieldsSeq(events) {
+				switch m.Run(100 * time.Millisecond); verb {
+				case "finish":
+					m.at("a").Finish(m.Now(), s.Channel, s.Name)
+				case "lose":
+					m.Withdraw(s)
+				case "publish":
+					m.Publish(s)
+				}
+			}
+			if m.Run(3 * time.Second); m.at(beyond).Lost("c") != want {
+				t.Errorf("%s: %s says %v", events, beyond, !want)
+			}
+		}
+	}
+}

@@ -31,19 +31,34 @@ type record struct {
 // Each relay follows the set at its next hop towards the ingress, so a change
 // crosses each link of that tree once. Only the ingress numbers the versions, and
 // seq never falls, even when the records are dropped. So no peer can bring a dead
-// source back, and there are no tombstones.
+// source back, and no tombstone is needed for that.
 type recordSet struct {
 	seq       uint64
 	held      bool // whether all is the set at seq; false while the ingress is out of reach
 	all       map[sourceKey]*record
 	parent    *peer
 	followers []follower
+	finished  map[sourceKey]time.Time // when those that have lately left cleanly did
 
 	// For the next flush.
-	news     bool
-	base     uint64             // the version before the news; 0 if only a snapshot tells it
-	dirty    []sourceKey        // the records that changed after base
-	finished map[sourceKey]bool // those of them that left cleanly
+	news  bool
+	base  uint64      // the version before the news; 0 if only a snapshot tells it
+	dirty []sourceKey // the records that changed after base
+}
+
+// finishedFor is how long snapshots name a source that has finished. A follower whose next hop fell silent needs one soon after.
+const finishedFor = 10 * time.Second
+
+// forgetFinishes drops those that are old, and have been passed on.
+func (t *Table) forgetFinishes() {
+	for _, n := range t.nodes {
+		if s := &n.records; !s.news && s.finished != nil {
+			maps.DeleteFunc(s.finished, func(_ sourceKey, at time.Time) bool { return t.now.Sub(at) >= finishedFor })
+			if len(s.finished) == 0 {
+				s.finished = nil
+			}
+		}
+	}
 }
 
 type follower struct {
@@ -178,7 +193,7 @@ func (t *Table) applyRecords(n *node, it *recordsItem) error {
 	}
 	t.advanceRecords(n, it.seq)
 	if it.base == 0 {
-		s.base = 0
+		s.base, s.finished = 0, nil // they may have come back and been lost since
 	}
 	for _, e := range entries {
 		t.applyRecord(n, e)
@@ -203,9 +218,9 @@ func (t *Table) applyRecord(n *node, e recordEntry) {
 	}
 	if delete(s.finished, e.sourceKey); e.state == stateFinished {
 		if s.finished == nil {
-			s.finished = map[sourceKey]bool{}
+			s.finished = map[sourceKey]time.Time{}
 		}
-		s.finished[e.sourceKey] = true
+		s.finished[e.sourceKey] = t.now
 	}
 	r := s.all[e.sourceKey]
 	switch {
@@ -265,13 +280,23 @@ func (t *Table) sendRecords(n *node) {
 			t.putRecords(f.peer, delta, len(s.dirty))
 		} else {
 			if snapshot == nil {
-				snapshot = n.encodeRecords(0, slices.SortedFunc(maps.Keys(s.all), sourceKey.compare))
+				snapshot = n.encodeRecords(0, s.snapshotKeys())
 			}
 			t.putRecords(f.peer, snapshot, len(s.all))
 		}
 		s.followers[i].has = s.seq
 	}
-	s.news, s.dirty, s.finished = false, nil, nil
+	s.news, s.dirty = false, nil
+}
+
+// snapshotKeys returns the sources, and if there is room those that have lately finished, which a follower would else take for lost.
+func (s *recordSet) snapshotKeys() []sourceKey {
+	keys := slices.Collect(maps.Keys(s.all))
+	if len(keys)+len(s.finished) <= MaxSources {
+		keys = slices.AppendSeq(keys, maps.Keys(s.finished))
+	}
+	slices.SortFunc(keys, sourceKey.compare)
+	return keys
 }
 
 func (t *Table) putRecords(p *peer, parts [][]byte, count int) {
@@ -289,7 +314,8 @@ func (n *node) encodeRecords(base uint64, keys []sourceKey) [][]byte {
 		more = size < len(keys)
 		it := recordsItem{life: n.id, seq: n.records.seq, base: base, more: more, entries: make([]recordEntry, size)}
 		for i, key := range keys[:size] {
-			if it.entries[i] = n.records.all[key].entry(key); n.records.finished[key] {
+			it.entries[i] = n.records.all[key].entry(key)
+			if _, finished := n.records.finished[key]; finished {
 				it.entries[i].state = stateFinished
 			}
 		}

@@ -76,6 +76,9 @@ func (k *condition) note(c *candidate, old *wire.Report) {
 	switch state, was := c.report.State, old.State; {
 	case state == was && (state != wire.Ended || c.report.Silent == old.Silent):
 	case state == wire.Live || state == wire.Ended:
+		if !c.sourceEnded() && slices.ContainsFunc(c.splicer.candidates, c.endedOn) {
+			return // old news, from a path that is held up
+		}
 		if k.exists, k.finished = true, c.sourceEnded(); k.finished {
 			k.noteMoves(c)
 		}
@@ -84,6 +87,11 @@ func (k *condition) note(c *candidate, old *wire.Report) {
 		k.finished = false
 		k.gone = append(k.gone[max(len(k.gone)-maxClocks, 0):], c.source.name)
 	}
+}
+
+// endedOn reports whether another route has brought the end of the life that c reports.
+func (c *candidate) endedOn(other *candidate) bool {
+	return other.source == c.source && other.report.Life == c.report.Life && other.sourceEnded()
 }
 
 // sourceEnded reports whether the source has finished the track, and does not go on with others.
