@@ -93,7 +93,7 @@ func (d *daemon) keepUp() {
 	case mesh.Whole():
 		d.reload(false, false)
 	case !s.Dev:
-		if err := d.revokeToo(s.RevokedTokens); err != nil {
+		if err := d.revokeToo(mesh.WithoutStump(s.RevokedTokens)); err != nil {
 			d.log.Error("cannot apply the revocations of a file that keeps changing", "error", err)
 		}
 	}

@@ -35,6 +35,13 @@ func checkEnd(path string, text []byte) error {
 // Whole reports whether the file shows where it ends.
 func (m *Mesh) Whole() bool { return endMarker.Match(m.text) }
 
+// WithoutStump returns values without the one in which the file stops. That may be only the start of another.
+func (m *Mesh) WithoutStump(values []string) []string {
+	return slices.DeleteFunc(slices.Clone(values), m.stopsIn)
+}
+
+func (m *Mesh) stopsIn(value string) bool { return bytes.HasSuffix(m.text, []byte(value)) }
+
 // CheckWhole returns an error if m may be only the first part of a file, and a relay that
 // took it in place of the one in force would lose a peer, or let in somebody whom it keeps out.
 // Most of the ways to cut YAML short leave a valid file.
@@ -135,7 +142,7 @@ func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 				continue // what is left may be its first mention
 			}
 			// Or the start of another entry: a new user-12 if it is user-1, or an earlier one of several lines.
-			stump := bytes.HasSuffix(m.text, []byte(value)) || slices.ContainsFunc(listed[:i], func(e string) bool { return strings.HasPrefix(e, value+" ") })
+			stump := m.stopsIn(value) || slices.ContainsFunc(listed[:i], func(e string) bool { return strings.HasPrefix(e, value+" ") })
 			if !stump && slices.Contains(valuesOf(after, revokedKey), value) {
 				break
 			}

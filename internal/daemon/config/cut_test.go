@@ -93,6 +93,21 @@ func TestTheStartOfANewOrFoldedRevocationDoesNotPassForALaterOne(t *testing.T) {
 	}
 }
 
+func TestTheStartOfARevocationIsNoneWhileItsFileGrows(t *testing.T) {
+	head, _, _ := strings.Cut(orders[3], "    - FIRST")
+	for tail, want := range map[string]string{
+		"    - FIRST\n    - user-1":   "FIRST OWN", // of user-12
+		"    - FIRST\n    - user-1\n": "FIRST user-1 OWN",
+		"    - FIRST\n    - 'user-1'": "FIRST user-1 OWN",
+	} {
+		m := mustParse(t, head+tail)
+		s, _ := m.Settings("a")
+		if got := strings.Join(m.WithoutStump(s.RevokedTokens), " "); got != want {
+			t.Errorf("%q revokes %q", tail, got)
+		}
+	}
+}
+
 func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 	dropC := []string{"  c: {address: 'c:1'}\n", "", "  - between: [b, c]\n  - between: [a, c]\n", ""}
 	for name, c := range map[string]struct {
