@@ -41,6 +41,7 @@ type Track struct {
 	flooded   time.Time     // groups that had begun by then came side by side, as a backlog's do
 	opening   opening
 	flood     flood
+	held      held
 	timeline  timeline
 	capture   capture
 	cadence   cadence
@@ -227,6 +228,7 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	k.clock.lag = lag
 	k.publishCadence()
 	g.born = k.flood.date(g, born.Add(-k.cadence.noise))
+	g.born = g.born.Add(-k.held.charge(g, born, &k.cadence, k.unstamped()))
 	if g.inSegment() && g.segment.Before(g.born) {
 		g.born, born = g.segment, g.segment
 	}

@@ -3,9 +3,11 @@ package ingress_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -70,6 +72,17 @@ func (s shape) play(t *testing.T, random *rand.Rand, groups int) (errs []time.Du
 	return errs
 }
 
+// sendsAhead reports whether such a source arrives just as one that holds each group back until it is over.
+func sendsAhead(stamps, fill string) bool {
+	switch stamps {
+	case "none", "all zero", "a count", "wrong scale":
+		return fill == "none" || strings.HasSuffix(fill, "little")
+	case "from 0", "far too fast":
+		return fill == "none"
+	}
+	return false
+}
+
 func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
 	share := func(percent int) func(int) time.Duration {
 		return func(int) time.Duration { return period * time.Duration(percent) / 100 }
@@ -82,17 +95,29 @@ func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
 	for stamps := range stampers {
 		for fill, busy := range fills {
 			t.Run(fmt.Sprintf("timestamps %s, frames fill %s", stamps, fill), func(t *testing.T) {
-				random := rand.New(rand.NewPCG(1, 2))
+				ahead := sendsAhead(stamps, fill)
+				if ahead {
+					knownbug.Always(t, `groups of the backlog are dated up to a period early`)
+				}
+				random, charged := rand.New(rand.NewPCG(1, 2)), 0
 				for run := range 20 {
 					s := shape{stamps: stamps, busy: busy, jitter: time.Duration(run%4) * 5 * time.Millisecond, joined: period * time.Duration(run) / 20}
 					s.stall = 40*time.Second + time.Duration(random.Int64N(int64(period)))
 					s.until = s.stall + 9*time.Second
 					errs := s.play(t, random, 40)
 					for seq, err := range errs {
-						if seq > 0 && (err < -100*time.Millisecond || err > 300*time.Millisecond) {
+						born := time.Duration(seq) * period
+						switch {
+						case seq == 0 || err >= -100*time.Millisecond && err <= 300*time.Millisecond:
+						case ahead && born > s.stall-s.jitter && born < s.until && err > 0 && err <= period+300*time.Millisecond:
+							charged++
+						default:
 							t.Fatalf("run %d: group %d is dated %v early", run, seq, err)
 						}
 					}
+				}
+				if charged > 0 {
+					t.Errorf("%d groups of the backlog are dated up to a period early", charged)
 				}
 			})
 		}

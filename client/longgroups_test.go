@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// hearGroupsOf has a relay send four punctual groups of some length, and returns what a viewer is told from the first on.
+func hearGroupsOf(t *testing.T, length time.Duration) (story []string) {
+	inWorld(t, 1, func(w *world) {
+		r := w.relays[0]
+		r.with(func() { r.stalled, r.open = true, nil })
+		v := w.view(client.WatcherConfig{}, "audio", client.SubscribeOptions{Budget: 2 * length})
+		for n := range 4 {
+			w.until(time.Second + time.Duration(n)*length)
+			g := &media.Group{Seq: 200 + media.Seq(n), Born: time.Now().Add(-length), Frames: []media.Frame{media.AppendFrame(nil, 0, []byte("x"))}}
+			r.with(func() { r.tell(func(s port.Sink) { replay(s, g); s.Deliver(g) }) })
+		}
+		time.Sleep(time.Second)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		story = slices.Clone(v.story)
+	})
+	return story
+}
+
+func TestPunctualLongGroupsBringNoSignal(t *testing.T) {
+	for _, length := range []time.Duration{7500 * time.Millisecond, 8400 * time.Millisecond} {
+		t.Run(length.String(), func(t *testing.T) {
+			if length > 8*time.Second {
+				knownbug.Always(t, `the viewer got .*unavailable`)
+			}
+			if story := hearGroupsOf(t, length); !slices.Equal(story, []string{"200@a:x", "201@a:x", "202@a:x", "203@a:x"}) {
+				t.Errorf("the viewer got %v", story)
+			}
+		})
+	}
+}
