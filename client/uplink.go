@@ -239,6 +239,7 @@ func (u *uplink) watch() error {
 		announced bool   // a probe has followed the announcement
 		farewell  bool   // and one the end
 		lingering bool   // and that has been answered
+		outlasted bool   // and another has followed it, an interval later
 		waited    int    // ticks since the last probe,
 		unheard   int    // and since the relay last spoke
 		lastHeard time.Time
@@ -279,10 +280,10 @@ func (u *uplink) watch() error {
 		case farewell && !lingering: // for streams that the answer overtook
 			lingering = true
 			ticker.Reset(probeInterval)
-		case farewell && !departing: // an older relay doesn't say when it has told the mesh
-			if ticked {
-				next = uplinkFinished
-			}
+		case farewell && !departing && !outlasted: // an older relay doesn't say when it has told the mesh, but nor does one that has paused
+			outlasted, ask = ticked, ticked
+		case farewell && !departing:
+			next = uplinkFinished
 		case !needed && probe == 0:
 			ask = true // only an answer names the side
 		case !needed && slices.Contains(u.served, reaches):
