@@ -37,3 +37,23 @@ Three runs each. The three ports, TLS on 2 cores and QUIC on one ran at once, on
 
 - By the medians a core admits 26% fewer on TLS and 29% fewer on QUIC. A relay now fills its cores to 60%, and 9e1a9ae filled them to 79%.
 - **The freezes on a port are new**: six runs of nine, against none. Their cause has not been found. The fuller port may add to them, but does not explain `port`, which has 233 viewers in both.
+
+On WebSocket with 2 cores, in one run each, 9e1a9ae admitted all 2,100 a core that were offered, and 14c768da 1,680. Promises held, and nobody skipped or froze.
+
+## Large meshes
+
+One run each. The share of the cores' time that the host withheld differed so much that only `region-ports` compares the builds.
+
+| Scenario | 9e1a9ae | 14c768da |
+|---|---|---|
+| `region-small` | **Void**, 5% withheld. **978 breaches of P2, 983 groups skipped, 7,450 froze** | 0.1% withheld. Held, none skipped, **1,740 froze** |
+| `one-machine` | **Void**, 6% withheld. **765 breaches of P2 and 126 of P4, 1,049 groups skipped, 220 froze** | **Void**, 13% withheld. **5 breaches of P1 and 117 of P2, 755 groups skipped, 362 froze** |
+| `region-ports` | Held, none skipped, **4 froze**; 1 viewer was refused | Held, none skipped or froze; **1,016 were refused** at first or for good, and 12% fewer groups were delivered |
+
+The counts leave out what was set aside. The first breach of P1 was two groups in the wrong order on the wire of a QUIC viewer, after its site was cut off.
+A late process [cannot tell that order exactly](../docs/drills.md#when-the-load-runs-late), but the judge did not set these aside, and they have not been explained.
+
+## Fan-out
+
+At its default sizes, `bench/fanout` offers a new relay on 2 cores 2,600 viewers on TLS, or 1,600 on WebSocket. 9e1a9ae served all of them in three runs.
+**14c768da left some out in all three, so the benchmark fails.** In the two runs whose figures were kept, 542 and 722 got nothing on TLS, and 289 and 567 on WebSocket, after refusals as `overloaded` and with the cores at most a third busy. The cause has not been found.
