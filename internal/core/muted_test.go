@@ -119,3 +119,22 @@ func TestATrackThatWasFinishedAloneMayCountAfresh(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinerIsNotHeldToTheCountOfATrackThatFinishedLongBefore(t *testing.T) {
+	m := pair(t)
+	audio := &encoded{back: 1000 + media.Seq(m.clock()/(2*time.Second))}
+	e := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}, "audio": audio})
+	m.watch("edge", "news", "video")
+	m.watch("edge", "news", "audio")
+	m.run(39980 * time.Millisecond)
+	delete(e.tracks, "audio")
+	e.TrackOver(m.now, "audio", true)
+	m.run(5100 * time.Millisecond)
+	audio.back = 1000 + media.Seq(m.clock()/(2*time.Second)) - 2
+	e.tracks["audio"] = audio
+	m.run(2700 * time.Millisecond) // the ingress believes the new count at its second group
+	joiner := m.watch("in2", "news", "audio")
+	if m.run(5 * time.Second); len(joiner.groups) == 0 {
+		t.Errorf("no group came; signals: %v", joiner.signals)
+	}
+}

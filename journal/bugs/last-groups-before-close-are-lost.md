@@ -26,7 +26,9 @@ behind 300 ms there and back. The library now keeps a track that has sent groups
 **Fix.** A track that has delivered nothing takes the groups of its only source, though that has finished, if they are within the budget (`cameTooLate` in `splice/candidate.go`).
 With real relays 600 ms apart there and back, and the Go library's wait taken out, the far viewers of 20 channels got the group in none before, and in all 20 in each of three runs after.
 
-**Tests.** `TestAFarEdgeGetsTheGroupsOfASourceThatFinishedBeforeItCouldAsk` and `TestAFinishedTracksLastGroupIsServedOnlyWithinTheBudget` in `internal/core`. **Cost.** None.
+At first older groups gave the track a clock too. A tester who read this fix found that a viewer who joined just before a muted page counted from 0 again then waited 14 s.
+
+**Tests.** `TestAFarEdgeGetsTheGroupsOfASourceThatFinishedBeforeItCouldAsk`, `TestAJoinerIsNotHeldToTheCountOfATrackThatFinishedLongBefore` and `TestAFinishedTracksLastGroupIsServedOnlyWithinTheBudget` in `internal/core`. **Cost.** None.
 
 **Open: no relay had asked.** The group is then never sent, since moq-lite sends nothing unasked and does not name a channel's tracks. Take two meshes that differ only in the name of the track that a far viewer waits for.
 Until a round trip after the source's announcement, the ingress has had the same messages in both, and it can't ask for every name. So with the messages that relays have, no ingress can get that group from a source that leaves sooner.

@@ -178,7 +178,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			if firstWord {
 				s.detourAnswered(c)
 			}
-		} else if s.cameTooLate(c) {
+		} else if s.cameTooLate(now, c) {
 			c.clock = s.edge.update(now, c.source, &r, c.shift)
 		}
 	}
@@ -191,9 +191,10 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 
 // cameTooLate reports whether a source had finished before the request for the track reached it, and no other can
 // supply a first group. Its ingress sends the groups that it still has, which can be offered once they have a clock.
-func (s *Splicer) cameTooLate(c *candidate) bool {
+// Those that are over the budget get none, since a new count would be judged by it.
+func (s *Splicer) cameTooLate(now time.Time, c *candidate) bool {
 	return c.report.State == wire.Ended && c.report.Life != 0 && c.clock == nil && !s.isState && !s.output.started &&
-		!slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source })
+		now.Sub(c.report.Born) < s.budget && !slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source })
 }
 
 // noteDone reports whether the source has just finished a group.
