@@ -156,10 +156,9 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 			if !u.spokeWithin(behindAfter, now) && now.Sub(kept.behindAt) >= behindAfter {
 				continue // it may have paused, and must not be left the only copy of a group
 			}
-			split := earlier(kept.tookOverAt(), now) // each group goes to one of the two
-			u.leaveBy = split.Add(longestGroup)
-			u.load.relieve(relief{begunSince: split})
-			kept.load.relieve(relief{begunBy: split})
+			u.leaveBy = now.Add(longestGroup) // each group goes to one of the two
+			u.load.relieve(relief{begunSince: now})
+			kept.load.relieve(relief{begunBy: now})
 		case u.state == uplinkSilent:
 			k.down(u, errSilent, now)
 		default:

@@ -290,7 +290,6 @@ func (k *keeper) dial(now time.Time) (again time.Time) {
 	}
 	u := &uplink{p: k.p, relay: relay, dialled: now, moved: k.connected, described: map[*Track]bool{}, events: k.events}
 	u.served, u.needed, u.delivered, u.troubled = sides, make(chan struct{}), k.delivered(len(sides) > 0 || now.Sub(k.cutAt) < keepFor), k.troubled
-	u.follows = k.handsOver()
 	u.ctx, u.close = context.WithCancel(k.p.running)
 	if k.uplinks, k.nextDial = append(k.uplinks, u), now.Add(dialStagger); u.yields() {
 		k.nextDial = now.Add(sideStagger)

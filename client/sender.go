@@ -158,8 +158,8 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 	if t == nil {
 		return nil
 	}
-	u.supplying(t, true)
-	defer u.supplying(t, false)
+	u.supplying(+1)
+	defer u.supplying(-1)
 	ctx, cancel := context.WithCancelCause(u.sess.Context())
 	defer cancel(nil)
 	go func() {
@@ -184,11 +184,6 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 		next = max(again, uint64(start))
 	}
 	u.awaitDescribed(t)
-	ready := u.announcedAt()
-	if hasMoved && u.follows != nil && !u.sess.Kind().OverQUIC() {
-		next = max(next, u.awaitHandover(ctx, t))
-		ready = time.Now()
-	}
 	var end uint64 // above the last group that was finished
 	for started := false; ctx.Err() == nil; {
 		closing := isClosed(u.p.closing) // first, so that no group can follow the look
@@ -201,7 +196,7 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 					return err
 				}
 			}
-			if u.sendGroup(ctx, t, g, request.ID, ready) {
+			if u.sendGroup(ctx, t, g, request.ID) {
 				end = g.seq + 1
 			}
 			next = g.seq + 1
@@ -247,8 +242,8 @@ func (u *uplink) firstMissed(t *Track) uint64 {
 }
 
 // sendGroup sends g from its first frame, as its frames come, and reports whether
-// it was finished. Every other way out resets the stream. No wait before ready is the line's fault.
-func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscription uint64, ready time.Time) bool {
+// it was finished. Every other way out resets the stream.
+func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscription uint64) bool {
 	if now, _ := t.view(g); !t.cfg.State && u.load.spares(now) {
 		return false
 	}
@@ -257,7 +252,7 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 		return false
 	}
 	defer stream.Reset(cancelled)
-	d := &delivery{stream: stream, began: time.Now()}
+	d, announced := &delivery{stream: stream, began: time.Now()}, u.announcedAt()
 	defer u.load.written(d, 0)
 	for sent := 0; ; {
 		now, changed := t.view(g)
@@ -269,7 +264,7 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 			if sent == 0 {
 				head = lite.GroupHeader{Subscription: subscription, Seq: media.Seq(g.seq), Birth: u.birth(t, g)}.Append(nil)
 			}
-			if !t.cfg.State && !u.load.write(d, now, later(now.written, ready)) {
+			if !t.cfg.State && !u.load.write(d, now, later(now.written, announced)) {
 				return false
 			}
 			from, bytes := sent, 0

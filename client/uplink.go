@@ -41,7 +41,6 @@ type uplink struct {
 	needed    chan struct{} // closed then
 	delivered time.Time     // earlier uplinks have delivered the groups that were finished by then
 	troubled  time.Time     // when the Publisher learnt of what it was dialled for
-	follows   *uplink       // see keeper.handsOver
 	load      load
 	hop       uint64
 	events    chan<- uplinkEvent
@@ -52,8 +51,7 @@ type uplink struct {
 	mu        sync.Mutex
 	withdraw  func() error    // announces the end; nil until the channel is announced
 	announced time.Time       // just before it was
-	supplies  []*Track        // of the subscriptions being served
-	tookOver  time.Time       // it has left the groups that were begun by then to the one that it follows
+	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
 	isolated  bool            // by its last answer, the relay is cut off from part of the mesh
@@ -216,14 +214,10 @@ func (u *uplink) lastHeard() time.Time {
 	return u.heard
 }
 
-func (u *uplink) supplying(t *Track, begins bool) {
+func (u *uplink) supplying(delta int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if i := slices.Index(u.supplies, t); begins {
-		u.supplies = append(u.supplies, t)
-	} else {
-		u.supplies = slices.Delete(u.supplies, i, i+1)
-	}
+	u.supplies += delta
 	u.changed.signal()
 }
 
@@ -254,7 +248,7 @@ func (u *uplink) watch() error {
 	for ticked := false; ; {
 		flushing := closing == nil && !u.p.awaitsRequest(u.announcedAt()) // first, so that no request can follow the look
 		u.mu.Lock()
-		withdraw, supplies, answered, changed := u.withdraw, len(u.supplies), u.answered, u.changed.wait()
+		withdraw, supplies, answered, changed := u.withdraw, u.supplies, u.answered, u.changed.wait()
 		isolated, reaches, departing, departed := u.isolated, u.reaches, u.departing, u.departed
 		if answered > probe {
 			u.received = covered
