@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // twoSites has a channel playing at e1 from i1, whose link to i2 has been down for 10 s. Beyond i2 is e2, if it is named.
@@ -90,5 +91,37 @@ func TestViewersLookBeyondACutWhenTheirSourceFails(t *testing.T) {
 				t.Errorf("%s, after a %s: %v", name, how, s.signals)
 			}
 		}
+	}
+}
+
+func TestTheNextProgrammeMayCountAfreshThoughTheEndIsHeldBack(t *testing.T) {
+	for _, pause := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		m, main, s := twoSites(t, "e2")
+		main.exit(true)
+		m.run(pause)
+		groups := len(s.groups)
+		m.encode("i1", "news", "next", 0, map[string]*encoded{"video": {back: 10 + media.Seq(pause/(2*time.Second))}})
+		if m.run(5 * time.Second); len(s.groups) == groups || !s.wasTold("renumbered") || s.wasTold("ended") {
+			t.Errorf("after %v, the viewer had %v, and %d groups of the new count", pause, s.signals, len(s.groups)-groups)
+		}
+	}
+}
+
+// A library that hears of a cut waits at every relay that it lists, for as long as the channel is off the air.
+func TestAWholeMeshSpeaksOfNoCutWhenTheOnlySourceCrashes(t *testing.T) {
+	knownbug.Always(t, `a relay that was not playing the channel said .* cut off`)
+	m := pair(t)
+	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+	own := m.watch("edge", "news", "video")
+	m.run(6 * time.Second)
+	main.exit(false)
+	m.run(4 * time.Second)
+	other := m.watch("in2", "news", "video")
+	m.run(10 * time.Second)
+	if own.wasTold("cut off") || !own.wasTold("unavailable") || !other.wasTold("unavailable") {
+		t.Fatalf("the viewer's relay said %v, and the next that it asked %v", own.signals, other.signals)
+	}
+	if other.wasTold("cut off") {
+		t.Errorf("a relay that was not playing the channel said %v", other.signals)
 	}
 }

@@ -15,11 +15,13 @@
 - No track ends. Library, stock and HLS viewers get `unavailable`, and `ended` follows the heal if no source has turned up.
 - A track with no usable route, or none that has given hope for 1 s, tells its viewers to move.
 - A library that goes on asking after an end is told to move too.
+- A track whose end is held back still forgets its count. A tester who read the first fix found the next programme taken for late, if it counted afresh: by 2 s on real processes, and up to 14 s in a test.
 
 **Tests.** `split_test.go` in `internal/core`, `internal/core/route` and `internal/session/viewer`. The tester's five scenarios hold.
 
 **Cost.** A dead site looks like a cut one. While two linked relays that died together are both away, or two of the mesh file are not running, channels end with `unavailable`: `hitless watch` does not exit, and HLS has no `EXT-X-ENDLIST`.
-Their library viewers wait at every relay that they list, as do those of a channel that has lost its sources.
+Their library viewers wait at every relay that they list, as do those of a channel that has lost its sources. Each dials every listed relay that is away about 1.3 times a second.
+If the next programme counts afresh before they have said `unavailable`, those that know several relays ask the others first, as after a crash, which takes 2 s and can lose its first group.
 That lasts until all but one are back, or are dropped from the mesh file. With no mesh file it lasts for an hour at most, and a cut that is longer is taken for a removal.
 
 **Why no relay can do better.** Take two histories. In one, some relays are killed, and later the only source finishes. In the other they are cut off at the same moment, a standby starts at one of them, and the same source finishes.

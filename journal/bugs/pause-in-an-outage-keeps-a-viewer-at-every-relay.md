@@ -19,4 +19,6 @@ The four that were newly late were crowds, and took 3.6 to 11 s.
 With three connections such a viewer would find a cut that heals at a fourth relay tens of seconds late.
 
 **Not reached.** On real processes a killed source can be enough. With nine relays listed, Go viewers asked all nine for the whole of a 42 s outage in one run, from before any pause, and went back to three or four in another.
-The likely cause is that a relay says `cut off` of a track that it has no route for, until it says `unavailable`. Playback returned in time in both. No test shows it.
+Playback returned in time in both.
+A relay that was not playing the channel says `cut off` until it says `unavailable`, though the mesh is whole. Only a track that was watched hears from the ingress that its source left, so `stranded` in `splice/condition.go` takes the source for out of reach.
+`TestAWholeMeshSpeaksOfNoCutWhenTheOnlySourceCrashes` in `internal/core` shows that, and is marked as expected to fail.

@@ -42,11 +42,12 @@ type condition struct {
 	gone     []string
 	endedAt  time.Time
 	mutedAt  time.Time
-	declared bool // a source has declared a period since the last delivery
-	failed   bool // it has been Unavailable since the last TakeResumption
-	lapsed   bool // see port.Sink
-	hasEnded bool // since the last delivery
-	exists   bool // some source has supplied the track
+	heldAt   time.Time // since when only a split has kept the track from ending
+	declared bool      // a source has declared a period since the last delivery
+	failed   bool      // it has been Unavailable since the last TakeResumption
+	lapsed   bool      // see port.Sink
+	hasEnded bool      // since the last delivery
+	exists   bool      // some source has supplied the track
 	// finished: the last source to stop said that it had finished. Whether any other
 	// was lost is for routing to say, at this relay or at that source's ingress.
 	finished bool
@@ -158,7 +159,7 @@ func (s *Splicer) updateCondition(now time.Time) {
 		s.setCondition(now, port.Ended, "every source has finished")
 		return
 	}
-	if s.muted(now) {
+	if s.muted(now) || s.endHeldBack(now) {
 		s.edge.clocks, k.hasEnded = nil, true
 	}
 	anyLive := slices.ContainsFunc(s.candidates, (*candidate).live)
@@ -297,7 +298,13 @@ func (s *Splicer) ended(now time.Time) bool {
 	if over && k.now != port.Ended && s.channel.Lost() {
 		over, k.finished = false, false // routing forgets a channel that has long had no source
 	}
-	if !over || k.now != port.Ended && s.channel.Split() { // a source may have started beyond the cut, so the end waits for the heal
+	held := over && k.now != port.Ended && s.channel.Split() // a source may have started beyond the cut, so the end waits for the heal
+	if !held {
+		k.heldAt = time.Time{}
+	} else if k.heldAt.IsZero() {
+		k.heldAt = now
+	}
+	if !over || held {
 		k.endedAt = time.Time{}
 		return false
 	}
@@ -305,6 +312,12 @@ func (s *Splicer) ended(now time.Time) bool {
 		k.endedAt = now
 	}
 	return now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
+// endHeldBack reports whether the track would have ended, but for a split. Its count is over all the same.
+func (s *Splicer) endHeldBack(now time.Time) bool {
+	at := s.condition.heldAt
+	return !at.IsZero() && now.Sub(at) >= endedAfter && s.output.gap.IsZero()
 }
 
 // muted reports whether every source has finished the track, though one goes on with others.
