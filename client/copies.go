@@ -130,6 +130,13 @@ func (k *keeper) vouchForCut() {
 // spokeWithin tells a relay that is getting a backlog from one that has stopped.
 func (u *uplink) spokeWithin(d time.Duration, now time.Time) bool { return now.Sub(u.lastHeard()) < d }
 
+// isCaughtUp reports whether the relay has all but the latest of what was written, which a full line would have held up.
+func (u *uplink) isCaughtUp(now time.Time) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return now.Sub(u.received) < behindAfter+u.nearest
+}
+
 // lighten sends less, since an uplink is behind by lag.
 func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 	behind.behindAt = now
@@ -153,7 +160,7 @@ func (k *keeper) lighten(behind *uplink, lag time.Duration, now time.Time) {
 			}
 		case !u.leaveBy.IsZero() || !kept.spokeWithin(behindAfter, now):
 		case u.state == uplinkDraining && u.spokeWithin(sideBehindAfter, now):
-			if !u.spokeWithin(behindAfter, now) && now.Sub(kept.behindAt) >= behindAfter {
+			if !u.spokeWithin(behindAfter, now) && kept.isCaughtUp(now) {
 				continue // it may have paused, and must not be left the only copy of a group
 			}
 			u.leaveBy = now.Add(longestGroup) // each group goes to one of the two

@@ -54,6 +54,17 @@ func TestADrainOnANarrowUplinkDelaysNoGroupOfAPair(t *testing.T) {
 	drainOnALine(t, 1500, true, func(w *world) { w.expectGroupsWithin(3 * time.Second) })
 }
 
+// The second copy's burst keeps the draining relay's answers back. To wait for those would leave both copies on the line.
+func TestAFullUplinkIsNotTakenForADrainingRelaysPause(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[0].attend()
+		w.declareOverLine(1250, groupLength)
+		w.until(10400 * time.Millisecond)
+		go w.relays[0].server.Drain(w.ctx)
+		w.expectGroupsWithin(3330 * time.Millisecond)
+	})
+}
+
 func (w *world) expectTheOpenGroupAtTheNextRelay() {
 	if w.until(13 * time.Second); !w.relays[1].hasWhole(5) {
 		w.t.Errorf("the next relay received %q", w.relays[1].received())

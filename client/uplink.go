@@ -51,6 +51,7 @@ type uplink struct {
 	mu        sync.Mutex
 	withdraw  func() error    // announces the end; nil until the channel is announced
 	announced time.Time       // just before it was
+	nearest   time.Duration   // the round trip, before any queue of its own
 	supplies  int             // subscriptions being served
 	answered  uint64          // above the last probe that was answered
 	described map[*Track]bool // its info has been sent since it was last subscribed to
@@ -240,8 +241,11 @@ func (u *uplink) watch() error {
 		covered   time.Time // the probe follows what was written until then
 		state     = uplinkDialling
 		closing   = u.p.closing
-		nearest   = u.sess.RTT() // before any queue of its own
+		nearest   = u.sess.RTT()
 	)
+	u.mu.Lock()
+	u.nearest = nearest
+	u.mu.Unlock()
 	if needed = len(u.served) == 0; needed {
 		close(u.needed)
 	}
