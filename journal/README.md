@@ -94,7 +94,9 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
+- [A backlog of sound passed for live if the video's came first (partly open)](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
 - [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)
+- [A backlog of whole groups without timestamps was dated a group too young](bugs/backlog-of-whole-groups-is-dated-a-group-too-young.md)
 - [A backlog on a narrow link costs a fresh group (open for short budgets)](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
 - [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
 - [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
@@ -106,6 +108,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
 - [A channel is withdrawn just before a standby's group comes](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
+- [A channel that ends while a transit relay is silent is `unavailable`](bugs/end-beside-a-silent-transit-relay-is-unavailable.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)
@@ -156,6 +159,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A late or slow source without timestamps is served over the budget](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
 - [A late source of batches is dated ahead of a punctual one](bugs/late-source-of-batches-is-dated-ahead.md)
 - [A late source of single frames passes for one that has rested](bugs/late-single-frames-pass-for-a-rest.md)
+- [A late source of whole groups without timestamps passed for punctual (partly open)](bugs/whole-groups-without-timestamps-teach-no-pace.md)
 - [A late source or a slow path is not left in time (partly open)](bugs/late-source-is-not-left-in-time.md)
 - [A late source that raises its frame rate looks younger](bugs/late-source-that-raises-its-frame-rate-looks-younger.md)
 - [A late source whose groups get shorter looks younger than it is](bugs/late-source-whose-groups-get-shorter-looks-younger.md)
@@ -169,8 +173,9 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
-- [A live group is dated too old after a stall and a reconnect (open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
+- [A live group is dated too old after a stall and a reconnect (partly open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
+- [A lone source stays on an ingress whose link has slowed](bugs/source-stays-behind-a-slow-link.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
@@ -184,7 +189,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A pair flaps behind an overfull link (partly open)](bugs/pair-flaps-behind-an-overfull-link.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
-- [A pause during an outage keeps a viewer connected to every relay (open)](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
+- [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
@@ -202,6 +207,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
+- [A relay that was drained and starts again beyond a cut is never looked for](bugs/drained-relay-returns-behind-a-cut.md)
 - [A relay's crash costs groups to the viewers of sources that never used it](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md)
 - [A relay's name is taken for a client's purpose](bugs/a-relays-name-is-taken-for-a-purpose.md)
 - [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
@@ -235,6 +241,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
 - [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
+- [A source that lists several relays finds the far side of a cut after more than 3 s](bugs/long-list-finds-the-far-side-late.md)
 - [A source that makes up a gap, or catches up, went dark](bugs/source-that-makes-up-a-gap-goes-dark.md)
 - [A source that skips groups passes for one whose numbers rise by more than one (open for small steps of single frames)](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
@@ -247,9 +254,10 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A sparse frame's time on a narrow link starts a second copy](bugs/sparse-frame-on-a-narrow-link-starts-a-second-copy.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
-- [A splice that sets the times back a little costs a group of each track (open, not reached)](bugs/splice-a-little-backwards-costs-a-group.md)
+- [A splice that sets the times back a little costs a group of each track (partly open)](bugs/splice-a-little-backwards-costs-a-group.md)
 - [A stall in a track of few frames costs a group on a narrow link (partly open)](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
+- [A standby that joins costs viewers a group that a scene cut shortened](bugs/joining-standby-holds-up-a-scene-cut.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
 - [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
@@ -258,6 +266,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A starved edge resumes late after a batching source skips a group](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
 - [A starved relay makes a wide link slow](bugs/starved-relay-makes-a-wide-link-slow.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
+- [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
@@ -268,8 +277,8 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
-- [A viewer finds the one good relay of a long list late (open)](bugs/long-list-of-silent-relays-is-searched-late.md)
-- [A viewer is never told of its token's expiry while one relay is away (partly open)](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
+- [A viewer finds the one good relay of a long list late (partly open)](bugs/long-list-of-silent-relays-is-searched-late.md)
+- [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)
@@ -280,6 +289,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
 - [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
 - [A viewer stops for good on a token that a relay would take](bugs/refusal-that-would-pass-ends-a-watch.md)
+- [A viewer that has had a signal throws away up to 30 s of a new count (partly open)](bugs/viewer-throws-away-a-new-count.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
@@ -296,16 +306,19 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [After a move, the Go library gives timestamps with the wrong timescale](bugs/wrong-timescale-after-a-move.md)
 - [After a site goes silent, the later dials come too late](bugs/late-dials-after-a-site-goes-silent.md)
 - [After both relays of a pair pause, half of their viewers stay dark](bugs/earlier-viewers-stay-dark-after-both-relays-pause.md)
+- [After one track drops out, a stock player never gets it back](bugs/stock-player-never-gets-one-track-back.md)
+- [An HLS feed that ffmpeg reads without `-re` is `unavailable`](bugs/hls-feed-without-re-misses-the-budget.md)
 - [An HLS player stops between a relay that saw a discontinuity and one that missed it](bugs/hls-player-stops-between-relays-that-count-differently.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An HLS viewer who chooses another language freezes](bugs/hls-viewer-freezes-at-a-change-of-language.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
-- [An edge that is cut off goes on saying `ended` after the source has returned (open)](bugs/cut-off-edge-repeats-ended.md)
+- [An edge that is cut off goes on saying `ended` after the source has returned](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
 - [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
+- [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)
 - [An ingress that wakes from a long pause serves its backlog as live](bugs/paused-ingress-forgives-its-own-pause.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
@@ -316,18 +329,22 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An undeclared source that falls to one frame a group loses a group (open)](bugs/fall-to-one-frame-a-group-loses-a-group.md)
 - [An undeclared source that sent whole groups at once lost its first](bugs/source-of-whole-groups-loses-its-first.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
+- [An upgrade step does not say that it takes a channel off the air](bugs/upgrade-step-hides-its-outage.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Behind the nginx recipe, a short pause of the last relay ends players](bugs/nginx-answers-502-after-a-short-pause.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
+- [Captions are lost for 10 s and more after a source reconnects (open)](bugs/captions-are-lost-after-a-reconnect.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
 - [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Draining an ingress freezes viewers, or costs them a group](bugs/draining-an-ingress-is-a-crash-to-the-edge.md)
+- [Draining an ingress skips groups when a source's uplink is narrow](bugs/drain-on-a-narrow-uplink-skips-groups.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
 - [Every MPEG-TS receiver dies after 26.5 hours, and a pair dies together](bugs/receivers-die-together-after-26-hours.md)
 - [Frame rates that fall or differ are misdated behind relays of version 3 (open)](bugs/frame-rates-are-misdated-behind-older-relays.md)
 - [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
 - [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
+- [Groups of 8 s or more bring a false `unavailable` (open)](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
 - [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
@@ -338,10 +355,13 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
+- [If its input stalls in the first group, `hitless publish` replays the backlog as fresh](bugs/stall-in-the-first-group-replays-a-backlog.md)
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
 - [Many viewers leaving at once darken a site](bugs/many-viewers-leaving-darken-a-site.md)
+- [Muting a publisher's page tells viewers `ended`](bugs/muted-page-ends-the-channel.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
 - [No alert when the link to a relay without an address is down](bugs/no-alert-for-a-relay-that-only-dials.md)
+- [No revocation applies while the mesh file keeps changing](bugs/file-that-keeps-changing-revokes-nothing.md)
 - [Older viewers are refused for the sake of an ingress that they never use](bugs/older-viewers-are-refused-for-an-ingress.md)
 - [On QUIC only a name's first address is dialled](bugs/on-quic-only-a-names-first-address-is-dialled.md)
 - [On QUIC, a source's clean exit becomes a loss](bugs/clean-exit-on-quic-becomes-a-loss.md)
@@ -361,6 +381,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [One source's unfinished frames run a relay out of memory](bugs/unfinished-frames-exhaust-memory.md)
 - [One stopped track hides a live channel for five minutes](bugs/stopped-track-hides-a-live-channel.md)
 - [One token keeps every other source out of a relay](bugs/one-token-keeps-other-sources-out.md)
+- [One viewer of a channel with no source holds a drain for its whole timeout](bugs/viewer-of-no-source-holds-a-drain.md)
 - [One viewer's long budget keeps the other viewers dark](bugs/long-budget-keeps-other-viewers-dark.md)
 - [One viewer's loop of subscribing and leaving runs a relay out of memory](bugs/subscribe-loop-exhausts-memory.md)
 - [One viewer's short budget moves every viewer to a flapping or dearer source](bugs/one-short-budget-moves-every-viewer.md)
@@ -392,6 +413,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The browser library never says `unauthorized` if its token expires during a pause](bugs/browser-is-not-told-of-a-refused-token.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
+- [The captions of a source that returns late pass for fresh (open)](bugs/captions-of-a-late-source-pass-for-fresh.md)
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
 - [The demo begins on the backup, and its first fault misses the viewers](bugs/demo-begins-on-the-backup.md)
 - [The documented copy leaves a mesh file that the service cannot read](bugs/deployment-steps-fail-with-a-strict-umask.md)
@@ -403,13 +425,16 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [The live page blames links for stalled sources, hides the ends of names, and counts HLS oddly](bugs/live-page-misleads-in-small-ways.md)
 - [The live page leaves dead relays, links and sources out of its totals](bugs/live-page-leaves-the-dead-out-of-its-totals.md)
 - [The nginx recipe drops a player's bookmark](bugs/cache-drops-a-bookmark-with-a-minus-sign.md)
+- [The one relay beyond a cut skips several short groups](bugs/far-side-of-a-cut-misses-its-first-groups.md)
 - [The outside check blames the relay for a late reader on QUIC](bugs/check-blames-the-relay-for-a-late-reader.md)
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
+- [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
+- [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
 - [Two overlaps of faults resume just after 3 s (open)](bugs/two-overlaps-resume-just-late.md)
@@ -419,20 +444,24 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
+- [Uneven frames of sound without timestamps hide that a standby trails (open)](bugs/uneven-sound-hides-that-a-standby-trails.md)
 - [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
 - [Uneven groups without timestamps hide that their source is late (open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
 - [Upgrading an ingress breaks a channel that is numbered in milliseconds](bugs/strides-break-in-a-half-upgraded-mesh.md)
 - [Video on lite-04 was dark if its payloads did not keep time as its catalog said](bugs/payloads-that-keep-no-time-darken-video.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
+- [Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut (partly open)](bugs/ended-while-an-unknown-source-is-live-beyond-a-cut.md)
 - [Viewers get `unavailable` for `ended` when the ingress fails during `Close`](bugs/end-is-lost-with-the-ingress-during-close.md)
 - [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
+- [Viewers stay at an edge whose link has slowed, and lose every other group (partly open)](bugs/viewers-stay-behind-a-slow-link.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)
 - [While one relay is down, a source's move costs more groups and handshakes](bugs/moves-cost-more-while-a-relay-is-missing.md)
 - [With channels of 500 kbit/s, a relay is full at 47% of its port](bugs/small-groups-fill-half-a-port.md)
 - [With groups of over 4 s, the signal comes after more than 10 s](bugs/long-groups-get-a-late-signal.md)
+- [With half the viewers on poor lines, a trial of the pace builds a queue of over 100 ms](bugs/trial-of-the-pace-runs-long-past-poor-lines.md)
 - [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
@@ -441,6 +470,8 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [`hitless publish` advises `--group 501ms`, which loses pictures](bugs/advised-group-length-loses-pictures.md)
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
+- [`hitless watch --track` writes text into its pipe if a named track is missing at the start](bugs/watch-writes-text-for-a-missing-track.md)
+- [`off_air` clears at each restart of a source that never makes a group](bugs/restarting-source-clears-off-air.md)
 - [`unavailable` comes twice, with nothing between](bugs/unavailable-comes-twice.md)
 - [ffmpeg loses its sound at a relay that missed a restart](bugs/ffmpeg-loses-its-sound-at-a-relay-that-missed-a-restart.md)
 - [hls.js stops at a failover from AAC to Opus](bugs/hls-js-stops-at-a-new-sound-codec.md)
