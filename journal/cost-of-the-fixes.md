@@ -57,3 +57,19 @@ A late process [cannot tell that order exactly](../docs/drills.md#when-the-load-
 
 At its default sizes, `bench/fanout` offers a new relay on 2 cores 2,600 viewers on TLS, or 1,600 on WebSocket. 9e1a9ae served all of them in three runs.
 **14c768da left some out in all three, so the benchmark fails.** In the two runs whose figures were kept, 542 and 722 got nothing on TLS, and 289 and 567 on WebSocket, after refusals as `overloaded` and with the cores at most a third busy. The cause has not been found.
+
+So both builds ran again with fewer viewers, which gives lower figures for each core on TCP. Cells are the median (range) of three runs.
+
+| | 9e1a9ae | 14c768da |
+|---|---|---|
+| Viewers a busy core: 1,600 on TLS | 2,677 (2,514-2,831) | 2,670 (2,632-2,889); **47, 71** and 0 got nothing |
+| nginx with 1,600, in the same runs | 1,426 (1,382-1,461) | 1,433 (1,287-1,602) |
+| 900 on WebSocket | 2,130 (1,884-2,337) | 2,105 (2,068-2,400) |
+| 300 on QUIC | 668 (554-710) | 784 (636-789); 147 refusals in each warm-up, against none |
+| A transit hop's p99, ms | 1.86 (1.82-**3.54**) | **2.12** (1.89-**2.27**) |
+| Its Gbit/s a core | 2.50 (2.30-2.52) | 2.23 (2.10-2.36) |
+| A gateway on 2 cores, Gbit/s | 13.9 and 16.0 | 15.0 (13.4-15.0) |
+| On 8 cores | 43.1 and 45.5 | 45.9 (42.7-46.6) |
+
+The first gateway run of 9e1a9ae was cut short by a time limit. Sending costs what it did, within these ranges. A transit relay passes about a tenth less for each core, with ranges that just overlap.
+What the fixes cost is chiefly admission: a relay lets fewer viewers in.
