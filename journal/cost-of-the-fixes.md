@@ -56,7 +56,7 @@ A late process [cannot tell that order exactly](../docs/drills.md#when-the-load-
 ## Fan-out
 
 At its default sizes, `bench/fanout` offers a new relay on 2 cores 2,600 viewers on TLS, or 1,600 on WebSocket. 9e1a9ae served all of them in three runs.
-**14c768da left some out in all three, so the benchmark fails.** In the two runs whose figures were kept, 542 and 722 got nothing on TLS, and 289 and 567 on WebSocket, after refusals as `overloaded` and with the cores at most a third busy. The cause has not been found.
+**14c768da left some out in all three, so the benchmark fails.** In the two runs whose figures were kept, 542 and 722 got nothing on TLS, and 289 and 567 on WebSocket, after refusals as `overloaded` and with the cores at most a third busy. That matches the limit on the cores' time for whole groups, which a fix lowered from 0.9 s to 0.6 s of each 2 s, or 30%. The benchmark's defaults have since been lowered to fit it.
 
 So both builds ran again with fewer viewers, which gives lower figures for each core on TCP. Cells are the median (range) of three runs.
 

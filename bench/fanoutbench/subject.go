@@ -25,22 +25,22 @@ type subject struct {
 	urls []string
 	// notices: viewers ask for the relay's notices, as our library does.
 	notices bool
-	// perCore is a number of viewers that keeps a core nearly half busy, which is
+	// perCore is a number of viewers that keeps a core about a quarter busy, which is within
 	// what a relay admits for whole groups of aligned channels. 0 is a viewer for each channel.
 	perCore int
 }
 
 var subjects = []subject{
-	{name: "limit", start: startLimit(1), urls: []string{"bare://%s"}, perCore: 1300},
-	{name: "tls", start: startHitless, urls: []string{"tls://%s/"}, notices: true, perCore: 1300},
+	{name: "limit", start: startLimit(1), urls: []string{"bare://%s"}, perCore: 600},
+	{name: "tls", start: startHitless, urls: []string{"tls://%s/"}, notices: true, perCore: 600},
 	{name: "limit-stream", start: startLimit(streamBatches), urls: []string{"bare://%s"}, perCore: 1200},
 	{name: "tls-stream", start: startHitless, urls: []string{"tls://%s/?delivery=stream"}, notices: true, perCore: 1200},
-	{name: "wss", start: startHitless, urls: []string{"wss://%s/"}, perCore: 800},
-	{name: "quic", start: startHitless, urls: []string{"moqt://%s/"}, perCore: 200},
-	{name: "webtransport", start: startHitless, urls: []string{"https://%s/"}, perCore: 200},
-	{name: "mixed", start: startHitless, urls: []string{"tls://%s/", "moqt://%s/"}, notices: true, perCore: 500},
+	{name: "wss", start: startHitless, urls: []string{"wss://%s/"}, perCore: 400},
+	{name: "quic", start: startHitless, urls: []string{"moqt://%s/"}, perCore: 130},
+	{name: "webtransport", start: startHitless, urls: []string{"https://%s/"}, perCore: 130},
+	{name: "mixed", start: startHitless, urls: []string{"tls://%s/", "moqt://%s/"}, notices: true, perCore: 230},
 	{name: "transit", start: startTransit, urls: []string{"tls://%s/"}},
-	{name: "nginx", start: startNginx, needs: "nginx", urls: []string{"files://%s"}, perCore: 1300},
+	{name: "nginx", start: startNginx, needs: "nginx", urls: []string{"files://%s"}, perCore: 600},
 	{name: "moq-relay-wss", start: startMoqRelay, needs: "moq-relay", urls: []string{"wss://%s/"}, perCore: 150},
 	{name: "moq-relay-quic", start: startMoqRelay, needs: "moq-relay", urls: []string{"moqt://%s/"}, perCore: 150},
 	// moq-relay has WebTransport too, but without the partial resets that our client
