@@ -262,6 +262,9 @@ func (s *Splicer) noteTooOld(now time.Time) {
 		if c.live() && c.want.Carry && c.answered && c.paced() && s.passed(s.readUntil(now, c), c.heard.Add(c.report.Gap+hopelessAfter)) {
 			c.tooOldAt = now // it has stalled for so long that its group will be
 		}
+		if c.live() && c.want.Carry && !c.answered && c.report.Steady && s.passed(s.readUntil(now, c), c.trying.Add(max(c.report.Period, guessedPeriod)+lateAllowance)) {
+			c.tooOldAt = now // not one frame has come in a group's time
+		}
 	}
 }
 

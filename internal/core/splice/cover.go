@@ -79,10 +79,22 @@ func (c *candidate) birth(g *feed.Copy) time.Time { return g.Born.Add(-c.shift) 
 func (s *Splicer) ownBirth(c *candidate, g *feed.Copy) time.Time {
 	if c.report.Cover == 0 && slices.ContainsFunc(s.edge.clocks, (*clock).givesCover) {
 		if frame, known := s.frameOf(c, g); known {
-			return g.Born.Add(-max(c.shift, frame-longFrame))
+			return s.birthByLater(c, g, frame).Add(-max(frame-longFrame-c.shift, 0))
 		}
 	}
 	return c.birth(g)
+}
+
+// birthByLater is birth, or what a later group of the same life shows. A group of long frames
+// that was whole when its ingress asked for it is dated as if its last frame had only just been made.
+func (s *Splicer) birthByLater(c *candidate, g *feed.Copy, frame time.Duration) time.Time {
+	born := c.birth(g)
+	if k := c.clock; frame > longFrame && s.edge.steady && k != nil && !k.steady && k.life == g.Life && k.seq > g.Seq {
+		if at, known := s.edge.bornBy(k, g.Seq); known && at.Before(born) {
+			return at
+		}
+	}
+	return born
 }
 
 func (k *clock) givesCover() bool { return k.covered && !k.misaligned }

@@ -35,6 +35,9 @@ func (s *Splicer) leadUnknown(now time.Time) bool {
 			punctual := now.Sub(k.born) < 2*k.period+workingSlack && k.whole && k.progress.Sub(k.born) < k.period+maxSkew
 			k.sighted = (k.sighted || punctual) && k.born.Sub(e.born(k.seq, k.born)) <= maxSkew+lagStep && !e.leftBehind(k)
 			e.sighted = e.sighted || k.sighted
+		} else if k.sighted && e.steady && !k.misaligned {
+			// Its dates have turned rough, but still show a lag of more than skew.
+			k.sighted = k.born.Sub(e.born(k.seq, k.born)) <= outvoteLead
 		}
 	}
 	unsighted := func(name string) bool {

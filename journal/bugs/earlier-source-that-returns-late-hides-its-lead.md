@@ -1,0 +1,13 @@
+# An earlier source that returns late hides its lead
+
+**Found by** a sweep of the simulator, seed 2100012359 with `-sources mixed`.
+
+**How it showed.** An edge had no source for 24 s. The earlier of a pair came back first, 4.2 s late and without timestamps. The other followed 0.2 s later, and its oldest group was served at 4.045 s of a budget of 4 s.
+
+**Cause.** While it was alone, the late source passed for punctual, so its lead counted as known and groups carried no doubt. That finding was reviewed only while the source's reports were steady, and they had stopped being so when the other's numbers arrived.
+
+**Fix.** `leadUnknown` in `splice/skew.go` also withdraws the finding from a source that is not steady, if it trails a steady live edge by more than skew and rough dates explain.
+
+**Test.** The simulator's `earlier-source-returns-late-before-its-partner`. With `-near`, 85 of 600 seeds failed, and none does now.
+
+**Cost.** Groups carry up to 0.5 s of doubt meanwhile, as they already do beside a late source that is steady.
