@@ -379,3 +379,60 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// Without timestamps, this arrives just as a still picture with a mute does.
+func TestSoundThatIsCutAndFallsBehindWithItsVideoIsOld(t *testing.T) {
+	knownbug.Always(t, `P3 at .*audio: group .* was delivered at the age of 12`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r4, r0], rtt: 6ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4], guessed: true, unstamped: true}
+viewers:
+  - {at: [r4], join: 2.21s}
+faults:
+  - {do: lag, sources: {name: main}, at: 13.662s, by: 11.734s}
+  - {do: truncate, sources: {name: main}, at: 13.662s, finish: true}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// Both paths are too slow. The second recovers just after it was tried, and carries nothing that could show it.
+func TestAPathThatRecoveredUnseenIsTriedAgainInTime(t *testing.T) {
+	knownbug.Always(t, `P2 at .*no new group came`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r0], rtt: 6ms}
+    - {between: [r4, r2], rtt: 16ms}
+    - {between: [r5, r4]}
+    - {between: [r1, r5], rtt: 4ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r5]}
+viewers:
+  - {at: [r1], join: 12.801s}
+faults:
+  - {do: slow, links: [[r2, r0]], at: 22.136s, for: 20.088s, rate: 18.432kbit}
+  - {do: stall, sources: {name: main, track: video}, at: 22.349s, for: 25.864s}
+  - {do: slow, links: [[r1, r5]], at: 27.43s, rate: 10.24kbit}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
