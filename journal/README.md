@@ -146,6 +146,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A joiner makes another edge's viewers skip behind a narrow link](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
 - [A joiner stays on a source that was too late from the start, beside a punctual one](bugs/joiner-stays-on-a-source-that-was-always-too-late.md)
 - [A joiner takes the wrong count, and an old report renumbers a track](bugs/joiner-takes-the-wrong-count.md)
+- [A joiner waits for a count that sends no frame](bugs/joiner-waits-for-a-count-that-sends-no-frame.md)
 - [A joiner waits on a count that is too late for its budget, beside a punctual new one](bugs/joiner-waits-on-a-count-that-is-too-late.md)
 - [A joiner waits over 3 s beside a restarted source without timestamps](bugs/joiner-waits-for-a-restarted-source-without-timestamps.md)
 - [A joiner with a budget of 3 s lets a whole, fresh group go stale](bugs/joiner-lets-a-fresh-group-go-stale.md)
@@ -189,6 +190,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A pair flaps behind an overfull link (partly open)](bugs/pair-flaps-behind-an-overfull-link.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
+- [A path that recovers unseen waits out its backoff (open)](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
@@ -312,6 +314,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An HLS viewer who chooses another language freezes](bugs/hls-viewer-freezes-at-a-change-of-language.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
+- [An earlier source that returns late hides its lead](bugs/earlier-source-that-returns-late-hides-its-lead.md)
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
 - [An edge that is cut off goes on saying `ended` after the source has returned](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
@@ -322,6 +325,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [An ingress that wakes from a long pause serves its backlog as live](bugs/paused-ingress-forgives-its-own-pause.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
+- [An opening group of long frames is dated by a later partner](bugs/opening-group-of-long-frames-is-dated-by-a-later-partner.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
 - [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
 - [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
@@ -399,6 +403,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
 - [Sound stops for 20 s after its source restarts its count](bugs/restarted-count-of-short-groups-is-taken-for-late.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
+- [Sound that is cut short and then late passes for a mute (open)](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md)
 - [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
 - [Sources behind one link that is too narrow take turns](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
