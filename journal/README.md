@@ -150,6 +150,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A joiner waits on a count that is too late for its budget, beside a punctual new one](bugs/joiner-waits-on-a-count-that-is-too-late.md)
 - [A joiner waits over 3 s beside a restarted source without timestamps](bugs/joiner-waits-for-a-restarted-source-without-timestamps.md)
 - [A joiner with a budget of 3 s lets a whole, fresh group go stale](bugs/joiner-lets-a-fresh-group-go-stale.md)
+- [A joiner with a long budget is now and then told that groups are too long for 4 s](bugs/long-budget-is-told-that-groups-are-too-long.md)
 - [A joiner's edge flips between a stalled count and a new one](bugs/joiners-edge-flips-between-two-counts.md)
 - [A joiner's first group is passed over, or kept too long](bugs/first-group-is-passed-over-or-kept-too-long.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)

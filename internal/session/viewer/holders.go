@@ -123,12 +123,21 @@ func (h *Hub) reportDemand(t *track) {
 	}
 	holders, budget := t.holders()
 	t.mu.Lock()
-	if holders > 0 {
-		t.budget = budget
+	if holders > 0 && budget != t.budget {
+		t.earlier, t.budget, t.budgetAt = t.judgedBudget(), budget, time.Now()
 	}
 	budget = t.budget
 	t.mu.Unlock()
 	t.demand.Set(holders, cmp.Or(t.leastBudget(), budget), budget)
+}
+
+// judgedBudget returns the least budget that the core may be going by, since it learns of a change a moment later. It needs t.mu.
+func (t *track) judgedBudget() time.Duration {
+	const learntWithin = time.Second
+	if time.Since(t.budgetAt) < learntWithin {
+		return min(t.earlier, t.budget)
+	}
+	return t.budget
 }
 
 // leastBudget returns the shortest budget that the core should serve, or 0 if there are no holds. It needs Hub.mu.

@@ -343,6 +343,20 @@ func TestALargerBudgetThatIsStillTooShortIsToldSo(t *testing.T) {
 	}
 }
 
+// The core is told of the larger budget just after it has found the default too short.
+func TestAVerdictThatCrossesALargerBudgetIsNotHeldAgainstIt(t *testing.T) {
+	inRig(t, viewer.Options{}, func(r *rig) {
+		sink, c := r.sink("video"), r.connect(0, false)
+		raised := c.subscribe("video", lite.Terms{MaxLatency: 10 * time.Second})
+		sleep(200 * time.Millisecond)
+		sink.Signal(port.TooLong, "groups last 6s, which is too long for a latency budget of 4s")
+		sleep(200 * time.Millisecond)
+		sink.Signal(port.Flowing, "")
+		sleep(5 * time.Second)
+		raised.expectEnd("", 0)
+	})
+}
+
 func TestALongBudgetDoesNotPutOffTheSignalForALineThatCollapses(t *testing.T) {
 	for line, want := range map[float64]string{0.1: "unavailable", 0.6: ""} {
 		for _, kind := range []transport.Kind{transport.TLS, transport.QUIC} {

@@ -38,6 +38,8 @@ type track struct {
 	// The core waits for mu, so nothing slow is done under it.
 	mu          sync.RWMutex
 	budget      time.Duration // the largest among the holders
+	earlier     time.Duration // what that was
+	budgetAt    time.Time     // until then
 	source      media.Info    // of the source that supplies the track now
 	rhythm      rhythm
 	view        view
@@ -280,7 +282,7 @@ func (t *track) dropOld(now time.Time, groups []*media.Group) []*media.Group {
 // Signal implements port.Sink.
 func (t *track) Signal(c port.Condition, detail string) {
 	t.change(func(v *view) {
-		v.condition, v.detail, v.tooLongAt, v.lapsedAt = c, detail, t.budget, time.Time{}
+		v.condition, v.detail, v.tooLongAt, v.lapsedAt = c, detail, t.judgedBudget(), time.Time{}
 		if c == port.Unavailable && !t.isState {
 			t.interrupted = true
 			t.hub.directory.outages.note(t.key, v, time.Now())
