@@ -109,6 +109,7 @@ Those that are still open are under [known issues](../README.md#known-issues).
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
 - [A channel is withdrawn just before a standby's group comes](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
 - [A channel that ends while a transit relay is silent is `unavailable`](bugs/end-beside-a-silent-transit-relay-is-unavailable.md)
+- [A clean handover to a standby that started beyond a cut skips groups of an undeclared source (open)](bugs/handover-beyond-a-cut-skips-a-group.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)

@@ -24,3 +24,9 @@ The same seed at 4dbecccd, with load averages of up to 330, added these.
 |---|---|---|
 | `TestSequences/partitions`, `TestPromises/source-slows-at-a-starved-edge` | A viewer with a budget of 3 s skipped the same lite-04 group in both checks. | Both held once on an idle machine, at a812b4ee. |
 | The drill `faults/random.yaml` | One relay listed a dead source's route 5.3 s after its death, just as the other source died. | [Explained and fixed](dead-damped-route-is-shown-as-active.md). |
+
+**Three more were seen by later testers, and not traced.** None has a test of its own.
+
+- Under a load of several times the cores, `TestSequences/short-group-of-a-lone-source` served an undeclared short group as whole. It held with the same seed afterwards. That may be [a case that no relay can tell](undeclared-short-group-passes-for-whole.md).
+- A starved stock viewer got a last group that was cut short.
+- A lite-04 track that was muted for 12 s did not return, at 96b03b56 too.
