@@ -88,7 +88,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 ## Bugs
 
 One entry for each: who found it, how it showed, its cause, the fix, its test and its cost. The finders are all models.
-Those that are still open are under [known issues](../README.md#known-issues).
+Those that are still open are under [known issues](../docs/known-issues.md).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
