@@ -86,23 +86,6 @@ func TestASmallStrideWithoutTimestampsIsLearntOnceItHasRecurred(t *testing.T) {
 	}
 }
 
-func TestAStrideSurvivesRelaysThatDoNotPassItOn(t *testing.T) {
-	for _, name := range []string{"single frames", "milliseconds", "milliseconds, short groups"} {
-		for _, old := range [][]string{{"in1"}, {"in2"}, {"in1", "in2"}} {
-			t.Run(fmt.Sprint(name, old), func(t *testing.T) {
-				m, p := pair(t), strides()[name]
-				main := m.airVideo("in1", "main", 0, p)
-				m.airVideo("in2", "backup", 100, p)
-				s := m.view("video", media.DefaultBudget)
-				m.runUncovered(old, 15*time.Second)
-				main.leave(false)
-				m.runUncovered(old, 30*time.Second)
-				s.wantAll(t, p, time.Second)
-			})
-		}
-	}
-}
-
 func TestSingleFramesWhoseNumbersRiseByAFewFailOver(t *testing.T) {
 	knownbug.Always(t, "renumbered")
 	m := pair(t)

@@ -9,3 +9,7 @@
 **Test.** `TestASlateIsDatedLikeMainWhenNeitherIngressGivesACover` in `internal/core`, expected to fail.
 
 **Tried.** An edge [uses a cover from any path](second-path-through-an-older-relay-hides-the-cover.md), and one source's is enough for such a pair. With none it could only guess from the gaps between frames.
+
+## Closed
+
+Relays no longer link with protocol 3, so every report has a cover. The test went with that protocol.

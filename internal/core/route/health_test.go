@@ -39,24 +39,10 @@ func TestHealthSpreadsWithoutRouteUpdates(t *testing.T) {
 	}
 }
 
-func TestHealthBehindAnOldRelayIsUnknownUntilItIsUpgraded(t *testing.T) {
-	m := start(t, "x-e-t-a e-old:5-a", "main@a")
-	restart := func(relay string) {
-		m.Host(relay).Crash()
-		m.Run(time.Second)
-		m.Host(relay).Start()
-		m.Run(5 * time.Second)
-	}
-	m.Old = map[string]bool{"old": true}
-	restart("old")
+func TestHealthKeepsItsAgeAcrossLinks(t *testing.T) {
+	m := start(t, "x-e-t-a", "main@a")
 	setHealth(m.Mesh, m.source("main@a"), "well")
 	m.Run(time.Second)
-	m.expectHealth("x", "well")
-	m.Host("t").Crash()
-	m.Run(time.Second)
-	m.expectHealth("x", "")
-	m.Old = nil
-	restart("old")
 	m.expectHealth("x", "well")
 	made := func(relay string) time.Time { return m.at(relay).Health(m.at(relay).Routes("c")[0]).Made }
 	if late := made("x").Sub(made("a")); late < 0 || late > 50*time.Millisecond {
@@ -78,15 +64,11 @@ func TestAnIngressWithManySourcesSendsTheirHealthInParts(t *testing.T) {
 	}
 }
 
-// After any faults, a relay has each source's latest record. If some relays are old it may have none, but never an earlier one.
+// After any faults, a relay has each source's latest record.
 func TestHealthIsNeverOutOfDate(t *testing.T) {
 	for seed := range *seeds {
 		rng, changing := rand.New(rand.NewPCG(seed, 1)), true
 		m := churn(seed, func(m *routing.Mesh) {
-			m.Old = map[string]bool{}
-			if seed%2 == 1 {
-				m.Old[m.Hosts[0].Name] = true
-			}
 			var change func()
 			change = func() {
 				if len(m.Sources) > 0 && changing {
@@ -103,7 +85,7 @@ func TestHealthIsNeverOutOfDate(t *testing.T) {
 			for _, channel := range table.Channels() {
 				for _, r := range table.Routes(channel) {
 					got, want := table.Health(r).Record, routing.Table(m.Host(r.Ingress())).Health(r).Record
-					if got != want && (got != "" || len(m.Old) == 0) {
+					if got != want {
 						t.Fatalf("seed %d: %s has %q for %+v, not %q", seed, h.Name, got, r, want)
 					}
 				}

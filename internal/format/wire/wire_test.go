@@ -106,57 +106,6 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 	}
 }
 
-func TestAPeerOfVersion1IsSentNothingThatItWouldRefuse(t *testing.T) {
-	old := Progress{ID: 1, Report: Report{State: Live, Life: 2, Info: media.Info{Timescale: 3, Timing: media.Timing{Steady: true}}}}
-	full := old
-	full.Unstamped, full.Leeway, full.Stray = true, time.Second, true
-	// As version 1 codes it: kind, length, feed, state, flags, life, priority, timescale, and five zeros.
-	if got, want := encode(ForVersion(full, 1)), []byte{10, 11, 1, 1, 4, 2, 0, 3, 0, 0, 0, 0, 0}; !bytes.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-	if ForVersion(full, 2) != full {
-		t.Error("version 2 lost something")
-	}
-	declared := full
-	if declared.Basis, declared.Slip = media.Declared, time.Second; ForVersion(declared, 2) != full || ForVersion(declared, 3) != declared {
-		t.Error("the basis of a period and the slip are for version 3 only")
-	}
-	if stray := (Want{Stray: true}); ForVersion(Update{Want: stray}, 1) != (Update{}) || ForVersion(Subscribe{Want: stray}, 1).(Subscribe).Want.Stray {
-		t.Error("version 1 is told of a stray count")
-	}
-	if ForVersion(Advert{Rosters: true}, 1) != nil || ForVersion(Advert{}, 1) == nil {
-		t.Error("version 1 takes every advert but rosters")
-	}
-}
-
-func TestOnlyAPeerOfVersion4IsToldOfBacklogs(t *testing.T) {
-	want := Want{Carry: true, Timed: true, Need: time.Second, Omit: Range{First: 7, Count: 2}}
-	for _, c := range []struct{ full, old Message }{
-		{Mark{ID: 1}, nil},
-		{Probe{}, nil},
-		{Advert{Stranded: true}, nil},
-		{Update{Want: want}, Update{Want: Want{Carry: true}}},
-		{Subscribe{Want: want}, Subscribe{Want: Want{Carry: true}}},
-		{Progress{Report: Report{Backlog: Backlog{Wait: time.Second, Link: 1, Shed: true, Blind: true}}}, Progress{}},
-		{Progress{Report: Report{Silent: true}}, Progress{}},
-		{Progress{Report: Report{Paired: true}}, Progress{}},
-		{Progress{Report: Report{Awaited: true, Unheard: true}}, Progress{}},
-		{Progress{Report: Report{Established: true}}, Progress{}},
-		{Progress{Report: Report{Cover: time.Second}}, Progress{}},
-		{Progress{Report: Report{Info: media.Info{Timing: media.Timing{Stride: 5}}}}, Progress{}},
-	} {
-		if !reflect.DeepEqual(ForVersion(c.full, 3), c.old) || !reflect.DeepEqual(ForVersion(c.full, 4), c.full) {
-			t.Errorf("%T goes to the wrong versions", c.full)
-		}
-	}
-}
-
-func TestOnlyAPeerOfVersion3IsSentHealth(t *testing.T) {
-	if health := (Advert{Health: true}); ForVersion(health, 1) != nil || ForVersion(health, 2) != nil || ForVersion(health, 3) == nil {
-		t.Error("health goes to the wrong versions")
-	}
-}
-
 func TestLargestMessagesPass(t *testing.T) {
 	name := strings.Repeat("n", media.MaxName)
 	want := []Message{

@@ -79,7 +79,7 @@ func (g *gauge) heartbeat(reading time.Duration) {
 
 // An account is what one lane has written of feeds, and what of that is known to have arrived.
 type account struct {
-	gauge *gauge // nil if the peer answers no probes
+	gauge *gauge
 
 	written    int64
 	latest     probe
@@ -92,13 +92,6 @@ type probe struct {
 	at      time.Duration
 	written int64 // until then
 	size    int   // of the write that it ends
-}
-
-func (a *account) limit(now time.Duration) int {
-	if a.gauge == nil {
-		return unlimited
-	}
-	return a.gauge.limit(now)
 }
 
 // room returns how many more bytes may be written. The oldest write doesn't count,
@@ -115,7 +108,7 @@ func (a *account) room(limit int) int {
 func (a *account) wrote(now time.Duration, size, limit int) bool {
 	a.written += int64(size)
 	due := size >= worthWriting && now-a.latest.at >= probeEvery || a.written-a.latest.written >= int64(limit/writesAhead)
-	if a.gauge == nil || !due {
+	if !due {
 		return false
 	}
 	a.latest = probe{now, a.written, size}

@@ -143,7 +143,7 @@ func TestAReceiptWithAWildWaitLeavesALaneRoom(t *testing.T) {
 	for _, wait := range []time.Duration{math.MinInt64, -time.Hour, 0, time.Hour, math.MaxInt64} {
 		a := account{gauge: new(gauge)}
 		for now := time.Second; now < time.Minute; now += probeEvery {
-			limit := a.limit(now)
+			limit := a.gauge.limit(now)
 			if room := a.room(limit); room < leastAhead-frameSize {
 				t.Fatalf("after waits of %v there is room for %d bytes", wait, room)
 			}

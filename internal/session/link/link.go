@@ -56,7 +56,7 @@ func (m *Manager) newLink(peer string, process, version uint64, lanes []*lane) *
 		n.clock = l.clock
 		l.thinMoved = append(l.thinMoved, newSignal())
 	}
-	l.media = newMediaLanes(lanes[thinLane:], version)
+	l.media = newMediaLanes(lanes[thinLane:])
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	return l
 }

@@ -4,8 +4,6 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
-
-	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // mediaLanes is the sending side of a link's media lanes.
@@ -15,8 +13,7 @@ type mediaLanes struct {
 	gauge   gauge
 }
 
-// newMediaLanes returns the senders for a peer that speaks a version of the protocol.
-func newMediaLanes(lanes []*lane, version uint64) *mediaLanes {
+func newMediaLanes(lanes []*lane) *mediaLanes {
 	ml := &mediaLanes{}
 	var conns []net.Conn
 	for _, n := range lanes {
@@ -24,12 +21,9 @@ func newMediaLanes(lanes []*lane, version uint64) *mediaLanes {
 	}
 	g := newGovernor(kernelRoundTrip(conns[0]), func() flight { return kernelFlight(conns) })
 	for i, n := range lanes {
-		ml.senders = append(ml.senders, newMediaSender(n, g, time.Duration(i)*warmTime))
-	}
-	if wire.ForVersion(wire.Probe{}, version) != nil {
-		for _, s := range ml.senders {
-			s.account.gauge = &ml.gauge
-		}
+		s := newMediaSender(n, g, time.Duration(i)*warmTime)
+		s.account.gauge = &ml.gauge
+		ml.senders = append(ml.senders, s)
 	}
 	ml.senders[0].spacing = thinSpacing
 	return ml

@@ -211,7 +211,7 @@ func (s *mediaSender) take(out *write) (more bool) {
 		s.timer.Stop()
 	}
 	now := s.lane.clock.now()
-	limit := s.account.limit(now)
+	limit := s.account.gauge.limit(now)
 	room, size := s.account.room(limit), 0
 	if c := s.inbox.empty(s.spare); c.plain(now) && s.queue.entries == 0 && c.bytes < min(room, limit/writesAhead) {
 		out.plain, s.spare, size = c.items, out.plain, c.bytes

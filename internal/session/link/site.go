@@ -21,9 +21,9 @@ func (noSite) Receive(string, []byte) error { return nil }
 func (noSite) Quiet(string, bool)           {}
 func (noSite) Down(time.Time, string)       {}
 
-// Report sends a report on the site, if the peer's link is up and it understands one. It never blocks.
+// Report sends a report on the site, if the peer's link is up. It never blocks.
 func (m *Manager) Report(peer string, report []byte) {
-	if l := (*m.up.Load())[peer]; l != nil && wire.ForVersion(wire.Site{}, l.version) != nil {
+	if l := (*m.up.Load())[peer]; l != nil {
 		l.tell(wire.Site{Data: report})
 		l.control.flush()
 	}

@@ -25,8 +25,6 @@ type Mesh struct {
 	*simnet.Net
 	// Sources are those that publish whenever their host runs.
 	Sources []Source
-	// Old names the hosts that speak version 2 of the protocol, which has no health records.
-	Old map[string]bool
 	// Err is the first advert that a table refused.
 	Err error
 }
@@ -49,11 +47,7 @@ func New(top simnet.Topology, rng *rand.Rand) *Mesh {
 	}
 	m.Boot = func(h *simnet.Host) simnet.Node {
 		t := route.New(route.Config{
-			Name: h.Name, Incarnation: rng.Uint64(), Send: func(peer string, a wire.Advert) {
-				if !m.Old[h.Name] && !m.Old[peer] || wire.ForVersion(a, 2) != nil {
-					h.Send(peer, a)
-				}
-			},
+			Name: h.Name, Incarnation: rng.Uint64(), Send: func(peer string, a wire.Advert) { h.Send(peer, a) },
 		})
 		for _, s := range m.Sources {
 			if s.Host == h {
