@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -40,6 +41,9 @@ func Parse(path string, text []byte) (*Scenario, error) {
 	decoder.KnownFields(true)
 	var root yaml.Node
 	err := cmp.Or(decoder.Decode(s), yaml.Unmarshal(text, &root))
+	if err == nil {
+		err = checkOneDocument(decoder)
+	}
 	if errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file is empty", path)
 	}
@@ -50,6 +54,9 @@ func Parse(path string, text []byte) (*Scenario, error) {
 		return nil, syntaxError(path, err)
 	}
 	s.index("", root.Content[0])
+	if err := s.checkValues("", root.Content[0], reflect.TypeFor[Scenario]()); err != nil {
+		return nil, err
+	}
 	s.setDefaults()
 	if err := s.check(); err != nil {
 		return nil, err
