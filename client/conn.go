@@ -76,6 +76,9 @@ func (w *Watcher) dial(a move.Action) {
 	}
 	go func() {
 		defer cancel()
+		if w.cfg.Trace != nil {
+			ctx = transport.RankFinishes(ctx)
+		}
 		sess, err := w.cfg.connect(ctx, a.Relay, purpose, a.Hurry, params)
 		w.update(func(time.Time) {
 			switch {

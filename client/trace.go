@@ -13,7 +13,7 @@ type Trace struct {
 	ID             uint64 // unique within Conn
 
 	Seq    uint64  // the group; for TraceSubscribed the first one asked for, or 0
-	Place  uint64  // for TraceGroupFinished, its rank among Conn's finished streams; 0 over QUIC
+	Place  uint64  // for TraceGroupFinished, its rank among Conn's finished streams; over QUIC, those that one packet finished share it
 	Source string  // for TraceGroupFinished, if the relay has named it by then
 	Frames []Frame // for TraceGroupFinished and TraceGroupReset; read-only, and good until the group is released
 	Signal Signal  // for TraceSignal

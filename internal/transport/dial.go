@@ -64,8 +64,6 @@ type Dialer struct {
 	// StockWindows advertises the small QMux flow-control windows of the stock
 	// browser client.
 	StockWindows bool
-	// RankFinishes gives streams on QUIC a FinishRank, which is too costly for any but a check.
-	RankFinishes bool
 	// NetDial makes the connections for tls, ws and wss. Nil uses net.Dialer.
 	NetDial func(ctx context.Context, network, addr string) (net.Conn, error)
 
@@ -74,6 +72,12 @@ type Dialer struct {
 	next   int
 	knocks singleflight.Group
 }
+
+type ranked struct{}
+
+// RankFinishes returns a context for a dial whose streams have a FinishRank on QUIC too.
+// That traces every packet, so it is for checks.
+func RankFinishes(ctx context.Context) context.Context { return context.WithValue(ctx, ranked{}, true) }
 
 // target is what one call of Dial connects to.
 type target struct {
@@ -254,7 +258,7 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 		conf.MaxIdleTimeout, conf.KeepAlivePeriod = stockIdle, stockIdle/2
 		conf.RequireStreamCreditRelease = t.url.Scheme == "https"
 	}
-	if d.RankFinishes {
+	if ctx.Value(ranked{}) != nil {
 		conf.Tracer = quicmux.RankFinishes
 	}
 	dial := func() (*quic.Conn, error) {

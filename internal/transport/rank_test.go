@@ -12,8 +12,8 @@ func TestFinishRanksFollowTheWireAndNotTheReaders(t *testing.T) {
 	for scheme := range kinds {
 		t.Run(scheme, func(t *testing.T) {
 			l, sessions := listen(t, transport.Config{Dev: true})
-			d := transport.Dialer{TLS: insecure, RankFinishes: true}
-			viewer := newEnd(must(d.Dial(t.Context(), scheme+"://"+l.Addr().String())))
+			d := transport.Dialer{TLS: insecure}
+			viewer := newEnd(must(d.Dial(transport.RankFinishes(t.Context()), scheme+"://"+l.Addr().String())))
 			defer viewer.Close(0, "")
 			relay := await(t, sessions)
 

@@ -192,7 +192,8 @@ func dialStock(ctx context.Context, url string, legacy bool, use func(transport.
 	if legacy {
 		v = lite.V04
 	}
-	dialer := transport.Dialer{Protocols: []string{v.String()}, StockWindows: true, RankFinishes: true, TLS: anyCertificate}
+	dialer := transport.Dialer{Protocols: []string{v.String()}, StockWindows: true, TLS: anyCertificate}
+	ctx = transport.RankFinishes(ctx)
 	var hello lite.Setup
 	if scheme, rest, _ := strings.Cut(url, "://"); slices.Contains(bareSchemes, scheme) {
 		_, query, _ := strings.Cut(rest, "/")

@@ -12,7 +12,8 @@ import (
 )
 
 // RankFinishes is a quic.Config's Tracer that gives a connection's streams their FinishRank. Readers can't tell
-// the order, since one that waits for a core ends after its successors. It is for checks: it is slow, and forgets no stream.
+// the order, since one that waits for a core ends after its successors. It is for checks, since it traces every packet.
+// A rank can be asked for once.
 func RankFinishes(context.Context, bool, quic.ConnectionID) qlogwriter.Trace {
 	return &ranks{streams: map[quic.StreamID]*arrival{}}
 }
@@ -59,6 +60,12 @@ func (r *ranks) of(id quic.StreamID) *arrival {
 	return r.streams[id]
 }
 
+func (r *ranks) forget(id quic.StreamID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.streams, id)
+}
+
 func (a *arrival) add(f qlog.StreamFrame, packet uint64) {
 	a.ahead = append(a.ahead, f)
 	slices.SortFunc(a.ahead, func(a, b qlog.StreamFrame) int { return cmp.Compare(a.Offset, b.Offset) })
@@ -83,5 +90,6 @@ func (s *session) finishRank(id quic.StreamID) uint64 {
 	case <-a.whole:
 	case <-s.conn.Context().Done():
 	}
+	r.forget(id)
 	return a.rank
 }

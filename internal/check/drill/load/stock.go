@@ -93,7 +93,7 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 			query.Set(key, value)
 		}
 	}
-	session, err := p.dialer.Dial(ctx, p.url(p.Relays[0], p.Transport)+"?"+query.Encode())
+	session, err := p.dialer.Dial(transport.RankFinishes(ctx), p.url(p.Relays[0], p.Transport)+"?"+query.Encode())
 	p.ledger.dialled(p.Clock.Now(), err == nil)
 	if err != nil {
 		return nil, err

@@ -23,9 +23,6 @@ const (
 	progressEvery = 10 * time.Second
 	// udpSockets is enough that a burst of groups overflows no socket's buffer.
 	udpSockets = 512
-	// sameBurst is how close together two groups can be read from QUIC, each on a
-	// goroutine of its own, without that telling their order on the wire.
-	sameBurst = 25 * time.Millisecond
 	// hindsight is how long a stay waits to be judged, for word that its sources ran late.
 	hindsight = 5 * time.Second
 )
@@ -198,17 +195,15 @@ func (v *viewer) note(s *record.Subscription, e record.Event, flaw string) {
 		v.ledger.count(func(recent *record.Tally) { recent.Refusals++ })
 	}
 	if onWire := e.Kind == record.Finished || e.Kind == record.Delivered && v.Stock; onWire && s.Flaws == nil {
-		restoreOrder(s.Events, v.Transport)
+		restoreOrder(s.Events)
 	}
 }
 
 // restoreOrder moves the last event's group before those that followed it on the
 // wire. Each stream is read on a goroutine of its own, and those run in any order.
-// QMux tells in which order streams finished. QUIC doesn't, so there the groups
-// of one burst are taken to have come in the order of their numbers.
-func restoreOrder(events []record.Event, over plan.Transport) {
+// Groups that one packet finished came together, and are taken in the order of their numbers.
+func restoreOrder(events []record.Event) {
 	last := &events[len(events)-1]
-	burst := last.At - sameBurst - time.Duration(last.LagMS)*time.Millisecond
 	for i := len(events) - 2; i >= 0; i-- {
 		e := &events[i]
 		if e.Kind == record.Restarted {
@@ -217,11 +212,7 @@ func restoreOrder(events []record.Event, over plan.Transport) {
 		if e.Kind != last.Kind || e.Wire != last.Wire {
 			continue
 		}
-		overtook := int16(e.Place-last.Place) > 0
-		if over.OverQUIC() {
-			overtook = e.At > burst && e.Seq > last.Seq
-		}
-		if !overtook {
+		if after := int16(e.Place - last.Place); after < 0 || after == 0 && e.Seq <= last.Seq {
 			return
 		}
 		*e, *last = *last, *e

@@ -40,7 +40,7 @@ type Event struct {
 	Wire   uint32 // tells the viewer's subscriptions on the wire apart
 	Relay  int16
 	LagMS  uint16 // how late the viewer's process was running
-	Place  uint16 // among its connection's finished streams, on TCP; it wraps
+	Place  uint16 // among its connection's finished streams; it wraps
 	Source uint8  // rank
 	Kind   Kind
 }
