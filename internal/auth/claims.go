@@ -76,10 +76,10 @@ func parseRights(data []byte, alsoKnown []string) (rights, error) {
 	}
 	r := wire.rights()
 	for _, p := range wire.PublishPatterns {
-		r.publish = append(r.publish, p.under(wire.Root))
+		r.publish = append(r.publish, p.Under(wire.Root))
 	}
 	for _, p := range wire.WatchPatterns {
-		r.watch = append(r.watch, p.under(wire.Root))
+		r.watch = append(r.watch, p.Under(wire.Root))
 	}
 	return r, nil
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hitless/hitless/internal/format/pattern"
+
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -85,19 +87,19 @@ func TestAPatternContainsOnlyWhatItMatches(t *testing.T) {
 	}
 	var all patterns
 	for _, text := range words("a", "*", "a*", "*a", "**") {
-		var p pattern
+		var p pattern.Pattern
 		if p.UnmarshalJSON([]byte(strconv.Quote(text))) == nil {
 			all = append(all, p)
 		}
 	}
 	paths := words("a", "ab", "ba")
 	for _, p := range all {
-		if !p.contains(p) {
+		if !p.Contains(p) {
 			t.Fatalf("%v does not contain itself", p)
 		}
 		for _, q := range all {
 			for _, path := range paths {
-				if p.contains(q) && q.matches(path[1:]) && !p.matches(path[1:]) {
+				if p.Contains(q) && q.Matches(path[1:]) && !p.Matches(path[1:]) {
 					t.Fatalf("%v is said to contain %v, but lacks %s", p, q, path)
 				}
 			}

@@ -94,7 +94,7 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 	}
 	g := Grant{Root: media.CleanPath(path), store: s}
 	if s.dev {
-		g.publish, g.watch = patterns{subtree("")}, patterns{subtree("")}
+		g.publish, g.watch = subtrees("", []string{""}), subtrees("", []string{""})
 		return g, nil
 	}
 	c := s.current.Load()

@@ -1,149 +1,32 @@
 package auth
 
 import (
-	"encoding/json"
-	"errors"
 	"slices"
-	"strings"
+
+	"github.com/hitless/hitless/internal/format/pattern"
 )
 
-// pattern is a set of paths. They start with the segments of head. In an open
-// pattern any number of segments may follow, and then those of tail.
-type pattern struct {
-	head, tail []glob
-	open       bool
-}
-
-// glob matches one segment: prefix alone or, if it is wild, prefix, anything and suffix.
-type glob struct {
-	prefix, suffix string
-	wild           bool
-}
-
-var errBadPattern = errors.New("a pattern may have one * in each segment, and one segment that is **")
-
-func segments(path string) []string {
-	return strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
-}
-
-// subtree returns the pattern of a path and all that lies under it. A * in the path is no wildcard.
-func subtree(path string) pattern { return pattern{open: true}.under(path) }
-
-// under returns p as it is when taken relative to root.
-func (p pattern) under(root string) pattern {
-	var head []glob
-	for _, s := range segments(root) {
-		head = append(head, glob{prefix: s})
-	}
-	p.head = append(head, p.head...)
-	return p
-}
-
-// UnmarshalJSON reads the form that moq's tokens use: news/one, news/*, cam-* or news/**.
-func (p *pattern) UnmarshalJSON(data []byte) error {
-	var text *string
-	if err := json.Unmarshal(data, &text); err != nil || text == nil {
-		return errBadPattern
-	}
-	for _, s := range segments(*text) {
-		var g glob
-		g.prefix, g.suffix, g.wild = strings.Cut(s, "*")
-		switch {
-		case s == "**" && !p.open:
-			p.open = true
-		case strings.Contains(g.suffix, "*"):
-			return errBadPattern
-		case p.open:
-			p.tail = append(p.tail, g)
-		default:
-			p.head = append(p.head, g)
-		}
-	}
-	return nil
-}
-
-func (g glob) matches(segment string) bool {
-	rest, ok := strings.CutPrefix(segment, g.prefix)
-	return ok && (rest == "" || g.wild) && strings.HasSuffix(rest, g.suffix)
-}
-
-func (g glob) contains(other glob) bool {
-	if !other.wild {
-		return g.matches(other.prefix)
-	}
-	return g.wild && strings.HasPrefix(other.prefix, g.prefix) && strings.HasSuffix(other.suffix, g.suffix)
-}
-
-// matches reports whether a clean path is in the set.
-func (p pattern) matches(path string) bool {
-	for _, g := range p.head {
-		var first string
-		if first, path, _ = strings.Cut(path, "/"); first == "" || !g.matches(first) {
-			return false
-		}
-	}
-	for _, g := range slices.Backward(p.tail) {
-		slash := strings.LastIndexByte(path, '/')
-		if path == "" || !g.matches(path[slash+1:]) {
-			return false
-		}
-		path = path[:max(slash, 0)]
-	}
-	return p.open || path == ""
-}
-
-// reaches reports whether any path of the set is root, or lies under it.
-func (p pattern) reaches(root string) bool {
-	for i, s := range segments(root) {
-		if i == len(p.head) {
-			return p.open
-		}
-		if !p.head[i].matches(s) {
-			return false
-		}
-	}
-	return true
-}
-
-// contains reports whether every path of other is in p. It says no where that
-// would depend on a * of p lining up with the ** of other.
-func (p pattern) contains(other pattern) bool {
-	if !p.open {
-		return !other.open && slices.EqualFunc(p.head, other.head, glob.contains)
-	}
-	if len(other.head) < len(p.head) {
-		return false
-	}
-	end := other.tail
-	if !other.open {
-		end = other.head[len(p.head):]
-	}
-	return len(end) >= len(p.tail) &&
-		slices.EqualFunc(p.head, other.head[:len(p.head)], glob.contains) &&
-		slices.EqualFunc(p.tail, end[len(end)-len(p.tail):], glob.contains)
-}
-
 // patterns is the union of several sets.
-type patterns []pattern
+type patterns []pattern.Pattern
 
 func subtrees(root string, prefixes []string) (all patterns) {
 	for _, prefix := range prefixes {
-		all = append(all, subtree(prefix).under(root))
+		all = append(all, pattern.Subtree(prefix).Under(root))
 	}
 	return all
 }
 
 func (ps patterns) match(path string) bool {
-	return slices.ContainsFunc(ps, func(p pattern) bool { return p.matches(path) })
+	return slices.ContainsFunc(ps, func(p pattern.Pattern) bool { return p.Matches(path) })
 }
 
 // reaching returns those that have a path at or under root.
 func (ps patterns) reaching(root string) patterns {
-	return slices.DeleteFunc(slices.Clone(ps), func(p pattern) bool { return !p.reaches(root) })
+	return slices.DeleteFunc(slices.Clone(ps), func(p pattern.Pattern) bool { return !p.Reaches(root) })
 }
 
 func (ps patterns) contain(others patterns) bool {
-	return !slices.ContainsFunc(others, func(other pattern) bool {
-		return !slices.ContainsFunc(ps, func(p pattern) bool { return p.contains(other) })
+	return !slices.ContainsFunc(others, func(other pattern.Pattern) bool {
+		return !slices.ContainsFunc(ps, func(p pattern.Pattern) bool { return p.Contains(other) })
 	})
 }

@@ -72,7 +72,7 @@ func (s *Shard) channel(path string) *channel {
 	ch := s.channels[path]
 	if ch == nil {
 		ch = &channel{shard: s, path: path}
-		ch.shared.Routing = ch
+		ch.shared.Routing, ch.shared.Entry = ch, s.ownEntry(path)
 		s.channels[path] = ch
 	}
 	return ch

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
@@ -32,8 +33,9 @@ var DefaultStateTracks = []string{"catalog.json"}
 // Config describes a relay. Shards may call Directory and OnSwitch at once, for different channels.
 type Config struct {
 	Name        string
-	Incarnation uint64   // random
-	StateTracks []string // nil for DefaultStateTracks
+	Incarnation uint64         // random
+	StateTracks []string       // nil for DefaultStateTracks
+	Lineup      *lineup.Lineup // nil lists nothing; see Shard.SetLineup
 	// Send queues the router's adverts, and all that a Node sends. It may refuse a Begin or a Frame.
 	Send func(peer string, m wire.Message) bool
 	// Outlet, if set, takes a Node's frames instead. See feed.Config.

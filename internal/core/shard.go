@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/monitor"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
@@ -21,6 +22,7 @@ type Shard struct {
 	Feeds   *feed.Table
 	Sources *ingress.Table
 
+	lineup   *lineup.Lineup
 	monitor  *monitor.Table
 	host     splice.Host
 	finder   route.Finder
@@ -36,11 +38,12 @@ type Shard struct {
 }
 
 func newShard(c *common, out Output, index, count int) *Shard {
-	s, cfg := &Shard{common: c, channels: map[string]*channel{}}, &c.cfg
+	s, cfg := &Shard{common: c, lineup: c.cfg.Lineup, channels: map[string]*channel{}}, &c.cfg
 	s.Sources = ingress.NewTable(ingress.Config{
 		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish,
 		Withdraw:  func(now time.Time, channel, source string) { s.withdraw(now, channel, source, false) },
 		Finish:    func(now time.Time, channel, source string) { s.withdraw(now, channel, source, true) },
+		Entry:     s.ownEntry,
 		Elsewhere: func() int { return int(c.sources.Load()) - s.counted },
 	})
 	s.Feeds = feed.NewTable(feed.Config{

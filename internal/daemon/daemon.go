@@ -82,7 +82,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	d.relay, err = relay.Start(relay.Config{
 		Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
 		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "",
-		StateTracks: s.StateTracks, Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
+		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
 		Log: d.log, OnSwitch: switches.Record,
 	})
 	if err != nil {

@@ -65,6 +65,7 @@ func (d *daemon) reload(first, asked bool) {
 		return s.Sites != nil && !s.Dev && !listed
 	})
 	d.relay.SetPeers(peers(s))
+	d.relay.SetLineup(s.Lineup())
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
 	if !first || !reflect.DeepEqual(s, d.settings) {
 		d.log.Info("reloaded", "peers", len(s.Peers))

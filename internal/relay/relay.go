@@ -16,6 +16,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/session"
@@ -39,6 +40,7 @@ type Config struct {
 	Auth          *auth.Store
 	// StateTracks are never stale; nil means core.DefaultStateTracks.
 	StateTracks []string
+	Lineup      *lineup.Lineup // nil lists nothing
 	Viewers     viewer.Options
 	Log         *slog.Logger
 	// OnSwitch, if set, is told of each switch, on one goroutine.
@@ -82,7 +84,8 @@ func Start(cfg Config) (*Relay, error) {
 	cfg.Viewers.Horizon = memory.Horizon
 	cfg.Viewers.Memory, cfg.Viewers.Held, cfg.Viewers.Collect = cores.Memory(), cores.Held, runtime.GC
 	r.engine.init(core.Config{
-		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Memory: memory, Directory: directory, OnSwitch: r.switches.add,
+		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Lineup: cfg.Lineup,
+		Memory: memory, Directory: directory, OnSwitch: r.switches.add,
 	}, cmp.Or(cfg.shards, min(runtime.GOMAXPROCS(0), maxShards)), r.links)
 	cores.SteadyHeap()
 	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull

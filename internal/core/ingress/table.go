@@ -16,6 +16,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/guess"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -45,6 +46,8 @@ type Config struct {
 	Lost func(channel string) bool
 	// Alone, if set, reports whether the channel has no other source, by which edges could date a first group.
 	Alone func(channel string) bool
+	// Entry, if set, returns what this relay's line-up says of a channel.
+	Entry func(channel string) lineup.Entry
 	// Elsewhere, if set, counts the sources in the relay's other tables.
 	Elsewhere func() int
 }
@@ -70,6 +73,9 @@ type Table struct {
 func NewTable(cfg Config) *Table {
 	if cfg.Elsewhere == nil {
 		cfg.Elsewhere = func() int { return 0 }
+	}
+	if cfg.Entry == nil {
+		cfg.Entry = func(string) lineup.Entry { return lineup.Entry{} }
 	}
 	return &Table{
 		cfg: cfg, sources: map[sourceKey]*Source{}, channels: map[string][]*Source{}, tracks: map[sourceKey]map[string]*track{}, vacant: map[place]vacancy{},

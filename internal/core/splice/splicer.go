@@ -41,6 +41,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -77,6 +78,7 @@ type Routing interface {
 // Channel is what the splicers of one channel share. Only Routing needs to be set.
 type Channel struct {
 	Routing
+	Entry lineup.Entry // the channel's, which its owner may change between steps
 
 	lead      sourceID  // supplied the latest group of any media track
 	flowing   time.Time // when that was

@@ -49,7 +49,7 @@ func (m *Mesh) CheckWhole(inForce *Mesh, relay string) error {
 	if m.Whole() {
 		return nil
 	}
-	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostPrivacy} {
+	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostPrivacy, m.lostLineup} {
 		if what := loss(inForce, relay); what != "" {
 			return fmt.Errorf("%s may have been cut short, since it %s; if it is whole, end it with a line of three dots (...), or send SIGHUP", m.Path, what)
 		}
@@ -172,6 +172,14 @@ func (m *Mesh) lostPrivacy(old *Mesh, relay string) string {
 		if !slices.Contains(was.Public, prefix) && (ownLost || inLastLine && bytes.HasSuffix(m.text, []byte(prefix))) {
 			return fmt.Sprintf("makes %q public", prefix)
 		}
+	}
+	return ""
+}
+
+// lostLineup needs no order, since a file that has any of its line-up left has the end marker too.
+func (m *Mesh) lostLineup(old *Mesh, _ string) string {
+	if len(old.Channels) > 0 {
+		return "ends without the channels"
 	}
 	return ""
 }

@@ -10,13 +10,15 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/lineup"
 )
 
 // Mesh is a mesh file without mistakes.
 type Mesh struct {
-	Path   string
-	Relays []*Relay
-	Links  []Link
+	Path     string
+	Relays   []*Relay
+	Links    []Link
+	Channels []lineup.Rule
 
 	text     []byte
 	root     *yaml.Node

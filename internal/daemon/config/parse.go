@@ -62,6 +62,7 @@ func parse(path string, data []byte) (*Mesh, error) {
 
 	p.mesh.text, p.mesh.root = data, doc.Content[0]
 	var links []field
+	var channels field
 	for _, f := range p.fields(field{Node: doc.Content[0], line: 1}) {
 		switch f.name {
 		case "defaults":
@@ -74,12 +75,17 @@ func parse(path string, data []byte) (*Mesh, error) {
 			}
 		case "links":
 			links = p.items(f)
+		case "channels":
+			channels = f
 		default:
-			p.unknown(f, "defaults", "relays", "links")
+			p.unknown(f, "defaults", "relays", "links", "channels")
 		}
 	}
 	for _, f := range links {
 		p.link(f)
+	}
+	if channels.Node != nil {
+		p.channels(channels)
 	}
 	if len(p.problems) == 0 {
 		p.checkWhole()
@@ -149,8 +155,8 @@ func (p *parser) setting(f field, into *[]entry, otherKeys ...string) {
 		if e.setting.setList != nil && (v.Tag == "!!bool" || strings.Contains(v.Value, ",") && v.Style == 0) {
 			p.fail(v, "want a list, such as [one, two], and not %s", v.Value)
 		}
-		if doubt := Doubt(v.Value); e.setting.setList != nil && v.Style == 0 && doubt != "" {
-			p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, v.line, v.key, doubt + "; if that is meant, put it in plain quotes"})
+		if e.setting.setList != nil {
+			p.doubt(v)
 		}
 		if f.name == revokedKey && auth.HoldsBrokenToken(v.Value) {
 			p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, v.line, v.key, "this is only a part of a token, which revokes nothing"})
@@ -169,19 +175,7 @@ func (p *parser) link(item field) {
 	for _, f := range p.fields(item) {
 		switch f.name {
 		case "between":
-			for _, end := range p.items(f) {
-				if !p.scalar(end) {
-					continue
-				}
-				switch r := p.mesh.Relay(end.Value); {
-				case r == nil:
-					p.fail(end, "there is no relay %q under relays", end.Value)
-				case slices.Contains(ends, r):
-					p.fail(end, "%s is named twice", r.Name)
-				default:
-					ends = append(ends, r)
-				}
-			}
+			ends = p.relays(p.items(f))
 		case "cost":
 			if p.scalar(f) {
 				var err error
@@ -206,6 +200,31 @@ func (p *parser) link(item field) {
 			p.linked[pair] = item.line
 			p.mesh.Links = append(p.mesh.Links, Link{A: a, B: b, Cost: cost, line: item.line, key: item.key})
 		}
+	}
+}
+
+// relays returns the relays that some values name.
+func (p *parser) relays(values []field) (relays []*Relay) {
+	for _, f := range values {
+		if !p.scalar(f) {
+			continue
+		}
+		switch r := p.mesh.Relay(f.Value); {
+		case r == nil:
+			p.fail(f, "there is no relay %q under relays", f.Value)
+		case slices.Contains(relays, r):
+			p.fail(f, "%s is named twice", r.Name)
+		default:
+			relays = append(relays, r)
+		}
+	}
+	return relays
+}
+
+// doubt warns of a name that was probably meant otherwise.
+func (p *parser) doubt(f field) {
+	if doubt := Doubt(f.Value); f.Style == 0 && doubt != "" {
+		p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, f.line, f.key, doubt + "; if that is meant, put it in plain quotes"})
 	}
 }
 

@@ -181,6 +181,7 @@ func (m *Mesh) Settings(name string) (Settings, error) {
 			}
 		}
 	}
+	s.Channels = m.Channels
 	s.Sites = map[string]string{}
 	for _, other := range m.Relays {
 		s.Sites[other.Name] = other.Site

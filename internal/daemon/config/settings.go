@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -45,6 +46,9 @@ type Settings struct {
 	DrainTimeout          time.Duration
 	LogLevel              slog.Level
 	LogFormat             string
+
+	Timing   lineup.Timing // of channels whose entries don't say
+	Channels []lineup.Rule
 
 	Peers []Peer
 	// Sites has every relay of the mesh file, with its site or "". It is nil
@@ -112,6 +116,10 @@ var settings = []setting{
 		}},
 	{key: "state-tracks", usage: "`TRACK` whose latest group is always served; repeatable (default catalog.json)",
 		setList: func(s *Settings, v []string) error { s.StateTracks = v; return nil }},
+	// guess serves sources that state no period and send no times of capture. It is off because a guess can take
+	// a backlog for live, and live for a backlog. Set it for such sources until they state one. See journal/line-up.md.
+	{key: "timing", usage: "`MODE` for a picture or sound track with no clock: declared refuses it, and guess serves it (default declared, but not with --dev)",
+		set: func(s *Settings, v string) (err error) { s.Timing, err = lineup.ParseTiming(v); return err }},
 	{key: "capacity", usage: "most that viewers may be sent, as a `RATE` such as 20Gbit/s (default: what the cores can do)",
 		set: func(s *Settings, v string) (err error) { s.Capacity, err = parseRate(v); return err }},
 	{key: "egress", usage: "`RATE` of the network towards viewers, such as 10Gbit/s (default: learnt)",

@@ -1,0 +1,144 @@
+// Package lineup holds what an operator states about channels, so that relays need not guess it:
+// their period, their tracks, the sources that should exist, and where each may enter.
+//
+// Its values are never changed once made, so any goroutine may read them.
+package lineup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/pattern"
+)
+
+// MaxPeriod is the longest period that a line-up may state. Viewers' libraries take 8 s without a group for an outage.
+const MaxPeriod = 7 * time.Second
+
+// Timing says what an ingress does with a picture or sound track that has no clock.
+type Timing uint8
+
+// The timings.
+const (
+	Unstated Timing = iota // it guesses, with a warning
+	Guess                  // it guesses
+	Declared               // it refuses the track
+)
+
+// ParseTiming reads the value of a timing key.
+func ParseTiming(text string) (Timing, error) {
+	switch text {
+	case "guess":
+		return Guess, nil
+	case "declared":
+		return Declared, nil
+	}
+	return Unstated, fmt.Errorf("%q is not declared or guess", text)
+}
+
+// Entry is what is stated about a channel. The zero value states nothing.
+type Entry struct {
+	Period  time.Duration
+	Timing  Timing
+	Sources []Source // if there are none, any source may enter anywhere
+	Tracks  []Track
+}
+
+// Source is a source that should exist.
+type Source struct {
+	Name   string
+	Relays []string // at which it may enter
+}
+
+// HasPartner reports whether the channel should have two sources or more.
+func (e Entry) HasPartner() bool { return len(e.Sources) > 1 }
+
+// Track returns a track, if it is listed.
+func (e Entry) Track(name string) (Track, bool) {
+	if i := slices.IndexFunc(e.Tracks, func(t Track) bool { return t.Name == name }); i >= 0 {
+		return e.Tracks[i], true
+	}
+	return Track{}, false
+}
+
+// Declaration returns what the entry declares on a source's behalf. That is nothing for a track that
+// may rest. Where tracks are listed it is nothing for any other, which might be one of events.
+func (e Entry) Declaration(track string) media.Declaration {
+	switch t, listed := e.Track(track); {
+	case len(e.Tracks) == 0:
+		return media.Declaration{Period: e.Period}
+	case listed && t.Continuous() && t.Period > 0:
+		return media.Declaration{Period: t.Period, Frames: t.Frames}
+	}
+	return media.Declaration{}
+}
+
+// Rule gives an entry to the channels that match.
+type Rule struct {
+	Match pattern.Pattern
+	Entry
+}
+
+// Lineup finds channels' entries. A nil one lists nothing.
+type Lineup struct {
+	timing Timing
+	rules  []Rule
+	exact  map[string]int // the first rule that names each path
+	wild   []int          // the other rules, in order
+}
+
+// New returns a line-up in which the first rule that matches applies. Timing is for channels whose entries state none.
+func New(timing Timing, rules ...Rule) *Lineup {
+	l := &Lineup{timing: timing, rules: rules, exact: map[string]int{}}
+	for i, r := range rules {
+		if path, ok := r.Match.Path(); !ok {
+			l.wild = append(l.wild, i)
+		} else if _, named := l.exact[path]; !named {
+			l.exact[path] = i
+		}
+	}
+	return l
+}
+
+// Find returns a channel's entry.
+func (l *Lineup) Find(channel string) (e Entry) {
+	if l == nil {
+		return e
+	}
+	if i := l.first(channel); i < len(l.rules) {
+		e = l.rules[i].Entry
+	}
+	if e.Timing == Unstated {
+		e.Timing = l.timing
+	}
+	return e
+}
+
+// first returns the index of the first rule that matches a channel, or else the number of rules.
+func (l *Lineup) first(channel string) int {
+	first, named := l.exact[channel]
+	if !named {
+		first = len(l.rules)
+	}
+	for _, i := range l.wild {
+		if i > first || l.rules[i].Match.Matches(channel) {
+			return min(i, first)
+		}
+	}
+	return first
+}
+
+// Hidden returns an earlier rule that matches every channel that rule i does, if there is one.
+func (l *Lineup) Hidden(i int) (by int, hidden bool) {
+	if path, ok := l.rules[i].Match.Path(); ok {
+		by = l.first(path)
+		return by, by < i
+	}
+	for _, by := range l.wild {
+		if by < i && l.rules[by].Match.Contains(l.rules[i].Match) {
+			return by, true
+		}
+	}
+	return i, false
+}

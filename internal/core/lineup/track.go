@@ -1,0 +1,60 @@
+package lineup
+
+import (
+	"slices"
+	"time"
+)
+
+// Kind is what a track carries.
+type Kind uint8
+
+// The kinds of track.
+const (
+	Video  Kind = iota + 1
+	Audio       // sound
+	Events      // captions, scores and the like, which keep no pace
+)
+
+// Kinds are all the kinds.
+var Kinds = []Kind{Video, Audio, Events}
+
+func (k Kind) String() string { return [...]string{"", "video", "audio", "events"}[k] }
+
+// Track is a track that every source of a channel should have. Only Name and Kind are always stated.
+type Track struct {
+	Name                 string
+	Kind                 Kind
+	Codec                string // the name of one of Codecs
+	SampleRate, Channels int
+	Language             string        // as in ISO 639-2, such as "deu"
+	Role                 string        // one of Roles
+	Period               time.Duration // its own, or else its entry's; 0 for events
+	Frames               int           // in every group
+	Rests                bool          // it may pause while its source is well, as a muted microphone does
+}
+
+// Continuous reports whether the track is of pictures or sound that never pause.
+func (t Track) Continuous() bool { return t.Kind != Events && !t.Rests }
+
+// Roles are what a sound track may be for.
+var Roles = []string{"main", "description", "commentary", "hearing-impaired"}
+
+// Codec is a codec that a line-up can name.
+type Codec struct {
+	Name string
+	Kind Kind
+}
+
+// Codecs are all the codecs.
+var Codecs = []Codec{
+	{"h264", Video}, {"h265", Video}, {"av1", Video}, {"vp9", Video},
+	{"aac", Audio}, {"he-aac", Audio}, {"he-aacv2", Audio}, {"opus", Audio}, {"mp2", Audio}, {"mp3", Audio}, {"ac3", Audio}, {"eac3", Audio},
+}
+
+// KindOf returns the kind of the tracks in a codec, or 0 if there is no such codec.
+func KindOf(codec string) Kind {
+	if i := slices.IndexFunc(Codecs, func(c Codec) bool { return c.Name == codec }); i >= 0 {
+		return Codecs[i].Kind
+	}
+	return 0
+}

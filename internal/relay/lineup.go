@@ -1,0 +1,19 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/lineup"
+)
+
+// SetLineup replaces the line-up.
+func (r *Relay) SetLineup(l *lineup.Lineup) {
+	r.engine.everyShard(func(s *core.Shard, _ time.Time) { s.SetLineup(l) })
+}
+
+// Entry returns the entry by which a channel's viewers are served. It takes a shard's lock, so no Sink may call it.
+func (e *engine) Entry(channel string) (entry lineup.Entry) {
+	e.shardOf(channel).do(func(s *core.Shard, _ time.Time) { entry = s.Entry(channel) })
+	return entry
+}
