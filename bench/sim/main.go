@@ -36,6 +36,9 @@ var (
 	show    = flag.Int("show", 1, "failing scenarios to print for each rule, shrunk")
 	crowded = flag.Bool("crowded", false, "aim the events of a seed at each other, and at the ends of groups")
 	narrow  = flag.Bool("narrow", false, "leave a link of the first viewer's relay with room for 110 to 190% of the channel")
+	floor   = flag.Bool("floor", false, "like -narrow, but 150 to 190%, or 200 to 240% if a source sends whole groups at once")
+	lossy   = flag.Bool("lossy", false, "have half of the links lose packets")
+	shared  = flag.Bool("shared", false, "add channels that share the first viewer's links")
 	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
 	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
@@ -73,9 +76,10 @@ func chooseGenerator() error {
 	if err := chooseScenarios(); err != nil {
 		return err
 	}
-	if draft := generate; *narrow {
-		generate = func(seed uint64) *scenario.Scenario { return sim.Narrowed(draft(seed), seed) }
-	}
+	vary(*shared, sim.Shared)
+	vary(*lossy, sim.Lossy)
+	vary(*narrow, sim.Narrowed)
+	vary(*floor, sim.AtTheFloor)
 	if draft := generate; *budget > 0 {
 		generate = func(seed uint64) *scenario.Scenario { return sim.Budgeted(draft(seed), *budget) }
 	}
@@ -89,6 +93,13 @@ func chooseGenerator() error {
 		return fmt.Errorf("-sources must be declared, guessed or mixed, not %q", *sources)
 	}
 	return nil
+}
+
+// vary has every draft changed, if that is wanted.
+func vary(wanted bool, change func(*scenario.Scenario, uint64) *scenario.Scenario) {
+	if draft := generate; wanted {
+		generate = func(seed uint64) *scenario.Scenario { return change(draft(seed), seed) }
+	}
 }
 
 func chooseScenarios() error {
@@ -172,6 +183,7 @@ func (r *run) play() error {
 	if r.breach = result.Breach; r.breach != nil {
 		log.Printf("seed %d: %v", r.seed, r.breach)
 	}
+	sums.add(result)
 	r.lateness = result.Record.RawLateness.Max
 	for _, h := range result.Record.Hits {
 		r.lateness = max(r.lateness, h.Raw)
@@ -214,6 +226,7 @@ func many() error {
 	}
 	printLateness(runs)
 	printAside(runs)
+	sums.print()
 	failed := map[string][]run{}
 	for _, r := range runs {
 		if r.breach != nil {

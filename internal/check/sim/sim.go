@@ -38,6 +38,8 @@ type Result struct {
 	Record     *record.Record
 	// CutOff is when viewers were first told to try another relay, or 0.
 	CutOff time.Duration
+	// FrameBytes is what crossed the links between relays.
+	FrameBytes int
 }
 
 // Lateness returns the longest time from a group's end at the latest source to its delivery, after a viewer's first.
@@ -118,7 +120,8 @@ func newWorld(path, text string, trace io.Writer) (*world, error) {
 		w.addRelay(r.Name)
 	}
 	for i, l := range p.Links {
-		w.AddLink(w.Hosts[l.From], w.Hosts[l.To], uint32(l.Cost), l.RTT/2).Jitter = l.Jitter
+		link := w.AddLink(w.Hosts[l.From], w.Hosts[l.To], uint32(l.Cost), l.RTT/2)
+		link.Jitter, link.Loss = l.Jitter, float64(l.Loss)
 		w.setRate(i)
 	}
 	w.addChannels()
@@ -165,6 +168,7 @@ func (w *world) pass(d time.Duration) {
 func (w *world) judge() {
 	w.closeRecord()
 	r := &w.result
+	r.FrameBytes = w.FrameBytes
 	judge.Simulated(w.plan, r.Simulation, r.Record)
 	for _, b := range r.Record.Breaches {
 		if !b.Aside && (r.Breach == nil || b.First.At < r.Breach.At) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -87,16 +88,63 @@ func Near(s *scenario.Scenario, seed uint64) *scenario.Scenario {
 	return s
 }
 
-// Narrowed leaves a link of the first viewer's relay with room for one copy of the channel and not for two: 110 to 190%
-// of what must cross it. Frames are small here, so that is counted with their headers.
+// Narrowed leaves a link of the first viewer's relay with room for one copy of every channel and not for two: 110 to 190%
+// of what must cross it.
 func Narrowed(draft *scenario.Scenario, seed uint64) *scenario.Scenario {
+	return narrowed(draft, seed, 110, 190)
+}
+
+// AtTheFloor is Narrowed for the narrowest links on which failovers keep every promise.
+func AtTheFloor(draft *scenario.Scenario, seed uint64) *scenario.Scenario {
+	c := draft.Channels[0]
+	if slices.ContainsFunc(c.Sources, func(s scenario.Source) bool { return max(s.Batch, 1) == c.Frames }) {
+		return narrowed(draft, seed, 200, 240)
+	}
+	return narrowed(draft, seed, 150, 190)
+}
+
+// narrowed takes the link's range in percent. Frames are small here, so they are counted with their headers.
+func narrowed(draft *scenario.Scenario, seed uint64, least, most int) *scenario.Scenario {
 	const frameHeaders, groupHeaders = 20, 48
 	g, c := newGenerator(seed, 4), draft.Channels[0]
 	links := slices.DeleteFunc(slices.Clone(draft.Mesh.Links), func(l scenario.Link) bool { return !slices.Contains(l.Between, draft.Viewers[0].At[0]) })
-	copyRate := float64(8*max(len(c.Tracks), 1)*(c.Frames*(frameSize+frameHeaders)+groupHeaders)) / c.Group.Seconds()
+	copyRate := float64(8*len(draft.Channels)*max(len(c.Tracks), 1)*(c.Frames*(frameSize+frameHeaders)+groupHeaders)) / c.Group.Seconds()
 	draft.Faults = append(draft.Faults, scenario.Fault{
 		Do: scenario.Slow, Links: [][]string{pick(g, links...).Between}, At: g.between(time.Millisecond, 8*time.Second),
-		Rate: scenario.Rate(int(copyRate) * (110 + g.IntN(81)) / 100),
+		Rate: scenario.Rate(int(copyRate) * (least + g.IntN(most-least+1)) / 100),
 	})
+	return draft
+}
+
+// Lossy has about half of the links lose packets. A frame here is one packet, where one of 3 Mbit/s is ten, so 5% stands for 0.5%.
+func Lossy(draft *scenario.Scenario, seed uint64) *scenario.Scenario {
+	g := newGenerator(seed, 5)
+	for i := range draft.Mesh.Links {
+		draft.Mesh.Links[i].Loss = pick[scenario.Share](g, 0, 0, 0, 0.01, 0.02, 0.05)
+	}
+	return draft
+}
+
+// Shared adds one to three channels like the first, with groups that end at other times, and viewers at the first viewer's relay.
+// A fault of a source strikes the first channel alone, or all of them.
+func Shared(draft *scenario.Scenario, seed uint64) *scenario.Scenario {
+	g, first := newGenerator(seed, 6), draft.Channels[0]
+	for i := range draft.Viewers {
+		draft.Viewers[i].Channels = []string{first.Path}
+	}
+	for _, f := range draft.Faults {
+		if f.Sources != nil && g.IntN(3) > 0 {
+			f.Sources.Channels = []string{first.Path}
+		}
+	}
+	for i := range 1 + g.IntN(3) {
+		c, later := first, g.between(0, max(first.Group-maxSkew, time.Millisecond)).Truncate(10*time.Millisecond)
+		c.Path, c.Sources = fmt.Sprint("other/", i), slices.Clone(c.Sources)
+		for j := range c.Sources {
+			c.Sources[j].Skew = exactly(c.Sources[j].Skew.Max + later)
+		}
+		draft.Channels = append(draft.Channels, c)
+		draft.Viewers = append(draft.Viewers, scenario.Viewers{At: draft.Viewers[0].At, Channels: []string{c.Path}, Join: exactly(g.between(time.Millisecond, 4*time.Second))})
+	}
 	return draft
 }

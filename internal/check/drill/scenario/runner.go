@@ -41,7 +41,6 @@ func (s *Scenario) CheckSimulated() error {
 	refuse("clock_error", s.ClockError > 0)
 	refuse("mesh.port", s.Mesh.Port > 0)
 	refuse("mesh.egress", s.Mesh.Egress > 0 && s.Mesh.Port == 0)
-	c.eachLine(func(key string, l Line) { refuse(key+"loss", l.Loss > 0) })
 	each(c, "channels", s.Channels, func(set *Channels) {
 		each(c, "sources", set.Sources, func(s *Source) { refuse("fallback", len(s.Fallback) > 0) })
 	})

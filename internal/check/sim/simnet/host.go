@@ -22,6 +22,8 @@ type Net struct {
 	Rand  *rand.Rand
 	Hosts []*Host
 	Links []*Link
+	// FrameBytes counts what has crossed the links.
+	FrameBytes int
 
 	// Boot returns the program for a new life of a host.
 	Boot func(h *Host) Node

@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"math"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
@@ -22,6 +23,8 @@ type Link struct {
 	Delay time.Duration // one way
 	// Jitter is the most that is added to the delay of a message.
 	Jitter time.Duration
+	// Loss is the share of packets that are lost. Each holds up its connection until it has been sent again.
+	Loss float64
 	// Socket, if set, is how many bytes the sockets of a slow link hold. They leave in order, and nothing overtakes them.
 	Socket int
 
@@ -235,7 +238,26 @@ func (e *end) transmit(q *lane, m wire.Message) {
 	if l.net.Sent != nil {
 		l.net.Sent(e.host, e.far.host, m)
 	}
-	q.push(l.Delay+l.net.Between(0, l.Jitter), func() { e.far.receive(m) })
+	size := 0
+	if f, ok := m.(wire.Frame); ok {
+		size = len(f.Data)
+	}
+	l.net.FrameBytes += size
+	q.push(l.Delay+l.net.Between(0, l.Jitter)+l.repairTime(size), func() { e.far.receive(m) })
+}
+
+// repairTime draws how long TCP needs to resend the lost packets of a message. It notices a loss at the next packet, or by
+// a probe after two round trips, and the loss of what it has resent only by a timeout.
+func (l *Link) repairTime(size int) time.Duration {
+	const packet = 1400
+	if l.Loss == 0 || l.net.Rand.Float64() < math.Pow(1-l.Loss, float64(1+size/packet)) {
+		return 0
+	}
+	took := 2*l.Delay + l.net.Between(l.Delay/2, 4*l.Delay+10*time.Millisecond)
+	if l.net.Rand.Float64() < l.Loss {
+		took += retransmit
+	}
+	return took
 }
 
 func (e *end) receive(m wire.Message) {
