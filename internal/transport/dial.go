@@ -86,6 +86,7 @@ type target struct {
 	tls       *tls.Config
 	protocols []string
 	purpose   Purpose
+	refusal   string // the text that followed a TLS alert
 }
 
 // offer returns the ALPN tokens for the protocols, the purpose and the authorities that are trusted.
@@ -136,7 +137,7 @@ func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (S
 		err = errors.New("the scheme must be tls, wss, ws, moqt, moql or https")
 	}
 	if refusedAsBusy(err) {
-		err = fmt.Errorf("%w (%w)", ErrBusy, err)
+		err = t.busy(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s://%s: %w", u.Scheme, u.Host, cmp.Or(ctx.Err(), err))
@@ -189,9 +190,9 @@ func (t *target) handshake(ctx context.Context, sock *socket.Conn) (qmux.Config,
 		return t.upgrade(sock)
 	case "wss":
 		t.tls.NextProtos = t.offer("http/1.1")
-		return t.upgrade(tls.Client(sock, t.tls))
+		return t.upgrade(tls.Client(&refusalTap{Conn: sock, text: &t.refusal}, t.tls))
 	}
-	conn := tls.Client(sock, t.tls)
+	conn := tls.Client(&refusalTap{Conn: sock, text: &t.refusal}, t.tls)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return qmux.Config{}, err
 	}

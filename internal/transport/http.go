@@ -99,6 +99,9 @@ func socketOf(conn net.Conn) *socket.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
+	if tap, ok := conn.(*refusalTap); ok {
+		return tap.Conn
+	}
 	return conn.(*socket.Conn)
 }
 

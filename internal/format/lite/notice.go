@@ -55,6 +55,9 @@ const (
 	NoticePartner
 	// NoticeDeparted answers a publisher that has announced its end: Frames, 0 at once, and 1 when the mesh has been told.
 	NoticeDeparted
+	// NoticeBehind says that a link sheds groups: Text (the link). To a viewer it is about one track, which another relay may
+	// have whole. To a publisher it has no Path, and says that some viewers lose its groups on the way from this relay.
+	NoticeBehind
 )
 
 // The flags of NoticePartner.
@@ -75,7 +78,7 @@ type Notice struct {
 	Frames uint64
 	Code   Code
 	Text   string
-	Period time.Duration // of the track's groups; 0 if it is unknown, or the relay is too old to say
+	Period time.Duration // of the track's groups; 0 if it is unknown
 }
 
 // AppendFrame appends the notice as a frame of the notice track.
@@ -100,10 +103,7 @@ func ParseNotice(payload []byte) (Notice, error) {
 		Kind: NoticeKind(f.byte()), Now: f.duration(time.Microsecond),
 		Path: f.string(), Track: f.string(), Next: f.duration(time.Microsecond),
 		Seq: media.Seq(f.uint()), Age: f.duration(time.Microsecond),
-		Frames: f.uint(), Code: f.code(), Text: f.string(),
-	}
-	if len(f.b) > 0 {
-		m.Period = f.duration(time.Microsecond)
+		Frames: f.uint(), Code: f.code(), Text: f.string(), Period: f.duration(time.Microsecond),
 	}
 	return m, f.err
 }
