@@ -1,18 +1,15 @@
 package splice
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
-
-// sourceID tells sources apart within a channel.
-type sourceID struct{ ingress, name string }
 
 // role is why a route is held.
 type role uint8
@@ -32,35 +29,24 @@ const (
 
 // candidate is a route that may supply the track, and its feed.
 type candidate struct {
+	*dating.Feed
 	splicer *Splicer
 	route   route.Route
-	source  sourceID
-	hold    feed.Hold
 	role    role
 	created time.Time
 	needed  time.Time
 	// returned: routing has brought it back since this life began, and its reports may be slow to follow.
 	returned bool
 
-	report       wire.Report // as last observed
-	clock        *clock      // of report.Life
-	done         media.Seq   // the highest group finished, if doneAt is set
-	doneAt       time.Time   // when we learnt that
-	heardAgain   time.Time   // when a link of its path was last heard after going quiet
-	tooOldAt     time.Time   // when it last finished a group that was already too old for the budget
-	alignedAt    time.Time   // when its numbers last counted
-	healthySince time.Time   // working without a break since then; zero if not working
+	heardAgain   time.Time // when a link of its path was last heard after going quiet
+	tooOldAt     time.Time // when it last finished a group that was already too old for the budget
+	alignedAt    time.Time // when its numbers last counted
+	healthySince time.Time // working without a break since then; zero if not working
 
-	shift time.Duration // by which its births are moved back; see longFrame
-	// sendsAtOnce: it is in step with a source of shorter frames only if it sends each frame as its time begins.
-	sendsAtOnce bool
-
-	want        wire.Want
 	askedAt     time.Time     // when it was asked to carry as a hedge; zero if it is none
 	backoff     time.Duration // after its last hedge, if that fell behind
 	backoffEnds time.Time
 	wasLate     bool      // its reports were, already when it was last asked
-	couldSend   time.Time // since when: it was asked to carry then, or this relay woke
 	trying      time.Time // since when it has been carrying; fetching a shed group again is no new start
 	refetch     bool      // it has stopped carrying only to do that
 	heard       time.Time // its latest frame, or couldSend
@@ -76,13 +62,14 @@ type candidate struct {
 
 func (s *Splicer) newCandidate(now time.Time, r route.Route) *candidate {
 	c := &candidate{
-		splicer: s, route: r, source: sourceID{r.Hops[len(r.Hops)-1], r.Source},
+		splicer: s, route: r, Feed: s.edge.NewFeed(dating.SourceID{Ingress: r.Hops[len(r.Hops)-1], Name: r.Source}),
 		created: now, needed: now, skew: unknownSkew, transit: firstTransit, usualGap: forever,
 	}
-	if a := s.active; a != nil && a.source == c.source {
+	if a := s.active; a != nil && a.Source == c.Source {
 		c.transit += min(a.transit, 0) // its groups end as early as they do there
 	}
-	c.hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.track}, r.Hops, c)
+	c.Reserve = r.Reserve
+	c.Hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.track}, r.Hops, c)
 	return c
 }
 
@@ -113,46 +100,44 @@ func (c *candidate) Heard(now time.Time) {
 	}
 }
 
-func (c *candidate) hedged() bool  { return !c.askedAt.IsZero() }
-func (c *candidate) live() bool    { return c.report.State == wire.Live }
-func (c *candidate) waiting() bool { return c.report.State == wire.Waiting }
-func (c *candidate) aligned() bool { return c.clock == nil || !c.clock.misaligned }
+// feed returns nil for a nil candidate.
+func (c *candidate) feed() *dating.Feed {
+	if c == nil {
+		return nil
+	}
+	return c.Feed
+}
+
+func (c *candidate) hedged() bool { return !c.askedAt.IsZero() }
 
 // healthy reports whether the route was working when it was last observed.
 func (c *candidate) healthy() bool { return !c.healthySince.IsZero() }
 
 // pending reports whether the route has yet to answer, with nothing known against its links.
-func (c *candidate) pending() bool { return c.waiting() && !c.report.Doubt }
+func (c *candidate) pending() bool { return c.Waiting() && !c.Report.Doubt }
 
 // meets reports whether two routes have a relay in common, besides this one.
 func (c *candidate) meets(other *candidate) bool {
 	return slices.ContainsFunc(c.route.Hops[1:], func(hop string) bool { return slices.Contains(other.route.Hops, hop) })
 }
 
-// inProgress returns the group that the source should finish next.
-func (c *candidate) inProgress() media.Seq {
-	if c.report.Whole {
-		return c.splicer.edge.stride.Next(c.report.Head)
-	}
-	return c.report.Head
-}
-
-// usable reports whether asking it for groups could bring any.
-func (c *candidate) usable() bool { return (c.live() || c.waiting()) && c.aligned() }
-
 // leftWhole reports whether the source finished a group before it went. Its ingress still has that.
 func (c *candidate) leftWhole(seq media.Seq) bool {
-	return (c.report.State == wire.Away || c.report.State == wire.Ended) && c.aligned() && c.finished(seq)
+	return (c.Report.State == wire.Away || c.Report.State == wire.Ended) && c.Aligned() && c.Finished(seq)
 }
 
 // observe reads a candidate's report.
 func (s *Splicer) observe(now time.Time, c *candidate) {
-	if r := s.rebased(c); r != c.report {
-		old := c.report
-		c.report, c.returned = r, c.returned && (r.Life == old.Life || r.Life == 0)
+	r := *c.Hold.Report()
+	if !s.isState {
+		r = s.edge.Rebased(c.Feed)
+	}
+	if r != c.Report {
+		old := c.Report
+		c.Report, c.returned = r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, &old)
-		if (old.State == wire.Broken || old.State == wire.Away) && c.usable() && c.want.Carry { // it is asked anew
-			c.couldSend, c.trying, c.heard, c.answered = now, now, now, false
+		if (old.State == wire.Broken || old.State == wire.Away) && c.Usable() && c.Want.Carry { // it is asked anew
+			c.CouldSend, c.trying, c.heard, c.answered = now, now, now, false
 		}
 		if old.Doubt && !r.Doubt {
 			c.trying, c.heardAgain = now, now // what the link has held back comes now
@@ -165,13 +150,13 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			if old.Life != 0 {
 				c.lateBy = 0 // that was an earlier life's
 			}
-			if c.clock, c.doneAt = nil, (time.Time{}); c.role == planned && c.live() {
+			if c.Clock, c.DoneAt = nil, (time.Time{}); c.role == planned && c.Live() {
 				s.failover.search.rounds = 0 // detours to it were of no use while it was away
 			}
 		}
-		if c.live() && !s.isState {
-			c.clock = s.edge.update(now, c.source, &r, c.shift)
-			if c.noteDone(now) && r.Steady {
+		if c.Live() && !s.isState {
+			s.edge.Hear(now, c.Feed)
+			if c.NoteDone(now) && r.Steady {
 				c.learnDelay(now)
 				s.verdict.hear(now, c)
 			}
@@ -179,7 +164,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 				s.detourAnswered(c)
 			}
 		} else if s.cameTooLate(now, c) {
-			c.clock = s.edge.update(now, c.source, &r, c.shift)
+			s.edge.Hear(now, c.Feed)
 		}
 	}
 	if !s.working(now, c) {
@@ -193,50 +178,23 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 // supply a first group. Its ingress sends the groups that it still has, which can be offered once they have a clock.
 // Those that are over the budget get none, since a new count would be judged by it.
 func (s *Splicer) cameTooLate(now time.Time, c *candidate) bool {
-	return c.report.State == wire.Ended && c.report.Life != 0 && c.clock == nil && !s.isState && !s.output.started &&
-		now.Sub(c.report.Born) < s.budget && !slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source })
+	return c.Report.State == wire.Ended && c.Report.Life != 0 && c.Clock == nil && !s.isState && !s.output.Started &&
+		now.Sub(c.Report.Born) < s.budget && !slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.Source != c.Source })
 }
-
-// noteDone reports whether the source has just finished a group.
-func (c *candidate) noteDone(now time.Time) bool {
-	r := &c.report
-	done, ended := r.Head, r.Born.Add(cmp.Or(r.Period, guessedPeriod))
-	if !r.Whole {
-		if done == 0 {
-			return false
-		}
-		done, ended = done-1, r.Born
-	}
-	switch {
-	case c.doneAt.IsZero() && ended.Before(now):
-		c.done, c.doneAt = done, ended // old news: we have only just subscribed
-	case c.doneAt.IsZero() || done > c.done:
-		c.done, c.doneAt = done, now
-		return true
-	}
-	return false
-}
-
-// finished reports whether the route has brought word that its source is past a group.
-func (c *candidate) finished(seq media.Seq) bool { return !c.doneAt.IsZero() && c.done >= seq }
-
-// workingSlack is how far behind the live edge a working route may finish
-// groups: the sources' skew, the path, and jitter.
-const workingSlack = time.Second
 
 // working reports whether a route keeps up with the live edge.
 func (s *Splicer) working(now time.Time, c *candidate) bool {
-	if !c.live() || !c.aligned() || c.report.Doubt {
+	if !c.Live() || !c.Aligned() || c.Report.Doubt {
 		return false
 	}
-	if s.isState || s.edge.period == 0 {
+	if s.isState || s.edge.Period == 0 {
 		return true
 	}
-	awaited := c.inProgress()
-	if s.edge.steady {
-		return s.edge.age(now, awaited, s.reported(c, awaited)) < s.edge.period+workingSlack
+	awaited := c.InProgress()
+	if s.edge.Steady {
+		return s.edge.Age(now, awaited, s.reported(c, awaited)) < s.edge.Period+workingSlack
 	}
-	return awaited >= s.output.next || s.edge.stride.Next(awaited) == s.output.next && now.Sub(s.output.at) < workingSlack
+	return awaited >= s.output.Next || s.edge.Stride.Next(awaited) == s.output.Next && now.Sub(s.output.At) < workingSlack
 }
 
 // request tells a candidate's feed what is wanted of it.
@@ -245,14 +203,14 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 	if !s.isState {
 		want = s.mediaWant(now, c)
 	}
-	if want.Carry && !c.want.Carry {
-		if c.couldSend, c.heard, c.answered = now, now, false; !refetch {
+	if want.Carry && !c.Want.Carry {
+		if c.CouldSend, c.heard, c.answered = now, now, false; !refetch {
 			c.trying = now
 		}
 	}
-	if want != c.want {
-		c.want = want
-		c.hold.Want(now, want, s.viewers)
+	if want != c.Want {
+		c.Want = want
+		c.Hold.Want(now, want, s.viewers)
 	}
 }
 
@@ -260,29 +218,29 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
 	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
 	if s.settledAtStart && (c.role == planned || c == s.active) {
-		want.Lag = s.edge.lag(now, c.clock, c.want.Lag)
-		if c.clock != nil && now.Sub(c.clock.reinstated) < countLasts {
+		want.Lag = s.edge.Lag(now, c.Clock, c.Want.Lag)
+		if c.Clock != nil && c.Clock.Reinstated(now) {
 			want.Lag = max(want.Lag, wire.NoLag) // its ingress would remember the lag for that long
 		}
-		if c.aligned() {
+		if c.Aligned() {
 			c.alignedAt = now
 		}
 		// Not at once: the ingress's echo causes a step, so a verdict that wavered would spin.
-		if want.Stray = s.output.started && now.Sub(c.alignedAt) > shortestHedge; s.output.started && c.aligned() && c.report.Stray {
+		if want.Stray = s.output.Started && now.Sub(c.alignedAt) > shortestHedge; s.output.Started && c.Aligned() && c.Report.Stray {
 			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
 		}
 	} else if c.role == retired {
-		want.Lag, want.Stray = c.want.Lag, c.want.Stray // it is about to be closed, which is not worth an update
+		want.Lag, want.Stray = c.Want.Lag, c.Want.Stray // it is about to be closed, which is not worth an update
 	}
 	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c) || s.wouldBringOld(c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
-	} else if c.aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
+	} else if c.Aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
 		// A short budget is one viewer's problem, and must not make a link shed what the others can use.
 		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
 			want.Need = max(s.least, media.DefaultBudget)
 		}
-		if want.Carry, want.From = true, s.output.floor(); c.want.Carry {
-			want.From = min(want.From, c.want.From)
+		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
+			want.From = min(want.From, c.Want.From)
 		}
 	}
 	return want
@@ -291,26 +249,26 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 // wasShed reports whether a link on c's path dropped the group that its source has just
 // finished, and has room again: the report of its end was punctual.
 func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
-	r := &c.report
-	if !c.want.Carry || !c.live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.next || c.doneAt.Sub(c.couldSend) < answerWithin {
+	r := &c.Report
+	if !c.Want.Carry || !c.Live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.Next || c.DoneAt.Sub(c.CouldSend) < answerWithin {
 		return false
 	}
-	if !c.answered || !c.answeredAt.Before(c.doneAt) {
+	if !c.answered || !c.answeredAt.Before(c.DoneAt) {
 		return false // on a long path, that report may have left before the request came
 	}
-	g := c.hold.Copy(r.Head)
-	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.born(r.Head, r.Born.Add(-r.Lag)))
+	g := c.Hold.Copy(r.Head)
+	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.Born(r.Head, r.Born.Add(-r.Lag)))
 }
 
 // prune drops routes that are outside the plan and of no more use.
 func (s *Splicer) prune(now time.Time) {
-	s.candidates = slices.DeleteFunc(s.candidates, func(c *candidate) bool {
+	kept := slices.DeleteFunc(s.candidates, func(c *candidate) bool {
 		keep := retiredFor
 		if c.role == detour {
 			keep = detourFor
 		}
 		answering := c.pending() && now.Sub(c.trying) < retiredFor // its link is back, and routing may be slower than it
-		if c.usable() && (c == s.active && (c.healthy() || answering) || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
+		if c.Usable() && (c == s.active && (c.healthy() || answering) || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
 			c.needed = now
 		}
 		if c.role == planned || now.Sub(c.needed) < keep {
@@ -328,7 +286,10 @@ func (s *Splicer) prune(now time.Time) {
 			s.output.cut(s.sink)
 		}
 		s.condition.pathLost = s.condition.pathLost || c.cutOff()
-		c.hold.Release()
+		c.Hold.Release()
 		return true
 	})
+	if len(kept) < len(s.candidates) {
+		s.setCandidates(kept)
+	}
 }

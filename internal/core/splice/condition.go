@@ -5,13 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
 const (
-	unavailableAfter = 6 * time.Second
+	unavailableAfter = dating.OutageAfter
+	// maxRemembered bounds the lists of sources that have gone or moved.
+	maxRemembered = 32
 	// endedAfter lets a source that is only changing relays show up again.
 	endedAfter = 400 * time.Millisecond
 	// movesWithin is more than a viewer takes to leave a dead relay for this one.
@@ -65,17 +68,17 @@ type moved struct {
 // noteMoves looks for the earlier connections of a source that has just finished.
 func (k *condition) noteMoves(finished *candidate) {
 	for _, c := range finished.splicer.candidates {
-		m, same := moved{c.report.Life, c.report.Head}, c.source.name == finished.source.name && c.source != finished.source
-		if same && c.live() && m.head <= finished.report.Head && c.report.Born.Before(finished.created) && !slices.Contains(k.moved, m) {
-			k.moved = append(k.moved[max(len(k.moved)-maxClocks, 0):], m)
+		m, same := moved{c.Report.Life, c.Report.Head}, c.Source.Name == finished.Source.Name && c.Source != finished.Source
+		if same && c.Live() && m.head <= finished.Report.Head && c.Report.Born.Before(finished.created) && !slices.Contains(k.moved, m) {
+			k.moved = append(k.moved[max(len(k.moved)-maxRemembered, 0):], m)
 		}
 	}
 }
 
 // note records a change in a candidate's report.
 func (k *condition) note(c *candidate, old *wire.Report) {
-	switch state, was := c.report.State, old.State; {
-	case state == was && (state != wire.Ended || c.report.Silent == old.Silent):
+	switch state, was := c.Report.State, old.State; {
+	case state == was && (state != wire.Ended || c.Report.Silent == old.Silent):
 	case state == wire.Live || state == wire.Ended:
 		if !c.sourceEnded() && slices.ContainsFunc(c.splicer.candidates, c.endedOn) {
 			return // old news, from a path that is held up
@@ -83,29 +86,29 @@ func (k *condition) note(c *candidate, old *wire.Report) {
 		if k.exists, k.finished = true, c.sourceEnded(); k.finished {
 			k.noteMoves(c)
 		}
-		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.source.name })
+		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.Source.Name })
 	case state == wire.Away && was == wire.Live:
 		k.finished = false
-		k.gone = append(k.gone[max(len(k.gone)-maxClocks, 0):], c.source.name)
+		k.gone = append(k.gone[max(len(k.gone)-maxRemembered, 0):], c.Source.Name)
 	}
 }
 
 // endedOn reports whether another route has brought the end of the life that c reports.
 func (c *candidate) endedOn(other *candidate) bool {
-	return other.source == c.source && other.report.Life == c.report.Life && other.sourceEnded()
+	return other.Source == c.Source && other.Report.Life == c.Report.Life && other.sourceEnded()
 }
 
 // sourceEnded reports whether the source has finished the track, and does not go on with others.
 func (c *candidate) sourceEnded() bool {
-	return c.report.State == wire.Ended && (!c.report.Silent || c.splicer.isState)
+	return c.Report.State == wire.Ended && (!c.Report.Silent || c.splicer.isState)
 }
 
 // muted reports whether the source has finished the track, and goes on with others.
 func (c *candidate) muted() bool {
-	return c.role == planned && c.report.State == wire.Ended && !c.sourceEnded()
+	return c.role == planned && c.Report.State == wire.Ended && !c.sourceEnded()
 }
 
-func (c *candidate) cutOff() bool { return c.report.State == wire.Broken || c.report.Doubt }
+func (c *candidate) cutOff() bool { return c.Report.State == wire.Broken || c.Report.Doubt }
 
 // Condition returns what the track's viewers have been told.
 func (s *Splicer) Condition() port.Condition { return s.condition.now }
@@ -155,16 +158,18 @@ func (s *Splicer) updateLapse(now time.Time) {
 func (s *Splicer) updateCondition(now time.Time) {
 	k := &s.condition
 	if s.ended(now) {
-		s.edge.clocks, k.hasEnded = nil, true
+		s.edge.Forget()
+		k.hasEnded = true
 		s.setCondition(now, port.Ended, "every source has finished")
 		return
 	}
 	if s.muted(now) || s.endHeldBack(now) {
-		s.edge.clocks, k.hasEnded = nil, true
+		s.edge.Forget()
+		k.hasEnded = true
 	}
-	anyLive := slices.ContainsFunc(s.candidates, (*candidate).live)
+	anyLive := slices.ContainsFunc(s.candidates, (*candidate).Live)
 	if k.now == port.Ended && !anyLive {
-		if slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned && c.waiting() }) {
+		if slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned && c.Waiting() }) {
 			s.setCondition(now, port.Flowing, "") // a source is back, though it has sent nothing yet
 		}
 		return
@@ -178,7 +183,7 @@ func (s *Splicer) updateCondition(now time.Time) {
 	switch {
 	case (waited || k.hasEnded || s.countIsGone(now)) && s.countsAfresh(now):
 		s.renumber(now)
-	case anyLive && s.tooLong() && !s.edge.unstamped && now.Sub(s.output.at) > s.edge.period:
+	case anyLive && s.tooLong() && !s.edge.Unstamped && now.Sub(s.output.At) > s.edge.Period:
 		s.setCondition(now, port.TooLong, s.whyTooLong())
 	case waited && k.now != port.Ended && k.now != port.TooLong, waited && !anyLive:
 		s.setCondition(now, port.Unavailable, s.whyUnavailable())
@@ -197,20 +202,20 @@ func (s *Splicer) updateCondition(now time.Time) {
 // tooLong reports whether no group could meet the budget. By arrival times, that may only
 // mean that the source is running slow, so it is then no more than a reason for Unavailable.
 func (s *Splicer) tooLong() bool {
-	return s.edge.period+sendMargin > s.budget && !s.restsBetween()
+	return s.edge.Period+sendMargin > s.budget && !s.restsBetween()
 }
 
 // restsBetween reports whether the groups that are being delivered fill far less than the time from one to the next.
 func (s *Splicer) restsBetween() bool {
 	o := &s.output
-	if s.edge.declared || !o.started || s.edge.latest.Sub(o.at) > 2*s.edge.period {
+	if s.edge.Declared || !o.Started || s.edge.Latest.Sub(o.At) > 2*s.edge.Period {
 		return false
 	}
-	return o.frames == 1 && s.channel.kinds.isOther(s.track) || o.frames > 1 && o.played > 0 && 2*o.played*time.Duration(o.frames) < s.edge.period*time.Duration(o.frames-1)
+	return o.Frames == 1 && s.kind() == dating.Other || o.Frames > 1 && o.Played > 0 && 2*o.Played*time.Duration(o.Frames) < s.edge.Period*time.Duration(o.Frames-1)
 }
 
 func (s *Splicer) whyTooLong() string {
-	return fmt.Sprintf("groups last %v, which is too long for a latency budget of %v", s.edge.period.Round(10*time.Millisecond), s.budget)
+	return fmt.Sprintf("groups last %v, which is too long for a latency budget of %v", s.edge.Period.Round(10*time.Millisecond), s.budget)
 }
 
 // waitLimit is how long viewers go without a group before the track is unavailable.
@@ -227,10 +232,10 @@ func (s *Splicer) waitLimit() time.Duration {
 
 // usualWait is the usual time between groups. Single frames that are far apart have that, but no period.
 func (s *Splicer) usualWait() time.Duration {
-	if c := s.active; s.edge.period == 0 && c != nil && c.live() {
-		return min(c.report.Gap, media.MaxBudget)
+	if c := s.active; s.edge.Period == 0 && c != nil && c.Live() {
+		return min(c.Report.Gap, media.MaxBudget)
 	}
-	return s.edge.period
+	return s.edge.Period
 }
 
 // waitedTooLong reports whether viewers have waited too long for a group. One that will miss
@@ -263,36 +268,36 @@ func (s *Splicer) waitedTooLong(now time.Time) bool {
 // bringsGroup reports whether a route is carrying a group that is due before a time.
 func (s *Splicer) bringsGroup(now time.Time, c *candidate, by time.Time) bool {
 	if g := s.offered(now, c, false); g != nil {
-		return s.dueBy(c, c.birth(g)).Before(by)
+		return s.dueBy(c, c.Birth(g)).Before(by)
 	}
-	seq := c.inProgress()
-	if r := &c.report; r.Whole && r.Head >= s.output.next && c.hold.Copy(r.Head) == nil && s.fresh(now, s.edge.born(r.Head, r.Born)) {
+	seq := c.InProgress()
+	if r := &c.Report; r.Whole && r.Head >= s.output.Next && c.Hold.Copy(r.Head) == nil && s.fresh(now, s.edge.Born(r.Head, r.Born)) {
 		seq = r.Head // it was finished before the request got there
 	}
-	return s.edge.steady && c.want.Carry && s.dueBy(c, s.reported(c, seq)).Before(by) // its frames follow its report
+	return s.edge.Steady && c.Want.Carry && s.dueBy(c, s.reported(c, seq)).Before(by) // its frames follow its report
 }
 
 // routeIsComing reports whether a way to a source is opening, and is two round trips at most from supplying the track.
 func (s *Splicer) routeIsComing() bool {
 	return s.condition.now != port.Unavailable && (s.channel.CatchingUp() || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		// One that was there from the start has had its time. Its source may have no such track.
-		return c.role == planned && c.pending() && c.report.Life == 0 && c.created.Sub(s.condition.since) > slowAnswer
+		return c.role == planned && c.pending() && c.Report.Life == 0 && c.created.Sub(s.condition.since) > slowAnswer
 	}))
 }
 
 func (s *Splicer) ended(now time.Time) bool {
 	k := &s.condition
 	for _, c := range s.candidates {
-		if c.role == retired && c.report.Life != 0 {
-			k.departed = c.report.Life
+		if c.role == retired && c.Report.Life != 0 {
+			k.departed = c.Report.Life
 		}
 	}
 	unfinished := func(c *candidate) bool {
-		if slices.Contains(k.moved, moved{c.report.Life, c.report.Head}) && !s.progressing(now, c) {
+		if slices.Contains(k.moved, moved{c.Report.Life, c.Report.Head}) && !c.Progressing(now) {
 			return false
 		}
 		// Routing may know that a source is back before a slow feed has even said that it left.
-		return c.live() || c.role == planned && (!c.sourceEnded() || c.report.Life == k.departed && k.departed != 0)
+		return c.Live() || c.role == planned && (!c.sourceEnded() || c.Report.Life == k.departed && k.departed != 0)
 	}
 	over := (k.finished || s.justMissedTheEnd()) && !slices.ContainsFunc(s.candidates, unfinished)
 	if over && k.now != port.Ended && s.channel.Lost() {
@@ -324,7 +329,7 @@ func (s *Splicer) endHeldBack(now time.Time) bool {
 // That doesn't end the channel, but it does end the track's count.
 func (s *Splicer) muted(now time.Time) bool {
 	k := &s.condition
-	unfinished := func(c *candidate) bool { return c.live() || c.role == planned && c.report.State != wire.Ended }
+	unfinished := func(c *candidate) bool { return c.Live() || c.role == planned && c.Report.State != wire.Ended }
 	if !slices.ContainsFunc(s.candidates, (*candidate).muted) || slices.ContainsFunc(s.candidates, unfinished) || s.channel.Lost() {
 		k.mutedAt = time.Time{}
 		return false
@@ -345,21 +350,21 @@ func (s *Splicer) justMissedTheEnd() bool {
 // that back if it turns out that its news was only slow to come.
 func (s *Splicer) allowRest(now time.Time) {
 	k := &s.condition
-	k.declared = k.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.report.Basis == media.Declared })
-	if k.declared || s.edge.declared {
+	k.declared = k.declared || slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Report.Basis == media.Declared })
+	if k.declared || s.edge.Declared {
 		// Word of that may follow a sibling's first group. The wait then counts from when it began, if P4 can still be kept.
-		began := slices.MaxFunc([]time.Time{s.created, s.output.at}, time.Time.Compare)
+		began := slices.MaxFunc([]time.Time{s.created, s.output.At}, time.Time.Compare)
 		if from := began.Add(workingSlack); k.since.Equal(k.rested) && from.Before(k.since) && now.Sub(began) < signalBy {
 			k.since = from
 		}
 		return // a period says that the track never rests
 	}
-	if s.channel.flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() && !s.videoStalled() {
-		k.since, k.rested = s.channel.flowing, s.channel.flowing
+	if s.channel.state.Flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() && !s.videoStalled() {
+		k.since, k.rested = s.channel.state.Flowing, s.channel.state.Flowing
 	}
 	for _, c := range s.candidates {
-		if born := c.report.Born; k.since.Equal(k.rested) && c.live() && c.aligned() && c.report.Head > s.output.next &&
-			born.Before(k.since) && born.After(s.output.at) {
+		if born := c.Report.Born; k.since.Equal(k.rested) && c.Live() && c.Aligned() && c.Report.Head > s.output.Next &&
+			born.Before(k.since) && born.After(s.output.At) {
 			k.since = born
 			if born.Before(s.created) {
 				k.since = s.created
@@ -373,28 +378,28 @@ func (s *Splicer) allowRest(now time.Time) {
 func (s *Splicer) restingBesideSibling(now time.Time) bool {
 	resting := false
 	for _, c := range s.candidates {
-		if c.live() && (c.report.Head > s.output.next || !c.aligned() || s.progressing(now, c)) {
+		if c.Live() && (c.Report.Head > s.output.Next || !c.Aligned() || c.Progressing(now)) {
 			return false
 		}
-		resting = resting || c.usable() && !c.report.Doubt && c.source == s.channel.lead
+		resting = resting || c.Usable() && !c.Report.Doubt && c.Source == s.channel.state.Lead
 	}
 	return resting
 }
 
 // videoStalled reports whether the silent track is video that has kept time. Captions and sound may rest, but that doesn't.
-func (s *Splicer) videoStalled() bool { return s.edge.steady && s.channel.kinds.isVideo(s.track) }
+func (s *Splicer) videoStalled() bool { return s.edge.Steady && s.kind() == dating.Video }
 
 // lostInFlow reports whether a regular track went quiet because the source that was supplying it
 // is gone. The silence of the others is then a stall, unless that source was seen to rest too.
 func (s *Splicer) lostInFlow() bool {
 	o := &s.output
-	if o.count == nil || !s.edge.steady {
+	if o.Count == nil || !s.edge.Steady {
 		return false
 	}
 	o.rests = o.rests || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c.source.name == o.count.source.name && c.live() && !c.report.Doubt
+		return c.Source.Name == o.Count.Source.Name && c.Live() && !c.Report.Doubt
 	})
-	return !o.rests && o.count.source.name != s.channel.lead.name
+	return !o.rests && o.Count.Source.Name != s.channel.state.Lead.Name
 }
 
 const whyStranded = "the sources in this relay's reach have failed, and another may be out of its reach"
@@ -404,7 +409,7 @@ const whyStranded = "the sources in this relay's reach have failed, and another 
 func (s *Splicer) stranded(now time.Time) bool {
 	helplessFor := func(d time.Duration) bool {
 		since := s.failover.helpless
-		return !slices.ContainsFunc(s.candidates, (*candidate).usable) || !since.IsZero() && s.passed(now, since.Add(d))
+		return !slices.ContainsFunc(s.candidates, (*candidate).Usable) || !since.IsZero() && s.passed(now, since.Add(d))
 	}
 	if !helplessFor(cutOffAfter) || s.isState {
 		return false
@@ -416,20 +421,20 @@ func (s *Splicer) stranded(now time.Time) bool {
 func (s *Splicer) isCutOff(now time.Time) bool {
 	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
 	for _, c := range s.candidates {
-		if c.live() && !c.report.Doubt && (c.aligned() || c.answered) {
+		if c.Live() && !c.Report.Doubt && (c.Aligned() || c.answered) {
 			return false
 		}
-		if c.usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {
+		if c.Usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {
 			s.lookAgain(now)
 			return s.condition.now == port.CutOff && !c.answered
 		}
-		lost = lost || c.cutOff() || c.waiting() && s.condition.now == port.CutOff // only an answer ends it
+		lost = lost || c.cutOff() || c.Waiting() && s.condition.now == port.CutOff // only an answer ends it
 	}
 	return lost
 }
 
 func (s *Splicer) whyUnavailable() string {
-	switch live := slices.ContainsFunc(s.candidates, (*candidate).live); {
+	switch live := slices.ContainsFunc(s.candidates, (*candidate).Live); {
 	case live && s.tooLong():
 		return s.whyTooLong() + ", unless the source is running slow"
 	case live:

@@ -28,11 +28,11 @@ const (
 func (s *Splicer) timed(now time.Time, c *candidate) bool {
 	f := &s.failover
 	return !s.playing() || now.Sub(f.troubleAt) < timedFor || now.Sub(f.slippedAt) < timedFor ||
-		now.Before(f.narrow.until) || s.failback.successor != nil || c.report.Gap > feed.SparseGap
+		now.Before(f.narrow.until) || s.failback.successor != nil || c.Report.Gap > feed.SparseGap
 }
 
 // queues reports whether the route's frames are waiting at a link.
-func (c *candidate) queues() bool { return c.report.Backlog.Wait > 0 || c.report.Backlog.Shed }
+func (c *candidate) queues() bool { return c.Report.Backlog.Wait > 0 || c.Report.Backlog.Shed }
 
 // bringsThroughQueue reports whether a fresh group is coming by a route whose reports wait behind its frames, and so say little.
 func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
@@ -57,7 +57,7 @@ func (c *candidate) crosses(l link) bool {
 
 // queuesWith reports whether c's frames are waiting at a link that other crosses too.
 func (c *candidate) queuesWith(other *candidate) bool {
-	return c.queues() && other.crosses(c.link(c.report.Backlog.Link))
+	return c.queues() && other.crosses(c.link(c.Report.Backlog.Link))
 }
 
 // narrow is the link where the active route last had a long backlog.
@@ -68,7 +68,7 @@ type narrow struct {
 
 // noteFlight remembers a link whose backlog is the reason for a change of source.
 func (s *Splicer) noteFlight(now time.Time, from, to *candidate) {
-	if n := s.failover.narrow; from.usable() && now.Before(n.until) && from.crosses(n.link) && !to.crosses(n.link) {
+	if n := s.failover.narrow; from.Usable() && now.Before(n.until) && from.crosses(n.link) && !to.crosses(n.link) {
 		s.failover.fled = narrow{n.link, now.Add(recentChange)}
 	}
 }
@@ -80,30 +80,30 @@ func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 	if s.sharesOverfullLink(now, c) {
 		return true
 	}
-	if !now.Before(fled.until) || !c.crosses(fled.link) || c.source == a.source || !a.usable() || !a.queues() || a.queuesWith(c) {
+	if !now.Before(fled.until) || !c.crosses(fled.link) || c.Source == a.Source || !a.Usable() || !a.queues() || a.queuesWith(c) {
 		return false
 	}
-	return (c.queues() || !c.want.Carry || now.Sub(c.couldSend) < answerWithin) && s.sourceDelay(a) < longGrace
+	return (c.queues() || !c.Want.Carry || now.Sub(c.CouldSend) < answerWithin) && s.sourceDelay(a) < longGrace
 }
 
 // sharesOverfullLink reports whether c's source is no further on than the active one, behind a link that has lately shed groups.
 // The link would shed its groups too, and viewers would change source for every one.
 func (s *Splicer) sharesOverfullLink(now time.Time, c *candidate) bool {
 	a, l := s.active, s.failover.overfull
-	if !s.output.started || !now.Before(l.until) || s.calm(now) || c.source == a.source || !a.crosses(l.link) || !c.crosses(l.link) || !a.live() || !a.aligned() {
+	if !s.output.Started || !now.Before(l.until) || s.calm(now) || c.Source == a.Source || !a.crosses(l.link) || !c.crosses(l.link) || !a.Live() || !a.Aligned() {
 		return false
 	}
 	// The active route's reports wait behind its frames.
-	return s.trails(a) <= inStep && (a.report.Backlog.Wait > 0 || s.edge.span(a.inProgress(), c.inProgress()) <= max(s.edge.period, inStep))
+	return s.edge.Trails(a.Feed) <= inStep && (a.Report.Backlog.Wait > 0 || s.edge.Span(a.InProgress(), c.InProgress()) <= max(s.edge.Period, inStep))
 }
 
 // sourceDelay returns how late a carrying route's latest frame was before it waited at the link, or 0 if that is unknown.
 func (s *Splicer) sourceDelay(c *candidate) time.Duration {
-	for _, g := range slices.Backward(c.hold.Copies()) {
-		if g.Grew.Equal(c.heard) && !c.report.Backlog.Blind {
+	for _, g := range slices.Backward(c.Hold.Copies()) {
+		if g.Grew.Equal(c.heard) && !c.Report.Backlog.Blind {
 			// What was in a cache could not be sent before it was asked for.
-			due := slices.MaxFunc([]time.Time{s.reachedIn(c, g), c.couldSend.Add(firstTransit)}, time.Time.Compare)
-			return c.heard.Sub(due) - c.report.Gap - c.report.Backlog.Wait
+			due := slices.MaxFunc([]time.Time{s.reachedIn(c, g), c.CouldSend.Add(firstTransit)}, time.Time.Compare)
+			return c.heard.Sub(due) - c.Report.Gap - c.Report.Backlog.Wait
 		}
 	}
 	return 0
@@ -112,8 +112,8 @@ func (s *Splicer) sourceDelay(c *candidate) time.Duration {
 // competes reports whether a copy by c would take room that the active route is using, on a link that can't carry both.
 func (s *Splicer) competes(now time.Time, c *candidate) bool {
 	a, n := s.active, s.failover.narrow
-	switch b := a.report.Backlog; {
-	case !a.usable():
+	switch b := a.Report.Backlog; {
+	case !a.Usable():
 		return false
 	case a.queuesWith(c) && (b.Shed || b.Link > 0):
 		return true // silence here says nothing; the report ends by itself if frames stop there
@@ -124,14 +124,14 @@ func (s *Splicer) competes(now time.Time, c *candidate) bool {
 
 // calm reports whether a group has gone by since the last long backlog.
 func (s *Splicer) calm(now time.Time) bool {
-	return now.Sub(s.failover.narrow.until.Add(-narrowFor)) > s.edge.period+workingSlack
+	return now.Sub(s.failover.narrow.until.Add(-narrowFor)) > s.edge.Period+workingSlack
 }
 
 // leavesLinkIdle reports whether the active source is itself overdue with a group that c's has finished, and nothing has lately waited at a link.
 // That a link was narrow is then no reason not to ask. It may have recovered unseen, and if not, c's frames soon queue there.
 func (s *Splicer) leavesLinkIdle(now time.Time, c *candidate) bool {
 	a := s.active
-	return s.output.started && s.calm(now) && c.source != a.source && !a.queues() && !c.queues() && c.finished(s.output.next) && !a.finished(s.output.next) &&
+	return s.output.Started && s.calm(now) && c.Source != a.Source && !a.queues() && !c.queues() && c.Finished(s.output.Next) && !a.Finished(s.output.Next) &&
 		s.delay(now, a) > longGrace && s.delay(now, c) < lateAllowance
 }
 
@@ -144,7 +144,7 @@ func (s *Splicer) crowds(now time.Time, c *candidate) bool {
 // If that link is narrow, the backlog takes a moment to show.
 func (s *Splicer) mayCrowd(now time.Time, c *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		if other == c || !other.want.Carry || !other.live() || !other.answered || now.Sub(other.trying) >= backlogShows || !c.crosses(other.link(0)) {
+		if other == c || !other.Want.Carry || !other.Live() || !other.answered || now.Sub(other.trying) >= backlogShows || !c.crosses(other.link(0)) {
 			return false
 		}
 		return other == s.active && !s.playing() || !other.queues() && s.catchesUp(now, other)
@@ -163,12 +163,12 @@ func (s *Splicer) deservesLink(now time.Time, c *candidate) bool {
 	a := s.active
 	behind := s.sourceDelay(a)
 	if s.lagsBehind(c) {
-		behind += a.report.Lag - c.report.Lag
+		behind += a.Report.Lag - c.Report.Lag
 	}
 	switch {
-	case s.lagsBehind(c) && !s.output.started || behind > s.usualBudget()-s.edge.period-lastCall && behind > longGrace:
+	case s.lagsBehind(c) && !s.output.Started || behind > s.usualBudget()-s.edge.Period-lastCall && behind > longGrace:
 		return true // the active route's groups would be too late even with the link to themselves
-	case !s.output.started || s.switchFrom != nil || !c.healthy() || a.report.Backlog.Shed:
+	case !s.output.Started || s.switchFrom != nil || !c.healthy() || a.Report.Backlog.Shed:
 		return false
 	}
 	switch ours, theirs := s.lacks(a), s.lacks(c); {
@@ -186,26 +186,26 @@ func (s *Splicer) deservesLink(now time.Time, c *candidate) bool {
 // rescues reports whether c is slow to bring a group that the active source has given up, over a link that
 // they share. It will take over with that group, and the active route's later ones would only hold it up.
 func (s *Splicer) rescues(now time.Time, c *candidate) bool {
-	a, next := s.active, s.output.next
-	lost, g := a.hold.Copy(next), s.offered(now, c, false)
-	if !s.output.started || s.switchFrom != nil || lost == nil || !lost.Dead || a.report.Backlog.Shed || c.source == a.source || !c.healthy() || g == nil || g.Seq != next {
+	a, next := s.active, s.output.Next
+	lost, g := a.Hold.Copy(next), s.offered(now, c, false)
+	if !s.output.Started || s.switchFrom != nil || lost == nil || !lost.Dead || a.Report.Backlog.Shed || c.Source == a.Source || !c.healthy() || g == nil || g.Seq != next {
 		return false
 	}
-	return s.trails(c) <= unknownSkew && s.catchesUp(now, c) && (c.queuesWith(a) || c.crosses(a.link(0)) && c.answered && now.Sub(c.answeredAt) > slipsAfter)
+	return s.edge.Trails(c.Feed) <= unknownSkew && s.catchesUp(now, c) && (c.queuesWith(a) || c.crosses(a.link(0)) && c.answered && now.Sub(c.answeredAt) > slipsAfter)
 }
 
 // lacks returns how much of the next group has yet to come by c.
 func (s *Splicer) lacks(c *candidate) time.Duration {
-	if g := c.hold.Copy(s.output.next); g != nil && !g.Dead {
-		return s.edge.period - playTime(c, g)
+	if g := c.Hold.Copy(s.output.Next); g != nil && !g.Dead {
+		return s.edge.Period - c.PlayTime(g)
 	}
-	return s.edge.period
+	return s.edge.Period
 }
 
 // crowdsHedge reports whether c would take room from a hedge that is further on, and that only a link holds up.
 func (s *Splicer) crowdsHedge(now time.Time, c *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		return other != c && other != s.active && other.hedged() && other.usable() && other.queuesWith(c) && !other.longSilent(now) &&
+		return other != c && other != s.active && other.hedged() && other.Usable() && other.queuesWith(c) && !other.longSilent(now) &&
 			s.sourceDelay(other) < longGrace && s.lacks(other) <= s.lacks(c)
 	})
 }
@@ -217,64 +217,64 @@ func (s *Splicer) crowdsHedge(now time.Time, c *candidate) bool {
 func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 	a := s.active
 	switch {
-	case c.want.Carry || !c.live() || !c.aligned() || s.trails(c) > unknownSkew || !a.queuesWith(c) || !c.queuesWith(a):
+	case c.Want.Carry || !c.Live() || !c.Aligned() || s.edge.Trails(c.Feed) > unknownSkew || !a.queuesWith(c) || !c.queuesWith(a):
 		return false
-	case !s.output.started && c.source != a.source && c.healthy() && s.trails(c) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
+	case !s.output.Started && c.Source != a.Source && c.healthy() && s.edge.Trails(c.Feed) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
 		return !slices.ContainsFunc(s.candidates, func(own *candidate) bool { // or else the backlog may be that of its own hedge
-			return own.source == c.source && (own.want.Carry || now.Sub(own.heard) <= answerWithin)
+			return own.Source == c.Source && (own.Want.Carry || now.Sub(own.heard) <= answerWithin)
 		})
 	default:
-		return a.report.Backlog.Shed && c.key() < a.key()
+		return a.Report.Backlog.Shed && c.key() < a.key()
 	}
 }
 
 // bringsOld reports whether c's backlog has much left of a group that has been settled without it.
 func (s *Splicer) bringsOld(now time.Time, c *candidate) bool {
-	if !s.output.started || !c.want.Carry || !c.queues() || c.want.From >= s.output.floor() || now.Sub(c.couldSend) < answerWithin {
+	if !s.output.Started || !c.Want.Carry || !c.queues() || c.Want.From >= s.output.Floor() || now.Sub(c.CouldSend) < answerWithin {
 		return false
 	}
-	g := c.hold.Copy(s.output.last.seq)
-	return g != nil && !g.Whole && !g.Dead && playTime(c, g) < s.edge.period-slowAllowance
+	g := c.Hold.Copy(s.output.Last.Seq)
+	return g != nil && !g.Whole && !g.Dead && c.PlayTime(g) < s.edge.Period-slowAllowance
 }
 
 // wouldBringOld reports whether c's path is broken, and would be sent groups that are settled when it heals.
 func (s *Splicer) wouldBringOld(c *candidate) bool {
-	return c.report.State == wire.Broken && c.want.Carry && c.want.From < s.output.floor()
+	return c.Report.State == wire.Broken && c.Want.Carry && c.Want.From < s.output.Floor()
 }
 
 // waitsWith reports whether c can bring nothing until the active route can too, when the copies would only hold each other up.
 // Either their source is away, or they share a link that has gone quiet, or that sparse frames of the active route keep busy.
 func (s *Splicer) waitsWith(now time.Time, c *candidate) bool {
 	a := s.active
-	if !a.usable() {
-		return c.source == a.source && c.report.State == wire.Away && a.report.State == wire.Away && !c.leftWhole(s.output.next)
+	if !a.Usable() {
+		return c.Source == a.Source && c.Report.State == wire.Away && a.Report.State == wire.Away && !c.leftWhole(s.output.Next)
 	}
 	quiet := func(c *candidate) bool {
-		return c.report.Doubt || a.heard.Before(c.heardAgain) && now.Sub(c.heardAgain) < answerWithin
+		return c.Report.Doubt || a.heard.Before(c.heardAgain) && now.Sub(c.heardAgain) < answerWithin
 	}
-	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.hold.OnItsWay(now))
+	return c.crosses(a.link(0)) && (quiet(a) && quiet(c) || !c.hedged() && a.Hold.OnItsWay(now))
 }
 
 // thinOut leaves one copy on a link where two are holding each other up. It reports whether that has changed the active route.
 func (s *Splicer) thinOut(now time.Time, cause string) bool {
 	a := s.active
-	if a.paced() && a.answered && a.heard.Sub(s.reached(a)) > a.report.Gap+slipsAfter {
+	if a.paced() && a.answered && a.heard.Sub(s.reached(a)) > a.Report.Gap+slipsAfter {
 		s.failover.slippedAt = now
 	}
 	for _, c := range s.candidates {
 		// Word of a backlog can last until the next group is whole, though the link has shown room since.
-		current := now.Sub(c.hold.Surged()) > s.edge.period+workingSlack
-		if b := c.report.Backlog; (b.Wait > longBacklog || b.Shed && b.Wait > 0) && current && c.want.Carry && c.queuesWith(a) {
+		current := now.Sub(c.Hold.Surged()) > s.edge.Period+workingSlack
+		if b := c.Report.Backlog; (b.Wait > longBacklog || b.Shed && b.Wait > 0) && current && c.Want.Carry && c.queuesWith(a) {
 			s.failover.narrow = narrow{c.link(b.Link), now.Add(narrowFor)}
 			if b.Shed {
 				s.failover.overfull = narrow{c.link(b.Link), now.Add(timedFor)}
 			}
 		}
-		if fled := &s.failover.fled; c.queues() && c.link(c.report.Backlog.Link) == fled.link && now.Before(fled.until) {
+		if fled := &s.failover.fled; c.queues() && c.link(c.Report.Backlog.Link) == fled.link && now.Before(fled.until) {
 			fled.until = now.Add(recentChange)
 		}
 	}
-	if now.Sub(a.hold.Surged()) < longBacklog && a.crosses(s.failover.narrow.link) {
+	if now.Sub(a.Hold.Surged()) < longBacklog && a.crosses(s.failover.narrow.link) {
 		s.failover.narrow, s.failover.overfull = narrow{}, narrow{} // it only dipped
 	}
 	for _, c := range s.candidates {
@@ -297,10 +297,10 @@ func (s *Splicer) thinOut(now time.Time, cause string) bool {
 			s.promote(now, c, cause)
 			s.host.Wake(s)
 			return true
-		case c.report.State == wire.Broken, s.sharesOverfullLink(now, c), s.waitsWith(now, c), s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
+		case c.Report.State == wire.Broken, s.sharesOverfullLink(now, c), s.waitsWith(now, c), s.competes(now, c) && !s.deservesLink(now, c), s.crowdsHedge(now, c):
 			c.askedAt = time.Time{}
 		case !s.competes(now, c) && (!c.queuesWith(a) || a.longSilent(now)):
-		case transient(cause) && s.deservesLink(now, c) && c.healthy() && s.trails(c) <= unknownSkew && s.switchFrom == nil:
+		case transient(cause) && s.deservesLink(now, c) && c.healthy() && s.edge.Trails(c.Feed) <= unknownSkew && s.switchFrom == nil:
 			s.promote(now, c, cause)
 			a.askedAt = time.Time{}
 			s.host.Wake(s)

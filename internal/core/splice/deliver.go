@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/status"
@@ -26,18 +27,11 @@ const (
 
 // output is what the sink has been given.
 type output struct {
-	started bool
-	next    media.Seq // the number that is expected; see floor
-	last    mark
-	slip    time.Duration // see slipAt
-	count   *clock        // of the source that supplied it
-	rests   bool          // that source has since been seen to have nothing to say
-	at      time.Time     // when last was delivered
-	frames  int           // in the latest group that was not short
-	played  time.Duration // from the first of those to the last, by their timestamps
-	info    media.Info
-	gap     time.Time // since when a later group has been waiting for next
-	stale   media.Seq // one past the highest group counted as stale
+	dating.Position
+	rests bool // the source of the last group has since been seen to have nothing to say
+	info  media.Info
+	gap   time.Time // since when a later group has been waiting for next
+	stale media.Seq // one past the highest group counted as stale
 
 	open *feed.Copy // being streamed
 	from *candidate
@@ -70,22 +64,13 @@ func (o *output) cut(sink port.Sink) {
 
 func (o *output) forgetOpen() { o.open, o.from, o.sent = nil, nil, 0 }
 
-// date returns when a copy's group began at the earliest source that is known, and
-// how much earlier it may have begun at another.
-func (s *Splicer) date(c *candidate, g *feed.Copy) (born time.Time, doubt time.Duration) {
-	own := s.ownBirth(c, g)
-	// The lag of a source that has no cover may include its long frame.
-	born = s.edge.born(g.Seq, own.Add(min(c.birth(g).Sub(own)-c.report.Lag, 0)))
-	return born, s.doubt(g.Seq, born, own.Sub(born))
-}
-
 // bornOf returns the time from which a copy's age counts against the budget.
 func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
-	born, doubt := s.date(c, g)
-	return born.Add(-media.Margin(doubt, s.budget, s.edge.likelyPeriod()))
+	born, doubt := s.edge.Date(c.Feed, g)
+	return born.Add(-media.Margin(doubt, s.budget, s.edge.LikelyPeriod()))
 }
 
-func (s *Splicer) playing() bool { return s.output.started && s.condition.now != port.Unavailable }
+func (s *Splicer) playing() bool { return s.output.Started && s.condition.now != port.Unavailable }
 
 // lineMargin is what a group must have left of the budget, to reach the viewers.
 func (s *Splicer) lineMargin() time.Duration {
@@ -93,32 +78,32 @@ func (s *Splicer) lineMargin() time.Duration {
 		return sendMargin
 	}
 	// Long groups leave little of the budget, and no fresher one will come.
-	return min(max((s.budget-s.edge.likelyPeriod())/10, sendMargin), joinMargin)
+	return min(max((s.budget-s.edge.LikelyPeriod())/10, sendMargin), joinMargin)
 }
 
 func (s *Splicer) fresh(now, born time.Time) bool {
-	return now.Sub(born) <= s.budget-s.edge.cover-s.lineMargin()
+	return now.Sub(born) <= s.budget-s.edge.Cover-s.lineMargin()
 }
 
 // offered returns c's lowest copy that could still be delivered, or nil. A copy
 // that outruns the source's reports waits for them, as they may disown it.
 func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
-	if !c.want.Carry || !c.aligned() || c.clock == nil {
+	if !c.Want.Carry || !c.Aligned() || c.Clock == nil {
 		return nil
 	}
-	for _, g := range c.hold.Since(s.startOn(c)) {
+	for _, g := range c.Hold.Since(s.startOn(c)) {
 		switch {
-		case g.Dead || whole && !g.Whole || g.Seq > c.report.Head+nearGroups*s.edge.stride.Step():
-		case g.Life != c.report.Life && c.live() && (!g.Whole || !s.output.started || g.Seq > c.report.Head):
+		case g.Dead || whole && !g.Whole || g.Seq > c.Report.Head+nearGroups*s.edge.Stride.Step():
+		case g.Life != c.Report.Life && c.Live() && (!g.Whole || !s.output.Started || g.Seq > c.Report.Head):
 			// An earlier life left it unfinished, or counted differently.
-		case !s.output.started && s.outlastedElsewhere(c, g):
+		case !s.output.Started && s.edge.OutlastedElsewhere(c.Feed, g):
 			// It is short, and a joiner can start on the other copy or after it.
-		case !s.output.started && s.unproven(now, c, g):
-		case g.Life != c.clock.life && g.Seq > c.clock.seq:
+		case !s.output.Started && s.edge.Unproven(now, c.Feed, g):
+		case g.Life != c.Clock.Life && g.Seq > c.Clock.Seq:
 			// That count stays disowned once the latest life has died too.
 		case s.fresh(now, s.bornOf(c, g)):
 			return g
-		case g.Whole && s.output.started && g.Seq >= s.output.stale:
+		case g.Whole && s.output.Started && g.Seq >= s.output.stale:
 			s.output.stale = g.Seq + 1
 			s.host.Counters.Stale++
 		}
@@ -128,17 +113,17 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 
 // startOn returns the lowest number that c may supply. A joiner starts after any hole in a cache, which would be a skip.
 func (s *Splicer) startOn(c *candidate) media.Seq {
-	start := s.output.floor()
-	if s.output.started {
+	start := s.output.Floor()
+	if s.output.Started {
 		return start
 	}
-	if !s.edge.steady {
+	if !s.edge.Steady {
 		return max(start, s.afterUndated(c))
 	}
-	later, copies := false, c.hold.Copies()
+	later, copies := false, c.Hold.Copies()
 	for i, g := range copies {
-		if g.Whole && g.Life == c.report.Life {
-			if later && (copies[i-1].Dead || !s.edge.stride.Follows(copies[i-1].Seq, g.Seq)) {
+		if g.Whole && g.Life == c.Report.Life {
+			if later && (copies[i-1].Dead || !s.edge.Stride.Follows(copies[i-1].Seq, g.Seq)) {
 				start = g.Seq
 			}
 			later = true
@@ -151,15 +136,15 @@ func (s *Splicer) startOn(c *candidate) media.Seq {
 // A group may have been under way when its ingress asked for it, or already whole, and a few frames don't show for how long.
 func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
 	const fewFrames = 4
-	head := c.report.Head
+	head := c.Report.Head
 	for _, other := range s.candidates {
-		if other.live() && other.aligned() {
-			head = max(head, other.report.Head)
+		if other.Live() && other.Aligned() {
+			head = max(head, other.Report.Head)
 		}
 	}
-	for _, g := range c.hold.Copies() {
+	for _, g := range c.Hold.Copies() {
 		few := len(g.Frames) > 1 && len(g.Frames) <= fewFrames
-		if few && g.Whole && (c.report.Unstamped || c.report.Basis != media.Declared) && head > g.Seq && s.channel.kinds.isMedia(s.track) {
+		if few && g.Whole && (c.Report.Unstamped || c.Report.Basis != media.Declared) && head > g.Seq && s.kind().Media() {
 			start = g.Seq + 1
 		}
 	}
@@ -179,7 +164,8 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		return false
 	}
 	s.lookAgain(now) // whatever holds it back is a matter of time
-	if s.awaitsEarlier(now, from, group) || s.awaitsMeasure(now, from, group) || s.short(from, group) && s.awaitsLonger(now, from, group) {
+	if s.awaitsEarlier(now, from, group) || s.edge.AwaitsMeasure(now, from.Feed, group) && !s.nearlyStale(now, s.bornOf(from, group)) ||
+		s.edge.Short(from.Feed, group) && s.awaitsLonger(now, from, group) {
 		return false
 	}
 	if from == s.failback.successor && s.relieves(from) {
@@ -206,11 +192,11 @@ func (s *Splicer) causeToLeave(now time.Time, rival *candidate, theirs *feed.Cop
 		return cause
 	case s.offered(now, s.active, true) != nil:
 		return causeIncomplete // it has a later group, or a shorter copy
-	case theirs.Grew.Before(s.pauses.latest) && now.Sub(s.output.at) > s.edge.period+hopelessAfter && s.cannotWaitToRead(now):
+	case theirs.Grew.Before(s.pauses.latest) && now.Sub(s.output.At) > s.edge.Period+hopelessAfter && s.cannotWaitToRead(now):
 		return causeLate // a starved relay that waits to be sure may not run again in time
-	case !s.output.started && s.passed(now, s.created.Add(workingSlack)) && now.Sub(s.bornOf(rival, theirs)) < media.DefaultBudget:
+	case !s.output.Started && s.passed(now, s.created.Add(workingSlack)) && now.Sub(s.bornOf(rival, theirs)) < media.DefaultBudget:
 		return causeLate // a joiner who has waited takes the first whole group that is not old
-	case s.switchFrom != nil && s.active.finished(theirs.Seq) && s.passed(now, s.lastFrame(s.active).Add(slowAllowance)):
+	case s.switchFrom != nil && s.active.Finished(theirs.Seq) && s.passed(now, s.lastFrame(s.active).Add(slowAllowance)):
 		return causeLate // it has only just taken over, but viewers have waited too long to give it time to answer
 	}
 	return ""
@@ -222,21 +208,15 @@ func (s *Splicer) better(c *candidate, g *feed.Copy, from *candidate, best *feed
 	if g.Seq != best.Seq {
 		return g.Seq < best.Seq
 	}
-	if short := s.short(from, best); short != s.short(c, g) {
+	if short := s.edge.Short(from.Feed, best); short != s.edge.Short(c.Feed, g) {
 		return short
 	}
-	return c == s.active || c.source == s.active.source && from.source != c.source
-}
-
-// short reports whether a copy was finished early. An ingress can't tell until
-// it has seen a few of its source's groups.
-func (s *Splicer) short(c *candidate, g *feed.Copy) bool {
-	return g.Short || g.Whole && (s.edge.steady && !c.report.Steady && len(g.Frames)+1 < s.output.frames || s.outlasted.is(g) && !s.matched(g))
+	return c == s.active || c.Source == s.active.Source && from.Source != c.Source
 }
 
 // usualBudget is the budget that waits go by, from a group's birth. One viewer's long budget doesn't make the rest wait.
 func (s *Splicer) usualBudget() time.Duration {
-	return min(s.budget, max(media.DefaultBudget, 2*s.edge.period)) - s.edge.cover
+	return min(s.budget, max(media.DefaultBudget, 2*s.edge.Period)) - s.edge.Cover
 }
 
 // nearlyStale reports whether a group has so little of the ordinary budget left that it can wait no longer.
@@ -246,20 +226,20 @@ func (s *Splicer) nearlyStale(now, born time.Time) bool {
 
 // skipsFresh reports whether going on with g would pass over a group that could still be in time.
 func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool {
-	before, _ := s.date(from, g)
+	before, _ := s.edge.Date(from.Feed, g)
 	now = now.Add(before.Sub(s.bornOf(from, g))) // the margin for doubt would be held against it too
-	if g.Seq == from.clock.first.seq {           // a source that has just come back has no pace yet to go by
-		before = before.Add(-s.edge.period)
+	if g.Seq == from.Clock.First.Seq {           // a source that has just come back has no pace yet to go by
+		before = before.Add(-s.edge.Period)
 	}
-	return g.Seq != s.output.next && s.edge.age(now, g.Seq-s.edge.stride.Step(), before) <= s.usualBudget()-sendMargin
+	return g.Seq != s.output.Next && s.edge.Age(now, g.Seq-s.edge.Stride.Step(), before) <= s.usualBudget()-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.
 func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bool {
 	o := &s.output
-	if !o.started {
+	if !o.Started {
 		// A long budget asks for the past, which may be on its way from further upstream.
-		return s.budget > media.DefaultBudget && now.Sub(from.couldSend) < answerWithin && now.Sub(s.created) < workingSlack
+		return s.budget > media.DefaultBudget && now.Sub(from.CouldSend) < answerWithin && now.Sub(s.created) < workingSlack
 	}
 	if !s.skipsFresh(now, from, g) || s.cannotFill(now, from, g) || now.Sub(s.condition.since) > s.waitLimit() {
 		o.gap = time.Time{}
@@ -277,21 +257,21 @@ func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bo
 
 // aboutToSend reports whether the active source sends whole groups at once, and the next is not yet overdue.
 func (s *Splicer) aboutToSend(now time.Time, c *candidate) bool {
-	next := s.output.next
-	return c == s.active && c.live() && s.edge.steady && c.report.Whole && s.edge.stride.Follows(c.report.Head, next) && s.delay(now, c) < gapAllowance &&
-		c.report.Gap+s.frameTime()/2 > s.edge.period
+	next := s.output.Next
+	return c == s.active && c.Live() && s.edge.Steady && c.Report.Whole && s.edge.Stride.Follows(c.Report.Head, next) && s.delay(now, c) < gapAllowance &&
+		c.Report.Gap+s.frameTime()/2 > s.edge.Period
 }
 
 // cannotFill reports whether the groups missing before g are here already, whole, and stale by
 // their own dates, which no later report can change. Nor may another source have them.
 func (s *Splicer) cannotFill(now time.Time, from *candidate, g *feed.Copy) bool {
-	for seq := s.output.next; seq < g.Seq; seq = s.edge.stride.Next(seq) {
-		if own := from.hold.Copy(seq); own == nil || !own.Whole || now.Sub(from.birth(own)) <= s.budget-s.edge.cover-sendMargin {
+	for seq := s.output.Next; seq < g.Seq; seq = s.edge.Stride.Next(seq) {
+		if own := from.Hold.Copy(seq); own == nil || !own.Whole || now.Sub(from.Birth(own)) <= s.budget-s.edge.Cover-sendMargin {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c.source != from.source && (c.usable() || c.leftWhole(s.output.next))
+		return c.Source != from.Source && (c.Usable() || c.leftWhole(s.output.Next))
 	})
 }
 
@@ -302,79 +282,73 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		// A path that has broken, or is new, says nothing against its source. Nor does
 		// one that may be clogged, until a detour has had time to answer.
-		hidden := c.waiting() || c.cutOff() || c.leftWhole(g.Seq) || c.live() && now.Sub(g.Grew) < answerWithin
-		if s.cutShortAt(c.source, g.Seq) || !c.aligned() || !s.progressing(now, c) && !hidden {
+		hidden := c.Waiting() || c.cutOff() || c.leftWhole(g.Seq) || c.Live() && now.Sub(g.Grew) < answerWithin
+		if s.cutShortAt(c.Source, g.Seq) || !c.Aligned() || !c.Progressing(now) && !hidden {
 			return false
 		}
-		theirs := c.hold.Copy(g.Seq)
-		coming := c.finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.outlasted.is(g) && theirs == nil
+		theirs := c.Hold.Copy(g.Seq)
+		coming := c.Finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.edge.LongerElsewhere(g) && theirs == nil
 		// A source that has gone straight on with the next group left nothing out. Only one that is in step is then worth a wait.
-		if next := from.hold.Copy(s.edge.stride.Next(g.Seq)); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
-			behind := theirs != nil && !c.finished(g.Seq) && playTime(c, theirs) <= playTime(from, g)
-			startedLater := theirs == nil && c.hold.Copy(next.Seq) != nil && !s.outlasted.is(g)
+		if next := from.Hold.Copy(s.edge.Stride.Next(g.Seq)); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
+			behind := theirs != nil && !c.Finished(g.Seq) && c.PlayTime(theirs) <= from.PlayTime(g)
+			startedLater := theirs == nil && c.Hold.Copy(next.Seq) != nil && !s.edge.LongerElsewhere(g)
 			if (!coming || behind || startedLater) && s.runsInto(from, g, next) {
 				return false
 			}
 		}
-		if (!coming || !affordable) && now.Sub(from.birth(g)) > s.edge.period+shortWait {
+		if (!coming || !affordable) && now.Sub(from.Birth(g)) > s.edge.Period+shortWait {
 			return false
 		}
-		return !c.want.Carry || theirs == nil || !theirs.Whole && !theirs.Dead
+		return !c.Want.Carry || theirs == nil || !theirs.Whole && !theirs.Dead
 	})
 }
 
 // runsInto reports whether the next group began within two frames of g's last, which leaves no time for any that are missing.
 // Births that go by arrivals are too rough for that, and show only that it began early.
 func (s *Splicer) runsInto(c *candidate, g, next *feed.Copy) bool {
-	played, turn := playTime(c, g), c.birth(next).Sub(c.birth(g))
-	if c.report.Unstamped && turn < s.edge.period-s.edge.period/10 {
+	played, turn := c.PlayTime(g), c.Birth(next).Sub(c.Birth(g))
+	if c.Report.Unstamped && turn < s.edge.Period-s.edge.Period/10 {
 		return true
 	}
 	return len(g.Frames) > 1 && turn < played+2*played/time.Duration(len(g.Frames)-1)
 }
 
 // cutShortAt reports whether a source's copy of a group has come, by any path, and is short.
-func (s *Splicer) cutShortAt(source sourceID, seq media.Seq) bool {
+func (s *Splicer) cutShortAt(source dating.SourceID, seq media.Seq) bool {
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		g := c.hold.Copy(seq)
-		return c.source == source && c.want.Carry && g != nil && s.short(c, g)
+		g := c.Hold.Copy(seq)
+		return c.Source == source && c.Want.Carry && g != nil && s.edge.Short(c.Feed, g)
 	})
 }
 
 func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o := &s.output
-	born, doubt := s.date(c, g)
+	group := s.edge.Group(now, c.Feed, g)
+	born := group.Born.Add(s.edge.Cover)
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)
-	o.show(s.sink, c, g, born.Add(-s.edge.cover))
-	s.sink.Deliver(&media.Group{Seq: g.Seq, Born: born.Add(-s.edge.cover), Doubt: max(doubt, s.loneDoubt(now, c, born)), Slip: s.slipped(g.Seq, born), Source: c.route.Source, Lag: s.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size, Overtaken: c.finished(g.Seq + 1), Stride: s.edge.stride})
+	o.show(s.sink, c, g, group.Born)
+	s.sink.Deliver(group)
 
 	s.host.Counters.Delivered++
 	s.reportSwitch(now, c, g.Seq)
-	if !s.short(c, g) {
-		o.frames, o.played = len(g.Frames), playTime(c, g)
-	}
-	s.edge.single = len(g.Frames) == 1 && s.channel.kinds.isMedia(s.track)
-	s.edge.weigh(c.clock, len(g.Frames), playTime(c, g))
-	s.learnSkews(now, g, c.birth(g))
+	s.edge.Weigh(c.Feed, g)
+	s.learnSkews(now, g, c.Birth(g))
+	s.edge.Delivered(now, c.Feed, g, born)
 	o.forgetOpen()
-	o.slip = s.slipAt(g.Seq, born)
-	o.started, o.next, o.last, o.at, o.gap = true, g.Seq+1, mark{g.Seq, born}, now, time.Time{}
-	s.expectNext()
-	o.count, o.rests, s.edge.supplier = c.clock, false, g.Life
+	o.gap, o.rests = time.Time{}, false
 	s.condition.since, s.condition.pathLost, s.condition.hasEnded, s.condition.declared = now, false, false, false
-	s.channel.lead, s.channel.flowing = c.source, now
-	s.channel.suppliers.set(s.track, c.source)
+	s.channel.state.Supplied(now, s.track, c.Source)
 	s.moveAtBoundary(now)
 }
 
 // describe gives the sink the track's description, before its first group and when it changes.
 func (s *Splicer) describe(c *candidate) {
-	info := c.report.Info
-	if s.edge.period > 0 {
-		info.Period, info.Steady = s.edge.period, s.edge.steady
+	info := c.Report.Info
+	if s.edge.Period > 0 {
+		info.Period, info.Steady = s.edge.Period, s.edge.Steady
 	}
-	if c.live() && info != s.output.info || c.report.Life != 0 && info.Timescale != s.output.info.Timescale {
+	if c.Live() && info != s.output.info || c.Report.Life != 0 && info.Timescale != s.output.info.Timescale {
 		s.output.info = info
 		s.sink.Info(info)
 	}
@@ -385,30 +359,30 @@ func (s *Splicer) reportSwitch(now time.Time, to *candidate, seq media.Seq) {
 	if s.switchFrom = nil; from == nil || from == to {
 		return
 	}
-	if from.source != to.source && !s.verdict.changed.Before(s.output.at) {
+	if from.Source != to.Source && !s.verdict.changed.Before(s.output.At) {
 		s.verdict.changed = now
 	}
 	s.host.OnSwitch(status.Switch{
 		At: now, Channel: s.path, Track: s.track, From: s.describeRoute(from), To: s.describeRoute(to),
-		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers, Since: s.output.at,
-		Hit: max(now.Sub(s.output.at)-s.edge.span(s.output.last.seq, s.output.next), 0),
+		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers, Since: s.output.At,
+		Hit: max(now.Sub(s.output.At)-s.edge.Span(s.output.Last.Seq, s.output.Next), 0),
 	})
 }
 
 // stream shows the sink the active route's unfinished group.
 func (s *Splicer) stream(now time.Time) {
 	o, c := &s.output, s.active
-	if c.live() {
+	if c.Live() {
 		s.describe(c)
 	}
 	g := s.offered(now, c, false)
-	if g != nil && !g.Whole && c.live() && s.condition.now <= port.CutOff && (!o.started || !s.skipsFresh(now, c, g)) {
-		born, _ := s.date(c, g)
-		o.show(s.sink, c, g, born.Add(-s.edge.cover))
+	if g != nil && !g.Whole && c.Live() && s.condition.now <= port.CutOff && (!o.Started || !s.skipsFresh(now, c, g)) {
+		born, _ := s.edge.Date(c.Feed, g)
+		o.show(s.sink, c, g, born.Add(-s.edge.Cover))
 		return
 	}
 	// Another path to the same source can go on from the next frame, so wait for it.
-	resumable := o.open != nil && c.usable() && o.from.source == c.source && !o.open.Dead && s.fresh(now, o.from.birth(o.open))
+	resumable := o.open != nil && c.Usable() && o.from.Source == c.Source && !o.open.Dead && s.fresh(now, o.from.Birth(o.open))
 	if !resumable {
 		o.cut(s.sink)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -43,21 +44,21 @@ func (s *Splicer) replanned(now time.Time) {
 
 // otherPath reports whether c is a working way to the active source, besides the active one.
 func (s *Splicer) otherPath(c *candidate) bool {
-	return c != s.active && c.source == s.active.source && c.healthy()
+	return c != s.active && c.Source == s.active.Source && c.healthy()
 }
 
 // witnessOverdue reports whether another path has no word of the next group's end either.
 func (s *Splicer) witnessOverdue(now time.Time) bool {
-	return s.edge.steady && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+	return s.edge.Steady && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		born, known := s.began(c, nil)
-		return s.otherPath(c) && known && !c.finished(s.output.next) && s.passed(now, s.dueBy(c, born).Add(witnessAllowance))
+		return s.otherPath(c) && known && !c.Finished(s.output.Next) && s.passed(now, s.dueBy(c, born).Add(witnessAllowance))
 	})
 }
 
 // keepWitness watches a second path to the active source, unless the plan has one.
 func (s *Splicer) keepWitness(now time.Time) {
 	f, active := &s.failover, s.active
-	if f.witness != nil && f.witness.report.State == wire.Broken {
+	if f.witness != nil && f.witness.Report.State == wire.Broken {
 		f.witness = nil
 		s.replanned(now)
 	}
@@ -66,7 +67,7 @@ func (s *Splicer) keepWitness(now time.Time) {
 	}
 	f.witness, f.witnessAt = nil, time.Time{}
 	if len(active.route.Hops) == 1 || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c != active && c.role == planned && c.source == active.source
+		return c != active && c.role == planned && c.Source == active.Source
 	}) {
 		return
 	}
@@ -81,7 +82,7 @@ func (s *Splicer) keepWitness(now time.Time) {
 func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 	d := s.newCandidate(now, r)
 	d.role = detour
-	s.candidates = append(s.candidates, d)
+	s.setCandidates(append(s.candidates, d))
 	s.observe(now, d)
 	return d
 }
@@ -102,17 +103,17 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 		return false
 	}
 	search.on, search.last = true, now
-	tried := map[sourceID]bool{}
+	tried := map[dating.SourceID]bool{}
 	for _, c := range s.candidates {
-		reachable := c.usable() || c.report.State == wire.Broken || c.returned && c.aligned()
-		if c.role != planned || tried[c.source] || !reachable || len(s.candidates) >= maxCandidates {
+		reachable := c.Usable() || c.Report.State == wire.Broken || c.returned && c.Aligned()
+		if c.role != planned || tried[c.Source] || !reachable || len(s.candidates) >= maxCandidates {
 			continue
 		}
-		tried[c.source] = true
+		tried[c.Source] = true
 		if s.mayLack(c) && !s.tardy(now, c) {
 			continue // no path will bring the group
 		}
-		r, found := s.channel.Detour(c.route, s.shunned(now, c.source))
+		r, found := s.channel.Detour(c.route, s.shunned(now, c.Source))
 		if found && s.mayOpen(now, r) {
 			s.addDetour(now, r)
 			added = true
@@ -127,7 +128,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 // mayOpen reports whether the rations allow a detour, and books it. A track that has lost its route needs none.
 func (s *Splicer) mayOpen(now time.Time, r route.Route) bool {
 	switch {
-	case s.active != nil && !s.active.usable():
+	case s.active != nil && !s.active.Usable():
 		return true
 	case !s.keepsSharedLinks(r):
 		return s.host.takeDetour(now)
@@ -144,7 +145,7 @@ func (s *Splicer) keepsSharedLinks(r route.Route) bool {
 	var shared []string
 	for _, c := range s.candidates {
 		switch {
-		case c.role != planned || !c.usable():
+		case c.role != planned || !c.Usable():
 		case shared == nil:
 			shared = c.route.Hops
 		default:
@@ -164,16 +165,16 @@ func commonStart(a, b []string) []string {
 
 // detourAnswered takes a detour's first report. If that shows its path to be behind too, the next round need not wait.
 func (s *Splicer) detourAnswered(c *candidate) {
-	if _, finished := s.sourceFinished(c.source); finished && !c.finished(s.output.next) {
+	if _, finished := s.sourceFinished(c.Source); finished && !c.Finished(s.output.Next) {
 		s.failover.search.last = time.Time{}
 	}
 }
 
 // shunned returns the routes that a detour to a source should keep away from: those to it that have been
 // tried, and those to other sources whose paths may be at fault.
-func (s *Splicer) shunned(now time.Time, source sourceID) (routes []route.Route) {
+func (s *Splicer) shunned(now time.Time, source dating.SourceID) (routes []route.Route) {
 	for _, c := range s.candidates {
-		if c.source == source || s.pathSuspect(now, c) {
+		if c.Source == source || s.pathSuspect(now, c) {
 			routes = append(routes, c.route)
 		}
 	}
@@ -182,8 +183,8 @@ func (s *Splicer) shunned(now time.Time, source sourceID) (routes []route.Route)
 
 // pathSuspect reports whether c's path, and not its source, may be what keeps the next group away.
 func (s *Splicer) pathSuspect(now time.Time, c *candidate) bool {
-	if _, finished := s.sourceFinished(c.source); finished {
-		return c.want.Carry || s.tardy(now, c) || now.Before(c.backoffEnds)
+	if _, finished := s.sourceFinished(c.Source); finished {
+		return c.Want.Carry || s.tardy(now, c) || now.Before(c.backoffEnds)
 	}
 	// Silence is taken to be the source's in one round, and the path's in the next.
 	return s.failover.search.rounds%2 == 1 && (!s.mayLack(c) || s.tardy(now, c))

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -78,14 +79,14 @@ type complaint struct {
 
 func (ch *Channel) complain(now time.Time, c *candidate) {
 	if ch.unfit == nil {
-		ch.unfit = map[sourceID]complaint{}
+		ch.unfit = map[dating.SourceID]complaint{}
 	}
-	maps.DeleteFunc(ch.unfit, func(_ sourceID, k complaint) bool { return now.After(k.unproved) })
-	k := ch.unfit[c.source]
+	maps.DeleteFunc(ch.unfit, func(_ dating.SourceID, k complaint) bool { return now.After(k.unproved) })
+	k := ch.unfit[c.Source]
 	if k.unproved = now.Add(unfitFor); !c.healthy() {
 		k.failing = k.unproved
 	}
-	ch.unfit[c.source] = k
+	ch.unfit[c.Source] = k
 }
 
 // preferred returns the route that should be active: the best-ranked that has
@@ -102,28 +103,28 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		if c.role != planned {
 			break
 		}
-		if s.trails(c) > unknownSkew || c != s.active && (s.trails(c) > inStep || s.tooLate(c, 2*lagStep) && s.trails(c) > s.trails(s.active)+lagStep) {
+		if s.edge.Trails(c.Feed) > unknownSkew || c != s.active && (s.edge.Trails(c.Feed) > inStep || s.tooLate(c, 2*lagStep) && s.edge.Trails(c.Feed) > s.edge.Trails(s.active.Feed)+lagStep) {
 			continue // viewers are better off on a dearer source that is in step
 		}
 		fit := c == s.active || s.failback.heldLongEnough(now, c)
-		if !fit && c.source != s.active.source && now.Sub(s.output.at) < s.edge.period+workingSlack {
+		if !fit && c.Source != s.active.Source && now.Sub(s.output.At) < s.edge.Period+workingSlack {
 			s.channel.complain(now, c)
 		}
 		if proving == nil && c.healthy() {
 			proving = c
 		}
-		if k := s.channel.unfit[c.source]; now.Before(k.failing) || now.Before(k.unproved) && c.source != s.active.source {
+		if k := s.channel.unfit[c.Source]; now.Before(k.failing) || now.Before(k.unproved) && c.Source != s.active.Source {
 			continue
 		}
 		// Such a move would be followed by another: to the better source, or back when this one's damping ends.
-		interim := proving != nil && c.source != proving.source || s.active.route.Unstable && s.active.healthy() && s.mayOutrank(c)
-		if fit && interim && c.source != s.active.source && s.mayStay(now) {
+		interim := proving != nil && c.Source != proving.Source || s.active.route.Unstable && s.active.healthy() && s.mayOutrank(c)
+		if fit && interim && c.Source != s.active.Source && s.mayStay(now) {
 			continue
 		}
 		if fit {
 			return c
 		}
-		if c.source == s.active.source {
+		if c.Source == s.active.Source {
 			break // the source is right, and only its new path is unproved
 		}
 	}
@@ -134,20 +135,20 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 // in use can't tell: a source that ranks second is given the path that shares the least, not its cheapest.
 func (s *Splicer) mayOutrank(c *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(own *candidate) bool {
-		return own.source == s.active.source && own.route.Cost <= c.route.Cost
+		return own.Source == s.active.Source && own.route.Cost <= c.route.Cost
 	})
 }
 
 // mayStay reports whether nothing but its rank speaks against the active route.
 func (s *Splicer) mayStay(now time.Time) bool {
 	c := s.active
-	return c.role == planned && s.trails(c) <= unknownSkew && !now.Before(s.channel.unfit[c.source].failing)
+	return c.role == planned && s.edge.Trails(c.Feed) <= unknownSkew && !now.Before(s.channel.unfit[c.Source].failing)
 }
 
 // replacesPath reports whether c is the new path to a source whose present path
 // routing has given up, as when a relay drains. That move can't wait for a hold.
 func (s *Splicer) replacesPath(c *candidate) bool {
-	return s.active.role == retired && c.role == planned && c.source == s.active.source && c.usable() && !c.report.Doubt
+	return s.active.role == retired && c.role == planned && c.Source == s.active.Source && c.Usable() && !c.Report.Doubt
 }
 
 // planMove starts, follows and calls off the trial of a better route.
@@ -166,9 +167,9 @@ func (s *Splicer) planMove(now time.Time) {
 	case c != f.successor && (s.competes(now, c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
 		f.successor = nil
 	case c != f.successor:
-		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.floor(), 0, forever
+		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.Floor(), 0, forever
 	case s.replacesPath(c):
-		behind := s.output.started && s.active.healthy() && !c.finished(s.output.last.seq) // between two groups, only its reports show that
+		behind := s.output.Started && s.active.healthy() && !c.Finished(s.output.Last.Seq) // between two groups, only its reports show that
 		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.healthy() && !behind && s.trouble(now, c) == "" &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
 			s.promote(now, c, causeReroute)
@@ -183,43 +184,43 @@ func (s *Splicer) planMove(now time.Time) {
 func (s *Splicer) mayStartTrial(now time.Time, c *candidate) bool {
 	// At the start of a group there is nothing to catch up on. A move that no failure
 	// called for may be a drain's, which can't wait its turn.
-	return (s.output.at.Equal(now) || s.relieves(c)) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
+	return (s.output.At.Equal(now) || s.relieves(c)) && !c.jerky() && s.delay(now, c) <= lateAllowance && (!s.failback.displaced || s.host.takeTrial(now))
 }
 
 func (s *Splicer) followTrial(now time.Time, c *candidate) {
 	f, o := &s.failback, &s.output
-	for _, g := range c.hold.Since(f.awaited) {
-		if !g.Whole || g.Life != c.report.Life {
+	for _, g := range c.Hold.Since(f.awaited) {
+		if !g.Whole || g.Life != c.Report.Life {
 			break
 		}
 		f.awaited = g.Seq + 1
 		f.passed++
-		took := g.Grew.Sub(c.birth(g))
-		if s.edge.steady && f.passed > 1 && (took > s.edge.period+c.transit+overdueAfter || s.behindEdge(c, g) > unknownSkew) {
+		took := g.Grew.Sub(c.Birth(g))
+		if s.edge.Steady && f.passed > 1 && (took > s.edge.Period+c.transit+overdueAfter || s.behindEdge(c, g) > unknownSkew) {
 			f.blame(now, c) // it would be dropped again, as overdue or as later than the earliest source
 			f.successor = nil
 			return
 		}
 		// A path that is a little too slow passes at first, but falls further behind with each group.
-		if f.quickest = min(f.quickest, took); s.edge.steady && !g.Grew.IsZero() && took > f.quickest+lateAllowance {
+		if f.quickest = min(f.quickest, took); s.edge.Steady && !g.Grew.IsZero() && took > f.quickest+lateAllowance {
 			f.passed, f.since, f.quickest = 0, now, took
 		}
 	}
-	if f.awaited >= o.floor() {
+	if f.awaited >= o.Floor() {
 		return
 	}
-	if s.lookAgain(now); now.Sub(o.at)+s.edge.span(f.awaited, o.last.seq) > trialSlack {
+	if s.lookAgain(now); now.Sub(o.At)+s.edge.Span(f.awaited, o.Last.Seq) > trialSlack {
 		f.blame(now, c)
 		f.successor = nil
 	}
 }
 
 // jerky reports whether the source's frames come less evenly than they did, as when its ingress is short of CPU.
-func (c *candidate) jerky() bool { return c.report.Gap > c.usualGap+gapAllowance }
+func (c *candidate) jerky() bool { return c.Report.Gap > c.usualGap+gapAllowance }
 
 // behindEdge returns how long after the earliest source's last frame a copy was whole.
 func (s *Splicer) behindEdge(c *candidate, g *feed.Copy) time.Duration {
-	return g.Grew.Sub(s.edge.born(g.Seq, c.birth(g))) - s.edge.period + s.edge.cover
+	return g.Grew.Sub(s.edge.Born(g.Seq, c.Birth(g))) - s.edge.Period + s.edge.Cover
 }
 
 // refuge returns the route to go on with, if the active one's ingress drains. That ends in the middle of a group, maybe before a
@@ -231,12 +232,12 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 	f := &s.failback
 	ready := func(c *candidate) bool {
 		// One that trails by about a group would seem silent until the old route had the next. It needs a trial.
-		near := s.edge.stride.Next(c.inProgress()) >= s.output.next && s.trails(c) <= max(s.edge.period-lateAllowance, lateAllowance)
+		near := s.edge.Stride.Next(c.InProgress()) >= s.output.Next && s.edge.Trails(c.Feed) <= max(s.edge.Period-lateAllowance, lateAllowance)
 		return c.role == planned && !c.route.Draining && c.healthy() && near && s.delay(now, c) <= lateAllowance
 	}
 	for _, c := range s.candidates {
 		// One that has failed since the drain began waits out its hold, like any other.
-		if c.source.name == s.active.source.name && ready(c) && f.failures[c.key()].at.Before(f.drained) {
+		if c.Source.Name == s.active.Source.Name && ready(c) && f.failures[c.key()].at.Before(f.drained) {
 			return c
 		}
 	}
@@ -251,7 +252,7 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 func (s *Splicer) moveAtBoundary(now time.Time) {
 	if c := s.refuge(now); c != nil {
 		cause := causeFailback
-		if c.source.name == s.active.source.name {
+		if c.Source.Name == s.active.Source.Name {
 			cause = causeReroute
 		}
 		s.promote(now, c, cause)
@@ -266,7 +267,7 @@ func (s *Splicer) moveAtBoundary(now time.Time) {
 		f.successor = nil
 		return
 	}
-	if c.source == s.active.source || s.active.role == retired {
+	if c.Source == s.active.Source || s.active.role == retired {
 		s.promote(now, c, causeReroute)
 	} else {
 		s.promote(now, c, causeFailback)

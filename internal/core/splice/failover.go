@@ -23,10 +23,6 @@ const (
 )
 
 const (
-	// answerWithin is how long a route has to send its first frame when asked.
-	answerWithin = 350 * time.Millisecond
-	// lateAllowance is how much later than usual a route may be and count as punctual.
-	lateAllowance = 150 * time.Millisecond
 	// slowAllowance is how far frames that still come may fall behind. It leaves a
 	// standby a round trip and a retransmission before the long grace is over.
 	slowAllowance = 220 * time.Millisecond
@@ -39,11 +35,11 @@ const (
 // causeOfLoss names the reason that an unusable route gives.
 func causeOfLoss(c *candidate) string {
 	switch {
-	case c.report.State == wire.Away:
+	case c.Report.State == wire.Away:
 		return causeLost
-	case c.report.State == wire.Ended:
+	case c.Report.State == wire.Ended:
 		return causeEnded
-	case !c.aligned():
+	case !c.Aligned():
 		return causeMisaligned
 	default:
 		return causeBroken
@@ -53,22 +49,22 @@ func causeOfLoss(c *candidate) string {
 // trouble returns the evidence that a carrying route won't supply the next
 // group on time, or "" if there is none.
 func (s *Splicer) trouble(now time.Time, c *candidate) string {
-	if !c.usable() {
+	if !c.Usable() {
 		return causeOfLoss(c)
 	}
 	read := s.readUntil(now, c)
-	if !c.want.Carry || !c.answered && !s.passed(read, c.couldSend.Add(answerWithin)) {
+	if !c.Want.Carry || !c.answered && !s.passed(read, c.CouldSend.Add(answerWithin)) {
 		return ""
 	}
 	g := s.awaited(c)
 	switch {
-	case g != nil && g.Whole && c.clock != nil && !s.short(c, g) && s.fresh(now, s.bornOf(c, g)):
+	case g != nil && g.Whole && c.Clock != nil && !s.edge.Short(c.Feed, g) && s.fresh(now, s.bornOf(c, g)):
 		return ""
-	case g != nil && (g.Dead || s.short(c, g)), s.leavesJoinerOut(now, c), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
+	case g != nil && (g.Dead || s.edge.Short(c.Feed, g)), s.leavesJoinerOut(now, c), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
 		return causeIncomplete
 	case s.silent(read, c):
 		return causeSilent
-	case s.passed(read, c.couldSend.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
+	case s.passed(read, c.CouldSend.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
 		return causeLate
 	}
 	return ""
@@ -76,11 +72,11 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 
 // awaited returns c's copy of the next group. Before the first, that is the newest of its present life.
 func (s *Splicer) awaited(c *candidate) *feed.Copy {
-	if s.output.started {
-		return c.hold.Copy(s.output.next)
+	if s.output.Started {
+		return c.Hold.Copy(s.output.Next)
 	}
-	for _, g := range slices.Backward(c.hold.Copies()) {
-		if g.Life == c.report.Life {
+	for _, g := range slices.Backward(c.Hold.Copies()) {
+		if g.Life == c.Report.Life {
 			return g
 		}
 	}
@@ -94,16 +90,16 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	if s.missesUsualPace(now, c) {
 		return true
 	}
-	if s.edge.period == 0 { // a first group, which is older than its Born yet shows
-		return known && !s.output.started && s.passed(now, born.Add(s.edge.likelyPeriod()+lateAllowance))
+	if s.edge.Period == 0 { // a first group, which is older than its Born yet shows
+		return known && !s.output.Started && s.passed(now, born.Add(s.edge.LikelyPeriod()+lateAllowance))
 	}
-	if !s.output.started && (c != s.active && c.report.Whole || c.waiting()) && s.passed(now, c.trying.Add(workingSlack)) && s.passed(now, c.doneAt.Add(overdueAfter)) {
+	if !s.output.Started && (c != s.active && c.Report.Whole || c.Waiting()) && s.passed(now, c.trying.Add(workingSlack)) && s.passed(now, c.DoneAt.Add(overdueAfter)) {
 		return true // it has only to send what it has
 	}
 	due := s.dueBy(c, born)
-	if !s.edge.steady && s.output.started {
+	if !s.edge.Steady && s.output.Started {
 		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
-		known, due = known && now.Sub(s.edge.since) < countLasts, born.Add(max(guessedPeriod, s.output.played+s.frameTime())+c.transit)
+		known, due = known && now.Sub(s.edge.Since) < countLasts, born.Add(max(guessedPeriod, s.output.Played+s.frameTime())+c.transit)
 	}
 	return known && s.passed(now, due.Add(overdueAfter))
 }
@@ -112,22 +108,22 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 // yet, and the word that would give it one may be stuck behind the group. A route that has just been asked gets time to answer.
 func (s *Splicer) missesUsualPace(now time.Time, c *candidate) bool {
 	o := &s.output
-	if s.edge.steady || o.frames < 2 || now.Sub(s.edge.since) >= countLasts {
+	if s.edge.Steady || o.Frames < 2 || now.Sub(s.edge.Since) >= countLasts {
 		return false
 	}
-	usual := max(s.edge.period, guessedPeriod, o.played+o.played/time.Duration(o.frames-1))
-	return s.passed(now, o.at.Add(usual+lateAllowance)) && s.passed(now, c.trying.Add(answerWithin+slowAllowance)) && s.channel.kinds.isMedia(s.track)
+	usual := max(s.edge.Period, guessedPeriod, o.Played+o.Played/time.Duration(o.Frames-1))
+	return s.passed(now, o.At.Add(usual+lateAllowance)) && s.passed(now, c.trying.Add(answerWithin+slowAllowance)) && s.kind().Media()
 }
 
 // silent reports whether frames have stopped for longer than can be afforded.
 func (s *Splicer) silent(now time.Time, c *candidate) bool {
 	if !c.paced() {
 		// With no pace to go by, only a path that says nothing at all is silent.
-		return (c.waiting() || c.report.Doubt) && s.passed(now, c.heard.Add(answerWithin))
+		return (c.Waiting() || c.Report.Doubt) && s.passed(now, c.heard.Add(answerWithin))
 	}
 	tolerated := c.tolerated()
 	if c == s.active && s.witnessOverdue(now) {
-		tolerated = c.report.Gap + witnessAllowance // two paths seldom stall at once
+		tolerated = c.Report.Gap + witnessAllowance // two paths seldom stall at once
 	}
 	return s.unaffordable(now, c, c.heard.Add(tolerated))
 }
@@ -135,7 +131,7 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 // slow reports whether a route's frames have fallen behind their timestamps. A standby
 // starts behind, so it is slow only if it has lost ground since it was asked.
 func (s *Splicer) slow(now time.Time, c *candidate) bool {
-	deadline := s.reached(c).Add(c.report.Gap + slowAllowance)
+	deadline := s.reached(c).Add(c.Report.Gap + slowAllowance)
 	if c == s.active {
 		// A source that sends in batches shows at the end of each how far it has got.
 		if ended := c.heard.Add(gapAllowance); s.wasBehind(c) && ended.Before(deadline) {
@@ -143,8 +139,8 @@ func (s *Splicer) slow(now time.Time, c *candidate) bool {
 		}
 		return c.paced() && s.unaffordable(now, c, deadline)
 	}
-	g := c.hold.Copy(s.output.next)
-	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.couldSend.Sub(c.birth(g)), 0)))
+	g := c.Hold.Copy(s.output.Next)
+	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.CouldSend.Sub(c.Birth(g)), 0)))
 }
 
 // wasBehind reports whether a carrying route's latest frame was already late when it came.
@@ -160,47 +156,47 @@ func (s *Splicer) unaffordable(now time.Time, c *candidate, deadline time.Time) 
 // lacks, for longer than the usual skew between them.
 func (s *Splicer) late(now time.Time, c *candidate) bool {
 	for _, other := range s.candidates {
-		if other == c || !other.live() || !other.aligned() || !other.finished(s.output.next) {
+		if other == c || !other.Live() || !other.Aligned() || !other.Finished(s.output.Next) {
 			continue
 		}
-		born := s.bornOf(other, &feed.Copy{Seq: other.done, Born: s.reported(other, other.done).Add(other.shift)})
+		born := s.bornOf(other, &feed.Copy{Seq: other.Done, Born: s.reported(other, other.Done).Add(other.Shift)})
 		if !s.fresh(now, born) {
 			continue
 		}
-		seq := s.output.next
-		if !s.output.started && now.Sub(c.trying) < s.edge.likelyPeriod()+workingSlack {
+		seq := s.output.Next
+		if !s.output.Started && now.Sub(c.trying) < s.edge.LikelyPeriod()+workingSlack {
 			// Any first group will do, so c is late only with the one that it is in.
 			// It is late too if it has gone on from a group without finishing it.
 			// Or if that group began so long after the viewers came that they would wait too long for it.
-			inTime := c.report.Whole || c.report.Born.Sub(s.condition.since) < unknownSkew
-			if seq = c.inProgress(); !c.live() || seq > other.done && inTime && (c.report.Whole || c.clock == nil || other.done < c.clock.first.seq) {
+			inTime := c.Report.Whole || c.Report.Born.Sub(s.condition.since) < unknownSkew
+			if seq = c.InProgress(); !c.Live() || seq > other.Done && inTime && (c.Report.Whole || c.Clock == nil || other.Done < c.Clock.First.Seq) {
 				continue
 			}
-			seq = min(seq, other.done)
+			seq = min(seq, other.Done)
 		}
 		usual := s.finishedAt(other, seq).Add(unknownSkew)
 		switch {
-		case c == s.active && other.source == c.source: // only the paths differ
-			usual = other.doneAt.Add(s.edge.span(other.done, seq) + max(c.transit-other.transit, 0))
-		case c == s.active && s.trailsTooFar(c) && s.trails(other) <= inStep:
+		case c == s.active && other.Source == c.Source: // only the paths differ
+			usual = other.DoneAt.Add(s.edge.Span(other.Done, seq) + max(c.transit-other.transit, 0))
+		case c == s.active && s.trailsTooFar(c) && s.edge.Trails(other.Feed) <= inStep:
 			usual = s.finishedAt(other, seq)
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
 		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.usualBudget()-s.lineMargin()-lastCall)) ||
-			c == s.active && s.outpaced(now, other, s.output.frames) {
+			c == s.active && s.outpaced(now, other, s.output.Frames) {
 			return true
 		}
 	}
 	return false
 }
 
-// finishedAt estimates when c finished a group no higher than c.done.
+// finishedAt estimates when c finished a group no higher than c.Done.
 func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
-	at := c.doneAt.Add(s.edge.span(c.done, seq))
-	if s.edge.steady { // c.done may have been cut short
+	at := c.DoneAt.Add(s.edge.Span(c.Done, seq))
+	if s.edge.Steady { // c.Done may have been cut short
 		// Without timestamps, a group is born with its first batch, and its last comes a gap before the next.
-		if next := s.reported(c, s.edge.stride.Next(seq)).Add(c.shift - max(s.frameTime(), c.report.Gap)); next.After(at) {
+		if next := s.reported(c, s.edge.Stride.Next(seq)).Add(c.Shift - max(s.frameTime(), c.Report.Gap)); next.After(at) {
 			return next
 		}
 	}
@@ -210,5 +206,11 @@ func (s *Splicer) finishedAt(c *candidate, seq media.Seq) time.Time {
 // trailsTooFar reports whether c's source is so far behind the earliest that playback is no longer within 3 s of
 // the last group. That is no skew to wait out, and another source has until then to be fetched, by whichever path.
 func (s *Splicer) trailsTooFar(c *candidate) bool {
-	return s.output.started && s.trails(c) > longestWait
+	return s.output.Started && s.edge.Trails(c.Feed) > longestWait
+}
+
+// leavesJoinerOut reports whether a joiner has passed over c's copy of a group as short, and could still start on another source's.
+func (s *Splicer) leavesJoinerOut(now time.Time, c *candidate) bool {
+	g := s.edge.Outlasted(c.Feed)
+	return !s.output.Started && g != nil && s.fresh(now, s.bornOf(c, g))
 }

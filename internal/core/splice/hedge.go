@@ -48,12 +48,12 @@ func (s *Splicer) hedge(now time.Time) {
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
 	}
-	if cause == "" && s.active.report.Doubt {
+	if cause == "" && s.active.Report.Doubt {
 		cause = causeSilent // frames still cross a link that is cut the other way, until it closes
 	}
 	if cause == "" {
 		f.since, f.helpless, f.search, f.longShots = time.Time{}, time.Time{}, search{}, 0
-		if s.output.at.Sub(f.troubleAt) > s.edge.period {
+		if s.output.At.Sub(f.troubleAt) > s.edge.Period {
 			for _, c := range s.candidates {
 				c.backoff, c.backoffEnds = 0, time.Time{}
 			}
@@ -64,7 +64,7 @@ func (s *Splicer) hedge(now time.Time) {
 	if now.Sub(s.condition.since) < unavailableAfter {
 		s.lookAgain(now)
 	}
-	if f.since = cmp.Or(f.since, now); !s.active.usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
+	if f.since = cmp.Or(f.since, now); !s.active.Usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
 		return
 	}
 	standby := s.askStandbys(now, cause)
@@ -76,8 +76,8 @@ func (s *Splicer) hedge(now time.Time) {
 	}
 	// A route that is gone, or long silent while the standby flows, won't win the
 	// race. Giving it up now lets streaming viewers start again sooner.
-	if standby != nil && (!s.active.usable() || cause == causeSilent && s.output.started && standby.answered &&
-		s.active.longSilent(now) && (standby.source == s.active.source || s.hopeless(now))) && !s.isNoWider(now, standby) {
+	if standby != nil && (!s.active.Usable() || cause == causeSilent && s.output.Started && standby.answered &&
+		s.active.longSilent(now) && (standby.Source == s.active.Source || s.hopeless(now))) && !s.isNoWider(now, standby) {
 		s.promote(now, standby, cause)
 		s.host.Wake(s)
 	}
@@ -90,10 +90,10 @@ func (s *Splicer) hedge(now time.Time) {
 func (s *Splicer) endHedges(now time.Time, cause string) {
 	for _, c := range s.candidates {
 		age := now.Sub(c.askedAt)
-		if !c.hedged() || age <= longestHedge && (age <= shortestHedge || !s.output.at.After(c.askedAt)) {
+		if !c.hedged() || age <= longestHedge && (age <= shortestHedge || !s.output.At.After(c.askedAt)) {
 			continue
 		}
-		if g := s.offered(now, c, false); (cause != "" || s.switchFrom != nil) && g != nil && g.Seq == s.output.next &&
+		if g := s.offered(now, c, false); (cause != "" || s.switchFrom != nil) && g != nil && g.Seq == s.output.Next &&
 			(!s.overdue(now, c, g) || cause == causeIncomplete && !s.silent(now, c)) {
 			continue
 		}
@@ -128,9 +128,9 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	const sameSource, working, sameSourceUnproved, doubtful = 0, 1, 2, 3
 	turn := func(c *candidate) int {
 		switch {
-		case !c.healthy() || s.trails(c) > unknownSkew: // a source that is seconds late looks healthy just after each group
+		case !c.healthy() || s.edge.Trails(c.Feed) > unknownSkew: // a source that is seconds late looks healthy just after each group
 			return doubtful
-		case c.source != s.active.source:
+		case c.Source != s.active.Source:
 			return working
 		case pathAtFault:
 			return sameSource
@@ -142,7 +142,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	}
 	for t := sameSource; t <= doubtful; t++ {
 		for _, c := range s.candidates {
-			if c == s.active || !c.usable() && !c.leftWhole(s.output.next) || turn(c) != t {
+			if c == s.active || !c.Usable() && !c.leftWhole(s.output.Next) || turn(c) != t {
 				continue
 			}
 			if !c.hedged() && s.addsNothing(now, c, standby) {
@@ -171,28 +171,28 @@ func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
 		return true // they probably share a queue
 	}
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		if other.source != c.source || other != s.active && !other.hedged() {
+		if other.Source != c.Source || other != s.active && !other.hedged() {
 			return false
 		}
-		g := other.hold.Copy(s.output.next)
-		return s.mayLack(c) && s.mayLack(other) || g != nil && s.short(other, g) && g.Life == c.report.Life
+		g := other.Hold.Copy(s.output.Next)
+		return s.mayLack(c) && s.mayLack(other) || g != nil && s.edge.Short(other.Feed, g) && g.Life == c.Report.Life
 	})
 }
 
 // worthAsking keeps hedges from feeding the congestion that may have caused the
 // trouble. A route must look quicker than the active one, and the ration allow it.
 func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
-	if !s.active.usable() || s.offered(now, c, true) != nil {
+	if !s.active.Usable() || s.offered(now, c, true) != nil {
 		return true
 	}
-	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.finished(g.Seq) {
+	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.Finished(g.Seq) {
 		return true // no link is to blame for a short group, and viewers are waiting for the other copy
 	}
 	if s.crowds(now, c) || s.backsOff(now, c, cause) || transient(cause) && !s.looksQuicker(now, c) {
 		return false
 	}
-	if !c.finished(s.output.next) {
-		if _, finished := s.sourceFinished(c.source); finished && c.pending() {
+	if !c.Finished(s.output.Next) {
+		if _, finished := s.sourceFinished(c.Source); finished && c.pending() {
 			return s.host.takeHedge(now, informedHedges) // a new path is asked at once, which saves a round trip
 		}
 		return s.host.takeHedge(now, blindHedges)
@@ -208,7 +208,7 @@ func (s *Splicer) backsOff(now time.Time, c *candidate, cause string) bool {
 	if !now.Before(c.backoffEnds) || s.active.longSilent(now) || s.lagsBehind(c) {
 		return false
 	}
-	excused := !c.meets(s.active) || !transient(cause) && c.finished(s.output.next)
+	excused := !c.meets(s.active) || !transient(cause) && c.Finished(s.output.Next)
 	return !excused || s.delay(now, c) > lateAllowance
 }
 
@@ -216,12 +216,12 @@ func (s *Splicer) backsOff(now time.Time, c *candidate, cause string) bool {
 // route's frames do. When queues build up everywhere, none does.
 func (s *Splicer) looksQuicker(now time.Time, c *candidate) bool {
 	active := s.active
-	_, finished := s.sourceFinished(c.source)
-	givenUp := active.report.Doubt || active.longSilent(now) || s.hopeless(now)
-	if c.source == active.source && s.output.started && !finished && !givenUp {
+	_, finished := s.sourceFinished(c.Source)
+	givenUp := active.Report.Doubt || active.longSilent(now) || s.hopeless(now)
+	if c.Source == active.Source && s.output.Started && !finished && !givenUp {
 		return false // the source may be no further on, and would only send the same frames again
 	}
-	if active.report.Doubt && !c.report.Doubt && s.delay(now, c) < s.delay(now, active)+gapAllowance {
+	if active.Report.Doubt && !c.Report.Doubt && s.delay(now, c) < s.delay(now, active)+gapAllowance {
 		return true // it is no slower, and its links are not about to close
 	}
 	return s.lagsBehind(c) || s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
@@ -229,5 +229,5 @@ func (s *Splicer) looksQuicker(now time.Time, c *candidate) bool {
 
 // lagsBehind reports whether the active source itself is behind c's, whatever the links do.
 func (s *Splicer) lagsBehind(c *candidate) bool {
-	return c.source != s.active.source && s.active.report.Lag > c.report.Lag+maxSkew
+	return c.Source != s.active.Source && s.active.Report.Lag > c.Report.Lag+maxSkew
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -23,11 +24,23 @@ const (
 	// patience is the further silence allowed while the group's end is far off,
 	// when waiting costs the viewer nothing.
 	patience = 300 * time.Millisecond
-	// firstTransit is the most that a path is taken to need until it has shown more.
-	firstTransit = 150 * time.Millisecond
-	// maxSkew is how far aligned sources may be apart; unknownSkew allows for their paths too.
-	maxSkew     = media.MaxSkew
-	unknownSkew = maxSkew + firstTransit
+)
+
+// The times that dating goes by too.
+const (
+	maxSkew       = media.MaxSkew
+	answerWithin  = dating.AnswerWithin
+	lateAllowance = dating.LateAllowance
+	workingSlack  = dating.WorkingSlack
+	firstTransit  = dating.FirstTransit
+	unknownSkew   = dating.UnknownSkew
+	countLasts    = dating.CountLasts
+	longGroup     = dating.LongGroup
+	guessedPeriod = dating.GuessedPeriod
+	lagStep       = dating.LagStep
+	inStep        = dating.InStep
+	nearGroups    = dating.NearGroups
+	forever       = dating.Forever
 )
 
 func (j *jitter) heard(now time.Time, gap time.Duration) {
@@ -41,13 +54,13 @@ func (j *jitter) heard(now time.Time, gap time.Duration) {
 // whose timestamps fill it shows that, before the groups are known to be regular.
 // So does another source that keeps time.
 func (c *candidate) paced() bool {
-	return (c.report.Steady || c.splicer.edge.steady || c.splicer.stamped()) && c.report.Gap > 0
+	return (c.Report.Steady || c.splicer.edge.Steady || c.splicer.stamped()) && c.Report.Gap > 0
 }
 
 // tolerated is the longest silence that is not yet evidence of anything.
 func (c *candidate) tolerated() time.Duration {
-	recurring := min(c.jitter.longest[1], c.jitter.longest[2], c.report.Gap+patience)
-	return max(c.report.Gap, recurring) + gapAllowance
+	recurring := min(c.jitter.longest[1], c.jitter.longest[2], c.Report.Gap+patience)
+	return max(c.Report.Gap, recurring) + gapAllowance
 }
 
 // longSilent reports whether the route has been silent for too long, wherever in its group it is.
@@ -57,7 +70,7 @@ func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c
 // usual is slow to rise, so that a route that slows down can't teach us to wait for
 // it. It falls by halves, since the group may have been a short one, but at once to within a path's worth.
 func (c *candidate) learnDelay(now time.Time) {
-	r, frame, heldUp := &c.report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
+	r, frame, heldUp := &c.Report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
 	if !r.Whole {
 		c.lateBy = max(now.Sub(r.Born)-r.Gap-frame-c.transit-heldUp, 0)
 		return
@@ -74,14 +87,14 @@ func (c *candidate) learnDelay(now time.Time) {
 // began returns when c's source began the next group, of which c has g, or should have.
 func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool) {
 	switch {
-	case !s.output.started && (g == nil || c.trying.Before(c.birth(g))):
+	case !s.output.Started && (g == nil || c.trying.Before(c.Birth(g))):
 		return c.trying, true // any group since it was asked would have done
-	case !s.output.started && g.Whole:
-		return c.birth(g).Add(s.edge.period), true // it is too old, and the next may come all at once
+	case !s.output.Started && g.Whole:
+		return c.Birth(g).Add(s.edge.Period), true // it is too old, and the next may come all at once
 	case g != nil:
-		return c.birth(g), true
-	case c.clock != nil:
-		return s.edge.project(c.clock.mark, s.output.next), true
+		return c.Birth(g), true
+	case c.Clock != nil:
+		return s.edge.Project(c.Clock.Mark, s.output.Next), true
 	default:
 		return time.Time{}, false
 	}
@@ -89,33 +102,33 @@ func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool)
 
 // reported returns when c's source begins a group, going by what has come over c itself.
 func (s *Splicer) reported(c *candidate, seq media.Seq) time.Time {
-	return s.edge.project(mark{c.report.Head, c.report.Born}, seq)
+	return s.edge.Project(dating.Mark{Seq: c.Report.Head, Born: c.Report.Born}, seq)
 }
 
 // dueBy returns when a group is usually whole by way of c.
 func (s *Splicer) dueBy(c *candidate, born time.Time) time.Time {
-	return born.Add(s.edge.period + c.transit)
+	return born.Add(s.edge.Period + c.transit)
 }
 
 // lastFrame returns when c's source should send the next group's last frame, or zero. That goes by its birth before it was moved back.
 func (s *Splicer) lastFrame(c *candidate) time.Time {
-	if c.clock == nil {
+	if c.Clock == nil {
 		return time.Time{}
 	}
-	return s.edge.project(c.clock.mark, s.edge.stride.Next(s.output.next)).Add(c.clock.shift - s.frameTime())
+	return s.edge.Project(c.Clock.Mark, s.edge.Stride.Next(s.output.Next)).Add(c.Clock.Shift - s.frameTime())
 }
 
 // reached returns when the latest frame of a carrying route should have come.
-func (s *Splicer) reached(c *candidate) time.Time { return s.reachedIn(c, c.hold.Copy(s.output.next)) }
+func (s *Splicer) reached(c *candidate) time.Time { return s.reachedIn(c, c.Hold.Copy(s.output.Next)) }
 
 // reachedIn is reached for a route whose latest frame is of g.
 func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
-	if g != nil && (s.stamped() || c.report.Unstamped) {
-		played := playTime(c, g)
-		if c.report.Unstamped { // its first frames may have waited for a batch
+	if g != nil && (s.stamped() || c.Report.Unstamped) {
+		played := c.PlayTime(g)
+		if c.Report.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
 		}
-		if at := c.birth(g).Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
+		if at := c.Birth(g).Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
 			return at
 		}
 	}
@@ -125,60 +138,55 @@ func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
 // outpaced reports whether the active route's copy of the next group, at its pace so far, will lack some of so many frames when the
 // longest grace is over, going by a rival that has finished it. Nothing else shows a slow source that has neither timestamps nor a period yet.
 func (s *Splicer) outpaced(now time.Time, rival *candidate, frames int) bool {
-	c, seq := s.active, s.output.next
-	g := c.hold.Copy(seq)
-	young := s.output.started && !c.report.Steady && now.Sub(s.edge.since) < countLasts
-	if !young || !c.report.Unstamped || rival.source == c.source || rival.done != seq || g == nil || g.Whole || len(g.Frames) < 2 || len(g.Frames) >= frames {
+	c, seq := s.active, s.output.Next
+	g := c.Hold.Copy(seq)
+	young := s.output.Started && !c.Report.Steady && now.Sub(s.edge.Since) < countLasts
+	if !young || !c.Report.Unstamped || rival.Source == c.Source || rival.Done != seq || g == nil || g.Whole || len(g.Frames) < 2 || len(g.Frames) >= frames {
 		return false
 	}
-	ends := c.birth(g).Add(playTime(c, g) / time.Duration(len(g.Frames)-1) * time.Duration(frames-1))
-	lead := min(max(s.reported(rival, seq).Sub(c.birth(g)), 0), maxSkew)
-	return ends.Sub(rival.doneAt)+lead > playersWait
-}
-
-// playTime returns how far a copy's timestamps have got beyond its first.
-func playTime(c *candidate, g *feed.Copy) time.Duration {
-	return time.Duration(min(float64(g.Reach)/float64(max(c.report.Timescale, 1))*float64(time.Second), float64(forever)))
+	ends := c.Birth(g).Add(c.PlayTime(g) / time.Duration(len(g.Frames)-1) * time.Duration(frames-1))
+	lead := min(max(s.reported(rival, seq).Sub(c.Birth(g)), 0), maxSkew)
+	return ends.Sub(rival.DoneAt)+lead > playersWait
 }
 
 // delay returns how much later than usual a route's reports are coming. They
 // share its links' queues, so that tells how a route is doing before it carries.
 func (s *Splicer) delay(now time.Time, c *candidate) time.Duration {
-	if !s.edge.steady || c.clock == nil {
+	if !s.edge.Steady || c.Clock == nil {
 		return 0
 	}
-	return max(c.lateBy, now.Sub(s.dueBy(c, s.reported(c, c.inProgress()))))
+	return max(c.lateBy, now.Sub(s.dueBy(c, s.reported(c, c.InProgress()))))
 }
 
 // frameTime is a group's length over its frames, or 0 before the first.
 func (s *Splicer) frameTime() time.Duration {
-	if s.output.frames == 0 {
+	if s.output.Frames == 0 {
 		return 0
 	}
-	return s.edge.period / time.Duration(s.output.frames)
+	return s.edge.Period / time.Duration(s.output.Frames)
 }
 
 // stamped reports whether timestamps tell how far a group has got.
 func (s *Splicer) stamped() bool {
-	return s.output.frames > 1 && (s.output.played+s.frameTime()-s.edge.period).Abs() < s.edge.period/10
+	return s.output.Frames > 1 && (s.output.Played+s.frameTime()-s.edge.Period).Abs() < s.edge.Period/10
 }
 
 // learnSkews takes a group that the active source has just supplied, and its birth there.
 func (s *Splicer) learnSkews(now time.Time, g *feed.Copy, born time.Time) {
 	for _, c := range s.candidates {
 		var lead time.Duration
-		if c.finished(g.Seq) {
+		if c.Finished(g.Seq) {
 			// One late group is no reason to wait longer for the next.
-			lead = min(now.Sub(s.finishedAt(c, g.Seq)), c.skew+s.edge.period/50)
+			lead = min(now.Sub(s.finishedAt(c, g.Seq)), c.skew+s.edge.Period/50)
 		}
-		if k := c.clock; k != nil { // the sources' own skew, which a slow path can't hide
-			lead = max(lead, born.Sub(s.edge.project(k.mark, g.Seq)))
+		if k := c.Clock; k != nil { // the sources' own skew, which a slow path can't hide
+			lead = max(lead, born.Sub(s.edge.Project(k.Mark, g.Seq)))
 		}
 		lead = min(lead, unknownSkew)
-		joined := c.clock != nil && c.clock.first.seq == g.Seq && len(g.Frames) < 2                                     // every source sends its latest frame when it is asked
-		if c.skew == unknownSkew && c.clock != nil && c.report.Whole && (s.edge.steady || c.done == g.Seq && !joined) { // until the period is sure, other groups tell nothing
+		joined := c.Clock != nil && c.Clock.First.Seq == g.Seq && len(g.Frames) < 2                                     // every source sends its latest frame when it is asked
+		if c.skew == unknownSkew && c.Clock != nil && c.Report.Whole && (s.edge.Steady || c.Done == g.Seq && !joined) { // until the period is sure, other groups tell nothing
 			c.skew = lead
 		}
-		c.skew = max(lead, c.skew-min(s.edge.period/10, c.skew))
+		c.skew = max(lead, c.skew-min(s.edge.Period/10, c.skew))
 	}
 }

@@ -46,10 +46,10 @@ func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 	*p = pauses{first: now, latest: now, length: asleep, longest: asleep}
 	for _, c := range s.candidates {
 		// A source that sends in batches gets time for its next to be read, but not a whole gap more.
-		if heard := now.Add(-max(c.report.Gap-answerWithin, 0)); heard.After(c.heard) {
+		if heard := now.Add(-max(c.Report.Gap-answerWithin, 0)); heard.After(c.heard) {
 			c.heard = heard
 		}
-		c.couldSend, c.trying = now, now
+		c.CouldSend, c.trying = now, now
 	}
 }
 
@@ -73,21 +73,21 @@ func (s *Splicer) readUntil(now time.Time, c *candidate) time.Time {
 // cannotWaitToRead reports whether a standby must be asked though the active route's group may only be
 // waiting in a socket. After one more pause, there would be no time left to fetch it.
 func (s *Splicer) cannotWaitToRead(now time.Time) bool {
-	c, next := s.active, s.output.next
-	if !s.output.started || !s.edge.steady || !c.live() || !s.pauses.read(now).Before(now) {
+	c, next := s.active, s.output.Next
+	if !s.output.Started || !s.edge.Steady || !c.Live() || !s.pauses.read(now).Before(now) {
 		return false
 	}
-	g, after := c.hold.Copy(next), now.Add(s.pauses.length)
+	g, after := c.Hold.Copy(next), now.Add(s.pauses.length)
 	if g != nil && g.Whole {
 		return false
 	}
-	return (g != nil && s.nearlyStale(after, s.bornOf(c, g)) || after.Sub(s.output.at) > s.edge.period+longestWait-lastCall) && s.late(after, c)
+	return (g != nil && s.nearlyStale(after, s.bornOf(c, g)) || after.Sub(s.output.At) > s.edge.Period+longestWait-lastCall) && s.late(after, c)
 }
 
 // fallsBehind reports whether the next group is long overdue at a relay that keeps being
 // paused. Silence alone would not do: if the sources have stalled, no other relay is better.
 func (s *Splicer) fallsBehind(now time.Time) bool {
 	p := &s.pauses
-	return s.output.started && s.edge.steady && now.Sub(p.latest) < starvedFor && p.latest.Sub(p.first) > starvedFor &&
-		now.Sub(s.output.at) > s.edge.period+starvedFor
+	return s.output.Started && s.edge.Steady && now.Sub(p.latest) < starvedFor && p.latest.Sub(p.first) > starvedFor &&
+		now.Sub(s.output.At) > s.edge.Period+starvedFor
 }

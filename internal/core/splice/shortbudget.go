@@ -16,20 +16,20 @@ func (s *Splicer) leastBudget() time.Duration { return cmp.Or(s.least, s.budget)
 
 // timeLeft returns what is usually left of the shortest budget when c has brought a group.
 func (s *Splicer) timeLeft(c *candidate) time.Duration {
-	return s.leastBudget() - viewerMargin - s.trails(c) - s.edge.cover - s.edge.period - c.transit
+	return s.leastBudget() - viewerMargin - s.edge.Trails(c.Feed) - s.edge.Cover - s.edge.Period - c.transit
 }
 
 // tooLate reports whether c's groups miss the shortest budget, or come within some time of that, only because its source trails.
 func (s *Splicer) tooLate(c *candidate, within time.Duration) bool {
-	trails, left := s.trails(c), s.timeLeft(c)
+	trails, left := s.edge.Trails(c.Feed), s.timeLeft(c)
 	return trails > lagStep && left < within && left+trails > 0
 }
 
 // relieves reports whether c would serve viewers who get nothing from the active route. They can't wait for it to prove itself.
 func (s *Splicer) relieves(c *candidate) bool {
 	a := s.active
-	return s.output.started && c.role == planned && c.source != a.source && c.healthy() && c.report.Steady &&
-		s.tooLate(a, 0) && s.timeLeft(c) > 0 && s.trails(a)-s.trails(c) > lagStep
+	return s.output.Started && c.role == planned && c.Source != a.Source && c.healthy() && c.Report.Steady &&
+		s.tooLate(a, 0) && s.timeLeft(c) > 0 && s.edge.Trails(a.Feed)-s.edge.Trails(c.Feed) > lagStep
 }
 
 // relief returns the best route that does, or nil.

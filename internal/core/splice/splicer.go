@@ -9,16 +9,14 @@
 // A route is healthy while its reports keep up with the live edge, and usable while it could
 // bring groups at all. Trouble is evidence about the next group only.
 //
+// Package dating says how old a group is, and package state which group of a state track is in force.
 // The package is a pure state machine:
 //
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
-//	liveedge.go   how old a group is
-//	cover.go      how frame rates bear on that
-//	count.go      whose numbers count, and when they start again
-//	skew.go       how much earlier a source that is not seen may be
+//	start.go      which count and route a track starts on
+//	renumber.go   when it starts on another count
 //	deliver.go    which copy goes to the sink
-//	measure.go    whether one of a source's first groups is short
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
 //	pause.go      what this relay's own pauses excuse
@@ -32,18 +30,18 @@
 //	shortbudget.go  sources that trail too far for some viewers
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
-//	kinds.go      which tracks are video
-//	catalog.go    one catalog for tracks that come from different sources
 package splice
 
 import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/state"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -80,11 +78,8 @@ type Channel struct {
 	Routing
 	Entry lineup.Entry // the channel's, which its owner may change between steps
 
-	lead      sourceID  // supplied the latest group of any media track
-	flowing   time.Time // when that was
-	suppliers suppliers
-	kinds     kinds
-	unfit     map[sourceID]complaint
+	state     state.Channel
+	unfit     map[dating.SourceID]complaint
 	renumbers time.Time // when a track was last renumbered
 }
 
@@ -106,17 +101,15 @@ type Splicer struct {
 	Index          int       // for the Host's use, to find it
 	candidates     []*candidate
 	active         *candidate
-	edge           liveEdge
+	edge           *dating.Edge
 	output         output
 	failover       failover
 	verdict        verdict
 	failback       failback
 	condition      condition
 	pauses         pauses
-	latestOfState  *stateGroup
-	stateDoubted   bool // the first came from a source that is still silent, while another was lost
-	merger         merger
-	outlasted      groupID    // see awaitsMeasure
+	state          state.Track
+	stateDoubted   bool       // the first came from a source that is still silent, while another was lost
 	switchFrom     *candidate // the route of the segment that is ending
 	switchCause    string
 	settledAtStart bool
@@ -125,9 +118,34 @@ type Splicer struct {
 // New returns a splicer with no routes.
 func New(now time.Time, host *Host, channel *Channel, path, track string, isState bool) *Splicer {
 	host.addTracks(1)
-	return &Splicer{
+	s := &Splicer{
 		host: host, channel: channel, path: path, track: track, isState: isState,
 		sink: discard{}, budget: media.DefaultBudget, created: now, condition: condition{since: now},
+	}
+	s.edge = dating.New(dated{s}, &s.output.Position)
+	s.state = state.Track{Channel: &channel.state, Name: track}
+	return s
+}
+
+// dated implements dating.Track.
+type dated struct{ s *Splicer }
+
+func (d dated) Absent(since time.Time) []string { return d.s.channel.Absent(since) }
+func (d dated) Kind() dating.Kind               { return d.s.kind() }
+func (d dated) Playing() bool                   { return d.s.playing() }
+func (d dated) RelayStarted() time.Time         { return d.s.host.Started }
+func (d dated) LookAgain(now time.Time)         { d.s.lookAgain(now) }
+
+func (d dated) FirstCount(now time.Time) *dating.Feed { return d.s.firstCount(now).feed() }
+
+func (s *Splicer) kind() dating.Kind { return s.channel.state.Kind(s.track) }
+
+// setCandidates keeps the edge's feeds in the same order.
+func (s *Splicer) setCandidates(candidates []*candidate) {
+	clear(s.edge.Feeds)
+	s.candidates, s.edge.Feeds = candidates, s.edge.Feeds[:0]
+	for _, c := range candidates {
+		s.edge.Feeds = append(s.edge.Feeds, c.Feed)
 	}
 }
 
@@ -136,7 +154,7 @@ func (s *Splicer) SetSink(sink port.Sink) {
 	if sink == nil {
 		sink, s.viewers = discard{}, 0
 	}
-	s.sink, s.output.info, s.latestOfState = sink, media.Info{}, nil
+	s.sink, s.output.info, s.state.Shown = sink, media.Info{}, nil
 	s.output.forgetOpen()
 	if c := &s.condition; c.now != port.Flowing {
 		sink.Signal(c.now, c.detail)
@@ -174,7 +192,7 @@ func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
 			c = s.newCandidate(now, r)
 		}
 		c.returned = c.returned || c.role == retired
-		c.route, c.role = r, planned
+		c.route, c.role, c.Reserve = r, planned, r.Reserve
 		next = append(next, c)
 	}
 	for _, c := range s.candidates {
@@ -186,7 +204,7 @@ func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
 		}
 		next = append(next, c)
 	}
-	s.candidates = next
+	s.setCandidates(next)
 	s.replanned(now)
 	s.host.Wake(s)
 }
@@ -194,11 +212,12 @@ func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
 // Close releases the feeds.
 func (s *Splicer) Close() {
 	for _, c := range s.candidates {
-		c.hold.Release()
+		c.Hold.Release()
 	}
 	s.host.addTracks(-1)
-	s.channel.suppliers.forget(s.track)
-	s.candidates, s.active, s.sink = nil, nil, discard{}
+	s.channel.state.Forget(s.track)
+	s.setCandidates(nil)
+	s.active, s.sink = nil, discard{}
 }
 
 // Due returns when time alone will give Step something to do. Only Step changes it.
@@ -247,15 +266,10 @@ func (s *Splicer) stepMedia(now time.Time) {
 	if s.active == nil {
 		return
 	}
-	s.learnStride()
-	if s.edge.learnPeriod(s.active.clock); !s.settled(now) {
+	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
 		return
 	}
-	s.edge.playing = s.playing() && now.Sub(s.output.at) < unavailableAfter
-	s.align(now)
-	s.notePartners()
-	s.edge.inDoubt = s.leadUnknown(now)
-	s.learnCover()
+	s.edge.Compare(now)
 	s.noteTooOld(now)
 	s.startInTime(now)
 	s.startOnBetter(now)
@@ -276,7 +290,7 @@ const settleLimit = 300 * time.Millisecond
 func (s *Splicer) settled(now time.Time) bool {
 	if !s.settledAtStart {
 		s.settledAtStart = !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-			return c.waiting() && now.Sub(c.created) < settleLimit && (c == s.active || c.source != s.active.source)
+			return c.Waiting() && now.Sub(c.created) < settleLimit && (c == s.active || c.Source != s.active.Source)
 		}) && !s.awaitsCount(now)
 		s.lookAgain(now)
 	}
@@ -285,7 +299,7 @@ func (s *Splicer) settled(now time.Time) bool {
 
 // endSegment notes the route that viewers are leaving. Those that follow it and supply nothing don't count.
 func (s *Splicer) endSegment(from *candidate, cause string) {
-	if s.switchFrom == nil && s.output.started {
+	if s.switchFrom == nil && s.output.Started {
 		s.switchFrom, s.switchCause = from, cause
 	}
 }
@@ -294,28 +308,28 @@ func (s *Splicer) endSegment(from *candidate, cause string) {
 func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 	old := s.active
 	s.repay(c)
-	if s.switchFrom != nil && transient(cause) && old.usable() {
+	if s.switchFrom != nil && transient(cause) && old.Usable() {
 		old.askedAt = now // neither has supplied a group yet, so both carry until one does
 	}
 	s.endSegment(old, cause)
 	if cause == causeFailback || cause == causeReroute {
 		s.failback.displaced = false
-	} else if s.output.started {
+	} else if s.output.Started {
 		s.sink.Failover()
 		s.failback.displaced = true
 		s.failback.blame(now, old)
-		if c.source != old.source {
+		if c.Source != old.Source {
 			s.noteFlight(now, old, c)
-			s.verdict.open(now, old, s.output.next, cause)
+			s.verdict.open(now, old, s.output.Next, cause)
 		}
 	}
 	s.active, s.failback.successor, old.needed = c, nil, now
 	s.replanned(now)
 	for _, other := range s.candidates {
-		if other.skew = unknownSkew; cause == causeFailback && s.edge.steady && other.healthy() && other.report.Steady {
+		if other.skew = unknownSkew; cause == causeFailback && s.edge.Steady && other.healthy() && other.Report.Steady {
 			// The trial has shown how the two compare. Without timestamps, only the ends of their groups do.
-			byStarts := s.trails(c) + c.transit - s.trails(other) - other.transit
-			byEnds := c.doneAt.Add(s.edge.span(c.done, other.done)).Sub(other.doneAt)
+			byStarts := s.edge.Trails(c.Feed) + c.transit - s.edge.Trails(other.Feed) - other.transit
+			byEnds := c.DoneAt.Add(s.edge.Span(c.Done, other.Done)).Sub(other.DoneAt)
 			other.skew = min(max(byStarts, byEnds, 0), unknownSkew)
 		}
 	}

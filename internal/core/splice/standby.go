@@ -3,6 +3,8 @@ package splice
 import (
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/dating"
 )
 
 // tardy reports whether a route's reports or frames are so late that another would be quicker.
@@ -13,9 +15,9 @@ func (s *Splicer) tardy(now time.Time, c *candidate) bool {
 // reportsLast reports whether another path brought word of the next group's end well before c did. That
 // tells more of a new route than its own delay, since what is usual for it is not yet known.
 func (s *Splicer) reportsLast(now time.Time, c *candidate) bool {
-	first, finished := s.sourceFinished(c.source)
-	if c.finished(s.output.next) {
-		now = s.finishedAt(c, s.output.next)
+	first, finished := s.sourceFinished(c.Source)
+	if c.Finished(s.output.Next) {
+		now = s.finishedAt(c, s.output.Next)
 	}
 	return finished && now.Sub(first) > lateAllowance && now.Sub(c.created) > lateAllowance
 }
@@ -26,7 +28,7 @@ func (s *Splicer) hedgeOverdue(now time.Time, c *candidate) bool {
 	if !c.hedged() {
 		return false
 	}
-	at, finished := s.sourceFinished(c.source)
+	at, finished := s.sourceFinished(c.Source)
 	if !finished || s.offered(now, c, true) != nil {
 		return false
 	}
@@ -39,12 +41,12 @@ func (s *Splicer) hedgeOverdue(now time.Time, c *candidate) bool {
 }
 
 // sourceFinished returns when a source finished the next group, if any route has brought word of that.
-func (s *Splicer) sourceFinished(source sourceID) (at time.Time, finished bool) {
+func (s *Splicer) sourceFinished(source dating.SourceID) (at time.Time, finished bool) {
 	for _, c := range s.candidates {
-		if c.source != source || !s.output.started || !c.aligned() || !c.finished(s.output.next) || s.mayLack(c) {
+		if c.Source != source || !s.output.Started || !c.Aligned() || !c.Finished(s.output.Next) || s.mayLack(c) {
 			continue
 		}
-		if its := s.finishedAt(c, s.output.next); !finished || its.Before(at) {
+		if its := s.finishedAt(c, s.output.Next); !finished || its.Before(at) {
 			at, finished = its, true
 		}
 	}
@@ -54,20 +56,20 @@ func (s *Splicer) sourceFinished(source sourceID) (at time.Time, finished bool) 
 // mayLack reports whether c's source seems to have gone past the next group without finishing it.
 // The start of a long group is reported only if the end of the last was not.
 func (s *Splicer) mayLack(c *candidate) bool {
-	next := s.output.next
-	g := c.hold.Copy(next)
-	return s.output.started && s.edge.period >= longGroup && !c.report.Whole && s.edge.stride.Follows(next, c.report.Head) && (g == nil || g.Dead)
+	next := s.output.Next
+	g := c.Hold.Copy(next)
+	return s.output.Started && s.edge.Period >= longGroup && !c.Report.Whole && s.edge.Stride.Follows(next, c.Report.Head) && (g == nil || g.Dead)
 }
 
 // othersAreReady reports whether viewers would wait for c's group while another standby has it, or a joiner while one has any.
 func (s *Splicer) othersAreReady(now time.Time, c *candidate) bool {
-	if next := s.output.next; s.output.started {
-		return !c.finished(next) && !s.keepsSchedule(now, c) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-			return other.source != s.active.source && other.source != c.source && other.healthy() && other.finished(next) && !s.mayLack(other)
+	if next := s.output.Next; s.output.Started {
+		return !c.Finished(next) && !s.keepsSchedule(now, c) && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+			return other.Source != s.active.Source && other.Source != c.Source && other.healthy() && other.Finished(next) && !s.mayLack(other)
 		})
 	}
-	return !c.report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
-		return other != s.active && other.healthy() && other.report.Whole
+	return !c.Report.Whole && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other != s.active && other.healthy() && other.Report.Whole
 	})
 }
 
@@ -75,5 +77,5 @@ func (s *Splicer) othersAreReady(now time.Time, c *candidate) bool {
 // lose nothing by waiting for it, and a source that ranks lower would only have to hand them on.
 func (s *Splicer) keepsSchedule(now time.Time, c *candidate) bool {
 	ends := s.lastFrame(c)
-	return s.edge.steady && c.healthy() && s.trails(c) <= inStep && now.Before(ends) && ends.Before(s.lastFrame(s.active).Add(lagStep))
+	return s.edge.Steady && c.healthy() && s.edge.Trails(c.Feed) <= inStep && now.Before(ends) && ends.Before(s.lastFrame(s.active).Add(lagStep))
 }

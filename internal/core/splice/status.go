@@ -28,11 +28,11 @@ func (s *Splicer) Status() status.Track {
 			continue
 		}
 		t.Feeds = append(t.Feeds, s.describeRoute(c))
-		t.Misaligned = t.Misaligned || !c.aligned() || c.want.Lag > alarmLag
+		t.Misaligned = t.Misaligned || !c.Aligned() || c.Want.Lag > alarmLag
 		switch {
-		case s.active == nil || c.source.name == s.active.source.name:
-		case c.live() && c.aligned() && s.tooLate(c, 0):
-			t.LateStandby = c.source.name
+		case s.active == nil || c.Source.Name == s.active.Source.Name:
+		case c.Live() && c.Aligned() && s.tooLate(c, 0):
+			t.LateStandby = c.Source.Name
 		case s.standing(c):
 			t.NoStandby = false
 			disjoint = disjoint || !c.meets(s.active)
@@ -44,13 +44,13 @@ func (s *Splicer) Status() status.Track {
 
 func (s *Splicer) describeRoute(c *candidate) status.Route {
 	r := status.Route{Channel: s.path, Source: c.route.Source, Cost: c.route.Cost, Hops: c.route.Hops, State: "standby"}
-	if c.report.Life != 0 || c.report.Basis != media.Guessed {
-		r.Timing = c.report.Basis.String()
+	if c.Report.Life != 0 || c.Report.Basis != media.Guessed {
+		r.Timing = c.Report.Basis.String()
 	}
 	switch {
-	case !c.aligned():
+	case !c.Aligned():
 		r.State = "misaligned"
-	case c == s.active && c.live() && s.condition.now == port.Flowing:
+	case c == s.active && c.Live() && s.condition.now == port.Flowing:
 		r.State = "active"
 	case !s.standing(c):
 		r.State = "failed"

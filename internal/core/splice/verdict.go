@@ -3,6 +3,7 @@ package splice
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -31,10 +32,10 @@ const (
 
 // verdict follows the source that was last dropped, to learn whether that was needed.
 type verdict struct {
-	changed   time.Time // when it was dropped, and then when its successor first supplied a group
-	former    sourceID  // zero once it is known whether that was needed
-	awaited   media.Seq // the group that it is to finish next
-	dropped   media.Seq // the group that it lost
+	changed   time.Time       // when it was dropped, and then when its successor first supplied a group
+	former    dating.SourceID // zero once it is known whether that was needed
+	awaited   media.Seq       // the group that it is to finish next
+	dropped   media.Seq       // the group that it lost
 	waryUntil time.Time
 	borrowed  time.Time // when a group last came by another path
 }
@@ -43,7 +44,7 @@ type verdict struct {
 func (v *verdict) open(now time.Time, c *candidate, seq media.Seq, cause string) {
 	*v = verdict{changed: now}
 	if transient(cause) {
-		v.former, v.awaited, v.dropped = c.source, seq, seq
+		v.former, v.awaited, v.dropped = c.Source, seq, seq
 	}
 }
 
@@ -51,13 +52,13 @@ func (v *verdict) open(now time.Time, c *candidate, seq media.Seq, cause string)
 // former source kept within the long grace until it was on time again.
 func (v *verdict) hear(now time.Time, c *candidate) {
 	switch {
-	case c.source != v.former || c.done < v.awaited:
-	case c.lateBy > longGrace || c.done > v.awaited && c.report.Period > lateAllowance:
-		v.former = sourceID{}
-	case c.done > v.dropped && c.lateBy < lateAllowance:
-		v.former, v.waryUntil = sourceID{}, now.Add(waryFor)
+	case c.Source != v.former || c.Done < v.awaited:
+	case c.lateBy > longGrace || c.Done > v.awaited && c.Report.Period > lateAllowance:
+		v.former = dating.SourceID{}
+	case c.Done > v.dropped && c.lateBy < lateAllowance:
+		v.former, v.waryUntil = dating.SourceID{}, now.Add(waryFor)
 	default:
-		v.awaited = c.done + 1
+		v.awaited = c.Done + 1
 	}
 }
 
@@ -68,26 +69,26 @@ func transient(cause string) bool { return cause == causeSilent || cause == caus
 // to finish the group that a rival has whole.
 func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy, cause string) bool {
 	c, earliest := s.active, s.bornOf(rival, theirs)
-	if s.switchFrom != nil && s.switchFrom.source == rival.source {
+	if s.switchFrom != nil && s.switchFrom.Source == rival.Source {
 		return false // it has supplied nothing yet, so viewers see no change of source
 	}
-	if s.switchFrom == nil && rival.source != c.source && c.usable() && now.Sub(s.verdict.changed) < longGrace {
+	if s.switchFrom == nil && rival.Source != c.Source && c.Usable() && now.Sub(s.verdict.changed) < longGrace {
 		return true // two backlogs, draining side by side, would take turns with every group
 	}
 	if cause == causeLate && s.onlyShortOfBudget(now, theirs.Seq, earliest) {
 		return true
 	}
-	if !transient(cause) || !s.output.started || s.nearlyStale(now, earliest) || s.outpaced(now, rival, min(len(theirs.Frames), s.output.frames)) {
+	if !transient(cause) || !s.output.Started || s.nearlyStale(now, earliest) || s.outpaced(now, rival, min(len(theirs.Frames), s.output.Frames)) {
 		return false
 	}
 	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
 		// Both are late, from a backlog or a busy link. Being first once proves little, unless viewers have waited out the grace already.
 		// It proves nothing against a source that trails but keeps its own time, while the rival has fallen behind again.
-		lead := max(now.Sub(theirs.Grew), now.Sub(s.reached(c))-c.report.Gap-s.delay(now, rival))
-		return lead < longGrace && now.Sub(s.output.at) < s.edge.period+longGrace ||
-			rival.source != c.source && s.trails(c) > inStep && s.delay(now, c) < lateAllowance
+		lead := max(now.Sub(theirs.Grew), now.Sub(s.reached(c))-c.Report.Gap-s.delay(now, rival))
+		return lead < longGrace && now.Sub(s.output.At) < s.edge.Period+longGrace ||
+			rival.Source != c.Source && s.edge.Trails(c.Feed) > inStep && s.delay(now, c) < lateAllowance
 	}
-	if rival.source == c.source {
+	if rival.Source == c.Source {
 		return false // viewers get the same bytes either way
 	}
 	if s.aboutToFinish(now, rival, theirs.Seq, earliest) {
@@ -98,8 +99,8 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 		grace = longGrace
 	}
 	// The period says nothing of when a group is due if the source rests for most of it.
-	if rests := !s.edge.declared && s.output.frames > 1 && s.output.played < s.edge.period/2; rests || !s.edge.steady {
-		return c.live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
+	if rests := !s.edge.Declared && s.output.Frames > 1 && s.output.Played < s.edge.Period/2; rests || !s.edge.Steady {
+		return c.Live() && now.Before(s.finishedAt(rival, theirs.Seq).Add(min(rival.skew+grace, playersWait)))
 	}
 	born, known := s.began(c, s.awaited(c))
 	return known && !s.hopeless(now) && now.Before(s.dueBy(c, born).Add(grace)) && now.Before(s.dueBy(c, earliest).Add(playersWait)) &&
@@ -109,11 +110,11 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 // aboutToFinish reports whether the active route is working through a backlog, and may be only a moment behind a rival with a group
 // that is too late for players either way. A rival that is really ahead takes the group a moment later, or the next.
 func (s *Splicer) aboutToFinish(now time.Time, rival *candidate, seq media.Seq, born time.Time) bool {
-	c, waited := s.active, now.Sub(s.output.at)
-	if !s.edge.steady || now.Sub(c.heard) > c.tolerated() || s.output.at.Before(s.dueBy(rival, born).Add(playersWait-s.edge.period)) {
+	c, waited := s.active, now.Sub(s.output.At)
+	if !s.edge.Steady || now.Sub(c.heard) > c.tolerated() || s.output.At.Before(s.dueBy(rival, born).Add(playersWait-s.edge.Period)) {
 		return false
 	}
-	return waited < gapAllowance || waited < s.edge.period+shortGrace && s.lacks(c) <= shortGrace && now.Sub(s.finishedAt(rival, seq)) < longGrace
+	return waited < gapAllowance || waited < s.edge.Period+shortGrace && s.lacks(c) <= shortGrace && now.Sub(s.finishedAt(rival, seq)) < longGrace
 }
 
 // onlyShortOfBudget reports whether the active route counts as late merely because the budget is short:
@@ -121,10 +122,10 @@ func (s *Splicer) aboutToFinish(now time.Time, rival *candidate, seq media.Seq, 
 func (s *Splicer) onlyShortOfBudget(now time.Time, seq media.Seq, earliest time.Time) bool {
 	c := s.active
 	own := s.offered(now, c, false)
-	if own == nil || own.Seq != seq || !s.edge.steady || s.trails(c) > inStep {
+	if own == nil || own.Seq != seq || !s.edge.Steady || s.edge.Trails(c.Feed) > inStep {
 		return false
 	}
-	due := c.birth(own).Add(s.edge.period + firstTransit - s.edge.cover)
+	due := c.Birth(own).Add(s.edge.Period + firstTransit - s.edge.Cover)
 	return now.Before(due) && s.fresh(due.Add(sendMargin), earliest) && s.nearlyStale(now.Add(s.lineMargin()), earliest)
 }
 
@@ -132,7 +133,7 @@ func (s *Splicer) onlyShortOfBudget(now time.Time, seq media.Seq, earliest time.
 // source supplies this group. One lost packet is no reason to leave the best path.
 func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 	c, v := s.active, &s.verdict
-	if rival.source != c.source || cause != causeSilent || c.report.Doubt || c.longSilent(now) || s.wasBehind(c) || v.borrowed.Equal(s.output.at) {
+	if rival.Source != c.Source || cause != causeSilent || c.Report.Doubt || c.longSilent(now) || s.wasBehind(c) || v.borrowed.Equal(s.output.At) {
 		return false
 	}
 	v.borrowed = now
@@ -149,7 +150,7 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if own != nil && own.Seq == theirs.Seq {
 		return false // they are compared as they are
 	}
-	if own != nil && !s.output.started {
+	if own != nil && !s.output.Started {
 		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
 	}
 	if s.isNoWider(now, rival) {
@@ -158,14 +159,14 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	if s.switchFrom != nil || own == nil && !s.playing() {
 		return false // the active route has supplied nothing yet, or viewers have nothing at all
 	}
-	born, _ := s.date(rival, theirs) // doubt counts against the budget, and says nothing of how long players have waited
-	if rival.source == c.source || !c.usable() || now.Sub(s.verdict.changed) > recentChange ||
+	born, _ := s.edge.Date(rival.Feed, theirs) // doubt counts against the budget, and says nothing of how long players have waited
+	if rival.Source == c.Source || !c.Usable() || now.Sub(s.verdict.changed) > recentChange ||
 		theirs.Grew.Before(s.dueBy(rival, born).Add(playersWait)) {
 		return false
 	}
 	// Behind a full link a source can be silent for long, since its groups are shed.
 	sameLink := len(c.route.Hops) > 1 && len(rival.route.Hops) > 1 && c.route.Hops[1] == rival.route.Hops[1]
-	backlogged := !c.longSilent(now) || sameLink && s.progressing(now, c)
+	backlogged := !c.longSilent(now) || sameLink && c.Progressing(now)
 	open := s.offered(now, c, false)
 	goesOn := open != nil && open.Seq > theirs.Seq && s.delay(now, c) < lateAllowance && !s.silent(now, c)
 	return own != nil || goesOn || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
@@ -178,14 +179,14 @@ func (s *Splicer) wary(now time.Time) bool {
 
 // hopeless reports whether the active route is too far behind to be waited for.
 func (s *Splicer) hopeless(now time.Time) bool {
-	return now.Sub(s.reached(s.active)) > s.active.report.Gap+hopelessAfter
+	return now.Sub(s.reached(s.active)) > s.active.Report.Gap+hopelessAfter
 }
 
 // sourceKeptTime reports whether another path has brought word that the active source
 // finished the next group in good time. Then only the active path is at fault.
 func (s *Splicer) sourceKeptTime() bool {
 	for _, c := range s.candidates {
-		if s.output.started && s.otherPath(c) && c.finished(s.output.next) && c.lateBy < longGrace {
+		if s.output.Started && s.otherPath(c) && c.Finished(s.output.Next) && c.lateBy < longGrace {
 			return true
 		}
 	}

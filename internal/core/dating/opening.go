@@ -1,4 +1,4 @@
-package splice
+package dating
 
 import (
 	"slices"
@@ -28,38 +28,38 @@ func (o *opening) update(now time.Time, r *wire.Report) {
 }
 
 // running reports whether k's source has been heard to run, and any backlog that it opened with has been reported.
-func (s *Splicer) running(now time.Time, k *clock) bool {
+func (e *Edge) running(now time.Time, k *Clock) bool {
 	if k.opening.unheard {
 		return false
 	}
-	if now.Sub(k.opening.heard) <= lateAllowance {
-		s.lookAgain(now)
+	if now.Sub(k.opening.heard) <= LateAllowance {
+		e.track.LookAgain(now)
 		return false
 	}
 	return true
 }
 
-// unproven reports whether g was whole when its source was first heard, and nothing else shows its age.
-func (s *Splicer) unproven(now time.Time, c *candidate, g *feed.Copy) bool {
+// Unproven reports whether g was whole when its source was first heard, and nothing else shows its age.
+func (e *Edge) Unproven(now time.Time, c *Feed, g *feed.Copy) bool {
 	const fewFrames, briefGroup = 4, 500 * time.Millisecond // as for captions, which are sent and then rest
-	r := &c.report
-	if !g.Whole || c.clock.opening.awaited || g.Seq > c.clock.first.seq || playTime(c, g) <= briefGroup || len(g.Frames) <= fewFrames && !s.channel.kinds.isVideo(s.track) {
+	r := &c.Report
+	if !g.Whole || c.Clock.opening.awaited || g.Seq > c.Clock.First.Seq || c.PlayTime(g) <= briefGroup || len(g.Frames) <= fewFrames && e.track.Kind() != Video {
 		return false
 	}
-	if g.Grew.Sub(c.clock.appeared) > lateAllowance && s.running(now, c.clock) {
+	if g.Grew.Sub(c.Clock.Appeared) > LateAllowance && e.running(now, c.Clock) {
 		return false // it was under way, so its source was running
 	}
-	if (r.Basis == media.Declared || r.Steady || r.Gap > 0) && s.running(now, c.clock) {
+	if (r.Basis == media.Declared || r.Steady || r.Gap > 0) && e.running(now, c.Clock) {
 		return false
 	}
-	for _, k := range s.edge.clocks {
+	for _, k := range e.clocks {
 		seen := k.opening.awaited || !k.opening.heard.IsZero()
-		if k.source != c.source && (seen || k.steady || !k.whole || k.seq > g.Seq) && s.running(now, k) { // or else it may have stalled too
-			if now.Sub(k.appeared) > lateAllowance {
+		if k.Source != c.Source && (seen || k.Steady || !k.whole || k.Seq > g.Seq) && e.running(now, k) { // or else it may have stalled too
+			if now.Sub(k.Appeared) > LateAllowance {
 				return false
 			}
-			s.lookAgain(now) // it may be opening with a backlog, whose end is yet to be reported
+			e.track.LookAgain(now) // it may be opening with a backlog, whose end is yet to be reported
 		}
 	}
-	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.source != c.source })
+	return slices.ContainsFunc(e.Feeds, func(other *Feed) bool { return other.Source != c.Source })
 }

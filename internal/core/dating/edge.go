@@ -1,0 +1,114 @@
+// Package dating tells an edge how old each group of a track is, whose numbers count, and which copies are whole.
+//
+// It reads the reports of all the track's feeds, and chooses no route. It is a pure state machine.
+package dating
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Track is what an Edge asks of the splicer.
+type Track interface {
+	// Absent names the sources that are lost, or that finished after since.
+	Absent(since time.Time) []string
+	Kind() Kind
+	RelayStarted() time.Time
+	// Playing reports whether viewers have had a group, and have not been told since that there are none.
+	Playing() bool
+	// FirstCount returns the feed whose numbers count until a group has been delivered, or nil.
+	FirstCount(now time.Time) *Feed
+	// LookAgain asks for another step at the next tick.
+	LookAgain(now time.Time)
+}
+
+// Kind is what a track carries.
+type Kind uint8
+
+// Other is a track that a catalog lists neither as video nor as sound.
+const (
+	Unknown Kind = iota
+	Video
+	Sound
+	Other
+)
+
+// Media reports whether the track is video or sound.
+func (k Kind) Media() bool { return k == Video || k == Sound }
+
+// Position is how far a track's viewers have got. Edge.Delivered moves it on.
+type Position struct {
+	Started bool
+	Next    media.Seq // the number that is expected; see Floor
+	Last    Mark
+	At      time.Time     // when Last was delivered
+	Count   *Clock        // of the source that supplied it
+	Frames  int           // in the latest group that was not short
+	Played  time.Duration // from the first of those to the last, by their timestamps
+
+	slip time.Duration // see slipAt
+}
+
+// New returns the live edge of a track.
+func New(track Track, position *Position) *Edge {
+	return &Edge{track: track, position: position}
+}
+
+// LearnCadence takes the track's stride and period from its sources. The active one goes first.
+func (e *Edge) LearnCadence(active *Feed) {
+	e.active = active
+	e.learnStride()
+	e.learnPeriod(active.Clock)
+}
+
+// Compare weighs the sources against each other. It follows LearnCadence in each step.
+func (e *Edge) Compare(now time.Time) {
+	e.playing = e.track.Playing() && now.Sub(e.position.At) < OutageAfter
+	e.align(now)
+	e.notePartners()
+	e.inDoubt = e.leadUnknown(now)
+	e.learnCover()
+}
+
+// Date returns when a copy's group began at the earliest source that is known, and
+// how much earlier it may have begun at another.
+func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration) {
+	own := e.ownBirth(c, g)
+	// The lag of a source that has no cover may include its long frame.
+	born = e.Born(g.Seq, own.Add(min(c.Birth(g).Sub(own)-c.Report.Lag, 0)))
+	return born, e.doubt(g.Seq, born, own.Sub(born))
+}
+
+// Group dates a whole copy for viewers.
+func (e *Edge) Group(now time.Time, c *Feed, g *feed.Copy) *media.Group {
+	born, doubt := e.Date(c, g)
+	return &media.Group{
+		Seq: g.Seq, Born: born.Add(-e.Cover), Doubt: max(doubt, e.loneDoubt(now, c, born)), Slip: e.slipped(g.Seq, born),
+		Source: c.Source.Name, Lag: e.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size,
+		Overtaken: c.Finished(g.Seq + 1), Stride: e.Stride,
+	}
+}
+
+// Weigh learns from a copy that is being delivered what the track's groups are like.
+func (e *Edge) Weigh(c *Feed, g *feed.Copy) {
+	if !e.Short(c, g) {
+		e.position.Frames, e.position.Played = len(g.Frames), c.PlayTime(g)
+	}
+	e.single = len(g.Frames) == 1 && e.track.Kind().Media()
+	e.weigh(c.Clock, len(g.Frames), c.PlayTime(g))
+}
+
+// Delivered moves the position past a copy, which Date put at born.
+func (e *Edge) Delivered(now time.Time, c *Feed, g *feed.Copy, born time.Time) {
+	p := e.position
+	p.slip = e.slipAt(g.Seq, born)
+	p.Started, p.Next, p.Last, p.At = true, g.Seq+1, Mark{g.Seq, born}, now
+	e.expectNext()
+	p.Count, e.supplier = c.Clock, g.Life
+}
+
+// Forget drops every count, when the track has ended.
+func (e *Edge) Forget() { e.clocks = nil }

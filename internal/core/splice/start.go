@@ -1,0 +1,183 @@
+package splice
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+)
+
+// A track that has yet to deliver a group chooses whose numbers to go by, and which route to start on.
+
+// strayLimit bounds the wait for the channel's own count, while only a stray one is known.
+const strayLimit = 1500 * time.Millisecond
+
+// firstCount returns the route whose numbers a track goes by until it has delivered a group.
+func (s *Splicer) firstCount(now time.Time) *candidate {
+	trusted := s.leastAstray(now)
+	best := s.bestProgressing(now, trusted)
+	if best != nil && best.Stray() && !s.passed(now, s.created.Add(strayLimit)) {
+		// The channel's own count may only be stuck behind a link, and there is time to look for another path.
+		for _, c := range s.candidates {
+			if c.Live() && !c.Stray() && c.Clock != nil {
+				return c
+			}
+		}
+	}
+	if best == nil || best.Report.Whole && (s.fresh(now, best.Report.Born) || s.nextIsNear(now, best)) {
+		return best
+	}
+	// It has no group to give. Another source's is taken if it is here, or if this one has already left one unfinished.
+	for _, c := range trusted {
+		if c != best && c.Report.Whole && c.Progressing(now) && (best.Report.Whole || best.Report.Head > best.Clock.First.Seq || s.offered(now, c, true) != nil) {
+			return c
+		}
+	}
+	return best
+}
+
+// nextIsNear reports whether c is about to finish the group after its latest, in time for a joiner. Another count's would take as long to fetch.
+func (s *Splicer) nextIsNear(now time.Time, c *candidate) bool {
+	due := c.Report.Born.Add(2 * c.Report.Period)
+	return c.Want.Carry && c.Report.Steady && !s.failsJoiner(now, c) && now.After(due.Add(-unknownSkew)) && now.Before(due.Add(answerWithin)) &&
+		due.Sub(c.trying) < guessedPeriod+lateAllowance
+}
+
+// leastAstray returns the routes that a track with no history may take its count from. It passes
+// over a source that an edge has seen to leave the channel's count, and then one that has only
+// just started again from nothing, as long as some other keeps up. Then it passes over those that don't.
+func (s *Splicer) leastAstray(now time.Time) []*candidate {
+	restarted := func(c *candidate) bool {
+		return c.Report.Leeway > 0 && s.edge.Stride.Span(0, c.Report.Head, c.Report.Period) < countLasts
+	}
+	keepsUp := func(c *candidate) bool {
+		inTime := c.Report.Whole || c.Clock != nil && c.Report.Head > c.Clock.First.Seq || c.Report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
+		return inTime && c.Progressing(now) && c.ownDelay(now)+c.Report.Lag < workingSlack && !s.failsJoiner(now, c)
+	}
+	trusted := s.candidates
+	for _, astray := range []func(*candidate) bool{(*candidate).Stray, restarted, func(c *candidate) bool { return !keepsUp(c) }} {
+		if rest := slices.DeleteFunc(slices.Clone(trusted), astray); slices.ContainsFunc(rest, keepsUp) {
+			trusted = rest
+		}
+	}
+	return trusted
+}
+
+// noteTooOld finds the routes whose latest group was too old for a joiner's budget as soon as it was finished.
+// Only the chosen count's groups can be dated, so the answer is kept for after that has changed.
+func (s *Splicer) noteTooOld(now time.Time) {
+	if s.output.Started {
+		return
+	}
+	for _, c := range s.candidates {
+		// A first report doesn't say when its group was finished.
+		seen := c.Live() && c.Clock != nil && c.DoneAt.After(c.Clock.Appeared)
+		if r := &c.Report; seen && c.Aligned() && r.Whole && c.tooOldAt.Before(c.DoneAt) && !s.fresh(c.DoneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born.Add(c.Shift)})) {
+			c.tooOldAt = c.DoneAt
+			s.lookAgain(now) // another count may have a group that is still fresh
+		}
+		if c.Live() && c.Want.Carry && c.answered && c.paced() && s.passed(s.readUntil(now, c), c.heard.Add(c.Report.Gap+hopelessAfter)) {
+			c.tooOldAt = now // it has stalled for so long that its group will be
+		}
+		if c.Live() && c.Want.Carry && !c.answered && c.Report.Steady && s.passed(s.readUntil(now, c), c.trying.Add(max(c.Report.Period, guessedPeriod)+lateAllowance)) {
+			c.tooOldAt = now // not one frame has come in a group's time
+		}
+	}
+}
+
+// failsJoiner reports whether c has shown that viewers would wait too long for a first group, however punctual its reports are.
+// Either its latest group was too old for their budget as soon as it was whole, or they have waited for a group behind a full link.
+func (s *Splicer) failsJoiner(now time.Time, c *candidate) bool {
+	if now.Sub(c.tooOldAt) < c.Report.Period+workingSlack {
+		return true
+	}
+	n := s.failover.narrow
+	return now.Before(n.until) && c.crosses(n.link) && s.passed(now, s.condition.since.Add(max(c.Report.Period, guessedPeriod)+lateAllowance))
+}
+
+// ownDelay is Splicer.delay by the source's own period. The track's depends on the count that is chosen, so that choice can't go by it.
+func (c *candidate) ownDelay(now time.Time) time.Duration {
+	r := &c.Report
+	if !r.Steady {
+		return 0
+	}
+	return max(c.lateBy, now.Sub(r.Born.Add(r.Stride.Span(r.Head, c.InProgress(), r.Period)+r.Period+c.transit)))
+}
+
+// awaitsCount reports whether every source that has answered is known to be astray. A relay
+// that has just started may not have the route to another yet.
+func (s *Splicer) awaitsCount(now time.Time) bool {
+	astray := false
+	for _, c := range s.candidates {
+		if c.Live() && !c.Report.Stray {
+			return false
+		}
+		astray = astray || c.Live()
+	}
+	return astray && now.Sub(s.created) < strayLimit
+}
+
+// startInStep has a track that has yet to deliver start on the best route whose source is within the allowed skew.
+func (s *Splicer) startInStep() {
+	if s.output.Started || s.edge.Trails(s.active.Feed) <= inStep {
+		return
+	}
+	for _, c := range s.candidates {
+		if c.healthy() && c.Report.Steady && s.edge.Trails(c.Feed) <= inStep {
+			s.active = c
+			return
+		}
+	}
+}
+
+// startInTime has a track that has yet to deliver leave a source whose groups are too old as soon as they are whole, for one that is ahead of it.
+// Its lateness may have been there since its first report, and then passes for the path's usual delay.
+func (s *Splicer) startInTime(now time.Time) {
+	a := s.active
+	if s.output.Started || !a.Live() || now.Sub(a.tooOldAt) >= a.Report.Period+workingSlack {
+		return
+	}
+	for _, c := range s.candidates {
+		if c.healthy() && c.Aligned() && !s.failsJoiner(now, c) && c.Report.Head > s.edge.Stride.Next(a.Report.Head) {
+			s.active = c
+			return
+		}
+	}
+}
+
+// startOnBetter has a track that is waiting for its first group move to a better route that has turned up meanwhile, if that
+// is as far on. Encoders that start together connect in any order, and the viewer would be moved a few groups later.
+func (s *Splicer) startOnBetter(now time.Time) {
+	a := s.active
+	if s.output.Started || !a.Live() || s.offered(now, a, true) != nil {
+		return
+	}
+	for _, c := range s.candidates[:slices.Index(s.candidates, a)] {
+		untried := c.trying.IsZero() && c.created.After(a.created)
+		if untried && c.healthy() && c.InProgress() == a.InProgress() && c.Report.Born.Sub(a.Report.Born).Abs() < lateAllowance {
+			s.active = c
+			return
+		}
+	}
+}
+
+// bestProgressing returns the best-ranked route whose source is getting on,
+// preferring one that keeps to its own time.
+func (s *Splicer) bestProgressing(now time.Time, among []*candidate) *candidate {
+	var best *candidate
+	for _, c := range among {
+		if !c.Progressing(now) {
+			continue
+		}
+		allowed := s.edge.LikelyPeriod() + lateAllowance
+		if c.Report.Whole {
+			allowed += s.edge.LikelyPeriod()
+		}
+		if now.Sub(c.Report.Born) < allowed && c.Report.Lag < workingSlack {
+			return c
+		}
+		best = cmp.Or(best, c)
+	}
+	return best
+}

@@ -1,0 +1,110 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Channel is what the tracks of one channel know of each other at an edge.
+type Channel struct {
+	Lead    dating.SourceID // supplied the latest group of any media track
+	Flowing time.Time       // when that was
+
+	suppliers suppliers
+	kinds     kinds
+}
+
+// Supplied notes that a source has supplied a group of a media track.
+func (ch *Channel) Supplied(now time.Time, track string, source dating.SourceID) {
+	ch.Lead, ch.Flowing = source, now
+	ch.suppliers.set(track, source)
+}
+
+// Forget notes that a track is no longer watched.
+func (ch *Channel) Forget(track string) { ch.suppliers.forget(track) }
+
+// suppliers says which source supplied the latest group of each of a channel's watched tracks.
+type suppliers struct {
+	of      map[string]dating.SourceID
+	changes int
+}
+
+func (s *suppliers) set(track string, source dating.SourceID) {
+	if s.of[track] == source {
+		return
+	}
+	if s.of == nil {
+		s.of = map[string]dating.SourceID{}
+	}
+	s.of[track] = source
+	s.changes++
+}
+
+func (s *suppliers) forget(track string) {
+	delete(s.of, track)
+	s.changes++
+}
+
+func (s *suppliers) has(source dating.SourceID) bool {
+	for _, supplier := range s.of {
+		if supplier == source {
+			return true
+		}
+	}
+	return false
+}
+
+// merger remembers the last merge, since parsing under the engine's lock must be rare.
+type merger struct {
+	inputs  []*feed.Copy
+	changes int // of the suppliers
+	result  *feed.Copy
+	newest  version // of the inputs
+}
+
+// mergeCatalogs returns the latest group of from. If that is a catalog, the group also lists
+// the tracks that only other live sources have, and describes each track as its supplier does.
+func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford func(int) bool) *feed.Copy {
+	// A catalog of several frames is a series of patches, which cannot be mixed.
+	single := func(g *feed.Copy) bool { return g != nil && g.Whole && len(g.Frames) == 1 }
+	base := from.Hold.Latest()
+	if t.Name != catalog.Track || !single(base) {
+		return base
+	}
+	t.Channel.kinds.latest = base
+	inputs, sources := []*feed.Copy{base}, []dating.SourceID{from.Source}
+	newest := versionOf(from)
+	for _, c := range feeds {
+		if g := c.Hold.Latest(); c.Live() && single(g) && !slices.Contains(sources, c.Source) {
+			inputs, sources = append(inputs, g), append(sources, c.Source)
+			if versionOf(c).follows(newest) {
+				newest = versionOf(c)
+			}
+		}
+	}
+	supply := &t.Channel.suppliers
+	if slices.Equal(inputs, t.merger.inputs) && supply.changes == t.merger.changes {
+		return t.merger.result
+	}
+	frames := make([][]byte, len(inputs))
+	for i, g := range inputs {
+		_, frames[i], _ = g.Frames[0].Split()
+	}
+	if !afford(catalog.MergeCost(frames)) {
+		return base // until a later step
+	}
+	t.merger = merger{inputs, supply.changes, base, newest}
+	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
+	if !bytes.Equal(merged, frames[0]) {
+		timestamp, _, _ := base.Frames[0].Split()
+		frame := media.AppendFrame(nil, timestamp, merged)
+		t.merger.result = &feed.Copy{Seq: base.Seq, Life: base.Life, Grew: base.Grew, Whole: true, Frames: []media.Frame{frame}, Size: len(frame)}
+	}
+	return t.merger.result
+}

@@ -1,0 +1,159 @@
+// Package state chooses the group of a state track that an edge serves, and merges the sources' catalogs.
+// A state track has no live edge: its latest group is always in force. The package is a pure state machine.
+package state
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// highestState leaves room to number a state track upwards, within moq-lite's 62 bits.
+const highestState = 1 << 61
+
+// Track is one state track at an edge.
+type Track struct {
+	Channel *Channel
+	Name    string
+	// Shown is what viewers have, or nil. Clear it to have the next Show give the state again.
+	Shown *Group
+
+	merger merger
+}
+
+// Group is the group of a state track that the sink has, and the number
+// that it was given. Sources count such groups independently, so a changed one
+// is numbered upwards.
+type Group struct {
+	Copy      *feed.Copy
+	Seq       media.Seq
+	Delivered bool
+
+	inForce basis // of the latest that the sink has whole: this one, or else an earlier
+	merged  bool  // copy is the edge's own work
+}
+
+// version is one source's group of a state track. Its birth is when it reached the ingress.
+type version struct {
+	*feed.Copy
+	source dating.SourceID
+}
+
+// basis is the version that a group was made from, and the newest of all that were merged into it.
+type basis struct{ base, newest version }
+
+func versionOf(c *dating.Feed) version { return version{c.Hold.Latest(), c.Source} }
+
+// supersedes reports whether v is a later group than other from the same connection, as when paths differ in delay.
+func (v version) supersedes(other version) bool {
+	return v.Copy != nil && v.Whole && v.source == other.source && v.Life == other.Life && v.Seq > other.Seq
+}
+
+// follows reports whether v came after other, from another source. Their numbers say nothing.
+func (v version) follows(other version) bool {
+	return v.Copy != nil && v.Whole && v.source != other.source && v.Born.After(other.Born)
+}
+
+// Best returns the index of the feed to serve, or -1. That is the best source that supplies any of the channel's media.
+func (t *Track) Best(feeds []*dating.Feed, active *dating.Feed) int {
+	best := -1
+	for i, c := range feeds {
+		if c.Hold.Latest() != nil && (best < 0 || t.rank(c, feeds, active) > t.rank(feeds[best], feeds, active)) {
+			best = i
+		}
+	}
+	return best
+}
+
+// Show returns the group of which viewers lack something, or nil. A new one is numbered no lower than next.
+// afford rations the parsing of catalogs.
+func (t *Track) Show(from *dating.Feed, feeds []*dating.Feed, next media.Seq, afford func(cost int) bool) *Group {
+	g, shown := t.mergeCatalogs(from, feeds, afford), t.Shown
+	merged, made := g != from.Hold.Latest(), basis{versionOf(from), versionOf(from)}
+	if merged {
+		made.newest = t.merger.newest
+	}
+	otherAuthor := shown != nil && (shown.Copy.Life != g.Life || (merged || shown.merged) && shown.Copy != g)
+	if shown == nil || otherAuthor || shown.Copy.Seq != g.Seq {
+		if otherAuthor && shown.Delivered && samePayloads(shown.Copy, g) {
+			if g.Whole {
+				shown.inForce = made
+			}
+			return nil // another source says the same, as far as it has got
+		}
+		shown = &Group{Seq: max(min(g.Seq, highestState), next), inForce: t.inForce(), merged: merged}
+		t.Shown = shown
+	}
+	if shown.Delivered {
+		return nil
+	}
+	if shown.Copy = g; g.Whole {
+		shown.Delivered, shown.inForce = true, made
+	}
+	return shown
+}
+
+func (t *Track) inForce() basis {
+	if t.Shown == nil {
+		return basis{}
+	}
+	return t.Shown.inForce
+}
+
+// absent reports whether a source is paused or out of reach, as far as its state track's reports tell.
+func absent(c *dating.Feed) bool { return !c.Live() || c.Report.Silent || c.Report.Doubt }
+
+// absenceShown is the time in which that is reported.
+const absenceShown = wire.SilentAfter + 500*time.Millisecond
+
+// WouldGoBack reports whether a route may have missed the last change of state. Another source's older state waits until that
+// source is seen to have been running since, or supplies media.
+func (t *Track) WouldGoBack(now time.Time, from *dating.Feed) bool {
+	last, next := t.inForce().newest, versionOf(from)
+	switch {
+	case t.inForce().base.supersedes(next):
+		return true
+	case !last.follows(next):
+		return last.supersedes(next)
+	case t.Channel.Lead == from.Source && t.Channel.Flowing.After(last.Born):
+		return false
+	default:
+		return absent(from) || now.Sub(last.Born) < absenceShown
+	}
+}
+
+func (t *Track) rank(c *dating.Feed, feeds []*dating.Feed, active *dating.Feed) int {
+	supplies := t.Channel.suppliers.has(c.Source) || len(t.Channel.suppliers.of) == 0 && c.Source == t.Channel.Lead
+	anyOther := func(than func(version, version) bool) bool {
+		return slices.ContainsFunc(feeds, func(other *dating.Feed) bool { return other.Live() && than(versionOf(other), versionOf(c)) })
+	}
+	switch {
+	case !c.Live() || anyOther(version.supersedes) || !supplies && absent(c) && anyOther(version.follows):
+		return 0
+	case supplies && c.Hold.Latest().Whole:
+		return 4
+	case supplies:
+		return 3
+	case c == active:
+		return 2
+	default:
+		return 1
+	}
+}
+
+// samePayloads reports whether g, so far, says what the whole group did.
+func samePayloads(whole, g *feed.Copy) bool {
+	if len(g.Frames) > len(whole.Frames) || g.Whole && len(g.Frames) < len(whole.Frames) {
+		return false
+	}
+	return slices.EqualFunc(whole.Frames[:len(g.Frames)], g.Frames, func(a, b media.Frame) bool {
+		_, x, _ := a.Split()
+		_, y, _ := b.Split()
+		return bytes.Equal(x, y)
+	})
+}
