@@ -26,7 +26,7 @@ func (s *session) tellCounts(origin port.Origin) {
 		}
 		for path, channel := range s.source.Published() {
 			if seq, apart := counts.Furthest(channel); apart {
-				s.viewer.TellCount(path, seq)
+				s.viewer.Publisher.TellCount(path, seq)
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func (s *session) tellNeed(origin port.Origin) {
 	tell := func(kind lite.NoticeKind, path string, yes bool) {
 		if was, ok := told[kind]; !ok || was != yes {
 			told[kind] = yes
-			s.viewer.TellWhether(kind, path, yes)
+			s.viewer.Publisher.TellWhether(kind, path, yes)
 		}
 	}
 	for wait := newcomerEvery; ; {
@@ -90,7 +90,7 @@ func (s *session) tellPartner(origin port.Origin) {
 			if numbering.Starting {
 				wait = newcomerEvery
 			}
-			told = s.viewer.TellPartner(path, numbering, marks.Partnered(channel, s.source.Name), told)
+			told = s.viewer.Publisher.TellPartner(path, numbering, marks.Partnered(channel, s.source.Name), told)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/source"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
@@ -127,7 +128,7 @@ func (s *session) authorize(target string) bool {
 	spare := req.purpose == transport.Spare.String()
 	switch excess := srv.count() > srv.spareRoom; {
 	case spare && (excess || !srv.hub.WantsSpares()): // a browser, which cannot say so in its hello
-		s.conn.Close(transport.Code(lite.CodeOverloaded), viewer.NoSpareRoom)
+		s.conn.Close(transport.Code(lite.CodeOverloaded), admit.NoSpareRoom)
 		return false
 	case !grant.Publishes() && transport.HasASourcesFile(s.conn):
 		srv.hub.CountRefusal()
@@ -145,8 +146,8 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.source, Yields: req.yields, Paired: req.paired, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Heard,
-			Departed: func(path string, told bool) { s.viewer.TellWhether(lite.NoticeDeparted, path, told) },
+			Name: req.source, Yields: req.yields, Paired: req.paired, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
+			Departed: func(path string, told bool) { s.viewer.Publisher.TellWhether(lite.NoticeDeparted, path, told) },
 			Log:      srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})
 	}

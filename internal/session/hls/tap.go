@@ -5,6 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
@@ -27,7 +28,7 @@ func TapHub(hub *viewer.Hub) Edge { return hubEdge{hub} }
 type hubEdge struct{ *viewer.Hub }
 
 func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
-	tap, err := e.Hub.Tap(channel, track, budget)
+	tap, err := e.Tracks.Tap(channel, track, budget)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +36,7 @@ func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*
 	go func() {
 		defer close(done)
 		defer tap.Close()
-		for before := (viewer.Snapshot{}); ; {
+		for before := (fanout.Snapshot{}); ; {
 			now := tap.Snapshot()
 			replay(before, now, deliver, signal)
 			select {
@@ -50,7 +51,7 @@ func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*
 }
 
 // replay makes the calls that lead from one snapshot to a later one.
-func replay(before, now viewer.Snapshot, deliver func(*media.Group), signal func(port.Condition, string)) {
+func replay(before, now fanout.Snapshot, deliver func(*media.Group), signal func(port.Condition, string)) {
 	if now.Epoch != before.Epoch {
 		signal(port.Renumbered, "")
 		before.Groups, before.Condition = nil, port.Renumbered

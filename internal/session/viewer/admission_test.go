@@ -19,11 +19,11 @@ func TestHandshakesGiveWayToOverdueSendsAndNewcomersAreRefused(t *testing.T) {
 		if pause := r.hub.HandshakePause(false); pause != 0 {
 			r.Errorf("an idle relay rests %v between handshakes", pause)
 		}
-		r.hub.SetRunnable(6)
+		r.runnable.Store(6)
 		if pause := r.hub.HandshakePause(false); pause != 3*time.Millisecond {
 			r.Errorf("with six goroutines waiting for its core it rests %v", pause)
 		}
-		r.hub.SetRunnable(0)
+		r.runnable.Store(0)
 		sink, terms := r.sinkWith("video", period), lite.Terms{MaxLatency: 20 * time.Second}
 		deliver := func(seq media.Seq, frame media.Frame) {
 			sink.Deliver(&media.Group{Seq: seq, Born: time.Now(), Frames: []media.Frame{frame}, Size: len(frame)})

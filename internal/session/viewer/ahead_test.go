@@ -230,7 +230,7 @@ func TestASecondCopyDoesNotMakeAHeldEndStale(t *testing.T) {
 func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	inRig(t, viewer.Options{Egress: 1e12}, func(r *rig) {
-		r.hub.SetRunnable(100)
+		r.runnable.Store(100)
 		sink := r.sink("video")
 		var last *client
 		for range 40 {

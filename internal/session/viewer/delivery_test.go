@@ -220,7 +220,7 @@ func TestAChangeOfChannelMayOvertakeTheEndOfTheOldOneOnAFullRelay(t *testing.T) 
 func TestStandbyWithAnotherTimescaleIsConverted(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		sink := r.sink("video")
-		tap, err := r.hub.Tap("news", "video", 0)
+		tap, err := r.hub.Tracks.Tap("news", "video", 0)
 		if err != nil {
 			r.Fatal(err)
 		}

@@ -22,7 +22,7 @@ func TestQUICViewersWhoHaveLeftTakeNoneOfTheCoresTime(t *testing.T) {
 		}
 		play(sink, 0, 0)
 		sleep(time.Second)
-		r.hub.SetRunnable(100)
+		r.runnable.Store(100)
 		for _, c := range all {
 			c.Close(0, "")
 		}

@@ -7,7 +7,8 @@ import (
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/session/notice"
 )
 
 // maxUnreadAnnouncements is how many bytes of changes may wait for one viewer.
@@ -19,7 +20,7 @@ type Directory struct {
 	inbox    []announcement
 	draining bool
 
-	outages outages // which end, for viewers who wait, with an announcement
+	outages fanout.Outages // which end, for viewers who wait, with an announcement
 
 	mu        sync.Mutex
 	active    map[string]struct{}
@@ -36,7 +37,7 @@ type announcement struct {
 type listener struct {
 	viewer *Viewer
 	prefix string
-	out    outbox
+	out    *notice.Outbox
 	lacks  []lack
 }
 
@@ -81,7 +82,7 @@ func (d *Directory) drain() {
 		}
 		d.mu.Unlock()
 		for _, l := range unflushed {
-			go l.out.flush()
+			go l.out.Flush()
 		}
 	}
 }
@@ -93,7 +94,7 @@ func (d *Directory) apply(a announcement, unflushed []*listener) []*listener {
 		return unflushed
 	case a.active:
 		d.active[a.channel] = struct{}{}
-		d.outages.announced(a.channel)
+		d.outages.Announced(a.channel)
 	default:
 		delete(d.active, a.channel)
 	}
@@ -101,7 +102,7 @@ func (d *Directory) apply(a announcement, unflushed []*listener) []*listener {
 		for l := range d.listeners[prefix] {
 			if a.resumed == "" {
 				unflushed = l.tell(a, unflushed)
-			} else if l.endLack(trackKey{a.channel, a.resumed}) {
+			} else if l.endLack(fanout.Key{Channel: a.channel, Name: a.resumed}) {
 				unflushed = l.renew(a.channel, unflushed)
 			}
 		}
@@ -120,7 +121,7 @@ func (d *Directory) renew(v *Viewer, channel string) {
 	}
 	for _, l := range v.listeners {
 		for range l.renew(channel, nil) {
-			go l.out.flush()
+			go l.out.Flush()
 		}
 	}
 }
@@ -147,7 +148,7 @@ func (d *Directory) listen(l *listener) {
 			ok.Active++
 		}
 	}
-	l.out.put(0, func(b []byte) []byte {
+	l.out.Put(0, func(b []byte) []byte {
 		if l.viewer.Version >= lite.V05 {
 			b = ok.Append(b)
 		}
@@ -159,13 +160,13 @@ func (d *Directory) listen(l *listener) {
 	d.listeners[l.prefix][l] = struct{}{}
 	l.viewer.listeners = append(l.viewer.listeners, l)
 	d.mu.Unlock()
-	l.out.flush()
+	l.out.Flush()
 }
 
 func (d *Directory) forget(l *listener) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	l.forgetLacks(func(trackKey) bool { return true })
+	l.forgetLacks(func(fanout.Key) bool { return true })
 	l.viewer.listeners = slices.DeleteFunc(l.viewer.listeners, func(other *listener) bool { return other == l })
 	if delete(d.listeners[l.prefix], l); len(d.listeners[l.prefix]) == 0 {
 		delete(d.listeners, l.prefix)
@@ -177,10 +178,10 @@ func (l *listener) tell(a announcement, unflushed []*listener) []*listener {
 	if !l.sees(a.channel) {
 		return unflushed
 	}
-	l.forgetLacks(func(key trackKey) bool { return key.channel == a.channel })
-	ok, flush := l.out.put(maxUnreadAnnouncements, func(b []byte) []byte { return l.append(b, a) })
+	l.forgetLacks(func(key fanout.Key) bool { return key.Channel == a.channel })
+	ok, flush := l.out.Put(maxUnreadAnnouncements, func(b []byte) []byte { return l.append(b, a) })
 	if !ok {
-		l.out.stream.Reset(transport.Code(lite.CodeLimit))
+		l.out.Reset(lite.CodeLimit)
 	} else if flush {
 		unflushed = append(unflushed, l)
 	}

@@ -38,6 +38,7 @@ type rig struct {
 	clients   []*client
 	uplink    uplink
 	lulls     *atomic.Int64
+	runnable  atomic.Int64 // stands in for the runtime's run queue, which follows no virtual clock
 
 	mu      sync.Mutex
 	sinks   map[string]port.Sink
@@ -49,8 +50,8 @@ func inRig(t *testing.T, opts viewer.Options, f func(*rig)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{T: t, directory: viewer.NewDirectory(), start: time.Now(), sinks: map[string]port.Sink{}}
+		opts.Runnable = func() int { return int(r.runnable.Load()) }
 		r.hub = viewer.NewHub(r, r.directory, opts)
-		r.hub.SetRunnable(0)
 		f(r)
 		for _, c := range r.clients {
 			c.Close(0, "")
@@ -106,7 +107,7 @@ func (r *rig) sink(track string) port.Sink { return r.sinkWith(track, 0) }
 
 // sinkWith is sink for a track whose ingress knows the period.
 func (r *rig) sinkWith(track string, period time.Duration) port.Sink {
-	tap, err := r.hub.Tap("news", track, 0)
+	tap, err := r.hub.Tracks.Tap("news", track, 0)
 	if err != nil {
 		r.Fatal(err)
 	}

@@ -1,33 +1,21 @@
-// Package viewer sends spliced tracks to viewers.
-//
-// The core feeds one track for all its viewers. A subscription is a cursor into
-// that track, and has no goroutine or queue of its own: when the track changes,
-// its subscriptions wait for a turn, and each then sends whatever it still can
-// within its budget. So a viewer that does not read holds up nobody, and falls
-// behind by skipping groups.
-//
-// A viewer meets admission twice. Hub.Busy turns it away before its handshake if
-// nothing would fit, and subscription.admit decides once its track's bitrate is known.
-// Both ask package room.
-//
-// Locks nest in this order: Hub.mu, the core's lock, track.mu. The others are
-// never held in a call to the core, and scheduler.mu comes before meter.mu.
+// Package viewer serves moq-lite's requests for announcements and tracks. It is an adapter: package
+// fanout has the tracks, admit decides who is let in, and send sends the groups.
 package viewer
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/session/notice"
+	"github.com/hitless/hitless/internal/session/send"
 )
 
 // MaxSubscriptions limits the subscriptions, track requests and announce streams of one session.
@@ -58,6 +46,8 @@ type Options struct {
 	Collect func()
 	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
 	Crowded int
+	// Runnable, if set, stands in for cores.Waiting.
+	Runnable func() int
 	// Refer, if set, names the relays near this one. See site.Site.Refer.
 	Refer func(newcomer bool) (lite.Referral, bool)
 }
@@ -85,71 +75,38 @@ type Stats struct {
 	Refused uint64 // subscriptions and handshakes refused as overload
 }
 
-type trackKey struct{ channel, name string }
-
-// Hub holds the tracks that a relay's viewers watch.
+// Hub serves a relay's viewers.
 type Hub struct {
-	side           atomic.Pointer[side]
-	split          atomic.Bool // see SetSplit
-	doubts, proofs *rate.Limiter
-	provenCut      atomic.Pointer[side] // the last beyond which a source has found a relay
+	*admit.Gate
+	*notice.Sides
+	Tracks *fanout.Hub
 
-	edge      port.Edge
+	sender    *send.Sender
 	directory *Directory
-	scheduler *scheduler
-	meter     *meter
-	memory    memory
-	pauses    pauses
-	spares    spares
-	horizon   func() time.Duration
-	crowded   int64
 	refer     func(newcomer bool) (lite.Referral, bool)
 	stop      context.CancelFunc
-	cores     int
 	hop       uint64
 	started   time.Time // zero of the clock in notices
-
-	ranks                              atomic.Uint64
-	viewers, subscriptions, streaming  atomic.Int64
-	cutOff                             atomic.Int64 // subscriptions that had groups, and whose track is now cut off
-	groups, bytes, stale, cut, refused atomic.Uint64
-	skipped                            atomic.Uint64
-
-	mu       sync.Mutex
-	tracks   map[trackKey]*track
-	unproven unproven
-	closed   bool
 }
 
 // NewHub returns a Hub that takes tracks from edge, and announces what directory lists.
 func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
-	cores := runtime.GOMAXPROCS(0)
-	meter := &meter{room: room.New(room.Config{Cores: cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)}, time.Now())}
+	if opts.Runnable == nil {
+		opts.Runnable = cores.Waiting
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	h := &Hub{
-		doubts:    rate.NewLimiter(doubtsPerSecond, doubtBurst),
-		proofs:    rate.NewLimiter(provenPerSecond, provenBurst),
-		stop:      stop,
-		edge:      edge,
-		directory: directory,
-		scheduler: newScheduler(cores, meter, opts.Lull),
-		meter:     meter,
-		memory:    memory{limit: float64(opts.Memory), held: opts.Held, collect: opts.Collect},
-		cores:     cores,
-		horizon:   opts.Horizon,
-		refer:     opts.Refer,
-		crowded:   int64(cmp.Or(opts.Crowded, defaultCrowded)),
-		hop:       1 + rand.Uint64N(1<<52),
-		started:   time.Now(),
-		tracks:    make(map[trackKey]*track),
-		unproven:  unproven{byChannel: map[string][]*track{}, known: map[string]struct{}{}},
+	sender := send.NewSender(ctx, send.Config{
+		Gate: admit.Config{
+			Config: room.Config{Cores: runtime.GOMAXPROCS(0), Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)},
+			CPU:    opts.CPU, Forwarded: opts.Forwarded, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
+		},
+		Tracks: fanout.Config{Edge: edge, Horizon: opts.Horizon, Live: directory.has, Outages: &directory.outages},
+		Lull:   opts.Lull, Runnable: opts.Runnable,
+	})
+	return &Hub{
+		Gate: sender.Gate, Sides: notice.NewSides(), Tracks: sender.Tracks,
+		sender: sender, directory: directory, refer: opts.Refer, stop: stop, hop: 1 + rand.Uint64N(1<<52), started: time.Now(),
 	}
-	if opts.CPU != nil {
-		h.pauses.cpu, h.pauses.used, h.pauses.at = opts.CPU, opts.CPU(), time.Now()
-		go meter.read(ctx, h.pauses.used, opts.CPU, opts.Forwarded)
-		go h.watchPauses(ctx)
-	}
-	return h
 }
 
 // Hop is this relay's id in moq-lite announcements.
@@ -158,39 +115,25 @@ func (h *Hub) Hop() uint64 { return h.hop }
 // Epoch returns the zero of the clock in notices.
 func (h *Hub) Epoch() time.Time { return h.started }
 
+// Live reports whether a channel can be watched, without taking a place for it.
+func (h *Hub) Live(channel string) bool { return h.directory.has(channel) }
+
+// SetSplit says whether the mesh is partitioned.
+func (h *Hub) SetSplit(split bool) { h.sender.SetSplit(split) }
+
 // Stats returns the Hub's present figures.
 func (h *Hub) Stats() Stats {
-	h.mu.Lock()
-	tracks := len(h.tracks)
-	h.mu.Unlock()
-	var f room.Figures
-	var destinations float64
-	h.meter.locked(func(r *room.Room, now time.Time) { f, destinations = r.Figures(now), r.Destinations() })
-	// Newcomers are refused at about four fifths of the room by the other measures, and so by this one.
-	const newcomersShare = 0.8
-	moveUse := h.moveUse()
+	f, sent := h.Figures(), h.sender.Counts()
 	return Stats{
-		Viewers: int(h.viewers.Load()), Subscriptions: int(h.subscriptions.Load()), Tracks: tracks, Spares: h.spares.count(),
-		Headroom: min(h.left(true), max(1-newcomersShare*moveUse, 0)), MoveUse: moveUse, Destinations: destinations,
-		MemoryUse: h.memory.used(), Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
-		Groups: h.groups.Load(), Bytes: h.bytes.Load(),
-		Stale: h.stale.Load(), Cut: h.cut.Load(), Skipped: h.skipped.Load(), Refused: h.refused.Load(),
+		Viewers: int(h.Viewers()), Subscriptions: int(h.sender.Subscriptions()), Tracks: h.Tracks.Len(), Spares: f.Spares,
+		Headroom: f.Headroom, MoveUse: f.MoveUse, Destinations: f.Destinations,
+		MemoryUse: f.MemoryUse, Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
+		Groups: sent.Groups, Bytes: sent.Bytes, Stale: sent.Stale, Cut: sent.Cut, Skipped: h.Tracks.Skipped(), Refused: f.Refused,
 	}
 }
 
 // Close lets go of every track. Close the sessions first.
 func (h *Hub) Close() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.closed = true
 	h.stop()
-	for _, t := range h.tracks {
-		h.drop(t)
-	}
-}
-
-// batchInterval is how long stream delivery gathers frames. A write costs about
-// 20 µs whatever its size; this keeps that to a tenth of the cores.
-func (h *Hub) batchInterval() time.Duration {
-	return min(time.Duration(h.streaming.Load())*200*time.Microsecond/time.Duration(h.cores), 200*time.Millisecond)
+	h.Tracks.Close()
 }

@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/session/send"
 )
 
 // A stock player that is told that a track is unavailable asks again only when the channel is announced anew.
@@ -12,25 +15,25 @@ import (
 
 // lack is a track that a listener's viewer has been refused since its channel was last announced.
 type lack struct {
-	key trackKey
+	key fanout.Key
 	// held keeps a track that has brought nothing yet. The core goes on watching any other by itself.
-	held *hold
+	held *fanout.Hold
 }
 
 // noteLack is for a viewer who is about to be told that a track which it holds is unavailable.
-func (d *Directory) noteLack(v *Viewer, held hold) {
-	if v.notices.Load() != nil {
+func (d *Directory) noteLack(v *Viewer, held fanout.Hold) {
+	if v.notices.Taken() {
 		return
 	}
-	key, now := held.key, held.look()
+	key, now := held.Key, held.Look()
 	l := lack{key: key}
-	if !now.proven() {
-		l.held = new(held.again())
+	if !now.Proven() {
+		l.held = new(held.Again())
 	}
 	if !d.addLack(v, l) {
 		l.release()
-	} else if c := held.look().condition; c != now.condition && c <= port.CutOff {
-		d.Resumed(key.channel, key.name) // it came back meanwhile
+	} else if c := held.Look().Condition; c != now.Condition && c <= port.CutOff {
+		d.Resumed(key.Channel, key.Name) // it came back meanwhile
 	}
 }
 
@@ -38,13 +41,13 @@ func (d *Directory) noteLack(v *Viewer, held hold) {
 func (d *Directory) addLack(v *Viewer, l lack) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, active := d.active[l.key.channel]
-	i := slices.IndexFunc(v.listeners, func(to *listener) bool { return to.sees(l.key.channel) })
+	_, active := d.active[l.key.Channel]
+	i := slices.IndexFunc(v.listeners, func(to *listener) bool { return to.sees(l.key.Channel) })
 	if !active || i < 0 {
 		return false
 	}
 	to := v.listeners[i]
-	if len(to.lacks) >= usualRequests || slices.ContainsFunc(to.lacks, func(old lack) bool { return old.key == l.key }) {
+	if len(to.lacks) >= admit.UsualRequests || slices.ContainsFunc(to.lacks, func(old lack) bool { return old.key == l.key }) {
 		return false
 	}
 	to.lacks = append(to.lacks, l)
@@ -52,13 +55,13 @@ func (d *Directory) addLack(v *Viewer, l lack) bool {
 }
 
 // endLack reports whether the viewer was refused a track, and has not asked for it again by itself.
-func (l *listener) endLack(key trackKey) bool {
-	return l.forgetLacks(func(other trackKey) bool { return other == key }) &&
-		!slices.ContainsFunc(l.viewer.subscriptions(), func(s *subscription) bool { return s.track.key == key })
+func (l *listener) endLack(key fanout.Key) bool {
+	return l.forgetLacks(func(other fanout.Key) bool { return other == key }) &&
+		!slices.ContainsFunc(l.viewer.subscriptions(), func(s *send.Subscription) bool { return s.Track() == key })
 }
 
 // forgetLacks reports whether there were any that match. It needs Directory.mu.
-func (l *listener) forgetLacks(match func(trackKey) bool) bool {
+func (l *listener) forgetLacks(match func(fanout.Key) bool) bool {
 	before := len(l.lacks)
 	l.lacks = slices.DeleteFunc(l.lacks, func(old lack) bool {
 		if !match(old.key) {
@@ -72,6 +75,6 @@ func (l *listener) forgetLacks(match func(trackKey) bool) bool {
 
 func (l lack) release() {
 	if l.held != nil {
-		l.held.release()
+		l.held.Release()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/core/site"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
 )
 
 const (
@@ -28,7 +29,7 @@ func (v *Viewer) refer() {
 	if !v.Near || v.hub.refer == nil || !first && now.Sub(v.referred) < referEvery {
 		return
 	}
-	if v.referred = now; !first && v.Spare && !v.admitted.Load() {
+	if v.referred = now; !first && v.Spare && !v.peer.Admitted() {
 		return // it has a relay to ask
 	}
 	if referral, ok := v.hub.refer(first && !v.Mover); ok {
@@ -37,13 +38,13 @@ func (v *Viewer) refer() {
 }
 
 func (v *Viewer) tell(referral lite.Referral) {
-	v.notify(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()}, time.Time{}, time.Time{})
+	v.notices.Tell(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()})
 }
 
 // Shed asks the viewer to move as referral says, and reports false if it is not one to ask. It never blocks.
 func (v *Viewer) Shed(referral lite.Referral) bool {
 	now := time.Since(v.hub.started)
-	if !v.Near || !v.admitted.Load() || v.draining.Load() || now < v.sheddable {
+	if !v.Near || !v.peer.Admitted() || v.draining.Load() || now < v.sheddable {
 		return false
 	}
 	v.sheddable = now + shedEvery
@@ -54,18 +55,15 @@ func (v *Viewer) Shed(referral lite.Referral) bool {
 // Popular returns the most watched tracks of a crowded relay, most first. Neighbours
 // can fetch a smaller audience's as it arrives.
 func (h *Hub) Popular() []site.Track {
-	if h.viewers.Load() < h.crowded {
+	if !h.Crowded() {
 		return nil
 	}
-	h.mu.Lock()
-	tracks := make([]site.Track, 0, len(h.tracks))
-	for key, t := range h.tracks {
-		if v := t.look(); v.proven() { // any other name is only a viewer's word
-			viewers, _ := t.holders()
-			tracks = append(tracks, site.Track{Channel: key.channel, Name: key.name, Viewers: viewers})
+	var tracks []site.Track
+	h.Tracks.Each(func(t *fanout.Track, viewers int) {
+		if v := t.Look(); v.Proven() { // any other name is only a viewer's word
+			tracks = append(tracks, site.Track{Channel: t.Key.Channel, Name: t.Key.Name, Viewers: viewers})
 		}
-	}
-	h.mu.Unlock()
+	})
 	slices.SortFunc(tracks, func(a, b site.Track) int { return cmp.Compare(b.Viewers, a.Viewers) })
 	return tracks[:min(len(tracks), maxPopular)]
 }
@@ -73,15 +71,13 @@ func (h *Hub) Popular() []site.Track {
 // Expect prepares for the viewers of a neighbour that has fallen silent: it warns those
 // that keep a spare here, and starts fetching their tracks.
 func (h *Hub) Expect(neighbour string, tracks []site.Track) {
-	for _, v := range h.spares.standingBy(neighbour) {
-		go v.notify(&lite.Notice{Kind: lite.NoticeSilent, Text: neighbour}, time.Time{}, time.Time{})
-	}
+	h.WarnSpares(neighbour)
 	if h.Busy(true) {
 		return
 	}
 	for _, t := range tracks {
-		if held, err := h.acquire(nil, t.Channel, t.Name, media.DefaultBudget); err == nil {
-			time.AfterFunc(warmFor, held.release)
+		if held, err := h.Tracks.Acquire(nil, t.Channel, t.Name, media.DefaultBudget); err == nil {
+			time.AfterFunc(warmFor, held.Release)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 func TestJunkTakesNoTrackFromATap(t *testing.T) {
 	inRig(t, viewer.Options{}, func(r *rig) {
 		r.directory.Announce("news", true)
-		tap, err := r.hub.Tap("news", "video", media.DefaultBudget)
+		tap, err := r.hub.Tracks.Tap("news", "video", media.DefaultBudget)
 		if err != nil {
 			r.Fatal(err)
 		}

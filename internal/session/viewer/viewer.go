@@ -1,12 +1,9 @@
 package viewer
 
 import (
-	"container/list"
-	"context"
 	"errors"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,9 +13,12 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/port"
-	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/session/notice"
+	"github.com/hitless/hitless/internal/session/send"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -58,64 +58,41 @@ type Config struct {
 // when the session's streams end.
 type Viewer struct {
 	Config
-	hub  *Hub
-	rank uint64
+	Publisher *notice.Publisher
 
-	toldOfCut atomic.Pointer[side] // by a publisher's last answer
-
-	spoke    atomic.Int64 // when a publisher was last answered or told that it is heard, since hub.started
-	notices  atomic.Pointer[outbox]
+	hub      *Hub
+	peer     *send.Peer
+	notices  *notice.Stream
 	requests atomic.Int32 // streams being served
-	admitted atomic.Bool  // it has been let in once, so it is no newcomer
 	draining atomic.Bool
 
-	seating sync.Mutex   // held while a subscription asks for its seat, so that each sees what the last took
-	unread  atomic.Int64 // bit/s; see maxUnread
-	largest atomic.Int64 // bit/s, of any seat that it has had
-	began   time.Time
-	leaver  room.Leaver
+	pace       *rate.Limiter // of its requests
+	updatePace *rate.Limiter // of their updates, which ask for the clock too, and so must not wait behind requests
 
-	linePace atomic.Pointer[float64] // seconds a byte, for the last large group of a stock viewer on QUIC
-
-	pace       *rate.Limiter             // of its requests
-	updatePace *rate.Limiter             // of their updates, which ask for the clock too, and so must not wait behind requests
-	paidUntil  atomic.Pointer[time.Time] // see subscription.leave
-
-	keptSeats sync.Map   // of *keptSeat, by trackKey
-	loser     room.Loser // guarded by the meter
-	waits     waits
-
-	guesser   guesser       // guarded by Hub.mu
 	listeners []*listener   // guarded by Directory.mu
-	idleAt    *list.Element // this and the next by spares.mu
-	idleSince time.Time
 	referred  time.Time     // only the notice subscription uses it
 	sheddable time.Duration // and this only Shed, which has one caller
 
 	mu   sync.Mutex
-	subs map[uint64]*subscription
+	subs map[uint64]*send.Subscription
 }
 
 // NewViewer returns the Viewer for a session.
 func (h *Hub) NewViewer(cfg Config) *Viewer {
-	h.meter.arrived(cfg.Session.Kind(), joinCost, quicJoinCost)
-	v := &Viewer{Config: cfg, hub: h, rank: h.ranks.Add(1), began: time.Now()}
-	v.leaver = v.asLeaver()
-	h.memory.count(cfg.Session)
-	v.pace, v.updatePace = rate.NewLimiter(requestsPerSecond, requestBurst), rate.NewLimiter(requestsPerSecond, requestBurst)
-	if v.Spare {
-		h.spares.note(v, true)
-		context.AfterFunc(v.Session.Context(), func() { h.spares.note(v, false) })
+	notices := notice.NewStream(cfg.Version, h.started)
+	party := h.NewParty(cfg.Session, notices, admit.Arrival{
+		Mover: cfg.Mover, Spare: cfg.Spare, Standby: cfg.Standby, Near: cfg.Near, Others: cfg.Others, Stranded: cfg.Stranded,
+	})
+	return &Viewer{
+		Config: cfg, Publisher: notice.NewPublisher(notices, h.Sides, cfg.Grant.Publishes()), hub: h, notices: notices,
+		peer: h.sender.NewPeer(party, send.Wishes{Stream: cfg.Stream, Ahead: cfg.Ahead, Rejoins: cfg.Rejoins, Waited: cfg.Waited}),
+		pace: rate.NewLimiter(requestsPerSecond, requestBurst), updatePace: rate.NewLimiter(requestsPerSecond, requestBurst),
 	}
-	return v
 }
 
-func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
-
-// Refuse ends both sides of a request's stream.
-func Refuse(s transport.Stream, code lite.Code) {
-	s.Reset(transport.Code(code))
-	s.Stop(transport.Code(code))
+// Use reports whether the viewer has ever been given a seat, and how many of its requests are being served. It takes no lock.
+func (v *Viewer) Use() (admitted bool, requests int) {
+	return v.peer.Admitted(), int(v.requests.Load())
 }
 
 // begin counts a request, which must be followed by end, or refuses it.
@@ -124,7 +101,7 @@ func (v *Viewer) begin(s transport.Stream) bool {
 	case open > MaxSubscriptions:
 		v.end(s, lite.CodeLimit)
 		return false
-	case open > usualRequests && v.hub.memory.left(true) < 0:
+	case !v.hub.AllowsRequests(int(open)):
 		v.end(s, lite.CodeOverloaded)
 		return false
 	}
@@ -138,17 +115,17 @@ func (v *Viewer) end(s transport.Stream, code lite.Code) {
 }
 
 // acquire holds the track that a request names, or returns the code to refuse it with.
-func (v *Viewer) acquire(path, name string, budget time.Duration) (hold, lite.Code, error) {
+func (v *Viewer) acquire(path, name string, budget time.Duration) (fanout.Hold, lite.Code, error) {
 	channel := v.Grant.Channel(path)
 	if !v.Grant.CanWatch(channel) {
-		return hold{}, lite.CodeUnauthorized, errors.New("the token does not allow watching this channel")
+		return fanout.Hold{}, lite.CodeUnauthorized, errors.New("the token does not allow watching this channel")
 	}
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
-		return hold{}, lite.CodeLimit, errors.New("the channel's path is empty, or it or the track's name is too long")
+		return fanout.Hold{}, lite.CodeLimit, errors.New("the channel's path is empty, or it or the track's name is too long")
 	}
-	held, err := v.hub.acquire(&v.guesser, channel, name, budget)
-	if errors.Is(err, errHubClosed) {
-		return hold{}, lite.CodeDraining, err
+	held, err := v.hub.Tracks.Acquire(&v.peer.Guesser, channel, name, budget)
+	if errors.Is(err, fanout.ErrClosed) {
+		return fanout.Hold{}, lite.CodeDraining, err
 	}
 	return held, lite.CodeLimit, err
 }
@@ -178,7 +155,7 @@ func (v *Viewer) Announcements(s transport.Stream, m lite.AnnounceRequest) {
 	if !v.begin(s) {
 		return
 	}
-	l := &listener{viewer: v, prefix: v.Grant.Channel(m.Prefix), out: outbox{session: v.Session, stream: s}}
+	l := &listener{viewer: v, prefix: v.Grant.Channel(m.Prefix), out: notice.NewOutbox(v.Session, s)}
 	v.hub.directory.listen(l)
 	_ = s.SetReadDeadline(time.Time{})
 	s.WhenReadable(func() {
@@ -210,25 +187,25 @@ func (v *Viewer) awaitInfo(m lite.TrackRequest) (media.Info, lite.Code) {
 	if err != nil {
 		return media.Info{}, code
 	}
-	defer held.release()
-	asked, wanted := time.Now(), v.resumeWait(held.key)
-	defer v.pauseWait(held.key, wanted)
+	defer held.Release()
+	asked, wanted := time.Now(), v.peer.ResumeWait(held.Key)
+	defer v.peer.PauseWait(held.Key, wanted)
 	timeout := time.NewTimer(infoTimeout)
 	defer timeout.Stop()
 	for {
-		now := held.lookAs(asked)
+		now := held.LookAs(asked)
 		switch {
-		case now.info.Timescale != 0:
-			return now.info, lite.CodeCancel
-		case now.condition == port.Ended:
+		case now.Info.Timescale != 0:
+			return now.Info, lite.CodeCancel
+		case now.Condition == port.Ended:
 			return media.Info{}, lite.CodeEnded
-		case now.condition == port.Unavailable:
-			timeout.Reset(holdUnavailable - time.Since(asked))
+		case now.Condition == port.Unavailable:
+			timeout.Reset(send.HoldUnavailable - time.Since(asked))
 		}
 		select {
-		case <-now.changed:
+		case <-now.Changed:
 		case <-timeout.C:
-			if now.condition == port.Unavailable {
+			if now.Condition == port.Unavailable {
 				v.hub.directory.noteLack(v, held)
 			}
 			return media.Info{}, lite.CodeUnavailable
@@ -253,63 +230,61 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 	}
 	held, code, err := v.acquire(m.Path, m.Track, m.MaxLatency)
 	if err != nil {
-		v.notify(&lite.Notice{Kind: lite.NoticeSignal, Path: m.Path, Track: m.Track, Code: code, Text: err.Error()}, time.Time{}, time.Time{})
+		v.notices.Tell(&lite.Notice{Kind: lite.NoticeSignal, Path: m.Path, Track: m.Track, Code: code, Text: err.Error()})
 		v.end(s, code)
 		return
 	}
-	sub := newSubscription(v, held, s, m)
-	if !v.add(sub) {
-		held.release()
+	sub := v.peer.NewSubscription(&request{v, s, m.ID}, m.ID, m.Path, held, m.Terms)
+	if !v.add(m.ID, sub) {
+		held.Release()
 		v.end(s, lite.CodeProtocol)
 		return
 	}
-	sub.start()
-	v.follow(s, sub.update, func() { sub.stop(lite.CodeCancel) })
+	sub.Start()
+	v.follow(s, sub.Update, func() { sub.Stop(lite.CodeCancel) })
 }
 
-func (v *Viewer) add(sub *subscription) bool {
+func (v *Viewer) add(id uint64, sub *send.Subscription) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.subs[sub.id] != nil {
+	if v.subs[id] != nil {
 		return false
 	}
 	if len(v.subs) == 0 {
-		v.subs = make(map[uint64]*subscription, 1)
-		v.hub.viewers.Add(1)
-		v.hub.spares.note(v, false)
+		v.subs = make(map[uint64]*send.Subscription, 1)
+		v.peer.SetWatching(true)
 	}
-	v.subs[sub.id] = sub
+	v.subs[id] = sub
 	return true
 }
 
-func (v *Viewer) remove(sub *subscription) {
+func (v *Viewer) remove(id uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if delete(v.subs, sub.id); len(v.subs) == 0 {
-		v.hub.viewers.Add(-1)
-		v.hub.spares.note(v, true)
+	if delete(v.subs, id); len(v.subs) == 0 {
+		v.peer.SetWatching(false)
 	}
 }
 
-func (v *Viewer) subscriptions() []*subscription {
+func (v *Viewer) subscriptions() []*send.Subscription {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.Collect(maps.Values(v.subs))
 }
 
 // LeavesSilence reports whether the viewer is watching, and takes the notices by which it tells that a relay has fallen silent.
-func (v *Viewer) LeavesSilence() bool { return v.notices.Load() != nil && len(v.subscriptions()) > 0 }
+func (v *Viewer) LeavesSilence() bool { return v.notices.Taken() && len(v.subscriptions()) > 0 }
 
 // Move advises the viewer that the relay is draining. It may block.
 func (v *Viewer) Move() {
 	v.draining.Store(true)
-	v.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeDraining}, time.Time{}, time.Time{})
+	v.notices.Tell(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeDraining})
 }
 
 // Stop resets every subscription. A stock client takes a closed session for a
 // clean end, and a cut-off group for a whole one, unless this comes first.
 func (v *Viewer) Stop(code lite.Code) {
 	for _, sub := range v.subscriptions() {
-		sub.stop(code)
+		sub.Stop(code)
 	}
 }

@@ -1,0 +1,162 @@
+// Package admit decides whom a relay has room for, by running package room on what it measures.
+//
+// A viewer meets admission twice. Gate.Busy turns it away before its handshake if nothing
+// would fit, and Seat.Ask decides once its track's bitrate is known.
+package admit
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// Config sizes a Gate. With the zero value it finds out for itself.
+type Config struct {
+	room.Config
+	// CPU, if set, returns the CPU time that the process has used.
+	CPU func() time.Duration
+	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
+	Forwarded func() uint64
+	// Memory, if set with Held and Collect, is the bytes that the process may use.
+	Memory int64
+	// Held returns those that it held at the end of its last collection, and the number of that.
+	Held func() (bytes, collection uint64)
+	// Collect runs a collection.
+	Collect func()
+	// Crowded is the number of viewers from which they are advised to keep a spare. 0 means 500.
+	Crowded int
+}
+
+// Sends is what a Gate observes of the sends to those whom it has admitted.
+type Sends interface {
+	// Lag is how long the most urgent turn has been owed.
+	Lag() time.Duration
+	// Runnable counts the goroutines that wait for a core.
+	Runnable() int
+	// Subscriptions counts those that are open.
+	Subscriptions() int64
+	// CutOff counts the subscriptions that had groups, and whose track is now cut off.
+	CutOff() int64
+}
+
+// Gate admits a relay's viewers.
+type Gate struct {
+	Meter *Meter
+
+	sends   Sends
+	memory  memory
+	spares  spares
+	cores   int
+	crowded int64
+	started time.Time
+	viewers atomic.Int64 // sessions with a subscription
+	refused atomic.Uint64
+}
+
+// NewGate returns a Gate that measures until ctx ends.
+func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
+	g := &Gate{
+		Meter:  &Meter{room: room.New(cfg.Config, time.Now())},
+		sends:  sends,
+		memory: memory{limit: float64(cfg.Memory), held: cfg.Held, collect: cfg.Collect},
+		cores:  cfg.Cores, crowded: int64(cmp.Or(cfg.Crowded, defaultCrowded)), started: time.Now(),
+	}
+	if cfg.CPU != nil {
+		go g.Meter.read(ctx, cfg.CPU(), cfg.CPU, cfg.Forwarded)
+	}
+	return g
+}
+
+// Figures describes a Gate.
+type Figures struct {
+	room.Figures
+	Spares       int     // idle sessions that other relays' viewers keep
+	Headroom     float64 // share of the room that is free, that for movers included
+	MemoryUse    float64 // share of Config.Memory that is held
+	MoveUse      float64 // see room.Room.MoveUse
+	Destinations float64 // see room.Room.Destinations
+	Refused      uint64  // subscriptions and handshakes refused as overload
+}
+
+// Figures returns the Gate's present figures.
+func (g *Gate) Figures() Figures {
+	// Newcomers are refused at about four fifths of the room by the other measures, and so by this one.
+	const newcomersShare = 0.8
+	f := Figures{Spares: g.spares.count(), MemoryUse: g.memory.used(), MoveUse: g.moveUse(), Refused: g.refused.Load()}
+	g.Meter.Locked(func(r *room.Room, now time.Time) { f.Figures, f.Destinations = r.Figures(now), r.Destinations() })
+	f.Headroom = min(g.left(true), max(1-newcomersShare*f.MoveUse, 0))
+	return f
+}
+
+// Viewers counts the sessions that have a subscription.
+func (g *Gate) Viewers() int64 { return g.viewers.Load() }
+
+// Crowded reports whether the relay has too many viewers for its neighbours to take them unprepared.
+func (g *Gate) Crowded() bool { return g.Viewers() >= g.crowded }
+
+// AllowsRequests reports whether there is memory for a session to have so many requests open.
+func (g *Gate) AllowsRequests(open int) bool {
+	return open <= UsualRequests || g.memory.left(true) >= 0
+}
+
+// crowd is so many subscriptions that their lag is no hiccup, nor their cut a local matter.
+const crowd = 200
+
+// lagging reports whether the sends are too late just now to take another viewer.
+func (g *Gate) lagging(mover bool) bool {
+	return g.sends.Subscriptions() >= crowd && room.Lagging(g.sends.Lag(), mover)
+}
+
+// Room returns the share of the relay's room that is still open to newcomers.
+func (g *Gate) Room() float64 { return g.left(false) }
+
+func (g *Gate) left(mover bool) float64 {
+	return min(max(min(g.Meter.left(mover), g.memory.left(mover)), 0), 1)
+}
+
+// Busy reports whether a viewer would be refused, whatever it asked for. A mover
+// comes from another relay, and may use the room that is kept from newcomers.
+func (g *Gate) Busy(mover bool) bool {
+	// A relay that is sending most of a crowd away is no use to its neighbours' crowds.
+	if cutOff := g.sends.CutOff(); mover && cutOff >= crowd && 2*cutOff > g.sends.Subscriptions() {
+		return true
+	}
+	var full bool
+	g.Meter.Locked(func(r *room.Room, now time.Time) { full = r.Full(mover, now) })
+	return full || g.lagging(mover) || g.memory.left(mover) < memorySliver
+}
+
+// AdmitPlayer reports whether there is room for a new HLS player. Those hold no
+// subscription, so a crowd of them alone shows only in the use of the cores.
+func (g *Gate) AdmitPlayer() bool {
+	full := g.Busy(false)
+	if full {
+		g.CountRefusal()
+	}
+	return !full
+}
+
+// CountRefusal counts a client that was refused before it could subscribe.
+func (g *Gate) CountRefusal() {
+	g.countRefusal(transport.TLS)
+}
+
+// CountEarlyRefusal counts a client that was refused at its first packet, which costs next to nothing.
+func (g *Gate) CountEarlyRefusal() {
+	g.refused.Add(1)
+	g.Meter.Locked((*room.Room).Refused)
+}
+
+func (g *Gate) countRefusal(kind transport.Kind) {
+	g.Meter.arrived(kind, refusalCost, quicRefusalCost)
+	g.CountEarlyRefusal()
+}
+
+// HandshakePause is how long each core should rest between handshakes.
+func (g *Gate) HandshakePause(newcomer bool) time.Duration {
+	return room.HandshakeRest(g.sends.Lag(), g.sends.Runnable()/g.cores, newcomer)
+}

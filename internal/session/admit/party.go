@@ -1,0 +1,77 @@
+package admit
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/notice"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// Arrival is what a session says of itself.
+type Arrival struct {
+	Mover   bool   // it was watching at another relay
+	Spare   bool   // and it keeps this session in case that one fails
+	Standby string // the name of that relay, if it wants to be told when it falls silent
+	Near    bool   // it wants to be told of the relays near this one
+	// Others is where it could move to, if it has said.
+	Others *lite.Others
+	// Stranded says that it had found all of those dead when it dialled.
+	Stranded bool
+}
+
+// Party is one session, as admission sees it.
+type Party struct {
+	Arrival
+	Session transport.Session
+	Notices *notice.Stream
+	Began   time.Time
+
+	gate     *Gate
+	admitted atomic.Bool // it has been let in once, so it is no newcomer
+
+	seating   sync.Mutex                // held while it asks for a seat, so that each request sees what the last took
+	unread    atomic.Int64              // bit/s; see maxUnread
+	largest   atomic.Int64              // bit/s, of any seat that it has had
+	paidUntil atomic.Pointer[time.Time] // see Seat.Leave
+	keptSeats sync.Map                  // of *keptSeat, by fanout.Key
+
+	leaver    room.Leaver // this and the next are guarded by Meter.mu
+	loser     room.Loser
+	idleAt    *list.Element // this and the next by spares.mu
+	idleSince time.Time
+}
+
+// NewParty counts a session that has made its handshake, until it ends.
+func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arrival) *Party {
+	g.Meter.arrived(session.Kind(), joinCost, quicJoinCost)
+	p := &Party{Arrival: a, Session: session, Notices: notices, Began: time.Now(), gate: g}
+	p.leaver = p.asLeaver()
+	g.memory.count(session)
+	if p.Spare {
+		g.spares.note(p, true)
+		context.AfterFunc(session.Context(), func() { g.spares.note(p, false) })
+	}
+	return p
+}
+
+// Admitted reports whether the session has ever been given a seat.
+func (p *Party) Admitted() bool { return p.admitted.Load() }
+
+// SetWatching follows the session's first subscription, or the end of its last.
+func (p *Party) SetWatching(watching bool) {
+	if watching {
+		p.gate.viewers.Add(1)
+	} else {
+		p.gate.viewers.Add(-1)
+	}
+	p.gate.spares.note(p, !watching)
+}
+
+// CountRefusal counts a subscription that was refused.
+func (p *Party) CountRefusal() { p.gate.countRefusal(p.Session.Kind()) }

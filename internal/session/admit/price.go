@@ -1,0 +1,64 @@
+package admit
+
+import (
+	"math"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// tariff tells apart the viewers of one track who cost differently.
+type tariff struct {
+	kind  transport.Kind
+	whole bool // they are sent nothing of a group until it is whole
+}
+
+// Prices follows what a seat on one track costs.
+type Prices struct {
+	gate    *Gate
+	track   *fanout.Track
+	classes map[tariff]*room.Class // guarded by Meter.mu
+}
+
+// NewPrices returns the Prices of a track that is being started.
+func (g *Gate) NewPrices(t *fanout.Track) *Prices {
+	return &Prices{gate: g, track: t, classes: map[tariff]*room.Class{}}
+}
+
+func (t *Prices) price(by tariff, v *fanout.View) room.Price {
+	size := v.Rate * v.Period.Seconds()
+	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Unordered: by.kind.OverQUIC()}
+	if g := v.Latest(); g != nil {
+		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
+	}
+	if !by.whole {
+		p.AtEnd = min(size, 8*float64(t.track.BatchSize()))
+	}
+	if p.AtEnd < size {
+		headers := 8 * float64(extraHeaders(int(p.AtEnd/8)))
+		p.Size, p.AtEnd = size+math.Floor(size/p.AtEnd)*headers, p.AtEnd+headers
+	}
+	return p
+}
+
+// Reprice follows the track's bitrate.
+func (t *Prices) Reprice(v *fanout.View) {
+	t.gate.Meter.Locked(func(r *room.Room, _ time.Time) {
+		t.sizeBatches(r, v)
+		for tariff, class := range t.classes {
+			r.Reprice(class, t.price(tariff, v))
+		}
+	})
+}
+
+// sizeBatches decides how large the track's batches are. The caller holds Meter.mu.
+func (t *Prices) sizeBatches(r *room.Room, v *fanout.View) {
+	size := fanout.MaxBatch
+	if bits := r.Batch(v.Rate, v.Period); bits > 0 {
+		size = min(int(math.Ceil(bits/8)), fanout.MaxBatch)
+	}
+	t.track.SetBatchSize(size)
+}

@@ -1,0 +1,114 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+// Seat is one subscription's share of the room. It is for one goroutine at a time.
+type Seat struct {
+	party  *Party
+	prices *Prices
+	tariff tariff
+
+	taken   bool
+	takenAt time.Time
+	place   room.Seat
+	unread  int64 // its part of Party.unread
+}
+
+// NewSeat returns a seat that has not been taken. whole says that the viewer is sent nothing of a group until it is whole.
+func (p *Party) NewSeat(prices *Prices, whole bool) Seat {
+	return Seat{party: p, prices: prices, tariff: tariff{p.Session.Kind(), whole}}
+}
+
+// Taken reports whether the subscription has been admitted.
+func (s *Seat) Taken() bool { return s.taken }
+
+// TakenAt returns when it last was.
+func (s *Seat) TakenAt() time.Time { return s.takenAt }
+
+// Slot returns its place in the schedule of second copies.
+func (s *Seat) Slot() time.Duration { return s.place.Slot }
+
+// Price returns what it costs.
+func (s *Seat) Price(v *fanout.View) room.Price { return s.prices.price(s.tariff, v) }
+
+// Ask takes the seat, or returns how long after firstAsked it is worth asking again.
+// resumes says that the subscription names the group to start from.
+func (s *Seat) Ask(v *fanout.View, resumes bool, firstAsked time.Time) (patience time.Duration) {
+	p := s.party
+	p.seating.Lock()
+	defer p.seating.Unlock()
+	// Sound is no ticket for a picture. A session that has just come is still a newcomer for that, and any waits for the slow start.
+	const newFor = 10 * time.Second
+	grows := !resumes && !p.Mover && v.Rate > 2*float64(p.largest.Load()) // far beyond any track that it has had
+	mover := (resumes || p.Mover || p.Admitted()) && (!grows || firstAsked.Sub(p.Began) > newFor)
+	switch {
+	case !s.mayAsk(v.Rate):
+		patience = unreadPatience
+	case !s.takeKept():
+		patience = s.take(v, resumes, mover, !mover || grows)
+	}
+	if !s.taken {
+		s.CountUnread(0)
+		return patience
+	}
+	p.admitted.Store(true)
+	p.largest.Store(max(p.largest.Load(), int64(v.Rate)))
+	s.takenAt = time.Now()
+	return patience
+}
+
+// take takes the seat if there is room. One that is paced by the slow start may instead be told how long it is
+// worth waiting. Both are decided under one lock, or a turn on each core would pass the slow start on the same figure.
+func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.Duration) {
+	p, g, classes := s.party, s.party.gate, s.prices.classes
+	first := !p.Admitted()
+	strained := g.lagging(mover) || first && g.memory.left(mover) < 0
+	g.Meter.Locked(func(r *room.Room, now time.Time) {
+		if first && !mover && !r.CouldMove(&p.leaver) {
+			return
+		}
+		if paced {
+			patience = r.Patience(now)
+		}
+		if patience > 0 || strained {
+			return
+		}
+		if classes[s.tariff] == nil {
+			classes[s.tariff] = new(room.Class)
+		}
+		s.prices.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
+		price := s.Price(v)
+		price.Untimed = !resumes && !first
+		if s.place, s.taken = r.Admit(classes[s.tariff], price, mover, now); s.taken && first {
+			p.countLeaver(r)
+		}
+	})
+	return patience
+}
+
+// Leave frees the seat. drew says that it has been sent a group. A session that comes and goes draws one from
+// the cache each time. So, from the second time in a period, its seat stays taken until that period is over.
+func (s *Seat) Leave(drew bool) {
+	if !s.taken {
+		return
+	}
+	place := s.place
+	s.taken = false
+	free := func() { s.party.gate.free(&place) }
+	if paidUntil := s.takenAt.Add(s.prices.track.Look().Period); drew && time.Now().Before(paidUntil) {
+		if last := s.party.paidUntil.Swap(&paidUntil); last != nil && time.Now().Before(*last) {
+			time.AfterFunc(time.Until(paidUntil), free)
+			return
+		}
+	}
+	free()
+}
+
+func (g *Gate) free(place *room.Seat) {
+	g.Meter.Locked(func(r *room.Room, _ time.Time) { r.Leave(place) })
+}

@@ -1,0 +1,63 @@
+package fanout
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Tap gives code in this process a track's recent whole groups. It counts as one viewer.
+type Tap struct {
+	hold Hold
+	once sync.Once
+}
+
+// Snapshot is a track at one moment. Nothing in it may be changed.
+type Snapshot struct {
+	Info media.Info // Timescale is 0 until it is known
+	// Groups rise. They are those that were within the largest budget when the
+	// latest came, and for a state track only the latest.
+	Groups    []*media.Group
+	Condition port.Condition
+	Detail    string
+	Epoch     uint64          // rises each time that the track is renumbered
+	Changed   <-chan struct{} // closed when there is a newer Snapshot
+}
+
+// Tap watches a track, and keeps its groups for budget, until Close.
+func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock() // so that makeRoom never sees the track without its tap
+	held, err := h.acquireLocked(nil, channel, track, budget)
+	if err != nil {
+		return nil, err
+	}
+	held.taps.Add(1)
+	return &Tap{hold: held}, nil
+}
+
+// Snapshot returns the track as it is now.
+func (t *Tap) Snapshot() Snapshot {
+	v := t.hold.Look()
+	return Snapshot{Info: v.Info, Groups: v.Groups, Condition: v.Condition, Detail: v.Detail, Epoch: v.Epoch, Changed: v.Changed}
+}
+
+// Close lets go of the track.
+func (t *Tap) Close() {
+	t.once.Do(func() {
+		t.hold.taps.Add(-1)
+		t.hold.Release()
+	})
+}
+
+// Taps returns how many taps a track has.
+func (h *Hub) Taps(channel, track string) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if t := h.tracks[Key{channel, track}]; t != nil {
+		return int(t.taps.Load())
+	}
+	return 0
+}

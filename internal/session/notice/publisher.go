@@ -1,0 +1,138 @@
+package notice
+
+import (
+	"cmp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// heardEvery is longer than a publisher leaves between probes.
+	heardEvery = 300 * time.Millisecond
+	// A source that is told of a cut dials all its other relays. So many are told of a doubtful one.
+	doubtsPerSecond, doubtBurst = 200, 100
+	// And so many, once one of them has found the other side.
+	provenPerSecond, provenBurst = 1000, 200
+)
+
+// side is a relay's part of the mesh.
+type side struct {
+	name     string
+	cutOff   bool
+	doubtful bool
+}
+
+// Sides knows which part of the mesh the relay reaches, and paces the telling of a cut.
+type Sides struct {
+	side           atomic.Pointer[side]
+	doubts, proofs *rate.Limiter
+	provenCut      atomic.Pointer[side] // the last beyond which a source has found a relay
+}
+
+// NewSides returns the Sides of a relay that has just started.
+func NewSides() *Sides {
+	return &Sides{doubts: rate.NewLimiter(doubtsPerSecond, doubtBurst), proofs: rate.NewLimiter(provenPerSecond, provenBurst)}
+}
+
+// CutOff reports whether the relay has lost sight of part of the mesh.
+func (x *Sides) CutOff() bool { return x.ownSide().cutOff }
+
+// ownSide returns the relay's side, which counts no relay while it has only just started.
+func (x *Sides) ownSide() *side { return cmp.Or(x.side.Load(), &side{name: "0-0"}) }
+
+// SetSide names the part of the mesh that the relay reaches, and says whether it is cut off from another.
+// Sources are told, so that they publish there too.
+func (x *Sides) SetSide(name string, cutOff bool) { x.side.Store(&side{name: name, cutOff: cutOff}) }
+
+// SetDoubtfulSide is SetSide for a cut that is more likely a crash. Sources are told a few at a time, since a
+// rush of handshakes would cost groups to viewers whom the crash did not touch.
+func (x *Sides) SetDoubtfulSide(name string) {
+	x.side.Store(&side{name: name, cutOff: true, doubtful: true})
+}
+
+// Publisher sends the notices that are for a session's publishing side.
+type Publisher struct {
+	notices   *Stream
+	sides     *Sides
+	publishes bool                 // its token allows that
+	toldOfCut atomic.Pointer[side] // by its last answer
+	spoke     atomic.Int64         // when it was last answered or told that it is heard, since the epoch
+}
+
+// NewPublisher returns the Publisher for a session, which may be one that only watches.
+func NewPublisher(notices *Stream, sides *Sides, publishes bool) *Publisher {
+	return &Publisher{notices: notices, sides: sides, publishes: publishes}
+}
+
+// Advice returns the code and the text for the answer to a probe.
+func (p *Publisher) Advice(standing lite.Standing) (code lite.Code, text string) {
+	p.spoke.Store(int64(time.Since(p.notices.epoch)))
+	if !p.publishes {
+		return 0, ""
+	}
+	s := p.sides.ownSide()
+	// A new name has a source ask its other relays again, so that takes a new turn.
+	last := p.toldOfCut.Swap(nil)
+	told := last != nil && last.name == s.name
+	if told && standing == lite.Spanning {
+		p.sides.provenCut.Store(s)
+	}
+	if s.cutOff && (!s.doubtful || told || p.sides.takeTurn(s)) {
+		p.toldOfCut.Store(s)
+		code = lite.CodeCutOff
+	}
+	return code, s.name
+}
+
+// takeTurn reports whether one more source may be told of a doubtful cut.
+func (x *Sides) takeTurn(s *side) bool {
+	if proven := x.provenCut.Load(); proven != nil && proven.name == s.name {
+		return x.proofs.Allow()
+	}
+	return x.doubts.Allow()
+}
+
+// Heard says that a frame has come from the session. A publisher whose probes wait behind its media is told.
+func (p *Publisher) Heard() {
+	now, last := int64(time.Since(p.notices.epoch)), p.spoke.Load()
+	if now-last >= int64(heardEvery) && p.spoke.CompareAndSwap(last, now) {
+		p.notices.Tell(&lite.Notice{Kind: lite.NoticeHeard})
+	}
+}
+
+// TellWhether sends a publisher a notice that says yes or no.
+func (p *Publisher) TellWhether(kind lite.NoticeKind, path string, yes bool) {
+	n := lite.Notice{Kind: kind, Path: path}
+	if yes {
+		n.Frames = 1
+	}
+	p.notices.Tell(&n)
+}
+
+// TellPartner tells a publisher how the other sources number their video, unless that is the same as last. It returns the notice.
+func (p *Publisher) TellPartner(path string, others port.Numbering, present bool, last lite.Notice) lite.Notice {
+	n := lite.Notice{Kind: lite.NoticePartner, Path: path, Seq: others.Highest.Seq, Age: others.Highest.Timestamp}
+	s := p.sides.ownSide()
+	if seesAll := !s.cutOff && !strings.HasPrefix(s.name, "0-"); others.Highest != (media.Mark{}) || seesAll && !others.Unmarked {
+		n.Frames = lite.PartnerCurrent
+	}
+	if present {
+		n.Frames |= lite.PartnerPresent
+	}
+	if sent := n; n != last {
+		p.notices.Tell(&sent)
+	}
+	return n
+}
+
+// TellCount tells a publisher which group the highest count of one of its channels has reached.
+func (p *Publisher) TellCount(path string, seq media.Seq) {
+	p.notices.Tell(&lite.Notice{Kind: lite.NoticeCount, Path: path, Seq: seq})
+}

@@ -1,0 +1,103 @@
+package send
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+const (
+	// Viewers of a track that is cut off are told to move from adviceLead to
+	// adviceLead+adviceSpread before their next group is due.
+	adviceLead, adviceSpread = 100 * time.Millisecond, 300 * time.Millisecond
+	// stateAdviceDelay is how long those of a state track are left alone.
+	stateAdviceDelay = time.Second
+	// starvedInterval spaces a starved relay's advice, which takes CPU from the groups.
+	starvedInterval = time.Second
+	// starvedWrite is how long a starved relay may take over sending a group before it advises a move.
+	starvedWrite = 300 * time.Millisecond
+)
+
+// advice is what a subscription has made of its track's being cut off.
+type advice struct {
+	at      time.Time // when to tell the viewer; zero while the track is not cut off
+	told    bool
+	counted bool // in Sender.cutOff
+}
+
+// SetSplit says whether the mesh is partitioned. A channel that has ended may then be back beyond the cut.
+func (s *Sender) SetSplit(split bool) { s.split.Store(split) }
+
+// advise tells the viewer that another relay may do better, and takes that back
+// if the paths return. A gateway that is slow for a moment looks like a cut to its
+// whole region, so nobody is told before it matters.
+func (s *Subscription) advise(v *fanout.View) {
+	a, now := &s.advice, time.Now()
+	mayBeBack := v.Condition == port.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.peer.sender.split.Load()
+	if v.Condition != port.CutOff && !mayBeBack || !s.peer.Notices.Taken() {
+		if a.told && v.Condition == port.Flowing {
+			s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.Due)
+		}
+		s.forgetAdvice()
+		return
+	}
+	if a.at.IsZero() {
+		if a.at = s.adviceTime(v, now); a.at.After(now) {
+			time.AfterFunc(a.at.Sub(now), s.wake)
+		}
+		if a.counted = !s.joining; a.counted {
+			s.peer.sender.cutOff.Add(1)
+		}
+	}
+	if !a.told && !now.Before(a.at) {
+		a.told = true
+		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.Detail}, time.Time{}, v.Due)
+	}
+}
+
+// adviseStarved sends away a viewer whose group is overdue at a starved relay, or takes
+// that back, and reports whether it spoke. A sign of life would hold the viewer until
+// the group was stale.
+func (s *Subscription) adviseStarved() bool {
+	v, starved := s.track.Look(), s.peer.sender.pauses.starved.Load()
+	switch wasSent := s.sentAway.Swap(starved); {
+	case starved:
+		move := lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: "this relay is too short of CPU to keep up"}
+		s.notify(&move, time.Time{}, time.Now().Add(starvedInterval))
+	case wasSent && v.Condition == port.Flowing:
+		s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.Due)
+	default:
+		return false
+	}
+	return true
+}
+
+// watchWrite sends the viewer away if a starved relay is slow to send it a group, which
+// the viewer would take for its own line's doing. Call done when the write is over.
+func (s *Subscription) watchWrite() (done func() bool) {
+	if !s.peer.sender.pauses.starved.Load() {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(starvedWrite, func() { s.adviseStarved() }).Stop
+}
+
+func (s *Subscription) adviceTime(v *fanout.View, now time.Time) time.Time {
+	switch {
+	case s.joining:
+		return now
+	case s.track.IsState:
+		return now.Add(stateAdviceDelay)
+	case s.delivery == fanout.Early || v.Due.IsZero():
+		return now // its line may need all the time there is for a second copy
+	}
+	return v.Due.Add(-adviceLead - time.Duration(s.peer.rank)*time.Millisecond%adviceSpread)
+}
+
+func (s *Subscription) forgetAdvice() {
+	if s.advice.counted {
+		s.peer.sender.cutOff.Add(-1)
+	}
+	s.advice = advice{}
+}

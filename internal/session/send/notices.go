@@ -1,0 +1,106 @@
+package send
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// dueGrace lets a group be a little late without costing a sign of life.
+	dueGrace = 40 * time.Millisecond
+	// maxBurstGrace bounds what is added to that for the length of the burst. The longer
+	// it is, the more a turn varies, and the less room there is for signs of life.
+	maxBurstGrace = 250 * time.Millisecond
+	// While a group is overdue the relay speaks this often, and half as often
+	// once the failover has plainly not been quick.
+	overdueInterval = 200 * time.Millisecond
+	longestSilence  = 3 * time.Second
+	// A crowded relay speaks less often. When every channel is late at once, its
+	// signs of life could otherwise fill the network that the groups need.
+	signsPerSecond     = 10_000
+	maxOverdueInterval = 1500 * time.Millisecond
+)
+
+// notify sends a notice about this subscription, which says when the next will come.
+func (s *Subscription) notify(n *lite.Notice, born, due time.Time) bool {
+	if !s.peer.Notices.Taken() {
+		return true
+	}
+	n.Path, n.Track = s.path, s.track.Key.Name
+	if s.track.IsState {
+		return s.peer.Notices.Send(n, time.Time{}, time.Time{})
+	}
+	n.Period = s.track.Period()
+	return s.peer.Notices.Send(n, born, s.speakBy(due))
+}
+
+// speakBy returns when the relay will next speak, given when it expects to send
+// a group, and sees to it that it does.
+func (s *Subscription) speakBy(due time.Time) time.Time {
+	sender := s.peer.sender
+	wait := time.Until(due) + dueGrace + min(time.Duration(sender.scheduler.longest.Load()), maxBurstGrace)
+	rationed := min(time.Duration(sender.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
+	switch {
+	case wait < -time.Second && !due.IsZero():
+		wait = max(2*overdueInterval, rationed)
+	case wait < dueGrace || due.IsZero():
+		wait = max(overdueInterval, rationed)
+	}
+	wait = min(max(wait, overdueInterval/2), longestSilence)
+	s.setPulse(wait)
+	return time.Now().Add(wait)
+}
+
+func (s *Subscription) setPulse(wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.over:
+	case s.pulse == nil:
+		s.pulse = time.AfterFunc(wait, s.speakInstead)
+	default:
+		s.pulse.Reset(wait)
+	}
+}
+
+// speakInstead speaks in place of a group. It needs no turn: it has to be on time just
+// when the turns are late.
+func (s *Subscription) speakInstead() {
+	s.peer.sender.beat()
+	s.overdue.Store(true)
+	if !s.adviseStarved() {
+		s.signOfLife()
+	}
+}
+
+func (s *Subscription) signOfLife() {
+	if s.track.IsState {
+		return
+	}
+	v, alive := s.track.Look(), lite.Notice{Kind: lite.NoticeAlive}
+	if g := v.Latest(); g != nil {
+		alive.Seq = g.Seq
+	}
+	s.notify(&alive, v.WholeAt, v.Due)
+}
+
+func (s *Subscription) vouch(g *media.Group, due time.Time) bool {
+	s.overdue.Store(false)
+	s.sentAway.Store(false)
+	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.peer.SpareAdvice()}, g.Born.Add(-time.Duration(s.toldDoubt.Load())), due)
+}
+
+// VouchForPast covers what may have been sent before the viewer's request for
+// notices was read: the two requests race.
+func (s *Subscription) VouchForPast() {
+	v := s.track.Look()
+	if first, ok := lite.Bound(s.first.Load()).Seq(); ok {
+		for _, g := range v.From(first) {
+			s.vouch(g, v.Due)
+		}
+	}
+	s.signOfLife()
+	s.wake()
+}

@@ -1,0 +1,261 @@
+package send
+
+import (
+	"cmp"
+	"container/heap"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+const (
+	// shortestBurst is the least time for which turns must have been waiting to count as a burst.
+	shortestBurst = 25 * time.Millisecond
+	// pausedAfter is how late a runner must be to show that the process wasn't running.
+	// That wait says nothing of the load, or of a viewer's next turn.
+	pausedAfter = 500 * time.Millisecond
+	// moverLead puts a mover's first group, which is late already, before any other.
+	moverLead = 2 * time.Second
+	// joinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
+	joinPatience = time.Second
+	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
+	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
+	batchGrain = 400 * time.Millisecond
+	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
+	earlyPatience = 800 * time.Millisecond
+	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
+	catchUpPatience = 4 * time.Second
+)
+
+// scheduler decides when each waiting subscription has its turn to send.
+//
+// The earliest deadline goes first. A turn's deadline is when its group is usually whole, plus
+// an offset that follows from the viewer's slot. So a viewer's place is the same from group to
+// group, a channel that a failover made late overtakes the rest, and bytes that go ahead take
+// only the time that nobody else wants.
+//
+// The pace is set by the port, if that is slower, or by the runners, which take the turns as
+// fast as the cores allow.
+type scheduler struct {
+	maxRunners int
+	meter      *admit.Meter
+	lull       func()     // Config.Lull
+	runnable   func() int // counts the goroutines that wait for a core
+	started    time.Time
+	rushUntil  atomic.Int64 // since started; see yield
+	longest    atomic.Int64 // of the recent waits of whole groups
+
+	mu sync.Mutex
+	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
+	tcp, quic queue
+	runners   int
+	resting   []chan bool
+	paused    *time.Timer // of the last runner that had to wait
+	busySince time.Time   // when no turn was last waiting
+	expected  time.Time   // when a runner should next look at the queues
+	resumed   time.Time   // when one last came far too late
+}
+
+func (s *scheduler) waiting() int { return len(s.tcp) + len(s.quic) }
+
+// enqueue gets a turn for each of subs, which are of the track that v shows.
+func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting() == 0 {
+		s.expected, s.busySince = now, now
+	}
+	for _, sub := range subs {
+		from, offset := sub.urgency(v, now)
+		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
+		q := &s.tcp
+		if sub.overQUIC() {
+			q = &s.quic
+		}
+		heap.Push(q, waiter{from.Sub(s.started) + offset, sub.peer.rank, sub})
+	}
+	for ; s.runners < min(s.maxRunners, s.waiting()); s.runners++ {
+		s.startRunner()
+	}
+}
+
+// urgency returns the deadline of the subscription's next turn, in two parts.
+func (s *Subscription) urgency(v *fanout.View, now time.Time) (from time.Time, offset time.Duration) {
+	latest, own := v.Latest(), s.offset
+	if s.holdsEnds && v.FailedAt.IsZero() && v.Open.CutAt.IsZero() {
+		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
+		own = min(own, max(room.ResumeWithin-v.Period, 0))
+	}
+	turn := func(whole time.Time) (time.Time, time.Duration) {
+		if v.ResumesWith == lite.At(s.cursor.next) {
+			return whole, min(s.offset, v.FailedAt.Add(room.ResumeTurn(s.offset)).Sub(whole))
+		}
+		return whole, own
+	}
+	switch rest := v.From(s.cursor.next); {
+	case s.cursor.placed && s.terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
+		return now.Add(catchUpPatience), 0
+	case s.joining && s.isMover():
+		return now, -moverLead
+	case s.joining && !s.track.IsState:
+		return now, joinPatience
+	case latest == nil, s.track.IsState:
+		return now, 0
+	case latest.Seq >= s.cursor.next:
+		return turn(v.UsuallyWhole)
+	case s.delivery == fanout.Ahead && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && v.FailedAt.IsZero() && v.Open.CutAt.IsZero():
+		return v.Due, own.Truncate(batchGrain)
+	case s.delivery == fanout.Ahead && len(v.Open.Batches) > 0:
+		return turn(v.Due)
+	case s.delivery == fanout.Early:
+		return now.Add(earlyPatience), 0
+	}
+	return now, 0
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// lag is how long the most urgent turn has been owed. A joiner's is owed only after joinPatience.
+func (s *scheduler) lag(now time.Time) (lag time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, q := range [...]queue{s.tcp, s.quic} {
+		if len(q) == 0 {
+			continue
+		}
+		owed := now.Sub(later(q[0].sub.owedFrom, s.resumed))
+		if q[0].sub.joining {
+			owed -= joinPatience
+		}
+		lag = max(lag, owed)
+	}
+	return lag
+}
+
+// take returns the next subscription to send, if any, and hands on the runner's place.
+func (s *scheduler) take() (sub *Subscription) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting() == 0 {
+		s.stopRunner()
+		return nil
+	}
+	s.meter.Locked(func(r *room.Room, now time.Time) {
+		if now.Sub(s.expected) > pausedAfter {
+			s.resumed, s.busySince = now, now
+		}
+		wait := r.Wait(now)
+		if wait == 0 {
+			sub, wait = s.pop(r, now)
+		}
+		if s.expected = now.Add(wait); sub == nil {
+			s.paused = time.AfterFunc(wait, s.run)
+			return
+		}
+		// The successor starts before this send does, so the port's time is booked now.
+		sub.prepaid = sub.nextWrite()
+		r.Book(8*float64(sub.prepaid), now)
+		since := later(sub.owedFrom, s.resumed)
+		if sub.waited = max(now.Sub(since), 0); !sub.joining {
+			r.Waited(sub.waited, since, now)
+			s.longest.Store(int64(r.Figures(now).Window))
+		}
+	})
+	switch {
+	case sub == nil:
+	case s.waiting() > 0:
+		s.startRunner()
+	default:
+		s.stopRunner()
+		if s.lull != nil && s.expected.Sub(s.busySince) > max(shortestBurst, time.Duration(s.longest.Load())/2) {
+			s.lull()
+		}
+	}
+	return sub
+}
+
+// refund gives back the time that was booked for sub's turn, which sent nothing. A runner may be
+// waiting that time out already, and each refusal would then leave the port idle for a whole group.
+func (s *scheduler) refund(sub *Subscription) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.meter.Locked(func(r *room.Room, now time.Time) {
+		bits := 8 * float64(sub.prepaid)
+		if r.Book(-bits, now); sub.overQUIC() {
+			r.Unpack(bits * admit.QUICWeight)
+		}
+	})
+	if s.paused != nil && s.paused.Stop() {
+		s.startRunner()
+	}
+}
+
+// pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
+func (s *scheduler) pop(r *room.Room, now time.Time) (*Subscription, time.Duration) {
+	q := &s.tcp
+	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
+		wait := r.Pack(8*float64(s.quic[0].sub.nextWrite())*admit.QUICWeight, s.runnable, now)
+		if wait == 0 {
+			q = &s.quic
+		} else if len(s.tcp) == 0 {
+			return nil, wait
+		}
+	}
+	sub, _ := heap.Pop(q).(*Subscription)
+	return sub, 0
+}
+
+// nextWrite is about how many bytes the subscription's next turn will send.
+func (s *Subscription) nextWrite() int {
+	size := s.track.Size()
+	switch {
+	case s.delivery == fanout.Early, s.hasHeadStart():
+		return 0
+	case s.sendsAhead():
+		return min(size, s.track.BatchSize())
+	}
+	return size
+}
+
+// queue is a heap of turns. The keys are copied into it, since each subscription that a
+// comparison looked at would be a cache miss.
+type queue []waiter
+
+type waiter struct {
+	deadline time.Duration // since the scheduler started
+	rank     uint64
+	sub      *Subscription
+}
+
+func (w waiter) before(other waiter) bool {
+	return cmp.Or(cmp.Compare(w.deadline, other.deadline), cmp.Compare(w.rank, other.rank)) < 0
+}
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].before(q[j]) }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+
+func (q *queue) Push(x any) {
+	w, _ := x.(waiter)
+	*q = append(*q, w)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	sub := (*q)[last].sub
+	(*q)[last] = waiter{}
+	*q = (*q)[:last]
+	return sub
+}

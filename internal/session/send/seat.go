@@ -1,0 +1,115 @@
+package send
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+var errLeftOut = errors.New("the viewer is left out of a trial of the port")
+
+// admit reports whether the subscription may be served. If not, it has been refused, or will ask
+// again. It waits to decide until the track's bitrate is known.
+func (s *Subscription) admit(v *fanout.View) bool {
+	// The wait is short beside the time in which the load may double.
+	const suddenWait = 100 * time.Millisecond
+	if s.seat.Taken() || v.Period == 0 || v.Latest() == nil {
+		return true
+	}
+	switch patience := s.askForSeat(v); {
+	case s.seat.Taken(), s.firstAsked.IsZero():
+	case time.Since(s.firstAsked) < patience:
+		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
+	default:
+		s.refuse()
+	}
+	return s.seat.Taken()
+}
+
+// refuse ends a subscription for which there is no room. A viewer who changes channel
+// brings its own, but the end of the old subscription may be read after the new one.
+func (s *Subscription) refuse() {
+	const overtaking = 200 * time.Millisecond
+	if s.roomBy.IsZero() && s.joining && s.peer.Admitted() {
+		s.roomBy = time.Now().Add(overtaking)
+	}
+	if wait := time.Until(s.roomBy); wait > 0 {
+		s.cursor.recheck(min(wait, overtaking/10), s)
+		return
+	}
+	s.peer.CountRefusal()
+	s.fail(lite.CodeOverloaded, "this relay is full")
+}
+
+// isMover reports whether the viewer was watching already, here or on another relay.
+func (s *Subscription) isMover() bool {
+	return s.terms.Start != 0 || s.peer.Mover || s.peer.Admitted()
+}
+
+// askForSeat admits the subscription, or returns how long it may keep asking. One that waits for a group leaves firstAsked unset.
+func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
+	if s.firstAsked.IsZero() {
+		if s.waitsForAGroup(v) {
+			return 0
+		}
+		s.firstAsked = time.Now()
+	}
+	if patience = s.seat.Ask(v, s.terms.Start != 0, s.firstAsked); s.seat.Taken() {
+		price := s.seat.Price(v)
+		s.holdsEnds = s.delivery == fanout.Ahead && price.AtEnd < price.Size
+		s.offset = room.Turn(s.seat.Slot(), 0, !s.holdsEnds)
+	}
+	return patience
+}
+
+// waitsForAGroup reports whether the subscription had better ask for its seat once it has something to be sent.
+func (s *Subscription) waitsForAGroup(v *fanout.View) bool {
+	g := v.Latest()
+	ready := g.Seq >= s.cursor.next && (v.WholeAt.After(s.since) || time.Now().Before(s.deadline(g.Born)))
+	return !ready && s.peer.SavesSeats()
+}
+
+// noteUnread follows a group that was given up. One who has long taken none must ask for its seat again,
+// and one who has taken none in its seat, in the time that a move may take, gives way to newcomers.
+func (s *Subscription) noteUnread(v *fanout.View) {
+	if !s.seat.Taken() {
+		return
+	}
+	s.seat.CountUnread(v.Rate)
+	switch {
+	case s.cursor.failures < 2 || s.relayStarved():
+	case !s.served.After(s.seat.TakenAt()) && time.Since(s.seat.TakenAt()) > room.ResumeWithin && s.peer.sender.Gate.Scant():
+		s.seat.Leave(!s.joining)
+		s.roomBy = time.Now()
+		s.refuse()
+	case s.cursor.failures > 2 && time.Since(s.served) > signalLimit:
+		s.seat.Leave(!s.joining)
+		s.firstAsked = time.Time{}
+	}
+}
+
+// sitsOut gives the next whole group up untried, if admission wants to see whether that helps others.
+func (s *Subscription) sitsOut(v *fanout.View) bool {
+	// One who is losing asks again after each signal.
+	out := s.seat.Taken() && (s.cursor.failures > 0 || s.joining) && s.seat.SitsOut(v)
+	if out && len(v.From(s.cursor.next)) > 0 {
+		s.giveUp(v.Latest().Seq, errLeftOut)
+	}
+	return out
+}
+
+// turnedOut follows a group that was given up. It ends a subscription that was one of a crowd too many for the port.
+func (s *Subscription) turnedOut(v *fanout.View, why error) bool {
+	// A joiner's first group is often too old for a good line.
+	byChance := s.cursor.failures < 2 && !errors.Is(why, errTooSlow) && !errors.Is(why, errLeftOut)
+	if !s.seat.Taken() || byChance || s.relayStarved() || !s.seat.GaveUp(v) {
+		return false
+	}
+	s.roomBy = time.Now()
+	s.refuse()
+	return true
+}

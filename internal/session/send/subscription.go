@@ -1,0 +1,284 @@
+package send
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/transport"
+)
+
+// rttLifetime is how long a reading of the round trip is used, since each costs a system call.
+const rttLifetime = 5 * time.Second
+
+// The states of a subscription's turn.
+const (
+	idle    int32 = iota
+	busy          // waiting for its turn, or sending
+	changed       // busy, and there is news since it last looked
+)
+
+// Subscription is one viewer's cursor into a track.
+type Subscription struct {
+	peer     *Peer
+	track    *fanout.Track
+	request  Request
+	id       uint64
+	path     string
+	delivery fanout.Delivery
+	index    int // in the audience, whose lock guards it
+
+	turn  atomic.Int32
+	first atomic.Uint64 // the lite.Bound of the first group sent
+	// The time.Duration to allow for a whole group, if a failover may call for a head start.
+	lineNeeds atomic.Int64
+	// toldDoubt is added to the age in a group's notice.
+	toldDoubt atomic.Int64
+
+	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
+	overdue, sentAway atomic.Bool
+
+	// These belong to whoever moved turn from idle.
+	queuedAt    time.Time
+	owedFrom    time.Time     // that, or when its group will be whole, if that is later
+	begunBefore int64         // Meter.Begun, at queuedAt
+	waited      time.Duration // from then for the latest turn
+	prepaid     int           // bytes booked on the port for this turn
+	joining     bool          // it has not been sent a group yet
+	hold        fanout.Hold
+	terms       lite.Terms
+	epoch       uint64
+	asked       time.Time // it subscribed
+	wanted      time.Time // it first asked for the track, perhaps in an earlier request
+	since       time.Time // it subscribed, or last had a group to send
+	served      time.Time // it subscribed, or last had a group finished
+	finishAt    time.Time // it has been told of the end, and then gets the FIN
+	rtt         time.Duration
+	rttAt       time.Time
+	advice      advice
+	cursor      cursor
+
+	seat       admit.Seat
+	firstAsked time.Time     // for a seat
+	roomBy     time.Time     // see refuse
+	offset     time.Duration // of its turns; see room.Turn
+	holdsEnds  bool          // its groups are large enough to go ahead
+	timings    uint8         // how often its line has been timed
+	line       time.Duration // and the least that a whole group took
+
+	lineFree  time.Time // when a slow one will have carried what has been written
+	failedAt  time.Time // as in view, of a group that it has had to skip
+	heldUntil time.Time
+
+	held heldEnd
+
+	mu        sync.Mutex
+	updated   *lite.Terms
+	group     transport.SendStream // the group being sent, for stop to reset
+	heldGroup transport.SendStream // and the last whose end was held
+	pulse     *time.Timer
+	over      bool
+	code      lite.Code // why it is over
+}
+
+// NewSubscription returns a subscription that takes held over once it is started. Its id is unique in the session,
+// and path is the viewer's name for the channel.
+func (v *Peer) NewSubscription(request Request, id uint64, path string, held fanout.Hold, terms lite.Terms) *Subscription {
+	s := &Subscription{
+		peer: v, track: held.Track, request: request, id: id, path: path,
+		joining: true, hold: held, epoch: held.Look().Epoch, wanted: v.ResumeWait(held.Key),
+		asked: time.Now(), since: time.Now(), served: time.Now(),
+	}
+	switch {
+	case v.Stream || held.IsState:
+		s.delivery = fanout.Early
+	case v.Ahead:
+		s.delivery = fanout.Ahead
+	}
+	s.turn.Store(busy)
+	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery == fanout.Whole)
+	s.setTerms(terms)
+	return s
+}
+
+// Track returns the name of the subscription's track.
+func (s *Subscription) Track() fanout.Key { return s.track.Key }
+
+// Start gets the subscription its first turn.
+func (s *Subscription) Start() {
+	s.count(1)
+	audienceOf(s.track).add(s)
+	s.signOfLife()
+	s.enqueue()
+}
+
+// enqueue gets the subscription a turn. It is for whoever moved turn from idle.
+func (s *Subscription) enqueue() {
+	v := s.track.Look()
+	s.peer.sender.scheduler.enqueue(&v, s)
+}
+
+func (s *Subscription) count(n int64) {
+	s.peer.sender.subscriptions.Add(n)
+	if s.delivery == fanout.Early && !s.track.IsState {
+		s.peer.sender.streaming.Add(n)
+	}
+}
+
+// rouse notes that there is news, and reports whether the caller must get s a turn.
+func (s *Subscription) rouse() bool {
+	for {
+		switch turn := s.turn.Load(); {
+		case turn == changed:
+			return false
+		case s.turn.CompareAndSwap(turn, turn+1):
+			return turn == idle
+		}
+	}
+}
+
+func (s *Subscription) wake() {
+	if s.rouse() {
+		s.enqueue()
+	}
+}
+
+// Update changes the terms, from the next turn.
+func (s *Subscription) Update(terms lite.Terms) {
+	s.mu.Lock()
+	s.updated = &terms
+	s.mu.Unlock()
+	s.wake()
+}
+
+// Stop ends the subscription from outside its turn, which then cleans up.
+func (s *Subscription) Stop(code lite.Code) {
+	s.mu.Lock()
+	if s.over {
+		s.mu.Unlock()
+		return
+	}
+	s.over, s.code = true, code
+	group, held := s.group, s.heldGroup
+	if s.pulse != nil {
+		s.pulse.Stop()
+	}
+	s.mu.Unlock()
+	for _, stream := range [...]transport.SendStream{held, group} {
+		if stream != nil {
+			stream.Reset(transport.Code(code))
+		}
+	}
+	s.request.Reset(code)
+	s.wake()
+}
+
+// run is one turn. It sends at most one group, so that a viewer with a backlog
+// takes no more than its share.
+func (s *Subscription) run() {
+	s.turn.Store(busy)
+	s.mu.Lock()
+	updated, over := s.updated, s.over
+	s.updated = nil
+	s.mu.Unlock()
+	if over {
+		s.refund()
+		s.cleanUp() // and turn stays busy for good
+		return
+	}
+	if updated != nil {
+		s.setTerms(*updated)
+	}
+	more := s.step()
+	s.refund()
+	if !more && s.turn.CompareAndSwap(busy, idle) {
+		return
+	}
+	s.enqueue()
+}
+
+// refund gives back what was booked for a turn that wrote nothing.
+func (s *Subscription) refund() {
+	if s.prepaid > 0 {
+		s.peer.sender.scheduler.refund(s)
+		s.prepaid = 0
+	}
+}
+
+// stopped reports whether the subscription is over, and why.
+func (s *Subscription) stopped() (lite.Code, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.code, s.over
+}
+
+func (s *Subscription) cleanUp() {
+	s.releaseEnd()
+	s.abandon(s.code)
+	if s.cursor.timer != nil {
+		s.cursor.timer.Stop()
+	}
+	audienceOf(s.track).remove(s)
+	s.seat.Leave(!s.joining)
+	s.seat.CountUnread(0)
+	s.forgetAdvice()
+	s.count(-1)
+	s.hold.Release()
+	s.request.Done(s.code)
+}
+
+func (s *Subscription) setTerms(terms lite.Terms) {
+	terms.MaxLatency = min(cmp.Or(terms.MaxLatency, media.DefaultBudget), media.MaxBudget)
+	if s.track.IsState {
+		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
+	}
+	if start, ok := terms.Start.Seq(); ok {
+		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
+	}
+	if terms.MaxLatency != s.hold.Budget {
+		if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, terms.MaxLatency); err == nil {
+			s.hold.Release()
+			s.hold = held
+		}
+	}
+	s.terms = terms
+}
+
+// step does the next thing that the track calls for, and reports whether there is more.
+func (s *Subscription) step() (more bool) {
+	if s.queuedAt.Sub(s.rttAt) > rttLifetime {
+		s.rtt, s.rttAt = s.readRTT(), s.queuedAt
+	}
+	v := s.track.LookAs(s.asked)
+	switch {
+	case !s.finishAt.IsZero():
+		s.awaitFinish()
+	case v.Epoch != s.epoch:
+		s.fail(lite.CodeRenumbered, cmp.Or(v.Detail, "the channel's sources now number their groups differently"))
+	case s.admit(&v):
+		s.advise(&v)
+		if wait := s.untilNewest(&v); wait > 0 {
+			s.cursor.recheck(wait, s)
+		} else if more = s.send(&v); !more {
+			s.judge(&v)
+		}
+	case s.firstAsked.IsZero(): // see waitsForAGroup
+		s.advise(&v)
+		s.judge(&v)
+	}
+	return more
+}
+
+// readRTT returns the round trip. Acknowledgements that waited out a pause of the relay swell the connection's figure for a while.
+func (s *Subscription) readRTT() time.Duration {
+	rtt := s.peer.Session.RTT()
+	if s.peer.sender.pauses.since(time.Now().Add(-2 * rttLifetime)) {
+		return min(rtt, max(s.rtt, 2*s.peer.Session.Progress().MinRTT))
+	}
+	return rtt
+}

@@ -1,0 +1,102 @@
+package send
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+// A joiner starts at the newest group. But one who was waiting for a track, such as captions, must not miss
+// the start of a burst, and its wait can span several requests: stock clients subscribe only once they
+// have the track's info, which comes with its first group, and any client asks again after `unavailable`.
+
+// sameWait is how soon after one request another goes on with its wait.
+const sameWait = 2 * time.Second
+
+// waits remembers since when a session has wanted the tracks that it is about to ask for again.
+type waits struct {
+	mu     sync.Mutex
+	first  time.Time // its first request for a track
+	tracks map[fanout.Key]wait
+}
+
+type wait struct{ since, paused time.Time }
+
+// PauseWait notes that a request has ended without a group.
+func (v *Peer) PauseWait(key fanout.Key, since time.Time) {
+	w, now := &v.waits, time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tracks == nil {
+		w.tracks = map[fanout.Key]wait{}
+	}
+	maps.DeleteFunc(w.tracks, func(_ fanout.Key, old wait) bool { return now.Sub(old.paused) > sameWait })
+	w.tracks[key] = wait{since, now}
+}
+
+// ResumeWait returns since when the session has wanted a track that it asks for now.
+func (v *Peer) ResumeWait(key fanout.Key) time.Time {
+	w, now := &v.waits, time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.first.IsZero() {
+		w.first = now
+	}
+	switch last, ok := w.tracks[key]; {
+	case ok && now.Sub(last.paused) <= sameWait:
+		return last.since
+	case now.Sub(w.first) > sameWait:
+		return now
+	case v.Mover: // it waited at another relay, which may have failed that long ago
+		return now.Add(-max(room.ResumeWithin, v.Waited))
+	case v.Waited > 0:
+		return v.Began.Add(-v.Waited)
+	}
+	return now
+}
+
+// endWait follows a track's first group.
+func (v *Peer) endWait(key fanout.Key) {
+	w := &v.waits
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if delete(w.tracks, key); len(w.tracks) == 0 {
+		w.tracks = nil
+	}
+}
+
+// A track that has just been started is sent all that is within its budget, oldest first.
+// A joiner waits for the end of that for at most backlogWait, and only while groups come within backlogGap.
+const (
+	backlogWait = time.Second
+	backlogGap  = 500 * time.Millisecond
+)
+
+// untilNewest returns how much longer a joiner of a steady track waits, rather than start on a backlog whose newest group is on its way.
+func (s *Subscription) untilNewest(v *fanout.View) time.Duration {
+	if s.cursor.placed || s.track.IsState || v.Condition > port.CutOff {
+		return 0
+	}
+	until := s.since.Add(backlogWait)
+	switch g := v.Latest(); {
+	case g != nil && v.Steady && g.Overtaken:
+		return time.Until(earlier(until, v.WholeAt.Add(backlogGap)))
+	case g == nil && v.Info.Steady && v.Open.Attempt != 0 && time.Since(v.Open.Born) > 2*v.Info.Period:
+		return time.Until(until)
+	}
+	return 0
+}
+
+// joinAt returns the groups from a joiner's first on. A track that keeps time, or has large groups, is always joined at the newest.
+func (s *Subscription) joinAt(groups []*media.Group, v *fanout.View) []*media.Group {
+	i := len(groups) - 1
+	for !v.Steady && i > 0 && groups[i-1].Size <= fanout.SmallGroup && !groups[i-1].Born.Before(s.wanted) {
+		i--
+	}
+	return groups[i:]
+}
