@@ -23,7 +23,7 @@ const (
 	kindHasHealth
 	kindFollowHealth
 	kindUnfollowHealth
-	kindHealthBlocked
+	_ // unused
 	kindHealth
 	kindStranded
 	kindUnseen
@@ -44,7 +44,7 @@ type item interface{ append(b []byte) []byte }
 // helloItem opens a session, and says which life of the relay is speaking.
 type helloItem struct{ incarnation uint64 }
 
-// hasHealthItem comes before the hello of a relay that passes on health records.
+// hasHealthItem comes before the hello. A peer of protocol version 4 asks for no health records without it.
 type hasHealthItem struct{}
 
 // syncedItem follows the offers that open a session.
@@ -68,7 +68,7 @@ type linkEntry struct {
 }
 
 // requestItem asks for a relay's links, starts or stops following its source records
-// or its health records, or says that those can't be had.
+// or its health records.
 type requestItem struct {
 	kind byte
 	life lifeID
@@ -268,7 +268,7 @@ func (r *reader) item() (item, error) {
 		it = syncedItem{}
 	case kindLinks:
 		it = r.links()
-	case kindAsk, kindFollow, kindUnfollow, kindFollowHealth, kindUnfollowHealth, kindHealthBlocked:
+	case kindAsk, kindFollow, kindUnfollow, kindFollowHealth, kindUnfollowHealth:
 		it = requestItem{kind, lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	case kindRecords:
 		it = r.records()

@@ -29,25 +29,17 @@ type Health struct {
 // healthSet is the health records of the sources at one life of one ingress.
 //
 // They travel down the same tree as its source records, but have versions of their own,
-// so a change of health is no route update and alters no plan. A relay whose next hop is
-// too old to supply them drops them, and has its followers do the same: unknown health is
-// better than health that is out of date.
+// so a change of health is no route update and alters no plan.
 type healthSet struct {
 	seq       uint64 // 0 if none is held
 	all       map[sourceKey]Health
-	size      int  // the sum of its entries' sizes
-	blocked   bool // an older relay is on the way from the ingress
+	size      int // the sum of its entries' sizes
 	parent    *peer
-	followers []healthFollower
+	followers []follower
 
 	// For the next flush.
 	base  uint64      // the version before the news; 0 if only a snapshot tells it
 	dirty []sourceKey // the records that changed after base
-}
-
-type healthFollower struct {
-	follower
-	blocked bool // it has been told so
 }
 
 // SetHealth tells the mesh about a local source. The table doesn't read the record.
@@ -108,7 +100,7 @@ func (s *healthSet) apply(now time.Time, e healthEntry) {
 func (s *healthSet) drop() { s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil }
 
 func (s *healthSet) unfollow(p *peer) {
-	s.followers = slices.DeleteFunc(s.followers, func(f healthFollower) bool { return f.peer == p })
+	s.followers = slices.DeleteFunc(s.followers, func(f follower) bool { return f.peer == p })
 }
 
 // forget drops a peer whose link is down.
@@ -124,9 +116,6 @@ func (t *Table) followHealth(n *node, p *peer) {
 	s := &n.health
 	if p == nil {
 		s.drop()
-	} else if !p.hasHealth {
-		t.blockHealth(n)
-		p = nil
 	}
 	if s.parent == p {
 		return
@@ -135,7 +124,6 @@ func (t *Table) followHealth(n *node, p *peer) {
 		t.putHealth(s.parent, requestItem{kindUnfollowHealth, n.id, 0}.append(nil))
 	}
 	if s.parent = p; p != nil {
-		s.blocked = false
 		t.requestHealth(n)
 	}
 }
@@ -144,28 +132,12 @@ func (t *Table) requestHealth(n *node) {
 	t.putHealth(n.health.parent, requestItem{kindFollowHealth, n.id, n.health.seq}.append(nil))
 }
 
-func (t *Table) blockHealth(n *node) {
-	if s := &n.health; !s.blocked {
-		s.drop()
-		s.blocked = true
-		t.enqueue(n)
-	}
-}
-
 func (t *Table) receiveHealthRequest(p *peer, it requestItem) {
 	// The peer may have heard of the ingress before we have.
-	n := t.node(it.life)
-	switch {
-	case n == nil:
-	case it.kind != kindHealthBlocked:
+	if n := t.node(it.life); n != nil {
 		if n.health.unfollow(p); it.kind == kindFollowHealth {
-			n.health.followers = append(n.health.followers, healthFollower{follower: follower{p, it.have}})
+			n.health.followers = append(n.health.followers, follower{p, it.have})
 			t.enqueue(n)
-		}
-	case n.health.parent == p:
-		held := n.health.seq != 0
-		if t.blockHealth(n); held {
-			t.requestHealth(n) // a request that crossed this item named a version that we have now dropped
 		}
 	}
 }
@@ -188,7 +160,7 @@ func (t *Table) receiveHealth(p *peer, part healthItem) error {
 	if it.base == 0 {
 		s.drop()
 	}
-	s.seq, s.blocked = it.seq, false
+	s.seq = it.seq
 	for _, e := range it.entries {
 		s.apply(t.now, e)
 	}
@@ -231,10 +203,6 @@ func (t *Table) sendHealth(n *node) {
 		f := &s.followers[i]
 		var parts [][]byte
 		switch {
-		case s.blocked && !f.blocked:
-			t.putHealth(f.peer, requestItem{kindHealthBlocked, n.id, 0}.append(nil))
-			f.has, f.blocked = 0, true
-			continue
 		case f.has >= s.seq:
 			continue
 		case s.base != 0 && f.has >= s.base && len(s.dirty) <= MaxSources:
@@ -253,7 +221,7 @@ func (t *Table) sendHealth(n *node) {
 		for _, part := range parts {
 			t.putHealth(f.peer, part)
 		}
-		f.has, f.blocked = s.seq, false
+		f.has = s.seq
 	}
 	s.base, s.dirty = s.seq, nil
 }

@@ -110,7 +110,6 @@ type peer struct {
 	out, rosters outbox // for the next flush,
 	stranded     outbox // likewise
 
-	hasHealth    bool // it passes on health records
 	stagedHealth *healthItem
 	health       outbox
 }
@@ -153,7 +152,7 @@ func (t *Table) LinkUp(now time.Time, name string, cost uint32) {
 		p = &peer{name: name, cost: cost}
 		t.linked[name] = p
 		t.peers = append(t.peers, p)
-		t.cfg.Send(name, wire.Advert{Data: hasHealthItem{}.append(nil), Health: true})
+		t.cfg.Send(name, wire.Advert{Data: hasHealthItem{}.append(nil)})
 		t.put(p, helloItem{t.cfg.Incarnation}.append(nil))
 		t.askAfterLost(p)
 		t.transmit(p)
@@ -217,7 +216,6 @@ func (t *Table) handle(p *peer, it item) error {
 	case helloItem:
 		return t.greet(p, it)
 	case hasHealthItem:
-		p.hasHealth = true
 		return nil
 	}
 	if p.node == nil {
@@ -388,15 +386,12 @@ func (t *Table) put(p *peer, encoded []byte) {
 }
 
 func (t *Table) transmit(p *peer) {
-	for i, data := range slices.Concat(p.rosters, p.out) {
+	for _, data := range slices.Concat(p.rosters, p.out) {
 		t.stats.Sent.Bytes += uint64(len(data))
-		t.cfg.Send(p.name, wire.Advert{Data: data, Rosters: i < len(p.rosters)})
+		t.cfg.Send(p.name, wire.Advert{Data: data})
 	}
-	for _, data := range p.stranded {
-		t.cfg.Send(p.name, wire.Advert{Data: data, Stranded: true})
-	}
-	for _, data := range p.health {
-		t.cfg.Send(p.name, wire.Advert{Data: data, Health: true})
+	for _, data := range slices.Concat(p.stranded, p.health) { // no route updates, so not counted
+		t.cfg.Send(p.name, wire.Advert{Data: data})
 	}
 	p.rosters, p.out, p.stranded, p.health = nil, nil, nil, nil
 }

@@ -174,12 +174,7 @@ func FeedOf(m Message) (FeedID, bool) {
 
 // Advert carries routing information, which package route encodes. It travels
 // on the control connection, in order.
-type Advert struct {
-	Data     []byte
-	Rosters  bool // it holds rosters and nothing else, so a peer can do without it
-	Health   bool // likewise for what concerns sources' health
-	Stranded bool // and for the ingresses of sources that are out of reach
-}
+type Advert struct{ Data []byte }
 
 // MaxAdvert is the most bytes in an Advert.
 const MaxAdvert = 1 << 20

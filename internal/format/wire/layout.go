@@ -140,9 +140,9 @@ var readers = [...]func(*coder) Message{
 	kindProbe:       read((*Probe).code),
 	kindReceipt:     read((*Receipt).code),
 	kindAdvert:      read((*Advert).code),
-	kindRosters:     readAdvert(Advert{Rosters: true}),
-	kindHealth:      readAdvert(Advert{Health: true}),
-	kindStranded:    readAdvert(Advert{Stranded: true}),
+	kindRosters:     read((*Advert).code), // version 4 sends some adverts as these three kinds
+	kindHealth:      read((*Advert).code),
+	kindStranded:    read((*Advert).code),
 	kindSite:        read((*Site).code),
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),
@@ -230,23 +230,7 @@ func (m *Advert) code(c *coder) kind {
 	if c.reading {
 		m.Data = bytes.Clone(m.Data)
 	}
-	switch {
-	case m.Rosters:
-		return kindRosters
-	case m.Health:
-		return kindHealth
-	case m.Stranded:
-		return kindStranded
-	}
 	return kindAdvert
-}
-
-func readAdvert(empty Advert) func(*coder) Message {
-	return func(c *coder) Message {
-		m := empty
-		m.code(c)
-		return m
-	}
 }
 
 func (m *Subscribe) code(c *coder) kind {

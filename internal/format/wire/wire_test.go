@@ -64,8 +64,6 @@ func fill(v reflect.Value, n *int) {
 		*p = true
 	case *int:
 		*p = *n
-	case *Advert: // it is of one kind at most
-		*p = Advert{Data: []byte("data"), Rosters: true}
 	case *media.Basis:
 		*p = media.Contradicted
 	case *State:
@@ -93,7 +91,7 @@ func samples() (all []Message) {
 			all = append(all, zero)
 		}
 	}
-	return append(all, Advert{Health: true}, Advert{Stranded: true}, Frame{ID: math.MaxUint64, Tag: 255, Data: frame(0)})
+	return append(all, Frame{ID: math.MaxUint64, Tag: 255, Data: frame(0)})
 }
 
 func TestMessagesSurviveAnySplit(t *testing.T) {
@@ -102,6 +100,17 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 		got, err := decode(split(bytes.NewReader(encode(want...))), epoch)
 		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); err != nil || diff != "" {
 			t.Errorf("error %v, difference:\n%s", err, diff)
+		}
+	}
+}
+
+func TestVersion4sOtherKindsOfAdvertAreRead(t *testing.T) {
+	want := []Message{Advert{Data: []byte("data")}}
+	for _, k := range []kind{kindRosters, kindHealth, kindStranded} {
+		encoded := encode(want...)
+		encoded[0] = byte(k)
+		if got, err := decode(bytes.NewReader(encoded), epoch); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("kind %d: got %v, error %v", k, got, err)
 		}
 	}
 }
