@@ -128,6 +128,9 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	wasCutOff := u.isCutOff()
 	u.state, u.since = e.state, now
 	if u.works() {
+		if !k.connected {
+			close(k.p.taken)
+		}
 		k.connected, k.rejecters = true, nil
 	} else if wasCutOff && u == k.current {
 		k.nextDial = now // the move doesn't wait for a dial that looks for another side

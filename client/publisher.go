@@ -33,6 +33,7 @@ type Publisher struct {
 	running context.Context // its cause is why the publisher stopped
 	stop    context.CancelCauseFunc
 	done    chan struct{} // closed once the connections are too
+	taken   chan struct{} // see Accepted
 
 	mu      sync.Mutex
 	tracks  map[string]*Track
@@ -65,7 +66,7 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), closing: make(chan struct{})}
+	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
 	go (&keeper{p: p, roster: move.NewRoster(relays, seed()), epoch: newEpoch(nil), events: make(chan uplinkEvent)}).run()
 	return p, nil
@@ -116,6 +117,9 @@ func (p *Publisher) Relay() string {
 	}
 	return p.serving.relay
 }
+
+// Accepted is closed when a relay has first taken the source: its token, its channel and its name.
+func (p *Publisher) Accepted() <-chan struct{} { return p.taken }
 
 // Done is closed when the publisher has stopped; Err then says why.
 func (p *Publisher) Done() <-chan struct{} { return p.running.Done() }
