@@ -14,16 +14,29 @@ import (
 // Track is the name of the catalog's track. Each group has one frame, of JSON.
 const Track = "catalog.json"
 
+// CueTrack is the name of the track of SCTE-35 cues, and its codec. Each group has one frame, a splice_info_section.
+// Its timestamp is the time of the splice on the pictures' timeline.
+const CueTrack = "scte35"
+
+// The roles of a sound track. The programme's main sound has none.
+const (
+	Description     = fmp4.AudioDescription
+	Commentary      = fmp4.Commentary
+	HearingImpaired = fmp4.HearingImpaired
+)
+
 // The kinds of container.
 const (
 	CMAF   = "cmaf"   // frames are MP4 fragments
 	Legacy = "legacy" // each frame begins with its timestamp, a QUIC varint of µs
+	Bare   = "bare"   // each frame is the payload alone
 )
 
 // Catalog lists a channel's renditions.
 type Catalog struct {
 	Video Section `json:"video,omitzero"`
 	Audio Section `json:"audio,omitzero"`
+	Cues  Section `json:"cues,omitzero"`
 }
 
 // Section holds the renditions of one kind, by the name of their track.
@@ -40,6 +53,8 @@ type Rendition struct {
 	Height      int       `json:"codedHeight,omitempty"`
 	Framerate   float64   `json:"framerate,omitempty"`
 	Language    string    `json:"language,omitempty"` // as in ISO 639-2, such as "deu"
+	Role        string    `json:"role,omitempty"`     // of sound, such as Description
+	Captions    []string  `json:"captions,omitempty"` // the CEA-608 channels within the pictures, such as "CC1"
 	SampleRate  int       `json:"sampleRate,omitempty"`
 	Channels    int       `json:"numberOfChannels,omitempty"`
 	Bitrate     int64     `json:"bitrate,omitempty"` // that the encoder declares

@@ -27,26 +27,51 @@ const maxFramerate = 240
 // Add lists t as a CMAF rendition and returns the name of its track: "video",
 // "video1" and so on, or the same with "audio". Players will buffer for jitter.
 func (c *Catalog) Add(t *fmp4.Track, jitter time.Duration) (string, error) {
+	name := Numbered(t.Codec.IsVideo(), len(c.section(t).Renditions))
+	return name, c.Put(name, t, jitter, nil)
+}
+
+// Numbered returns the name of the track that has n of its kind before it.
+func Numbered(video bool, n int) string {
+	name := "audio"
+	if video {
+		name = "video"
+	}
+	if n > 0 {
+		name += strconv.Itoa(n)
+	}
+	return name
+}
+
+// Put is Add for a track that has a name, and may have captions.
+func (c *Catalog) Put(name string, t *fmp4.Track, jitter time.Duration, captions []string) error {
 	segment, err := fmp4.Init(t)
 	if err != nil {
-		return "", err
+		return err
 	}
 	r, err := Describe(segment)
 	if err != nil {
-		return "", err
+		return err
 	}
-	r.Jitter, r.Bitrate = jitter.Milliseconds(), t.Bitrate
-	section, name := &c.Audio, "audio"
-	if t.Codec.IsVideo() {
-		section, name = &c.Video, "video"
-	}
-	if n := len(section.Renditions); n > 0 {
-		name += strconv.Itoa(n)
-	} else {
+	r.Jitter, r.Bitrate, r.Captions = jitter.Milliseconds(), t.Bitrate, captions
+	section := c.section(t)
+	if section.Renditions == nil {
 		section.Renditions = map[string]Rendition{}
 	}
 	section.Renditions[name] = r
-	return name, nil
+	return nil
+}
+
+// AddCues lists CueTrack.
+func (c *Catalog) AddCues() {
+	c.Cues.Renditions = map[string]Rendition{CueTrack: {Codec: CueTrack, Container: Container{Kind: Bare}}}
+}
+
+func (c *Catalog) section(t *fmp4.Track) *Section {
+	if t.Codec.IsVideo() {
+		return &c.Video
+	}
+	return &c.Audio
 }
 
 // OfGroup returns the rendition that a group's first frame says it belongs to, without jitter
@@ -68,7 +93,7 @@ func Describe(segment []byte) (Rendition, error) {
 	if err != nil {
 		return r, err
 	}
-	r.Description, r.Language, r.Width, r.Height = hex.EncodeToString(t.Config), t.Language, t.Width, t.Height
+	r.Description, r.Language, r.Role, r.Width, r.Height = hex.EncodeToString(t.Config), t.Language, t.Role, t.Width, t.Height
 	switch c := t.Codec.(type) {
 	case *codecs.H264:
 		r.Codec = fmt.Sprintf("%s.%x", t.Entry, t.Config[1:4])
@@ -96,6 +121,12 @@ func Describe(segment []byte) (Rendition, error) {
 		case 7: // the one configuration that is not a count: 7.1
 			r.Channels = 8
 		}
+	case *codecs.AC3:
+		r.Codec, r.SampleRate, r.Channels = t.Entry, c.SampleRate, c.ChannelCount
+	case *codecs.EAC3:
+		r.Codec, r.SampleRate, r.Channels = t.Entry, c.SampleRate, c.ChannelCount
+	case *codecs.MPEG1Audio:
+		r.Codec, r.SampleRate, r.Channels = "mp4a.6B", c.SampleRate, c.ChannelCount
 	case *codecs.Opus:
 		r.Codec, r.SampleRate, r.Channels, r.Description = "opus", 48000, c.ChannelCount, ""
 		if r.Channels > 2 { // only a header can give the map of its channels

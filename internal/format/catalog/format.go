@@ -13,6 +13,7 @@ const VideoTimescale = 90_000
 var codecNames = map[string]string{
 	"avc1": "H.264", "avc3": "H.264", "hvc1": "H.265", "hev1": "H.265", "av01": "AV1", "vp09": "VP9",
 	"mp4a.40.2": "AAC", "mp4a.40.5": "HE-AAC", "mp4a.40.29": "HE-AACv2", "opus": "Opus",
+	"ac-3": "AC-3", "ec-3": "E-AC-3", "mp4a.6B": "MPEG audio",
 }
 
 // Format names what a player cannot change without a new header, such as "H.264" or

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/abema/go-mp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
@@ -20,10 +21,15 @@ const (
 	audioFields  = 28
 	widthAt      = 24
 	heightAt     = 26
+	// An audio entry has its count of channels here, and the whole part of its sample rate.
+	channelsAt, sampleRateAt = 16, 24
 )
 
 // aacObjectTypes are the values of an esds box that mean AAC: MPEG-4 audio, and MPEG-2's three profiles.
 var aacObjectTypes = []byte{0x40, 0x66, 0x67, 0x68}
+
+// layerObjectTypes are those that mean MPEG-2's and MPEG-1's layers, such as MP2 and MP3.
+var layerObjectTypes = []byte{0x69, 0x6b}
 
 const (
 	headerAdvice = "give ffmpeg -f mp4 with delay_moov in its -movflags, and -bsf:a aac_adtstoasc if it copies AAC"
@@ -56,7 +62,9 @@ func (t *Track) readEntry(entry box, video bool) ([]byte, error) {
 		t.Config, t.Codec = findBox(boxes, "av1C"), &codecs.AV1{}
 		err = decodeBox(t.Config, &mp4.Av1C{})
 	case "mp4a":
-		boxes, err = t.readAAC(boxes)
+		boxes, err = t.readMPEGAudio(fields, boxes)
+	case "ac-3", "ec-3":
+		err = t.readDolby(boxes)
 	case "Opus":
 		var config mp4.DOps
 		t.Config = findBox(boxes, "dOps")
@@ -184,8 +192,8 @@ func checkLengthSize(field byte) error {
 	return nil
 }
 
-// readAAC returns the entry's boxes without bitrates. It sets no codec for other MPEG audio.
-func (t *Track) readAAC(boxes []byte) ([]byte, error) {
+// readMPEGAudio returns the entry's boxes without bitrates. It sets no codec for one that is neither AAC nor a layer.
+func (t *Track) readMPEGAudio(fields, boxes []byte) ([]byte, error) {
 	var esds mp4.Esds
 	if err := decodeBox(findBox(boxes, "esds"), &esds); err != nil {
 		return nil, err
@@ -196,17 +204,48 @@ func (t *Track) readAAC(boxes []byte) ([]byte, error) {
 			d.ESDescriptor.ESID = 0
 		case d.DecoderConfigDescriptor != nil:
 			c := d.DecoderConfigDescriptor
-			if c.BufferSizeDB, c.MaxBitrate, c.AvgBitrate = 0, 0, 0; !slices.Contains(aacObjectTypes, c.ObjectTypeIndication) {
+			if c.BufferSizeDB, c.MaxBitrate, c.AvgBitrate = 0, 0, 0; slices.Contains(layerObjectTypes, c.ObjectTypeIndication) {
+				t.Codec = &codecs.MPEG1Audio{SampleRate: int(binary.BigEndian.Uint16(fields[sampleRateAt:])), ChannelCount: int(binary.BigEndian.Uint16(fields[channelsAt:]))}
+			} else if !slices.Contains(aacObjectTypes, c.ObjectTypeIndication) {
 				return boxes, nil
 			}
 		case d.Tag == mp4.DecSpecificInfoTag:
 			t.Config = d.Data
 		}
 	}
-	codec := new(codecs.MPEG4Audio)
-	if err := codec.Config.Unmarshal(t.Config); err != nil {
-		return nil, fmt.Errorf("reading its decoder configuration: %w", err)
+	if t.Codec == nil {
+		codec := new(codecs.MPEG4Audio)
+		if err := codec.Config.Unmarshal(t.Config); err != nil {
+			return nil, fmt.Errorf("reading its decoder configuration: %w", err)
+		}
+		t.Codec = codec
 	}
-	t.Codec = codec
 	return rewriteBoxes(boxes, func([]byte) []byte { return encodeBox(&esds) }, "esds"), nil
+}
+
+// readDolby reads the rate and the channels of AC-3 or E-AC-3 (ETSI TS 102 366, annex F).
+func (t *Track) readDolby(boxes []byte) error {
+	config, modeAt := findBox(boxes, "dac3"), 3
+	if t.Entry == "ec-3" {
+		config, modeAt = findBox(boxes, "dec3"), 1
+		config = config[min(2, len(config)):] // its first substream
+	}
+	if len(config) < 3 {
+		return errors.New("it has no decoder configuration")
+	}
+	rate := ac3.SyncInfo{Fscod: config[0] >> 6}.SampleRate()
+	channels := ac3.BSI{Acmod: config[1] >> modeAt & 7, LfeOn: config[1]>>(modeAt-1)&1 != 0}.ChannelCount()
+	if t.Codec = (&codecs.AC3{SampleRate: rate, ChannelCount: channels}); t.Entry == "ec-3" {
+		t.Codec = &codecs.EAC3{SampleRate: rate, ChannelCount: channels}
+	}
+	return nil
+}
+
+// PlaysInBrowsers reports whether the usual browsers all decode the track's sound, if it is sound.
+func (t *Track) PlaysInBrowsers() bool {
+	switch t.Codec.(type) {
+	case *codecs.AC3, *codecs.EAC3, *codecs.MPEG1Audio:
+		return false
+	}
+	return true
 }

@@ -84,7 +84,9 @@ func parseTrack(trak []byte, entries []box, video bool, movieTimescale uint32) (
 	if len(entries) > 1 {
 		return nil, fmt.Errorf("it has %d sample descriptions, and only one is supported", len(entries))
 	}
-	t.Language = language(t.mdhd.Language)
+	if t.Language = language(t.mdhd.Language); !video {
+		t.Role = readRole(trak)
+	}
 	entry, err := t.readEntry(entries[0], video)
 	if err != nil {
 		return nil, err

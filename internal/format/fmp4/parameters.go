@@ -82,6 +82,15 @@ func (s Sample) SelfContained() Sample {
 	return s
 }
 
+// Parameters follows the parameter sets in force in one stream of H.264 or H.265.
+type Parameters struct{ sets [][]byte }
+
+// Complete takes the stream's samples in order, and returns each keyframe with the sets in force.
+func (p *Parameters) Complete(s Sample) Sample {
+	s, p.sets = s.withSets(p.sets)
+	return s
+}
+
 // withSets is SelfContained for the sets that are in force before s. It also returns those in force
 // after it, since an encoder may send a new one only once, and in any sample.
 func (s Sample) withSets(before [][]byte) (Sample, [][]byte) {
@@ -89,7 +98,7 @@ func (s Sample) withSets(before [][]byte) (Sample, [][]byte) {
 	if _, isH264 := t.Codec.(*codecs.H264); !isH264 && !t.isH265() {
 		return s, nil
 	}
-	units := splitUnits(s.Data)
+	units := SplitUnits(s.Data)
 	own := slices.DeleteFunc(slices.Clone(units), func(unit []byte) bool { return !t.isSet(unit) })
 	sets := t.updateSets(before, own)
 	if !s.Key || len(units) == 0 || !slices.ContainsFunc(sets, func(set []byte) bool { return !hasUnit(own, set) }) {
@@ -135,8 +144,8 @@ func hasUnit(units [][]byte, unit []byte) bool {
 	return slices.ContainsFunc(units, func(u []byte) bool { return bytes.Equal(u, unit) })
 }
 
-// splitUnits returns the NAL units of a sample, or none if it is damaged.
-func splitUnits(data []byte) (units [][]byte) {
+// SplitUnits returns the NAL units of a sample, or none if it is damaged.
+func SplitUnits(data []byte) (units [][]byte) {
 	for len(data) > 4 {
 		end := 4 + int(binary.BigEndian.Uint32(data))
 		if end > len(data) {

@@ -76,6 +76,9 @@ func (r *Reader) readHeader(size int64) error {
 	if err != nil {
 		return err
 	}
+	if i := slices.IndexFunc(tracks, func(t *Track) bool { return !t.PlaysInBrowsers() }); i >= 0 {
+		return fmt.Errorf("the MP4 has audio (%q) that most browsers cannot play; %s", tracks[i].Entry, audioAdvice)
+	}
 	alike := func(a, b *Track) bool { return a.ID == b.ID && a.Codec.IsVideo() == b.Codec.IsVideo() }
 	if r.Tracks != nil && !slices.EqualFunc(r.Tracks, tracks, alike) {
 		return errors.New("a second MP4 header has other streams than the first; start hitless publish anew")

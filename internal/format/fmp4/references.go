@@ -19,7 +19,7 @@ func (r *References) Skips(s Sample) bool {
 	if _, ok := s.Track.Codec.(*codecs.H264); !ok {
 		return false
 	}
-	units := splitUnits(s.Data)
+	units := SplitUnits(s.Data)
 	if s.Key {
 		r.sps = countingSet(units)
 	}

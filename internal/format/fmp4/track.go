@@ -23,6 +23,7 @@ type Track struct {
 	Width, Height int
 	Display       string // what is unusual about how the picture is shown: its shape, rotation or colours
 	Language      string // as in ISO 639-2, or ""
+	Role          string // of sound: "" for the programme's own, or one such as AudioDescription
 	Bitrate       int64  // that the encoder declares, or 0
 
 	trak     []byte // the body of the encoder's own box
@@ -48,6 +49,7 @@ type Sample struct {
 	Duration uint32
 	Key      bool
 	Break    bool // the feed may have lost what follows; see BreakUnit
+	Lost     bool // the feed has lost pictures just before this one
 	Data     []byte
 }
 
