@@ -102,12 +102,9 @@ func (s *shard) applyArrivals(now time.Time) {
 	s.arrivals = s.spare
 	s.inbox.Unlock()
 	for _, a := range batch {
+		s.outbox.Heed(a.peer, a.Message)
 		if err := s.core.Feeds.Receive(now, a.peer, a.Message); err != nil {
 			s.links.Fail(a.peer, err)
-		} else if closed, ok := a.Message.(wire.Unsubscribe); ok {
-			s.outbox.Drop(a.peer, closed.ID)
-		} else if update, ok := a.Message.(wire.Update); ok {
-			s.outbox.Revise(a.peer, update.ID, update.Want)
 		}
 	}
 	clear(batch)

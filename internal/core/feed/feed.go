@@ -73,20 +73,21 @@ func (f *Feed) HoldsState() bool { return f.keep == 0 }
 func (f *Feed) local() bool           { return len(f.hops) == 1 }
 func (f *Feed) from(peer string) bool { return !f.local() && f.hops[1] == peer }
 
-// merged is the one request that covers every requester's.
+// merged is the one request that covers every requester's. It is primary if any of theirs is.
 func (f *Feed) merged() wire.Want {
 	var all wire.Want
-	need := media.MaxBudget
+	need, primary := media.MaxBudget, false
 	for _, r := range f.requesters {
 		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
 		if r.want.Carry {
 			all.Timed, need = all.Timed || r.want.Timed, min(need, cmp.Or(r.want.Need, r.want.Keep))
+			primary = primary || !r.want.Spare
 		}
 		if r.want.Carry && (!all.Carry || r.want.From < all.From) {
 			all.Carry, all.From = true, r.want.From
 		}
 	}
-	if need < all.Keep {
+	if all.Spare = all.Carry && !primary; need < all.Keep {
 		all.Need = need
 	}
 	return all
@@ -128,13 +129,13 @@ func (f *Feed) request(now time.Time) {
 		return
 	}
 	if f.holdsBack(now, l, want) {
-		want.Carry, want.Timed = false, false
+		want.Carry, want.Timed, want.Spare = false, false, false
 	}
 	want.Timed = want.Timed || want.Carry && f.staysTimed(now)
 	if !f.asked.Carry {
 		f.carried = now
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
-		want.Carry, want.From, want.Timed = true, f.asked.From, f.asked.Timed // until Tick looks again
+		want.Carry, want.From, want.Timed, want.Spare = true, f.asked.From, f.asked.Timed, f.asked.Spare // until Tick looks again
 	}
 	if f.asked.Timed && !want.Timed {
 		f.stopMeasuring()

@@ -51,6 +51,9 @@ type Want struct {
 	Skip  int           // frames of group From that the requester has already,
 	Life  Life          // and the life that they came from
 
+	// Spare asks for the frames as a second copy: each link sends them only while it has no primary frame waiting.
+	Spare bool
+
 	Timed bool          // send Marks with the frames
 	Need  time.Duration // the shortest budget among the viewers, if that is less than Keep, or else 0; whole ms
 	Omit  Range         // groups that would cross this link too late

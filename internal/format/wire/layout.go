@@ -255,7 +255,7 @@ func (m *Unsubscribe) code(c *coder) kind {
 }
 
 func (w *Want) code(c *coder) {
-	c.flags(&w.Carry, &w.Stray, &w.Timed)
+	c.flags(&w.Carry, &w.Stray, &w.Timed, &w.Spare)
 	c.duration(&w.Keep, time.Millisecond)
 	c.duration(&w.Lag, time.Millisecond)
 	number64(c, &w.From)

@@ -17,5 +17,13 @@ func ForVersion(m Message, version uint64) Message {
 
 // forVersion4 leaves out what version 5 added. Frames never come here.
 func forVersion4(m Message) Message {
+	switch m := m.(type) {
+	case Subscribe:
+		m.Want.Spare = false
+		return m
+	case Update:
+		m.Want.Spare = false
+		return m
+	}
 	return m
 }

@@ -40,6 +40,7 @@ type contents struct {
 	urgency urgency
 	last    wire.FeedID
 	run     int  // of its frames in a row
+	spare   bool // some item is
 	burst   bool // some feed sent more frames in a row than a live one does
 }
 
@@ -54,6 +55,7 @@ type item struct {
 	other      wire.Message // any other kind
 	at         time.Duration
 	expires    expiry
+	spare      bool // its feed is; see wire.Want
 }
 
 // An expiry is the time on the link's clock after which a frame is of no use, or 0 for never.
@@ -109,19 +111,19 @@ func (in *inbox) add(it *item) {
 	} else if in.run++; in.run > liveFrames {
 		in.burst = true
 	}
-	it.at = in.now
+	it.at, in.spare = in.now, in.spare || it.spare
 	in.items, in.bytes = append(in.items, *it), in.bytes+len(it.Data)
 }
 
-// empty returns all that it holds, and goes on with the spare slice, which must be cleared.
-func (in *inbox) empty(spare []item) contents {
-	if cap(spare) > keptItems {
-		spare = nil
+// empty returns all that it holds, and goes on with the given slice, which must be cleared.
+func (in *inbox) empty(next []item) contents {
+	if cap(next) > keptItems {
+		next = nil
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	all := in.contents
-	in.contents = contents{items: spare[:0]}
+	in.contents = contents{items: next[:0]}
 	return all
 }
 

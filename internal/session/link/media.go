@@ -11,6 +11,7 @@ type mediaLanes struct {
 	senders []*mediaSender // the thin lane's, then the wide lanes'
 	moves   atomic.Uint64  // of feeds to wide lanes, which are silent until the first
 	gauge   gauge
+	right   rightOfWay
 }
 
 func newMediaLanes(lanes []*lane) *mediaLanes {
@@ -21,11 +22,11 @@ func newMediaLanes(lanes []*lane) *mediaLanes {
 	}
 	g := newGovernor(kernelRoundTrip(conns[0]), func() flight { return kernelFlight(conns) })
 	for i, n := range lanes {
-		s := newMediaSender(n, g, time.Duration(i)*warmTime)
+		s := newMediaSender(n, g, &ml.right, time.Duration(i)*warmTime)
 		s.account.gauge = &ml.gauge
 		ml.senders = append(ml.senders, s)
 	}
-	ml.senders[0].spacing = thinSpacing
+	ml.senders[0].spacing, ml.right.senders = thinSpacing, ml.senders
 	return ml
 }
 

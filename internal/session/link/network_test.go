@@ -230,11 +230,9 @@ func (r *relay) LinkQuiet(peer string, quiet bool) {
 
 func (r *relay) Receive(peer string, batch []wire.Message) (err error) {
 	for _, m := range batch {
-		if closed, ok := m.(wire.Unsubscribe); ok {
-			r.sending.Lock()
-			r.outbox.Drop(peer, closed.ID)
-			r.sending.Unlock()
-		}
+		r.sending.Lock()
+		r.outbox.Heed(peer, m)
+		r.sending.Unlock()
 	}
 	r.whileUp(peer, func() {
 		r.got, r.batches, err = append(r.got, batch...), r.batches+1, r.rejected

@@ -33,7 +33,13 @@ type Outbox struct {
 type outlet struct {
 	link    *link
 	buffers []buffer // the thin lane's, then the wide lanes'
-	moved   map[wire.FeedID]*buffer
+	feeds   map[wire.FeedID]placing
+}
+
+// A placing says how a feed is sent. Those that are primary and on the thin lane need none.
+type placing struct {
+	lane  int // index in outlet.buffers
+	spare bool
 }
 
 // A buffer holds what an Outbox has for one lane.
@@ -54,7 +60,7 @@ func (o *Outbox) outlet(peer string) *outlet {
 		return nil
 	}
 	if out == nil || out.link != l {
-		out = &outlet{link: l, moved: map[wire.FeedID]*buffer{}}
+		out = &outlet{link: l, feeds: map[wire.FeedID]placing{}}
 		for _, s := range l.media.senders {
 			out.buffers = append(out.buffers, buffer{sender: s})
 		}
@@ -104,40 +110,60 @@ func (o *Outbox) Outlet(peer string) func(f wire.Frame, expires time.Time) bool 
 	}
 }
 
-// Drop forgets a feed that the peer has closed, and all that it has waiting.
-func (o *Outbox) Drop(peer string, id wire.FeedID) {
-	if out := o.outlet(peer); out != nil {
-		b := out.bufferOf(id)
-		b.handOver()
-		b.sender.remove(id)
-		delete(out.moved, id)
+// Heed must be shown each message from a peer before anything is sent in answer, since requests bear on what is waiting.
+func (o *Outbox) Heed(peer string, m wire.Message) {
+	switch m := m.(type) {
+	case wire.Subscribe:
+		if m.Want.Spare {
+			o.revise(peer, m.ID, m.Want)
+		}
+	case wire.Update:
+		o.revise(peer, m.ID, m.Want)
+	case wire.Unsubscribe:
+		o.drop(peer, m.ID)
 	}
 }
 
-// Revise drops what a feed has waiting that the peer's new request makes useless.
-func (o *Outbox) Revise(peer string, id wire.FeedID, want wire.Want) {
-	if out, useless := o.outlet(peer), want.Sieve(); out != nil && useless != nil {
-		b := out.bufferOf(id)
+// drop forgets a feed that the peer has closed, and all that it has waiting.
+func (o *Outbox) drop(peer string, id wire.FeedID) {
+	if out := o.outlet(peer); out != nil {
+		b := &out.buffers[out.feeds[id].lane]
+		b.handOver()
+		b.sender.remove(id)
+		delete(out.feeds, id)
+	}
+}
+
+// revise drops what a request makes useless, and has the feed sent as spare or as primary, with all that it has waiting.
+func (o *Outbox) revise(peer string, id wire.FeedID, want wire.Want) {
+	out := o.outlet(peer)
+	if out == nil {
+		return
+	}
+	p := out.feeds[id]
+	b := &out.buffers[p.lane]
+	if useless := want.Sieve(); useless != nil {
 		b.handOver()
 		b.sender.sift(id, useless)
 	}
-}
-
-func (out *outlet) bufferOf(id wire.FeedID) *buffer {
-	if b := out.moved[id]; b != nil {
-		return b
+	if p.spare != want.Spare {
+		p.spare = want.Spare
+		out.feeds[id] = p
+		b.handOver()
+		b.sender.reclass(id, p.spare)
 	}
-	return &out.buffers[0]
 }
 
 func (o *Outbox) add(out *outlet, it *item) bool {
-	b := out.bufferOf(it.ID)
-	if thin := &out.buffers[0]; b == thin && len(it.Data) >= wideFrame && len(out.buffers) > 1 {
-		b = &out.buffers[out.link.media.nextWide()]
-		out.moved[it.ID] = b
+	p := out.feeds[it.ID]
+	if thin := &out.buffers[0]; p.lane == 0 && len(it.Data) >= wideFrame && len(out.buffers) > 1 {
+		p.lane = out.link.media.nextWide()
+		out.feeds[it.ID] = p
 		thin.handOver()
-		b.sender.adopt(it.ID, thin.sender.remove(it.ID))
+		out.buffers[p.lane].sender.adopt(it.ID, p.spare, thin.sender.remove(it.ID))
 	}
+	b := &out.buffers[p.lane]
+	it.spare = p.spare
 	if !b.used {
 		b.used, o.filled = true, append(o.filled, b)
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,10 +41,11 @@ type queue struct {
 	bursts      fifo[*backlog]
 	turn        int // bytes that the first burst has sent in its turn
 	cut         int // bytes sent of the first burst's first frame
+	piece       int // if set, any larger frame goes as a burst does, in pieces of this size
 	bytes       int // in frames
 	entries     int
 	unrefusable int // of those entries
-	spare       []*backlog
+	unused      []*backlog
 }
 
 // A backlog is what one feed has waiting.
@@ -138,8 +140,8 @@ func (q *queue) over(b *backlog, now time.Duration) bool {
 
 func (q *queue) open(id wire.FeedID) *backlog {
 	var b *backlog
-	if n := len(q.spare) - 1; n >= 0 {
-		b, q.spare = q.spare[n], q.spare[:n]
+	if n := len(q.unused) - 1; n >= 0 {
+		b, q.unused = q.unused[n], q.unused[:n]
 	} else {
 		b = new(backlog)
 	}
@@ -239,16 +241,20 @@ func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts
 			continue
 		}
 		sent := 0
-		for b.entries.len() > 0 && (sent < turn || b.endsGroup()) {
+		for b.entries.len() > 0 && (sent < turn || b.endsGroup()) && !q.cuts(b) {
 			if e := q.pop(b); !e.expires.passed(now) {
 				out, sent = append(out, e.msg), sent+weight(e)
 			}
 		}
 		room -= sent
-		if b.entries.len() > 0 {
+		switch {
+		case b.entries.len() == 0:
+			q.unused = append(q.unused, b)
+		case q.cuts(b):
+			b.burst = true
+			q.bursts.push(b)
+		default:
 			q.live.push(b)
-		} else {
-			q.spare = append(q.spare, b)
 		}
 	}
 	for withBursts && room > 0 && q.bursts.len() > 0 {
@@ -269,6 +275,9 @@ func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts
 	return out
 }
 
+// cuts reports whether a feed's next frame is too large to go whole.
+func (q *queue) cuts(b *backlog) bool { return q.piece > 0 && b.entries.first().size > q.piece }
+
 // takeBurst appends a burst's next message, or the next piece of it.
 func (q *queue) takeBurst(out []wire.Message, b *backlog, now time.Duration) (_ []wire.Message, sent int) {
 	e := b.entries.first()
@@ -277,14 +286,15 @@ func (q *queue) takeBurst(out []wire.Message, b *backlog, now time.Duration) (_ 
 		q.pop(b)
 		return out, 0
 	}
-	if e.size <= pieceSize {
+	size := min(cmp.Or(q.piece, pieceSize), pieceSize)
+	if e.size <= size && q.cut == 0 {
 		return append(out, q.pop(b).msg), weight(e)
 	}
 	f := e.msg.(wire.Frame)
 	if q.cut == 0 {
 		out = append(out, wire.Large{ID: f.ID, Tag: f.Tag, Size: e.size})
 	}
-	piece := f.Data[q.cut:min(q.cut+pieceSize, e.size)]
+	piece := f.Data[q.cut:min(q.cut+size, e.size)]
 	if q.cut += len(piece); q.cut == e.size {
 		q.cut = 0
 		q.pop(b)

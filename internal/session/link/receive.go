@@ -67,6 +67,7 @@ func (l *link) handleControl(m wire.Message) (bool, error) {
 	case wire.Heartbeat:
 		l.clock.exchange(m.Clock, m.Transit, l.clock.now())
 		l.media.gauge.heartbeat(m.Clock)
+		l.media.right.gauge.heartbeat(m.Clock)
 		if m.Wide {
 			l.peerWide.Store(true)
 		}

@@ -2,7 +2,9 @@ package link
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
@@ -24,29 +26,35 @@ const (
 // A mediaSender writes to a media lane, in the order that its queue picks.
 type mediaSender struct {
 	lane     *lane
+	right    *rightOfWay // shared by the link's lanes
 	wake     signal
 	timer    *time.Timer // ends the lingering, or a wait for the governor
 	governor *governor   // shared by the link's lanes
 	spacing  time.Duration
 	inbox    inbox
+	// holdsSpares is set before right is read, so that no lane sleeps through the moment at which that clears.
+	holdsSpares atomic.Bool
 
-	mu        sync.Mutex
-	queue     queue
-	spare     []item
-	window    window
-	account   account
-	taken     uint64        // messages that have left the queue
-	urgency   urgency       // of the most pressing that is queued
-	wakeAt    time.Duration // when the timer fires; 0 if it is not set
-	wroteAt   time.Duration
-	backlogAt time.Duration // since when the queue has not been empty
-	wrote     bool          // since the last tick
-	idle      bool          // an Idle is due, unless there is something else to write
+	mu         sync.Mutex
+	primary    queue
+	spares     queue // what the feeds that are spare have waiting
+	blocks     bool  // it is counted in right.waiting
+	wroteSpare bool  // its latest frames were
+	unused     []item
+	window     window
+	account    account
+	taken      uint64        // messages that have left the queue
+	urgency    urgency       // of the most pressing that is queued
+	wakeAt     time.Duration // when the timer fires; 0 if it is not set
+	wroteAt    time.Duration
+	backlogAt  time.Duration // since when the queue has not been empty
+	wrote      bool          // since the last tick
+	idle       bool          // an Idle is due, unless there is something else to write
 }
 
 // newMediaSender returns a sender that warms its lane up after a delay.
-func newMediaSender(n *lane, g *governor, delay time.Duration) *mediaSender {
-	s := &mediaSender{lane: n, governor: g, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
+func newMediaSender(n *lane, g *governor, right *rightOfWay, delay time.Duration) *mediaSender {
+	s := &mediaSender{lane: n, governor: g, right: right, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
 	s.inbox.clock = n.clock
 	s.timer = time.AfterFunc(linger, s.wake.raise)
 	return s
@@ -58,28 +66,39 @@ func (s *mediaSender) send(it *item) (taken bool, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queueInbox(); s.queue.unrefusable >= maxUnrefusable {
+	if s.queueInbox(); s.primary.unrefusable+s.spares.unrefusable >= maxUnrefusable {
 		return true, errOverflow
 	}
 	s.urgency = max(s.urgency, urgencyOf(it.other))
 	s.inbox.dirty.Store(true) // a flush may have come between
 	it.at = s.lane.clock.now()
-	return s.queue.push(it.ID, it.entry()), nil
+	return s.queueOf(it.spare).push(it.ID, it.entry()), nil
 }
 
+func (s *mediaSender) queueOf(spare bool) *queue {
+	if spare {
+		return &s.spares
+	}
+	return &s.primary
+}
+
+// entries and bytes count what waits in both queues. The caller holds s.mu.
+func (s *mediaSender) entries() int { return s.primary.entries + s.spares.entries }
+func (s *mediaSender) bytes() int   { return s.primary.bytes + s.spares.bytes }
+
 // queueInbox moves what is in the inbox to the queue. The caller holds s.mu.
-func (s *mediaSender) queueInbox() { s.enqueue(s.inbox.empty(s.spare)) }
+func (s *mediaSender) queueInbox() { s.enqueue(s.inbox.empty(s.unused)) }
 
 func (s *mediaSender) enqueue(c contents) {
-	if s.queue.entries == 0 && len(c.items) > 0 {
+	if s.entries() == 0 && len(c.items) > 0 {
 		s.backlogAt = c.items[0].at
 	}
 	for i := range c.items {
 		it := &c.items[i]
-		s.queue.add(it.ID, it.entry())
+		s.queueOf(it.spare).add(it.ID, it.entry())
 	}
 	clear(c.items)
-	s.spare, s.urgency = c.items, max(s.urgency, c.urgency)
+	s.unused, s.urgency = c.items, max(s.urgency, c.urgency)
 }
 
 // urgency is how long a message may wait for company.
@@ -108,7 +127,7 @@ func urgencyOf(m wire.Message) urgency {
 // wait returns how long what is being flushed should wait. The caller holds s.mu.
 func (s *mediaSender) wait(now time.Duration) time.Duration {
 	bytes, pressing := s.inbox.pending(true)
-	switch bytes, pressing = bytes+s.queue.bytes, max(pressing, s.urgency); {
+	switch bytes, pressing = bytes+s.bytes(), max(pressing, s.urgency); {
 	case pressing == atOnce || bytes >= writeSize:
 		return 0
 	case pressing == soon || bytes >= worthWriting:
@@ -151,7 +170,7 @@ func (s *mediaSender) tick(beat bool) {
 	}
 	s.wrote = false
 	now := s.lane.clock.now()
-	if bytes, _ := s.inbox.pending(false); s.queue.entries == 0 && bytes <= plainBytes {
+	if bytes, _ := s.inbox.pending(false); s.entries() == 0 && bytes <= plainBytes {
 		s.window.keep(now)
 	}
 	if s.window.warming(now) {
@@ -164,7 +183,8 @@ func (s *mediaSender) remove(id wire.FeedID) []entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueInbox()
-	entries, fence := s.queue.remove(id), entry{msg: wire.Fence{Count: s.taken}, at: s.lane.clock.now()}
+	defer s.wakeIfBlocking()
+	entries, fence := append(s.primary.remove(id), s.spares.remove(id)...), entry{msg: wire.Fence{Count: s.taken}, at: s.lane.clock.now()}
 	if len(entries) > 0 {
 		fence.at = entries[0].at
 	}
@@ -176,16 +196,29 @@ func (s *mediaSender) sift(id wire.FeedID, useless func(wire.Message) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueInbox()
-	s.queue.sift(id, useless)
+	defer s.wakeIfBlocking()
+	s.primary.sift(id, useless)
+	s.spares.sift(id, useless)
+}
+
+// reclass moves what a feed has waiting to the queue of its new class.
+func (s *mediaSender) reclass(id wire.FeedID, spare bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queueInbox()
+	for _, e := range s.queueOf(!spare).remove(id) {
+		s.queueOf(spare).add(id, e)
+	}
+	s.wake.raise()
 }
 
 // adopt queues what remove returned from another sender.
-func (s *mediaSender) adopt(id wire.FeedID, entries []entry) {
+func (s *mediaSender) adopt(id wire.FeedID, spare bool, entries []entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueInbox()
 	for _, e := range entries {
-		s.queue.add(id, e)
+		s.queueOf(spare).add(id, e)
 	}
 }
 
@@ -193,7 +226,7 @@ func (s *mediaSender) queued() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	bytes, _ := s.inbox.pending(false)
-	return bytes + s.queue.bytes
+	return bytes + s.bytes()
 }
 
 // A write is the messages that go to the socket together: the inbox as it came, or else what the queue picks.
@@ -213,24 +246,34 @@ func (s *mediaSender) take(out *write) (more bool) {
 	now := s.lane.clock.now()
 	limit := s.account.gauge.limit(now)
 	room, size := s.account.room(limit), 0
-	if c := s.inbox.empty(s.spare); c.plain(now) && s.queue.entries == 0 && c.bytes < min(room, limit/writesAhead) {
-		out.plain, s.spare, size = c.items, out.plain, c.bytes
+	c := s.inbox.empty(s.unused)
+	if c.plain(now) && s.entries() == 0 && c.bytes < min(room, limit/writesAhead) && (!c.spare || limit == unlimited && s.right.clear()) {
+		out.plain, s.unused, size = c.items, out.plain, c.bytes
 	} else {
 		s.enqueue(c)
 	}
+	s.holdsSpares.Store(s.spares.entries > 0)
+	q, most, spareLimit := &s.primary, limit/writesAhead, s.right.limit(now, limit)
+	if s.setBlocks(s.blocks && s.primaryWaits(spareLimit)); q.entries == 0 && s.spares.entries > 0 && s.right.clear() {
+		q, limit = &s.spares, spareLimit
+		room, most = s.account.room(limit), max(limit/writesAhead, worthWriting)
+		q.piece = most
+	}
 	held := false
-	if s.queue.bursts.len() > 0 {
+	if q.bursts.len() > 0 {
 		s.window.burst(now)
 		if held = !s.governor.admit(now); held {
 			s.wakeBy(now, governorPoll)
 		}
 	}
-	out.picked = s.queue.take(out.picked, now, min(writeSize, room, limit/writesAhead), !held)
+	out.picked = q.take(out.picked, now, min(writeSize, room, most), !held)
+	if q == &s.primary && slices.ContainsFunc(out.picked, isLarge) {
+		s.spares.cut = 0 // that has cancelled the spare frame which was going in pieces
+	}
 	size += frameBytes(out.picked)
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
-	q := &s.queue
-	s.inbox.closed.Store(q.entries > 0 && (now-s.backlogAt > inboxWait || q.entries >= inboxEntries || q.bytes >= inboxBytes))
+	s.inbox.closed.Store(s.entries() > 0 && (now-s.backlogAt > inboxWait || s.entries() >= inboxEntries || s.bytes() >= inboxBytes))
 	warming := s.window.warming(now) && !held && limit == unlimited
 	switch {
 	case count > 0:
@@ -240,11 +283,21 @@ func (s *mediaSender) take(out *write) (more bool) {
 	case s.idle:
 		out.picked = append(out.picked, wire.Idle{})
 	}
-	if s.account.wrote(now, size, limit) {
+	if s.account.wrote(now, size, spareLimit) {
 		out.picked = append(out.picked, wire.Probe{Due: s.lane.clock.epoch.Add(now)})
 	}
+	if size > 0 {
+		s.wroteSpare = q == &s.spares
+	}
+	s.setBlocks(q == &s.primary && s.primaryWaits(spareLimit))
 	s.urgency, s.idle = mayLinger, false
-	return s.account.room(limit) > 0 && (q.live.len() > 0 || q.entries > 0 && !held) || warming
+	sparesNext := q == &s.primary && s.spares.entries > 0 && s.right.clear()
+	return s.account.room(limit) > 0 && (q.live.len() > 0 || q.entries > 0 && !held) || sparesNext || warming
+}
+
+func isLarge(m wire.Message) bool {
+	_, ok := m.(wire.Large)
+	return ok
 }
 
 // frameBytes returns the size of the frames among messages.
@@ -264,10 +317,12 @@ func frameBytes(messages []wire.Message) (bytes int) {
 func (s *mediaSender) answered(wait time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queue.entries > 0 {
+	if s.entries() > 0 || s.blocks {
 		s.wake.raise()
 	}
-	return s.account.answered(s.lane.clock.now(), wait)
+	now := s.lane.clock.now()
+	s.gaugeSpares(now)
+	return s.account.answered(now, wait)
 }
 
 // encode appends the write's encoding to b, and empties it.

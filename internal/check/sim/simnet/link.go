@@ -163,7 +163,7 @@ type end struct {
 }
 
 func (l *Link) newEnd(h *Host) *end {
-	e := &end{link: l, host: h, life: h.Life}
+	e := &end{link: l, host: h, life: h.Life, throttle: throttle{spare: map[wire.FeedID]bool{}}}
 	e.control.from, e.media.from, e.throttle.from = e, e, e
 	return e
 }
@@ -267,10 +267,11 @@ func (e *end) receive(m wire.Message) {
 	switch m := m.(type) {
 	case wire.Unsubscribe:
 		e.throttle.sift(m.ID, func(wire.Message) bool { return true })
+		delete(e.throttle.spare, m.ID)
+	case wire.Subscribe:
+		e.throttle.heed(m.ID, m.Want)
 	case wire.Update:
-		if useless := m.Want.Sieve(); useless != nil {
-			e.throttle.sift(m.ID, useless)
-		}
+		e.throttle.heed(m.ID, m.Want)
 	}
 	net, peer := e.link.net, e.far.host.Name
 	if err := e.host.Node.Receive(net.Now(), peer, m); err != nil {

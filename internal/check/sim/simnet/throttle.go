@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,15 +14,26 @@ const maxWait = 4 * time.Second
 // What the sockets hold of a feed can't be dropped: so much, or what the link sends in so long if that is less.
 const socketBytes, socketTime = 64 << 10, 500 * time.Millisecond
 
-// throttle is the media queue of a slow link. As on a real link, feeds take turns,
-// and each is bounded by itself.
+// Spare frames go to the socket in pieces that each take sparePiece, and only while that holds less than one.
+// So a primary frame waits for up to three, which is about what a real lane writes ahead.
+const sparePiece = 35 * time.Millisecond
+
+// throttle is the media queue of a slow link. As on a real link, feeds take turns, each is bounded
+// by itself, and those that are spare go only while no other waits.
 type throttle struct {
 	from  *end
 	feeds []*backlog // in the order of their turns
+	spare map[wire.FeedID]bool
 	busy  bool
 
-	socket []wire.Message // see Link.Socket
-	held   int            // their bytes
+	socket []piece // see Link.Socket
+	held   int     // their bytes
+}
+
+// piece is some bytes of a message, which is set if they are its last.
+type piece struct {
+	wire.Message
+	size int
 }
 
 type backlog struct {
@@ -34,6 +46,7 @@ type waiting struct {
 	wire.Message
 	since   time.Duration
 	expires time.Time
+	sent    int // bytes that have gone in pieces
 }
 
 func (w waiting) expired(now time.Time) bool { return !w.expires.IsZero() && now.After(w.expires) }
@@ -70,11 +83,21 @@ func (t *throttle) push(m wire.Message, expires time.Time) bool {
 			return ok && f.Tag == abort.Tag
 		})
 	}
-	if b.waiting = append(b.waiting, waiting{m, now, expires}); !t.busy {
+	if b.waiting = append(b.waiting, waiting{Message: m, since: now, expires: expires}); !t.busy {
 		t.sendNext()
 	}
 	t.fill(t.from.link.Socket)
 	return true
+}
+
+// heed takes a request for a feed.
+func (t *throttle) heed(id wire.FeedID, want wire.Want) {
+	if useless := want.Sieve(); useless != nil {
+		t.sift(id, useless)
+	}
+	if delete(t.spare, id); want.Spare {
+		t.spare[id] = true
+	}
 }
 
 // sift drops some of what a feed has waiting.
@@ -87,12 +110,15 @@ func (t *throttle) sift(id wire.FeedID, useless func(wire.Message) bool) {
 	})
 }
 
-// drop takes messages out of a backlog, but for the first, and those that follow it in the sockets.
+// drop takes messages out of a backlog, but for the first, and those that follow it in the sockets. A spare feed has none there.
 func (t *throttle) drop(b *backlog, useless func(waiting) bool) {
 	l := t.from.link
 	room := min(int(float64(l.rate)*socketTime.Seconds()), socketBytes)
 	if l.Socket > 0 {
 		room = 0
+	}
+	if t.spare[b.id] {
+		room = -1
 	}
 	b.waiting = slices.DeleteFunc(b.waiting, func(w waiting) bool {
 		if room < 0 {
@@ -109,33 +135,49 @@ func (t *throttle) sendNext() {
 	if t.busy = len(t.socket) > 0; !t.busy {
 		return
 	}
-	m := t.socket[0]
-	_, size, _ := describe(m)
-	t.socket, t.held = t.socket[1:], t.held-size
-	t.sendRest(m, size)
+	p := t.socket[0]
+	t.socket, t.held = t.socket[1:], t.held-p.size
+	t.sendRest(p.Message, p.size)
 }
 
-// fill moves messages to the socket until that holds so many bytes.
+// fill moves messages to the socket: primary ones until that holds so many bytes, and then spare ones.
 func (t *throttle) fill(bytes int) {
-	for t.held < bytes && len(t.feeds) > 0 {
-		m := t.takeTurn()
-		_, size, _ := describe(m)
-		t.socket, t.held = append(t.socket, m), t.held+size
+	for len(t.feeds) > 0 {
+		i, most := slices.IndexFunc(t.feeds, func(b *backlog) bool { return !t.spare[b.id] }), math.MaxInt
+		if rate := t.from.link.rate; i < 0 && rate > 0 {
+			most = max(int(float64(rate)*sparePiece.Seconds()), 1)
+			bytes = most
+		}
+		if t.held >= bytes {
+			return
+		}
+		p := t.takeTurn(max(i, 0), most)
+		t.socket, t.held = append(t.socket, p), t.held+p.size
 	}
 }
 
-func (t *throttle) takeTurn() wire.Message {
-	b, now := t.feeds[0], t.from.link.net.Now()
+// takeTurn takes up to so many bytes of the i'th feed's next message.
+func (t *throttle) takeTurn(i, most int) piece {
+	b, now := t.feeds[i], t.from.link.net.Now()
 	if i := slices.IndexFunc(b.waiting, func(w waiting) bool { return !w.expires.IsZero() }); i >= 0 && b.waiting[i].expired(now) {
 		t.drop(b, func(w waiting) bool { return w.expired(now) })
 	}
-	m := b.waiting[0].Message
-	if b.waiting = b.waiting[1:]; len(b.waiting) == 0 {
-		t.feeds = t.feeds[1:]
-	} else if !isA[wire.Mark](m) && !b.endsGroup() { // a real turn has room for those
-		t.feeds = append(t.feeds[1:], b)
+	var p piece
+	if len(b.waiting) > 0 {
+		w := &b.waiting[0]
+		_, size, _ := describe(w.Message)
+		if size-w.sent > most {
+			w.sent += most
+			return piece{size: most}
+		}
+		p, b.waiting = piece{w.Message, size - w.sent}, b.waiting[1:]
 	}
-	return m
+	if len(b.waiting) == 0 {
+		t.feeds = slices.Delete(t.feeds, i, i+1)
+	} else if !isA[wire.Mark](p.Message) && !b.endsGroup() { // a real turn has room for those
+		t.feeds = append(slices.Delete(t.feeds, i, i+1), b)
+	}
+	return p
 }
 
 // endsGroup reports whether a group's End is next, or follows only the report of it.
@@ -149,7 +191,7 @@ func isA[M wire.Message](m wire.Message) bool {
 	return ok
 }
 
-// sendRest passes the bytes that are left of m, a few at a time, since the rate may change.
+// sendRest passes the bytes that are left of a piece, a few at a time, since the rate may change.
 func (t *throttle) sendRest(m wire.Message, left int) {
 	l, part, takes := t.from.link, left, time.Duration(0)
 	if l.rate > 0 {
@@ -162,7 +204,9 @@ func (t *throttle) sendRest(m wire.Message, left int) {
 		case part < left:
 			t.sendRest(m, left-part)
 		default:
-			t.from.transmit(&t.from.media, m)
+			if m != nil {
+				t.from.transmit(&t.from.media, m)
+			}
 			t.sendNext()
 		}
 	})
