@@ -30,6 +30,8 @@ type channel struct {
 	announced bool
 	listing   route.Listing // the router's latest word
 	planned   bool          // it has had a plan since it gained a watch
+	adopted   []string      // the entries that shared.Entry was made from; nil if it is this relay's own
+	open      bool          // some source of it may enter at any relay
 	losses    int           // of local sources, that the listing doesn't reflect yet
 	unrouted  time.Time     // when it lost its last route
 	toReview  bool          // listed in Shard.toReview
@@ -72,7 +74,8 @@ func (s *Shard) channel(path string) *channel {
 	ch := s.channels[path]
 	if ch == nil {
 		ch = &channel{shard: s, path: path}
-		ch.shared.Routing, ch.shared.Entry = ch, s.ownEntry(path)
+		ch.shared.Routing = ch
+		ch.useOwnEntry()
 		s.channels[path] = ch
 	}
 	return ch

@@ -55,11 +55,12 @@ type Output struct {
 type common struct {
 	cfg              Config
 	rations          splice.Rations
-	snapshot         atomic.Pointer[route.Snapshot] // the router's latest
-	catchingUp       atomic.Bool                    // see route.Table.CatchingUp
-	split            atomic.Bool                    // see splice.Routing
-	meshSources      atomic.Int64                   // as the router last counted them
-	sources, spliced atomic.Int64                   // sources and tracks, in all shards
+	snapshot         atomic.Pointer[route.Snapshot]  // the router's latest
+	catchingUp       atomic.Bool                     // see route.Table.CatchingUp
+	split            atomic.Bool                     // see splice.Routing
+	inView           atomic.Pointer[map[string]bool] // see route.Table.InView
+	meshSources      atomic.Int64                    // as the router last counted them
+	sources, spliced atomic.Int64                    // sources and tracks, in all shards
 }
 
 // Split returns the parts of a relay with no links: a router, and a shard for each output.

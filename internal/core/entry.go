@@ -1,12 +1,87 @@
 package core
 
-import "github.com/hitless/hitless/internal/core/lineup"
+import (
+	"reflect"
+	"slices"
 
-// SetLineup replaces the line-up. Settle must follow.
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
+)
+
+// An ingress admits sources by its own line-up, and puts the entry in their health records. An edge goes by
+// those records, so that relays agree while their files differ. It uses its own line-up until one has come.
+
+// entries returns the distinct entries in a channel's health records, encoded and sorted.
+func (r *Router) entries(channel string) []string {
+	texts := r.Routes.HealthRecords(channel)
+	for i, record := range texts {
+		texts[i] = health.EntryText(record)
+	}
+	slices.Sort(texts)
+	return slices.Compact(texts)
+}
+
+func (r *Router) noteHealth(channel string) {
+	if r.watched[channel] {
+		r.relisted = append(r.relisted, channel)
+	}
+}
+
+// newEntries returns an update for each watched channel whose entries a health record has changed.
+func (r *Router) newEntries() (updates []Update) {
+	for _, channel := range r.relisted {
+		if entries := r.entries(channel); r.watched[channel] && !slices.Equal(entries, r.told[channel]) {
+			r.told[channel] = entries
+			updates = append(updates, Update{Channel: channel, entries: entries, onlyEntries: true})
+		}
+	}
+	r.relisted = nil
+	return updates
+}
+
+// adopt takes the entries of a watched channel's sources. They stand after the last source has left, which is when its end is judged.
+func (ch *channel) adopt(texts []string) {
+	if len(texts) == 0 || len(ch.watches) == 0 || slices.Equal(texts, ch.adopted) {
+		return
+	}
+	entries := make([]lineup.Entry, len(texts))
+	for i, text := range texts {
+		entries[i] = health.DecodeEntry(text)
+	}
+	ch.adopted, ch.shared.Entry = texts, lineup.Merge(entries)
+	ch.open = slices.ContainsFunc(entries, func(e lineup.Entry) bool { return len(e.Sources) == 0 })
+}
+
+// useOwnEntry forgets the entries of the channel's sources.
+func (ch *channel) useOwnEntry() {
+	ch.adopted, ch.shared.Entry = nil, ch.shard.ownEntry(ch.path)
+	ch.open = len(ch.shared.Entry.Sources) == 0
+}
+
+// MayHide implements splice.Routing.
+func (ch *channel) MayHide() bool {
+	return ch.open && ch.shard.split.Load() || slices.ContainsFunc(ch.shared.Entry.Sources, func(s lineup.Source) bool { return !ch.shard.Sees(s.Relays) })
+}
+
+// InFullView implements splice.Routing.
+func (ch *channel) InFullView() bool { return !ch.open && !ch.MayHide() }
+
+// Sees reports whether some relays are all in reach, and their sources known. Any goroutine may call it.
+func (c *common) Sees(relays []string) bool {
+	inView := *c.inView.Load()
+	return !slices.ContainsFunc(relays, func(name string) bool { return !inView[name] })
+}
+
+// SetLineup replaces the line-up. Sources that are connected stay. Settle must follow.
 func (s *Shard) SetLineup(l *lineup.Lineup) {
+	old := s.lineup
 	s.lineup = l
+	s.monitor.Relist()
 	for path, ch := range s.channels {
-		ch.shared.Entry = s.ownEntry(path)
+		// An edit also reaches a channel whose sources have left, so that dropping a dead relay lets it end.
+		if ch.adopted == nil || !ch.listing.Routed && !reflect.DeepEqual(old.Find(path), l.Find(path)) {
+			ch.useOwnEntry()
+		}
 	}
 }
 

@@ -13,7 +13,14 @@ func (s *Shard) ask(r Request) { s.requests = append(s.requests, r) }
 // Apply takes the router's news of this shard's channels. Settle must follow.
 func (s *Shard) Apply(now time.Time, updates []Update) {
 	for _, u := range updates {
+		if u.onlyEntries {
+			if ch := s.channels[u.Channel]; ch != nil {
+				ch.adopt(u.entries)
+			}
+			continue
+		}
 		ch := s.channel(u.Channel)
+		ch.adopt(u.entries)
 		if ch.listing.Routed && !u.listing.Routed {
 			ch.unrouted = now
 		}
@@ -67,8 +74,6 @@ func (ch *channel) Lost() bool { return ch.listing.Lost || ch.losses > 0 }
 func (ch *channel) Absent(since time.Time) []string { return ch.listing.Absent(since) }
 
 func (ch *channel) CatchingUp() bool { return ch.shard.catchingUp.Load() }
-
-func (ch *channel) Split() bool { return ch.shard.split.Load() }
 
 func (ch *channel) Detour(r route.Route, shun []route.Route) (route.Route, bool) {
 	return ch.shard.finder.Detour(ch.shard.snapshot.Load(), &ch.listing, r, shun)

@@ -16,11 +16,13 @@ type Request func(r *Router, now time.Time)
 type Update struct {
 	Channel string
 
-	listing route.Listing
-	planned bool     // the listing has a plan, if the channel has a source
-	losses  int      // how many of the shard's reports of a lost source it is the first to reflect
-	polled  bool     // the shard has asked for flowing:
-	flowing []string // the tracks that its sources' health shows to be sent
+	listing     route.Listing
+	planned     bool     // the listing has a plan, if the channel has a source
+	losses      int      // how many of the shard's reports of a lost source it is the first to reflect
+	polled      bool     // the shard has asked for flowing:
+	flowing     []string // the tracks that its sources' health shows to be sent
+	entries     []string // see Router.entries; only for a channel that is watched
+	onlyEntries bool     // nothing else is filled in
 }
 
 // Router is a relay's route table, and what its shards have asked of it. Its owner gives
@@ -29,11 +31,13 @@ type Router struct {
 	*common
 	Routes *route.Table
 
-	watched map[string]bool // the channels whose shards want plans
-	polled  map[string]bool // those whose next update is to say what flows
-	owed    []string        // the channels that are owed an update, whether or not they have changed
-	losses  map[string]int  // by channel, since its last update
-	refused []localSource   // that the table had no room for
+	watched  map[string]bool     // the channels whose shards want plans
+	told     map[string][]string // the entries in the last update of each of those,
+	relisted []string            // and those whose entries have changed since
+	polled   map[string]bool     // those whose next update is to say what flows
+	owed     []string            // the channels that are owed an update, whether or not they have changed
+	losses   map[string]int      // by channel, since its last update
+	refused  []localSource       // that the table had no room for
 }
 
 type localSource struct {
@@ -42,12 +46,12 @@ type localSource struct {
 }
 
 func newRouter(c *common) *Router {
-	r := &Router{common: c, watched: map[string]bool{}, polled: map[string]bool{}, losses: map[string]int{}}
+	r := &Router{common: c, watched: map[string]bool{}, told: map[string][]string{}, polled: map[string]bool{}, losses: map[string]int{}}
 	r.Routes = route.New(route.Config{
 		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
-		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) },
+		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) }, OnHealth: r.noteHealth,
 	})
-	c.snapshot.Store(r.Routes.Snapshot())
+	r.publishMesh()
 	return r
 }
 
@@ -68,11 +72,7 @@ const owedAtOnce = 256
 // Updates publishes the mesh as it is now, and returns news of channels. If there is
 // news of hundreds, the next calls return the rest.
 func (r *Router) Updates() []Update {
-	if now := r.Routes.Snapshot(); now != r.snapshot.Load() {
-		r.snapshot.Store(now)
-	}
-	r.catchingUp.Store(r.Routes.CatchingUp())
-	r.split.Store(r.Routes.Split() || r.split.Load() && r.catchingUp.Load())
+	r.publishMesh()
 	r.meshSources.Store(int64(r.Routes.Stats().Sources))
 	count := min(len(r.owed), owedAtOnce)
 	channels := append(r.Routes.Changed(), r.owed[:count]...)
@@ -85,15 +85,32 @@ func (r *Router) Updates() []Update {
 		if u.polled {
 			u.flowing = r.flowing(u.listing.Plan)
 		}
+		if u.planned {
+			u.entries = r.entries(path)
+			r.told[path] = u.entries
+		}
 		updates[i] = u
 		delete(r.polled, path)
 		delete(r.losses, path)
 	}
-	return updates
+	return append(updates, r.newEntries()...)
+}
+
+// publishMesh tells the shards what is known of the mesh as a whole.
+func (r *Router) publishMesh() {
+	snapshot, catchingUp := r.Routes.Snapshot(), r.Routes.CatchingUp()
+	if snapshot != r.snapshot.Load() || catchingUp || r.catchingUp.Load() {
+		inView := r.Routes.InView()
+		r.inView.Store(&inView)
+		r.snapshot.Store(snapshot)
+	}
+	r.catchingUp.Store(catchingUp)
+	r.split.Store(r.Routes.Split() || r.split.Load() && catchingUp)
 }
 
 // watch starts or stops making plans for a channel.
 func (r *Router) watch(channel string, on bool) {
+	delete(r.told, channel)
 	if delete(r.watched, channel); on {
 		r.watched[channel], r.owed = true, append(r.owed, channel)
 	}

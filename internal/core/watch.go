@@ -104,6 +104,7 @@ func (w *Watch) drop() {
 	w.channel.watches = slices.DeleteFunc(w.channel.watches, func(other *Watch) bool { return other == w })
 	if ch := w.channel; len(ch.watches) == 0 {
 		ch.planned = false
+		ch.useOwnEntry()
 		s.ask(func(r *Router, _ time.Time) { r.watch(ch.path, false) })
 	}
 	s.spliced.Add(-1)

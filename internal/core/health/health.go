@@ -5,8 +5,10 @@ package health
 import (
 	"encoding/json"
 	"math"
+	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -22,6 +24,8 @@ type Record struct {
 	Tracks []Track `json:"tracks"` // sorted by name
 	// Waiting: it has declared a catalog and sent none, so its encoder has yet to start.
 	Waiting bool `json:"waiting,omitempty"`
+	// Entry is what the ingress's line-up says of the channel. It stays the last field, for EntryText.
+	Entry lineup.Entry `json:"entry,omitzero"`
 }
 
 // Track is one track that a source's catalog lists, or that it declares.
@@ -79,4 +83,18 @@ func Decode(encoded string) (r Record, ok bool) {
 		return Record{}, false
 	}
 	return r, true
+}
+
+// EntryText returns the part of an encoded record that holds its entry, or "". It is far cheaper than Decode.
+func EntryText(encoded string) string {
+	_, text, _ := strings.Cut(encoded, `,"entry":`) // a string's quotes are escaped, so this is in none
+	return strings.TrimSuffix(text, "}")
+}
+
+// DecodeEntry reads what EntryText returns.
+func DecodeEntry(text string) (e lineup.Entry) {
+	if json.Unmarshal([]byte(text), &e) != nil {
+		return lineup.Entry{}
+	}
+	return e
 }

@@ -95,6 +95,9 @@ func (t *Table) newLife() wire.Life {
 
 // Attach starts one life of a source, in place of any other with its name.
 func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.Puller) (*Source, error) {
+	if err := t.cfg.Entry(channel).Admit(name, t.cfg.Name); err != nil {
+		return nil, err
+	}
 	unnamed := name == ""
 	if unnamed {
 		name = t.nameFor(channel, cost)

@@ -13,6 +13,9 @@ import (
 	"github.com/hitless/hitless/internal/format/pattern"
 )
 
+// MaxTracks is the most tracks that an entry may list, so that it fits in a health record beside theirs.
+const MaxTracks = 48
+
 // MaxPeriod is the longest period that a line-up may state. Viewers' libraries take 8 s without a group for an outage.
 const MaxPeriod = 7 * time.Second
 
@@ -38,18 +41,22 @@ func ParseTiming(text string) (Timing, error) {
 }
 
 // Entry is what is stated about a channel. The zero value states nothing.
+// It travels as JSON in each source's health record, so the keys are short, and are part of the mesh protocol.
 type Entry struct {
-	Period  time.Duration
-	Timing  Timing
-	Sources []Source // if there are none, any source may enter anywhere
-	Tracks  []Track
+	Period  time.Duration `json:"p,omitempty"`
+	Timing  Timing        `json:"-"`
+	Sources []Source      `json:"s,omitempty"` // if there are none, any source may enter anywhere
+	Tracks  []Track       `json:"t,omitempty"`
 }
 
 // Source is a source that should exist.
 type Source struct {
-	Name   string
-	Relays []string // at which it may enter
+	Name   string   `json:"n"`
+	Relays []string `json:"r"` // at which it may enter
 }
+
+// IsZero reports whether the entry states nothing that matters beyond an ingress.
+func (e Entry) IsZero() bool { return e.Period == 0 && e.Sources == nil && e.Tracks == nil }
 
 // HasPartner reports whether the channel should have two sources or more.
 func (e Entry) HasPartner() bool { return len(e.Sources) > 1 }

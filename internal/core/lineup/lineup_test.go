@@ -1,6 +1,7 @@
 package lineup
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -63,5 +64,14 @@ func TestOnlyTracksThatNeverPauseAreDeclared(t *testing.T) {
 		if got := e.Declaration(track); got != want {
 			t.Errorf("%s: got %+v, want %+v", track, got, want)
 		}
+	}
+}
+
+func TestASourceMayEnterWhereverAnyIngressLetsIt(t *testing.T) {
+	older := Entry{Period: 1, Sources: []Source{{"main", []string{"b", "a"}}}}
+	newer := Entry{Period: 2, Sources: []Source{{"main", []string{"c", "a"}}, {"backup", []string{"d"}}}}
+	want := Entry{Period: 1, Sources: []Source{{"main", []string{"a", "b", "c"}}, {"backup", []string{"d"}}}}
+	if got := Merge([]Entry{{}, older, newer}); !reflect.DeepEqual(got, want) || len(older.Sources[0].Relays) != 2 {
+		t.Errorf("got %+v from %+v", got, older)
 	}
 }

@@ -18,19 +18,22 @@ const (
 // Kinds are all the kinds.
 var Kinds = []Kind{Video, Audio, Events}
 
-func (k Kind) String() string { return [...]string{"", "video", "audio", "events"}[k] }
+func (k Kind) String() string {
+	return map[Kind]string{Video: "video", Audio: "audio", Events: "events"}[k]
+}
 
 // Track is a track that every source of a channel should have. Only Name and Kind are always stated.
 type Track struct {
-	Name                 string
-	Kind                 Kind
-	Codec                string // the name of one of Codecs
-	SampleRate, Channels int
-	Language             string        // as in ISO 639-2, such as "deu"
-	Role                 string        // one of Roles
-	Period               time.Duration // its own, or else its entry's; 0 for events
-	Frames               int           // in every group
-	Rests                bool          // it may pause while its source is well, as a muted microphone does
+	Name       string        `json:"n"`
+	Kind       Kind          `json:"k"`
+	Codec      string        `json:"c,omitempty"` // the name of one of Codecs
+	SampleRate int           `json:"hz,omitempty"`
+	Channels   int           `json:"ch,omitempty"`
+	Language   string        `json:"l,omitempty"` // as in ISO 639-2, such as "deu"
+	Role       string        `json:"r,omitempty"` // one of Roles
+	Period     time.Duration `json:"p,omitempty"` // its own, or else its entry's; 0 for events
+	Frames     int           `json:"f,omitempty"` // in every group
+	Rests      bool          `json:"z,omitempty"` // it may pause while its source is well, as a muted microphone does
 }
 
 // Continuous reports whether the track is of pictures or sound that never pause.

@@ -6,11 +6,13 @@
 package monitor
 
 import (
+	"reflect"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/lineup"
 )
 
 // reviewEvery is how often each source is looked at, and so the most that its record can change.
@@ -26,6 +28,8 @@ type Config struct {
 	Declared func(channel, source string) []string
 	// Timing says whether a track's timing is guessed, and how its frames contradict a declaration, if they do.
 	Timing func(channel, source, track string) (guessed bool, contradiction string)
+	// Entry returns what the relay's line-up says of a channel.
+	Entry func(channel string) lineup.Entry
 	// Tell gives the mesh a source's encoded record. An empty one withdraws it.
 	Tell func(now time.Time, channel, source, record string)
 }
@@ -56,9 +60,19 @@ func (t *Table) Add(now time.Time, channel, name string) {
 		s.connected, s.askAt = now, now
 		return
 	}
-	s := &source{table: t, sourceKey: key, connected: now, askAt: now, due: now.Add(reviewEvery)}
+	s := &source{table: t, sourceKey: key, connected: now, askAt: now, due: now.Add(reviewEvery), entry: t.cfg.Entry(channel)}
+	s.holdTracks(now, nil) // the listed ones, of which a source that leaves at once would send nothing
 	t.sources[key] = s
 	t.queue, t.urgent = append(t.queue, s), append(t.urgent, s)
+}
+
+// Relist takes up a new line-up. Each source's record follows at its next review.
+func (t *Table) Relist() {
+	for _, s := range t.sources {
+		if entry := t.cfg.Entry(s.channel); !reflect.DeepEqual(entry, s.entry) {
+			s.entry, s.told = entry, time.Time{}
+		}
+	}
 }
 
 // Remove stops monitoring a source that has left.

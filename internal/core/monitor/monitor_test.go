@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -27,6 +28,7 @@ type bench struct {
 	open     map[string]*feed.Feed
 	opened   int
 	declared []string
+	entry    lineup.Entry
 	records  []string
 	seq      media.Seq
 }
@@ -41,6 +43,7 @@ func newBench(t *testing.T) *bench {
 	b.table = NewTable(Config{
 		Name: "a", Feeds: b.feeds, IsState: func(string) bool { return false },
 		Declared: func(string, string) []string { return b.declared },
+		Entry:    func(string) lineup.Entry { return b.entry },
 		Timing:   func(string, string, string) (bool, string) { return false, "" },
 		Tell:     func(_ time.Time, _, _, record string) { b.records = append(b.records, record) },
 	})
@@ -251,5 +254,22 @@ func TestASourceIsToldOfAtOnceAndIsStartingUntilItsFirstGroup(t *testing.T) {
 		if b.wait(reviewEvery); starting() != 1-i {
 			t.Errorf("after a group of %s, told %q", track, b.records)
 		}
+	}
+}
+
+func TestListedTracksAreAskedForUnbiddenAndStallAfterTwoPeriods(t *testing.T) {
+	b := newBench(t)
+	b.entry.Tracks = []lineup.Track{{Name: "video", Kind: lineup.Video, Period: period}, {Name: "captions", Kind: lineup.Events}}
+	b.table.Relist()
+	if b.wait(reviewEvery); b.open["video"] == nil || b.open["captions"] == nil {
+		t.Fatalf("asked for %v", b.open)
+	}
+	b.play(5, 1900*time.Millisecond, "video")
+	b.wait(2 * period)
+	b.expect("video")
+	b.wait(reviewEvery)
+	b.expect("video!")
+	if text := health.EntryText(b.records[len(b.records)-1]); len(health.DecodeEntry(text).Tracks) != 2 {
+		t.Errorf("the record's entry is %s", text)
 	}
 }

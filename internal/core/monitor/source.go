@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -24,6 +25,7 @@ type source struct {
 	connected time.Time
 	due       time.Time
 	closed    bool
+	entry     lineup.Entry
 
 	catalog feed.Hold // has no Feed while the source isn't being asked for it
 	askAt   time.Time
@@ -75,14 +77,16 @@ func (s *source) review(now time.Time) {
 	s.Changed() // a publisher may leave the catalog's group open
 	s.table.readInTurn(now, s)
 	s.holdTracks(now, declared)
-	record := health.Record{Waiting: hasCatalog && s.copy == nil && len(s.tracks) == 0}
+	offered := func(k *track) bool { return k.begun || slices.Contains(declared, k.name) }
+	record := health.Record{Waiting: hasCatalog && s.copy == nil && !slices.ContainsFunc(s.tracks, offered), Entry: s.entry}
 	for _, k := range s.tracks {
-		if k.hold.Report().State == wire.Ended {
+		listed, isListed := s.entry.Track(k.name)
+		if record.Waiting || k.hold.Report().State == wire.Ended || isListed && !listed.Continuous() && s.formats[k.name] == "" {
 			continue
 		}
-		t := health.Track{Name: k.name, Video: slices.Contains(s.videos, k.name), Format: s.formats[k.name], Language: s.spoken[k.name], Stalled: k.stalled(now)}
+		t := health.Track{Name: k.name, Video: listed.Kind == lineup.Video || slices.Contains(s.videos, k.name), Format: s.formats[k.name], Language: s.spoken[k.name], Stalled: k.stalled(now)}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
-			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun
+			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun && !listed.Rests
 		}
 		if t.Video && !t.Guessed {
 			t.Mark = k.mark
@@ -133,10 +137,13 @@ func (s *source) askForCatalog(now time.Time, declared bool) {
 	}
 }
 
-// holdTracks holds a feed for each media track that the source is known to have, and no others.
+// holdTracks holds a feed for each media track that the source is known to have or should have, and no others.
 func (s *source) holdTracks(now time.Time, declared []string) {
 	cfg := &s.table.cfg
 	names := slices.AppendSeq(slices.Clone(declared), maps.Keys(s.formats))
+	for _, listed := range s.entry.Tracks {
+		names = append(names, listed.Name)
+	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == "" || len(name) > media.MaxName || name == catalog.Track || cfg.IsState(name)
 	})
@@ -153,7 +160,7 @@ func (s *source) holdTracks(now time.Time, declared []string) {
 	})
 	for i, name := range names {
 		if i == len(s.tracks) || s.tracks[i].name != name {
-			k := &track{source: s, name: name, born: now}
+			k := &track{source: s, name: name, born: now, asked: now}
 			k.hold = s.hold(now, name, media.DefaultBudget, k)
 			s.tracks = slices.Insert(s.tracks, i, k)
 		}

@@ -29,7 +29,9 @@ type track struct {
 	source *source
 	name   string
 	hold   feed.Hold
-	born   time.Time  // of the latest group that was whole in time, or when the track was first asked for
+	born   time.Time // of the latest group that was whole in time, or when the track was first asked for
+	came   time.Time // when that group was whole; zero if there was none
+	asked  time.Time
 	begun  bool       // it has had a whole group
 	mark   media.Mark // the latest
 }
@@ -52,7 +54,7 @@ func (k *track) Changed() {
 func (k *track) noteWhole(born time.Time) {
 	fresh := k.source.table.now.Sub(born) <= max(media.DefaultBudget, k.period()+longGroupSpare)
 	if k.begun = true; fresh && born.After(k.born) {
-		k.born = born
+		k.born, k.came = born, k.source.table.now
 	}
 }
 
@@ -69,10 +71,19 @@ func (k *track) noteMark(c *feed.Copy) {
 // Heard is never called, since the monitor doesn't carry.
 func (*track) Heard(time.Time) {}
 
-// stalled reports whether the group after its latest is a whole budget
-// overdue. That covers a source that is silent, slow, late, or never finishes a group.
+// stalled covers a source that is silent, slow, late, or never finishes a group. A track with a listed period has stalled
+// once it has had no whole, fresh group for two periods. Any other is given until the group after its latest is a whole budget overdue.
 func (k *track) stalled(now time.Time) bool {
-	return now.Sub(k.born) > 2*k.period()+media.DefaultBudget
+	listed, isListed := k.source.entry.Track(k.name)
+	switch {
+	case isListed && !listed.Continuous():
+		return false
+	case listed.Period == 0:
+		return now.Sub(k.born) > 2*k.period()+media.DefaultBudget
+	case k.came.IsZero(): // the source may be asked just after a group has begun, and may have only just started
+		return now.Sub(k.asked) > 2*listed.Period+media.DefaultBudget
+	}
+	return now.Sub(k.came) > max(2*listed.Period, reviewEvery)
 }
 
 func (k *track) period() time.Duration {

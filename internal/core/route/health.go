@@ -53,7 +53,7 @@ func (t *Table) SetHealth(now time.Time, channel, source, record string) {
 	}
 	if s.all[e.sourceKey].Record != e.record {
 		s.seq++
-		s.apply(now, e)
+		t.applyHealth(s, e)
 		t.enqueue(t.self)
 	}
 }
@@ -71,6 +71,18 @@ func (t *Table) Health(r Route) Health {
 	})}
 }
 
+// HealthRecords returns the records of those of a channel's sources that have one.
+func (t *Table) HealthRecords(channel string) (records []string) {
+	if c := t.channels[channel]; c != nil {
+		for _, r := range c.records {
+			if h, held := r.ingress.health.all[r.sourceKey]; held {
+				records = append(records, h.Record)
+			}
+		}
+	}
+	return records
+}
+
 func (e healthEntry) size() int {
 	if e.record == "" {
 		return 0
@@ -82,7 +94,7 @@ func (s *healthSet) growth(e healthEntry) int {
 	return e.size() - healthEntry{sourceKey: e.sourceKey, record: s.all[e.sourceKey].Record}.size()
 }
 
-func (s *healthSet) apply(now time.Time, e healthEntry) {
+func (t *Table) applyHealth(s *healthSet, e healthEntry) {
 	s.size += s.growth(e)
 	if s.base != 0 {
 		s.dirty = append(s.dirty, e.sourceKey)
@@ -94,7 +106,10 @@ func (s *healthSet) apply(now time.Time, e healthEntry) {
 	if s.all == nil {
 		s.all = map[sourceKey]Health{}
 	}
-	s.all[e.sourceKey] = Health{Record: e.record, Made: now.Add(-e.age)}
+	s.all[e.sourceKey] = Health{Record: e.record, Made: t.now.Add(-e.age)}
+	if t.cfg.OnHealth != nil {
+		t.cfg.OnHealth(e.channel)
+	}
 }
 
 func (s *healthSet) drop() { s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil }
@@ -162,7 +177,7 @@ func (t *Table) receiveHealth(p *peer, part healthItem) error {
 	}
 	s.seq = it.seq
 	for _, e := range it.entries {
-		s.apply(t.now, e)
+		t.applyHealth(s, e)
 	}
 	if s.size > maxIngressHealth {
 		s.drop()

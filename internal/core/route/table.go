@@ -52,6 +52,8 @@ type Config struct {
 	// Send queues an advert on a link that is up. Adverts must arrive in order, or
 	// else the link must go down at both ends. It must not call the Table.
 	Send func(peer string, a wire.Advert)
+	// OnHealth, if set, is told that a health record of a channel's has come or changed. It may read the Table.
+	OnHealth func(channel string)
 }
 
 // Table is one relay's view of the mesh.

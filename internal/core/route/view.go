@@ -41,6 +41,17 @@ func (t *Table) Reachable(relay string) bool {
 	return slices.ContainsFunc(t.byName[relay], func(n *node) bool { return n.reachable })
 }
 
+// InView returns the relays that are in reach, and whose sources are known.
+func (t *Table) InView() map[string]bool {
+	relays := make(map[string]bool, len(t.nodes))
+	for _, n := range t.nodes {
+		if n.reachable && n.records.held {
+			relays[n.name] = true
+		}
+	}
+	return relays
+}
+
 // Topology is the part of the mesh that is within reach, sorted by name.
 type Topology struct {
 	Relays []Relay `json:"relays"`

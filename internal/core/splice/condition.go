@@ -303,7 +303,7 @@ func (s *Splicer) ended(now time.Time) bool {
 	if over && k.now != port.Ended && s.channel.Lost() {
 		over, k.finished = false, false // routing forgets a channel that has long had no source
 	}
-	held := over && k.now != port.Ended && s.channel.Split() // a source may have started beyond the cut, so the end waits for the heal
+	held := over && k.now != port.Ended && s.channel.MayHide() // a source may have started beyond the cut, so the end waits for the heal
 	if !held {
 		k.heldAt = time.Time{}
 	} else if k.heldAt.IsZero() {
@@ -411,15 +411,16 @@ func (s *Splicer) stranded(now time.Time) bool {
 		since := s.failover.helpless
 		return !slices.ContainsFunc(s.candidates, (*candidate).Usable) || !since.IsZero() && s.passed(now, since.Add(d))
 	}
-	if !helplessFor(cutOffAfter) || s.isState {
+	if !helplessFor(cutOffAfter) || s.isState || s.channel.InFullView() {
 		return false
 	}
 	mayLive := func(name string) bool { return !slices.Contains(s.condition.gone, name) }
-	return slices.ContainsFunc(s.channel.Absent(now.Add(forever)), mayLive) || s.channel.Split() && helplessFor(guessAfter)
+	return slices.ContainsFunc(s.channel.Absent(now.Add(forever)), mayLive) || s.channel.MayHide() && helplessFor(guessAfter)
 }
 
 func (s *Splicer) isCutOff(now time.Time) bool {
 	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
+	lost = lost && !s.channel.InFullView() // or no other relay knows of more sources
 	for _, c := range s.candidates {
 		if c.Live() && !c.Report.Doubt && (c.Aligned() || c.answered) {
 			return false
@@ -443,6 +444,8 @@ func (s *Splicer) whyUnavailable() string {
 		return "the source has stopped this track, and goes on with others"
 	case len(s.candidates) > 0 && !s.Exists():
 		return "no source supplies this track"
+	case len(s.candidates) == 0 && s.channel.InFullView():
+		return "none of this channel's sources is connected"
 	default:
 		return "no source of this channel can be reached"
 	}

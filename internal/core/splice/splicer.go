@@ -69,8 +69,11 @@ type Routing interface {
 	Absent(since time.Time) []string
 	// CatchingUp reports whether a relay has come within reach whose sources are not yet known.
 	CatchingUp() bool
-	// Split reports whether the mesh is partitioned, or the sources beyond a healed cut are not yet known; see route.Table.Split.
-	Split() bool
+	// MayHide reports whether a source that this relay has never heard of may be live beyond a cut. That is so while a
+	// relay at which the line-up lets one enter is out of reach, or, where any relay would do, while the mesh is split.
+	MayHide() bool
+	// InFullView reports whether the line-up says where the sources may enter, and all those relays are in reach.
+	InFullView() bool
 }
 
 // Channel is what the splicers of one channel share. Only Routing needs to be set.

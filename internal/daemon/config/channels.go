@@ -65,7 +65,7 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 				r.Sources = append(r.Sources, p.source(f))
 			}
 		case "tracks":
-			tracks = p.named(f, "tracks", media.MaxTracks)
+			tracks = p.named(f, "tracks", lineup.MaxTracks)
 		default:
 			p.unknown(f, "match", "period", "timing", "sources", "tracks")
 		}

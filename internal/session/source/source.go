@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -191,10 +192,14 @@ func (s *Session) attach(path string) error {
 	s.channels[path] = l
 	s.published.Store(int32(len(s.channels)))
 	s.mu.Unlock()
-	if err := l.attach(); err != nil {
+	switch err := l.attach(); {
+	case err == nil:
+		return nil
+	case errors.Is(err, lineup.ErrWrongName): // publishers give up at this, and try their other relays after a limit
+		return fmt.Errorf("%w: channel %q: %w", auth.ErrUnauthorized, channel, err)
+	default:
 		return fmt.Errorf("%w: channel %q: %w", ErrLimit, channel, err)
 	}
-	return nil
 }
 
 // Group takes in a group stream whose header has been read.
