@@ -34,6 +34,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} channels have no working standby at {{ $labels.instance }}"
+      - alert: HitlessSourceMissing
+        expr: max without (instance) (hitless_channels_missing_source) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} channels lack a source that the line-up lists"
       - alert: HitlessSharedPath
         expr: hitless_channels_shared_path > 0
         for: 5m

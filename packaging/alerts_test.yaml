@@ -6,6 +6,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'hitless_channels_no_standby{instance="a"}', values: 0 1 1 0x200}
+      - {series: 'hitless_channels_missing_source{instance="a"}', values: 0 1 1 0x200}
       - {series: 'hitless_channels_shared_path{instance="a"}', values: 0 1x8 0x200}
       - {series: 'hitless_switches_total{instance="a",cause="silent"}', values: 0 40x200}
       - {series: 'hitless_switch_hit_seconds_count{instance="a"}', values: 0 40x200}
@@ -23,6 +24,8 @@ tests:
     input_series:
       - {series: 'hitless_channels_off_air{instance="a"}', values: 1x40}
       - {series: 'hitless_channels_no_standby{instance="a"}', values: 2x40}
+      - {series: 'hitless_channels_missing_source{instance="a"}', values: 2x40}
+      - {series: 'hitless_channels_missing_source{instance="b"}', values: 2x40}
       - {series: 'hitless_channels_silent_track{instance="a"}', values: 1x40}
       - {series: 'hitless_channels_mismatched{instance="a"}', values: 3x40}
       - {series: 'hitless_channels_mismatched{instance="b"}', values: 3x40}
@@ -44,13 +47,18 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 18}]
+        exp_samples: [{labels: "{}", value: 19}]
     alert_rule_test:
       - alertname: HitlessNoStandby
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: 2 channels have no working standby at a}
+      - alertname: HitlessSourceMissing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 2 channels lack a source that the line-up lists}
       - alertname: HitlessStandbyMismatched
         eval_time: 1m
         exp_alerts:

@@ -13,12 +13,7 @@ import (
 
 // entries returns the distinct entries in a channel's health records, encoded and sorted.
 func (r *Router) entries(channel string) []string {
-	texts := r.Routes.HealthRecords(channel)
-	for i, record := range texts {
-		texts[i] = health.EntryText(record)
-	}
-	slices.Sort(texts)
-	return slices.Compact(texts)
+	return health.EntryTexts(r.Routes.HealthRecords(channel))
 }
 
 func (r *Router) noteHealth(channel string) {
@@ -44,12 +39,8 @@ func (ch *channel) adopt(texts []string) {
 	if len(texts) == 0 || len(ch.watches) == 0 || slices.Equal(texts, ch.adopted) {
 		return
 	}
-	entries := make([]lineup.Entry, len(texts))
-	for i, text := range texts {
-		entries[i] = health.DecodeEntry(text)
-	}
-	ch.adopted, ch.shared.Entry = texts, lineup.Merge(entries)
-	ch.open = slices.ContainsFunc(entries, func(e lineup.Entry) bool { return len(e.Sources) == 0 })
+	ch.adopted = texts
+	ch.shared.Entry, ch.open = health.MergeEntries(texts)
 }
 
 // useOwnEntry forgets the entries of the channel's sources.

@@ -127,6 +127,7 @@ func (d *daemon) adopt(s config.Settings, mesh *config.Mesh) {
 	d.level.Set(s.LogLevel)
 	d.drainTimeout.Store(int64(s.DrainTimeout))
 	d.update(func(p *admin.Process) {
+		p.Lineup = s.Lineup()
 		if p.Sites = s.Sites; mesh != nil {
 			p.Callers = mesh.Callers(s.Name)
 		}

@@ -9,6 +9,7 @@ import (
 
 // SetLineup replaces the line-up.
 func (r *Relay) SetLineup(l *lineup.Lineup) {
+	r.engine.lineup.Store(l)
 	r.engine.everyShard(func(s *core.Shard, _ time.Time) { s.SetLineup(l) })
 }
 
@@ -16,4 +17,10 @@ func (r *Relay) SetLineup(l *lineup.Lineup) {
 func (e *engine) Entry(channel string) (entry lineup.Entry) {
 	e.shardOf(channel).do(func(s *core.Shard, _ time.Time) { entry = s.Entry(channel) })
 	return entry
+}
+
+// SeesAllOf implements port.Entrances.
+func (e *engine) SeesAllOf(channel, source string) bool {
+	relays := e.lineup.Load().Find(channel).RelaysOf(source)
+	return relays != nil && e.router.core.Sees(relays)
 }

@@ -150,6 +150,7 @@ func (s *session) authorize(target string) bool {
 			Departed: func(path string, told bool) { s.viewer.Publisher.TellWhether(lite.NoticeDeparted, path, told) },
 			Log:      srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
 		})
+		s.viewer.Publisher.Confined = s.source.Confined
 	}
 	s.grant = grant
 	transport.Trust(s.conn, ledger.Viewer)

@@ -5,6 +5,7 @@ package health
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +25,7 @@ type Record struct {
 	Tracks []Track `json:"tracks"` // sorted by name
 	// Waiting: it has declared a catalog and sent none, so its encoder has yet to start.
 	Waiting bool `json:"waiting,omitempty"`
-	// Entry is what the ingress's line-up says of the channel. It stays the last field, for EntryText.
+	// Entry is what the ingress's line-up says of the channel. It stays the last field, for EntryTexts.
 	Entry lineup.Entry `json:"entry,omitzero"`
 }
 
@@ -85,16 +86,25 @@ func Decode(encoded string) (r Record, ok bool) {
 	return r, true
 }
 
-// EntryText returns the part of an encoded record that holds its entry, or "". It is far cheaper than Decode.
-func EntryText(encoded string) string {
-	_, text, _ := strings.Cut(encoded, `,"entry":`) // a string's quotes are escaped, so this is in none
-	return strings.TrimSuffix(text, "}")
+// EntryTexts returns the distinct entries in encoded records, sorted and still encoded. It is far cheaper than Decode.
+func EntryTexts(records []string) []string {
+	texts := make([]string, len(records))
+	for i, record := range records {
+		_, text, _ := strings.Cut(record, `,"entry":`) // a string's quotes are escaped, so this is in none
+		texts[i] = strings.TrimSuffix(text, "}")
+	}
+	slices.Sort(texts)
+	return slices.Compact(texts)
 }
 
-// DecodeEntry reads what EntryText returns.
-func DecodeEntry(text string) (e lineup.Entry) {
-	if json.Unmarshal([]byte(text), &e) != nil {
-		return lineup.Entry{}
+// MergeEntries returns one entry for what EntryTexts returns, and whether any of them lets sources enter anywhere.
+func MergeEntries(texts []string) (merged lineup.Entry, open bool) {
+	entries := make([]lineup.Entry, len(texts))
+	for i, text := range texts {
+		if json.Unmarshal([]byte(text), &entries[i]) != nil { // as for "", from an ingress that lists nothing
+			entries[i] = lineup.Entry{}
+		}
+		open = open || len(entries[i].Sources) == 0
 	}
-	return e
+	return lineup.Merge(entries), open
 }

@@ -136,6 +136,19 @@ func (l *Lineup) first(channel string) int {
 	return first
 }
 
+// Awaited returns the channels that an entry names without a wildcard, and lists sources for.
+func (l *Lineup) Awaited() (channels []string) {
+	if l == nil {
+		return nil
+	}
+	for path := range l.exact {
+		if len(l.Find(path).Sources) > 0 {
+			channels = append(channels, path)
+		}
+	}
+	return channels
+}
+
 // Hidden returns an earlier rule that matches every channel that rule i does, if there is one.
 func (l *Lineup) Hidden(i int) (by int, hidden bool) {
 	if path, ok := l.rules[i].Match.Path(); ok {

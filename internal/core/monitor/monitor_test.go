@@ -269,7 +269,7 @@ func TestListedTracksAreAskedForUnbiddenAndStallAfterTwoPeriods(t *testing.T) {
 	b.expect("video")
 	b.wait(reviewEvery)
 	b.expect("video!")
-	if text := health.EntryText(b.records[len(b.records)-1]); len(health.DecodeEntry(text).Tracks) != 2 {
-		t.Errorf("the record's entry is %s", text)
+	if entry, _ := health.MergeEntries(health.EntryTexts(b.records[len(b.records)-1:])); len(entry.Tracks) != 2 {
+		t.Errorf("the record's entry is %+v", entry)
 	}
 }

@@ -45,3 +45,9 @@ type Audience interface {
 	// Watched reports whether a local source's channel has a viewer in the relay's reach.
 	Watched(channel, source string) bool
 }
+
+// Entrances is an Origin that also knows where the line-up lets sources enter.
+type Entrances interface {
+	// SeesAllOf reports whether a source is listed, and every relay at which it may enter is in reach. It takes no lock.
+	SeesAllOf(channel, source string) bool
+}

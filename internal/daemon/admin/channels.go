@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 )
@@ -15,8 +16,8 @@ import (
 // in its sources' health records, and those that its viewers here meet on any track.
 func (s *server) channels() ([]report.Channel, report.Totals) {
 	routes, tracks := map[string][]status.Route{}, map[string][]status.Track{}
-	lost := s.relay.LostChannels()
-	for _, name := range lost {
+	lost, own := s.relay.LostChannels(), s.process().Lineup
+	for _, name := range slices.Concat(lost, own.Awaited()) {
 		routes[name] = nil
 	}
 	for _, t := range s.relay.Tracks() {
@@ -30,12 +31,14 @@ func (s *server) channels() ([]report.Channel, report.Totals) {
 	totals := report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
 	for name, all := range routes {
 		c := report.Channel{Name: name, Sources: len(all), Routes: all}
+		entry := entryOf(all, own.Find(name))
 		if len(all) > 0 {
-			diagnose(&c, all, now)
+			diagnose(&c, all, entry, now)
 		} else if _, isLost := slices.BinarySearch(lost, name); isLost {
 			c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
 		}
-		addWatched(&c, tracks[name])
+		checkSources(&c, all, entry)
+		addWatched(&c, tracks[name], entry)
 		c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
 		list = append(list, c)
 		count(&totals, c, all)
@@ -44,12 +47,13 @@ func (s *server) channels() ([]report.Channel, report.Totals) {
 }
 
 // addWatched adds what the splicers here know, and takes the routes of the track most at risk.
-func addWatched(c *report.Channel, tracks []status.Track) {
+func addWatched(c *report.Channel, tracks []status.Track, entry lineup.Entry) {
 	routes, most := c.Routes, -1
 	for _, t := range tracks {
-		if withdrawn(t, routes) {
+		if withdrawn(t, routes, entry) {
 			continue
 		}
+		t.NoStandby = t.NoStandby && !meantToBeAlone(entry)
 		risks := trackRisks(t)
 		if len(risks) > most && len(t.Feeds) > 0 {
 			c.Routes, most = describeFeeds(t.Feeds, routes), len(risks)
@@ -63,10 +67,15 @@ func addWatched(c *report.Channel, tracks []status.Track) {
 
 // withdrawn reports whether a track has stopped because no source has it any more, and nobody here misses it.
 // The relay watches such a track for some minutes. HLS puts something in its place while there is a picture,
-// and silence in place of sound beside any track. No catalog lists it now, so only its name says that it was sound.
-func withdrawn(t status.Track, routes []status.Route) bool {
+// and silence in place of sound beside any track. No catalog lists it now, so only its name says that it was sound,
+// unless the line-up says which tracks are owed.
+func withdrawn(t status.Track, routes []status.Route, entry lineup.Entry) bool {
 	if t.Condition == "flowing" || t.Viewers > t.Taps || len(routes) == 0 {
 		return false
+	}
+	if len(entry.Tracks) > 0 {
+		owed, listed := entry.Track(t.Track)
+		return !listed || !owed.Continuous()
 	}
 	picture := false
 	for i := range routes {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 )
@@ -77,6 +78,7 @@ func (s source) describe() {
 // diagnosis finds a channel's risks in its sources' health records. Every relay comes to the same.
 type diagnosis struct {
 	*report.Channel
+	entry   lineup.Entry
 	now     time.Time
 	sources []source
 	flows   map[string]bool // by track: whether any source supplies it
@@ -86,8 +88,13 @@ type diagnosis struct {
 }
 
 // diagnose adds to c what the records say, and completes the routes.
-func diagnose(c *report.Channel, routes []status.Route, now time.Time) {
-	d := diagnosis{Channel: c, now: now, flows: map[string]bool{}, video: map[string]bool{}}
+func diagnose(c *report.Channel, routes []status.Route, entry lineup.Entry, now time.Time) {
+	d := diagnosis{Channel: c, entry: entry, now: now, flows: map[string]bool{}, video: map[string]bool{}}
+	for _, t := range entry.Tracks {
+		if t.Continuous() {
+			d.flows[t.Name] = false
+		}
+	}
 	for i := range routes {
 		s := newSource(&routes[i])
 		s.describe()
@@ -102,7 +109,7 @@ func diagnose(c *report.Channel, routes []status.Route, now time.Time) {
 		}
 	}
 	d.anyUnknown = slices.ContainsFunc(d.sources, func(s source) bool { return d.unknown(s) && !s.route.RecordDue })
-	if !d.checkSilence() {
+	if !d.checkSilence() && !meantToBeAlone(entry) {
 		d.checkStandby()
 	}
 	best := d.sources[:min(len(d.sources), maxCompared)]
@@ -141,6 +148,9 @@ func (d diagnosis) checkSilence() (dark bool) {
 		d.found(report.OffAir, "No source has sent a whole group yet")
 	case len(d.video) > 0 && !slices.Contains(slices.Collect(maps.Values(d.video)), true):
 		d.found(report.OffAir, "No source is sending a picture")
+		d.Risks = append(d.Risks, report.SilentTrack)
+	case slices.ContainsFunc(silent, func(name string) bool { _, listed := d.entry.Track(name); return listed }):
+		d.found(report.OffAir, "No source is sending %s", strings.Join(silent, ", "))
 		d.Risks = append(d.Risks, report.SilentTrack)
 	case len(silent) > 0:
 		d.found(report.SilentTrack, "No source is sending %s", strings.Join(silent, ", "))

@@ -61,16 +61,17 @@ func (c collector) collectProcess(out samples, p Process) {
 
 func (c collector) collectChannels(out samples) {
 	_, t := c.channels()
-	out.gauge("channels", "Channels that have a source or viewers here, or lately lost their last source.", float64(t.Channels))
+	out.gauge("channels", "Channels that have a source or viewers here, lately lost their last source, or are named in the line-up.", float64(t.Channels))
 	out.gauge("channels_watched", "Channels that have viewers here.", float64(t.Watched))
 	for risk, help := range map[report.Risk]string{
-		report.OffAir:       "Channels that no source gives a picture, or whose viewers here get nothing.",
-		report.SilentTrack:  "Channels with a track that no source supplies, while another flows.",
-		report.Mismatched:   "Channels whose sources differ in their tracks or formats.",
-		report.Contradicted: "Channels with a source whose frames contradict what it declares.",
-		report.NoStandby:    "Channels with no working standby.",
-		report.Misaligned:   "Channels whose sources number their groups differently.",
-		report.SharedPath:   "Watched channels whose standbys all share a relay or link with the active route.",
+		report.OffAir:        "Channels that no source gives a picture, or whose viewers here get nothing.",
+		report.SilentTrack:   "Channels with a track that no source supplies, while another flows.",
+		report.Mismatched:    "Channels whose sources differ in their tracks or formats.",
+		report.Contradicted:  "Channels with a source whose frames contradict what it declares.",
+		report.NoStandby:     "Channels with no working standby.",
+		report.MissingSource: "Channels that lack a source which the line-up lists.",
+		report.Misaligned:    "Channels whose sources number their groups differently.",
+		report.SharedPath:    "Watched channels whose standbys all share a relay or link with the active route.",
 	} {
 		out.gauge("channels_"+string(risk), help, float64(t.Risks[risk]))
 	}

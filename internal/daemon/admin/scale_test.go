@@ -17,7 +17,7 @@ func TestAChannelWithManyUnlikeSourcesHasFewReasons(t *testing.T) {
 		record := health.Record{Tracks: []health.Track{{Name: "audio", Format: fmt.Sprint("format ", i)}}}
 		relay.routes = append(relay.routes, status.Route{Channel: "news", Source: fmt.Sprint(i), Record: record.Encode()})
 	}
-	list, totals := (&server{relay: relay}).channels()
+	list, totals := (&server{process: func() Process { return Process{} }, relay: relay}).channels()
 	if n := len(list[0].Reasons); n != maxCompared*(maxCompared-1)/2 || totals.Risks[report.Mismatched] != 1 {
 		t.Errorf("%d reasons, and the risks %v", n, list[0].Risks)
 	}

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
@@ -53,6 +54,7 @@ type Process struct {
 	Sites map[string]string
 	// Callers are the relays that the mesh file links to this one, and gives no address.
 	Callers []string
+	Lineup  *lineup.Lineup
 	// ReloadError is why the latest reload failed, if it did.
 	ReloadError error
 	// The certificates' expiry, zero for a --dev relay.

@@ -64,7 +64,7 @@ type Peer struct {
 	Error string        `json:"error"`
 }
 
-// Channel is a channel that has a source or viewers here, or that lately lost its last source.
+// Channel is a channel that has a source or viewers here, that lately lost its last source, or that the line-up awaits.
 type Channel struct {
 	Name    string `json:"name"`
 	Sources int    `json:"sources"`
@@ -92,14 +92,15 @@ type Risk string
 
 // The risks of a channel.
 const (
-	OffAir       Risk = "off_air"      // no source gives it a picture, or its viewers here get nothing, and it has not ended
-	SilentTrack  Risk = "silent_track" // no source supplies one of its tracks, while another flows
-	NoStandby    Risk = "no_standby"   // it has one source, or only one that works
-	Misaligned   Risk = "misaligned"   // its sources number their groups differently
-	Mismatched   Risk = "mismatched"   // its sources differ in their tracks or formats, so players can't follow a failover
-	SharedPath   Risk = "shared_path"  // every standby shares a relay or link with the active route
-	Contradicted Risk = "contradicted" // a source's frames don't keep to the timing that it declares
+	OffAir        Risk = "off_air"        // no source gives it a picture, or its viewers here get nothing, and it has not ended
+	SilentTrack   Risk = "silent_track"   // no source supplies one of its tracks, while another flows
+	NoStandby     Risk = "no_standby"     // it has one source, or only one that works
+	MissingSource Risk = "missing_source" // a source that the line-up lists is not connected
+	Misaligned    Risk = "misaligned"     // its sources number their groups differently
+	Mismatched    Risk = "mismatched"     // its sources differ in their tracks or formats, so players can't follow a failover
+	SharedPath    Risk = "shared_path"    // every standby shares a relay or link with the active route
+	Contradicted  Risk = "contradicted"   // a source's frames don't keep to the timing that it declares
 )
 
 // Risks lists every Risk, the most urgent first.
-var Risks = []Risk{OffAir, SilentTrack, NoStandby, Misaligned, Mismatched, SharedPath, Contradicted}
+var Risks = []Risk{OffAir, SilentTrack, NoStandby, MissingSource, Misaligned, Mismatched, SharedPath, Contradicted}

@@ -59,6 +59,10 @@ func (x *Sides) SetDoubtfulSide(name string) {
 
 // Publisher sends the notices that are for a session's publishing side.
 type Publisher struct {
+	// Confined, if set, reports whether the source may enter only at relays on this side of any cut.
+	// It is then told of none. It is set before the first probe.
+	Confined func() bool
+
 	notices   *Stream
 	sides     *Sides
 	publishes bool                 // its token allows that
@@ -84,7 +88,7 @@ func (p *Publisher) Advice(standing lite.Standing) (code lite.Code, text string)
 	if told && standing == lite.Spanning {
 		p.sides.provenCut.Store(s)
 	}
-	if s.cutOff && (!s.doubtful || told || p.sides.takeTurn(s)) {
+	if s.cutOff && (p.Confined == nil || !p.Confined()) && (!s.doubtful || told || p.sides.takeTurn(s)) {
 		p.toldOfCut.Store(s)
 		code = lite.CodeCutOff
 	}

@@ -1,5 +1,7 @@
 package source
 
+import "github.com/hitless/hitless/internal/core/port"
+
 // Published returns the channels that the session publishes, by their paths on the wire.
 func (s *Session) Published() map[string]string {
 	s.mu.Lock()
@@ -9,4 +11,14 @@ func (s *Session) Published() map[string]string {
 		channels[path] = l.channel
 	}
 	return channels
+}
+
+// Confined reports whether the session publishes, and every relay at which its line-up lets it enter is in reach.
+func (s *Session) Confined() bool {
+	entrances, ok := s.Origin.(port.Entrances)
+	channels := s.Published()
+	for _, channel := range channels {
+		ok = ok && entrances.SeesAllOf(channel, s.Name)
+	}
+	return ok && len(channels) > 0
 }
