@@ -15,15 +15,8 @@ import (
 )
 
 const (
-	// LateForGood is how long a late source must keep real-time pace before its
-	// groups count as live again.
-	LateForGood = 20 * time.Second
 	// connectTime is how far into a new count a source may be when its ingress first hears it.
 	connectTime = 2 * time.Second
-	// lateAt is more than the jitter of a source that is on time.
-	lateAt = 300 * time.Millisecond
-	// paceSlack is how far a late source's lateness may wander while it counts as keeping pace.
-	paceSlack = time.Second
 	// An encoder's clock may run slower than ours by one part in drift.
 	drift = 1000
 	// farthest bounds the distance between two numbers, so that durations don't overflow.
@@ -40,8 +33,8 @@ type Timetable struct {
 	seq   media.Seq
 	stamp time.Duration // of its first frame
 	born  time.Time     // zero before the first frame
-	heard time.Time     // the latest frame,
-	late  time.Duration // and how late it was
+	heard time.Time     // the latest frame
+	pace
 
 	frames int           // in the highest group
 	cover  time.Duration // see Cover
@@ -58,10 +51,7 @@ type Timetable struct {
 	firstAt   time.Time // the same for the latest group's first frame
 	firstLate time.Duration
 
-	hidden    time.Duration // the most lateness that the dates given to Set may leave out
-	forgiven  time.Duration // lateness that has become the source's usual
-	lateSince time.Time     // the start of a run of groups that are all about equally late,
-	lateBy    time.Duration // and how late the first was
+	hidden time.Duration // the most lateness that the dates given to Set may leave out
 }
 
 // steps follows the timestamps within groups, to tell a leap from the passing of time.
@@ -96,13 +86,13 @@ func (t *Timetable) Begin(now time.Time, seq media.Seq, stamp time.Duration) {
 		t.seq, t.stamp, t.born, t.heard = seq, stamp, now, now
 	}
 	// A group that was abandoned has no End to break the run. A publisher that has taken over may be below the highest for long.
-	if t.keepsPace() && now.Sub(t.lateSince) >= LateForGood && now.Sub(t.heard) < t.Period+paceSlack {
-		t.forgiven, t.lateSince, t.moved, t.cover = t.late, time.Time{}, 0, 0
+	if now.Sub(t.heard) < t.Period+paceSlack && t.forgive(now) {
+		t.moved, t.cover = 0, 0
 	}
 	if seq <= t.seq {
 		return
 	}
-	passed := t.since(seq)
+	passed := t.span(seq)
 	off := stamp - t.stamp - passed
 	odd := off.Abs() > t.Period/4
 	later := now.Sub(t.born) - passed - off - t.firstLate // than the last group, by their timestamps
@@ -140,10 +130,10 @@ func (t *Timetable) Set(seq media.Seq, born time.Time) {
 // Resume carries the timetable over to another publisher of the same count, and reports false if seq can't be of that count.
 // That publisher takes its first frame for on time, so only this timetable knows if it is late.
 func (t *Timetable) Resume(now time.Time, seq media.Seq) bool {
-	if t.born.IsZero() || now.Sub(t.heard) > LateForGood || Young(min(seq, t.seq), t.Period) || t.since(seq).Abs() > 3*LateForGood {
+	if t.born.IsZero() || now.Sub(t.heard) > LateForGood || Young(min(seq, t.seq), t.Period) || t.span(seq).Abs() > 3*LateForGood {
 		return false
 	}
-	t.hidden, t.lateSince = 4*LateForGood, time.Time{}
+	t.hidden, t.since = 4*LateForGood, time.Time{}
 	return true
 }
 
@@ -158,8 +148,9 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 	if seq == t.seq {
 		into, t.frames = t.steps.advance(into, now.Sub(t.heard)), t.frames+1
 	}
-	t.born, t.heard = t.born.Add(min(now.Sub(t.heard), time.Minute)/drift), now
-	late := now.Sub(t.born) - t.since(seq) - into
+	waited := min(now.Sub(t.heard), time.Minute)
+	t.born, t.heard = t.born.Add(waited/drift), now
+	late := now.Sub(t.born) - t.span(seq) - into
 	if t.moved > 0 && late-t.moved < t.lateBefore+lateAt {
 		t.born, late, t.moved = t.born.Add(t.moved), late-t.moved, 0
 	}
@@ -168,47 +159,37 @@ func (t *Timetable) Frame(now time.Time, seq media.Seq, into time.Duration) {
 			t.steps.gained -= late
 		}
 	}
-	if t.late = max(late, 0); into == 0 {
+	if t.frame(max(late, 0), waited); into == 0 {
 		t.firstAt, t.firstLate = now, t.late
-	}
-	if t.forgiven = min(t.forgiven, t.late); t.late-t.forgiven < max(lateAt, t.lateBy-paceSlack) {
-		t.lateSince = time.Time{} // it has caught up, if only for a moment
 	}
 }
 
 // End takes the end of a group, just after its last frame. Lateness is judged only
 // there, since earlier frames may have waited for a batch.
 func (t *Timetable) End() {
-	late := t.late - t.forgiven
-	if late < lateAt && t.frames > 0 {
+	if t.owed() < lateAt && t.frames > 0 {
 		t.cover = t.Period / time.Duration(t.frames)
 	}
-	if late < lateAt || t.keepsPace() {
-		return
+	if (t.late - t.firstLate).Abs() < lateAt {
+		t.judge(t.firstAt) // it kept pace throughout this group
+	} else {
+		t.judge(t.heard)
 	}
-	if t.lateSince, t.lateBy = t.heard, late; (t.late - t.firstLate).Abs() < lateAt {
-		t.lateSince = t.firstAt // it kept pace throughout this group
-	}
-}
-
-// keepsPace reports whether the latest frame was about as late as the run of late groups that it follows.
-func (t *Timetable) keepsPace() bool {
-	return !t.lateSince.IsZero() && (t.late-t.forgiven-t.lateBy).Abs() <= paceSlack
 }
 
 // Born returns when a group's first frame was due.
-func (t *Timetable) Born(seq media.Seq) time.Time { return t.born.Add(t.since(seq) + t.forgiven) }
+func (t *Timetable) Born(seq media.Seq) time.Time { return t.born.Add(t.span(seq) + t.forgiven) }
 
 // Cover returns the most by which births follow the starts of their groups, while frames come late, and else 0. It is the length of the
 // last frames that came on time. Longer ones seem late, as each is sent when its time is over, and they don't move the births.
 func (t *Timetable) Cover() time.Duration {
-	if t.late-t.forgiven < lateAt {
+	if t.owed() < lateAt {
 		return 0
 	}
 	return t.cover
 }
 
-func (t *Timetable) since(seq media.Seq) time.Duration {
+func (t *Timetable) span(seq media.Seq) time.Duration {
 	return time.Duration(min(max(int64(seq-t.seq), -farthest), farthest)) * t.Period
 }
 

@@ -67,6 +67,16 @@ func TestDates(t *testing.T) {
 			}
 			return max(due, 45*s)
 		}, 0},
+		"late for good, and catching up": {period, 21, func(due time.Duration) time.Duration {
+			return min(lateFrom4s(due), max(45*s, due/2+25*s))
+		}, 0},
+		"late for good, and gaining 2%": {period, 50, from4s(func(due time.Duration) time.Duration { return due + 5*s - due/50 }), 3 * s},
+		"late for good twice, and making up the second": {period, 45, func(due time.Duration) time.Duration {
+			if due < 40*s {
+				return lateFrom4s(due)
+			}
+			return max(due+5*s, min(due+6*s, 86*s))
+		}, 5 * s},
 	} {
 		if got := encode(c.length, c.groups, c.arrival); (got - c.want).Abs() > 50*time.Millisecond {
 			t.Errorf("%s: dated %v late, want %v", name, got, c.want)
