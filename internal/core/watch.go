@@ -81,6 +81,9 @@ func (w *Watch) Set(viewers int, least, budget time.Duration) {
 	w.splicer.SetLeastBudget(least)
 }
 
+// ResumeAt is port.Resumer's.
+func (w *Watch) ResumeAt(seq media.Seq) { w.splicer.ResumeAt(seq) }
+
 // Close takes the sink away.
 func (w *Watch) Close(now time.Time) {
 	w.closed = now

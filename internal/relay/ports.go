@@ -37,6 +37,14 @@ func (d *demand) Set(viewers int, least, budget time.Duration) {
 	})
 }
 
+func (d *demand) ResumeAt(seq media.Seq) {
+	d.do(func(*core.Shard, time.Time) {
+		if d.watch != nil {
+			d.watch.ResumeAt(seq)
+		}
+	})
+}
+
 func (d *demand) Close() {
 	d.do(func(_ *core.Shard, now time.Time) {
 		if d.watch != nil {

@@ -111,6 +111,13 @@ type Demand interface {
 	Close()
 }
 
+// Resumer is a Demand that can be told of viewers who come from another relay.
+type Resumer interface {
+	// ResumeAt says that a viewer needs every fresh group from seq on. A track that has yet to
+	// deliver one then starts on a source that has them, even if it ranks lower.
+	ResumeAt(seq media.Seq)
+}
+
 // Sink receives one spliced track. Every group arrives as Open, an Append for
 // each frame, and then Deliver or Cut. After a Cut the same number may be opened
 // again from another source. Delivered numbers rise, except across Renumbered.

@@ -238,6 +238,9 @@ func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool 
 func (s *Splicer) awaitsEarlier(now time.Time, from *candidate, g *feed.Copy) bool {
 	o := &s.output
 	if !o.Started {
+		if s.leavesMoverOut(now, from) && now.Sub(g.Grew) < gapWait {
+			return true
+		}
 		// A long budget asks for the past, which may be on its way from further upstream.
 		return s.budget > media.DefaultBudget && now.Sub(from.CouldSend) < answerWithin && now.Sub(s.created) < workingSlack
 	}

@@ -58,6 +58,8 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 	}
 	g := s.awaited(c)
 	switch {
+	case s.leavesMoverOut(now, c):
+		return causeIncomplete
 	case g != nil && g.Whole && c.Clock != nil && !s.edge.Short(c.Feed, g) && s.fresh(now, s.bornOf(c, g)):
 		return ""
 	case g != nil && (g.Dead || s.edge.Short(c.Feed, g)), s.leavesJoinerOut(now, c), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:

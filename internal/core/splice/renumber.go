@@ -52,7 +52,7 @@ func (s *Splicer) awaitsRival(now time.Time, c *candidate) bool {
 func (s *Splicer) renumber(now time.Time) {
 	c := s.bestProgressing(now, s.candidates)
 	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.Last.Seq, c.Clock.Seq))
-	s.output = output{info: s.output.info}
+	s.output, s.resumesAt = output{info: s.output.info}, nil
 	s.edge.Recount(now, c.Feed)
 	s.active, s.switchFrom, s.condition.since, s.channel.renumbers = c, nil, now, now
 	s.setCondition(now, port.Flowing, "")

@@ -15,6 +15,7 @@
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
 //	start.go      which count and route a track starts on
+//	mover.go      which groups it starts with, for viewers from another relay
 //	renumber.go   when it starts on another count
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
@@ -116,6 +117,7 @@ type Splicer struct {
 	switchFrom     *candidate // the route of the segment that is ending
 	switchCause    string
 	settledAtStart bool
+	resumesAt      *media.Seq // see ResumeAt
 }
 
 // New returns a splicer with no routes.

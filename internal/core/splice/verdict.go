@@ -151,7 +151,8 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 		return false // they are compared as they are
 	}
 	if own != nil && !s.output.Started {
-		return theirs.Seq < own.Seq // however long a joiner's budget, it does not start on a source that is behind
+		// However long a newcomer's budget, it does not start on a source that is behind.
+		return theirs.Seq < own.Seq && !s.leavesMoverOut(now, c)
 	}
 	if s.isNoWider(now, rival) {
 		return true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -66,6 +67,19 @@ func (c Hold) Again() Hold {
 	defer c.hub.mu.Unlock()
 	c.holds[c.Budget]++
 	return c
+}
+
+// ResumeAt is for a holder that needs every fresh group from seq on; see port.Resumer.
+func (c Hold) ResumeAt(seq media.Seq) {
+	if v := c.Look(); v.Latest() != nil {
+		return
+	}
+	c.hub.mu.Lock()
+	defer c.hub.mu.Unlock()
+	if r, ok := c.demand.(port.Resumer); ok && (c.resumesAt == nil || seq < *c.resumesAt) {
+		c.resumesAt = &seq
+		r.ResumeAt(seq)
+	}
 }
 
 // Release gives the claim up.

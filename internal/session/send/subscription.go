@@ -239,6 +239,7 @@ func (s *Subscription) setTerms(terms lite.Terms) {
 	}
 	if start, ok := terms.Start.Seq(); ok {
 		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
+		s.hold.ResumeAt(start)
 	}
 	if terms.MaxLatency != s.hold.Budget {
 		if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, terms.MaxLatency); err == nil {

@@ -77,6 +77,7 @@ func (h *Hub) Expect(neighbour string, tracks []site.Track) {
 	}
 	for _, t := range tracks {
 		if held, err := h.Tracks.Acquire(nil, t.Channel, t.Name, media.DefaultBudget); err == nil {
+			held.ResumeAt(0) // they may need any group that is fresh
 			time.AfterFunc(warmFor, held.Release)
 		}
 	}
