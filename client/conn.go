@@ -79,7 +79,7 @@ func (w *Watcher) dial(a move.Action) {
 		if w.cfg.Trace != nil {
 			ctx = transport.RankFinishes(ctx)
 		}
-		sess, err := w.cfg.connect(ctx, a.Relay, purpose, a.Hurry, params)
+		sess, err := w.cfg.connect(ctx, a.Relay, dialling{purpose, a.Hurry, duration(a.Repeat)}, params)
 		w.update(func(time.Time) {
 			switch {
 			case err != nil:
@@ -138,7 +138,7 @@ func (c *conn) fail(err error) {
 	for _, s := range c.w.subs {
 		s.failed(c.relay, err)
 	}
-	c.tell(move.Event{Kind: move.Down, Cause: c.w.causeOf(err)})
+	c.tell(move.Event{Kind: move.Down, Cause: c.w.causeOf(err), Retry: millis(transport.RetryIn(err))})
 }
 
 // close ends a connection that has no requests left.
@@ -207,7 +207,7 @@ func (c *conn) notice(n lite.Notice) {
 		case r != nil:
 			r.notice(n, now)
 		case n.Kind == lite.NoticeClock && c.clock.answered(uint64(n.Seq), n.Now):
-			c.tell(move.Event{Kind: move.Clock, Viewers: int(min(n.Frames, math.MaxInt32)), Loose: c.clock.loose(), Spare: n.Code == lite.CodeSpare})
+			c.tell(move.Event{Kind: move.Clock, Viewers: int(min(n.Frames, math.MaxInt32)), Loose: c.clock.loose()})
 		case n.Kind == lite.NoticeNear:
 			c.tell(c.referral(n.Text))
 		case n.Kind == lite.NoticeSilent:

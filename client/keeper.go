@@ -196,6 +196,9 @@ func (k *keeper) down(u *uplink, err error, now time.Time) {
 	}
 	// A source's hello is refused only for the moment, in a crowd's rush, and its viewers are waiting.
 	k.roster.Failed(u.relay, k.epoch.millis(u.dialled), k.epoch.millis(now), turnedAway(err) && !errors.Is(err, transport.ErrBusy))
+	if wait := transport.RetryIn(err); wait > 0 {
+		k.roster.Rest(u.relay, k.epoch.millis(now.Add(wait)))
+	}
 	k.nextDial = now
 	if !refused || slices.ContainsFunc(k.uplinks, (*uplink).works) { // one that is cut off still takes the token
 		return

@@ -163,6 +163,10 @@ func (r *request) notice(n lite.Notice, now time.Time) {
 	if kind == move.Closing {
 		r.detail = n.Text
 	}
+	if kind == move.Closing && n.Code == lite.CodeOverloaded {
+		r.conclude(move.Full)
+		return
+	}
 	if kind == move.Closing && n.Code == lite.CodeEnded { // the FIN waits for us to have every group
 		r.over, r.verdict = now, move.Ended
 	}
@@ -194,22 +198,19 @@ func (r *request) reportBytes() {
 
 var verdicts = map[lite.Code]move.Cause{
 	lite.CodeUnavailable: move.Unavailable, lite.CodeEnded: move.Ended,
-	lite.CodeRenumbered: move.Renumbered, lite.CodeTooLong: move.TooLong,
+	lite.CodeRenumbered: move.Renumbered, lite.CodeTooLong: move.TooLong, lite.CodeOverloaded: move.Full,
 }
 
 // ended acts on the end of the subscribe stream.
 func (r *request) ended(err error, now time.Time) {
 	code := codeOf(err)
 	switch verdict, ok := verdicts[code]; {
-	case verdict == move.Ended, verdict == move.TooLong && r.detail == "": // the notice has the figures
+	case verdict == move.Ended, verdict == move.Full, verdict == move.TooLong && r.detail == "": // the notice has the figures
 		r.over, r.verdict = now, verdict
 		r.tell(move.Event{Kind: move.Closing})
 	case ok:
 		r.conclude(verdict)
 	default:
-		if full(err) {
-			r.conn.trace(Trace{Kind: TraceRefused})
-		}
 		r.sub.failed(r.conn.relay, fmt.Errorf("subscription ended as %q: %w", code, err))
 		r.tell(move.Event{Kind: move.Over, Cause: r.conn.w.causeOf(err)})
 	}
@@ -217,6 +218,12 @@ func (r *request) ended(err error, now time.Time) {
 
 // conclude passes on the relay's reason for having no groups.
 func (r *request) conclude(verdict move.Cause) {
+	if verdict == move.Full {
+		r.conn.trace(Trace{Kind: TraceRefused})
+		r.sub.failed(r.conn.relay, fmt.Errorf("subscription ended as %q: %s", lite.CodeOverloaded, cmp.Or(r.detail, "no reason given")))
+		r.tell(move.Event{Kind: move.Over, Cause: verdict, Retry: millis(lite.RetryIn(r.detail))})
+		return
+	}
 	r.trace(Trace{Kind: TraceSignal, Signal: Signal{signalKinds[verdict], r.detail}})
 	if verdict == move.TooLong && r.detail == "" {
 		r.detail = fmt.Sprintf("groups last longer than the budget of %v allows", r.sub.budget)

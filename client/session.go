@@ -45,7 +45,7 @@ type session struct {
 }
 
 // connect opens a session. params add to the query of the relay's URL.
-func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purpose, hurry bool, params url.Values) (*session, error) {
+func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params url.Values) (*session, error) {
 	u, err := url.Parse(relay)
 	if err != nil {
 		return nil, err
@@ -57,23 +57,23 @@ func (m *Mesh) connect(ctx context.Context, relay string, purpose transport.Purp
 	}
 	u.RawQuery = query.Encode()
 
-	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(hurry)}
+	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(how)}
 	if m.Sockets != nil && overUDP(u.Scheme) {
 		dialer = &m.Sockets.dialer
 	}
 	limit := dialTimeout
-	if purpose != transport.Publish {
+	if how.purpose != transport.Publish {
 		limit = viewerDialTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	conn, err := dialer.DialFor(ctx, u.String(), purpose)
+	conn, err := dialer.DialPaced(ctx, u.String(), how.purpose, how.repeat/4)
 	if err != nil {
 		return nil, err
 	}
 	s := &session{Session: conn}
 	setup := lite.Setup{Role: lite.RoleSubscriber}
-	if purpose == transport.Publish {
+	if how.purpose == transport.Publish {
 		setup.Role = lite.RolePublisher
 	}
 	if kind := conn.Kind(); kind == transport.TLS || kind == transport.QUIC {

@@ -3,59 +3,68 @@ package client
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/transport"
 )
 
-const (
-	// A connection that doesn't open is soon tried afresh, which finds a healed path and costs no relay a handshake.
-	connectTimeout = 2 * time.Second
-	// connectAgain is longer than a round trip. TCP itself repeats a lost first
-	// packet after a second, which is all the margin that a player has.
-	connectAgain = 200 * time.Millisecond
-)
+// connectAgain is longer than a round trip. TCP itself repeats a lost first
+// packet after a second, which is all the margin that a player has.
+const connectAgain = 200 * time.Millisecond
 
-// dialTCP returns the function that opens a connection. For a viewer that is in a
-// hurry it tries a second if that is slow, and keeps the first to open.
-func (m *Mesh) dialTCP(hurry bool) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, network, addr string) (net.Conn, error) {
-		for again := hurry; ; again = false {
-			began := time.Now()
-			conn, err := m.openTCP(ctx, network, addr, again)
-			if err == nil || ctx.Err() != nil || time.Since(began) < connectTimeout {
-				return conn, err
-			}
-		}
-	}
+// dialling is how one connection is opened.
+type dialling struct {
+	purpose transport.Purpose
+	hurry   bool          // a second TCP connect follows the first after connectAgain
+	repeat  time.Duration // and others this far apart, since the kernel's own repeats grow too far apart to find a healed path
 }
 
-func (m *Mesh) openTCP(ctx context.Context, network, addr string, hurry bool) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
+// dialTCP returns the function that opens a connection. The first connect is never given up for a later
+// one, so a path with a long round trip opens too. Of the later ones, each replaces the last.
+func (m *Mesh) dialTCP(how dialling) func(context.Context, string, string) (net.Conn, error) {
 	dial := m.Dial
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
-	}
-	if !hurry {
-		return dial(ctx, network, addr)
 	}
 	type result struct {
 		conn net.Conn
 		err  error
 	}
-	first := make(chan result, 1)
-	var settled atomic.Bool
-	try := func() {
-		conn, err := dial(ctx, network, addr)
-		if !settled.Swap(true) {
-			first <- result{conn, err}
-		} else if err == nil {
-			_ = conn.Close()
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		results := make(chan result)
+		start := func() context.CancelFunc {
+			attempt, cancel := context.WithCancel(ctx)
+			go func() {
+				conn, err := dial(attempt, network, addr)
+				if attempt.Err() == nil {
+					select {
+					case results <- result{conn, err}:
+						return
+					case <-attempt.Done():
+					}
+				}
+				if err == nil {
+					_ = conn.Close()
+				}
+			}()
+			return cancel
+		}
+		defer start()()
+		wait, giveUpLast := how.repeat, func() {}
+		if how.hurry {
+			wait = connectAgain
+		}
+		defer func() { giveUpLast() }()
+		for ; ; wait = how.repeat {
+			select {
+			case r := <-results:
+				return r.conn, r.err
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-time.After(wait):
+				giveUpLast()
+				giveUpLast = start()
+			}
 		}
 	}
-	again := time.AfterFunc(connectAgain, try)
-	defer again.Stop()
-	go try()
-	r := <-first
-	return r.conn, r.err
 }

@@ -42,10 +42,12 @@ func (e epoch) time(t move.Time) time.Time {
 	if t >= move.Never || t < 0 {
 		return time.Time{}
 	}
-	return e.zero.Add(time.Duration(t) * time.Millisecond)
+	return e.zero.Add(duration(t))
 }
 
 func millis(d time.Duration) move.Time { return move.Time(d / time.Millisecond) }
+
+func duration(t move.Time) time.Duration { return time.Duration(t) * time.Millisecond }
 
 // moment is a move.Time that needs no lock.
 type moment struct{ at atomic.Int64 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -139,7 +140,7 @@ func (u *uplink) run() {
 	if u.p.paired.Load() {
 		params.Set("paired", "1")
 	}
-	sess, err := cfg.connect(u.ctx, u.relay, transport.Publish, false, params)
+	sess, err := cfg.connect(u.ctx, u.relay, dialling{purpose: transport.Publish, repeat: duration(move.LeastRepeat)}, params)
 	if err != nil {
 		u.report(uplinkDown, err)
 		return

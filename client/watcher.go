@@ -18,7 +18,7 @@ type Delivery uint8
 // The ways of delivery.
 const (
 	// DeliveryAhead sends a group's bytes while it is being made, and its end at a steady
-	// time that leaves room for a failover. An older relay sends whole groups instead.
+	// time that leaves room for a failover.
 	DeliveryAhead Delivery = iota
 	// DeliveryStream sends frames as they come, for SubscribeOptions.Early.
 	// A group is whole a line's time sooner than with DeliveryWhole. It is not the default

@@ -81,12 +81,13 @@ func RankFinishes(ctx context.Context) context.Context { return context.WithValu
 
 // target is what one call of Dial connects to.
 type target struct {
-	url       *url.URL
-	addr      string
-	tls       *tls.Config
-	protocols []string
-	purpose   Purpose
-	refusal   string // the text that followed a TLS alert
+	url        *url.URL
+	addr       string
+	tls        *tls.Config
+	protocols  []string
+	purpose    Purpose
+	knockEvery time.Duration
+	refusal    string // the text that followed a TLS alert
 }
 
 // offer returns the ALPN tokens for the protocols, the purpose and the authorities that are trusted.
@@ -102,6 +103,11 @@ func (d *Dialer) Dial(ctx context.Context, rawURL string) (Session, error) {
 
 // DialFor is Dial for a client that tells the relay its purpose.
 func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (Session, error) {
+	return d.DialPaced(ctx, rawURL, purpose, knockWait)
+}
+
+// DialPaced is DialFor with the time between knocks at a relay that is absent, which is a second at least.
+func (d *Dialer) DialPaced(ctx context.Context, rawURL string, purpose Purpose, knockEvery time.Duration) (Session, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Hostname() == "" {
 		return nil, errors.New("a relay's URL must have the form SCHEME://HOST:PORT/PATH")
@@ -110,7 +116,7 @@ func (d *Dialer) DialFor(ctx context.Context, rawURL string, purpose Purpose) (S
 	if u.Scheme == "ws" {
 		port = "80"
 	}
-	t := &target{url: u, addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), protocols: d.Protocols, purpose: purpose}
+	t := &target{url: u, addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), protocols: d.Protocols, purpose: purpose, knockEvery: knockEvery}
 	if t.protocols == nil {
 		t.protocols = []string{Lite05}
 	}
@@ -276,7 +282,7 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 		return conn, err
 	}
 	if t.purpose.watches() {
-		return d.dialWhenThere(ctx, t.addr, dial)
+		return d.dialWhenThere(ctx, t.addr, max(t.knockEvery, knockWait), dial)
 	}
 	return dial()
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // dialWhenThere calls dial, and once more on the relay's return if that failed while the relay was absent.
-func (d *Dialer) dialWhenThere(ctx context.Context, addr string, dial func() (*quic.Conn, error)) (*quic.Conn, error) {
+func (d *Dialer) dialWhenThere(ctx context.Context, addr string, every time.Duration, dial func() (*quic.Conn, error)) (*quic.Conn, error) {
 	answered := make(chan bool, 1)
 	knock := time.AfterFunc(firstKnock, func() { answered <- d.knock(ctx, addr) })
 	conn, err := dial()
@@ -34,7 +34,7 @@ func (d *Dialer) dialWhenThere(ctx context.Context, addr string, dial func() (*q
 		return conn, err
 	}
 	for {
-		next := time.After(knockWait)
+		next := time.After(every)
 		if d.knock(ctx, addr) {
 			return dial()
 		}

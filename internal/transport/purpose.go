@@ -71,12 +71,8 @@ func (p Purpose) watches() bool { return p != Unstated && p != Publish }
 
 // offer returns the ALPN tokens for a client that speaks protocols.
 func (p Purpose) offer(protocols ...string) []string {
-	switch p {
-	case Unstated:
+	if p == Unstated {
 		return protocols
-	case Spare, Alone:
-		protocols = Join.offer(protocols...) // for a relay that knows neither
-	case Join, Move, Publish:
 	}
 	return append(slices.Clip(protocols), p.token())
 }

@@ -1,5 +1,7 @@
 import * as Moq from "@moq/net";
 import QMux from "@moq/qmux";
+import type { Failure } from "./move/event.ts";
+import { Code } from "./notice.ts";
 import { after } from "./timer.ts";
 import { raiseTimestamps } from "./timestamps.ts";
 
@@ -21,8 +23,8 @@ const unauthorized = 0x2;
 /** The reasons that waiting does not mend. A relay may yet get a token's key, and a token's time may yet come. */
 const lasting = /expired|revoked|allows nothing/;
 
-/** Is told the reason if the relay closes the session for its token, before anything else fails. */
-export type OnRefusal = (reason: string, lasting: boolean) => void;
+/** Is told if the relay closes the session for its token or for want of room, before anything else fails. */
+export type OnRefusal = (cause: Failure, reason: string) => void;
 
 /** Relays at which WebSocket has won, so that WebTransport gets no head start there. */
 const webSocketWon = new Set<string>();
@@ -91,7 +93,8 @@ async function establish(url: URL, transport: WebTransport, signal: AbortSignal,
   signal.addEventListener("abort", abort);
   transport.closed.then(
     ({ closeCode, reason = "" }) => {
-      if (closeCode === unauthorized) onRefusal(reason, lasting.test(reason));
+      if (closeCode === unauthorized) onRefusal(lasting.test(reason) ? "rejected" : "lost", reason);
+      if (closeCode === Code.overloaded) onRefusal("full", reason);
     },
     () => undefined, // It also fails `ready`, or ends the notices.
   );

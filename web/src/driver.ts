@@ -3,6 +3,7 @@ import type { Clock } from "./clock.ts";
 import type { OnRefusal } from "./dial.ts";
 import { type Action, type Event, never } from "./move/event.ts";
 import { Policy } from "./move/policy.ts";
+import { retryIn } from "./notice.ts";
 import { others, referral, Standing, stranded } from "./referral.ts";
 import { Request, type Whole } from "./request.ts";
 import { Session } from "./session.ts";
@@ -196,7 +197,7 @@ export class Driver {
           if (cause === "rejected") details.set(cause, detail);
         }
         // A dial that never left the device burdened no relay, so it must not slow the next.
-        this.tell({ kind: "down", conn, cause: cause === "lost" && offline() ? "gone" : cause });
+        this.tell({ kind: "down", conn, cause: cause === "lost" && offline() ? "gone" : cause, retry: retryIn(detail) });
       },
     });
     this.#sessions.set(conn, session);

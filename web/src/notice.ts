@@ -32,8 +32,15 @@ export interface Notice {
   frames: number;
   code: number;
   text: string;
-  /** Of the track's groups; 0 if the relay does not say. */
+  /** Of the track's groups; 0 if it is unknown. */
   period: number;
+}
+
+const maxRetry = 60_000;
+
+/** The wait that a refusal's reason asks for, in milliseconds, or 0. */
+export function retryIn(reason: string): number {
+  return Math.min(Number(/; retry in (\d+) ms/.exec(reason)?.[1] ?? 0), maxRetry);
 }
 
 /** Throws if the payload is cut short. Bytes after the known fields are for later versions. */
@@ -64,6 +71,6 @@ export function parseNotice(payload: Uint8Array): Notice {
     frames: integer(),
     code: integer(),
     text: string(),
-    period: rest.length > 0 ? time() : 0,
+    period: time(),
   };
 }

@@ -2,7 +2,7 @@ import * as Moq from "@moq/net";
 import type { Frame } from "./event.ts";
 import { isStale } from "./inbox.ts";
 import type { Event, Failure, NoticeKind, Verdict } from "./move/event.ts";
-import { Code, Kind, type Notice } from "./notice.ts";
+import { Code, Kind, type Notice, retryIn } from "./notice.ts";
 import type { Session } from "./session.ts";
 import { subscribe } from "./subscribe.ts";
 import { after, sleep } from "./timer.ts";
@@ -102,7 +102,7 @@ export class Request {
       await this.#explanation();
       this.#end(undefined);
     } catch (error) {
-      if (error instanceof Moq.RemoteError && error.code === Code.tooLong) await this.#explanation();
+      if (error instanceof Moq.RemoteError && (error.code === Code.tooLong || error.code === Code.overloaded)) await this.#explanation();
       this.#end(error);
     }
   }
@@ -168,7 +168,7 @@ export class Request {
     if (cause === "ended") this.track.details.set(cause, this.#signal?.text ?? "");
     else if (cause === "renumbered" || cause === "too-long" || cause === "rejected") this.track.details.set(cause, words);
     else this.track.details.set("unavailable", `${this.#session.host}: ${words}`);
-    this.#tell({ kind: "over", cause });
+    this.#tell({ kind: "over", cause, retry: retryIn(words) });
   }
 
   /**

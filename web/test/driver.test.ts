@@ -1,7 +1,7 @@
 // The library against in-memory relays. The policy's own rules are held to the traces.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setImmediate as settle } from "node:timers/promises";
+import { setImmediate as settle, setTimeout as sleep } from "node:timers/promises";
 import * as Moq from "@moq/net";
 import type { Clock } from "../src/clock.ts";
 import { Driver } from "../src/driver.ts";
@@ -340,11 +340,22 @@ test("a budget out of range is refused by name", async (t) => {
   assert.throws(() => driver.watch("news", "audio", { budget: 31_000 }), /budget/);
 });
 
-test("a notice survives extra bytes and an older relay's lack of a period, and no other truncation of it parses", () => {
-  const notice = { ...blank, kind: Kind.group, now: 5e9, path: "né/ws", sequence: 9e8, frames: 60, text: "a" };
-  const bytes = encode({ ...notice, period: 2000 });
-  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 1, 2])), { ...notice, period: 2000 });
-  const older = encode(notice).subarray(0, -1);
-  assert.deepEqual(parseNotice(older), notice);
-  for (let length = 0; length < older.length; length++) assert.throws(() => parseNotice(older.subarray(0, length)));
+test("a notice survives extra bytes, and no truncation of it parses", () => {
+  const notice = { ...blank, kind: Kind.group, now: 5e9, path: "né/ws", sequence: 9e8, frames: 60, text: "a", period: 2000 };
+  const bytes = encode(notice);
+  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 1, 2])), notice);
+  for (let length = 0; length < bytes.length; length++) assert.throws(() => parseNotice(bytes.subarray(0, length)));
+});
+
+test("a refused viewer asks again when its relay says", async (t) => {
+  const { relay, wait } = await scene(t, "x");
+  await relay("x").say({ kind: Kind.signal, code: Code.overloaded, text: "this relay is full; retry in 5000 ms" });
+  relay("x").video.close();
+  await wait(10);
+  await wait(4900);
+  await sleep(10);
+  assert.equal(relay("x").subscribes.length, 1);
+  await wait(700);
+  await sleep(10);
+  assert.equal(relay("x").subscribes.length, 2);
 });

@@ -59,18 +59,18 @@ type conn struct {
 	silent    bool
 	expired   bool // it has been silent for so long that a new dial may replace it
 	absent    bool // its dial found no relay, which is not a refusal
-	free      bool // it was dialled outside the budget
+	free      bool // the gate did not count its dial
 	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it speaks
 	slack     Time // see spoke
 	restored  Time // when the last outage ended
 	tardy     Time // see leg.excuse
 	draining  bool
 
-	crowd      Time // how many viewers the relay has
-	crowded    bool // its last group came with the advice to keep a spare
-	expendable bool // the relay knows it for a spare
-	name       string
-	near       []Neighbour
+	crowd   Time // how many viewers the relay has
+	crowded bool // its last group came with the advice to keep a spare
+	retry   Time // the wait that its refusal asked for
+	name    string
+	near    []Neighbour
 }
 
 func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
@@ -80,7 +80,7 @@ func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
 		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, restored: longAgo, tardy: longAgo,
 	}
 	p.conns = append(p.conns, c)
-	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Hurry: purpose == ToMove && p.budget.spent == 1, Name: standby})
+	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Hurry: purpose == ToMove && p.gate.dials == 1, Repeat: p.gate.repeat(p.now), Name: standby})
 	return c
 }
 
@@ -92,6 +92,7 @@ func (c *conn) handle(e Event) {
 	case Up:
 		c.up, c.asked = true, p.now
 	case Down:
+		c.retry = e.Retry
 		c.fail(e.Cause)
 	case Heard:
 		c.heard, c.suspected = p.now, Never
@@ -115,10 +116,9 @@ func (c *conn) clock(e Event) {
 		return
 	}
 	if c.crowd = min(Time(e.Viewers), largestCrowd); p.plans.playedAt == nil {
-		p.budget.crowd = c.crowd
+		p.gate.crowd = c.crowd
 	}
 	if c.answers == 0 {
-		c.expendable = e.Spare
 		if p.handshake == 0 {
 			p.handshake = calmPatience
 		}
@@ -146,27 +146,20 @@ func (c *conn) fail(cause Cause) {
 	// No room for a spare or a planned move says nothing of room for a forced one.
 	if closing.Optional = len(c.legs) == 0 && (c == p.spares.conn || c == p.plans.to); !closing.Optional {
 		closing.News = p.roster.News(c.relay, c.dialled, p.now)
-		c.blame(cause, c.dialled)
+		p.gate.failed(c.relay, cause, c.retry, c.dialled, p.now)
 		gone := cause == Gone && !c.up
 		if gone && !c.free {
-			p.budget.refund(p.now)
+			p.gate.refund(p.now)
 		}
 		// A connection that breaks after long silence was reset by a machine that is back.
 		if gone || cause == Lost && c.expired && !c.free {
-			p.budget.free = append(without(p.budget.free, c.relay), c.relay)
+			p.gate.restart(c.relay)
 		}
 	}
 	for _, l := range slices.Clone(c.legs) {
 		l.sub.lost(l, cause)
 	}
 	c.close(closing)
-}
-
-// blame backs off from the relay, whose connection or request, begun at since, has failed.
-func (c *conn) blame(cause Cause, since Time) {
-	p := c.p
-	p.roster.Failed(c.relay, since, p.now, cause == Rejected || cause == Limit) // crowding spaces a full relay's
-	p.crowding.failed(c.relay, cause, p.now, p.random)
 }
 
 // close ends a connection that has no legs left.
@@ -226,7 +219,7 @@ func (c *conn) check() Time {
 		return limit
 	}
 	// A crowd can't afford to dial often, but a relay that wakes finds those who waited at no cost.
-	if p.plans.playedAt != nil && p.budget.crowd >= leastCrowd && len(c.legs) > 0 {
+	if p.plans.playedAt != nil && p.gate.inCrowd() && len(c.legs) > 0 {
 		c.silent, c.expired = true, true
 		return Never
 	}
@@ -241,14 +234,14 @@ func (p *Policy) dialLimit() Time {
 	if p.plans.playedAt == nil {
 		return DialTimeout
 	}
-	return min(quickDial+4*p.handshake+p.budget.crowd, DialTimeout)
+	return min(quickDial+4*p.handshake+p.gate.crowd, DialTimeout)
 }
 
 // keepAsking asks for the clock if that is due, and returns when it next is.
 func (c *conn) keepAsking() Time {
 	at := c.refresh
 	if len(c.legs) > 0 && c.promise() == Never {
-		at = min(at, max(c.answered, c.heard)+idleRefresh)
+		at = min(at, max(c.answered+idleRefresh, c.heard+idleRefresh, c.p.gate.askAt(c.relay)))
 	}
 	for _, l := range c.legs {
 		at = min(at, l.checkUp())
@@ -282,8 +275,11 @@ func (c *conn) silentAt() Time {
 		return Never
 	}
 	slack := c.slack
-	if heard < due { // else its words may be waiting behind its bytes
+	switch {
+	case c.crowd < leastCrowd && heard < due: // else its words may be waiting behind its bytes
 		slack = min(slack, max(c.leaveBy()-due-silenceGrace, 0))
+	case c.crowd >= leastCrowd && !slices.ContainsFunc(c.legs, (*leg).slowToMove):
+		slack = max(slack, min(c.crowd/firstSpacing, maxSlack)) // the crowd's handshakes would take longer than this
 	}
 	// It may have died just after it was last heard, and a move has to end in time.
 	due = min(due+silenceGrace+slack, max(heard+p.timeToLeave(), due+silenceGrace/2))
@@ -295,5 +291,5 @@ func (c *conn) silentAt() Time {
 
 // timeToLeave is how long after a relay's death a move may begin, to end in time.
 func (p *Policy) timeToLeave() Time {
-	return resumeWithin - moveTime - 2*p.handshake - p.budget.crowd/queuedPerMilli
+	return resumeWithin - moveTime - 2*p.handshake - p.gate.crowd/queuedPerMilli
 }

@@ -266,10 +266,9 @@ func TestAViewerThatWasWatchingIsBackSoonAfterALongOverload(t *testing.T) {
 }
 
 func TestARefusedNewcomerIsLetInSoonAfterThereIsRoom(t *testing.T) {
-	knownbug.Always(t, `after \d+ ms: took`)
 	for full := move.Time(10_000); full < 120_000; full += 7000 {
 		w := newWorld(t, "a", "a", inOrder)
-		w.relay("a").refuses = move.Full
+		w.relay("a").refuses, w.relay("a").retry = move.Full, 5000
 		w.watch()
 		w.until(full)
 		w.relay("a").refuses = ""

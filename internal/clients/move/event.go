@@ -44,11 +44,11 @@ const (
 
 	// Up says that a handshake is done, and the relay has been asked for its clock: Conn.
 	Up EventKind = "up"
-	// Down says that a dial or a connection failed: Conn, Cause.
+	// Down says that a dial or a connection failed: Conn, Cause, Retry.
 	Down EventKind = "down"
 	// Heard is any notice, and precedes the event for its kind: Conn.
 	Heard EventKind = "heard"
-	// Clock is the answer to the last question: Conn, Viewers, Loose, Spare (the relay holds this connection as one).
+	// Clock is the answer to the last question: Conn, Viewers, Loose.
 	Clock EventKind = "clock"
 	// Draining says that the relay is shutting down: Conn.
 	Draining EventKind = "draining"
@@ -76,7 +76,7 @@ const (
 	Group EventKind = "group"
 	// Closing says that the relay is ending the request, and promises no more.
 	Closing EventKind = "closing"
-	// Over says that it has: Cause.
+	// Over says that it has: Cause, Retry.
 	Over EventKind = "over"
 )
 
@@ -96,9 +96,10 @@ type Event struct {
 	Bytes   int         `json:"bytes,omitempty"`
 	Viewers int         `json:"viewers,omitempty"` // the relay's
 	Cause   Cause       `json:"cause,omitempty"`
-	Name    string      `json:"name,omitempty"` // the relay's, in the mesh
-	Near    []Neighbour `json:"near,omitempty"` // best first
-	Shed    bool        `json:"shed,omitempty"` // the viewer should move to the first, to even the load
+	Retry   Time        `json:"retry,omitempty"` // the wait that a refusal asked for
+	Name    string      `json:"name,omitempty"`  // the relay's, in the mesh
+	Near    []Neighbour `json:"near,omitempty"`  // best first
+	Shed    bool        `json:"shed,omitempty"`  // the viewer should move to the first, to even the load
 	Held    bool        `json:"held,omitempty"`
 	Early   bool        `json:"early,omitempty"`
 	Sparse  bool        `json:"sparse,omitempty"` // long silences are normal
@@ -162,7 +163,8 @@ type ActionKind string
 
 // The kinds of Action, and the fields that each sets.
 const (
-	// Dial opens a connection: Conn, Relay, Purpose, Hurry (a lost first packet is worth sending again early), and for a spare Name (of the relay that it stands by for).
+	// Dial opens a connection: Conn, Relay, Purpose, Hurry (a lost first packet is worth sending again early),
+	// Repeat (how often to send it afresh after that), and for a spare Name (of the relay that it stands by for).
 	Dial ActionKind = "dial"
 	// Close ends one, after its requests: Conn, Cause, News (it is worth a line in a log), Optional (no group depended on it).
 	Close ActionKind = "close"
@@ -191,6 +193,7 @@ type Action struct {
 	Name     string     `json:"name,omitempty"`
 	Seq      uint64     `json:"seq,omitempty"`
 	Cause    Cause      `json:"cause,omitempty"`
+	Repeat   Time       `json:"repeat,omitempty"`
 	Hurry    bool       `json:"hurry,omitempty"`
 	News     bool       `json:"news,omitempty"`
 	Optional bool       `json:"optional,omitempty"`

@@ -63,7 +63,7 @@ func (c *conn) needsSpare() bool {
 func (c *conn) leaveBy() Time {
 	by := Never
 	for _, l := range c.legs {
-		if s := l.sub; l.playing() && c.crowd < leastCrowd {
+		if s := l.sub; l.playing() {
 			by = min(by, min(c.lastHeard()+resumeWithin, s.lastBorn+s.period+s.budget)-s.moveNeeds())
 		}
 	}

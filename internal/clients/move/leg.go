@@ -110,7 +110,7 @@ func (l *leg) handle(e Event) {
 	case Closing:
 		l.promise, l.answered = Never, min(l.answered, now)
 	case Over:
-		l.over(e.Cause)
+		l.over(e.Cause, e.Retry)
 	}
 }
 
@@ -180,10 +180,10 @@ func (l *leg) excuse(e Event, promised Time) {
 }
 
 // over ends the request for the relay's reason, and plans what follows.
-func (l *leg) over(cause Cause) {
+func (l *leg) over(cause Cause, retry Time) {
 	s := l.sub
 	if cause != Unavailable && cause != Ended && cause != Renumbered && cause != TooLong {
-		l.conn.blame(cause, l.sent)
+		s.p.gate.failed(l.conn.relay, cause, retry, l.sent, s.p.now)
 		s.lost(l, cause)
 		return
 	}
@@ -230,7 +230,9 @@ func (l *leg) step() Time {
 		start := s.start()
 		l.asking, l.sent, l.bounded, s.asked = true, p.now, start != 0, p.now
 		p.act(Action{Kind: Subscribe, Sub: s.id, Conn: c.id, Seq: start})
-		c.ask()
+		if l.answered == Never {
+			c.ask()
+		}
 	}
 	if c.asked == Never {
 		l.answered = min(l.answered, p.now)
@@ -264,6 +266,10 @@ func (l *leg) judgeDelay() Time {
 			limit = max(limit, l.excused, l.upstream)
 		default:
 			limit = max(limit, l.excused)
+		}
+		// In a crowd lateness alone starts no handshake, until a move would only just be in time.
+		if l.conn.crowd >= leastCrowd && !slices.ContainsFunc(p.conns, func(c *conn) bool { return c != l.conn && c.answers > 0 }) {
+			limit = max(limit, l.conn.leaveBy())
 		}
 	}
 	limit = max(limit, fed+lineGap, p.awake)

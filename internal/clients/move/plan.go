@@ -30,6 +30,9 @@ func (p *Policy) plan(relay string) {
 	}
 	to := p.connTo(relay)
 	if to == nil {
+		if p.now < p.gate.dialAt(relay) {
+			return
+		}
 		to = p.dial(relay, ToJoin, "")
 	}
 	p.plans.from, p.plans.to, p.plans.until, p.plans.asked = p.home, to, p.now+planLimit, false

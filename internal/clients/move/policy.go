@@ -35,8 +35,7 @@ type Policy struct {
 
 	near      []Neighbour // of home, or of the last home that named any
 	handshake Time        // the least that a relay has taken to answer a dial; 0 until one has
-	crowding  crowding
-	budget    budget
+	gate      gate
 	jam       jam
 	spares    spares
 	plans     plans
@@ -51,7 +50,7 @@ func New(cfg Config) *Policy {
 	roster := NewRoster(cfg.Relays, cfg.Seed)
 	return &Policy{
 		cfg: cfg, roster: roster, random: &roster.random,
-		crowding: newCrowding(longAgo), budget: budget{crowd: unknownCrowd}, jam: jam{until: longAgo},
+		gate: newGate(roster), jam: jam{until: longAgo},
 		spares: spares{at: Never}, wake: Never, awake: longAgo,
 	}
 }
@@ -116,6 +115,14 @@ func (p *Policy) connTo(relay string) *conn {
 }
 
 func (p *Policy) connected(relay string) bool { return p.connTo(relay) != nil }
+
+// dialAt returns when relay may be dialled, which is never while there is a connection to it.
+func (p *Policy) dialAt(relay string) Time {
+	if p.connected(relay) {
+		return Never
+	}
+	return p.gate.dialAt(relay)
+}
 
 // keeps reports whether c has a use without any request.
 func (p *Policy) keeps(c *conn) bool { return c == p.home || c == p.spares.conn || c == p.plans.to }

@@ -6,7 +6,7 @@ const (
 	// A relay that fails is left alone for this long at most, so that one that
 	// restarts is found well within the three seconds that playback may take.
 	firstBackoff, maxBackoff Time = 50, 1000
-	// A relay that is full or draining, or that rejects the token, is left for longer.
+	// A relay that is draining, or that rejects the token, is left for longer.
 	maxRefusedBackoff Time = 8000
 	// A connection that lasted this long wipes its relay's record of failures.
 	stableAfter Time = 3000
@@ -40,7 +40,7 @@ type backoff struct {
 
 // NewRoster returns a Roster that begins with the first of relays.
 func NewRoster(relays []string, seed uint32) *Roster {
-	return &Roster{queue: slices.Clone(relays), random: random{max(seed, 1)}}
+	return &Roster{queue: slices.Clone(relays), backoff: map[string]backoff{}, random: random{max(seed, 1)}}
 }
 
 // Len returns the number of relays.
@@ -49,18 +49,20 @@ func (r *Roster) Len() int { return len(r.queue) }
 // Take returns the next relay that skip does not rule out. If there is none, it
 // returns "" and when to ask again, or Never if waiting will not help.
 func (r *Roster) Take(now Time, skip func(relay string) bool) (string, Time) {
-	return r.takeFrom(r.queue, now, skip)
+	return r.takeFrom(r.queue, now, func(relay string) Time {
+		if skip(relay) {
+			return Never
+		}
+		return r.restsUntil(relay)
+	})
 }
 
-// takeFrom is Take among any relays.
-func (r *Roster) takeFrom(relays []string, now Time, skip func(relay string) bool) (string, Time) {
+// takeFrom returns the first of relays whose turn has come, or else "" and the soonest turn.
+func (r *Roster) takeFrom(relays []string, now Time, turn func(relay string) Time) (string, Time) {
 	again := Never
 	for _, relay := range relays {
-		if skip(relay) {
-			continue
-		}
-		if until := r.restsUntil(relay); until > now {
-			again = min(again, until)
+		if at := turn(relay); at > now {
+			again = min(again, at)
 			continue
 		}
 		if r.lists(relay) {
@@ -98,10 +100,12 @@ func (r *Roster) Failed(relay string, since, now Time, refused bool) {
 	case now-since > maxBackoff:
 		delay = firstBackoff // a dial that timed out was its own pause
 	}
-	if r.backoff == nil {
-		r.backoff = map[string]backoff{}
-	}
 	r.backoff[relay] = backoff{now + delay/2 + r.random.below(delay/2), failures + 1}
+}
+
+// Rest leaves a relay alone until then, in place of the back-off that Failed chose.
+func (r *Roster) Rest(relay string, until Time) {
+	r.backoff[relay] = backoff{until, r.backoff[relay].failures}
 }
 
 // Quorum is how many of n relays must reject a client before it gives up. One

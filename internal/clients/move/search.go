@@ -132,7 +132,7 @@ func (s *subscription) seek() Time {
 // tryAbsent dials a relay that has not answered, and returns when to look again. The pace is for relays that have
 // said no. One that was only away may be the one that has the channel, above all if it had it last.
 func (s *subscription) tryAbsent(hope Time) Time {
-	p, again := s.p, Never
+	p := s.p
 	unpaced := func(c *conn) Time {
 		tries, lastTry := s.tries, s.lastTry
 		s.try(c)
@@ -145,21 +145,14 @@ func (s *subscription) tryAbsent(hope Time) Time {
 	}); c != nil {
 		return unpaced(c)
 	}
-	relay, at := p.roster.takeFrom(p.crowding.down, p.now, func(relay string) bool {
-		turn := hope
+	relay, again := p.roster.takeFrom(p.gate.absent, p.now, func(relay string) Time {
 		if relay == s.lastRelay {
-			turn = longAgo
+			return p.dialAt(relay)
 		}
-		if !p.budget.allows(relay, p.now) {
-			turn = max(turn, p.budget.next)
-		}
-		if p.now < turn {
-			again = min(again, turn)
-		}
-		return p.now < turn || p.connected(relay)
+		return max(p.dialAt(relay), hope)
 	})
 	if relay == "" {
-		return min(at, again)
+		return again
 	}
 	return unpaced(s.dial(relay))
 }
@@ -188,9 +181,9 @@ func (s *subscription) patience(l *leg, pending int) Time {
 	switch {
 	case s.sweep && s.tries < s.quickTries():
 		wait = max(sweepPatience, p.handshake*5/4)
-	case s.urgent && s.tries < s.quickTries() && !l.spoken && p.budget.crowd < leastCrowd:
+	case s.urgent && s.tries < s.quickTries() && !l.spoken && !p.gate.inCrowd():
 		wait = max(urgentPatience, p.handshake*5/4) // without a crowd, relays that say nothing of the track are not busy
-	case s.urgent && l.answered == Never && p.roster.Len() > maxLegs && p.budget.crowd < leastCrowd:
+	case s.urgent && l.answered == Never && p.roster.Len() > maxLegs && !p.gate.inCrowd():
 		wait = max(urgentPatience, p.handshake*5/4) // three dials at a time would take too long to go round
 	case s.urgent:
 		wait = doubled(max(urgentPatience, p.handshake*5/4), pending-1, maxPatience)
@@ -234,7 +227,7 @@ func (s *subscription) pace(connected bool) Time {
 // sendWave opens the next legs, and returns when to look again.
 func (s *subscription) sendWave() Time {
 	wave := 1
-	if (s.urgent || s.sweep) && s.tries < s.quickTries() && !s.p.crowding.crowded(s.p.now) {
+	if (s.urgent || s.sweep) && s.tries < s.quickTries() && !s.p.gate.full(s.p.now) {
 		wave = min(s.tries+1, s.quickTries()-s.tries, largestWave)
 	}
 	for i := range wave {
@@ -278,24 +271,22 @@ func (s *subscription) pick() (*conn, Time) {
 		if c == nil || !c.usable() || s.legAt(c) != nil {
 			continue
 		}
-		until := p.roster.restsUntil(c.relay)
+		until := p.gate.askAt(c.relay)
 		if until <= p.now {
 			return c, Never
 		}
 		again = min(again, until)
 	}
-	for _, at := range []Time{p.budget.next, p.crowding.nextDial} {
-		if p.now < at {
-			again = min(again, at)
+	replaceAt := func(relay string) Time {
+		if c := p.connTo(relay); c == nil || !c.expired {
+			return Never
 		}
+		return p.gate.dialAt(relay)
 	}
-	for _, replacing := range []bool{false, true} {
+	for _, turn := range []func(string) Time{p.dialAt, replaceAt} {
 		// After silence or a cut, every other try goes to another site, since this one may have failed whole.
 		for _, relays := range p.candidates(s.sweep || s.urgent && s.tries%2 == 1) {
-			relay, at := p.roster.takeFrom(relays, p.now, func(relay string) bool {
-				c := p.connTo(relay)
-				return c != nil && (!replacing || !c.expired) || !p.budget.allows(relay, p.now) || !p.crowding.mayDial(relay, p.now)
-			})
+			relay, at := p.roster.takeFrom(relays, p.now, turn)
 			if again = min(again, at); relay != "" {
 				return s.dial(relay), Never
 			}
@@ -311,23 +302,20 @@ func (s *subscription) dial(relay string) *conn {
 		old.fail(Silent)
 	}
 	p.tried(relay)
-	free := p.now < p.budget.next
-	if p.budget.free = without(p.budget.free, relay); !free {
-		p.budget.spend(p.now, s.lastHeard()+p.timeToLeave(), p.random)
-	}
-	if p.crowding.played != longAgo { // however long it has been dark, it comes before newcomers
+	counted := p.gate.dial(relay, p.now, s.lastHeard()+p.timeToLeave())
+	if !p.gate.newcomer() { // however long it has been dark, it comes before newcomers
 		purpose = ToMove
 	} else if slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.state }) {
 		purpose = ToRejoin
 	}
 	c := p.dial(relay, purpose, "")
-	c.free = free
+	c.free = !counted
 	return c
 }
 
 // lastHeard returns the earliest that the viewer's relay can have failed, or Never if it has had none.
 func (s *subscription) lastHeard() Time {
-	heard := s.p.crowding.played
+	heard := s.p.gate.played
 	if heard == longAgo {
 		return Never
 	}
@@ -362,7 +350,7 @@ func (s *subscription) makeRoom() {
 		}
 		old := s.legs[1+max(i, 0)]
 		if old.conn.answers > 0 && !old.conn.silent {
-			s.p.crowding.down = without(s.p.crowding.down, old.conn.relay) // it has had its say
+			s.p.gate.absent = without(s.p.gate.absent, old.conn.relay) // it has had its say
 		}
 		if old.close(); len(old.conn.legs) == 0 && old.conn.usable() && !s.p.keeps(old.conn) {
 			old.conn.close(Action{Cause: Unused}) // or the rest of the wave would pick it again

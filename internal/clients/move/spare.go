@@ -23,13 +23,14 @@ const (
 // viewers' handshakes would take longer than a player's margin, so they make them
 // beforehand. That relay also says at once when it stops hearing the first.
 type spares struct {
-	conn     *conn
-	guards   *conn // the connection that it raises the alarm for
-	at       Time  // when to seek one
-	waiting  bool  // for home to name a neighbour with room for it
-	failures int
-	tried    int  // relays that have been, since one last served
-	newUntil Time // when the viewer was last seen never to have played
+	conn      *conn
+	guards    *conn // the connection that it raises the alarm for
+	at        Time  // when to seek one
+	notBefore Time  // by the last refusal
+	waiting   bool  // for home to name a neighbour with room for it
+	failures  int
+	tried     int  // relays that have been, since one last served
+	newUntil  Time // when the viewer was last seen never to have played
 }
 
 func (p *Policy) wantsSpare() bool {
@@ -50,7 +51,7 @@ func (p *Policy) justCame() bool {
 // keepSpare seeks a spare if one is wanted, and returns when to look again.
 func (p *Policy) keepSpare() Time {
 	sp := &p.spares
-	if p.crowding.played == longAgo {
+	if p.gate.newcomer() {
 		sp.newUntil = p.now
 	}
 	switch c := sp.conn; {
@@ -58,14 +59,13 @@ func (p *Policy) keepSpare() Time {
 	case c == p.home, sp.guards != nil && p.home != nil && p.home != sp.guards && p.settled():
 		*sp = spares{at: Never}
 	case c.closed:
-		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures), tried: sp.tried + 1}
+		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures), tried: sp.tried + 1, notBefore: p.now + c.retry}
 		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
 			sp.failures = 0
 		} else if c.absent {
 			sp.failures = absentFailures
 		}
-	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && (!c.expendable || p.home != nil && !p.home.needsSpare() && p.settled()):
-		// An older relay would not close it to make room for a viewer; or home no longer advises one.
+	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && p.home != nil && !p.home.needsSpare() && p.settled():
 		c.close(Action{Cause: Unused})
 		return p.now
 	}
@@ -82,7 +82,7 @@ func (p *Policy) keepSpare() Time {
 		if p.justCame() {
 			spread = joinSpread
 		}
-		sp.at = p.now + spread/5 + p.random.below(spread)
+		sp.at = max(p.now, sp.notBefore) + spread/5 + p.random.below(spread)
 	}
 	return sp.at
 }
@@ -106,7 +106,7 @@ func (p *Policy) seekSpare() {
 			others = append(without(others, lost), lost) // it is the least likely to answer
 		}
 		from := p.spares.tried % max(len(others), 1)
-		if relay, _ := p.roster.takeFrom(slices.Concat(others[from:], others[:from]), p.now, p.connected); relay != "" {
+		if relay, _ := p.roster.takeFrom(slices.Concat(others[from:], others[:from]), p.now, p.gate.askAt); relay != "" {
 			p.spares.conn = p.dial(relay, ToSpare, "")
 		}
 	}

@@ -12,8 +12,6 @@ const (
 	// moveLead is how long before its relay's promise a viewer in a crowd must dial. A promise runs
 	// up to 400 ms past the group's usual time, and the rest is for the handshake.
 	moveLead Time = 900
-	// leastCrowd is so many viewers that their handshakes would queue.
-	leastCrowd Time = 500
 	// Numbers that are further behind than the longest budget have restarted. A source that lags by less is waited for.
 	renumberedBeyond Time = 30_000
 	// Two relays' dates for one group differ by less than misdated.
@@ -163,14 +161,10 @@ func (s *subscription) deliver(seq uint64) {
 // flowing records that l brought a fresh group, and ends the search if it is sound.
 func (s *subscription) flowing(l *leg, born Time) {
 	p := s.p
-	if !s.state { // which needs no seat, and so gives no claim to the room that is kept for movers
-		p.crowding = newCrowding(p.now)
-	} else if !slices.ContainsFunc(p.subs, func(s *subscription) bool { return !s.state }) {
-		p.crowding = newCrowding(p.crowding.played) // it has all that it wants, so its refusals are over
-	}
 	s.lastRelay, s.heardOut = l.conn.relay, nil
-	p.budget.played(p.now, l.conn.crowd)
-	clear(p.roster.backoff) // if this relay fails, every other gets one more chance
+	p.gate.served(p.now, l.conn.crowd, !s.state, !slices.ContainsFunc(p.subs, func(other *subscription) bool {
+		return other != s && !other.state && (other.searching || s.state)
+	}))
 	s.due, s.renumbered = longAgo, Never
 	if l.promise != Never {
 		s.due = l.promise

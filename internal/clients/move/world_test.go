@@ -57,9 +57,13 @@ type relay struct {
 	crowded  bool
 	viewers  int
 	lag      move.Time // of its signs of life, after their promises
+	holds    move.Time // it sits on each whole group for this long
+	stutter  move.Time // it does nothing for this long whenever a group ends
+	retry    move.Time // what its refusals say
 	near     []move.Neighbour
 	shed     bool
 
+	mediaOnly  bool // its verdict spares state tracks
 	onlyMovers bool // it is too full for anybody else
 }
 
@@ -131,7 +135,7 @@ func (w *world) until(t move.Time) {
 	for ; w.now < joinsAt+t; w.now += step {
 		var senders []func(int)
 		for _, c := range slices.Clone(w.conns) {
-			if w.now >= c.relay.thaw {
+			if w.now >= c.relay.thaw && w.now%period >= c.relay.stutter {
 				senders = append(senders, w.serve(c)...)
 			}
 		}
@@ -171,7 +175,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Lost})
 	case w.now < c.answer:
 	case !c.up && r.refuses != "":
-		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: r.refuses})
+		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: r.refuses, Retry: r.retry})
 	case !c.up && r.onlyMovers && !c.mover:
 		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Full})
 	case !c.up:
@@ -179,7 +183,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		w.tell(move.Event{Kind: move.Up, Conn: c.id})
 	default:
 		c.answer = move.Never
-		w.notice(c, move.Event{Kind: move.Clock, Viewers: r.viewers, Spare: c.spare})
+		w.notice(c, move.Event{Kind: move.Clock, Viewers: r.viewers})
 		if len(r.near) > 0 {
 			w.notice(c, move.Event{Kind: move.Referral, Name: r.name, Near: r.near, Shed: r.shed})
 		}
@@ -217,8 +221,10 @@ func (w *world) speak(c *conn, q *request) bool {
 		q.vouched = true
 		w.tell(move.Event{Kind: move.Group, Sub: q.sub, Conn: c.id, State: true, Same: true})
 		return false
+	case q.sub == catalog && r.mediaOnly:
+		return false
 	case r.verdict != "" && (r.verdict != move.Unavailable || q.sub == catalog || w.now >= q.since+3000):
-		w.tell(move.Event{Kind: move.Over, Sub: q.sub, Conn: c.id, Cause: r.verdict})
+		w.tell(move.Event{Kind: move.Over, Sub: q.sub, Conn: c.id, Cause: r.verdict, Retry: r.retry})
 		return false
 	case q.sub == catalog:
 		return false
@@ -252,6 +258,12 @@ func (w *world) speak(c *conn, q *request) bool {
 		}
 	} else if r.sheds && !q.vouched && q.next > w.newest() && w.now >= q.promise {
 		say(move.Event{Kind: move.Alive, Seq: q.next - 2, At: w.now, Age: period + w.now%period}, due)
+	}
+	if q.next == w.newest() && !q.vouched && w.now%period < r.holds {
+		if w.now >= q.promise+r.lag {
+			say(move.Event{Kind: move.Alive, Seq: w.newest(), At: w.now, Age: w.now % period}, w.now+200)
+		}
+		return false
 	}
 	if q.next <= w.newest() && !q.vouched {
 		q.vouched = true

@@ -1,12 +1,11 @@
-import { firstSpacing, largestCrowd } from "./budget.ts";
 import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
-import { leaveBy } from "./haste.ts";
+import { firstSpacing, largestCrowd, leastCrowd } from "./gate.ts";
+import { leaveBy, slowToMove } from "./haste.ts";
 import { type Leg, lineGap } from "./leg.ts";
 import { referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
-import { leastCrowd } from "./subscription.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -41,7 +40,7 @@ export class Conn {
   expired = false;
   /** Its dial found no relay, which is not a refusal. */
   absent = false;
-  /** It was dialled outside the budget. */
+  /** The gate did not count its dial. */
   free = false;
   draining = false;
   /** When a relay without a crowd last wrote a sign of life late. */
@@ -51,8 +50,8 @@ export class Conn {
   crowd = 0;
   /** Its last group came with the advice to keep a spare. */
   crowded = false;
-  /** The relay knows it for a spare. */
-  expendable = false;
+  /** The wait that its refusal asked for. */
+  retry: Time = 0;
   name = "";
   near: Neighbour[] = [];
 
@@ -81,6 +80,7 @@ export class Conn {
   handle(event: Event): void {
     const p = this.#p;
     if (event.kind === "up") [this.up, this.asked] = [true, p.now];
+    if (event.kind === "down") this.retry = event.retry ?? 0;
     if (event.kind === "down") this.fail(event.cause ?? "lost");
     if (event.kind === "heard") [this.#heard, this.#suspected] = [p.now, never];
     if (event.kind === "clock") this.#clock(event);
@@ -97,12 +97,6 @@ export class Conn {
     if (!this.up || this.asked !== never) return;
     this.asked = this.#p.now;
     this.#p.act({ kind: "ask", conn: this.id });
-  }
-
-  blame(cause: Verdict | Failure, since: Time): void {
-    const p = this.#p;
-    p.roster.failed(this.relay, since, p.now, cause === "rejected" || cause === "limit");
-    p.crowding.failed(this.relay, cause, p.now, p.random);
   }
 
   close(cause: Verdict | Failure, news = false, optional = false): void {
@@ -141,20 +135,17 @@ export class Conn {
       limit = due + Math.max(silenceLimit, share(this.crowd, 1, 2));
     }
     if (now < limit) return limit;
-    if (this.#p.plans.playedAt && this.#p.budget.crowd >= leastCrowd && this.legs.length > 0) this.silent = this.expired = true;
+    if (this.#p.plans.playedAt && this.#p.gate.inCrowd && this.legs.length > 0) this.silent = this.expired = true;
     else this.fail("silent");
     return never;
   }
 
-  #clock({ viewers = 0, spare = false, loose }: Event): void {
+  #clock({ viewers = 0, loose }: Event): void {
     const p = this.#p;
     if (this.asked === never) return;
     this.crowd = Math.min(viewers, largestCrowd);
-    if (!p.plans.playedAt) p.budget.crowd = this.crowd;
-    if (this.answers === 0) {
-      this.expendable = spare;
-      p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
-    }
+    if (!p.plans.playedAt) p.gate.crowd = this.crowd;
+    if (this.answers === 0) p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
     this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);
     [this.asked, this.#answered] = [never, p.now];
     this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : clockRefresh);
@@ -166,17 +157,17 @@ export class Conn {
     this.absent = !this.up && (cause === "gone" || cause === "silent" || cause === "lost");
     const optional = this.legs.length === 0 && (this === p.spares.conn || this === p.plans.to);
     const news = !optional && p.roster.news(this.relay, this.dialled, p.now);
-    if (!optional) this.blame(cause, this.dialled);
+    if (!optional) p.gate.failed(this.relay, cause, this.retry, this.dialled, p.now);
     const gone = cause === "gone" && !this.up;
-    if (!optional && gone && !this.free) p.budget.refund(p.now);
-    if (!optional && (gone || (cause === "lost" && this.expired && !this.free))) p.budget.free.add(this.relay);
+    if (!optional && gone && !this.free) p.gate.refund(p.now);
+    if (!optional && (gone || (cause === "lost" && this.expired && !this.free))) p.gate.restarted.add(this.relay);
     for (const leg of this.legs) leg.sub.lost(leg, cause);
     this.close(cause, news, optional);
   }
 
   #keepAsking(): Time {
     let at = Math.min(this.#refresh, ...this.legs.map((leg) => leg.checkUp()));
-    if (this.legs.length > 0 && this.#promise() === never) at = Math.min(at, Math.max(this.#answered, this.#heard) + idleRefresh);
+    if (this.legs.length > 0 && this.#promise() === never) at = Math.min(at, Math.max(this.#answered + idleRefresh, this.#heard + idleRefresh, this.#p.gate.askAt(this.relay)));
     if (this.#p.now >= at) this.ask();
     return this.asked === never ? at : never;
   }
@@ -189,7 +180,9 @@ export class Conn {
     const [p, heard, promise] = [this.#p, this.lastHeard, this.#promise()];
     let due = Math.max(Math.min(promise, this.asked + answerGrace + this.roundTrip), heard);
     if (due === never) return never;
-    const slack = heard < due ? Math.min(this.#slack, Math.max(leaveBy(this) - due - silenceGrace, 0)) : this.#slack;
+    let slack = this.#slack;
+    if (this.crowd < leastCrowd && heard < due) slack = Math.min(slack, Math.max(leaveBy(this) - due - silenceGrace, 0));
+    if (this.crowd >= leastCrowd && !this.legs.some(slowToMove)) slack = Math.max(slack, Math.min(share(this.crowd, 1, firstSpacing), maxSlack));
     due = Math.min(due + silenceGrace + slack, Math.max(heard + timeToLeave(p), due + silenceGrace / 2));
     if (this.fed < this.#suspected) {
       due = Math.min(due, Math.max(this.#suspected, Math.min(promise, this.#suspected + this.roundTrip + suspectGrace)));
@@ -200,10 +193,10 @@ export class Conn {
 
 /** How long a dial may take. */
 function dialLimit(p: Policy): Time {
-  return p.plans.playedAt ? Math.min(quickDial + 4 * p.handshake + p.budget.crowd, dialTimeout) : dialTimeout;
+  return p.plans.playedAt ? Math.min(quickDial + 4 * p.handshake + p.gate.crowd, dialTimeout) : dialTimeout;
 }
 
 /** How long after a relay's death a move may begin, to end in time. */
 export function timeToLeave(p: Policy): Time {
-  return resumeWithin - moveTime - 2 * p.handshake - share(p.budget.crowd, 1, queuedPerMilli);
+  return resumeWithin - moveTime - 2 * p.handshake - share(p.gate.crowd, 1, queuedPerMilli);
 }

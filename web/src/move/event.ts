@@ -46,6 +46,7 @@ export interface Event {
   bytes?: number;
   viewers?: number;
   cause?: Verdict | Failure;
+  retry?: Time;
   name?: string;
   near?: Neighbour[];
   shed?: boolean;
@@ -59,7 +60,7 @@ export interface Event {
 }
 
 export type Action =
-  | { kind: "dial"; conn: number; relay: string; purpose: Purpose; hurry: boolean; name: string }
+  | { kind: "dial"; conn: number; relay: string; purpose: Purpose; hurry: boolean; repeat: Time; name: string }
   | { kind: "close"; conn: number; cause: Verdict | Failure; news: boolean; optional: boolean }
   | { kind: "ask"; conn: number }
   | { kind: "subscribe"; sub: number; conn: number; seq: number }

@@ -1,8 +1,9 @@
 // On a long, lossy or narrow line a move takes most of a second, so such a viewer looks for its relay's death sooner. In a crowd it keeps its patience.
 import { type Conn, moveTime, resumeWithin, silenceGrace } from "./conn.ts";
 import { never, type Time } from "./event.ts";
+import { leastCrowd } from "./gate.ts";
 import type { Leg } from "./leg.ts";
-import { leastCrowd, type Subscription } from "./subscription.ts";
+import type { Subscription } from "./subscription.ts";
 
 const promiseMargin = 100;
 const longTrip = 50;
@@ -51,7 +52,7 @@ export function needsSpare({ crowded, roundTrip, legs }: Conn): boolean {
 }
 
 /** The last moment at which a move would bring each track's next group in time. */
-export function leaveBy({ legs, lastHeard, crowd }: Conn): Time {
+export function leaveBy({ legs, lastHeard }: Conn): Time {
   const by = ({ sub }: Leg): Time => Math.min(lastHeard + resumeWithin, sub.lastBorn + sub.period + sub.budget) - moveNeeds(sub);
-  return crowd >= leastCrowd ? never : Math.min(never, ...legs.filter(playing).map(by));
+  return Math.min(never, ...legs.filter(playing).map(by));
 }

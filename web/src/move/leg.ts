@@ -1,9 +1,10 @@
 import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
-import { needsLead, slowToMove } from "./haste.ts";
+import { leastCrowd } from "./gate.ts";
+import { leaveBy, needsLead, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { share, without } from "./roster.ts";
-import { distrustFor, leastCrowd, type Subscription } from "./subscription.ts";
+import { distrustFor, type Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
 const relayGivesUp = 6000;
@@ -113,7 +114,7 @@ export class Leg {
     } else if (event.kind === "closing") {
       [request.promise, this.answered] = [never, Math.min(this.answered, now)];
     } else if (event.kind === "over") {
-      this.#over(event.cause ?? "lost");
+      this.#over(event.cause ?? "lost", event.retry ?? 0);
     } else {
       this.#notice(event);
     }
@@ -145,7 +146,7 @@ export class Leg {
       [request.asking, request.sent, request.bounded] = [true, p.now, sub.start !== 0];
       sub.asked = p.now;
       p.act({ kind: "subscribe", sub: sub.id, conn: conn.id, seq: sub.start });
-      conn.ask();
+      if (this.answered === never) conn.ask();
     }
     if (conn.asked === never) this.answered = Math.min(this.answered, p.now);
     if (p.now >= request.expects) {
@@ -200,10 +201,10 @@ export class Leg {
     else if (had > sub.usualArrival + noticeablyLate) this.#upstream = Math.max(this.#upstream, had + sendWindow);
   }
 
-  #over(cause: Verdict | Failure): void {
+  #over(cause: Verdict | Failure, retry: Time): void {
     const { sub, request } = this;
     if (cause !== "unavailable" && cause !== "ended" && cause !== "renumbered" && cause !== "too-long") {
-      this.conn.blame(cause, request.sent);
+      sub.p.gate.failed(this.conn.relay, cause, retry, request.sent, sub.p.now);
       sub.lost(this, cause);
       return;
     }
@@ -225,6 +226,8 @@ export class Leg {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
       if (this.#upstream > limit && p.now < sub.distrusted + distrustFor && this.conn.crowd < leastCrowd) fed = longAgo;
       else limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
+      // In a crowd lateness alone starts no handshake, until a move would only just be in time.
+      if (this.conn.crowd >= leastCrowd && !p.conns.some((conn) => conn !== this.conn && conn.answers > 0)) limit = Math.max(limit, leaveBy(this.conn));
     }
     limit = Math.max(limit, fed + lineGap, p.awake);
     this.overdue = p.now >= limit;

@@ -28,7 +28,8 @@ export class Plans {
 export function plan(p: Policy, relay: string): void {
   const { home, plans } = p;
   if (!home?.usable || home.relay === relay || !p.settled) return;
-  const to = p.conns.find((conn) => conn.relay === relay) ?? p.dial(relay, "join");
+  if (!p.connected(relay) && p.now < p.gate.dialAt(relay)) return;
+  const to = p.connTo(relay) ?? p.dial(relay, "join");
   [plans.from, plans.to, plans.until, plans.asked] = [home, to, p.now + planLimit, false];
 }
 

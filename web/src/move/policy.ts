@@ -1,10 +1,9 @@
 // Decides which relay a viewer watches from. It is a pure state machine, and the twin of the Go package
 // internal/clients/move, file for file. That has the reason for each rule and constant, and the traces that both
 // must answer alike, so change the two together.
-import { Budget } from "./budget.ts";
 import { Conn, silenceGrace } from "./conn.ts";
-import { Crowding } from "./crowding.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
+import { Gate } from "./gate.ts";
 import { Jam, offTheLine } from "./line.ts";
 import { followPlans, Plans } from "./plan.ts";
 import { Random, Roster, without } from "./roster.ts";
@@ -29,8 +28,7 @@ export class Policy {
   near: Neighbour[] = [];
   /** The least that a relay has taken to answer a dial; 0 until one has. */
   handshake: Time = 0;
-  crowding = new Crowding(longAgo);
-  readonly budget = new Budget();
+  readonly gate: Gate;
   readonly jam = new Jam();
   spares = new Spares();
   plans = new Plans();
@@ -48,6 +46,7 @@ export class Policy {
     this.config = config;
     this.random = new Random(config.seed);
     this.roster = new Roster(config.relays, this.random);
+    this.gate = new Gate(this.roster, this.random);
   }
 
   /** Takes one event, and returns what to do, in order. */
@@ -60,7 +59,7 @@ export class Policy {
       do this.wake = this.#step();
       while (this.wake <= now);
     } else if (event.kind === "connect") {
-      const [relay = ""] = this.roster.take(now, () => false);
+      const [relay = ""] = this.roster.take(this.roster.queue, now, (relay) => this.gate.askAt(relay));
       this.home = this.dial(relay, "join");
     } else if (event.kind === "watch") {
       this.subs.push(new Subscription(this, event));
@@ -87,7 +86,7 @@ export class Policy {
   dial(relay: string, purpose: Purpose, name = ""): Conn {
     const conn = new Conn(this, ++this.#lastConn, relay);
     this.conns.push(conn);
-    this.act({ kind: "dial", conn: conn.id, relay, purpose, hurry: purpose === "move" && this.budget.spent === 1, name });
+    this.act({ kind: "dial", conn: conn.id, relay, purpose, hurry: purpose === "move" && this.gate.dials === 1, repeat: this.gate.repeat(this.now), name });
     return conn;
   }
 
@@ -97,6 +96,11 @@ export class Policy {
 
   connected(relay: string): boolean {
     return !!this.connTo(relay);
+  }
+
+  /** When a relay may be dialled, which is never while there is a connection to it. */
+  dialAt(relay: string): Time {
+    return this.connected(relay) ? never : this.gate.dialAt(relay);
   }
 
   /** Whether no subscription is moving. */

@@ -35,13 +35,13 @@ export class Roster {
     [this.queue, this.#random] = [[...relays], random];
   }
 
-  take(now: Time, skip: (relay: string) => boolean, from = this.queue): Choice {
+  /** The first of `relays` whose turn has come. */
+  take(relays: string[], now: Time, turn: (relay: string) => Time): Choice {
     let again = never;
-    for (const relay of from) {
-      if (skip(relay)) continue;
-      const until = this.restsUntil(relay);
-      if (until > now) {
-        again = Math.min(again, until);
+    for (const relay of relays) {
+      const at = turn(relay);
+      if (at > now) {
+        again = Math.min(again, at);
         continue;
       }
       if (this.queue.includes(relay)) this.queue = [...without(this.queue, relay), relay];
@@ -52,6 +52,11 @@ export class Roster {
 
   restsUntil(relay: string): Time {
     return this.backoff.get(relay)?.until ?? longAgo;
+  }
+
+  /** Leaves a relay alone until then, in place of the back-off that `failed` chose. */
+  rest(relay: string, until: Time): void {
+    this.backoff.set(relay, { until, failures: this.backoff.get(relay)?.failures ?? 0 });
   }
 
   news(relay: string, since: Time, now: Time): boolean {

@@ -5,7 +5,7 @@ import { Leg } from "./leg.ts";
 import { candidates, isNear, known, tried } from "./near.ts";
 import { settle } from "./plan.ts";
 import { doubled, share } from "./roster.ts";
-import { leastCrowd, type Subscription, unavailableAfter } from "./subscription.ts";
+import { type Subscription, unavailableAfter } from "./subscription.ts";
 
 export const [urgentPatience, calmPatience] = [200, 700];
 const [maxPatience, joinPatience] = [5000, 3000];
@@ -104,15 +104,8 @@ function tryAbsent(sub: Subscription, hope: Time): Time {
   };
   const answered = p.conns.find((conn) => conn.answers > 0 && conn.usable && !sub.legAt(conn) && !search.triedAt.has(conn));
   if (answered) return unpaced(answered);
-  let again = never;
-  const skip = (relay: string): boolean => {
-    let turn = relay === sub.lastRelay ? longAgo : hope;
-    if (!p.budget.allows(relay, p.now)) turn = Math.max(turn, p.budget.next);
-    if (p.now < turn) again = Math.min(again, turn);
-    return p.now < turn || !!p.connTo(relay);
-  };
-  const [relay, at] = p.roster.take(p.now, skip, [...p.crowding.down]);
-  return relay === undefined ? Math.min(at, again) : unpaced(dial(sub, relay));
+  const [relay, again] = p.roster.take([...p.gate.absent], p.now, (relay) => Math.max(p.dialAt(relay), relay === sub.lastRelay ? longAgo : hope));
+  return relay === undefined ? again : unpaced(dial(sub, relay));
 }
 
 function doubt(sub: Subscription, leg: Leg, cause: Doubt): void {
@@ -133,8 +126,8 @@ function patience(sub: Subscription, leg: Leg, pending: number): Time {
   if (leg.proven || leg.verdict || request.bytes > 0 || (leg.conn.answers > 0 && !request.asking)) return never;
   let wait = doubled(calmPatience, pending - 1, maxPatience);
   if (search.sweep && search.tries < quickTries(sub)) wait = Math.max(sweepPatience, share(p.handshake, 5, 4));
-  else if (search.urgent && search.tries < quickTries(sub) && !request.spoken && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
-  else if (search.urgent && leg.answered === never && p.roster.queue.length > maxLegs && p.budget.crowd < leastCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && search.tries < quickTries(sub) && !request.spoken && !p.gate.inCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
+  else if (search.urgent && leg.answered === never && p.roster.queue.length > maxLegs && !p.gate.inCrowd) wait = Math.max(urgentPatience, share(p.handshake, 5, 4));
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
@@ -158,7 +151,7 @@ function pace(sub: Subscription, connected: boolean): Time {
 
 function sendWave(sub: Subscription): Time {
   const { p, search } = sub;
-  const pressing = (search.urgent || search.sweep) && search.tries < quickTries(sub) && !p.crowding.crowded(p.now);
+  const pressing = (search.urgent || search.sweep) && search.tries < quickTries(sub) && !p.gate.full(p.now);
   const wave = pressing ? Math.min(search.tries + 1, quickTries(sub) - search.tries, largestWave) : 1;
   for (let i = 0; i < wave; i++) {
     const conn = pick(sub);
@@ -189,18 +182,14 @@ function pick(sub: Subscription): Conn | Time {
   let again = never;
   for (const conn of [p.home, ...p.conns]) {
     if (!conn?.usable || sub.legAt(conn)) continue;
-    const until = p.roster.restsUntil(conn.relay);
+    const until = p.gate.askAt(conn.relay);
     if (until <= p.now) return conn;
     again = Math.min(again, until);
   }
-  for (const at of [p.budget.next, p.crowding.nextDial]) if (p.now < at) again = Math.min(again, at);
-  for (const replacing of [false, true]) {
-    const skip = (relay: string): boolean => {
-      const conn = p.connTo(relay);
-      return (!!conn && !(replacing && conn.expired)) || !p.budget.allows(relay, p.now) || !p.crowding.mayDial(relay, p.now);
-    };
+  const replaceAt = (relay: string): Time => (p.connTo(relay)?.expired ? p.gate.dialAt(relay) : never);
+  for (const turn of [(relay: string) => p.dialAt(relay), replaceAt]) {
     for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
-      const [relay, at] = p.roster.take(p.now, skip, relays);
+      const [relay, at] = p.roster.take(relays, p.now, turn);
       again = Math.min(again, at);
       if (relay !== undefined) return dial(sub, relay);
     }
@@ -213,16 +202,14 @@ function dial(sub: Subscription, relay: string): Conn {
   const { p } = sub;
   p.connTo(relay)?.fail("silent");
   tried(p, relay);
-  const free = p.now < p.budget.next;
-  p.budget.free.delete(relay);
-  if (!free) p.budget.spend(p.now, lastHeard(sub) + timeToLeave(p), p.random);
+  const free = !p.gate.dial(relay, p.now, lastHeard(sub) + timeToLeave(p));
   const joining = p.subs.some(({ state }) => state) ? "rejoin" : "join";
-  return Object.assign(p.dial(relay, p.crowding.played === longAgo ? joining : "move"), { free });
+  return Object.assign(p.dial(relay, p.gate.newcomer ? joining : "move"), { free });
 }
 
 /** The earliest that the viewer's relay can have failed. */
-function lastHeard({ p: { crowding }, legs }: Subscription): Time {
-  return crowding.played === longAgo ? never : Math.max(crowding.played, ...legs.filter(({ proven }) => proven).map(({ conn }) => conn.fed));
+function lastHeard({ p: { gate }, legs }: Subscription): Time {
+  return gate.newcomer ? never : Math.max(gate.played, ...legs.filter(({ proven }) => proven).map(({ conn }) => conn.fed));
 }
 
 /** Whether the channel may come back at just one relay. A state track goes by its channel's others too. */
@@ -240,7 +227,7 @@ export function makeRoom(sub: Subscription): void {
     const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!everywhere || conn.silent || conn.answers === 0));
     if (sub.legs.length < room && (!doubted || !sub.signalled)) break;
     const old = doubted ?? sub.legs[1];
-    if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.crowding.down.delete(old.conn.relay);
+    if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.gate.absent.delete(old.conn.relay);
     old?.close();
     if (old?.conn.legs.length === 0 && old.conn.usable && !sub.p.keeps(old.conn)) old.conn.close("unused");
   }

@@ -1,6 +1,6 @@
 // Keeps an idle connection to a second relay, which also says at once when it stops hearing the first.
 import type { Conn } from "./conn.ts";
-import { longAgo, never, type Time } from "./event.ts";
+import { never, type Time } from "./event.ts";
 import { needsSpare } from "./haste.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
@@ -20,6 +20,8 @@ export class Spares {
   guards: Conn | undefined;
   /** When to seek one. */
   at: Time = never;
+  /** By the last refusal. */
+  notBefore: Time = 0;
   /** For home to name a neighbour with room for it. */
   waiting = false;
   failures = 0;
@@ -37,15 +39,15 @@ function justCame({ spares, now }: Policy, home: Conn): boolean {
 /** Seeks a spare if one is wanted, and returns when to look again. */
 export function keepSpare(p: Policy): Time {
   const [{ home, config }, { conn, guards, failures, tried }] = [p, p.spares];
-  if (p.crowding.played === longAgo) p.spares.newUntil = p.now;
+  if (p.gate.newcomer) p.spares.newUntil = p.now;
   if (conn && (conn === home || (guards && home && home !== guards && p.settled))) {
     p.spares = new Spares();
   } else if (conn?.closed) {
     p.spares = new Spares();
-    p.spares.tried = tried + 1;
+    [p.spares.tried, p.spares.notBefore] = [tried + 1, p.now + conn.retry];
     const more = conn.absent ? absentFailures : Math.min(failures + 1, maxSpareFailures);
     p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
-  } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && (!conn.expendable || (home && !needsSpare(home) && p.settled))) {
+  } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && home && !needsSpare(home) && p.settled) {
     conn.close("unused");
     return p.now;
   }
@@ -60,7 +62,7 @@ export function keepSpare(p: Policy): Time {
   }
   if (spares.at === never && !spares.waiting) {
     const spread = justCame(p, home) ? joinSpread : doubled(spareSpread, spares.failures, never);
-    spares.at = p.now + spread / 5 + p.random.below(spread);
+    spares.at = Math.max(p.now, spares.notBefore) + spread / 5 + p.random.below(spread);
   }
   return spares.at;
 }
@@ -78,7 +80,7 @@ function seekSpare(p: Policy, home: Conn): boolean {
   const others = p.config.relays.filter((relay) => !p.connected(relay));
   others.sort((a, b) => Number(a === p.plans.origin) - Number(b === p.plans.origin));
   const from = p.spares.tried % Math.max(others.length, 1);
-  const [relay] = p.roster.take(p.now, () => false, [...others.slice(from), ...others.slice(0, from)]);
+  const [relay] = p.roster.take([...others.slice(from), ...others.slice(0, from)], p.now, (relay) => p.gate.askAt(relay));
   if (relay !== undefined) p.spares.conn = p.dial(relay, "spare");
   return relay !== undefined;
 }

@@ -1,6 +1,6 @@
 import { type Conn, resumeWithin } from "./conn.ts";
-import { Crowding } from "./crowding.ts";
 import { type Event, type Failure, longAgo, never, type Signal, type Time, type Verdict } from "./event.ts";
+import { leastCrowd } from "./gate.ts";
 import { Crossing } from "./haste.ts";
 import { type Leg, retryInterval } from "./leg.ts";
 import { shareLine } from "./line.ts";
@@ -13,7 +13,6 @@ export const unavailableAfter = 8000;
 const overtime = 1200;
 const secondOpinion = 2000;
 const moveLead = 900;
-export const leastCrowd = 500;
 const renumberedBeyond = 30_000;
 const misdated = 4000;
 export const distrustFor = 6000;
@@ -215,13 +214,9 @@ export class Subscription {
   /** Records that a leg brought a fresh group, and ends the search if it is sound. */
   #flowing(leg: Leg, born: Time): void {
     const { p } = this;
-    // A state track needs no seat, and so gives no claim to the room that is kept for movers.
-    if (!this.state) p.crowding = new Crowding(p.now);
-    else if (p.subs.every(({ state }) => state)) p.crowding = new Crowding(p.crowding.played); // its refusals are over
     this.lastRelay = leg.conn.relay;
     this.#heardOut.clear();
-    p.budget.played(p.now, leg.conn.crowd);
-    p.roster.backoff.clear();
+    p.gate.served(p.now, leg.conn.crowd, !this.state, !p.subs.some((other) => other !== this && !other.state && (other.search.searching || this.state)));
     if (this.restful) this.deadline = never;
     this.due = leg.request.promise === never ? longAgo : leg.request.promise;
     [this.search.renumbered, leg.proven, leg.overdue, leg.verdict] = [never, true, false, undefined];

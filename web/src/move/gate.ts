@@ -1,0 +1,117 @@
+import { type Failure, longAgo, type Time, type Verdict } from "./event.ts";
+import { doubled, maxBackoff, type Random, type Roster, share } from "./roster.ts";
+import { urgentPatience } from "./search.ts";
+
+export const firstSpacing = 40;
+export const [leastCrowd, largestCrowd] = [500, 30_000];
+const [unknownCrowd, refusedCrowd, refusalMemory] = [4000, 20_000, 30_000];
+const renewal = 10_000;
+const leastRepeat = 2000;
+
+/** Decides when a viewer may next ask something of a relay: a dial, a subscription or an idle question. */
+export class Gate {
+  /** The viewers of the last relay that brought a group, or else of the last that answered. */
+  crowd: Time = unknownCrowd;
+  /** When a media track last had a group. */
+  played: Time = longAgo;
+  /** Since the renewal. */
+  dials = 0;
+  /** Relays that have restarted, and may be dialled early, once each. */
+  readonly restarted = new Set<string>();
+  /** Relays that have failed without refusing. */
+  readonly absent = new Set<string>();
+
+  readonly #roster: Roster;
+  readonly #random: Random;
+  #nextDial: Time = 0;
+  /** The last relay that said when to come back, which may be dialled early too. */
+  #invited = "";
+  #refusals = 0;
+  #refused: Time = longAgo;
+  /** The last refusal did not say when to come back. */
+  #guessing = false;
+
+  constructor(roster: Roster, random: Random) {
+    [this.#roster, this.#random] = [roster, random];
+  }
+
+  get newcomer(): boolean {
+    return this.played === longAgo;
+  }
+
+  get inCrowd(): boolean {
+    return this.crowd >= leastCrowd;
+  }
+
+  /** Whether a relay has lately refused the viewer. */
+  full(now: Time): boolean {
+    return now - this.#refused < refusalMemory;
+  }
+
+  /** When a relay may be asked something on an open connection. */
+  askAt(relay: string): Time {
+    return this.#roster.restsUntil(relay);
+  }
+
+  dialAt(relay: string): Time {
+    return Math.max(this.askAt(relay), relay === this.#invited || this.restarted.has(relay) ? longAgo : this.#nextDial);
+  }
+
+  /** Counts a dial, unless it is one that may come early, and returns whether it did. After the first, the next may go at `leaveBy`. */
+  dial(relay: string, now: Time, leaveBy: Time): boolean {
+    this.restarted.delete(relay);
+    if (relay === this.#invited) this.#invited = "";
+    if (now < this.#nextDial) return false;
+    this.#nextDial = now + this.#wait(this.dials, this.#longestWait(now));
+    if (this.dials++ === 0) this.#nextDial = Math.min(this.#nextDial, Math.max(leaveBy, now + urgentPatience));
+    return true;
+  }
+
+  /** How often a dial that has no answer may send its first packet afresh. A browser has no say in that. */
+  repeat(now: Time): Time {
+    return Math.max(share(this.#longestWait(now), 1, 2), leastRepeat);
+  }
+
+  /** Takes back a dial to a port where nothing listens. */
+  refund(now: Time): void {
+    [this.dials, this.#nextDial] = [Math.max(this.dials - 1, 0), now];
+  }
+
+  /** Rests a relay whose connection or request, begun at `since`, has failed. `retry` is the wait that it asked for, or 0. */
+  failed(relay: string, cause: Verdict | Failure, retry: Time, since: Time, now: Time): void {
+    this.#roster.failed(relay, since, now, cause === "rejected" || cause === "limit");
+    this.absent.delete(relay);
+    if (cause !== "full") {
+      this.absent.add(relay);
+      return;
+    }
+    [this.#refused, this.#guessing] = [now, retry === 0];
+    if (this.#guessing) retry = this.#wait(this.#refusals, Math.max(this.#longestWait(now), this.#roster.queue.length * maxBackoff));
+    else [retry, this.#invited] = [retry + this.#random.below(share(retry, 1, 10) + 1), relay];
+    this.#refusals++;
+    this.#roster.rest(relay, now + retry);
+  }
+
+  /** Takes a group. Failures are forgotten if the viewer has all that it wants, or has just stopped being a newcomer. */
+  served(now: Time, crowd: Time, media: boolean, content: boolean): void {
+    this.crowd = crowd;
+    this.restarted.clear();
+    if (now - this.#nextDial >= renewal) this.dials = 0;
+    if (content || (media && this.newcomer)) {
+      if (this.newcomer && this.#refusals > 0) [this.dials, this.#nextDial] = [0, now];
+      [this.#refusals, this.#refused, this.#invited] = [0, longAgo, ""];
+      this.absent.clear();
+      this.#roster.backoff.clear();
+    }
+    if (media) this.played = now;
+  }
+
+  #longestWait(now: Time): Time {
+    return this.newcomer && this.#guessing && this.full(now) ? Math.max(this.crowd, refusedCrowd) : this.crowd;
+  }
+
+  #wait(tries: number, longest: Time): Time {
+    const wait = doubled(share(longest, 1, firstSpacing), tries, longest);
+    return share(wait, 3, 4) + this.#random.below(share(wait, 1, 2) + 1);
+  }
+}
