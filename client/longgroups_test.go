@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -33,9 +32,6 @@ func hearGroupsOf(t *testing.T, length time.Duration) (story []string) {
 func TestPunctualLongGroupsBringNoSignal(t *testing.T) {
 	for _, length := range []time.Duration{7500 * time.Millisecond, 8400 * time.Millisecond} {
 		t.Run(length.String(), func(t *testing.T) {
-			if length > 8*time.Second {
-				knownbug.Always(t, `the viewer got .*unavailable`)
-			}
 			if story := hearGroupsOf(t, length); !slices.Equal(story, []string{"200@a:x", "201@a:x", "202@a:x", "203@a:x"}) {
 				t.Errorf("the viewer got %v", story)
 			}

@@ -143,7 +143,7 @@ func (r *request) close() {
 
 var noticeEvents = map[lite.NoticeKind]move.EventKind{
 	lite.NoticeAlive: move.Alive, lite.NoticeOpen: move.Opened, lite.NoticeGroup: move.Vouched,
-	lite.NoticeMove: move.CutOff, lite.NoticeStay: move.Stay, lite.NoticeSignal: move.Closing,
+	lite.NoticeMove: move.CutOff, lite.NoticeStay: move.Stay, lite.NoticeSignal: move.Closing, lite.NoticeBehind: move.Behind,
 }
 
 func (r *request) notice(n lite.Notice, now time.Time) {

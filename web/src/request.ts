@@ -50,13 +50,14 @@ export function causeOf(code: number | undefined): Verdict | Failure {
   return causes.get(code) ?? "lost";
 }
 
-const noticeEvents = new Map<number, NoticeKind | "closing">([
+const noticeEvents = new Map<number, NoticeKind | "closing" | "behind">([
   [Kind.alive, "alive"],
   [Kind.open, "opened"],
   [Kind.group, "vouched"],
   [Kind.move, "cut-off"],
   [Kind.stay, "stay"],
   [Kind.signal, "closing"],
+  [Kind.behind, "behind"],
 ]);
 
 /**

@@ -68,6 +68,8 @@ const (
 	// CutOff says that another relay may do better, and Stay takes that back.
 	CutOff EventKind = "cut-off"
 	Stay   EventKind = "stay"
+	// Behind says that a link sheds the track's groups on their way to the relay. It promises nothing.
+	Behind EventKind = "behind"
 	// Bytes reports the groups under way: Bytes (so far), At (when the last came), Age (the longest pause in one).
 	Bytes EventKind = "bytes"
 	// Reset says that the relay gave up a group that it had begun.

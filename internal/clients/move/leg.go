@@ -37,6 +37,7 @@ type leg struct {
 	overdue  bool  // see judgeDelay
 	excused  Time  // until then a delay is not its own
 	upstream Time  // nor until then, if its word that the source is late is to be believed
+	behind   bool  // its relay has said that a link sheds the track
 	verdict  Cause // why it ended the last request, until a group comes
 	retry    Time  // when to ask, while there is no request
 
@@ -98,6 +99,9 @@ func (l *leg) handle(e Event) {
 	switch e.Kind { //nolint:exhaustive // the rest are about connections
 	case Alive, Opened, Vouched, CutOff, Stay:
 		l.notice(e)
+	case Behind:
+		l.behind = true
+		s.p.shedding(l)
 	case Bytes:
 		l.progress(e)
 	case Reset:

@@ -40,7 +40,7 @@ func (j *jam) freeAt(asked Time) Time {
 func (s *subscription) lineFreeAt() Time {
 	at := longAgo
 	for _, l := range s.legs {
-		if l.bytes > 0 && !l.failing() && (!s.between || !l.leaving()) {
+		if l.bytes > 0 && !l.failing() && (!s.between && !l.behind || !l.leaving()) {
 			at = max(at, l.fed+lineGap)
 		}
 		if l.asking && !l.leaving() {

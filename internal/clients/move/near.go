@@ -19,7 +19,7 @@ func (p *Policy) referred(c *conn, e Event) {
 		return
 	}
 	if e.Shed && near[0].Relay == e.Near[0].Relay {
-		p.plan(near[0].Relay)
+		p.plan(near[0].Relay, ToJoin)
 	}
 	p.offeredSpares()
 }

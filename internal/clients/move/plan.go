@@ -8,6 +8,8 @@ const (
 	// A viewer goes back to the relay that it had to leave within one to three returnWaits,
 	// so that a site that has healed fills slowly. Each failure doubles the wait.
 	returnWait, longestReturn Time = 45_000, 600_000
+	// A viewer behind a shedding link that has tried another relay waits detourWait before the next, doubling to longestReturn.
+	detourWait Time = 8000
 )
 
 // plans are the moves that no fault forces. The old relay goes on serving until the
@@ -21,10 +23,48 @@ type plans struct {
 	origin   string // the relay to go back to
 	returnAt Time
 	returns  int // tries so far
+
+	detourAt   Time // when to try another relay, since home is behind a shedding link; 0 if that is not planned
+	nextDetour Time
+	detours    int
+}
+
+// shedding plans to try one other relay. The viewers behind a link spread that over a period, or over their crowd's handshakes.
+func (p *Policy) shedding(l *leg) {
+	plans := &p.plans
+	if l.conn != p.home || plans.detourAt != 0 || p.now < plans.nextDetour {
+		return
+	}
+	if p.now > plans.nextDetour+longestReturn {
+		plans.detours = 0
+	}
+	plans.detourAt = p.now + 1 + p.random.below(max(l.sub.period, l.conn.crowd, 1))
+}
+
+// detour begins that move. Neighbours may share the link, so other sites come first every other time.
+func (p *Policy) detour() {
+	plans := &p.plans
+	if plans.detourAt = 0; p.home == nil || !p.settled() || !slices.ContainsFunc(p.home.legs, func(l *leg) bool { return l.behind }) {
+		return
+	}
+	for _, relays := range p.candidates(plans.detours%2 == 0) {
+		relay, _ := p.roster.takeFrom(relays, p.now, func(relay string) Time {
+			if c := p.spares.conn; c != nil && c.relay == relay {
+				return longAgo
+			}
+			return p.dialAt(relay)
+		})
+		if relay != "" {
+			p.tried(relay)
+			p.plan(relay, ToMove)
+			plans.nextDetour, plans.detours = p.now+doubled(detourWait, plans.detours, longestReturn), plans.detours+1
+			return
+		}
+	}
 }
 
 // plan begins a move to relay, unless the viewer is moving already.
-func (p *Policy) plan(relay string) {
+func (p *Policy) plan(relay string, purpose Purpose) {
 	if p.home == nil || !p.home.usable() || p.home.relay == relay || !p.settled() {
 		return
 	}
@@ -33,7 +73,7 @@ func (p *Policy) plan(relay string) {
 		if p.now < p.gate.dialAt(relay) {
 			return
 		}
-		to = p.dial(relay, ToJoin, "")
+		to = p.dial(relay, purpose, "")
 	}
 	p.plans.from, p.plans.to, p.plans.until, p.plans.asked = p.home, to, p.now+planLimit, false
 }
@@ -67,12 +107,18 @@ func (p *Policy) followPlans() Time {
 		if p.isNear(plans.origin) {
 			plans.origin = "" // neighbours even their load themselves
 		} else {
-			p.plan(plans.origin)
+			p.plan(plans.origin, ToJoin)
 			p.returnTo(plans.origin, plans.returns+1)
 		}
 	}
 	if plans.origin != "" {
 		again = plans.returnAt
+	}
+	if plans.detourAt != 0 && p.now >= plans.detourAt {
+		p.detour()
+	}
+	if plans.detourAt != 0 {
+		again = min(again, plans.detourAt)
 	}
 	from, to := plans.from, plans.to
 	if to == nil {
@@ -86,7 +132,8 @@ func (p *Policy) followPlans() Time {
 			}
 		}
 	}
-	failed := to.closed || from.closed && !plans.asked || p.now >= plans.until || slices.ContainsFunc(to.legs, (*leg).doubted)
+	failed := to.closed || from.closed && !plans.asked || p.now >= plans.until ||
+		slices.ContainsFunc(to.legs, func(l *leg) bool { return l.doubted() || l.behind })
 	arrived := !slices.ContainsFunc(to.legs, func(l *leg) bool { return !l.proven })
 	if !failed && (!plans.asked || !arrived) {
 		return min(again, plans.until)

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
@@ -50,12 +49,35 @@ func TestAViewerOnATightLineDoesNotAskAroundForALostGroup(t *testing.T) {
 	w.share("tight-line-loses-groups")
 }
 
+// behindALink is shedding by relays that know the cause, and say so.
+func behindALink(t *testing.T, relays string, viewers int) *world {
+	t.Helper()
+	w := shedding(t, relays, viewers)
+	w.each(relays, func(r *relay) { r.knows = true })
+	return w
+}
+
 func TestARelayThatLosesGroupsIsLeftAtOnce(t *testing.T) {
-	knownbug.Always(t, "it got only")
-	shedding(t, "a", 0).expectEveryGroupFrom(5000, 41_000)
+	w := behindALink(t, "a", 0)
+	w.expectEveryGroupFrom(5000, 41_000)
+	w.expect("dials", w.dials, "a b")
+	w.share("behind")
 }
 
 func TestACrowdLeavesARelayThatKeepsLosingGroups(t *testing.T) {
-	knownbug.Always(t, "it got only")
-	shedding(t, "a", 5000).expectEveryGroupFrom(31_000, 61_000)
+	behindALink(t, "a", 5000).expectEveryGroupFrom(31_000, 61_000)
+}
+
+func TestAViewerPassesASecondRelayThatIsBehindTheLink(t *testing.T) {
+	w := behindALink(t, "ab", 5000)
+	w.expectEveryGroupFrom(31_000, 61_000)
+	w.expect("dials", w.dials, "a b c")
+	w.share("behind-twice")
+}
+
+func TestACrowdThatIsBehindALinkEverywhereTriesFewRelays(t *testing.T) {
+	w := behindALink(t, "abc", 5000)
+	if w.until(305_000); len(w.dials) > 7 || len(w.story) < 75 || len(w.conns) > 1 {
+		t.Errorf("in five minutes it made %d dials, kept %d and got %d groups", len(w.dials), len(w.conns), len(w.story))
+	}
 }

@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	// unavailableAfter is how long a subscription goes without a group before it says so,
-	// whatever the relays say. A sweep that is under way gets up to overtime more, which
+	// whatever the relays say. A sweep that is under way, or a long group, gets up to overtime more, which
 	// leaves late timers most of a second of the 10 s that are promised.
 	unavailableAfter, overtime Time = 8000, 1200
 	// secondOpinion is how long other relays get to do better than one that gave up.
@@ -311,10 +311,15 @@ func (s *subscription) limit() Time {
 	if s.renumbered != Never && !s.healthy() && !s.anyLeg(func(l *leg) bool { return l.bytes > 0 && !l.doubted() }) {
 		limit = min(limit, max(s.renumbered, s.due)+secondOpinion)
 	}
-	if s.p.now >= limit && s.signalled == "" && s.sweeping() {
+	if s.p.now >= limit && s.signalled == "" && (s.sweeping() || s.awaitsLongGroup()) {
 		limit += overtime
 	}
 	return limit
+}
+
+// awaitsLongGroup reports whether the next group may simply not be whole yet. Until a period is known, a group's age shows it.
+func (s *subscription) awaitsLongGroup() bool {
+	return s.healthy() && len(s.ages) > 0 && s.periodOr(s.ages[0]) > unavailableAfter-overtime
 }
 
 // outvoted reports whether so many relays reject the token that those which never answered don't count.

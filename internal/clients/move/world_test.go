@@ -53,6 +53,7 @@ type relay struct {
 	cutOff   bool
 	stalled  bool // it has no new groups, but says that it lives
 	sheds    bool // it never gets a group with an even number
+	knows    bool // and says so, once a period
 	draining bool
 	crowded  bool
 	viewers  int
@@ -88,6 +89,7 @@ type request struct {
 	bytes          int
 	fed            move.Time
 	reported       int
+	warned         move.Time
 }
 
 // The subscription with this number is to a state track.
@@ -233,6 +235,10 @@ func (w *world) speak(c *conn, q *request) bool {
 	case r.cutOff != q.cutOff:
 		q.cutOff = r.cutOff
 		say(move.Event{Kind: map[bool]move.EventKind{true: move.CutOff, false: move.Stay}[r.cutOff]}, w.now+200)
+	}
+	if r.sheds && r.knows && w.now >= q.warned+period {
+		q.warned = w.now
+		w.notice(c, move.Event{Kind: move.Behind, Sub: q.sub})
 	}
 	if r.cutOff || r.stalled || r.verdict != "" {
 		if w.now >= q.promise+r.lag {

@@ -33,7 +33,7 @@ export interface Event {
   kind:
     | ("tick" | "connect" | "watch" | "unwatch" | "dropped" | "quit")
     | ("up" | "down" | "heard" | "clock" | "draining" | "referral" | "alarm")
-    | (NoticeKind | "bytes" | "reset" | "group" | "closing" | "over");
+    | (NoticeKind | "behind" | "bytes" | "reset" | "group" | "closing" | "over");
   sub?: number;
   conn?: number;
   channel?: string;

@@ -3,6 +3,7 @@ import { type Doubt, type Event, type Failure, longAgo, never, type Time, type V
 import { leastCrowd } from "./gate.ts";
 import { leaveBy, needsLead, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
+import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
 import { distrustFor, type Subscription } from "./subscription.ts";
 
@@ -61,6 +62,8 @@ export class Leg {
   /** When it said that it has no path. */
   cutOff: Time = never;
   overdue = false;
+  /** Its relay has said that a link sheds the track. */
+  behind = false;
   /** Why it ended the last request, until a group comes. */
   verdict: Verdict | undefined;
 
@@ -103,6 +106,9 @@ export class Leg {
     const [{ sub, request }, { now }] = [this, this.sub.p];
     if (event.kind === "bytes") {
       this.#progress(event);
+    } else if (event.kind === "behind") {
+      this.behind = true;
+      shedding(sub.p, this);
     } else if (event.kind === "reset") {
       [request.owes, this.#excused] = [false, Math.max(this.#excused, now + sub.period)];
     } else if (event.kind === "group") {

@@ -24,7 +24,7 @@ export class Jam {
 
 /** When a request would no longer compete with a copy that is doing well. */
 export function lineFreeAt(sub: Subscription): Time {
-  const sending = sub.legs.filter((leg) => leg.request.bytes > 0 && !leg.failing && (!sub.between || !leg.leaving));
+  const sending = sub.legs.filter((leg) => leg.request.bytes > 0 && !leg.failing && ((!sub.between && !leg.behind) || !leg.leaving));
   const asking = sub.legs.filter((leg) => leg.request.asking && !leg.leaving);
   return Math.max(asking.length > 0 ? sub.p.jam.freeAt(sub.asked) : longAgo, ...asking.map(awaited), ...sending.map(({ request }) => request.fed + lineGap));
 }

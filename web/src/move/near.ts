@@ -13,7 +13,7 @@ export function referred(p: Policy, conn: Conn, { name = "", near: named = [], s
   [conn.name, conn.near] = [name, near];
   if (conn === p.home || !p.home) p.near = near;
   if (conn !== p.home) return;
-  if (shed && first.relay === named[0]?.relay) plan(p, first.relay);
+  if (shed && first.relay === named[0]?.relay) plan(p, first.relay, "join");
   offeredSpares(p, conn);
 }
 

@@ -1,13 +1,15 @@
 // The moves that no fault forces. The old relay goes on serving until the new one does.
 import type { Conn } from "./conn.ts";
-import { never, type Time } from "./event.ts";
-import { isNear } from "./near.ts";
+import { longAgo, never, type Purpose, type Time } from "./event.ts";
+import type { Leg } from "./leg.ts";
+import { candidates, isNear, tried } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled } from "./roster.ts";
 import { attempt } from "./search.ts";
 
 const planLimit = 10_000;
 const [returnWait, longestReturn] = [45_000, 600_000];
+const detourWait = 8000;
 
 export class Plans {
   /** Of the move under way. */
@@ -22,14 +24,41 @@ export class Plans {
   origin = "";
   returnAt: Time = 0;
   returns = 0;
+
+  /** When to try another relay, since home is behind a shedding link; 0 if that is not planned. */
+  detourAt: Time = 0;
+  nextDetour: Time = 0;
+  detours = 0;
+}
+
+/** Plans to try one other relay, spread over a period or over the crowd's handshakes. */
+export function shedding({ plans, home, now, random }: Policy, { conn, sub }: Leg): void {
+  if (conn !== home || plans.detourAt !== 0 || now < plans.nextDetour) return;
+  if (now > plans.nextDetour + longestReturn) plans.detours = 0;
+  plans.detourAt = now + 1 + random.below(Math.max(sub.period, conn.crowd, 1));
+}
+
+/** Begins that move. Neighbours may share the link, so other sites come first every other time. */
+function detour(p: Policy): void {
+  const { plans } = p;
+  plans.detourAt = 0;
+  if (!p.settled || !p.home?.legs.some(({ behind }) => behind)) return;
+  for (const relays of candidates(p, plans.detours % 2 === 0)) {
+    const [relay] = p.roster.take(relays, p.now, (relay) => (p.spares.conn?.relay === relay ? longAgo : p.dialAt(relay)));
+    if (relay === undefined) continue;
+    tried(p, relay);
+    plan(p, relay, "move");
+    plans.nextDetour = p.now + doubled(detourWait, plans.detours++, longestReturn);
+    return;
+  }
 }
 
 /** Begins a move, unless the viewer is moving already. */
-export function plan(p: Policy, relay: string): void {
+export function plan(p: Policy, relay: string, purpose: Purpose): void {
   const { home, plans } = p;
   if (!home?.usable || home.relay === relay || !p.settled) return;
   if (!p.connected(relay) && p.now < p.gate.dialAt(relay)) return;
-  const to = p.connTo(relay) ?? p.dial(relay, "join");
+  const to = p.connTo(relay) ?? p.dial(relay, purpose);
   [plans.from, plans.to, plans.until, plans.asked] = [home, to, p.now + planLimit, false];
 }
 
@@ -56,17 +85,18 @@ export function followPlans(p: Policy): Time {
     if (isNear(p, plans.origin)) {
       plans.origin = "";
     } else {
-      plan(p, plans.origin);
+      plan(p, plans.origin, "join");
       returnTo(p, plans.origin, plans.returns + 1);
     }
   }
-  const [again, { from, to }] = [plans.origin ? plans.returnAt : never, plans];
+  if (plans.detourAt !== 0 && p.now >= plans.detourAt) detour(p);
+  const [again, { from, to }] = [Math.min(plans.origin ? plans.returnAt : never, plans.detourAt || never), plans];
   if (!from || !to) return again;
   if (!plans.asked && to.answers > 0 && !to.closed && !from.closed) {
     plans.asked = true;
     for (const { sub } of from.legs) if (!sub.legAt(to)) attempt(sub, to);
   }
-  const failed = to.closed || (from.closed && !plans.asked) || p.now >= plans.until || to.legs.some((leg) => leg.doubt);
+  const failed = to.closed || (from.closed && !plans.asked) || p.now >= plans.until || to.legs.some((leg) => leg.doubt !== undefined || leg.behind);
   if (!failed && !(plans.asked && to.legs.every((leg) => leg.proven))) return Math.min(again, plans.until);
   if (!failed && p.subs.length === 0) p.home = to;
   plans.from = plans.to = undefined;

@@ -246,7 +246,9 @@ export class Subscription {
     if (renumbered !== never && !this.healthy && !this.legs.some((leg) => leg.request.bytes > 0 && !leg.doubt)) {
       limit = Math.min(limit, Math.max(renumbered, this.due) + secondOpinion);
     }
-    return this.p.now >= limit && !this.signalled && sweeping(this) ? limit + overtime : limit;
+    // The next group may simply not be whole yet. Until a period is known, a group's age shows it.
+    const awaitsLongGroup = this.healthy && this.#ages.length > 0 && (this.period || (this.#ages[0] ?? 0)) > unavailableAfter - overtime;
+    return this.p.now >= limit && !this.signalled && (sweeping(this) || awaitsLongGroup) ? limit + overtime : limit;
   }
 
   #giveUp(): void {
