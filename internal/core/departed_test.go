@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -100,13 +100,49 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 			}
 		})
 	}
-	t.Run("a lone source may have had a partner", func(t *testing.T) {
-		m := pair(t)
-		m.airVideo("in1", "main", 0, programme{declared: byLibrary})
-		if g := last(m, m.view("video", media.DefaultBudget)); g.Doubt < skew || g.Slip > 0 {
-			t.Errorf("the slip is %v, and the doubt %v", g.Slip, g.Doubt)
+	for name, c := range map[string]struct {
+		entry  lineup.Entry
+		cost   uint32
+		paired bool
+		want   time.Duration
+	}{
+		"nothing says that there is a partner": {},
+		"the line-up names a partner":          {entry: enteringAt("in1", "in2"), want: media.MaxSkew},
+		"the source has a standby's cost":      {cost: 100, want: media.MaxSkew},
+		"the source remembers a partner":       {paired: true, want: media.MaxSkew},
+		"the line-up says that it is alone":    {entry: enteringAt("in1"), cost: 100, paired: true},
+	} {
+		wantDoubt := func(t *testing.T, g *media.Group) {
+			t.Helper()
+			if g.Doubt != c.want || g.Slip > 0 {
+				t.Errorf("the slip is %v, and the doubt %v; want a doubt of %v", g.Slip, g.Doubt, c.want)
+			}
 		}
-	})
+		air := func(m *mesh, sent func(time.Duration) time.Duration) *encoder {
+			e := m.airVideo("in1", "main", c.cost, programme{declared: byLibrary, sent: sent})
+			e.paired = c.paired
+			return e
+		}
+		for when, sent := range map[string]func(time.Duration) time.Duration{"on time": unchanged, "late": stepAt(45*time.Second, time.Second)} {
+			t.Run(name+"/"+when, func(t *testing.T) {
+				m := pair(t)
+				m.giveEntry(c.entry)
+				air(m, sent)
+				wantDoubt(t, last(m, m.view("video", media.DefaultBudget)))
+			})
+		}
+		t.Run(name+"/back late", func(t *testing.T) {
+			m := pair(t)
+			m.giveEntry(c.entry)
+			e := air(m, unchanged)
+			s := m.view("video", media.DefaultBudget)
+			m.run(31 * time.Second)
+			e.leave(false)
+			air(m, stepAt(0, time.Second))
+			m.run(8 * time.Second)
+			wantDoubt(t, s.groups[len(s.groups)-1])
+		})
+	}
 	t.Run("a lone source that is late for good becomes the live edge", func(t *testing.T) {
 		m := pair(t)
 		m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(30*time.Second, skew)})
@@ -116,37 +152,6 @@ func TestGroupsSayHowMuchEarlierTheyMayHaveBegun(t *testing.T) {
 			t.Errorf("the slip is %v", g.Slip)
 		}
 	})
-	t.Run("a lone standby's late groups", func(t *testing.T) {
-		m := pair(t)
-		m.airVideo("in2", "backup", 100, programme{declared: byLibrary, sent: stepAt(45*time.Second, time.Second)})
-		if g := last(m, m.view("video", media.DefaultBudget)); g.Doubt < skew {
-			t.Errorf("the doubt is %v", g.Doubt)
-		}
-	})
-	t.Run("a lone source's late groups", func(t *testing.T) {
-		m := pair(t)
-		m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(45*time.Second, time.Second)})
-		if g := last(m, m.view("video", media.DefaultBudget)); g.Doubt < skew {
-			t.Errorf("the doubt is %v", g.Doubt)
-		}
-	})
-	for name, paired := range map[string]bool{"a lone source that comes back late": false, "one that remembers a partner": true} {
-		t.Run(name, func(t *testing.T) {
-			if !paired {
-				knownbug.Always(t, "the doubt is 0s")
-			}
-			m := pair(t)
-			e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
-			s := m.view("video", media.DefaultBudget)
-			m.run(31 * time.Second)
-			e.leave(false)
-			m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(0, time.Second)}).paired = paired
-			m.run(8 * time.Second)
-			if g := s.groups[len(s.groups)-1]; g.Doubt < skew {
-				t.Errorf("the doubt is %v", g.Doubt)
-			}
-		})
-	}
 	t.Run("a pair in step leaves no doubt", func(t *testing.T) {
 		m := pair(t)
 		m.airVideo("in1", "main", 0, programme{declared: byLibrary})
@@ -182,11 +187,9 @@ func TestALoneSourceThatReturnsLateLosesNoMoreGroups(t *testing.T) {
 	}
 }
 
-// It never had a partner, but one that trailed a partner which no relay remembers sends the same.
 func TestALoneSourceThatFallsBehindWithinTheBudgetLosesNoGroups(t *testing.T) {
 	for period, late := range map[time.Duration]time.Duration{2 * time.Second: 1750 * time.Millisecond, 3 * time.Second: 700 * time.Millisecond} {
 		t.Run(fmt.Sprint(period), func(t *testing.T) {
-			knownbug.Always(t, `\d+ groups are over the budget with their doubt`)
 			m := pair(t)
 			m.airVideo("in1", "main", 0, programme{declared: media.Declaration{Period: period, Whole: true}, period: period, sent: stepAt(60*time.Second, late)})
 			s := m.view("video", media.DefaultBudget)

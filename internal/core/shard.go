@@ -63,9 +63,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 // Tick runs the timers. Settle must follow.
 func (s *Shard) Tick(now time.Time) {
 	s.noticePause(now)
-	if s.awake = now; s.host.Started.IsZero() {
-		s.host.Started = now
-	}
+	s.awake = now
 	s.monitor.Tick(now)
 	s.Sources.Tick(now)
 	s.Feeds.Tick(now)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -16,7 +17,8 @@ type Track interface {
 	// Absent names the sources that are lost, or that finished after since.
 	Absent(since time.Time) []string
 	Kind() Kind
-	RelayStarted() time.Time
+	// Entry is what the line-up says of the channel.
+	Entry() *lineup.Entry
 	// Playing reports whether viewers have had a group, and have not been told since that there are none.
 	Playing() bool
 	// FirstCount returns the feed whose numbers count until a group has been delivered, or nil.
@@ -83,10 +85,10 @@ func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration)
 }
 
 // Group dates a whole copy for viewers.
-func (e *Edge) Group(now time.Time, c *Feed, g *feed.Copy) *media.Group {
+func (e *Edge) Group(c *Feed, g *feed.Copy) *media.Group {
 	born, doubt := e.Date(c, g)
 	return &media.Group{
-		Seq: g.Seq, Born: born.Add(-e.Cover), Doubt: max(doubt, e.loneDoubt(now, c, born)), Slip: e.slipped(g.Seq, born),
+		Seq: g.Seq, Born: born.Add(-e.Cover), Doubt: doubt, Slip: e.slipped(g.Seq, born),
 		Source: c.Source.Name, Lag: e.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size,
 		Overtaken: c.Finished(g.Seq + 1), Stride: e.Stride,
 	}

@@ -4,26 +4,29 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
-	// joinTime covers the groups that a relay finds already whole when it begins to watch.
-	joinTime = 2 * time.Second
 	// InStep is the allowed skew, and what dates can be out by.
 	InStep = maxSkew + 2*LagStep
 )
 
 // leadUnknown reports whether some source is not showing how early it is. One that has died,
 // stalled or been cut off may be the earliest, and ordinary skew doesn't slip the live edge.
+// A source that has always been alone is the live edge. Its dates are in doubt only if they are guessed from arrivals.
 func (e *Edge) leadUnknown(now time.Time) bool {
+	if !e.paired {
+		return e.partnerStated() || e.active.Report.Unstamped && e.active.Report.Basis == media.Guessed
+	}
 	if e.Period > 0 && e.Period < LongGroup {
 		return true // such numbers can't be compared closely, and no joiner waits long for the next group
 	}
 	// A lead can't be carried on from one uneven group to the next, so it is known only while its source runs.
 	never := !e.Steady && now.Sub(e.Since) > CountLasts+2*e.LikelyPeriod()
-	if e.uneven = (e.uneven || never || !e.Steady && e.sighted) && e.paired && e.lacksASource(now); e.uneven || never {
+	if e.uneven = (e.uneven || never || !e.Steady && e.sighted) && e.lacksASource(now); e.uneven || never {
 		return e.uneven
 	}
 	for _, k := range e.clocks {
@@ -40,22 +43,26 @@ func (e *Edge) leadUnknown(now time.Time) bool {
 		}
 	}
 	unsighted := func(name string) bool {
-		if e.sighted && !e.paired {
-			return false // no later life of a lone source has a lead to show
-		}
 		return !slices.ContainsFunc(e.clocks, func(k *Clock) bool { return k.sighted && !k.misaligned && k.Source.Name == name })
 	}
-	alone := true
-	for _, c := range e.Feeds {
-		if unsighted(c.Source.Name) {
-			return true
-		}
-		alone = alone && c.Source == e.active.Source
+	return e.anySource(unsighted)
+}
+
+// anySource asks of each source that the channel has, has had or should have. One that
+// finished counts however long ago that was: those that are left may all have trailed it.
+func (e *Edge) anySource(is func(name string) bool) bool {
+	return slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return is(c.Source.Name) }) ||
+		slices.ContainsFunc(e.track.Absent(time.Time{}), is) ||
+		slices.ContainsFunc(e.track.Entry().Sources, func(s lineup.Source) bool { return is(s.Name) })
+}
+
+// partnerStated reports whether a source that routing has only seen alone has a partner. Where the line-up lists
+// the sources, that decides. Otherwise it has one if its cost ranks it behind another, or it remembers one.
+func (e *Edge) partnerStated() bool {
+	if entry := e.track.Entry(); len(entry.Sources) > 0 {
+		return entry.HasPartner()
 	}
-	// Routing knows of no source that left before the relays started, so one that is alone may always have had a partner.
-	young := now.Sub(e.track.RelayStarted()) < CountLasts && now.Sub(e.Since) < joinTime
-	// One that finished counts however long ago that was: those that are left may all have trailed it.
-	return alone && (!e.paired && !e.position.Started || now.Sub(e.track.RelayStarted()) < CountLasts) || young || slices.ContainsFunc(e.track.Absent(time.Time{}), unsighted)
+	return slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Reserve || c.Report.Paired })
 }
 
 // leftBehind reports whether groups have been shorter since k's last, and no heir can be trusted to say by how much. Its dates then show no lead.
@@ -72,11 +79,9 @@ func (e *Edge) leftBehind(k *Clock) bool {
 
 // lacksASource reports whether a source that the channel has had is gone, or is not getting on by any route.
 func (e *Edge) lacksASource(now time.Time) bool {
-	lacking := func(name string) bool {
+	return e.anySource(func(name string) bool {
 		return !slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Source.Name == name && c.Progressing(now) })
-	}
-	return slices.ContainsFunc(e.track.Absent(time.Time{}), lacking) ||
-		slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return lacking(c.Source.Name) })
+	})
 }
 
 // slipAt returns how far the live edge has slipped, given a group's birth. It steps later when the earliest
@@ -110,17 +115,6 @@ func (e *Edge) notePartners() {
 		slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return other(c.Source.Name) })
 }
 
-// loneDoubt is the doubt about a source that has had no partner here, and may have had one before the relays started.
-// One that has come back late is spared it until it is on time or the live edge, so that a restart or a move loses no group
-// for it. A reserve is not, since it was set up to have a partner, and nor is one that remembers a partner.
-func (e *Edge) loneDoubt(now time.Time, c *Feed, born time.Time) time.Duration {
-	cameBackLate := e.sighted && c.Clock != nil && !c.Clock.sighted && now.Sub(born) > e.LikelyPeriod()+maxSkew
-	if e.paired || cameBackLate && !c.Reserve && !c.Report.Paired {
-		return 0
-	}
-	return maxSkew
-}
-
 // doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
 func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
 	doubt, spread := e.slipped(seq, born), late
@@ -133,8 +127,8 @@ func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Dur
 	switch {
 	case !e.inDoubt:
 		return doubt
-	case late > maxSkew+LagStep && !e.track.Playing():
-		return maxSkew // more than skew, so its own date bounds nothing
+	case !e.paired, late > maxSkew+LagStep && !e.track.Playing():
+		return maxSkew // the copy's own date bounds nothing
 	default:
 		return max(doubt, maxSkew-spread)
 	}

@@ -326,7 +326,7 @@ func (s *Splicer) cutShortAt(source dating.SourceID, seq media.Seq) bool {
 
 func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o := &s.output
-	group := s.edge.Group(now, c.Feed, g)
+	group := s.edge.Group(c.Feed, g)
 	born := group.Born.Add(s.edge.Cover)
 	s.setCondition(now, port.Flowing, "")
 	s.describe(c)

@@ -50,8 +50,6 @@ import (
 // Host is what the splicers of one shard of a relay share.
 type Host struct {
 	Feeds *feed.Table
-	// Started is when this relay did.
-	Started time.Time
 	// Wake asks for Step to be called soon.
 	Wake     func(*Splicer)
 	OnSwitch func(status.Switch)
@@ -138,7 +136,7 @@ type dated struct{ s *Splicer }
 func (d dated) Absent(since time.Time) []string { return d.s.channel.Absent(since) }
 func (d dated) Kind() dating.Kind               { return d.s.kind() }
 func (d dated) Playing() bool                   { return d.s.playing() }
-func (d dated) RelayStarted() time.Time         { return d.s.host.Started }
+func (d dated) Entry() *lineup.Entry            { return &d.s.channel.Entry }
 func (d dated) LookAgain(now time.Time)         { d.s.lookAgain(now) }
 
 func (d dated) FirstCount(now time.Time) *dating.Feed { return d.s.firstCount(now).feed() }
