@@ -39,6 +39,7 @@ var (
 	floor   = flag.Bool("floor", false, "like -narrow, but 150 to 190%, or 200 to 240% if a source sends whole groups at once")
 	lossy   = flag.Bool("lossy", false, "have half of the links lose packets")
 	shared  = flag.Bool("shared", false, "add channels that share the first viewer's links")
+	listed  = flag.Bool("lineup", false, "give the relays a line-up that describes the channels")
 	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
 	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
@@ -77,6 +78,7 @@ func chooseGenerator() error {
 		return err
 	}
 	vary(*shared, sim.Shared)
+	vary(*listed, sim.Listed)
 	vary(*lossy, sim.Lossy)
 	vary(*narrow, sim.Narrowed)
 	vary(*floor, sim.AtTheFloor)

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,8 @@ func newCheck() *cobra.Command {
 		Use:   "check [FILE]",
 		Short: "Find mistakes and single points of failure in a mesh file",
 		Long: `Name the line and key of each mistake in a mesh file, and warn of each relay,
-link or site whose loss would split the mesh. The exit code is 1 for a mistake.`,
+link or site whose loss would split the mesh, or stop both sources of a channel.
+The exit code is 1 for a mistake.`,
 		Example: `  hitless check
   hitless check /etc/hitless/mesh.yaml --name lon   # and lon's credentials`,
 		Args: cobra.MaximumNArgs(1),
@@ -57,8 +59,11 @@ link or site whose loss would split the mesh. The exit code is 1 for a mistake.`
 				return fmt.Errorf("%s expired at %s, so sources and viewers will refuse it", settings.PublicCert, expiry.Format(time.RFC3339))
 			}
 		}
-		fmt.Fprintf(out, "%s: %s, %s, %s\n", *path,
-			count(len(mesh.Relays), "relay"), count(len(mesh.Links), "link"), count(len(warnings), "warning"))
+		sizes := count(len(mesh.Relays), "relay") + ", " + count(len(mesh.Links), "link")
+		if len(mesh.Channels) > 0 {
+			sizes += ", a line-up of " + strconv.Itoa(len(mesh.Channels))
+		}
+		fmt.Fprintf(out, "%s: %s, %s\n", *path, sizes, count(len(warnings), "warning"))
 		if *strict && len(warnings) > 0 {
 			return errors.New("--strict allows no warnings")
 		}

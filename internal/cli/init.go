@@ -131,5 +131,13 @@ links:
     cost: 1
 `, strings.Join(names, ", "))
 	}
+	fmt.Fprintf(&b, `
+# The line-up states what relays would otherwise guess. The first entry that matches applies.
+# channels:
+#   - match: news/*
+#     period: 2s
+#     sources: {main: [%s], backup: [%s]} # and the relays at which each may enter
+#     tracks: {video: h264, audio: {codec: aac, language: eng}}
+`, names[0], names[len(names)-1])
 	return config.Sealed(b.String()), nil
 }

@@ -159,6 +159,17 @@ func TestTheAdminPortMayBePastedAsAURL(t *testing.T) {
 	}
 }
 
+func TestTheLineupThatInitSuggestsLoads(t *testing.T) {
+	text, err := meshFileText([]string{"a=a.example", "b=b.example"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	text = strings.NewReplacer("# channels:", "channels:", "\n#   ", "\n  ").Replace(text)
+	if mesh, err := config.Parse("mesh.yaml", []byte(text)); err != nil || len(mesh.Channels) != 1 || len(mesh.Warnings()) > 1 {
+		t.Errorf("%v:\n%s", err, text)
+	}
+}
+
 func TestNoFirstPartOfTheFileThatInitWritesLoads(t *testing.T) {
 	text, err := meshFileText([]string{"a=a.example", "b=b.example"})
 	if err != nil {

@@ -48,7 +48,7 @@ func (r *relay) boot() simnet.Node {
 	}
 	r.upstream, r.downstream = map[feedKey][]string{}, map[feedKey][]string{}
 	r.node = core.New(core.Config{
-		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Outlet: r.outlet, Directory: r,
+		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Outlet: r.outlet, Directory: r, Lineup: w.lineup,
 		OnSwitch: func(s status.Switch) {
 			w.logf("%s %s: %s at group %d: %s %v to %s %v", r.Name, s.Track, s.Cause, s.Group, s.From.Source, s.From.Hops, s.To.Source, s.To.Hops)
 		},

@@ -16,7 +16,9 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/daemon/config"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -70,6 +72,7 @@ type world struct {
 	relays   []*relay   // by the index of their hosts, which is the plan's. Twins come last.
 	channels []*channel // as in the plan
 	sources  []*source  // as in the plan
+	lineup   *lineup.Lineup
 	trace    io.Writer
 	// tamper, if set, stands between a relay and a viewer. Tests plant breaches with it.
 	tamper func(*viewer) port.Sink
@@ -106,6 +109,13 @@ func newWorld(path, text string, trace io.Writer) (*world, error) {
 		Net: simnet.New(simnet.Topology{}, rand.New(rand.NewPCG(p.Seed+1, 2))), plan: p, trace: trace,
 		lastEvent: p.Duration - scenario.Aftermath, slowed: map[*simnet.Link][]*plan.Fault{}, outages: map[any]*plan.Fault{},
 		result: Result{Plan: p, Simulation: new(record.Simulation), Record: new(record.Record)},
+	}
+	if file := p.MeshFile(); file != nil {
+		mesh, err := config.Parse(path+"'s line-up", file)
+		if err != nil {
+			return nil, err
+		}
+		w.lineup = lineup.New(lineup.Unstated, mesh.Channels...)
 	}
 	w.TickEvery = core.TickEvery
 	w.Boot = func(h *simnet.Host) simnet.Node { return w.relays[h.Index].boot() }

@@ -53,6 +53,14 @@ func Budgeted(s *scenario.Scenario, budget time.Duration) *scenario.Scenario {
 	return s
 }
 
+// Listed gives the relays a line-up that describes every channel.
+func Listed(s *scenario.Scenario, _ uint64) *scenario.Scenario {
+	for i := range s.Channels {
+		s.Channels[i].Listed = true
+	}
+	return s
+}
+
 // Near moves some of the times. A cause that one seed in 100,000 finds fails many
 // of these, which shows whether a fix is more than luck.
 func Near(s *scenario.Scenario, seed uint64) *scenario.Scenario {

@@ -76,7 +76,18 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 	if (item.Kind == yaml.MappingNode || item.Tag == "!!null") && !slices.ContainsFunc(fields, func(f field) bool { return f.name == "match" }) {
 		p.fail(item, "an entry needs match, with a channel's path or a pattern such as news/*")
 	}
+	p.weigh(item, r.Entry)
 	return r
+}
+
+// weigh warns of an entry that works, but probably not as was meant.
+func (p *parser) weigh(item field, e lineup.Entry) {
+	if e.Period >= media.DefaultBudget {
+		p.warn(item, "groups of %v are too long for the default latency budget of %v, so every viewer must ask for more", e.Period, media.DefaultBudget)
+	}
+	if e.HasPartner() && !slices.ContainsFunc(e.Sources, func(s lineup.Source) bool { return len(s.Relays) != 1 || s.Relays[0] != e.Sources[0].Relays[0] }) {
+		p.warn(item, "losing %s would stop all of its sources, since they may enter nowhere else", e.Sources[0].Relays[0])
+	}
 }
 
 func (p *parser) match(f field) (match pattern.Pattern) {

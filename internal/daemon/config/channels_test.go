@@ -119,3 +119,21 @@ func TestNoFirstPartOfALineupIsObeyed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryThatIsProbablyNotMeantBringsAWarning(t *testing.T) {
+	for entry, want := range map[string]string{
+		"{match: x, period: 2s, sources: {main: a, backup: [a, b]}}": "",
+		"{match: x, sources: {main: a}}":                             "",
+		"{match: x, sources: {main: a, backup: a}}":                  "losing a would stop all of its sources",
+		"{match: x, period: 6s}":                                     "too long for the default latency budget",
+		"match: news/*, sport/*":                                     "is taken as one name",
+	} {
+		mesh, err := Parse("mesh.yaml", []byte(twoRelays+"channels:\n  - "+entry+"\n...\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := mesh.doubts.Error(); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("%s: got %q, want %q", entry, got, want)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // endMarker is YAML's, with nothing but comments after it.
-var endMarker = regexp.MustCompile(`\n\.\.\.(\s+(#.*)?)*$`)
+var endMarker = regexp.MustCompile(`[\r\n]\.\.\.(\s+(#[^\r\n]*)?)*$`)
 
 // promise is a comment, so that a relay of any release loads a file that has it.
 const promise = "# hitless: this file ends with a line of three dots"

@@ -159,7 +159,7 @@ func (p *parser) setting(f field, into *[]entry, otherKeys ...string) {
 			p.doubt(v)
 		}
 		if f.name == revokedKey && auth.HoldsBrokenToken(v.Value) {
-			p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, v.line, v.key, "this is only a part of a token, which revokes nothing"})
+			p.warn(v, "this is only a part of a token, which revokes nothing")
 		}
 		e.values = append(e.values, v.Value)
 	}
@@ -224,7 +224,7 @@ func (p *parser) relays(values []field) (relays []*Relay) {
 // doubt warns of a name that was probably meant otherwise.
 func (p *parser) doubt(f field) {
 	if doubt := Doubt(f.Value); f.Style == 0 && doubt != "" {
-		p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, f.line, f.key, doubt + "; if that is meant, put it in plain quotes"})
+		p.warn(f, "%s; if that is meant, put it in plain quotes", doubt)
 	}
 }
 
@@ -292,4 +292,8 @@ func (p *parser) check(f field, err error) {
 
 func (p *parser) fail(f field, format string, args ...any) {
 	p.problems = append(p.problems, Problem{p.mesh.Path, f.line, f.key, fmt.Sprintf(format, args...)})
+}
+
+func (p *parser) warn(f field, format string, args ...any) {
+	p.mesh.doubts = append(p.mesh.doubts, Problem{p.mesh.Path, f.line, f.key, fmt.Sprintf(format, args...)})
 }

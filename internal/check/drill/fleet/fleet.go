@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -62,6 +64,13 @@ func Start(ctx context.Context, c Config) (*Fleet, error) {
 }
 
 func (f *Fleet) start() error {
+	if text := f.Plan.MeshFile(); text != nil {
+		path := filepath.Join(f.Dir, "mesh.yaml")
+		if err := os.WriteFile(path, text, 0o644); err != nil {
+			return err
+		}
+		f.Args = append([]string{"--config", path}, f.Args...)
+	}
 	c := f.Config
 	from, to := c.Shard.Range(len(c.Plan.Relays))
 	for i := from; i < to; i++ {

@@ -90,7 +90,9 @@ type Channels struct {
 	Keyframe int `yaml:"keyframe,omitempty"`
 	// Stagger spreads the channels' group boundaries evenly, so that one fault
 	// meets every position in the group.
-	Stagger bool     `yaml:"stagger,omitempty"`
+	Stagger bool `yaml:"stagger,omitempty"`
+	// Listed gives the relays a line-up with the channels' periods, tracks and sources.
+	Listed  bool     `yaml:"listed,omitempty"`
 	Sources []Source `yaml:"sources,omitempty"`
 }
 
