@@ -67,13 +67,49 @@ type Container struct {
 	Init []byte `json:"init,omitempty"` // for CMAF, the track's initialization segment
 }
 
+// version is the draft of moq-hang that Parse reads. A catalog, and each of its entries, may name the oldest that reads it rightly.
+const version = 4
+
 // Parse decodes the frame of a catalog group.
 func Parse(frame []byte) (*Catalog, error) {
-	var c Catalog
-	if err := json.Unmarshal(frame, &c); err != nil {
+	var c struct {
+		Catalog
+		Version uint `json:"version"`
+	}
+	err := json.Unmarshal(frame, &c)
+	if c.Version > version {
+		err = fmt.Errorf("it needs version %d of the format, and this reads %d", c.Version, version)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("reading the catalog: %w", err)
 	}
-	return &c, nil
+	return &c.Catalog, nil
+}
+
+// UnmarshalJSON files each entry under its track, which may differ from its key, and leaves out those of a later version.
+func (s *Section) UnmarshalJSON(text []byte) error {
+	var section struct {
+		Renditions map[string]json.RawMessage `json:"renditions"`
+	}
+	if err := json.Unmarshal(text, &section); err != nil || section.Renditions == nil {
+		return err
+	}
+	s.Renditions = map[string]Rendition{}
+	for _, id := range slices.Sorted(maps.Keys(section.Renditions)) {
+		entry := struct {
+			Rendition
+			Version uint   `json:"version"`
+			Track   string `json:"track"`
+		}{Rendition: Rendition{Container: Container{Kind: Legacy}}, Track: id}
+		switch err := json.Unmarshal(section.Renditions[id], &entry); {
+		case entry.Version > version:
+		case err != nil:
+			return err
+		default:
+			s.Renditions[entry.Track] = entry.Rendition
+		}
+	}
+	return nil
 }
 
 // Frame encodes the catalog. Equal catalogs give equal bytes, so a failover

@@ -52,3 +52,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestEntriesAreKnownByTheirTrackAndVersion(t *testing.T) {
+	c, err := Parse([]byte(`{"version":4,"video":{"renditions":{
+		"hd":{"version":4,"track":"hd.2","codec":"vp8"},
+		"next":{"version":9,"codec":{"of":"another shape"}}}}}`))
+	if err != nil || len(c.Video.Renditions) != 1 || c.Video.Renditions["hd.2"].Container.Kind != Legacy {
+		t.Errorf("got %+v and %v, want hd.2 alone, in the legacy container", c, err)
+	}
+	if _, err := Parse([]byte(`{"version":9}`)); err == nil {
+		t.Error("a catalog of a later version was read")
+	}
+}
