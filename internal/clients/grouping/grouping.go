@@ -41,7 +41,7 @@ type Output interface {
 // Cutter cuts the tracks of one encoder.
 type Cutter struct {
 	FrameRate FrameRate // set before AddTrack
-	// Partner is the Publisher's. Without its word, keyframes that come just before a boundary are waited out.
+	// Partner says how another source of the same timestamps numbers them.
 	Partner func() client.Partner
 
 	length time.Duration
@@ -55,9 +55,6 @@ type Cutter struct {
 	backed bool          // it has just followed one that came early
 	made   int           // groups, of all tracks
 	wander wander
-	// While the lower numbers are unsure: until when no group begins, and the latest whose keyframe never came.
-	quietUntil time.Time
-	lostUpTo   int64
 	// The groups that it has followed, and how much they outlasted length. One alone may have been rounded to milliseconds.
 	followed int
 	excess   time.Duration
@@ -118,7 +115,7 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 
 // AddTrack sends the groups of an input track to out. It precedes the first Write.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
-	t := &track{name: name, out: leaper{Output: &gate{Output: out, shut: c.quiet}}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1, froze: -1}
+	t := &track{name: name, out: leaper{Output: out}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1, froze: -1}
 	t.rate.declared = c.FrameRate
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
@@ -279,13 +276,13 @@ func (c *Cutter) probe(t *track, s fmp4.Sample) error {
 			return c.lock(c.grid) // they have not moved, and the other tracks' groups are still in time
 		}
 		if g, ok := fit(c.keys, t.gap(c.length), t.early(), c.length); ok {
-			if g, ok = c.settle(t, g); !ok {
-				c.probeAgain(s)
-				return nil
-			}
+			g = c.settle(t, g)
 			// After a break in the input, numbers carry on from those before it.
 			if old := c.grid.nearest(g.start); t.seq >= 0 && (g.seq < old-1 || g.seq > old+1) {
 				g.seq = old
+			}
+			if t.seq < 0 {
+				g.seq += c.joining(t, g, s)
 			}
 			return c.lock(g)
 		}
@@ -317,12 +314,11 @@ func (c *Cutter) video(t *track, s fmp4.Sample) error {
 		}
 		return c.sample(t, s)
 	}
-	if t == c.lead {
-		c.noticeLoss(t, s)
-	}
 	if s.Key {
 		if g, ok := c.raise(c.grid, t, s, t.lastKey); ok {
-			c.renumber(g)
+			c.renumber(g, 1, s.PTS())
+		} else {
+			c.followPartner(t, s)
 		}
 		t.lastKey = s.PTS()
 	}
@@ -531,9 +527,6 @@ func (c *Cutter) advice() string {
 
 // endedTooSoon explains an input that ended before any group began.
 func (c *Cutter) endedTooSoon() error {
-	if c.wander.waited > 0 {
-		return errors.New("the input ended before its keyframes showed their numbers, so nothing was published; " + wanderAdvice)
-	}
 	return fmt.Errorf("the input ended before two keyframes %v apart, so nothing was published; %s", c.length, c.advice())
 }
 

@@ -61,20 +61,40 @@ func (r *recorder) markAt(at time.Duration) client.Partner {
 	return mark
 }
 
-func TestALoneSourceStartsAtOnceAndComesToTheNumbersOfOneThatWaits(t *testing.T) {
+func TestALoneSourceStartsAtOnceAndLeavesOutOneNumberAtMost(t *testing.T) {
 	inTheBand(t, func(t *testing.T, f clockFeed) {
-		cutOff := f
-		cutOff.partner.Current = false
 		for joins := time.Duration(0); joins < 40*time.Second; joins += 14 * time.Second {
 			lone, _ := f.cut(t, joins)
 			f.expectPrompt(t, lone, joins)
-			if unused := int(lone.seqs[len(lone.seqs)-1]-lone.seqs[0]) + 1 - len(lone.seqs); unused > 1 {
-				t.Errorf("joining at %v made groups %v", joins, lone.seqs)
-			}
-			waiter, _ := cutOff.cut(t, joins+2*f.group)
-			expectSame(t, lone, waiter)
+			expectWhole(t, lone)
 		}
 	})
+}
+
+// sixtyFrames has a keyframe every 2.002 s, which its receivers take for 2 s. They count one group less every 33 minutes.
+var sixtyFrames = clockFeed{frame: 4004, interval: 2002 * time.Millisecond, group: 2 * time.Second, phase: 300 * time.Millisecond, lasts: 70 * time.Minute}
+
+func TestAStandbyJoinsTheCountOfGroupsThatOutlastTheirStatedLength(t *testing.T) {
+	f := sixtyFrames
+	first, _ := f.cut(t, 0)
+	for _, joins := range []time.Duration{10 * time.Minute, 35 * time.Minute, 68 * time.Minute} {
+		f.partner = first.markAt(50_000*time.Second + joins - 4*time.Minute)
+		later, _ := f.cut(t, joins)
+		expectUnbroken(t, later)
+		expectSame(t, first, later)
+	}
+}
+
+func TestOfTwoCountsOnTheAirTheLowerTakesTheHigher(t *testing.T) {
+	f := sixtyFrames
+	beyondACut, _ := f.cut(t, 66*time.Minute)
+	f.heals, f.partner = 68*time.Minute, beyondACut.markAt(50_000*time.Second+67*time.Minute)
+	first, _ := f.cut(t, 0)
+	f.expectPrompt(t, first, 0)
+	if n := len(first.seqs); first.seqs[n-1] != first.seqs[0]+uint64(n)+1 {
+		t.Errorf("%d groups ran from %d to %d, and two numbers should have been left out", n, first.seqs[0], first.seqs[n-1])
+	}
+	expectSame(t, beyondACut, first.since(f.heals+f.group))
 }
 
 func TestTheGroupBeforeANumberThatIsLeftOutIsGivenTimeToArrive(t *testing.T) {

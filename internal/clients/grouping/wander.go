@@ -4,36 +4,26 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Where frames don't divide a group, keyframes that are forced on the clock wander over nearly a frame. If that range holds the
-// time at which the numbers change, a receiver's numbers must not depend on where in it the receiver starts. So all
-// take the numbers of the latest keyframes. One that has seen none of those has them from its partner, or starts with the lower and
-// raises them later, or waits if it may have a partner out of reach. See journal/bugs/receivers-of-a-29.97-feed-number-it-differently.md.
+// time at which the numbers change, a keyframe's time leaves two numberings open, and the higher wins. A receiver starts at once
+// with the lower, and raises them when a keyframe or its partner shows the higher. See journal/numbering.md.
 
 const (
 	// ticks is what two timestamps at 90 kHz can be off by.
 	ticks = 25 * time.Microsecond
-	// wanderFrames is how long the wander takes at most, at 23.976, 29.97 and 59.94 frames a second.
-	wanderFrames = 1001
 	// sceneCutFrames is how far from a forced keyframe one may be that could be taken for it.
 	sceneCutFrames = 4
 	// muxStart is when ffmpeg's MPEG-TS has its first picture decoded.
 	muxStart = 1400 * time.Millisecond
-
-	wanderAdvice = "give both sources the keyframes' exact interval as --group if they come every so many frames, or else give ffmpeg -output_ts_offset 0.1 on both"
 )
 
 type wander struct {
-	seen bool          // the group that showed the grid was a part of a frame longer or shorter than its length
-	rise time.Duration // by how much each keyframe is later than the one before, but for one in each turn
-
-	waited time.Duration // for keyframes that show their numbers
-	rising bool          // the latest came later than the one before
-	unsure bool          // the lower numbers were taken, though a later keyframe may yet show the higher
+	seen   bool // the group that showed the grid was a part of a frame longer or shorter than its length
+	unsure bool // the lower numbers were taken, though a later keyframe may yet show the higher
 }
 
 // justEarly reports whether a keyframe has the lower of two numbers, by less than it may wander.
@@ -42,8 +32,8 @@ func (c *Cutter) justEarly(key, frame time.Duration) bool {
 	return clock.at(key+slack) < clock.at(key+slack+frame)
 }
 
-// settle returns the grid that any receiver would find, in place of one that fits c.keys, or false if it must wait for more.
-func (c *Cutter) settle(t *track, g grid) (grid, bool) {
+// settle returns g, which fits c.keys, or the grid with the higher numbers if those are known to apply.
+func (c *Cutter) settle(t *track, g grid) grid {
 	last := c.keys[len(c.keys)-1]
 	excess := c.length
 	for _, key := range c.keys {
@@ -58,44 +48,17 @@ func (c *Cutter) settle(t *track, g grid) (grid, bool) {
 	before := c.wander
 	old := c.grid.nearest(g.start)
 	unmoved := t.seq >= 0 && (g.start-c.grid.boundary(old)).Abs() <= tolerance(t.frame, c.length)
-	c.wander = wander{seen: t.even() && t.predicts && excess.Abs() > ticks && excess.Abs() < t.frame-ticks, rise: excess}
-	if excess < 0 {
-		c.wander.rise += t.frame
-	}
-	if unmoved && before.seen { // losses make a feed look uneven for a while
-		c.wander.seen, c.wander.rise = true, before.rise
-	}
+	wanders := t.even() && t.predicts && excess.Abs() > ticks && excess.Abs() < t.frame-ticks
+	c.wander = wander{seen: wanders || unmoved && before.seen} // losses make a feed look uneven for a while
 	switch {
 	case !c.wander.seen || !slices.ContainsFunc(keys, func(key time.Duration) bool { return c.justEarly(key, t.frame) }):
 	case unmoved:
 		g.seq, c.wander.unsure = old, before.unsure
-	case before.rising && excess < 0, before.waited > wanderFrames*t.frame:
-		c.wander.unsure = before.rising && excess < 0
-		return c.raiseHeld(t, g), true
 	default:
 		c.wander.unsure = true
-		if g = c.raiseHeld(t, g); !c.wander.unsure || c.Partner().Current && last-c.keys[len(c.keys)-2] > sceneCutFrames*t.frame {
-			c.awaitWord(startWord)
-			return g, true
-		}
-		if before.waited == 0 {
-			c.log.Info("the keyframes come just before a group boundary, and no relay can say how a partner numbers them; waiting until they show it",
-				"about_at_most", (wanderFrames * t.frame).Round(time.Second), "advice", wanderAdvice)
-		}
-		c.wander.waited, c.wander.rising = before.waited+c.length, excess > 0
-		return g, false
+		return c.raiseHeld(t, g)
 	}
-	return g, true
-}
-
-// probeAgain begins the search for the grid anew, at a keyframe of the lead track.
-func (c *Cutter) probeAgain(key fmp4.Sample) {
-	c.held, c.heldSize, c.keys = []fmp4.Sample{key}, 0, []time.Duration{key.PTS()}
-	for _, t := range c.tracks {
-		if c.holds(t) {
-			t.idle = 0
-		}
-	}
+	return g
 }
 
 // mayHaveWandered reports whether a keyframe that looks like a scene cut may be that of the next boundary.
@@ -139,25 +102,3 @@ func (c *Cutter) raise(g grid, t *track, key fmp4.Sample, before time.Duration) 
 	return grid{seq, pts, c.length}, true
 }
 
-// renumber turns to a raised grid. That leaves a number out, unless groups hold several keyframes and the open one ends early.
-func (c *Cutter) renumber(g grid) {
-	leftOut := (g.start - c.grid.boundary(g.seq-1)).Abs() <= tolerance(c.lead.frame, c.length)
-	if c.grid = g; !leftOut {
-		return
-	}
-	c.log.Info("leaving out a group number, to count as a partner would; no picture is lost", "group", g.seq-1)
-	for _, t := range c.tracks {
-		t.out.seq, t.out.wait = uint64(g.seq), min(leapWait, c.length/4)
-		if t.seq == g.seq-2 { // its open group runs up to the new boundary
-			t.seq++
-		}
-	}
-}
-
-// partnerHas reports whether another source of the same feed numbers its groups as own does.
-func (c *Cutter) partnerHas(own media.Mark) bool {
-	partner := c.Partner()
-	theirs := media.Mark{Seq: media.Seq(partner.Seq), Timestamp: partner.Timestamp}
-	age := own.Timestamp - theirs.Timestamp
-	return theirs != media.Mark{} && age > -sameFeed && age < health.Renewal+sameFeed && own.Lead(theirs, c.length).Abs() < min(maxReorder, c.length/2)
-}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -25,19 +24,13 @@ type clockFeed struct {
 	stretched              []time.Duration // the picture at each of these times lasts over the next, which is lost
 	milliseconds           bool            // its times are rounded, as RTMP's are
 	partner                client.Partner
+	heals                  time.Duration // until then nothing is heard of it
 }
 
 func (f clockFeed) cut(t *testing.T, joins time.Duration) (video *recorder, log string) {
 	t.Helper()
-	_, video, log = f.write(t, joins)
-	return video, log
-}
-
-func (f clockFeed) write(t *testing.T, joins time.Duration) (cutter *Cutter, video *recorder, log string) {
-	t.Helper()
 	track, logged := &fmp4.Track{ID: 1, Timescale: 120_000, Codec: &codecs.H264{}}, &strings.Builder{}
-	cutter, video = New(f.group, slog.New(slog.NewTextHandler(logged, nil))), &recorder{fragment: new(int)}
-	cutter.Partner = func() client.Partner { return f.partner }
+	cutter, video := New(f.group, slog.New(slog.NewTextHandler(logged, nil))), &recorder{fragment: new(int)}
 	cutter.AddTrack(track, "video", video)
 	stamp := func(at int64) int64 {
 		if at += (50_000*time.Second + f.phase).Microseconds() * 3 / 25; f.milliseconds {
@@ -57,12 +50,15 @@ func (f clockFeed) write(t *testing.T, joins time.Duration) (cutter *Cutter, vid
 		if due <= joins || key && f.lost > 0 && due == f.lost+f.interval {
 			continue
 		}
+		if track.Time(at) >= f.heals {
+			cutter.Partner = func() client.Partner { return f.partner }
+		}
 		*video.fragment++
 		if err := cutter.Write([]fmp4.Sample{s}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return cutter, video, logged.String()
+	return video, logged.String()
 }
 
 // expectUnbroken fails unless each group follows the one before, in its number and in its pictures.
@@ -75,6 +71,28 @@ func expectUnbroken(t *testing.T, r *recorder) {
 	}
 }
 
+// expectWhole is expectUnbroken for a receiver that may leave out one number, as it takes the higher.
+func expectWhole(t *testing.T, r *recorder) {
+	t.Helper()
+	raised := *r
+	raised.seqs = slices.Clone(r.seqs)
+	for i := range r.seqs {
+		if r.seqs[i] == r.seqs[0]+uint64(i)+1 {
+			raised.seqs[i]--
+		}
+	}
+	expectUnbroken(t, &raised)
+}
+
+// since returns the groups that began after a time in a clockFeed.
+func (r *recorder) since(at time.Duration) *recorder {
+	i := slices.IndexFunc(r.groups, func(g []fmp4.Sample) bool { return g[0].PTS() > 50_000*time.Second+at })
+	return &recorder{seqs: r.seqs[i:], groups: r.groups[i:]}
+}
+
+// turn is how long keyframes take to wander over their whole range, at most.
+func (f clockFeed) turn() time.Duration { return time.Duration(1001*f.frame) * time.Second / 120_000 }
+
 // expectSame fails if the two begin a group at different pictures.
 func expectSame(t *testing.T, a, b *recorder) {
 	t.Helper()
@@ -86,7 +104,8 @@ func expectSame(t *testing.T, a, b *recorder) {
 	}
 }
 
-func TestReceiversAgreeFromTheStartThoughTheKeyframesWander(t *testing.T) {
+// No relay speaks to these, as when a cut lies between them.
+func TestReceiversStartAtOnceAndAgreeWithinATurnThoughTheKeyframesWander(t *testing.T) {
 	const second = time.Second
 	for _, f := range []clockFeed{
 		{frame: 5005, interval: 2 * second, group: 2 * second},
@@ -102,11 +121,9 @@ func TestReceiversAgreeFromTheStartThoughTheKeyframesWander(t *testing.T) {
 				first, _ := f.cut(t, 0)
 				for joins := time.Duration(0); joins < 44*second; joins += 6 * second {
 					later, _ := f.cut(t, joins)
-					if len(later.seqs) < int((f.lasts-joins-48*second)/f.group) {
-						t.Fatalf("joining at %v made only %d groups", joins, len(later.seqs))
-					}
-					expectUnbroken(t, later)
-					expectSame(t, first, later)
+					f.expectPrompt(t, later, joins)
+					expectWhole(t, later)
+					expectSame(t, first, later.since(joins+f.turn()+f.group))
 				}
 			})
 		}
@@ -141,39 +158,13 @@ func TestReceiversOfKeyframesAtTheVeryEdgeComeToAgreeAndLoseNoPicture(t *testing
 	}
 }
 
-func TestReceiversOfKeyframesAtTheVeryEdgeAgreeFromTheStart(t *testing.T) {
-	knownbug.Always(t, "one receiver has group")
-	first, _ := atTheEdge.cut(t, 0)
-	for joins := time.Duration(0); joins < 150*time.Second; joins += 30 * time.Second {
-		later, _ := atTheEdge.cut(t, joins)
-		expectSame(t, first, later)
-	}
-}
-
 // justBefore has keyframes that take 30 s to reach the time at which the numbers change.
 var justBefore = clockFeed{frame: 4004, interval: 2 * time.Second, group: 2 * time.Second, phase: -44 * time.Millisecond, lasts: 10 * time.Second}
 
 // No relay speaks to this source, as when its own is cut off.
 func TestKeyframesJustBeforeABoundaryArePublishedAtOnce(t *testing.T) {
-	knownbug.Always(t, "10s of the feed made no group")
 	if video, _ := justBefore.cut(t, 0); len(video.seqs) == 0 {
 		t.Errorf("%v of the feed made no group", justBefore.lasts)
-	}
-}
-
-func TestAnInputThatEndsBeforeItsNumbersAreKnownIsGivenAdviceThatWorks(t *testing.T) {
-	cutter, _, log := justBefore.write(t, 0)
-	if err := cutter.endedTooSoon(); !strings.Contains(err.Error(), wanderAdvice) || !strings.Contains(log, wanderAdvice) {
-		t.Errorf("the error is %q, and the log says %s", err, log)
-	}
-	moved, exact := justBefore, justBefore
-	moved.phase += 100 * time.Millisecond
-	exact.interval, exact.group = 2002*time.Millisecond, 2002*time.Millisecond
-	exact.phase -= 50_000 * time.Second % exact.group
-	for _, f := range []clockFeed{moved, exact} {
-		if video, _ := f.cut(t, 0); len(video.seqs) < 4 {
-			t.Errorf("%+v made groups %v", f, video.seqs)
-		}
 	}
 }
 
@@ -185,7 +176,7 @@ func TestAGroupLengthThatIsSlightlyWrongCostsNoPictureAndIsPutRight(t *testing.T
 			for f.phase = 0; f.phase < f.group; f.phase += 25 * time.Millisecond {
 				t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
 					video, log := f.cut(t, 0)
-					expectUnbroken(t, video)
+					expectWhole(t, video)
 					_, advice, _ := strings.Cut(log, "give both sources --group ")
 					advice, _, _ = strings.Cut(advice, `"`)
 					if length, _ := time.ParseDuration(advice); !f.milliseconds && length != f.interval || (length-f.interval).Abs() > 20*time.Microsecond {
@@ -207,7 +198,7 @@ func TestEveryTrackOfALadderFollowsKeyframesThatWander(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, r := range tracks {
-			if expectUnbroken(t, r); len(r.seqs) < 18 || r.seqs[len(r.seqs)-1] != 522 {
+			if expectWhole(t, r); len(r.seqs) < 18 || r.seqs[len(r.seqs)-1] != 522 {
 				t.Errorf("with %s, %s has groups %v", options, r.name, r.seqs)
 			}
 		}

@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -76,20 +76,30 @@ func (r *receiver) take(t *testing.T, s fmp4.Sample, at time.Duration) {
 	}
 }
 
-// expectOneNumbering fails if any two groups of the pair have one number and different pictures, or the reverse.
-func expectOneNumbering(t *testing.T, a, b *receiver) {
+// expectOneNumbering fails if a receiver numbers a picture otherwise than its partner once it could have heard of that, and
+// finished its own group. Until then they may be one apart, which an edge can tell by the timestamps.
+func expectOneNumbering(t *testing.T, a, b *receiver, group time.Duration) {
 	t.Helper()
+	var first, last time.Duration
 	for i, ours := range a.video.groups {
-		for j, theirs := range b.video.groups {
-			if (a.video.seqs[i] == b.video.seqs[j]) != (ours[0].DTS == theirs[0].DTS) {
-				t.Fatalf("one receiver has group %d at %v, and the other %d at %v", a.video.seqs[i], ours[0].PTS(), b.video.seqs[j], theirs[0].PTS())
-			}
+		j := slices.IndexFunc(b.video.groups, func(theirs []fmp4.Sample) bool { return theirs[0].DTS == ours[0].DTS })
+		if j < 0 || a.video.seqs[i] == b.video.seqs[j] {
+			continue
 		}
+		last = ours[0].PTS() - 50_000*time.Second
+		first = cmp.Or(first, last)
+		if apart := int64(a.video.seqs[i] - b.video.seqs[j]); apart != 1 && apart != -1 {
+			t.Fatalf("at %v one receiver has group %d, and the other %d", last, a.video.seqs[i], b.video.seqs[j])
+		}
+	}
+	made := max(first+group, a.offline, min(a.joins, b.joins)+analysis) + time.Duration(a.trails)*time.Second/30
+	if heard := made + max(a.hears, b.hears); last > heard+100*time.Millisecond {
+		t.Fatalf("the numbers differed from %v to %v", first, last)
 	}
 }
 
 // The keyframes step back at 33.5 s in short groups, and at 34 s in long ones. One receiver may see the last before that, and the other not.
-func TestReceiversThatStartAMomentApartAgreeFromTheStart(t *testing.T) {
+func TestReceiversThatStartAMomentApartStartAtOnceAndSoonAgree(t *testing.T) {
 	const ms = time.Millisecond
 	for _, group := range []time.Duration{500 * ms, 2000 * ms} {
 		for joins := 31_950 * ms; joins < 34*time.Second; joins += 500 * ms {
@@ -97,9 +107,9 @@ func TestReceiversThatStartAMomentApartAgreeFromTheStart(t *testing.T) {
 				t.Run(fmt.Sprint(group, " from ", joins, " and ", apart), func(t *testing.T) {
 					a, b := &receiver{joins: joins, hears: 700 * ms}, &receiver{joins: joins + apart, hears: 700 * ms}
 					runPair(t, group, -30*ms, a, b)
-					expectOneNumbering(t, a, b)
+					expectOneNumbering(t, a, b, group)
 					for _, r := range []*receiver{a, b} {
-						if began := r.video.groups[0][0].PTS() - 50_000*time.Second; began > r.joins+max(analysis, 2*group)+startWord+group {
+						if began := r.video.groups[0][0].PTS() - 50_000*time.Second; began > r.joins+group+100*ms {
 							t.Errorf("its first group began %v into the feed", began)
 						}
 					}
@@ -117,8 +127,8 @@ func TestAReceiverThatLosesKeyframesKeepsToItsPartnersNumbers(t *testing.T) {
 			t.Run(fmt.Sprint(lasts, " from ", from), func(t *testing.T) {
 				a, b := &receiver{hears: 3300 * ms}, &receiver{hears: 3300 * ms, lost: [][2]time.Duration{{from, from + lasts}}}
 				runPair(t, 2*time.Second, -46*ms, a, b)
-				expectOneNumbering(t, a, b)
-				if missing := len(a.video.seqs) - len(b.video.seqs); missing > int(lasts/(2*time.Second))+4 || from+lasts < 28*time.Second && missing > 2 {
+				expectOneNumbering(t, a, b, 2*time.Second)
+				if missing := len(a.video.seqs) - len(b.video.seqs); missing > int(lasts/(2*time.Second))+2 || from+lasts < 28*time.Second && missing > 2 {
 					t.Errorf("it made groups %v", b.video.seqs)
 				}
 			})
@@ -138,17 +148,15 @@ func TestALossyReceiverKeepsTheHigherNumbers(t *testing.T) {
 
 // The source that is connected cannot tell this from having no partner.
 func TestAReceiverAgreesWithAPartnerThatHadNoRelayWhenItStarted(t *testing.T) {
-	knownbug.Always(t, "one receiver has group")
 	a, b := &receiver{hears: time.Second, offline: 40 * time.Second}, &receiver{hears: time.Second, joins: 33 * time.Second}
 	runPair(t, 2*time.Second, -30*time.Millisecond, a, b)
-	expectOneNumbering(t, a, b)
+	expectOneNumbering(t, a, b, 2*time.Second)
 }
 
-// The partner saw the keyframe that shows the higher numbers, and has yet to say so when the wait for word is over.
+// The partner saw the keyframe that shows the higher numbers, and is slow to say so.
 func TestAReceiverAgreesWithAnEarlierPartnerWhosePipelineIsSlower(t *testing.T) {
-	knownbug.Always(t, "one receiver has group")
 	const ms = time.Millisecond
 	a, b := &receiver{joins: 32_950 * ms, hears: 700 * ms, trails: 120}, &receiver{joins: 33_050 * ms, hears: 700 * ms}
 	runPair(t, 500*ms, -30*ms, a, b)
-	expectOneNumbering(t, a, b)
+	expectOneNumbering(t, a, b, 500*ms)
 }
