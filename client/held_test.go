@@ -1,12 +1,9 @@
 package client_test
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -38,7 +35,7 @@ func (w *world) writePictures(out *io.PipeWriter, from time.Duration, arrival fu
 	out.CloseWithError(err)
 }
 
-// hitless publish holds its first pictures until it has found the keyframes, and has asked what time the channel carries.
+// hitless publish holds its first pictures until it has found the keyframes, and has waited for word of the channel's time.
 func TestGroupsAreDatedByPicturesThatWereHeldBack(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
@@ -51,52 +48,44 @@ func TestGroupsAreDatedByPicturesThatWereHeldBack(t *testing.T) {
 		{"a stall before the first keyframe", 1000 * ms, 1400 * ms, 13400 * ms},
 		{"a stall in the second group", 1000 * ms, 3000 * ms, 13400 * ms},
 	} {
-		for _, asks := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, asking %v", c.name, asks), func(t *testing.T) {
-				inWorld(t, 1, func(w *world) {
-					p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv"})
-					if err != nil {
-						t.Fatal(err)
+		t.Run(c.name, func(t *testing.T) {
+			inWorld(t, 1, func(w *world) {
+				p, err := client.NewPublisher(client.PublisherConfig{Mesh: w.mesh(), Channel: "tv"})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer p.Abort()
+				cfg := grouping.Config{Publisher: p, Group: groupLength, Log: slog.New(slog.DiscardHandler)}
+				in, out := io.Pipe()
+				defer in.Close()
+				go w.writePictures(out, c.from, func(due time.Duration) time.Duration {
+					if due > c.stalls && due < c.till {
+						return c.till + (due-c.till)/1000 // it catches up, but not in an instant
 					}
-					defer p.Abort()
-					cfg := grouping.Config{Publisher: p, Group: groupLength, Log: slog.New(slog.DiscardHandler)}
-					if asks {
-						silent := w.mesh()
-						silent.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() }
-						cfg.ChannelTime = grouping.AskChannelTime(silent, "tv")
-						defer cfg.ChannelTime.Close()
+					return due
+				})
+				r := w.relays[0]
+				reader, err := fmp4.NewReader(in)
+				if err == nil {
+					err = grouping.Publish(w.ctx, reader, cfg)
+				}
+				if !errors.Is(err, fmp4.ErrCutOff) {
+					t.Fatal(err)
+				}
+				r.with(func() {
+					births := slices.SortedFunc(slices.Values(r.lives[0].births), time.Time.Compare)
+					if len(births) < 9 {
+						t.Fatalf("%d groups were dated", len(births))
 					}
-					in, out := io.Pipe()
-					defer in.Close()
-					go w.writePictures(out, c.from, func(due time.Duration) time.Duration {
-						if due > c.stalls && due < c.till {
-							return c.till + (due-c.till)/1000 // it catches up, but not in an instant
+					// Nothing shows how old an opening burst is until it is over.
+					for i := len(births) - 1; i >= 0 && (c.stalls >= 0 || i > 2); i-- {
+						due := 18*time.Second - time.Duration(len(births)-1-i)*groupLength
+						if got := births[i].Sub(w.start); (got - due).Abs() > 50*ms {
+							t.Errorf("a group was due at %v, and the relay was told %v", due, got)
 						}
-						return due
-					})
-					r := w.relays[0]
-					reader, err := fmp4.NewReader(in)
-					if err == nil {
-						err = grouping.Publish(w.ctx, reader, cfg)
 					}
-					if !errors.Is(err, fmp4.ErrCutOff) {
-						t.Fatal(err)
-					}
-					r.with(func() {
-						births := slices.SortedFunc(slices.Values(r.lives[0].births), time.Time.Compare)
-						if len(births) < 9 {
-							t.Fatalf("%d groups were dated", len(births))
-						}
-						// Nothing shows how old an opening burst is until it is over.
-						for i := len(births) - 1; i >= 0 && (c.stalls >= 0 || i > 2); i-- {
-							due := 18*time.Second - time.Duration(len(births)-1-i)*groupLength
-							if got := births[i].Sub(w.start); (got - due).Abs() > 50*ms {
-								t.Errorf("a group was due at %v, and the relay was told %v", due, got)
-							}
-						}
-					})
 				})
 			})
-		}
+		})
 	}
 }

@@ -45,6 +45,7 @@ type Publisher struct {
 	closing chan struct{} // closed by Close
 
 	furthest atomic.Pointer[Count]
+	timeline atomic.Pointer[heardTimeline]
 	paired   atomic.Bool // a relay has told of another source
 	recounts atomic.Bool // see AbortCount
 

@@ -196,6 +196,8 @@ func (u *uplink) acceptUni(stream transport.RecvStream) {
 			u.mu.Unlock()
 		case lite.NoticePartner:
 			u.hearOfPartner(n)
+		case lite.NoticeTimeline:
+			u.p.timeline.Store(&heardTimeline{n, time.Now()})
 		case lite.NoticeCount:
 			u.p.furthest.Store(&Count{Seq: uint64(n.Seq), At: time.Now()})
 		case lite.NoticeMove:

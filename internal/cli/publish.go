@@ -127,8 +127,6 @@ func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed
 }
 
 func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherConfig, in io.Reader, group time.Duration, rate grouping.FrameRate) error {
-	channelTime := grouping.AskChannelTime(cfg.Mesh, cfg.Channel) // while ffmpeg analyses its feed
-	defer channelTime.Close()
 	list, err := grouping.AddCatalog(p) // before any input, so that relays can tell if none comes
 	if err != nil {
 		return err
@@ -137,7 +135,7 @@ func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherCo
 	if err != nil {
 		return err
 	}
-	return grouping.Publish(ctx, reader, grouping.Config{Publisher: p, Catalog: list, Group: group, FrameRate: rate, ChannelTime: channelTime, Log: cfg.Logger})
+	return grouping.Publish(ctx, reader, grouping.Config{Publisher: p, Catalog: list, Group: group, FrameRate: rate, Log: cfg.Logger})
 }
 
 func publishSynthetic(ctx context.Context, p *client.Publisher, source synthetic.Source) error {

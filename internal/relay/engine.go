@@ -25,6 +25,7 @@ type engine struct {
 	lineup        atomic.Pointer[lineup.Lineup]
 	dispatchers   sync.Map // each linked peer's *core.Dispatcher
 	sortedBatches sync.Pool
+	timelines     timelines
 }
 
 // frameShare is the part of the process's memory that sources' unfinished frames may take: a tenth.

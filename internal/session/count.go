@@ -66,7 +66,7 @@ func (s *session) tellNeed(origin port.Origin) {
 	}
 }
 
-// tellPartner lets a publisher whose timestamps leave two numberings open start at once, with the one that is on the air.
+// tellPartner lets a publisher number its groups as its partner does, or go on from where the channel stopped.
 func (s *session) tellPartner(origin port.Origin) {
 	marks, ok := origin.(interface {
 		port.Marks
@@ -91,6 +91,7 @@ func (s *session) tellPartner(origin port.Origin) {
 				wait = newcomerEvery
 			}
 			told = s.viewer.Publisher.TellPartner(path, numbering, marks.Partnered(channel, s.source.Name), told)
+			s.viewer.Publisher.TellTimeline(path, numbering.Timeline)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -41,5 +42,40 @@ func TestAStandbyWhoseKeyframesComeJustBeforeABoundaryTakesItsPartnersNumbers(t 
 	groups, ticks := int64(next.Seq-first.Seq), next.Frames[0].Timestamp-first.Frames[0].Timestamp
 	if off := ticks - groups*2*90000; groups > 12 || off < -9000 || off > 9000 {
 		t.Errorf("the standby's first group is %d groups and %d ticks after the main source's first", groups, ticks)
+	}
+}
+
+func TestNumbersGoOnWhenAnEncoderAndItsPublisherStartAgain(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	args := testCard + encode + "-tune zerolatency -video_track_timescale 90000 "
+	first, _ := s.source("main", 0, args+"-output_ts_offset 5000 "+toMP4)
+	video := s.groupsOf("video")
+	video()
+	video()
+	last := video()
+	first.Kill()
+	_, again := s.source("main", 0, args+"-output_ts_offset 100 "+toMP4)
+	awaitOutput(t, again, `shift=`)
+	for range 3 {
+		next := video()
+		if next.Seq <= last.Seq || next.Seq > last.Seq+10 {
+			t.Fatalf("group %d follows %d", next.Seq, last.Seq)
+		}
+		last = next
+	}
+
+	// A receiver of that feed which starts later has only its times, and its relay's word.
+	_, standby := s.source("standby", 10, args+"-output_ts_offset 106 "+toMP4)
+	shifts := regexp.MustCompile(`shift=\S+`)
+	awaitOutput(t, standby, shifts.FindString(again.Log()))
+}
+
+func TestALoneSourceThatCountsFromZeroIsNumberedFromUnixTime(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	s.source("main", 0, testCard+encode+"-tune zerolatency "+toMP4)
+	if g := s.groupsOf("video")(); time.Since(time.Unix(2*int64(g.Seq), 0)).Abs() > time.Minute {
+		t.Errorf("the first group is %d", g.Seq)
 	}
 }

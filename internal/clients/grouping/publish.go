@@ -60,8 +60,6 @@ type Config struct {
 	Group time.Duration
 	// FrameRate is what is known of the encoder's.
 	FrameRate FrameRate
-	// ChannelTime, if set, lets an MPEG-TS feed count on from the wraps that the channel has seen.
-	ChannelTime *ChannelTime
 	Log         *slog.Logger
 }
 
@@ -72,13 +70,15 @@ type source struct {
 	outputs []*cmafOutput // for each of those
 	silence map[uint32]*time.Timer
 	cutter  *Cutter
+	times   *timeline
 	runs    runClock
 }
 
 // Publish sends the rest of an encoder's output. It returns nil if the encoder
 // finished, or at the first group boundary after ctx is done.
 func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
-	s := &source{Config: cfg, runs: runClock{run: fmp4.Run{Period: cfg.Group}}}
+	s := &source{Config: cfg, times: newTimeline(cfg.Publisher, cfg.Group, cfg.Log)}
+	s.runs = runClock{run: fmp4.Run{Period: cfg.Group}, times: s.times}
 	if s.Catalog == nil {
 		if s.Catalog, err = AddCatalog(s.Publisher); err != nil {
 			return err
@@ -92,7 +92,7 @@ func Publish(ctx context.Context, in *fmp4.Reader, cfg Config) (err error) {
 	}
 	defer s.reportSilence()()
 	s.restartCutter()
-	times, start := unwrapper{question: s.ChannelTime, furthest: s.Publisher.Furthest, group: s.Group, log: s.Log}, time.Now()
+	times, start := s.times, time.Now()
 	var arrivals []time.Time // of the fragments that times holds
 	for {
 		samples, stop := in.Next()
@@ -180,7 +180,7 @@ func (s *source) describe(ctx context.Context, tracks []*fmp4.Track) error {
 // restartCutter drops the groups in progress, and has the grid found anew.
 func (s *source) restartCutter() {
 	s.cutter = New(s.Group, s.Log)
-	s.cutter.FrameRate, s.cutter.Partner = s.FrameRate, s.Publisher.Partner
+	s.cutter.FrameRate, s.cutter.Partner = s.FrameRate, s.times.partner
 	for i, out := range s.outputs {
 		out.Abort()
 		s.cutter.AddTrack(s.tracks[i], out.name, out)

@@ -9,12 +9,13 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// originSlack is how far a stated origin may be out. It stands still within
-// that, so that relays read the same one from whichever groups they have.
-const originSlack = 100 * time.Millisecond
+// originSlack is how far apart two sources of a pair can find their origins.
+const originSlack = 2 * time.Second
 
-// runClock works out the fmp4.Run that each group states.
+// runClock works out the fmp4.Run that each group states. Its origin stands still until it is a whole budget out,
+// and a pair states the same one, so that every relay gives a picture the same date.
 type runClock struct {
+	times    *timeline
 	run      fmp4.Run
 	next     uint64    // the number after the latest that a track has begun
 	earliest time.Time // the origin by the promptest sample since the last group began, if any
@@ -33,13 +34,29 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	if seq < c.next && c.next-seq <= trailing || c.earliest.IsZero() {
 		return c.run
 	}
-	moved := c.earliest.Sub(c.run.Origin).Abs()
-	if c.run.ID == 0 || moved > media.DefaultBudget {
-		c.run.ID = 1 + rand.Uint32N(math.MaxUint32)
+	fresh := c.run.ID == 0 || c.earliest.Sub(c.run.Origin).Abs() > media.DefaultBudget
+	if fresh {
+		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
-	if moved > originSlack {
-		c.run.Origin = c.earliest
+	c.run.Shift = c.times.shift()
+	if partner, _ := c.times.mesh.Timeline(); partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
+		c.run.Origin = partner.Origin
 	}
 	c.next, c.earliest = seq+1, time.Time{}
 	return c.run
+}
+
+// prefers reports whether to state the channel's origin in place of this source's own: one that is true enough, if it
+// has none on the air. Otherwise the earlier of two that are alike wins, or one that has been renewed.
+func (c *runClock) prefers(theirs time.Time, fresh bool) bool {
+	theirError, ownError := theirs.Sub(c.earliest).Abs(), c.run.Origin.Sub(c.earliest).Abs()
+	switch {
+	case theirError > media.DefaultBudget-originSlack/2:
+		return false
+	case fresh:
+		return true
+	case theirs.Sub(c.run.Origin).Abs() < originSlack:
+		return theirs.Before(c.run.Origin)
+	}
+	return theirError < ownError
 }

@@ -4,13 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 func TestARunStandsStillWhileItsTimestampsKeepTime(t *testing.T) {
 	const period = 2 * time.Second
 	origin := time.UnixMilli(1_800_000_000_000)
-	c := runClock{run: fmp4.Run{Period: period}}
+	relay := &word{}
+	c := runClock{run: fmp4.Run{Period: period}, times: newTimeline(relay, period, quiet)}
 	// group brings two samples, of which the first is late, and begins two tracks.
 	group := func(seq uint64, slip time.Duration) fmp4.Run {
 		at := time.Duration(seq) * period
@@ -34,10 +36,21 @@ func TestARunStandsStillWhileItsTimestampsKeepTime(t *testing.T) {
 	if jittered := group(1, 80*time.Millisecond); jittered != first {
 		t.Errorf("jitter changed the run to %v", jittered)
 	}
-	if drifted := group(2, time.Second); drifted.ID != first.ID || !drifted.Origin.Equal(origin.Add(time.Second)) {
+	if drifted := group(2, time.Second); drifted != first {
 		t.Errorf("after a drift of 1 s the run is %v", drifted)
 	}
-	if leapt := group(3, -time.Hour); leapt.ID == first.ID || !leapt.Origin.Equal(origin.Add(-time.Hour)) {
+	for i, c := range []struct{ partner, own, want time.Duration }{
+		{500 * time.Millisecond, 0, 0},
+		{-500 * time.Millisecond, 0, -500 * time.Millisecond},
+		{3600 * time.Millisecond, 3 * time.Second, 3600 * time.Millisecond}, // it has drifted a budget's length
+		{time.Minute, 3 * time.Second, 3600 * time.Millisecond},
+	} {
+		relay.channel = saying(client.Timeline{Reached: time.Hour, Live: true, Origin: origin.Add(c.partner)})
+		if got := group(uint64(3+i), c.own).Origin.Sub(origin); got != c.want {
+			t.Errorf("with origins %+v, the pair states %v", c, got)
+		}
+	}
+	if leapt := group(7, -time.Hour); leapt.ID == first.ID || !leapt.Origin.Equal(origin.Add(-time.Hour)) {
 		t.Errorf("after a leap of an hour the run is %v", leapt)
 	}
 }

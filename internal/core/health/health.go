@@ -47,7 +47,7 @@ type Track struct {
 	// Contradiction says how the frames differ from what the source declared.
 	Contradiction string `json:"contradiction,omitempty"`
 	Count         Count  `json:"count,omitzero"`
-	// Mark is set for declared video that has had a whole group.
+	// Mark is set for declared video, or sound where there is none, that has had a whole group.
 	Mark media.Mark `json:"mark,omitzero"`
 }
 

@@ -88,7 +88,7 @@ func (s *source) review(now time.Time) {
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
 			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun && !listed.Rests
 		}
-		if t.Video && !t.Guessed {
+		if (t.Video || len(s.videos) == 0 && t.Format != "") && !t.Guessed {
 			t.Mark = k.mark
 		}
 		record.Tracks = append(record.Tracks, t)
@@ -117,7 +117,7 @@ func (s *source) isNews(now time.Time, record health.Record) bool {
 	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
 		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
 		sameCount := is.Count.Period == 0 || age < health.Renewal && foretells(was.Count, age, is.Count)
-		sameMark := is.Count.Period == 0 || is.Mark == media.Mark{} || was.Mark != media.Mark{} && is.Mark.Lead(was.Mark, is.Count.Period).Abs() < is.Count.Period/2
+		sameMark := is.Count.Period == 0 || is.Mark == media.Mark{} || was.Mark.Foretells(is.Mark, is.Count.Period)
 		was.Count, was.Mark = is.Count, is.Mark
 		return sameCount && sameMark && was == is
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -60,11 +61,14 @@ func (k *track) noteWhole(born time.Time) {
 
 func (k *track) noteMark(c *feed.Copy) {
 	if scale := k.hold.Report().Timescale; len(c.Frames) > 0 && scale > 0 {
-		if s := k.source; k.mark == (media.Mark{}) && slices.Contains(s.videos, k.name) {
+		if s := k.source; k.mark == (media.Mark{}) && s.formats[k.name] != "" {
 			s.table.urgent = append(s.table.urgent, s) // a partner that starts a group later goes by it
 		}
-		stamp, _, _ := c.Frames[0].Split()
+		stamp, payload, _ := c.Frames[0].Split()
 		k.mark = media.Mark{Seq: c.Seq, Timestamp: media.TimeOf(stamp, scale)}
+		if run := fmp4.RunOf(payload); run.ID != 0 {
+			k.mark.Shift, k.mark.Origin = run.Shift, run.Origin.UnixMilli()
+		}
 	}
 }
 

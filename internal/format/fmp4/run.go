@@ -12,11 +12,12 @@ type Run struct {
 	ID     uint32        // the same for as long as the timestamps follow on; never 0
 	Origin time.Time     // when they were 0, by the publisher's clock, in whole milliseconds
 	Period time.Duration // a group's number is its timestamp divided by this
+	Shift  time.Duration // what the publisher has added to its feed's times, so that they never go back
 }
 
 const (
 	runTag  = "hrun"
-	runSize = 4 + 8 + 8
+	runSize = 4 + 8 + 8 // without the shift, which older publishers lack
 )
 
 // WithRun returns a fragment followed by r, in a box that players skip.
@@ -24,6 +25,7 @@ func WithRun(fragment []byte, r Run) []byte {
 	body := binary.BigEndian.AppendUint32([]byte(runTag), r.ID)
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Origin.UnixMilli()))
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Period))
+	body = binary.BigEndian.AppendUint64(body, uint64(r.Shift))
 	return append(fragment, makeBox("skip", body)...)
 }
 
@@ -37,6 +39,9 @@ func RunOf(frame []byte) Run {
 		ID:     binary.BigEndian.Uint32(body),
 		Origin: time.UnixMilli(int64(binary.BigEndian.Uint64(body[4:]))),
 		Period: time.Duration(binary.BigEndian.Uint64(body[12:])),
+	}
+	if len(body) >= runSize+8 {
+		r.Shift = time.Duration(binary.BigEndian.Uint64(body[runSize:]))
 	}
 	if r.ID == 0 || r.Period <= 0 {
 		return Run{}

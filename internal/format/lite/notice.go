@@ -58,6 +58,8 @@ const (
 	// NoticeBehind says that a link sheds groups: Text (the link). To a viewer it is about one track, which another relay may
 	// have whole. To a publisher it has no Path, and says that some viewers lose its groups on the way from this relay.
 	NoticeBehind
+	// NoticeTimeline tells a publisher where its channel's timestamps stand; see TimelineNotice.
+	NoticeTimeline
 )
 
 // The flags of NoticePartner.

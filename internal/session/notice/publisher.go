@@ -136,6 +136,11 @@ func (p *Publisher) TellPartner(path string, others port.Numbering, present bool
 	return n
 }
 
+// TellTimeline tells a publisher where its channel's timestamps stand.
+func (p *Publisher) TellTimeline(path string, t media.Timeline) {
+	p.notices.Tell(new(lite.TimelineNotice(path, t)))
+}
+
 // TellCount tells a publisher which group the highest count of one of its channels has reached.
 func (p *Publisher) TellCount(path string, seq media.Seq) {
 	p.notices.Tell(&lite.Notice{Kind: lite.NoticeCount, Path: path, Seq: seq})

@@ -1,0 +1,114 @@
+package grouping
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+const (
+	// pauseStep is the least silence that counts as a pause, and the unit of a shift that includes one. Two receivers
+	// mostly round a pause alike, and neither ends up further ahead of the clock than a standby may be.
+	pauseStep = 500 * time.Millisecond
+	// settleTime is how long after one track's times step back the others' may.
+	settleTime = 3 * time.Second
+)
+
+// steps takes the steps back out of a feed's times, as at an advert splice or a sender's restart. Where the feed flows on,
+// the shift depends on its timestamps alone, so two receivers find the same. Otherwise the pause is added.
+type steps struct {
+	log    *slog.Logger
+	tracks map[uint32]*stepping
+	lead   *stepping // the first video track, or else the first
+
+	// The shifts before and after the latest step, and when that came. Each track has one of the two.
+	before, after time.Duration
+	stepped       time.Time
+}
+
+type stepping struct {
+	video bool
+	shift time.Duration
+	dts   time.Duration // of its latest sample, shifted
+	end   time.Duration
+	came  time.Time
+}
+
+func (p *steps) shift() time.Duration {
+	if p.lead == nil {
+		return 0
+	}
+	return p.lead.shift
+}
+
+// reached is where the lead track's latest sample ends.
+func (p *steps) reached() time.Duration { return p.lead.end }
+
+func (p *steps) settling(now time.Time) bool { return now.Sub(p.stepped) < settleTime }
+
+// mend shifts the samples of a fragment that has just come.
+func (p *steps) mend(samples []fmp4.Sample, now time.Time) {
+	if !p.settling(now) && p.lead != nil && p.lead.came.After(p.stepped) {
+		p.before, p.after = p.lead.shift, p.lead.shift // a step that the lead track did not take was another's fault
+	}
+	for i, s := range samples {
+		t, known := p.track(s)
+		switch dts := s.Track.Time(s.DTS); {
+		case !known:
+			t.shift = p.after
+		case p.before != p.after || dts+p.after < t.dts-maxReorder: // an encoder that takes over starts decoding a little early
+			p.choose(t, dts, pause(t, samples[i:], now), now)
+		default:
+			t.shift = p.after
+		}
+		samples[i] = later(s, t.shift)
+		t.dts, t.came = s.Track.Time(samples[i].DTS), now
+		t.end = t.dts + s.Length()
+	}
+}
+
+func (p *steps) track(s fmp4.Sample) (t *stepping, known bool) {
+	if t, known = p.tracks[s.Track.ID]; known {
+		return t, true
+	}
+	if p.tracks == nil {
+		p.tracks = map[uint32]*stepping{}
+	}
+	t = &stepping{video: s.Track.Codec.IsVideo()}
+	if p.tracks[s.Track.ID] = t; p.lead == nil || t.video && !p.lead.video {
+		p.lead = t
+	}
+	return t, false
+}
+
+// choose gives a track the shift with which a sample follows on best. If it would go back with either, that is a new step.
+func (p *steps) choose(t *stepping, dts, pause time.Duration, now time.Time) {
+	needed := t.end + pause - dts
+	if dts+p.after < t.dts-maxReorder {
+		p.before, p.after, p.stepped = p.after, needed.Round(time.Microsecond), now
+		if pause > 0 {
+			p.after = roundUp(needed)
+		}
+		p.log.Info("the input's times have gone back, so they are shifted to go on", "by", p.after-p.before)
+	}
+	if t.shift = p.after; (needed - p.before).Abs() < (needed - p.after).Abs() {
+		t.shift = p.before
+	}
+}
+
+// pause returns for how long a track was silent before the samples that have just come, less the time that they took to make.
+func pause(t *stepping, samples []fmp4.Sample, now time.Time) time.Duration {
+	silence := now.Sub(t.came)
+	for _, s := range samples {
+		if s.Track.ID == samples[0].Track.ID {
+			silence -= s.Length()
+		}
+	}
+	if silence < pauseStep {
+		return 0
+	}
+	return silence
+}
+
+func roundUp(shift time.Duration) time.Duration { return (shift + pauseStep - 1).Truncate(pauseStep) }
