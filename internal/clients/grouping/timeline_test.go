@@ -100,7 +100,7 @@ func TestASourceStartsOnItsChannelsTimes(t *testing.T) {
 
 func TestInputWaitsOnlyBrieflyForItsRelayAndFollowsALateWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		relay := &word{}
+		relay := &word{partner: client.Partner{Present: true}}
 		l := newTimeline(relay, 2*time.Second, quiet)
 		if ready, _ := l.add(groupAt(2 * time.Second)); len(ready) > 0 {
 			t.Error("the input did not wait")
