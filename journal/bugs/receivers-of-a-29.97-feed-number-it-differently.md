@@ -23,3 +23,5 @@ At the first keyframe that does, or once its relay reaches the partner, it skips
 
 **Timestamps alone cannot settle it sooner.** Two feeds whose clocks differ by less than a frame can have the very same keyframes for a while: for most of a turn, or for up to 1,001 groups if they differ by 1/30 ms.
 A receiver that numbers them within that time must number them alike. Going from feed to such feed leads to the first again, a whole group later, whose numbers are one higher. So some receivers must wait that long, or disagree.
+
+**Closed since.** Nobody waits, and [a disagreement is harmless](../numbering.md). The marked test asked for what the proof above rules out, and is gone.

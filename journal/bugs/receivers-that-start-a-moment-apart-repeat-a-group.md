@@ -27,3 +27,5 @@ It follows within 3 s and a group of the partner's return, and viewers can get o
 The same goes for a partner that starts earlier and whose pipeline is over about 1 s slower, which `TestAReceiverAgreesWithAnEarlierPartnerWhosePipelineIsSlower` shows, also marked.
 No length of wait closes that: until its first group, such a partner looks like one that is connected and has no input, and a source that waited for that one would keep the channel dark.
 An edge that compared timestamps before it changed source would spare viewers the repeat. That was not reached.
+
+**Closed since.** `quiet.go` is gone. Two receivers may be one apart until word has passed between them, and the edge compares timestamps, so [no picture comes twice](../numbering.md). The two marked tests now bound how long that lasts.

@@ -30,3 +30,5 @@ the two feeds have [the very same keyframes for a while](receivers-of-a-29.97-fe
 `TestKeyframesJustBeforeABoundaryArePublishedAtOnce` is that case, and is marked as expected to fail. The log, and the error for an input that ends meanwhile, give two cures: the exact `--group`, or times that are 0.1 s later on both sources.
 
 For the same reason a source can start one lower than a partner that is [connected to no relay just then](receivers-that-start-a-moment-apart-repeat-a-group.md).
+
+**Closed since.** The waits are gone, and the test has lost its mark. A source starts at once, and [the higher numbers win](../numbering.md).

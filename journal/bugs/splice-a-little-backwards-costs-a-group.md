@@ -22,3 +22,5 @@ If the step falls on a keyframe, ffmpeg changes its time, so it cannot count, an
 That group is either too long for a default budget, or has a hole. Sharing the 1.6 s out over later groups would give one number to different media at the two receivers.
 
 **Weighed, and not built.** Ending the sound's group on the old grid would lose 1.6 s of it and not 3.6 s. But no skipped number would show the hole, and browsers play sound end to end, which would put it ahead of the picture.
+
+**Narrowed since.** Where the publisher sees the step itself, it [shifts the times](../numbering.md) and nothing is lost (`TestAStepBackInAFeedThatFlowsOnCostsNothing`). ffmpeg hides the step, so the marked test stays for feeds that pass through it.

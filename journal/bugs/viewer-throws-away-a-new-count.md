@@ -18,3 +18,5 @@ Viewers got a false `renumbered`, and then up to three groups that they had alre
 **Still open, and impossible.** A source that starts again from a higher number, under 30 s behind the old count, is waited for until it has caught up. To a relay with no history its groups have the same numbers and dates as that standby's,
 so the library has the same events in both. Waiting costs time, and the other answer repeats stale groups. That case of the test is marked as expected to fail.
 A new count that is within 3 s or one group of the old is still waited for, which loses those groups.
+
+**Narrowed since.** `hitless publish` [no longer starts a new count](../numbering.md), so this is left to other sources.

@@ -60,7 +60,7 @@ type Config struct {
 	Group time.Duration
 	// FrameRate is what is known of the encoder's.
 	FrameRate FrameRate
-	Log         *slog.Logger
+	Log       *slog.Logger
 }
 
 // source is one run of Publish.

@@ -62,9 +62,6 @@ func newTimeline(m mesh, group time.Duration, log *slog.Logger) *timeline {
 // shift is what has been added to the feed's times, wraps aside.
 func (l *timeline) shift() time.Duration { return l.base + l.steps.shift() }
 
-// offset is all that has been added to them.
-func (l *timeline) offset() time.Duration { return l.shift() + wrapTime(l.wraps) }
-
 func wrapTime(wraps int64) time.Duration { return media.TimeOf(wraps*wrapTicks, wrapRate) }
 
 // add takes a fragment, and returns those that are ready, with the channel's times. moved

@@ -101,4 +101,3 @@ func (c *Cutter) raise(g grid, t *track, key fmp4.Sample, before time.Duration) 
 	c.wander.unsure = false
 	return grid{seq, pts, c.length}, true
 }
-
