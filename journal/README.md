@@ -12,6 +12,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [damping](damping.md) | What a flapping source may cost the mesh |
 | [health](health.md) | An ingress always receives its sources, and spreads a record of each |
 | [link-transport](link-transport.md) | Links are TCP with BBR |
+| [link-governor](link-governor.md) | Only a burst that fills a path may say what its rate is |
 | [link-bytes](link-bytes.md), [link-packets](link-packets.md) | How a link spends its bytes and its packets |
 | [redial](redial.md) | Redials back off, and a healed link still counts within 3 s |
 | [cache-memory](cache-memory.md) | Caches fit the process's memory, and the oldest groups go first |

@@ -10,6 +10,8 @@ const (
 	leastFlight    = 256 << 10 // bytes
 	queueEvidence  = 20 * time.Millisecond
 	governorPoll   = 2 * time.Millisecond
+	// limitLasts is how long a limit is kept after it last held a burst back. The queue that lowered it may have been another's.
+	limitLasts = 30 * time.Second
 
 	// What may be in flight, as a multiple of what the path delivers in a round
 	// trip: until a queue has shown where the path's rate ends, and afterwards.
@@ -32,9 +34,10 @@ type governor struct {
 
 	mu        sync.Mutex
 	gain      float64
-	limit     int // on bytes in flight
-	allowance int // what is left of it since the last poll
-	owed      int // bytes that bursts may send before the next sample, whatever is in flight
+	limit     int           // on bytes in flight
+	allowance int           // what is left of it since the last poll
+	owed      int           // bytes that bursts may send before the next sample, whatever is in flight
+	heldAt    time.Duration // when the limit last held a burst back
 	polledAt  time.Duration
 	sampledAt time.Duration
 	delivered int64 // at sampledAt
@@ -58,6 +61,7 @@ func (g *governor) admit(now time.Duration) bool {
 		g.polledAt, g.allowance = now, g.limit-f.bytes
 	}
 	if max(g.allowance, g.owed) < writeSize {
+		g.heldAt = now
 		return false
 	}
 	g.allowance -= writeSize
@@ -65,15 +69,18 @@ func (g *governor) admit(now time.Duration) bool {
 	return true
 }
 
-// adjust follows the rate of delivery. It goes down only when there is a queue,
-// since a low rate may otherwise just mean that little was sent.
+// adjust follows the rate of delivery. That shows the path's rate only while there is a queue and
+// the limit holds a burst back. Otherwise little may have been sent, so the limit only rises.
 func (g *governor) adjust(now time.Duration, f flight) {
+	if now-g.heldAt > limitLasts {
+		g.gain, g.limit = searchGain, max(g.limit, int(firstBurstRate*g.roundTrip.Seconds()))
+	}
 	span := now - g.sampledAt
 	if span < g.roundTrip/2 {
 		return
 	}
 	if span < 2*g.roundTrip { // or else it spans a time without bursts
-		queued := f.queueing >= queueEvidence
+		queued := f.queueing >= queueEvidence && g.heldAt >= g.sampledAt
 		if queued {
 			g.gain = steadyGain
 		}

@@ -46,3 +46,39 @@ func TestBurstsGetThroughAQueueThatOthersKeep(t *testing.T) {
 		t.Errorf("delivered %d bytes a second, of which %v were live", delivered, live)
 	}
 }
+
+// burstAllowed returns how much of a burst may leave at once, with nothing in flight.
+func burstAllowed(g *governor, now time.Duration) (bytes int) {
+	for g.admit(now) {
+		bytes += writeSize
+	}
+	return bytes
+}
+
+func TestAHedgeThatMeetsABusyPeerLeavesTheLimitAlone(t *testing.T) {
+	f := flight{queueing: 25 * time.Millisecond}
+	g := newGovernor(2*oneWay, func() flight { return f })
+	for now := time.Second; now < 2*time.Second; now += 50 * time.Millisecond {
+		g.admit(now)
+		f.delivered += writeSize
+	}
+	if got, want := burstAllowed(g, 4*time.Second), burstAllowed(newGovernor(2*oneWay, g.measure), 4*time.Second); got != want {
+		t.Errorf("a failover may send %d bytes at once, and %d on a new link", got, want)
+	}
+}
+
+func TestALimitThatHasFallenIsKeptOnlyForAWhile(t *testing.T) {
+	f := flight{queueing: 50 * time.Millisecond}
+	g := newGovernor(2*oneWay, func() flight { return f })
+	first := burstAllowed(g, time.Second)
+	for now := time.Second; now < 2*time.Second; now += 50 * time.Millisecond {
+		burstAllowed(g, now)
+		f.delivered += writeSize
+	}
+	if soon := burstAllowed(g, 4*time.Second); soon > leastFlight {
+		t.Errorf("2 s after a burst that filled the path, the next may send %d bytes at once", soon)
+	}
+	if later := burstAllowed(g, time.Minute); later != first {
+		t.Errorf("a minute later one may send %d bytes at once, and %d on a new link", later, first)
+	}
+}
