@@ -23,6 +23,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 
 | Entry | The decision |
 |---|---|
+| [languages](languages.md) | A sound track's name belongs to one language and role |
 | [where-to-splice](where-to-splice.md) | Only the edge splices, and on what evidence |
 | [standby](standby.md) | A standby is watched, not carried |
 | [switching](switching.md) | When to change source, and what a second copy may cost |

@@ -17,7 +17,7 @@ func (r *Router) entries(channel string) []string {
 }
 
 func (r *Router) noteHealth(channel string) {
-	if r.watched[channel] {
+	if r.namer.stale = append(r.namer.stale, channel); r.watched[channel] {
 		r.relisted = append(r.relisted, channel)
 	}
 }

@@ -21,6 +21,7 @@ func (s *Shard) Apply(now time.Time, updates []Update) {
 		}
 		ch := s.channel(u.Channel)
 		ch.adopt(u.entries)
+		ch.shared.SetNames(u.names)
 		if ch.listing.Routed && !u.listing.Routed {
 			ch.unrouted = now
 		}

@@ -25,6 +25,7 @@ type programme struct {
 	captured  bool                                 // its catalog says that its timestamps are times of capture
 	resends   bool                                 // it starts with the group that is under way
 	number    func(n int) media.Seq                // if not 1000+n
+	payload   func(n int) []byte                   // of the n-th group's frames, if it matters
 	ahead     int                                  // groups by which its numbers are
 }
 
@@ -123,7 +124,11 @@ func (e *encoder) air(track string, p programme) {
 				e.Covers(track, seq, times.Cover())
 			}
 			ticks := stamp.Microseconds() * timescale / 1e6
-			e.Frame(m.now, track, seq, media.AppendFrame(nil, ticks-last, fmt.Append(nil, track, n, i)))
+			payload := fmt.Append(nil, track, n, i)
+			if p.payload != nil {
+				payload = p.payload(n)
+			}
+			e.Frame(m.now, track, seq, media.AppendFrame(nil, ticks-last, payload))
 			if last, i = ticks, i+1; i == p.frames(n) {
 				if times.End(); !p.lingers {
 					e.End(m.now, track, seq)

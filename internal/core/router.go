@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/naming"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -22,7 +23,8 @@ type Update struct {
 	polled      bool     // the shard has asked for flowing:
 	flowing     []string // the tracks that its sources' health shows to be sent
 	entries     []string // see Router.entries; only for a channel that is watched
-	onlyEntries bool     // nothing else is filled in
+	names       *naming.Names
+	onlyEntries bool // nothing else is filled in
 }
 
 // Router is a relay's route table, and what its shards have asked of it. Its owner gives
@@ -38,6 +40,7 @@ type Router struct {
 	owed     []string            // the channels that are owed an update, whether or not they have changed
 	losses   map[string]int      // by channel, since its last update
 	refused  []localSource       // that the table had no room for
+	namer    namer
 }
 
 type localSource struct {
@@ -47,6 +50,7 @@ type localSource struct {
 
 func newRouter(c *common) *Router {
 	r := &Router{common: c, watched: map[string]bool{}, told: map[string][]string{}, polled: map[string]bool{}, losses: map[string]int{}}
+	r.namer = namer{channels: map[string]*named{}, unrouted: map[string]absence{}}
 	r.Routes = route.New(route.Config{
 		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
 		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) }, OnHealth: r.noteHealth,
@@ -58,6 +62,7 @@ func newRouter(c *common) *Router {
 // Tick runs the timers.
 func (r *Router) Tick(now time.Time) {
 	r.Routes.Tick(now)
+	r.forgetNames(now)
 	for len(r.refused) > 0 {
 		if s := r.refused[0]; r.Routes.Publish(now, s.channel, s.name, s.cost) != nil {
 			break
@@ -75,7 +80,7 @@ func (r *Router) Updates() []Update {
 	r.publishMesh()
 	r.meshSources.Store(int64(r.Routes.Stats().Sources))
 	count := min(len(r.owed), owedAtOnce)
-	channels := append(r.Routes.Changed(), r.owed[:count]...)
+	channels := slices.Concat(r.Routes.Changed(), r.owed[:count], r.renamed())
 	r.owed = r.owed[count:]
 	slices.Sort(channels)
 	channels = slices.Compact(channels)
@@ -85,8 +90,8 @@ func (r *Router) Updates() []Update {
 		if u.polled {
 			u.flowing = r.flowing(u.listing.Plan)
 		}
-		if u.planned {
-			u.entries = r.entries(path)
+		if r.rename(path); u.planned {
+			u.entries, u.names = r.entries(path), r.names(path)
 			r.told[path] = u.entries
 		}
 		updates[i] = u

@@ -43,6 +43,7 @@ func (r *Router) RoutesOf(path string) []status.Route {
 		health := r.Routes.Health(found)
 		out := status.Route{
 			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
+			Mismatches: r.mismatches(found),
 		}
 		if found.Unstable {
 			out.State = "unstable"

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // SourceID tells sources apart within a channel.
-type SourceID struct{ Ingress, Name string }
+type SourceID = route.SourceID
 
 // Feed is one route's feed of a track, and what it has shown of its source.
 type Feed struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -38,6 +39,10 @@ type Track struct {
 	Format string `json:"format,omitempty"`
 	// Language is as the catalog gives it, such as "deu".
 	Language string `json:"language,omitempty"`
+	// Role is that of a sound track other than the main one, such as "description".
+	Role string `json:"role,omitempty"`
+	// Labelled is how long it had had that language and role when the record was made.
+	Labelled time.Duration `json:"labelled,omitempty"`
 	// Stalled: it has lately finished no group that a viewer could still be given.
 	Stalled bool `json:"stalled,omitempty"`
 	// Starting: it has yet to finish its first group, and has not had long enough to have stalled.
@@ -49,6 +54,14 @@ type Track struct {
 	Count         Count  `json:"count,omitzero"`
 	// Mark is set for declared video, or sound where there is none, that has had a whole group.
 	Mark media.Mark `json:"mark,omitzero"`
+}
+
+// Label returns its language and role.
+func (t Track) Label() catalog.Label { return catalog.NewLabel(t.Language, t.Role) }
+
+// HasLabels reports whether an encoded record gives any track a language or a role. It is far cheaper than Decode.
+func HasLabels(encoded string) bool {
+	return strings.Contains(encoded, `"language":`) || strings.Contains(encoded, `"role":`)
 }
 
 // Count is how far a track's group numbers had got when its record was made. Relays know

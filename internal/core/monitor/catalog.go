@@ -41,9 +41,28 @@ func (t *Table) read(now time.Time, s *source) bool {
 			return false
 		}
 		if c, err := catalog.Parse(payload); err == nil {
-			s.formats, s.spoken, s.videos = c.Formats(), c.Languages(), c.Video.Names()
+			s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
 		}
 	}
 	s.latest = nil
 	return true
+}
+
+// spoken is a sound track's language and role as the catalog spells them, and since when.
+type spoken struct {
+	language, role string
+	since          time.Time
+}
+
+// relabel returns those of the sound tracks that have either.
+func relabel(now time.Time, c *catalog.Catalog, old map[string]spoken) map[string]spoken {
+	tracks := map[string]spoken{}
+	for name, r := range c.Audio.Renditions {
+		if was := old[name]; was.language != r.Language || was.role != r.Role {
+			tracks[name] = spoken{r.Language, r.Role, now}
+		} else if !was.since.IsZero() {
+			tracks[name] = was
+		}
+	}
+	return tracks
 }

@@ -24,6 +24,7 @@ type source struct {
 	sourceKey
 	connected time.Time
 	due       time.Time
+	hurried   time.Time // the review that a catalog last did not wait for
 	closed    bool
 	entry     lineup.Entry
 
@@ -34,7 +35,7 @@ type source struct {
 	copy    *feed.Copy        // that it came from,
 	frames  int               // and how many frames that had
 	formats map[string]string // by track, from the last catalog that could be read,
-	spoken  map[string]string // the languages of its sound,
+	spoken  map[string]spoken // the labels of its sound,
 	videos  []string          // and which of those tracks are video
 
 	tracks []*track      // sorted by name
@@ -49,7 +50,7 @@ func (s *source) hold(now time.Time, track string, keep time.Duration, l feed.Li
 	return h
 }
 
-// Changed takes the catalog's latest frame. A first catalog doesn't wait for the next review.
+// Changed takes the catalog's latest frame. One catalog between two reviews doesn't wait for the next.
 func (s *source) Changed() {
 	if s.catalog.Feed == nil {
 		return
@@ -58,7 +59,8 @@ func (s *source) Changed() {
 	if c == nil || len(c.Frames) == 0 || c == s.copy && len(c.Frames) == s.frames {
 		return
 	}
-	if s.copy == nil {
+	if !s.hurried.Equal(s.due) {
+		s.hurried = s.due
 		s.table.urgent = append(s.table.urgent, s)
 	}
 	s.latest, s.copy, s.frames = c.Frames[len(c.Frames)-1], c, len(c.Frames)
@@ -84,7 +86,10 @@ func (s *source) review(now time.Time) {
 		if record.Waiting || k.hold.Report().State == wire.Ended || isListed && !listed.Continuous() && s.formats[k.name] == "" {
 			continue
 		}
-		t := health.Track{Name: k.name, Video: listed.Kind == lineup.Video || slices.Contains(s.videos, k.name), Format: s.formats[k.name], Language: s.spoken[k.name], Stalled: k.stalled(now)}
+		t := health.Track{Name: k.name, Video: listed.Kind == lineup.Video || slices.Contains(s.videos, k.name), Format: s.formats[k.name], Stalled: k.stalled(now)}
+		if sound, ok := s.spoken[k.name]; ok {
+			t.Language, t.Role, t.Labelled = sound.language, sound.role, now.Sub(sound.since).Round(time.Millisecond)
+		}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
 			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun && !listed.Rests
 		}
@@ -118,7 +123,7 @@ func (s *source) isNews(now time.Time, record health.Record) bool {
 		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
 		sameCount := is.Count.Period == 0 || age < health.Renewal && foretells(was.Count, age, is.Count)
 		sameMark := is.Count.Period == 0 || is.Mark == media.Mark{} || was.Mark.Foretells(is.Mark, is.Count.Period)
-		was.Count, was.Mark = is.Count, is.Mark
+		was.Count, was.Mark, was.Labelled = is.Count, is.Mark, is.Labelled
 		return sameCount && sameMark && was == is
 	})
 }

@@ -62,14 +62,14 @@ type candidate struct {
 
 func (s *Splicer) newCandidate(now time.Time, r route.Route) *candidate {
 	c := &candidate{
-		splicer: s, route: r, Feed: s.edge.NewFeed(dating.SourceID{Ingress: r.Hops[len(r.Hops)-1], Name: r.Source}),
+		splicer: s, route: r, Feed: s.edge.NewFeed(r.SourceID()),
 		created: now, needed: now, skew: unknownSkew, transit: firstTransit, usualGap: forever,
 	}
 	if a := s.active; a != nil && a.Source == c.Source {
 		c.transit += min(a.transit, 0) // its groups end as early as they do there
 	}
 	c.Reserve = r.Reserve
-	c.Hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.track}, r.Hops, c)
+	c.Hold = s.host.Feeds.Hold(feed.Track{Channel: s.path, Source: r.Source, Name: s.channel.state.Names.At(c.Source, s.track)}, r.Hops, c)
 	return c
 }
 
@@ -274,22 +274,41 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == planned || now.Sub(c.needed) < keep {
 			return false
 		}
-		if c == s.active {
-			s.active = nil
-			s.lookAgain(now)
-			s.endSegment(c, causeOfLoss(c))
-		}
-		if c == s.failback.successor {
-			s.failback.successor = nil
-		}
-		if c == s.output.from {
-			s.output.cut(s.sink)
-		}
-		s.condition.pathLost = s.condition.pathLost || c.cutOff()
-		c.Hold.Release()
+		s.release(now, c, causeOfLoss(c))
 		return true
 	})
 	if len(kept) < len(s.candidates) {
 		s.setCandidates(kept)
 	}
+}
+
+// release lets go of a route that is leaving the candidates.
+func (s *Splicer) release(now time.Time, c *candidate, cause string) {
+	if c == s.active {
+		s.active = nil
+		s.lookAgain(now)
+		s.endSegment(c, cause)
+	}
+	if c == s.failback.successor {
+		s.failback.successor = nil
+	}
+	if c == s.failover.witness {
+		s.failover.witness = nil
+	}
+	if c == s.output.from {
+		s.output.cut(s.sink)
+	}
+	s.condition.pathLost = s.condition.pathLost || c.cutOff()
+	c.Hold.Release()
+}
+
+// dropRenamed drops the routes whose source now has the track under another name, or has given the name to another language.
+func (s *Splicer) dropRenamed(now time.Time) {
+	s.setCandidates(slices.DeleteFunc(s.candidates, func(c *candidate) bool {
+		renamed := c.Hold.Track().Name != s.channel.state.Names.At(c.Source, s.track)
+		if renamed {
+			s.release(now, c, causeLost)
+		}
+		return renamed
+	}))
 }

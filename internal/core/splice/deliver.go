@@ -94,6 +94,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 	for _, g := range c.Hold.Since(s.startOn(c)) {
 		switch {
 		case g.Dead || whole && !g.Whole || g.Seq > c.Report.Head+nearGroups*s.edge.Stride.Step():
+		case s.guard.Refuses(s.channel.state.Names, s.track, c.Source, g):
 		case g.Life != c.Report.Life && c.Live() && (!g.Whole || !s.output.Started || g.Seq > c.Report.Head):
 			// An earlier life left it unfinished, or counted differently.
 		case !s.output.Started && s.edge.OutlastedElsewhere(c.Feed, g):

@@ -40,6 +40,7 @@ import (
 	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/naming"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/state"
@@ -85,6 +86,9 @@ type Channel struct {
 	renumbers time.Time // when a track was last renumbered
 }
 
+// SetNames gives the names of the channel's sound tracks. SetPlan must follow for each of its splicers.
+func (c *Channel) SetNames(names *naming.Names) { c.state.Names = names }
+
 // Renumbered returns when one of the channel's tracks last started a new count.
 func (c *Channel) Renumbered() time.Time { return c.renumbers }
 
@@ -111,6 +115,7 @@ type Splicer struct {
 	condition      condition
 	pauses         pauses
 	state          state.Track
+	guard          naming.Guard
 	stateDoubted   bool       // the first came from a source that is still silent, while another was lost
 	switchFrom     *candidate // the route of the segment that is ending
 	switchCause    string
@@ -188,6 +193,7 @@ func (s *Splicer) SetLeastBudget(budget time.Duration) {
 // SetPlan gives the routes to hold, best first. A route that has left the plan
 // is kept for as long as it is of use.
 func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
+	s.dropRenamed(now)
 	next := make([]*candidate, 0, len(plan)+len(s.candidates))
 	for _, r := range plan {
 		c := s.find(r)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/naming"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -15,6 +16,8 @@ import (
 type Channel struct {
 	Lead    dating.SourceID // supplied the latest group of any media track
 	Flowing time.Time       // when that was
+
+	Names *naming.Names
 
 	suppliers suppliers
 	kinds     kinds
@@ -64,12 +67,14 @@ func (s *suppliers) has(source dating.SourceID) bool {
 type merger struct {
 	inputs  []*feed.Copy
 	changes int // of the suppliers
+	names   *naming.Names
 	result  *feed.Copy
 	newest  version // of the inputs
 }
 
 // mergeCatalogs returns the latest group of from. If that is a catalog, the group also lists
 // the tracks that only other live sources have, and describes each track as its supplier does.
+// Sound is listed under the channel's names for it.
 func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford func(int) bool) *feed.Copy {
 	// A catalog of several frames is a series of patches, which cannot be mixed.
 	single := func(g *feed.Copy) bool { return g != nil && g.Whole && len(g.Frames) == 1 }
@@ -88,20 +93,27 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 			}
 		}
 	}
-	supply := &t.Channel.suppliers
-	if slices.Equal(inputs, t.merger.inputs) && supply.changes == t.merger.changes {
+	supply, names := &t.Channel.suppliers, t.Channel.Names
+	if slices.Equal(inputs, t.merger.inputs) && supply.changes == t.merger.changes && names == t.merger.names {
 		return t.merger.result
 	}
 	frames := make([][]byte, len(inputs))
 	for i, g := range inputs {
 		_, frames[i], _ = g.Frames[0].Split()
 	}
-	if !afford(catalog.MergeCost(frames)) {
+	cost, plain := catalog.MergeCost(frames), frames[0]
+	for i, source := range sources {
+		cost += catalog.RenameCost(frames[i], names.Own(source))
+	}
+	if !afford(cost) {
 		return base // until a later step
 	}
-	t.merger = merger{inputs, supply.changes, base, newest}
+	for i, source := range sources {
+		frames[i] = catalog.RenameSound(frames[i], names.Own(source))
+	}
+	t.merger = merger{inputs, supply.changes, names, base, newest}
 	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
-	if !bytes.Equal(merged, frames[0]) {
+	if !bytes.Equal(merged, plain) {
 		timestamp, _, _ := base.Frames[0].Split()
 		frame := media.AppendFrame(nil, timestamp, merged)
 		t.merger.result = &feed.Copy{Seq: base.Seq, Life: base.Life, Grew: base.Grew, Whole: true, Frames: []media.Frame{frame}, Size: len(frame)}

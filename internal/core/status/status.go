@@ -22,6 +22,8 @@ type Route struct {
 	Record    string    `json:"-"`
 	Recorded  time.Time `json:"-"`
 	RecordDue bool      `json:"-"` // the source is too new to have one
+	// Mismatches describes its sound tracks that have another language or role than the channel's of the same name.
+	Mismatches []string `json:"-"`
 }
 
 // Ingress returns the relay that the source publishes to.

@@ -98,6 +98,9 @@ func diagnose(c *report.Channel, routes []status.Route, entry lineup.Entry, now 
 	for i := range routes {
 		s := newSource(&routes[i])
 		s.describe()
+		for _, mismatch := range s.route.Mismatches {
+			d.found(report.Mismatched, "%s", mismatch)
+		}
 		d.sources = append(d.sources, s)
 		for _, t := range s.tracks {
 			if d.flows[t.Name] = d.flows[t.Name] || !t.Stalled; t.Video {
@@ -218,8 +221,8 @@ func (d diagnosis) compare(a, b source) {
 			d.found(report.Mismatched, "%s lacks the track %s, which %s has", a.name, name, b.name)
 		case ta.Format != tb.Format && ta.Format != "" && tb.Format != "":
 			d.found(report.Mismatched, "The track %s is %s from %s, but %s from %s", name, ta.Format, a.name, tb.Format, b.name)
-		case ta.Language != tb.Language && ta.Language != "" && tb.Language != "":
-			d.found(report.Mismatched, "The track %s is in %q from %s, but in %q from %s", name, ta.Language, a.name, tb.Language, b.name)
+		case inA && inB && !ta.Label().Fits(tb.Label()):
+			d.found(report.Mismatched, "The track %s is in %q from %s, but in %q from %s", name, ta.Label(), a.name, tb.Label(), b.name)
 		}
 		apart = max(apart, d.misalignment(ta.Count, tb.Count, a.route.Recorded, b.route.Recorded))
 	}

@@ -44,14 +44,3 @@ func (c *Catalog) Formats() map[string]string {
 	}
 	return formats
 }
-
-// Languages returns the language of each sound track that names one.
-func (c *Catalog) Languages() map[string]string {
-	languages := map[string]string{}
-	for name, r := range c.Audio.Renditions {
-		if r.Language != "" {
-			languages[name] = r.Language
-		}
-	}
-	return languages
-}

@@ -30,7 +30,7 @@ func Merge(frames [][]byte, supplier func(track string) int) []byte {
 		return frames[0]
 	}
 	changed := false
-	for _, kind := range []string{"video", "audio"} {
+	for _, kind := range []string{"video", "audio", "cues", "text"} {
 		section := parseObject(documents[0][kind])
 		own, merged := parseObject(section["renditions"]), object{}
 		for i, document := range documents {
@@ -86,9 +86,14 @@ func MergeCost(frames [][]byte) (members int) {
 		return 0
 	}
 	for _, f := range frames {
-		if len(f) <= maxMerged {
-			members += bytes.Count(f, []byte(":")) + len(f)/64
-		}
+		members += parseCost(f)
 	}
 	return members
+}
+
+func parseCost(frame []byte) int {
+	if len(frame) > maxMerged {
+		return 0
+	}
+	return bytes.Count(frame, []byte(":")) + len(frame)/64
 }

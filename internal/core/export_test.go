@@ -1,0 +1,6 @@
+package core
+
+import "github.com/hitless/hitless/internal/core/status"
+
+// RoutesOf is the router's.
+func (n *Node) RoutesOf(path string) []status.Route { return n.router.RoutesOf(path) }

@@ -1,0 +1,251 @@
+// Package naming keeps each of a channel's sound tracks to one language and role.
+//
+// Sources name their own tracks, often by position, so "audio" may be English at one and German at another.
+// Viewers know a track by the channel's name for it. That name belongs to the label with which it was
+// first published, or that the line-up gives it, until the channel ends. Every relay works this out from
+// the sources' health records, whether or not anybody watches, so a viewer who moves finds the same names.
+//
+// The package is a pure state machine.
+package naming
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Limits on what is remembered of one channel.
+const (
+	maxNames   = 4 * media.MaxTracks
+	maxSources = 16
+)
+
+// Source is a source with its health record.
+type Source struct {
+	route.SourceID
+	health.Record
+	Made time.Time // when its ingress made the record
+}
+
+// Names maps a channel's names for its tracks to each source's. It is never changed, and nil maps each name to itself.
+type Names struct {
+	labels map[string]catalog.Label
+	// own has, for each source, the names that mean something else to it. "" is for a track that it lacks.
+	own    map[route.SourceID]map[string]string
+	turned map[sourceTrack]time.Time // when a source last gave one of its own names to another label
+}
+
+type sourceTrack struct {
+	source route.SourceID
+	name   string
+}
+
+// Label returns the label that a name belongs to, if it is bound.
+func (n *Names) Label(track string) (l catalog.Label, bound bool) {
+	if n != nil {
+		l, bound = n.labels[track]
+	}
+	return l, bound
+}
+
+// Own returns a source's names for the tracks that it doesn't name as the channel does. The caller must not change it.
+func (n *Names) Own(source route.SourceID) map[string]string {
+	if n == nil {
+		return nil
+	}
+	return n.own[source]
+}
+
+// At returns the track to ask a source for. If the source uses the name for another label and lacks
+// this one, that is a name which it doesn't have, so it counts as any source that lacks a track.
+func (n *Names) At(source route.SourceID, track string) string {
+	switch own, differs := n.Own(source)[track]; {
+	case !differs:
+		return track
+	case own == "":
+		return lacking
+	default:
+		return own
+	}
+}
+
+const lacking = "(no such language)"
+
+// binding ties a name to a label.
+type binding struct {
+	catalog.Label
+	since time.Time // when a source began to publish it; zero if only the line-up has named it
+	// ambiguous: that source had another track with the same label, so the label alone doesn't identify this one.
+	ambiguous bool
+}
+
+// Channel is what a relay remembers of one channel's sound tracks. The zero value is ready.
+type Channel struct {
+	bound   map[string]binding
+	sources map[route.SourceID]sounds // as last described. One that reconnects is likely to be the same.
+	turned  map[sourceTrack]time.Time
+	names   *Names
+}
+
+// sounds are the labels of one source's sound tracks, by its own names.
+type sounds map[string]catalog.Label
+
+// only returns the name of the one track that has a label, or "".
+func (s sounds) only(l catalog.Label) (found string) {
+	for name, its := range s {
+		if its == l && found != "" {
+			return ""
+		} else if its == l {
+			found = name
+		}
+	}
+	return found
+}
+
+// Names returns the same value for as long as nothing has changed.
+func (ch *Channel) Names() *Names { return ch.names }
+
+// Update takes the records of the sources that are in reach. Records can come in any order, so a name goes to an
+// older claim than the one that has it, unless the channel is watched here.
+func (ch *Channel) Update(sources []Source, watched bool) {
+	if ch.bound == nil {
+		ch.bound, ch.sources, ch.turned = map[string]binding{}, map[route.SourceID]sounds{}, map[sourceTrack]time.Time{}
+	}
+	sources = sources[:min(len(sources), maxSources)]
+	if len(ch.sources) > maxSources || len(ch.turned) > maxNames {
+		clear(ch.sources)
+		clear(ch.turned)
+	}
+	var entries []lineup.Entry
+	claims := map[string]binding{}
+	for _, s := range sources {
+		entries = append(entries, s.Entry)
+	}
+	entry := lineup.Merge(entries)
+	for _, s := range sources {
+		for name, claim := range ch.describe(s) {
+			if old, taken := claims[name]; allows(entry, name, claim.Label) && (!taken || claim.prevails(old)) {
+				claims[name] = claim
+			}
+		}
+	}
+	for _, t := range entry.Tracks {
+		if b, taken := ch.bound[t.Name]; t.Kind == lineup.Audio && (!taken || !allows(entry, t.Name, b.Label)) {
+			ch.bind(t.Name, binding{Label: catalog.NewLabel(t.Language, t.Role)})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(claims)) {
+		switch b, claim := ch.bound[name], claims[name]; {
+		case b.since.IsZero(), claim.prevails(b) && (!watched || claim.Fits(b.Label)):
+			ch.bind(name, claim)
+		}
+	}
+	for _, s := range sources {
+		ch.nameTheRest(ch.sources[s.SourceID], s.Made)
+	}
+	ch.publish()
+}
+
+// prevails reports whether b should have a name rather than another: it says more, or else it is older.
+func (b binding) prevails(other binding) bool {
+	if b.Fits(other.Label) && b.Language != other.Language {
+		return other.Language == ""
+	}
+	return b.since.Before(other.since)
+}
+
+// allows reports whether the line-up lets a track have a label.
+func allows(entry lineup.Entry, track string, l catalog.Label) bool {
+	listed, _ := entry.Track(track)
+	if listed.Role == "" {
+		listed.Role = l.Role
+	}
+	return catalog.NewLabel(listed.Language, listed.Role).Fits(l)
+}
+
+// describe notes a source's sound tracks, and returns its claims to their names.
+func (ch *Channel) describe(s Source) map[string]binding {
+	own, claims, described := sounds{}, map[string]binding{}, false
+	for _, t := range s.Tracks {
+		if described = described || t.Format != ""; t.Format != "" && !t.Video {
+			own[t.Name] = t.Label()
+			claims[t.Name] = binding{Label: own[t.Name], since: s.Made.Add(-t.Labelled)}
+		}
+	}
+	for name, claim := range claims {
+		claim.ambiguous = own.only(claim.Label) == ""
+		claims[name] = claim
+		if old, had := ch.sources[s.SourceID][name]; had && !old.Fits(claim.Label) {
+			ch.turned[sourceTrack{s.SourceID, name}] = claim.since
+		}
+	}
+	if described { // or else its catalog has yet to come
+		ch.sources[s.SourceID] = own
+	}
+	return claims
+}
+
+func (ch *Channel) bind(name string, b binding) {
+	if _, taken := ch.bound[name]; taken || len(ch.bound) < maxNames {
+		ch.bound[name] = b
+	}
+}
+
+// nameTheRest gives a new name to each of a source's tracks that no name leads to, so that new viewers can choose it.
+func (ch *Channel) nameTheRest(own sounds, since time.Time) {
+	reached := slices.Collect(maps.Values(ch.differences(own)))
+	for name, l := range own {
+		if _, taken := ch.bound[l.TrackName()]; !taken && !l.Fits(ch.bound[name].Label) && !slices.Contains(reached, name) {
+			ch.bind(l.TrackName(), binding{Label: l, since: since})
+		}
+	}
+}
+
+// differences returns one source's part of Names.own.
+func (ch *Channel) differences(own sounds) map[string]string {
+	names := map[string]string{}
+	for name, b := range ch.bound {
+		l, has := own[name]
+		switch other := own.only(b.Label); {
+		case has && l.Fits(b.Label):
+		case other != "" && !b.ambiguous && b.Label != catalog.Label{}:
+			names[name] = other
+		case has:
+			names[name] = ""
+		}
+	}
+	return names
+}
+
+func (ch *Channel) publish() {
+	next := &Names{labels: map[string]catalog.Label{}, own: map[route.SourceID]map[string]string{}, turned: maps.Clone(ch.turned)}
+	for name, b := range ch.bound {
+		next.labels[name] = b.Label
+	}
+	for id, own := range ch.sources {
+		if names := ch.differences(own); len(names) > 0 {
+			next.own[id] = names
+		}
+	}
+	if old := ch.names; old == nil || !maps.Equal(old.labels, next.labels) || !maps.EqualFunc(old.own, next.own, maps.Equal) || !maps.Equal(old.turned, next.turned) {
+		ch.names = next
+	}
+}
+
+// Mismatches describes the tracks that a source gives another label than the channel does.
+func (ch *Channel) Mismatches(source route.SourceID) (found []string) {
+	for name, l := range ch.sources[source] {
+		if b, bound := ch.bound[name]; bound && !l.Fits(b.Label) {
+			found = append(found, fmt.Sprintf("The track %s is %q for viewers, but %q from %s", name, b.Label, l, source.Name))
+		}
+	}
+	slices.Sort(found)
+	return found
+}
