@@ -58,6 +58,7 @@ type common struct {
 	snapshot         atomic.Pointer[route.Snapshot]  // the router's latest
 	catchingUp       atomic.Bool                     // see route.Table.CatchingUp
 	split            atomic.Bool                     // see splice.Routing
+	whole            atomic.Bool                     // see route.Table.Whole; false while catching up
 	inView           atomic.Pointer[map[string]bool] // see route.Table.InView
 	meshSources      atomic.Int64                    // as the router last counted them
 	sources, spliced atomic.Int64                    // sources and tracks, in all shards

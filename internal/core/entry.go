@@ -55,7 +55,9 @@ func (ch *channel) MayHide() bool {
 }
 
 // InFullView implements splice.Routing.
-func (ch *channel) InFullView() bool { return !ch.open && !ch.MayHide() }
+func (ch *channel) InFullView() bool {
+	return (!ch.open || ch.shard.whole.Load()) && !ch.MayHide()
+}
 
 // Sees reports whether some relays are all in reach, and their sources known. Any goroutine may call it.
 func (c *common) Sees(relays []string) bool {

@@ -163,3 +163,29 @@ func TestAFarViewerGetsTheOnlyGroupOfAListedTrackWhoseSourceLeavesAtOnce(t *test
 		t.Errorf("the viewer had %d groups and %v", len(s.groups), s.signals)
 	}
 }
+
+func TestWithAMeshFileOnlyAMissingRelayIsACut(t *testing.T) {
+	for missing, relays := range map[bool][]string{false: {"edge", "in1", "in2"}, true: {"edge", "in1", "in2", "in3"}} {
+		m := pair(t)
+		m.at("in2").Routes.Expect(m.now, relays)
+		main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+		m.run(6 * time.Second)
+		main.exit(false)
+		m.run(4 * time.Second)
+		s := m.watch("in2", "news", "video")
+		if m.run(10 * time.Second); s.wasTold("cut off") != missing || s.now != port.Unavailable {
+			t.Errorf("with %v the viewer had %v", relays, s.signals)
+		}
+	}
+}
+
+func TestViewersLookAtOnceForAListedStandbyBeyondACut(t *testing.T) {
+	for standby, want := range map[string]bool{"i2": true, "e1": false} {
+		m, main, s := twoSites(t, "e2")
+		m.giveEntry(enteringAt("i1", standby))
+		main.gone = true // it stalls
+		if m.run(900 * time.Millisecond); s.wasTold("cut off") != want {
+			t.Errorf("with the standby's place at %s: %v", standby, s.signals)
+		}
+	}
+}

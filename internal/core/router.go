@@ -110,6 +110,7 @@ func (r *Router) publishMesh() {
 		r.snapshot.Store(snapshot)
 	}
 	r.catchingUp.Store(catchingUp)
+	r.whole.Store(r.Routes.Whole() && !catchingUp)
 	r.split.Store(r.Routes.Split() || r.split.Load() && catchingUp)
 }
 

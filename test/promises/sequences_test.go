@@ -166,13 +166,16 @@ var sequences = []struct {
 		w.at(10).narrow("e1-i1", 0.33)
 		w.at(20)
 	}},
-	{"hands-over-to-a-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{knownBug: skipsBeyondACut}, func(w *world) {
-		w.at(6).ease(finish, "backup")
-		w.at(10).cut("i1-i2", true, true)
-		w.at(16).start("backup")
-		w.at(28).ease(finish, "main")
-		w.at(36)
-	}},
+	{"hands-over-to-a-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{knownBug: skipsBeyondACut}, handOverBeyondACut},
+	{"hands-over-to-a-listed-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{listed: true}, handOverBeyondACut},
+}
+
+func handOverBeyondACut(w *world) {
+	w.at(6).ease(finish, "backup")
+	w.at(10).cut("i1-i2", true, true)
+	w.at(16).start("backup")
+	w.at(28).ease(finish, "main")
+	w.at(36)
 }
 
 // skipsBeyondACut matches a run in which viewers lose groups as they move to the standby's side, and no other promise breaks.

@@ -51,6 +51,7 @@ type cast struct {
 	spare    string              // a second relay for the main source, which must then be our library
 	old      []string            // relays that start as the older release
 	later    []string            // relays that are down until the script starts them
+	listed   bool                // the relays have a line-up with the sources and the tracks' names
 	knownBug string              // what the run may fail with; see knownbug.Sometimes
 }
 
@@ -112,6 +113,9 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 		if r := w.mesh.Relay(edge); c.site {
 			r.Args = append(r.Args, "--public-address", r.Addr)
 		}
+	}
+	if c.listed {
+		w.list(c.channels)
 	}
 	var started []*localmesh.Relay
 	for _, r := range w.mesh.Relays() {

@@ -43,6 +43,9 @@ type Track struct {
 	Role string `json:"role,omitempty"`
 	// Labelled is how long it had had that language and role when the record was made.
 	Labelled time.Duration `json:"labelled,omitempty"`
+	// Supplies is the line-up's name for the track, if that is another, and Misfit how it differs from what is listed.
+	Supplies string `json:"supplies,omitempty"`
+	Misfit   string `json:"misfit,omitempty"`
 	// Stalled: it has lately finished no group that a viewer could still be given.
 	Stalled bool `json:"stalled,omitempty"`
 	// Starting: it has yet to finish its first group, and has not had long enough to have stalled.

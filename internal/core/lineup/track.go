@@ -2,6 +2,7 @@ package lineup
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -46,12 +47,31 @@ var Roles = []string{"main", "description", "commentary", "hearing-impaired"}
 type Codec struct {
 	Name string
 	Kind Kind
+
+	prefixes []string // of its strings in catalogs, as in RFC 6381
 }
 
-// Codecs are all the codecs.
+// Codecs are all the codecs. No header tells MP2 from MP3.
 var Codecs = []Codec{
-	{"h264", Video}, {"h265", Video}, {"av1", Video}, {"vp9", Video},
-	{"aac", Audio}, {"he-aac", Audio}, {"he-aacv2", Audio}, {"opus", Audio}, {"mp2", Audio}, {"mp3", Audio}, {"ac3", Audio}, {"eac3", Audio},
+	{"h264", Video, []string{"avc1", "avc3"}},
+	{"h265", Video, []string{"hvc1", "hev1"}},
+	{"av1", Video, []string{"av01"}},
+	{"vp9", Video, []string{"vp09"}},
+	{"aac", Audio, []string{"mp4a.40.2"}},
+	{"he-aac", Audio, []string{"mp4a.40.5"}},
+	{"he-aacv2", Audio, []string{"mp4a.40.29"}},
+	{"opus", Audio, []string{"opus"}},
+	{"mp2", Audio, mpegAudio},
+	{"mp3", Audio, mpegAudio},
+	{"ac3", Audio, []string{"ac-3"}},
+	{"eac3", Audio, []string{"ec-3"}},
+}
+
+var mpegAudio = []string{"mp4a.6b", "mp4a.69", "mp4a.40.34", "mp3"}
+
+// is reports whether a catalog's string for a codec names this one.
+func (c Codec) is(text string) bool {
+	return slices.ContainsFunc(c.prefixes, func(prefix string) bool { return strings.HasPrefix(strings.ToLower(text)+".", prefix+".") })
 }
 
 // KindOf returns the kind of the tracks in a codec, or 0 if there is no such codec.

@@ -42,6 +42,9 @@ func (t *Table) read(now time.Time, s *source) bool {
 		}
 		if c, err := catalog.Parse(payload); err == nil {
 			s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
+			if err := s.check(c); err != nil {
+				t.cfg.Refuse(s.channel, s.name, err)
+			}
 		}
 	}
 	s.latest = nil

@@ -30,6 +30,8 @@ type Config struct {
 	Timing func(channel, source, track string) (guessed bool, contradiction string)
 	// Entry returns what the relay's line-up says of a channel.
 	Entry func(channel string) lineup.Entry
+	// Refuse turns away a source that has a track unlike the listed one.
+	Refuse func(channel, source string, why error)
 	// Tell gives the mesh a source's encoded record. An empty one withdraws it.
 	Tell func(now time.Time, channel, source, record string)
 }
@@ -57,10 +59,11 @@ func NewTable(cfg Config) *Table {
 func (t *Table) Add(now time.Time, channel, name string) {
 	key := sourceKey{channel, name}
 	if s := t.sources[key]; s != nil { // a newer connection took its name
-		s.connected, s.askAt = now, now
+		s.connected, s.askAt, s.checked = now, now, nil
 		return
 	}
-	s := &source{table: t, sourceKey: key, connected: now, askAt: now, due: now.Add(reviewEvery), entry: t.cfg.Entry(channel)}
+	s := &source{table: t, sourceKey: key, connected: now, askAt: now, due: now.Add(reviewEvery)}
+	s.setEntry(t.cfg.Entry(channel))
 	s.holdTracks(now, nil) // the listed ones, of which a source that leaves at once would send nothing
 	t.sources[key] = s
 	t.queue, t.urgent = append(t.queue, s), append(t.urgent, s)
@@ -70,7 +73,8 @@ func (t *Table) Add(now time.Time, channel, name string) {
 func (t *Table) Relist() {
 	for _, s := range t.sources {
 		if entry := t.cfg.Entry(s.channel); !reflect.DeepEqual(entry, s.entry) {
-			s.entry, s.told = entry, time.Time{}
+			s.setEntry(entry)
+			s.told = time.Time{}
 		}
 	}
 }

@@ -30,6 +30,7 @@ type bench struct {
 	declared []string
 	entry    lineup.Entry
 	records  []string
+	refusals []string
 	seq      media.Seq
 }
 
@@ -44,6 +45,7 @@ func newBench(t *testing.T) *bench {
 		Name: "a", Feeds: b.feeds, IsState: func(string) bool { return false },
 		Declared: func(string, string) []string { return b.declared },
 		Entry:    func(string) lineup.Entry { return b.entry },
+		Refuse:   func(_, _ string, why error) { b.refusals = append(b.refusals, why.Error()) },
 		Timing:   func(string, string, string) (bool, string) { return false, "" },
 		Tell:     func(_ time.Time, _, _, record string) { b.records = append(b.records, record) },
 	})
@@ -271,5 +273,31 @@ func TestListedTracksAreAskedForUnbiddenAndStallAfterTwoPeriods(t *testing.T) {
 	b.expect("video!")
 	if entry, _ := health.MergeEntries(health.EntryTexts(b.records[len(b.records)-1:])); len(entry.Tracks) != 2 {
 		t.Errorf("the record's entry is %+v", entry)
+	}
+}
+
+func TestATrackUnlikeTheListedOneIsRefusedAsItComesAndFlaggedIfItChanges(t *testing.T) {
+	const aac = `{"audio":{"renditions":{"audio":{"codec":"mp4a.40.2"}}}}`
+	b := newBench(t)
+	b.entry.Tracks = []lineup.Track{{Name: "audio", Kind: lineup.Audio, Codec: "opus"}}
+	b.table.Relist()
+	b.describe(twoKinds)
+	if b.describe(aac); b.refusals != nil || !strings.Contains(b.records[len(b.records)-1], `"misfit":"is in aac`) {
+		t.Errorf("after a change: refused %q, and told %s", b.refusals, b.records[len(b.records)-1])
+	}
+	b.table.Add(b.now, "c", "main")
+	if b.describe(aac); fmt.Sprint(b.refusals) != `[track "audio" is in aac, but the line-up lists opus]` {
+		t.Errorf("after a reconnection: refused %q", b.refusals)
+	}
+}
+
+func TestAListedTrackIsNotOwedByASourceThatHasItUnderAnotherName(t *testing.T) {
+	b := newBench(t)
+	b.entry.Tracks = []lineup.Track{{Name: "german", Kind: lineup.Audio, Language: "deu", Period: period}}
+	b.table.Relist()
+	b.describe(`{"audio":{"renditions":{"audio1":{"codec":"opus","language":"ger"}}}}`)
+	b.play(6, 0, "audio1")
+	if b.expect("audio1"); !strings.Contains(b.records[len(b.records)-1], `"supplies":"german"`) {
+		t.Errorf("told %s", b.records[len(b.records)-1])
 	}
 }

@@ -26,7 +26,7 @@ type source struct {
 	due       time.Time
 	hurried   time.Time // the review that a catalog last did not wait for
 	closed    bool
-	entry     lineup.Entry
+	listing
 
 	catalog feed.Hold // has no Feed while the source isn't being asked for it
 	askAt   time.Time
@@ -82,11 +82,12 @@ func (s *source) review(now time.Time) {
 	offered := func(k *track) bool { return k.begun || slices.Contains(declared, k.name) }
 	record := health.Record{Waiting: hasCatalog && s.copy == nil && !slices.ContainsFunc(s.tracks, offered), Entry: s.entry}
 	for _, k := range s.tracks {
-		listed, isListed := s.entry.Track(k.name)
+		listed, isListed := s.listed(k.name)
 		if record.Waiting || k.hold.Report().State == wire.Ended || isListed && !listed.Continuous() && s.formats[k.name] == "" {
 			continue
 		}
 		t := health.Track{Name: k.name, Video: listed.Kind == lineup.Video || slices.Contains(s.videos, k.name), Format: s.formats[k.name], Stalled: k.stalled(now)}
+		t.Supplies, t.Misfit = s.fit.Supplies[k.name], s.fit.Misfits[k.name]
 		if sound, ok := s.spoken[k.name]; ok {
 			t.Language, t.Role, t.Labelled = sound.language, sound.role, now.Sub(sound.since).Round(time.Millisecond)
 		}
@@ -146,9 +147,7 @@ func (s *source) askForCatalog(now time.Time, declared bool) {
 func (s *source) holdTracks(now time.Time, declared []string) {
 	cfg := &s.table.cfg
 	names := slices.AppendSeq(slices.Clone(declared), maps.Keys(s.formats))
-	for _, listed := range s.entry.Tracks {
-		names = append(names, listed.Name)
-	}
+	names = append(names, s.owed()...)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == "" || len(name) > media.MaxName || name == catalog.Track || cfg.IsState(name)
 	})

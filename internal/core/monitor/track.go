@@ -78,7 +78,7 @@ func (*track) Heard(time.Time) {}
 // stalled covers a source that is silent, slow, late, or never finishes a group. A track with a listed period has stalled
 // once it has had no whole, fresh group for two periods. Any other is given until the group after its latest is a whole budget overdue.
 func (k *track) stalled(now time.Time) bool {
-	listed, isListed := k.source.entry.Track(k.name)
+	listed, isListed := k.source.listed(k.name)
 	switch {
 	case isListed && !listed.Continuous():
 		return false

@@ -129,6 +129,9 @@ func (t *Table) CutOff() bool {
 	return len(t.unseen) >= 2 || t.wasLinked && !t.Linked() || t.heardOfCut()
 }
 
+// Whole reports whether a mesh file names the relays, and none of them is missing.
+func (t *Table) Whole() bool { return len(t.expected) > 0 && len(t.unseen)+len(t.awaited) == 0 }
+
 // DoubtsCut reports whether the relay has a link and has lost sight of one relay at most, as after a crash.
 // Those that it has never seen may not be running at all.
 func (t *Table) DoubtsCut() bool { return len(t.unseen) < 2 && t.Linked() }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -415,7 +416,11 @@ func (s *Splicer) stranded(now time.Time) bool {
 		return false
 	}
 	mayLive := func(name string) bool { return !slices.Contains(s.condition.gone, name) }
-	return slices.ContainsFunc(s.channel.Absent(now.Add(forever)), mayLive) || s.channel.MayHide() && helplessFor(guessAfter)
+	unseen := func(listed lineup.Source) bool {
+		return !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.route.Source == listed.Name })
+	}
+	return slices.ContainsFunc(s.channel.Absent(now.Add(forever)), mayLive) ||
+		s.channel.MayHide() && (slices.ContainsFunc(s.channel.Entry.Sources, unseen) || helplessFor(guessAfter))
 }
 
 func (s *Splicer) isCutOff(now time.Time) bool {

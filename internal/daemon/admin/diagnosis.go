@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -103,8 +104,12 @@ func diagnose(c *report.Channel, routes []status.Route, entry lineup.Entry, now 
 		}
 		d.sources = append(d.sources, s)
 		for _, t := range s.tracks {
-			if d.flows[t.Name] = d.flows[t.Name] || !t.Stalled; t.Video {
-				d.video[t.Name] = d.flows[t.Name]
+			name := cmp.Or(t.Supplies, t.Name)
+			if d.flows[name] = d.flows[name] || !t.Stalled; t.Video {
+				d.video[name] = d.flows[name]
+			}
+			if t.Misfit != "" {
+				d.found(report.Mismatched, "The track %s of %s %s, so that source will be refused when it reconnects", t.Name, s.name, t.Misfit)
 			}
 			if t.Contradiction != "" {
 				d.found(report.Contradicted, "%s, track %s: %s", s.name, t.Name, t.Contradiction)
@@ -169,7 +174,7 @@ func (d diagnosis) checkStandby() {
 	for _, s := range d.sources {
 		var stalled, starting []string
 		for _, t := range s.tracks {
-			if t.Stalled && (d.flows[t.Name] || d.anyUnknown) {
+			if t.Stalled && (d.flows[cmp.Or(t.Supplies, t.Name)] || d.anyUnknown) {
 				stalled = append(stalled, t.Name)
 			} else if t.Starting {
 				starting = append(starting, t.Name)

@@ -45,6 +45,8 @@ func TestAChannelIsHeldToItsEntry(t *testing.T) {
 		"dropped while connected":      {fakeRelay{routes: []status.Route{source("main", lone, audio, german), source("backup", lone, audio, german)}}, "mismatched", "no longer lists source backup at a"},
 		"a listed track is not sent":   {fakeRelay{routes: []status.Route{source("main", pair, audio), source("backup", pair, audio)}}, "off_air silent_track", "No source is sending german."},
 		"restarting, with no track":    {fakeRelay{routes: []status.Route{source("main", pair), source("backup", pair)}}, "off_air", "No source is sending."},
+		"under another name":           {fakeRelay{routes: []status.Route{source("main", lone, audio, health.Track{Name: "audio1", Supplies: "german"})}}, "", ""},
+		"its format has changed":       {fakeRelay{routes: []status.Route{source("main", lone, german, health.Track{Name: "audio", Misfit: "has 6 channels"})}}, "mismatched", "audio of main has 6 channels"},
 		"HLS keeps a removed track":    {fakeRelay{routes: well, tracks: kept("french")}, "", ""},
 		"HLS lacks one that is listed": {fakeRelay{routes: well, tracks: kept("audio")}, "off_air", ""},
 	} {

@@ -1,0 +1,101 @@
+package lineup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hitless/hitless/internal/format/catalog"
+)
+
+// Offer is what a source's catalog says of one of its tracks.
+type Offer struct {
+	Kind                 Kind
+	Codec                string // as in RFC 6381
+	SampleRate, Channels int
+	catalog.Label
+}
+
+// Offers returns the pictures and sound that a catalog lists, by the source's names for them.
+func Offers(c *catalog.Catalog) map[string]Offer {
+	offers := map[string]Offer{}
+	for kind, section := range []catalog.Section{Video: c.Video, Audio: c.Audio} {
+		for name, r := range section.Renditions {
+			offers[name] = Offer{Kind(kind), r.Codec, r.SampleRate, r.Channels, catalog.NewLabel(r.Language, r.Role)}
+		}
+	}
+	return offers
+}
+
+// Fit is how a source's tracks meet an entry's.
+type Fit struct {
+	Supplies map[string]string // the listed name of each track that the source has under another
+	Misfits  map[string]string // how each of its tracks differs from what is listed, if it does
+}
+
+// Fit compares a source's tracks with the listed ones. Sound is matched by its language and role where its name is no guide, as an edge does.
+func (e Entry) Fit(offers map[string]Offer) (f Fit) {
+	if len(e.Tracks) == 0 {
+		return f
+	}
+	f = Fit{map[string]string{}, map[string]string{}}
+	var unsupplied []Track
+	for _, t := range e.Tracks {
+		own, found := t.supplier(offers)
+		if !found {
+			unsupplied = append(unsupplied, t)
+			continue
+		}
+		if own != t.Name {
+			f.Supplies[own] = t.Name
+		}
+		if misfit := t.formatMisfit(offers[own]); misfit != "" {
+			f.Misfits[own] = misfit
+		}
+	}
+	for _, t := range unsupplied {
+		if o, has := offers[t.Name]; has && f.Supplies[t.Name] == "" {
+			f.Misfits[t.Name] = fmt.Sprintf("is in %q, but the line-up lists %q", o.Label, t.label(o))
+		}
+	}
+	return f
+}
+
+// label returns the track's label, with an offer's role if none is listed.
+func (t Track) label(o Offer) catalog.Label {
+	return catalog.NewLabel(t.Language, cmp.Or(t.Role, o.Role))
+}
+
+// supplier returns the source's name for the track: the same, or else that of the only sound with its label.
+func (t Track) supplier(offers map[string]Offer) (name string, found bool) {
+	if o, has := offers[t.Name]; has && (t.Kind != Audio || t.label(o).Fits(o.Label)) {
+		return t.Name, true
+	}
+	want := t.label(Offer{})
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(offers)), func(name string) bool {
+		return t.Kind != Audio || offers[name].Kind != Audio || offers[name].Label != want || want == catalog.Label{}
+	})
+	if len(names) != 1 {
+		return "", false
+	}
+	return names[0], true
+}
+
+func (t Track) formatMisfit(o Offer) string {
+	switch {
+	case o.Kind != t.Kind:
+		return fmt.Sprintf("is %s, but the line-up lists %s", o.Kind, t.Kind)
+	case t.Codec != "" && !slices.ContainsFunc(Codecs, func(c Codec) bool { return c.Name == t.Codec && c.is(o.Codec) }):
+		actual := fmt.Sprintf("%.40q", o.Codec)
+		if i := slices.IndexFunc(Codecs, func(c Codec) bool { return c.is(o.Codec) }); i >= 0 {
+			actual = Codecs[i].Name
+		}
+		return fmt.Sprintf("is in %s, but the line-up lists %s", actual, t.Codec)
+	case t.SampleRate > 0 && o.SampleRate != t.SampleRate:
+		return fmt.Sprintf("has a sample rate of %d, but the line-up lists %d", o.SampleRate, t.SampleRate)
+	case t.Channels > 0 && o.Channels != t.Channels:
+		return fmt.Sprintf("has %d channels, but the line-up lists %d", o.Channels, t.Channels)
+	}
+	return ""
+}
