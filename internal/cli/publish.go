@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,9 +16,11 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/clients/grouping"
 	"github.com/hitless/hitless/internal/clients/synthetic"
+	"github.com/hitless/hitless/internal/clients/transmux"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/mpegts"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
@@ -27,12 +31,14 @@ func newPublish() *cobra.Command {
 		group       time.Duration
 		timeout     time.Duration
 		frameRate   string
+		input       string
+		program     uint16
 		fps         float64
 		bitrate     int
 	)
 	cmd := &cobra.Command{
-		Use:   "publish --relay URL... [--source NAME] [--cost N] CHANNEL",
-		Short: "Publish fragmented MP4 from standard input, or synthetic frames",
+		Use:   "publish --relay URL... [--source NAME] [--cost N] [--input INPUT] CHANNEL",
+		Short: "Publish an encoder's MPEG-TS or fragmented MP4, or synthetic frames",
 		Long: `Publish one source of a channel. Groups are numbered from the input's timestamps, so two
 sources with aligned keyframes form a pair. Relays are tried in the order given.
 
@@ -48,6 +54,8 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Source, "source", "", "this source's `name`; the two of a pair need different ones (default: random)")
 	flags.Uint32Var(&cfg.Cost, "cost", 0, "the mesh plays the cheapest source that works")
+	flags.StringVar(&input, "input", "-", "where the encoder's output comes from: - is standard input")
+	programFlag(cmd, &program)
 	flags.DurationVar(&group, "group", 2*time.Second, "how long a group lasts: the encoder's keyframe interval, or a multiple of it")
 	flags.DurationVar(&timeout, "input-timeout", 30*time.Second, "exit when input that has begun is this long overdue; 0 waits for ever")
 	flags.StringVar(&frameRate, "frame-rate", "auto", "constant drops each group with a gap in its pictures, variable takes gaps for the encoder's own, auto judges by the past")
@@ -69,6 +77,10 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 			return usagef("--frame-rate must be auto, constant or variable, not %q", frameRate)
 		case group < 10*time.Millisecond || group > media.MaxBudget:
 			return usagef("--group must be between 10ms and %v", media.MaxBudget)
+		case input != "-":
+			return usagef("--input must be -, not %q", input)
+		case isSynthetic && (flags.Changed("input") || program != 0):
+			return usagef("--synthetic takes no --input or --program")
 		case timeout < 0:
 			return usagef("--input-timeout can't be negative")
 		case isSynthetic && err != nil:
@@ -76,7 +88,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 		case !isSynthetic && (flags.Changed("fps") || flags.Changed("bitrate")):
 			return usagef("--fps and --bitrate need --synthetic")
 		case !isSynthetic && isTerminal(cmd.InOrStdin()):
-			return usagef("pipe fragmented MP4 to standard input, or give --synthetic")
+			return usagef("pipe MPEG-TS or fragmented MP4 to standard input, or give --synthetic")
 		}
 		p, err := client.NewPublisher(cfg)
 		if err != nil {
@@ -94,11 +106,15 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 			if timeout > 0 {
 				in = grouping.FailWhenSilent(in, group+timeout) // an encoder may write a group at a time
 			}
-			return publishMP4(ctx, p, cfg, in, group, rate)
+			return publishStream(ctx, transmux.Config{Publisher: p, Group: group, FrameRate: rate, Program: int(program), Log: log}, in)
 		})
 		return advise(cfg.Mesh, err)
 	}
 	return cmd
+}
+
+func programFlag(cmd *cobra.Command, program *uint16) {
+	cmd.Flags().Uint16Var(program, "program", 0, "the programme's `number`, if the MPEG-TS has several")
 }
 
 var frameRates = map[string]grouping.FrameRate{"auto": grouping.AutoRate, "constant": grouping.ConstantRate, "variable": grouping.VariableRate}
@@ -117,7 +133,7 @@ func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed
 			p.AbortCount()
 		}
 		// Ctrl-C reaches the encoder too, which may then stop without its trailer.
-		if err != nil && (ctx.Err() == nil || !errors.Is(err, fmp4.ErrCutOff)) {
+		if err != nil && (ctx.Err() == nil || !errors.Is(err, fmp4.ErrCutOff) && !errors.Is(err, errFeedEnded)) {
 			return err
 		}
 	}
@@ -126,17 +142,33 @@ func publish(ctx context.Context, p *client.Publisher, group time.Duration, feed
 	return p.Close(closing)
 }
 
-func publishMP4(ctx context.Context, p *client.Publisher, cfg client.PublisherConfig, in io.Reader, group time.Duration, rate grouping.FrameRate) error {
-	list, err := grouping.AddCatalog(p) // before any input, so that relays can tell if none comes
+// publishStream publishes a stream of MPEG-TS or of fragmented MP4.
+func publishStream(ctx context.Context, cfg transmux.Config, stream io.Reader) (err error) {
+	if cfg.Catalog, err = grouping.AddCatalog(cfg.Publisher); err != nil { // before any input, so that relays can tell if none comes
+		return err
+	}
+	in := bufio.NewReaderSize(stream, 64<<10)
+	if grouping.AwaitInput(in, cfg.Log) {
+		err := transmux.Publish(ctx, cfg, func(f *transmux.Feed) error {
+			_, err := in.WriteTo(f)
+			return cmp.Or(err, errFeedEnded)
+		})
+		if errors.Is(err, mpegts.ErrNotTS) {
+			return errors.New("the input is not MP4 or MPEG-TS; give ffmpeg -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1, or -f mpegts")
+		}
+		return err
+	}
+	reader, err := fmp4.NewReader(in)
 	if err != nil {
 		return err
 	}
-	reader, err := grouping.AwaitHeader(in, cfg.Logger)
-	if err != nil {
-		return err
+	if cfg.Program != 0 {
+		return errors.New("--program is for MPEG-TS, and the input is MP4")
 	}
-	return grouping.Publish(ctx, reader, grouping.Config{Publisher: p, Catalog: list, Group: group, FrameRate: rate, Log: cfg.Logger})
+	return grouping.Publish(ctx, reader, grouping.Config{Publisher: cfg.Publisher, Catalog: cfg.Catalog, Group: cfg.Group, FrameRate: cfg.FrameRate, Log: cfg.Log})
 }
+
+var errFeedEnded = errors.New("the input has stopped, and MPEG-TS cannot show that the encoder finished")
 
 func publishSynthetic(ctx context.Context, p *client.Publisher, source synthetic.Source) error {
 	track, err := p.AddTrack(client.TrackConfig{Name: synthetic.Track, Timescale: synthetic.Timescale, Period: source.Group})

@@ -96,6 +96,7 @@ type track struct {
 	filler filler // of sound
 
 	open     bool
+	spoilt   bool  // the open group has been aborted, since the feed lost some of it
 	adjacent bool  // the last sample finished a group
 	punctual bool  // the latest group began a whole group after the one before, so not at a scene cut
 	seq      int64 // of the latest group
@@ -113,10 +114,10 @@ func New(length time.Duration, log *slog.Logger) *Cutter {
 	return &Cutter{length: length, log: log, tracks: map[uint32]*track{}, grid: grid{length: length}, locked: true, Partner: func() client.Partner { return client.Partner{} }}
 }
 
-// AddTrack sends the groups of an input track to out. It precedes the first Write.
+// AddTrack sends the groups of an input track to out. It precedes the track's first sample.
 func (c *Cutter) AddTrack(in *fmp4.Track, name string, out Output) {
 	t := &track{name: name, out: leaper{Output: out}, log: c.log, made: &c.made, video: in.Codec.IsVideo(), seq: -1, lastMiss: -missWindow - 1, froze: -1}
-	t.rate.declared = c.FrameRate
+	t.rate.declared, t.lossy = c.FrameRate, c.Started() // one that begins late has missed the start of its group
 	c.tracks[in.ID] = t
 	if t.video && c.lead == nil {
 		c.lead, c.locked = t, false
@@ -353,7 +354,9 @@ func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 			t.lossy, t.tooEarly = true, pts
 		}
 	}
-	t.rate.picture(s, t.frame, c.length)
+	if t.rate.picture(s, t.frame, c.length); s.Lost {
+		t.spoil()
+	}
 	switch {
 	case s.Key && seq > t.seq && off.Abs() <= tol && !sceneCut:
 		if t.open && seq > t.seq+1 {
@@ -362,6 +365,9 @@ func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 		t.punctual = t.seq >= 0 && seq == t.seq+1 && t.even() && pts-t.start > c.length-t.frame/2
 		if err := t.begin(seq, s); err != nil {
 			return err
+		}
+		if s.Lost && off > t.frame-rounding && !t.predicts {
+			t.spoil() // every picture is a keyframe, and the first was lost
 		}
 	case s.Key && seq == t.seq && t.open && off.Abs() <= tol && pts-t.start > c.length/2:
 		// The numbers have been lowered, and this keyframe's is taken.
@@ -397,8 +403,10 @@ func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 		c.log.Warn("the groups seem to be open, so a join or a change of encoder will spoil some pictures", "track", t.name,
 			"advice", "give x265 -forced-idr 1 -x265-params open-gop=0, or x264 -x264-params open-gop=0")
 	}
-	if err := t.out.Write(s); err != nil {
-		return err
+	if !t.spoilt {
+		if err := t.out.Write(s); err != nil {
+			return err
+		}
 	}
 	t.rate.skip = t.rate.skip || s.Break
 	if c.replaying && t == c.lead {
@@ -500,11 +508,23 @@ func (t *track) begin(seq int64, s fmp4.Sample) error {
 	return t.out.Begin(uint64(seq))
 }
 
+// spoil takes the feed's word that it has lost pictures. The group is aborted at once, so that the standby
+// is asked for it soon, and is still followed to its end.
+func (t *track) spoil() {
+	if t.lossy, t.idle = true, 0; t.open && !t.spoilt {
+		t.log.Warn("dropping a group of which the feed has lost a part", "track", t.name, "group", t.seq)
+		t.spoilt = true
+		t.out.Abort()
+	}
+}
+
 // finish ends the open group, unless the input has lost some of its pictures.
 func (t *track) finish() error {
-	if t.rate.spoilt() {
-		t.log.Warn("dropping a group that has lost pictures", "track", t.name, "group", t.seq,
-			"advice", "if the picture pauses by itself, have ffmpeg repeat frames with -r, or give --frame-rate variable")
+	if t.spoilt || t.rate.spoilt() {
+		if !t.spoilt {
+			t.log.Warn("dropping a group that has lost pictures", "track", t.name, "group", t.seq,
+				"advice", "if the picture pauses by itself, have ffmpeg repeat frames with -r, or give --frame-rate variable")
+		}
 		t.abort()
 		t.lossy, t.adjacent = true, true
 		return nil
@@ -518,11 +538,12 @@ func (t *track) abort() {
 	if t.open {
 		t.out.Abort()
 	}
-	t.open, t.adjacent = false, false
+	t.open, t.spoilt, t.adjacent = false, false, false
 }
 
 func (c *Cutter) advice() string {
-	return fmt.Sprintf("give ffmpeg -force_key_frames 'expr:gte(t,n_forced*%g)'", c.length.Seconds())
+	return fmt.Sprintf("set the encoder's keyframe interval to %v, in place of automatic (for ffmpeg, -force_key_frames 'expr:gte(t,n_forced*%g)')",
+		c.length, c.length.Seconds())
 }
 
 // endedTooSoon explains an input that ended before any group began.
@@ -535,6 +556,9 @@ func (c *Cutter) offBoundary(t *track) error {
 	if n := len(c.keys); n > 1 {
 		interval := (c.keys[n-1] - c.keys[n-2]).Round(time.Microsecond)
 		return fmt.Errorf("%s, or, if its keyframes are always %v apart, give hitless publish --group %v", text, interval, interval)
+	}
+	if n := len(c.held); len(c.keys) == 1 && t == c.lead && n > 0 {
+		text = fmt.Sprintf("%s has had no keyframe for %v; %s", t.name, (c.held[n-1].PTS() - c.keys[0]).Round(time.Second), c.advice())
 	}
 	return errors.New(text + ", or set --group to the encoder's keyframe interval")
 }

@@ -20,10 +20,11 @@ func published(t *fmp4.Track) *fmp4.Track {
 // also has its run and the initialization segment. It begins no group once ctx is done.
 type cmafOutput struct {
 	*client.Track
-	ctx   context.Context
-	name  string
-	clock *fmp4.Track // has the timescale of the frames' timestamps, which cannot change
-	runs  *runClock   // which all the tracks share
+	ctx    context.Context
+	name   string
+	clock  *fmp4.Track // has the timescale of the frames' timestamps, which cannot change
+	runs   *runClock   // which all the tracks share
+	counts *Counts     // likewise
 
 	run      fmp4.Run    // of the open group
 	input    *fmp4.Track // that the latest sample came from, and that the next two are made of
@@ -79,10 +80,14 @@ func (o *cmafOutput) Finish() error {
 	}
 	o.open = false
 	o.groups++
+	o.counts.Groups.Add(1)
 	return o.Track.Finish()
 }
 
 func (o *cmafOutput) Abort() {
+	if o.open {
+		o.counts.SpoiltGroups.Add(1)
+	}
 	o.open = false
 	o.Track.Abort()
 }

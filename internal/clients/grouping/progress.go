@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -57,14 +58,16 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 	return nil
 }
 
-// AwaitHeader reads the input's header, and says so if it is long in coming.
-func AwaitHeader(in io.Reader, log *slog.Logger) (*fmp4.Reader, error) {
+// AwaitInput waits for the input's first bytes, and says so if they are long in coming. It reports
+// whether they may be MPEG-TS, which can begin anywhere, and are not the start of an MP4.
+func AwaitInput(in *bufio.Reader, log *slog.Logger) (maybeTS bool) {
 	warning := time.AfterFunc(headerWait, func() {
 		log.Warn("the input has not begun: the feed is away, or ffmpeg is waiting for a stream that the feed lists and does not send",
 			"advice", "map only the streams that flow, as with -map 0:a:u?")
 	})
 	defer warning.Stop()
-	return fmp4.NewReader(in)
+	start, err := in.Peek(8)
+	return err == nil && string(start[4:]) != "ftyp"
 }
 
 // FailWhenSilent returns a reader of in that fails once in has begun, and then brought nothing for limit.

@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -25,7 +26,7 @@ func receiveTS(t *testing.T, input []byte, recipe string) []*recorder {
 	t.Helper()
 	raw, _ := ffmpegtest.Filter(t, input, "-f data -i -"+ffmpegtest.Recipe(t, "RAW")+"-")
 	var mended bytes.Buffer
-	if err := mpegts.Mend(&mended, bytes.NewReader(raw)); err != nil {
+	if err := mpegts.Mend(&mended, bytes.NewReader(raw), 0, slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
 	movie, _ := ffmpegtest.Filter(t, mended.Bytes(), "-loglevel fatal"+ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, "UNWRAP")+ffmpegtest.Recipe(t, recipe)+"-")
@@ -129,8 +130,8 @@ func TestInputThatDoesNotBeginIsLogged(t *testing.T) {
 		in, encoder := io.Pipe()
 		time.AfterFunc(time.Minute, func() { encoder.Close() })
 		log := make(lines, 10)
-		if _, err := AwaitHeader(in, slog.New(slog.NewTextHandler(log, nil))); err == nil || len(log) != 1 || !strings.Contains(<-log, "has not begun") {
-			t.Errorf("got %v, and not one warning", err)
+		if AwaitInput(bufio.NewReader(in), slog.New(slog.NewTextHandler(log, nil))) || len(log) != 1 || !strings.Contains(<-log, "has not begun") {
+			t.Error("there was input, or not one warning")
 		}
 	})
 }

@@ -22,7 +22,11 @@ type filler struct {
 // over a hole. It is not whole if a hole is left: one of over longest, or in a codec with no silent frame.
 func (f *filler) fill(s fmp4.Sample, longest time.Duration) (blocks []fmp4.Sample, whole bool) {
 	if s.Track != f.track {
-		*f = filler{track: s.Track, end: s.DTS}
+		end := s.DTS
+		if f.track != nil { // a hole at a change of description is still one
+			end = fmp4.Sample{Track: f.track, DTS: f.end}.On(s.Track).DTS
+		}
+		*f = filler{track: s.Track, end: end}
 	}
 	own := s.Decoded()
 	if own == 0 {

@@ -33,6 +33,8 @@ type stepping struct {
 	dts   time.Duration // of its latest sample, shifted
 	end   time.Duration
 	came  time.Time
+	// When that sample was due, by the one before it. A picture is held until the next shows its length, and so through a pause.
+	due time.Time
 }
 
 func (p *steps) shift() time.Duration {
@@ -63,6 +65,9 @@ func (p *steps) mend(samples []fmp4.Sample, now time.Time) {
 			t.shift = p.after
 		}
 		samples[i] = later(s, t.shift)
+		if t.due = t.came.Add(s.Length()); !known || now.Before(t.due) {
+			t.due = now
+		}
 		t.dts, t.came = s.Track.Time(samples[i].DTS), now
 		t.end = t.dts + s.Length()
 	}
@@ -99,7 +104,7 @@ func (p *steps) choose(t *stepping, dts, pause time.Duration, now time.Time) {
 
 // pause returns for how long a track was silent before the samples that have just come, less the time that they took to make.
 func pause(t *stepping, samples []fmp4.Sample, now time.Time) time.Duration {
-	silence := now.Sub(t.came)
+	silence := now.Sub(t.due)
 	for _, s := range samples {
 		if s.Track.ID == samples[0].Track.ID {
 			silence -= s.Length()

@@ -1,67 +1,132 @@
-// Package mpegts passes on what MPEG-TS's continuity counters know of a feed's losses, which ffmpeg would keep to itself.
-//
-// At a jump in a counter, ffmpeg drops the picture that it is collecting, even a whole one before a
-// splice. Nor does its MP4 tell a picture that was lost from one that was never made.
 package mpegts
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-// Mend copies a feed until it ends. Where the counter of an H.264 or H.265 stream jumps, it hides the jump if
-// the picture before is whole, and adds a fmp4.BreakUnit. It also adds one where another counter jumps across
-// a pause in the pictures. Otherwise it changes only those streams' counters,
-// and leaves out what lies between packets, and media that comes twice.
-func Mend(out io.Writer, in io.Reader) error {
-	w := bufio.NewWriter(out)
-	r := reader{in: bufio.NewReader(in), beforeWait: w.Flush}
-	streams, others, seen := map[int]*stream{}, map[int]count{}, map[int]*repeats{}
-	for n := 1; ; n++ {
-		p, err := r.next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
+// Mend copies a feed until it ends, for an ffmpeg that would keep its losses to itself. At a jump in a counter, ffmpeg drops the picture
+// that it is collecting, even a whole one before a splice. Nor does its MP4 tell a picture that was lost from one that was never made.
+//
+// Where the counter of an H.264 or H.265 stream jumps, Mend hides the jump if the picture before is whole, and adds a fmp4.BreakUnit.
+// It also adds one where another counter jumps across a pause in the pictures. Otherwise it changes only those streams' counters, and
+// leaves out what lies between packets, and media that comes twice. Of several programmes it copies the one given, or refuses if that is 0.
+func Mend(out io.Writer, in io.Reader, programme int, log *slog.Logger) error {
+	m := mender{w: bufio.NewWriter(out), log: log, tables: tables{want: programme}, streams: map[int]*stream{}, others: map[int]*count{}, seen: map[int]*repeats{}}
+	var f framer
+	for buffer := make([]byte, 16<<10); ; {
+		n, stop := in.Read(buffer)
+		err := cmp.Or(f.push(buffer[:n], m.packet), m.w.Flush())
+		switch {
+		case err != nil:
 			return err
-		}
-		if seen[p.pid()] == nil && p.startsPES() {
-			seen[p.pid()] = &repeats{contents: map[uint64]int{}}
-		}
-		if r := seen[p.pid()]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {
-			continue
-		}
-		if streams[p.pid()] == nil && p.opensPicture() {
-			streams[p.pid()] = &stream{in: p.counter() - 1, out: p.counter() - 1}
-		}
-		if s := streams[p.pid()]; s != nil {
-			s.pass(w, p, n)
-			continue
-		}
-		p.write(w)
-		if !p.hasPayload() || p.damaged() || p.pid() == paddingPID {
-			continue
-		}
-		before := others[p.pid()]
-		others[p.pid()] = count{at: n, counter: p.counter(), counts: p.follows(before.counter)}
-		if before.counts && !p.follows(before.counter) {
-			for _, s := range streams {
-				s.tableJumped = s.tableJumped || p.pid() == tablePID
-				s.doubted = s.doubted || s.pausedAt > before.at && !p.discontinuity()
-			}
+		case errors.Is(stop, io.EOF):
+			return cmp.Or(f.end(), m.tables.refusal())
+		case stop != nil:
+			return fmt.Errorf("reading the feed: %w", stop)
 		}
 	}
 }
 
-// count follows the counter of a PID without pictures, such as sound or a table.
-type count struct {
-	at      int // its latest packet's place in the feed
-	counter byte
-	counts  bool // its last step was right, which some muxers' never is
+// analysis is how long the manual has ffmpeg look for streams. It leaves out those that begin later.
+const analysis = 2500 * time.Millisecond
+
+type mender struct {
+	w       *bufio.Writer
+	log     *slog.Logger
+	n       int // packets so far
+	streams map[int]*stream
+	others  map[int]*count
+	seen    map[int]*repeats
+
+	tables tables
+	listed []Stream
+	began  time.Time // when the first PES packet came
+}
+
+func (m *mender) packet(p *packet) error {
+	pid := p.pid()
+	if wanted, err := m.follow(p); !wanted {
+		return err
+	}
+	if m.n++; m.seen[pid] == nil && p.startsPES() {
+		m.seen[pid] = &repeats{contents: map[uint64]int{}}
+		m.reportLate(pid)
+	}
+	if r := m.seen[pid]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {
+		return nil
+	}
+	if m.streams[pid] == nil && p.opensPicture() {
+		m.streams[pid] = &stream{in: p.counter() - 1, out: p.counter() - 1}
+	}
+	if s := m.streams[pid]; s != nil {
+		s.pass(m.w, p, m.n)
+		return nil
+	}
+	if p.write(m.w); m.others[pid] == nil {
+		m.others[pid] = new(count)
+	}
+	if before := m.others[pid].at; pid != paddingPID && m.others[pid].jumps(p, m.n) {
+		for _, s := range m.streams {
+			s.tableJumped = s.tableJumped || pid == tablePID
+			s.doubted = s.doubted || s.pausedAt > before && !p.discontinuity()
+		}
+	}
+	return nil
+}
+
+// follow reads the tables, and reports whether a packet is to be copied.
+func (m *mender) follow(p *packet) (bool, error) {
+	t, pid := &m.tables, p.pid()
+	t.push(p)
+	streams, ok, err := t.changed()
+	if err != nil {
+		return false, err
+	}
+	if ok {
+		m.report(streams)
+	}
+	if t.want == 0 && len(t.mapPIDs) <= 1 {
+		return true, nil
+	}
+	return t.chosen != 0 && (pid == tablePID || pid == t.mapPIDs[t.chosen] || slices.ContainsFunc(m.listed, func(s Stream) bool { return s.PID == pid })), nil
+}
+
+const nativeAdvice = "give the feed straight to hitless publish --input"
+
+// report logs the streams that ffmpeg's MP4 will lack.
+func (m *mender) report(streams []Stream) {
+	for _, s := range streams {
+		switch {
+		case slices.Contains(m.listed, s):
+		case s.Kind == Cues:
+			m.log.Warn("ffmpeg will leave out the feed's cues", "stream", s, "advice", nativeAdvice)
+		case s.Kind != Video && s.Kind != Audio:
+			m.log.Warn("ffmpeg will leave out a stream that is neither video nor audio", "stream", s)
+		}
+	}
+	m.listed = streams
+}
+
+// reportLate takes a stream's first PES packet.
+func (m *mender) reportLate(pid int) {
+	if m.began.IsZero() {
+		m.began = time.Now()
+	}
+	for _, s := range m.listed {
+		if s.PID == pid && s.Kind == Audio && time.Since(m.began) > analysis {
+			m.log.Warn("a stream of sound has begun late, so ffmpeg leaves it out until it is started again", "stream", s, "advice", nativeAdvice)
+		}
+	}
 }
 
 // stream is a PID that has carried H.264 or H.265.
@@ -82,15 +147,15 @@ type stream struct {
 
 // wholeBefore reports whether the picture in hand is whole, though the counter jumps at p. It is if it
 // ends in stuffing, or at a splice: there the tables' counter jumps too, in less time than lies between two tables.
-func (s *stream) wholeBefore(p packet) bool {
+func (s *stream) wholeBefore(p *packet) bool {
 	at, timed := p.decodeTime()
 	return s.pictures && (s.last.stuffed() && !s.loose || s.tableJumped && timed && at-s.time <= s.step+s.step/2)
 }
 
 // pass takes the packet at place n in the feed.
-func (s *stream) pass(w *bufio.Writer, p packet, n int) {
+func (s *stream) pass(w *bufio.Writer, p *packet, n int) {
 	switch {
-	case p.damaged(), p == s.last && p.hasPayload(): // a packet may be sent twice
+	case p.damaged(), *p == s.last && p.hasPayload(): // a packet may be sent twice
 		return
 	case !p.hasPayload():
 		if p.discontinuity() {
@@ -123,7 +188,7 @@ func (s *stream) pass(w *bufio.Writer, p packet, n int) {
 			s.step = 0 // it may span lost pictures
 		}
 	}
-	if s.in, s.last, s.tableJumped = p.counter(), p, false; p.starts() {
+	if s.in, s.last, s.tableJumped = p.counter(), *p, false; p.starts() {
 		s.broken, s.pictures = false, p.opensPicture()
 	}
 	if !s.broken {

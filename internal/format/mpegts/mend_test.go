@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
+
+func mend(out io.Writer, in io.Reader) error { return Mend(out, in, 0, slog.New(slog.DiscardHandler)) }
 
 // packets makes a stream from words, each a letter and a counter: s starts a picture, m is in its middle,
 // e ends it with stuffing, p has a clock and no stuffing, x is damaged, d starts one after a marked
@@ -43,7 +46,7 @@ func spell(stream []byte) string {
 		if bytes.HasSuffix(p, []byte(fmp4.BreakUnit)) {
 			kind = 'b'
 		}
-		words = append(words, fmt.Sprintf("%c%d", kind, packet(p).counter()))
+		words = append(words, fmt.Sprintf("%c%d", kind, (*packet)(p).counter()))
 	}
 	return strings.Join(words, " ")
 }
@@ -72,7 +75,7 @@ func TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture(t *testing.T) {
 		"a join within a picture":         {"m3 e4 s5", "m3 e4 s5"},
 	} {
 		var out bytes.Buffer
-		if err := Mend(&out, bytes.NewReader(packets(c.in))); err != nil || spell(out.Bytes()) != c.want {
+		if err := mend(&out, bytes.NewReader(packets(c.in))); err != nil || spell(out.Bytes()) != c.want {
 			t.Errorf("%s: got %s and %v, want %s", name, spell(out.Bytes()), err, c.want)
 		}
 	}
@@ -95,7 +98,7 @@ func TestPacketsThatComeTwiceAreLeftOut(t *testing.T) {
 			for at := again + late; at < 60; at++ {
 				var out bytes.Buffer
 				in := slices.Concat(feed[:at*packetSize], feed[(at-late-again)*packetSize:(at-late)*packetSize], feed[at*packetSize:])
-				if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Equal(out.Bytes(), feed) {
+				if err := mend(&out, bytes.NewReader(in)); err != nil || !bytes.Equal(out.Bytes(), feed) {
 					t.Fatalf("%d packets came again, %d late, before packet %d: got %s and %v", again, late, at, spell(out.Bytes()), err)
 				}
 			}
@@ -111,7 +114,7 @@ func TestALossThatEndsInFillerIsNotTakenForARepeat(t *testing.T) {
 		}
 	}
 	var out bytes.Buffer
-	if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Contains(out.Bytes(), []byte(fmp4.BreakUnit)) {
+	if err := mend(&out, bytes.NewReader(in)); err != nil || !bytes.Contains(out.Bytes(), []byte(fmp4.BreakUnit)) {
 		t.Errorf("no loss was marked, and the error is %v", err)
 	}
 }
@@ -130,7 +133,7 @@ func TestALossInAStillPictureIsNotTakenForARepeat(t *testing.T) {
 	for at := size + 2; at < 3*size; at++ {
 		var out bytes.Buffer
 		in := slices.Concat(feed[:at*packetSize], feed[(at+7)*packetSize:])
-		if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Contains(out.Bytes(), []byte(fmp4.BreakUnit)) {
+		if err := mend(&out, bytes.NewReader(in)); err != nil || !bytes.Contains(out.Bytes(), []byte(fmp4.BreakUnit)) {
 			t.Errorf("the loss of 7 packets from %d was not marked, and the error is %v", at, err)
 		}
 	}
@@ -139,11 +142,11 @@ func TestALossInAStillPictureIsNotTakenForARepeat(t *testing.T) {
 func TestStrayBytesAreSkippedAndOtherInputIsRefused(t *testing.T) {
 	var out bytes.Buffer
 	in := slices.Concat([]byte("a stray G"), packets("s1 m2"), []byte("more"), packets("e3 s4"))
-	if err := Mend(&out, bytes.NewReader(in)); err != nil || spell(out.Bytes()) != "s1 m2 e3 s4" {
+	if err := mend(&out, bytes.NewReader(in)); err != nil || spell(out.Bytes()) != "s1 m2 e3 s4" {
 		t.Errorf("got %s and %v", spell(out.Bytes()), err)
 	}
 	for _, size := range []int{500, 100_000} {
-		if err := Mend(io.Discard, bytes.NewReader(make([]byte, size))); !errors.Is(err, errNotTS) {
+		if err := mend(io.Discard, bytes.NewReader(make([]byte, size))); !errors.Is(err, ErrNotTS) {
 			t.Errorf("%d zeros gave %v", size, err)
 		}
 	}
@@ -151,7 +154,7 @@ func TestStrayBytesAreSkippedAndOtherInputIsRefused(t *testing.T) {
 
 func TestNoiseIsRefusedSoon(t *testing.T) {
 	noise := &io.LimitedReader{R: rand.NewChaCha8([32]byte{}), N: 100_000}
-	if err := Mend(io.Discard, noise); !errors.Is(err, errNotTS) || noise.N == 0 {
+	if err := mend(io.Discard, noise); !errors.Is(err, ErrNotTS) || noise.N == 0 {
 		t.Errorf("got %v, with %d bytes left", err, noise.N)
 	}
 }
@@ -159,7 +162,7 @@ func TestNoiseIsRefusedSoon(t *testing.T) {
 func TestAFeedOutlastsABurstOfNoise(t *testing.T) {
 	feed := packets(strings.Repeat("t0 ", 100))
 	var out bytes.Buffer
-	if err := Mend(&out, bytes.NewReader(slices.Concat(feed, make([]byte, 1<<20), feed))); err != nil || out.Len() != 2*len(feed) {
+	if err := mend(&out, bytes.NewReader(slices.Concat(feed, make([]byte, 1<<20), feed))); err != nil || out.Len() != 2*len(feed) {
 		t.Errorf("got %d bytes of %d, and %v", out.Len(), 2*len(feed), err)
 	}
 }
@@ -180,7 +183,7 @@ func TestPacketsMayComeWithATimeOrWithParity(t *testing.T) {
 			in = append(in, frame(p, extra)...)
 		}
 		var out bytes.Buffer
-		if err := Mend(&out, bytes.NewReader(in)); err != nil || spell(out.Bytes()) != words {
+		if err := mend(&out, bytes.NewReader(in)); err != nil || spell(out.Bytes()) != words {
 			t.Errorf("packets of %d bytes gave %s and %v", size, spell(out.Bytes()), err)
 		}
 	}
@@ -195,7 +198,7 @@ func TestAStampIsNotTakenForTheStartOfAPacket(t *testing.T) {
 			in = slices.Concat(in, stamp, p)
 		}
 		var out bytes.Buffer
-		if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.Equal(out.Bytes(), packets(words)) {
+		if err := mend(&out, bytes.NewReader(in)); err != nil || !bytes.Equal(out.Bytes(), packets(words)) {
 			t.Errorf("with the stamp %x it wrote %x..., and gave %v", stamp, out.Bytes()[:min(out.Len(), 8)], err)
 		}
 	}
@@ -209,7 +212,7 @@ func TestAFalseStartAmongStampsIsPutRight(t *testing.T) {
 		in = slices.Concat(in, []byte{syncByte, 2, 3, 4}, p)
 	}
 	var out bytes.Buffer
-	if err := Mend(&out, bytes.NewReader(in)); err != nil || !bytes.HasSuffix(out.Bytes(), packets(words)[3*packetSize:]) {
+	if err := mend(&out, bytes.NewReader(in)); err != nil || !bytes.HasSuffix(out.Bytes(), packets(words)[3*packetSize:]) {
 		t.Errorf("got %q and %v", spell(out.Bytes()), err)
 	}
 }
@@ -217,7 +220,7 @@ func TestAFalseStartAmongStampsIsPutRight(t *testing.T) {
 func TestNoPacketWaitsForTheNext(t *testing.T) {
 	in, feed := io.Pipe()
 	mended, out := io.Pipe()
-	go func() { out.CloseWithError(Mend(out, in)) }()
+	go func() { out.CloseWithError(mend(out, in)) }()
 	defer feed.Close()
 	for _, word := range []string{"s1 m2", "e3", "s4"} { // the first two show the packets' size
 		_, _ = feed.Write(packets(word))
@@ -232,7 +235,7 @@ func FuzzMend(f *testing.F) {
 	f.Add(packets("s4 p5 c5 x6 e8 d0 a1"))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		var out bytes.Buffer
-		if _ = Mend(&out, bytes.NewReader(in)); out.Len()%packetSize != 0 {
+		if _ = mend(&out, bytes.NewReader(in)); out.Len()%packetSize != 0 {
 			t.Errorf("%d bytes came out", out.Len())
 		}
 	})

@@ -1,3 +1,5 @@
+// Package mpegts reads MPEG-TS. It takes one programme's streams out of a feed, or mends a feed for ffmpeg. Both pass on what the
+// continuity counters know of the feed's losses.
 package mpegts
 
 import (
@@ -13,6 +15,7 @@ const (
 
 	errorFlag, startFlag                = 0x80, 0x40       // in byte 1
 	fieldFlag, payloadFlag, counterMask = 0x20, 0x10, 0x0f // in byte 3
+	scrambleMask                        = 0xc0             // likewise
 	discontinuityFlag                   = 0x80             // in the adaptation field
 
 	tablePID     = 0      // of the programme association table
@@ -23,24 +26,25 @@ const (
 
 type packet [packetSize]byte
 
-func (p packet) pid() int         { return int(p[1]&0x1f)<<8 | int(p[2]) }
-func (p packet) counter() byte    { return p[3] & counterMask }
-func (p packet) damaged() bool    { return p[1]&errorFlag != 0 }
-func (p packet) starts() bool     { return p[1]&startFlag != 0 }
-func (p packet) hasPayload() bool { return p[3]&payloadFlag != 0 }
+func (p *packet) pid() int         { return int(p[1]&0x1f)<<8 | int(p[2]) }
+func (p *packet) counter() byte    { return p[3] & counterMask }
+func (p *packet) damaged() bool    { return p[1]&errorFlag != 0 }
+func (p *packet) starts() bool     { return p[1]&startFlag != 0 }
+func (p *packet) scrambled() bool  { return p[3]&scrambleMask != 0 }
+func (p *packet) hasPayload() bool { return p[3]&payloadFlag != 0 }
 
-func (p packet) follows(counter byte) bool { return (p.counter()-counter)&counterMask == 1 }
+func (p *packet) follows(counter byte) bool { return (p.counter()-counter)&counterMask == 1 }
 
-func (p packet) counted(n byte) packet {
+func (p packet) counted(n byte) *packet {
 	p[3] = p[3]&^counterMask | n&counterMask
-	return p
+	return &p
 }
 
 // write leaves an error for the writer's Flush.
-func (p packet) write(w *bufio.Writer) { _, _ = w.Write(p[:]) }
+func (p *packet) write(w *bufio.Writer) { _, _ = w.Write(p[:]) }
 
 // parts returns the adaptation field with its length, and the payload.
-func (p packet) parts() (field, payload []byte) {
+func (p *packet) parts() (field, payload []byte) {
 	end := headerSize
 	if p[3]&fieldFlag != 0 {
 		end = min(end+1+int(p[end]), packetSize)
@@ -48,24 +52,20 @@ func (p packet) parts() (field, payload []byte) {
 	return p[headerSize:end], p[end:]
 }
 
-func (p packet) discontinuity() bool {
+func (p *packet) discontinuity() bool {
 	field, _ := p.parts()
 	return len(field) > 1 && field[1]&discontinuityFlag != 0
 }
 
 // stuffed reports whether the packet has room to spare, as most muxers leave only in the last of a picture.
-func (p packet) stuffed() bool {
+func (p *packet) stuffed() bool {
 	field, _ := p.parts()
 	if len(field) < 2 || field[1] == 0 {
 		return len(field) > 0
 	}
 	used, flags := 2, field[1]
-	for flag, size := range map[byte]int{0x10: 6, 0x08: 6, 0x04: 1} { // two clocks, and a countdown
-		if flags&flag != 0 {
-			used += size
-		}
-	}
-	for _, flag := range []byte{0x02, 0x01} { // private data and an extension, each with its length
+	used += 6*bits.OnesCount8(flags&0x18) + bits.OnesCount8(flags&0x04) // two clocks, and a countdown
+	for _, flag := range []byte{0x02, 0x01} {                           // private data and an extension, each with its length
 		if flags&flag != 0 && used < len(field) {
 			used += 1 + int(field[used])
 		}
@@ -74,19 +74,19 @@ func (p packet) stuffed() bool {
 }
 
 // isFiller reports whether the packet has nothing but the bytes with which an encoder keeps up its bitrate.
-func (p packet) isFiller() bool {
+func (p *packet) isFiller() bool {
 	_, payload := p.parts()
 	return len(payload) == packetSize-headerSize && bytes.Count(payload, []byte{0xff})+bytes.Count(payload, []byte{0}) == len(payload)
 }
 
 // startsPES reports whether the packet starts pictures, sound or other data that is no table.
-func (p packet) startsPES() bool {
+func (p *packet) startsPES() bool {
 	_, payload := p.parts()
 	return p.starts() && !p.damaged() && bytes.HasPrefix(payload, []byte{0, 0, 1})
 }
 
 // pes returns the header of the video that the packet starts, and what follows that. Both are nil if it starts none.
-func (p packet) pes() (header, data []byte) {
+func (p *packet) pes() (header, data []byte) {
 	_, pes := p.parts()
 	if !p.startsPES() || len(pes) < pesFixed || pes[3]&0xf0 != firstVideoID {
 		return nil, nil
@@ -96,23 +96,35 @@ func (p packet) pes() (header, data []byte) {
 }
 
 // opensPicture reports whether the packet begins a picture of H.264 or H.265, with the delimiter that MPEG-TS requires.
-func (p packet) opensPicture() bool {
+func (p *packet) opensPicture() bool {
 	_, data := p.pes()
 	unit := bytes.TrimLeft(data, "\x00")
 	return bytes.HasPrefix(unit, []byte{1, 0x09}) || bytes.HasPrefix(unit, []byte{1, 0x46})
 }
 
 // decodeTime returns the low 32 bits of that time, if the packet starts video that has one.
-func (p packet) decodeTime() (uint32, bool) {
-	const size = 5
+func (p *packet) decodeTime() (uint32, bool) {
 	header, _ := p.pes()
 	if header == nil {
 		return 0, false
 	}
-	end := pesFixed + size*bits.OnesCount8(header[7]>>6) // it follows the presentation time, or is that
-	if end == pesFixed || end > len(header) {
-		return 0, false
+	stamp := readStamp(header)
+	return uint32(stamp.DTS), stamp.Valid
+}
+
+// count follows the counter of a PID without pictures, such as sound or a table.
+type count struct {
+	at      int // its latest packet's place in the feed
+	counter byte
+	counts  bool // its last step was right, which some muxers' never is
+}
+
+// jumps takes the PID's packet at some place in the feed, and reports whether any are missing before it.
+func (c *count) jumps(p *packet, at int) bool {
+	if !p.hasPayload() || p.damaged() {
+		return false
 	}
-	t := header[end-size : end]
-	return uint32(t[0]>>1)<<30 | uint32(t[1])<<22 | uint32(t[2]>>1)<<15 | uint32(t[3])<<7 | uint32(t[4]>>1), true
+	before := *c
+	*c = count{at: at, counter: p.counter(), counts: p.follows(before.counter)}
+	return before.counts && !c.counts
 }

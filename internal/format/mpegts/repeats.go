@@ -25,8 +25,9 @@ type mark struct {
 }
 
 // has takes the PID's next packet with a payload, and reports whether it has come before.
-func (r *repeats) has(p packet) bool {
-	content := p.counted(0)
+func (r *repeats) has(p *packet) bool {
+	content := *p
+	content[3] &^= counterMask
 	m := mark{maphash.Bytes(seed, content[:]), p.counter()}
 	if len(r.expected) > 0 && r.expected[0] == m {
 		r.expected = r.expected[1:]
@@ -47,7 +48,7 @@ func (r *repeats) has(p packet) bool {
 
 // mayBeginRun reports whether p is a repeat if it equals an earlier packet. After a loss, the rest of a picture
 // may do so by chance. Leaving that out could bring the loss to a multiple of 16 packets, which the counter hides.
-func (r *repeats) mayBeginRun(p packet, m mark) bool {
+func (r *repeats) mayBeginRun(p *packet, m mark) bool {
 	_, timed := p.decodeTime()
 	return timed || !p.follows(r.counter) && !p.isFiller() && r.contents[m.content] == 1 && (p.startsPES() || !r.still)
 }

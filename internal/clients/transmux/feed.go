@@ -1,0 +1,209 @@
+package transmux
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/elementary"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/mpegts"
+	"github.com/hitless/hitless/internal/format/scte35"
+)
+
+const (
+	// skew is how far apart a muxer may send the picture and the sound of one moment.
+	skew = time.Second
+	// startLimit is how long input may come with nothing in it to publish. x264's own interval is 250 frames.
+	startLimit = 30 * time.Second
+	// warnEvery spaces the warnings about one stream.
+	warnEvery = time.Minute
+)
+
+// output is a grouping.Source.
+type output interface {
+	Describe(name string, t *fmp4.Track) error
+	Withdraw(id uint32)
+	ExpectCues() error
+	Cue(at int64, cue scte35.Cue, section []byte)
+	Write([]fmp4.Sample) error
+	End(finished bool) error
+}
+
+// Feed takes one encoder's output: either MPEG-TS, by Datagram or Write, or the streams that are added to it.
+// It copies what it keeps. It belongs to one goroutine, and after an error its methods all return that.
+type Feed struct {
+	cfg Config
+	out output
+	err error
+
+	tracks  []*track // by ID; one that has left the feed keeps its place, for its return
+	ready   []fmp4.Sample
+	size    int       // of ready, until it is open
+	open    bool      // the output has had samples
+	began   time.Time // when input first came
+	problem error     // the latest that a stream has had
+
+	ts *transportStream // nil unless the input is that
+}
+
+func newFeed(cfg Config, out output) *Feed { return &Feed{cfg: cfg, out: out} }
+
+// Datagram takes a datagram of MPEG-TS. If the feed has RTP headers, it follows their numbers.
+func (f *Feed) Datagram(b []byte) error {
+	return f.take(len(b), func() error { return f.demuxer().Datagram(b) })
+}
+
+// Write takes MPEG-TS in pieces of any size.
+func (f *Feed) Write(b []byte) (int, error) {
+	for piece := range slices.Chunk(b, 64<<10) {
+		if err := f.take(len(piece), func() error { return f.demuxer().Write(piece) }); err != nil {
+			return 0, err
+		}
+	}
+	return len(b), nil
+}
+
+// Lost says that the transport has lost datagrams of MPEG-TS here: that many, or any number if it is 0.
+func (f *Feed) Lost(datagrams int) { f.demuxer().Lost(datagrams) }
+
+func (f *Feed) demuxer() *mpegts.Demuxer {
+	if f.ts == nil {
+		f.ts = newTransportStream(f)
+	}
+	return f.ts.demuxer
+}
+
+// take runs parse on some bytes of input, and publishes the samples that it finds.
+func (f *Feed) take(size int, parse func() error) error {
+	if f.err != nil {
+		return f.err
+	}
+	if f.cfg.Counts.Bytes.Add(int64(size)); f.began.IsZero() {
+		f.began = time.Now()
+	}
+	if f.err = parse(); f.err == nil {
+		f.err = f.publish()
+	}
+	return f.err
+}
+
+func (f *Feed) publish() error {
+	if !f.open && !f.opens() {
+		if time.Since(f.began) > startLimit {
+			return fmt.Errorf("nothing could be published in %v: %w", startLimit, f.hindrance())
+		}
+		return nil
+	}
+	for i, s := range f.ready {
+		if !f.tracks[s.Track.ID-1].listed {
+			continue
+		}
+		if err := f.describe(s.Track); err != nil {
+			return err
+		}
+		if err := f.out.Write(f.ready[i : i+1 : i+1]); err != nil {
+			return err
+		}
+	}
+	f.ready = nil // the output may hold on to them
+	return nil
+}
+
+func (f *Feed) describe(mp4 *fmp4.Track) error {
+	t := f.tracks[mp4.ID-1]
+	if t.described == mp4 {
+		return nil
+	}
+	t.described = mp4
+	return f.out.Describe(t.name, mp4)
+}
+
+// opens reports whether samples may go out. Groups are cut at the keyframes of the first picture, so the other streams wait for one.
+func (f *Feed) opens() bool {
+	if len(f.ready) == 0 {
+		return false
+	}
+	lead := f.lead()
+	if i := slices.IndexFunc(f.ready, func(s fmp4.Sample) bool { return lead != nil && s.Track.ID == lead.id }); i >= 0 {
+		key := f.ready[i]
+		f.ready, f.open = slices.Insert(slices.Delete(f.ready, i, i+1), 0, key), true
+		return true
+	}
+	last := f.ready[len(f.ready)-1]
+	for (last.PTS()-f.ready[0].PTS()).Abs() > 2*skew || f.size > media.MaxGroup || len(f.ready) > media.MaxGroupFrames {
+		if f.open = lead == nil || !lead.flows; f.open { // there is no picture, or it is idle
+			break
+		}
+		f.ready, f.size = f.ready[1:], f.size-len(f.ready[0].Data)
+	}
+	return f.open
+}
+
+// lead returns the first of the pictures, or nil.
+func (f *Feed) lead() *track {
+	if i := slices.IndexFunc(f.tracks, func(t *track) bool { return t.video && t.listed }); i >= 0 {
+		return f.tracks[i]
+	}
+	return nil
+}
+
+// hindrance says why nothing has been published.
+func (f *Feed) hindrance() error {
+	switch lead := f.lead(); {
+	case f.problem != nil:
+		return f.problem
+	case lead != nil && lead.flows:
+		return fmt.Errorf("the picture has had no keyframe; set the encoder's keyframe interval to %v, and turn off intra refresh", f.cfg.Group)
+	case f.ts != nil && len(f.tracks) == 0:
+		return errors.New("the feed has no programme table (PAT and PMT)")
+	}
+	return errors.New("the feed has brought no picture or sound")
+}
+
+// end takes the reason why the input has stopped, or nil if the encoder has finished.
+func (f *Feed) end(stop error) error {
+	if f.err != nil {
+		return f.err
+	}
+	var unread error
+	if f.ts != nil {
+		unread = f.ts.demuxer.End()
+	}
+	for _, t := range f.tracks {
+		if f.ts == nil && t.video {
+			t.pictures.Lose() // which emits the last
+		}
+	}
+	if err := cmp.Or(unread, f.publish()); err != nil {
+		return err
+	}
+	if !f.open && stop == nil {
+		return fmt.Errorf("the input ended, and nothing was published: %w", f.hindrance())
+	}
+	return cmp.Or(f.out.End(stop == nil), stop)
+}
+
+// stream returns what a parser of a track's present stream needs.
+func (f *Feed) stream(t *track, codec elementary.Codec) elementary.Stream {
+	return elementary.Stream{
+		Codec: codec, ID: t.id, Language: t.language, Role: t.role,
+		Warn: func(err error) { f.warn(t, err) },
+		Emit: func(s fmp4.Sample) {
+			if t.video {
+				f.cfg.Counts.Pictures.Add(1)
+			}
+			f.ready, f.size = append(f.ready, s), f.size+len(s.Data)
+		},
+	}
+}
+
+func (f *Feed) warn(t *track, problem error) {
+	if time.Since(t.warned) >= warnEvery {
+		f.problem, t.warned = fmt.Errorf("%s: %w", t.name, problem), time.Now()
+		f.cfg.Log.Warn("leaving out what cannot be carried", "track", t.name, "why", problem)
+	}
+}

@@ -1,0 +1,68 @@
+// Package transmux publishes what an encoder sends, as MPEG-TS or as access units, without decoding it.
+// It has no goroutine and no queue: each picture is published within the call that shows its end.
+package transmux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/clients/grouping"
+)
+
+// Config says where a feed goes. Publisher and Log are required.
+type Config struct {
+	Publisher *client.Publisher
+	// Catalog is the Publisher's, if it has one already.
+	Catalog *grouping.CatalogTrack
+	// Group is about how long a group lasts.
+	Group     time.Duration
+	FrameRate grouping.FrameRate
+	// Program is the number of MPEG-TS's programme. If it is 0, the feed must have just one.
+	Program int
+	Counts  *Counts
+	Log     *slog.Logger
+}
+
+// Counts are a feed's running totals, which any goroutine may read.
+type Counts struct {
+	grouping.Counts
+	Bytes    atomic.Int64 // that have come
+	Pictures atomic.Int64 // that have come whole
+	Losses   atomic.Int64 // signs of loss: the transport's reports, and jumps in MPEG-TS's counters
+	LeftOut  atomic.Int64 // streams that are not carried at present
+}
+
+// Publish calls read, which gives the Feed its input until that ends or one of the Feed's methods fails, and returns that error.
+//
+// Publish returns nil if read does, which says that the encoder has finished, or at the first group boundary
+// after ctx is done. The caller then closes the Publisher, and after any error aborts it.
+func Publish(ctx context.Context, cfg Config, read func(*Feed) error) (err error) {
+	if cfg.Counts == nil {
+		cfg.Counts = new(Counts)
+	}
+	source, err := grouping.NewSource(ctx, grouping.Config{
+		Publisher: cfg.Publisher, Catalog: cfg.Catalog, Group: cfg.Group, FrameRate: cfg.FrameRate, Counts: &cfg.Counts.Counts, Log: cfg.Log,
+	})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	// One process holds many feeds, and a parser's bug must cost only the one that found it.
+	defer func() {
+		if cause := recover(); cause != nil {
+			cfg.Log.Error("the feed has found a bug; please report it", "panic", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("reading the feed: %v", cause)
+		}
+	}()
+	f := newFeed(cfg, source)
+	if err = f.end(read(f)); errors.Is(err, grouping.ErrStopped) {
+		return nil
+	}
+	return err
+}

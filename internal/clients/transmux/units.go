@@ -1,0 +1,80 @@
+package transmux
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/elementary"
+)
+
+var errTooMany = fmt.Errorf("a feed may have %d pictures, and %d tracks in all", maxVideos, maxTracks)
+
+// Video is a stream of pictures that come as access units.
+type Video struct {
+	feed  *Feed
+	track *track
+}
+
+// Audio is a stream of sound that comes as blocks.
+type Audio struct {
+	feed   *Feed
+	blocks *elementary.Audio
+}
+
+// AddVideo adds a stream of H264 or H265, at any time.
+func (f *Feed) AddVideo(codec elementary.Codec) *Video {
+	t := f.add(identity{video: true})
+	t.pictures = elementary.NewVideo(f.stream(t, codec))
+	return &Video{f, t}
+}
+
+// AddAudio adds a stream of sound, at any time. Its language is as in ISO 639-2/T, or "".
+func (f *Feed) AddAudio(codec elementary.Codec, language string) *Audio {
+	return &Audio{f, elementary.NewAudio(f.stream(f.add(identity{language: language}), codec))}
+}
+
+// add claims a track. If there is none to be had, the feed has failed.
+func (f *Feed) add(id identity) *track {
+	t := f.claim(id)
+	if t == nil {
+		t, f.err = new(track), errTooMany
+	}
+	return t
+}
+
+// Write takes an access unit's NAL units. Parameter sets may come among them, or by themselves to apply from the
+// next keyframe. A picture that cannot be read costs its group, and is no error.
+func (v *Video) Write(pts, dts time.Duration, units [][]byte) error {
+	size := 0
+	for _, unit := range units {
+		size += len(unit)
+	}
+	return v.feed.take(size, func() error {
+		v.track.flows = true
+		v.track.pictures.Write(elementary.Stamp{PTS: ticks(pts), DTS: ticks(dts), Valid: true}, units)
+		return nil
+	})
+}
+
+// Lost says that a picture has been skipped here.
+func (v *Video) Lost() {
+	v.feed.cfg.Counts.Losses.Add(1)
+	v.track.pictures.Lose()
+}
+
+// Configure takes AAC's AudioSpecificConfig or Opus's identification header, for the blocks that follow.
+// An error leaves the stream as it was, and does not end the feed.
+func (a *Audio) Configure(config []byte) error { return a.blocks.Configure(config) }
+
+// Write takes a block of AAC or Opus, with no framing, or whole frames of another codec.
+func (a *Audio) Write(pts time.Duration, block []byte) error {
+	return a.feed.take(len(block), func() error {
+		a.blocks.Write(ticks(pts), block)
+		return nil
+	})
+}
+
+// ticks converts a time to the nearest of elementary's.
+func ticks(t time.Duration) int64 {
+	return int64(t/time.Second)*elementary.Rate + int64((t%time.Second*elementary.Rate).Round(time.Second)/time.Second)
+}

@@ -1,0 +1,245 @@
+package mpegts
+
+import (
+	"encoding/binary"
+
+	"github.com/hitless/hitless/internal/format/elementary"
+)
+
+// Sink takes the PES packets of one stream, piece by piece. Their times have the feed's own 33 bits.
+type Sink interface {
+	Start(elementary.Stamp)
+	Data([]byte)
+	// Gap says that bytes may be missing, and whether that is just after a PES packet's end. A Start or End comes next.
+	Gap(whole bool)
+	End()
+}
+
+// Handler takes a programme. What it is given is valid only during the call.
+type Handler interface {
+	// Streams takes the programme's map when it is new or has changed, and returns where each stream that is wanted goes, by PID.
+	Streams([]Stream) (map[int]Sink, error)
+	// Section takes one of a stream of Cues.
+	Section(section []byte)
+	// Loss says that a counter has jumped, or that the transport has reported a loss.
+	Loss()
+	// Scrambled says that a packet of a wanted stream is.
+	Scrambled(pid int)
+}
+
+// Demuxer takes one programme out of a feed.
+type Demuxer struct {
+	handler Handler
+	rtp     rtp
+	framer  framer
+	tables  tables
+	streams map[int]*pesStream
+	cues    map[int]*sections
+	others  map[int]*count // the tables' counters
+	largest int            // datagram so far
+}
+
+// NewDemuxer returns a Demuxer for a programme. If that is 0, the feed must have just one.
+func NewDemuxer(programme int, h Handler) *Demuxer {
+	return &Demuxer{handler: h, tables: tables{want: programme}, others: map[int]*count{}}
+}
+
+// Write takes the feed's next bytes.
+func (d *Demuxer) Write(b []byte) error { return d.framer.push(b, d.packet) }
+
+// Datagram takes the feed's next datagram, which may have an RTP header.
+func (d *Demuxer) Datagram(b []byte) error {
+	return d.rtp.unwrap(b, func(payload []byte, lost int) error {
+		if lost != 0 && d.largest > 0 {
+			d.Lost(lost)
+		}
+		d.largest = max(d.largest, len(payload))
+		return d.Write(payload)
+	})
+}
+
+// Lost says that the transport has lost some datagrams here, or any number if that is not above 0.
+func (d *Demuxer) Lost(datagrams int) {
+	d.handler.Loss()
+	d.framer.lose()
+	// The counters show which streams lost packets, unless one can have gone all the way round.
+	// A packet that two datagrams share is lost with either.
+	if packets := min(datagrams, counterMask+1)*d.largest/packetSize + min(d.largest%packetSize, 2); datagrams <= 0 || packets == 0 || packets >= counterMask {
+		for _, s := range d.streams {
+			s.gap(false)
+		}
+	}
+}
+
+// End says that the feed has ended, and returns why it could not be read, if so.
+func (d *Demuxer) End() error {
+	endAll(d.streams)
+	if err := d.framer.end(); err != nil {
+		return err
+	}
+	return d.tables.refusal()
+}
+
+func (d *Demuxer) packet(p *packet) error {
+	pid := p.pid()
+	// A programme's map is believed even about PIDs that DVB keeps for its own tables.
+	if s := d.streams[pid]; s != nil {
+		if p.scrambled() && !p.damaged() {
+			d.handler.Scrambled(pid)
+		} else if s.push(p) {
+			d.handler.Loss()
+		}
+		return nil
+	}
+	if s := d.cues[pid]; s != nil && p.hasPayload() && !p.damaged() {
+		s.push(p, d.handler.Section)
+	} else if !d.tables.push(p) {
+		return nil
+	}
+	if d.others[pid] == nil {
+		d.others[pid] = new(count)
+	}
+	if d.others[pid].jumps(p, 0) {
+		for _, s := range d.streams {
+			s.tableJumped = s.tableJumped || pid == tablePID
+		}
+		if !p.discontinuity() {
+			d.handler.Loss()
+		}
+	}
+	streams, ok, err := d.tables.changed()
+	if !ok {
+		return err
+	}
+	return d.remap(streams)
+}
+
+// remap takes up a changed map. A stream that stays as it was loses nothing by that.
+func (d *Demuxer) remap(streams []Stream) error {
+	sinks, err := d.handler.Streams(streams)
+	if err != nil {
+		return err
+	}
+	old := d.streams
+	d.streams, d.cues = map[int]*pesStream{}, map[int]*sections{}
+	for _, s := range streams {
+		switch was, sink := old[s.PID], sinks[s.PID]; {
+		case s.Kind == Cues:
+			d.cues[s.PID] = new(sections)
+		case was != nil && was.sink == sink:
+			d.streams[s.PID] = was
+			delete(old, s.PID)
+		case sink != nil:
+			d.streams[s.PID] = &pesStream{sink: sink, repeats: repeats{contents: map[uint64]int{}}}
+		}
+	}
+	endAll(old)
+	return nil
+}
+
+func endAll(streams map[int]*pesStream) {
+	for _, s := range streams {
+		s.gap(false)
+		s.sink.End()
+	}
+}
+
+// pesStream follows the packets of one PID.
+type pesStream struct {
+	sink    Sink
+	repeats repeats
+
+	counter byte
+	counted bool   // it has had a packet
+	last    packet // with a payload
+	inside  bool   // a PES packet has begun, and lost nothing
+	header  []byte // of that packet, until it is whole
+	headed  bool
+
+	left  int  // bytes that the packet has yet to bring by its header, if it is bound
+	bound bool // it states its length
+	exact bool // the last that did was right, which video's over 64 KiB may not be
+	loose bool // there has been stuffing within a packet, so stuffing shows no end
+
+	tableJumped bool // since its last packet
+}
+
+// push takes a packet, and reports whether some have been lost before it.
+func (s *pesStream) push(p *packet) (lost bool) {
+	switch {
+	case p.damaged():
+		return false // the counter will show it
+	case !p.hasPayload():
+		if p.discontinuity() {
+			s.counter = p.counter()
+		}
+		return false
+	case s.counted && *p == s.last, s.repeats.has(p):
+		return false
+	}
+	jumped := s.counted && !p.follows(s.counter) && !p.discontinuity()
+	if lost = jumped || p.starts() && s.inside && s.bound && s.exact && s.left > 0; lost {
+		// At a splice the tables' counter jumps too. The next picture's time then shows whether anything is missing.
+		s.gap(s.tableJumped && p.starts())
+	}
+	s.loose = s.loose || s.inside && !p.starts() && s.last.stuffed()
+	if p.starts() {
+		if s.inside && s.bound {
+			s.exact = s.left == 0
+		}
+		s.inside, s.header, s.headed, s.bound = true, s.header[:0], false, false
+	}
+	s.counter, s.counted, s.last, s.tableJumped = p.counter(), true, *p, false
+	if _, payload := p.parts(); s.inside {
+		s.take(payload)
+	}
+	return lost
+}
+
+// gap ends the PES packet in hand. One that states no length is whole if it ends in stuffing, or at a splice.
+func (s *pesStream) gap(splice bool) {
+	if !s.inside {
+		return
+	}
+	whole := s.headed && (splice || s.last.stuffed() && !s.loose)
+	if s.bound {
+		whole = s.left == 0
+	}
+	s.inside = false
+	s.sink.Gap(whole)
+}
+
+func (s *pesStream) take(b []byte) {
+	if !s.headed {
+		s.header = append(s.header, b...)
+		h := s.header
+		if len(h) < pesFixed || len(h) < pesFixed+int(h[pesFixed-1]) {
+			return
+		}
+		if string(h[:3]) != "\x00\x00\x01" {
+			s.gap(false)
+			return
+		}
+		end, length := pesFixed+int(h[pesFixed-1]), int(binary.BigEndian.Uint16(h[4:]))
+		s.headed, s.bound, s.left, b = true, length > 0, 6+length-end, h[end:]
+		s.sink.Start(readStamp(h[:end]))
+	}
+	s.left -= len(b)
+	s.sink.Data(b)
+}
+
+// readStamp returns the times in a PES header. It ignores their marker bits, which some muxers get wrong.
+func readStamp(header []byte) (s elementary.Stamp) {
+	const size, hasPTS, hasDTS = 5, 0x80, 0x40
+	read := func(t []byte) int64 {
+		return int64(t[0]>>1&7)<<30 | int64(t[1])<<22 | int64(t[2]>>1)<<15 | int64(t[3])<<7 | int64(t[4]>>1)
+	}
+	if header[7]&hasPTS == 0 || len(header) < pesFixed+size {
+		return s
+	}
+	s.PTS, s.Valid = read(header[pesFixed:]), true
+	if s.DTS = s.PTS; header[7]&hasDTS != 0 && len(header) >= pesFixed+2*size {
+		s.DTS = read(header[pesFixed+size:])
+	}
+	return s
+}
