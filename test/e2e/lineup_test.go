@@ -9,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 // list puts a line-up of one entry in the mesh file, and waits until some relays have taken it.
@@ -83,4 +84,32 @@ func TestAListedSourceLooksBeyondACutOnlyForItsOwnRelays(t *testing.T) {
 	o.Restart("edge")
 	o.awaitGroup("news", "edge")
 	o.awaitGroup("news", "near")
+}
+
+func TestASourceInAnotherFormatIsRefusedAndItsCorrectionIsNot(t *testing.T) {
+	o := operate(t, "", "a,b")
+	token := o.run("token", "--publish", "news", "--watch", "news")
+	o.list("{match: news, period: 500ms, sources: {main: [a, b]}, tracks: {video: h264}}", "a", "b")
+	start := func(codec string, relays ...string) *client.Publisher {
+		p := o.publish("news", "main", 0, o.reach(token, relays...))
+		track, err := p.AddTrack(client.TrackConfig{Name: catalog.Track, State: true})
+		o.check(err)
+		o.check(errors.Join(track.Begin(1), track.Write(0, fmt.Appendf(nil, `{"video":{"renditions":{"video":{"codec":%q}}}}`, codec)), track.Finish()))
+		return p
+	}
+	awaitRefusal := func(p *client.Publisher) {
+		t.Helper()
+		meshtest.Eventually(t, func() error {
+			if err := p.Err(); !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), `track video is in h265, but the line-up lists h264`) {
+				return fmt.Errorf("the publisher's error is %w", err)
+			}
+			return nil
+		})
+	}
+	awaitRefusal(start("hvc1.1.6.L93.90", "a"))
+	corrected := start("avc1.64001f", "a")
+	o.follow("news", o.reach(token, "b")).playsOn(3)
+	o.check(corrected.Err())
+	corrected.Abort()
+	awaitRefusal(start("hvc1.1.6.L93.90", "a", "b"))
 }

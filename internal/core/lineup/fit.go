@@ -56,7 +56,7 @@ func (e Entry) Fit(offers map[string]Offer) (f Fit) {
 	}
 	for _, t := range unsupplied {
 		if o, has := offers[t.Name]; has && f.Supplies[t.Name] == "" {
-			f.Misfits[t.Name] = fmt.Sprintf("is in %q, but the line-up lists %q", o.Label, t.label(o))
+			f.Misfits[t.Name] = fmt.Sprintf("is labelled %.40s, but the line-up lists %s", o.Label, t.label(o))
 		}
 	}
 	return f
@@ -87,7 +87,7 @@ func (t Track) formatMisfit(o Offer) string {
 	case o.Kind != t.Kind:
 		return fmt.Sprintf("is %s, but the line-up lists %s", o.Kind, t.Kind)
 	case t.Codec != "" && !slices.ContainsFunc(Codecs, func(c Codec) bool { return c.Name == t.Codec && c.is(o.Codec) }):
-		actual := fmt.Sprintf("%.40q", o.Codec)
+		actual := fmt.Sprintf("%.40s", o.Codec)
 		if i := slices.IndexFunc(Codecs, func(c Codec) bool { return c.is(o.Codec) }); i >= 0 {
 			actual = Codecs[i].Name
 		}

@@ -29,7 +29,7 @@ func (e Entry) Admit(source, relay string) error {
 	case len(e.Sources) == 0 || slices.Contains(relays, relay):
 		return nil
 	case relays != nil:
-		return fmt.Errorf("%w: %q may use %s, and this is %s", ErrWrongRelay, source, strings.Join(relays, " or "), relay)
+		return fmt.Errorf("%w: %s may use %s, and this is %s", ErrWrongRelay, source, strings.Join(relays, " or "), relay)
 	}
 	names := make([]string, len(e.Sources))
 	for i, s := range e.Sources {

@@ -28,7 +28,7 @@ func (l *listing) check(c *catalog.Catalog) error {
 	l.checked, l.fit = l.offers, l.entry.Fit(l.offers)
 	for _, name := range slices.Sorted(maps.Keys(l.fit.Misfits)) {
 		if _, had := known[name]; !had {
-			return fmt.Errorf("track %q %s", name, l.fit.Misfits[name])
+			return fmt.Errorf("track %.128s %s", name, l.fit.Misfits[name])
 		}
 	}
 	return nil

@@ -286,7 +286,7 @@ func TestATrackUnlikeTheListedOneIsRefusedAsItComesAndFlaggedIfItChanges(t *test
 		t.Errorf("after a change: refused %q, and told %s", b.refusals, b.records[len(b.records)-1])
 	}
 	b.table.Add(b.now, "c", "main")
-	if b.describe(aac); fmt.Sprint(b.refusals) != `[track "audio" is in aac, but the line-up lists opus]` {
+	if b.describe(aac); fmt.Sprint(b.refusals) != `[track audio is in aac, but the line-up lists opus]` {
 		t.Errorf("after a reconnection: refused %q", b.refusals)
 	}
 }
