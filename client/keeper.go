@@ -24,6 +24,8 @@ const (
 	linger = 6 * time.Second
 	// closeWait is how long Close goes on looking for a relay to tell.
 	closeWait = 10 * time.Second
+	// judgedWithin is how long after taking a source a relay may yet refuse it for what its tracks turn out to be.
+	judgedWithin = 10 * time.Second
 	// inTransit is how long an announcement may be on its way after its connection was given up.
 	inTransit = 30 * time.Second
 )
@@ -97,6 +99,9 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 	if !slices.Contains(k.uplinks, u) || u.state == uplinkDraining && e.state < uplinkDown {
 		return
 	}
+	if u.works() && now.Sub(u.confirmed) >= judgedWithin {
+		k.rejecters = nil
+	}
 	if e.state == uplinkBehind {
 		k.lighten(u, e.lag, now)
 		return
@@ -131,7 +136,7 @@ func (k *keeper) handle(e uplinkEvent, now time.Time) {
 		if !k.connected {
 			close(k.p.taken)
 		}
-		k.connected, k.rejecters = true, nil
+		k.connected = true
 	} else if wasCutOff && u == k.current {
 		k.nextDial = now // the move doesn't wait for a dial that looks for another side
 	}
@@ -185,6 +190,9 @@ func (k *keeper) stopDials(which func(*uplink) bool, now time.Time) {
 }
 
 func (k *keeper) down(u *uplink, err error, now time.Time) {
+	if rejected(err) && now.Sub(u.confirmed) < judgedWithin {
+		u.confirmed = time.Time{} // the relay never really took the source
+	}
 	k.remove(u, now)
 	if codeOf(err) == lite.CodeReplaced && !k.replacedItself(u) {
 		k.p.stop(fmt.Errorf("source %q of %q at %s: %w", k.p.cfg.Source, k.p.cfg.Channel, withoutQuery(u.relay), ErrReplaced))
@@ -229,7 +237,9 @@ func (k *keeper) replacedItself(u *uplink) bool {
 }
 
 func (k *keeper) remove(u *uplink, now time.Time) {
-	u.close()
+	if u.close(); !u.confirmed.IsZero() {
+		k.rejecters = nil
+	}
 	u.since, k.uplinks, k.past = now, without(k.uplinks, u), append(k.past, u)
 	k.past = slices.DeleteFunc(k.past, func(old *uplink) bool { return now.Sub(old.since) > inTransit })
 	if k.current == u {
