@@ -8,6 +8,6 @@
 
 **Fix.** A group needs a round trip for each one from it to the newest, up to those limits.
 
-**Test.** `TestAMoverGetsEveryCaptionThatCanArriveInTime`, in `internal/session/viewer`.
+**Test.** `TestAMoverGetsEveryCaptionThatCanArriveInTime`, in `internal/session/send`.
 
 **Cost.** None measured. A backlog of ten groups or more is treated as before.

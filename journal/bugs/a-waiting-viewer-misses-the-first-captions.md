@@ -14,6 +14,6 @@ A mover's first requests count as having waited for as long as a move may take. 
 A viewer that had had no group was still a newcomer to the next relay, and got only the last caption if its own crashed just as a burst came. It cannot name a start group, or call itself a mover and take the room of those who were watching.
 So both libraries say in the URL how long they have `waited`.
 
-**Tests.** `TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst` in `internal/session/viewer`, `TestTheFirstCaptionsAllCome*` in `client`, and "a viewer that has had no group..." in `web/test/driver.test.ts`.
+**Tests.** `TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst` in `internal/session/send`, `TestTheFirstCaptionsAllCome*` in `client`, and "a viewer that has had no group..." in `web/test/driver.test.ts`.
 
 **Cost.** A mover with no start group may be sent fresh captions from just before it first subscribed. The wait is the session's, so a track that it asks for beside one that has waited longer gets the fresh captions of the longer wait. A relay of the last release ignores `waited`.

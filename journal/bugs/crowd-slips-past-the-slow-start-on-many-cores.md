@@ -11,4 +11,4 @@ The load passed for one that the port had carried, and the probes of so full a p
 
 The subscriptions of a session that reads nothing slipped past its bound in the same way, to 35% of the room where 25 were meant. They now ask one at a time.
 
-**Test.** `TestTurnsOnManyCoresDoNotSlipPastTheSlowStartTogether`, in `internal/session/viewer`.
+**Test.** `TestTurnsOnManyCoresDoNotSlipPastTheSlowStartTogether`, in `internal/session/admit`.

@@ -17,7 +17,7 @@ since the judge took a refused newcomer for admitted once it asked a relay that 
 Three ways to make the move quicker lost on the same load: a question in mid-period, spares for all, and no rest between movers' handshakes.
 
 **Test.** `TestARelayAdmitsOnlyAsManyAsCouldMoveInTime` and `TestTheReferenceDeploymentHasRoomToMove` in `internal/core/room`, `TestNewcomersAreRefusedOnceATwinCouldNotTakeThemInTime` in
-`internal/session/viewer`, and `TestARelayLearnsWhereItsViewerWouldGo` in `client`, all in virtual time.
+`internal/session/admit`, and `TestARelayLearnsWhereItsViewerWouldGo` in `client`, all in virtual time.
 
 **Cost.** A pair admits 500 library viewers a core on TLS and 217 on QUIC, or [four times that with spares](a-pair-refuses-an-audience-that-it-once-carried.md). A relay learns up to 16 addresses of each viewer's list. One audience with a short list can close a relay to the Go library's other newcomers.
 

@@ -13,7 +13,7 @@ One that was made before still gets its last groups and `ended`, and the librari
 HLS has no requests that last, so a newcomer can't be told from a player that is reloading. A relay that sees the whole mesh knows that the channel is still over, and keeps its `EXT-X-ENDLIST`.
 One that misses part of it answers 503 for playlists, and 403 to a cache that can try another, from two target durations or 4 s after the end, whichever is longer. Segments are still served.
 
-**Tests.** `TestANewcomerToAnEndedTrackIsToldWhatItsFirstViewerWouldBe` in `internal/core`, `TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt` in `internal/session/viewer`, and `TestARelayThatIsCutOffDoesNotRepeatAnOldEnd` in `internal/session/hls`.
+**Tests.** `TestANewcomerToAnEndedTrackIsToldWhatItsFirstViewerWouldBe` in `internal/core`, `TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt` in `internal/session/fanout`, and `TestARelayThatIsCutOffDoesNotRepeatAnOldEnd` in `internal/session/hls`.
 `go test ./test/promises -faults -run TestSequences/returns-behind-a-cut` had 588 findings, and has none.
 
 **Cost.** With no fault too, one who asks over 4 s after the end now waits for the next programme, whoever else is at its relay. While any relay is missing, an HLS player that has not reloaded in the time above gets 503 and not the end.

@@ -17,7 +17,7 @@
 - A library that goes on asking after an end is told to move too.
 - A track whose end is held back still forgets its count. A tester who read the first fix found the next programme taken for late, if it counted afresh: by 2 s on real processes, and up to 14 s in a test.
 
-**Tests.** `split_test.go` in `internal/core`, `internal/core/route` and `internal/session/viewer`. The tester's five scenarios hold.
+**Tests.** `split_test.go` in `internal/core`, `internal/core/route` and `internal/session/...`. The tester's five scenarios hold.
 
 **Cost.** A dead site looks like a cut one. While two linked relays that died together are both away, or two of the mesh file are not running, channels end with `unavailable`: `hitless watch` does not exit, and HLS has no `EXT-X-ENDLIST`.
 Their library viewers wait at every relay that they list, as do those of a channel that has lost its sources. Each dials every listed relay that is away about 1.3 times a second.

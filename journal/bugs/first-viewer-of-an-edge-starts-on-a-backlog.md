@@ -9,6 +9,6 @@
 **Fix.** The splicer marks a group as overtaken if its source is known to have finished a later one. A joiner of a steady track that names no start is not placed on such a group, nor in a first open group that is two periods old.
 It waits for at most 1 s, and only while groups come within 500 ms of each other.
 
-**Test.** `TestATracksFirstViewerStartsAtTheEndOfItsBacklog` in `internal/session/viewer`, and `TestOnlyTheGroupsOfABacklogAreOvertaken` in `internal/core`.
+**Test.** `TestATracksFirstViewerStartsAtTheEndOfItsBacklog` in `internal/session/send`, and `TestOnlyTheGroupsOfABacklogAreOvertaken` in `internal/core`.
 
 **Cost.** An edge's first viewer waits for the backlog to cross the mesh. If that takes over 1 s, it [starts on the newest group that has come by then](first-viewer-starts-behind-on-a-slow-backlog.md).

@@ -7,7 +7,7 @@ It skips nothing, and no group is over its budget.
 
 **Cause.** A new track is sent its whole budget, oldest first, and a joiner waits only 1 s for the end of that.
 
-**Test.** `TestATracksFirstViewerStartsAtTheEndOfASlowBacklog` in `internal/session/viewer`, expected to fail.
+**Test.** `TestATracksFirstViewerStartsAtTheEndOfASlowBacklog` in `internal/session/send`, expected to fail.
 
 **Tried, and failed.** One drill each, with a 2 Mbit/s channel of 250 ms groups that is watched elsewhere. Viewers join at two edges behind links of 2.5 and 4 copies, and another moves to an edge that lacks the track.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A group that was whole before the subscription began is no such evidence. It costs nothing: a track that has really stalled is the core's to judge.
 
-**Test.** `TestAJoinerOfARestingTrackIsNotToldUnavailable`, in `internal/session/viewer`.
+**Test.** `TestAJoinerOfARestingTrackIsNotToldUnavailable`, in `internal/session/send`.

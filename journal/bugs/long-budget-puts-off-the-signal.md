@@ -9,7 +9,7 @@
 **Fix.** Such a write ends 8.5 s after the last group, unless it has had less than 4 s or a period. On TCP the signal also waits behind what was written, so the group goes in eighths,
 two at a time, and no part is added that would outlast that limit (`viewer/longbudget.go`). The signal then came after 6.8 s on TLS and under 9 s on QUIC.
 
-**Tests.** `TestALongBudgetDoesNotPutOffTheSignalForALineThatCollapses`, in `internal/session/viewer`. `TestALongBudgetCarriesAStockViewerOverAStallOfItsLine` is ordinary use.
+**Tests.** `TestALongBudgetDoesNotPutOffTheSignalForALineThatCollapses`, in `internal/session/send`. `TestALongBudgetCarriesAStockViewerOverAStallOfItsLine` is ordinary use.
 
 **Cost.** A stock viewer on TCP with a budget over about 8.5 s takes eight writes and pings a group, and about four round trips. A stall of its line of over 6 s ends in `unavailable`, as P4 asks.
 

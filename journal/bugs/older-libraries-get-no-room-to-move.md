@@ -2,7 +2,7 @@
 
 **Found by** a tester who ran the fix for [crowded relays](crowded-relays-pause-breaks-the-three-seconds.md) with the last release's library.
 
-**Partly open.**
+**Closed.** Both libraries of ae1f77f5 say which relays they list, and no older one is supported. The fix and both tests are gone.
 
 **How it showed.** 2,200 thin viewers with that library were on one core, and listed its twin. The relay paused. In three runs 1,171 to 1,297 froze, and 375 to 535 groups were skipped.
 With the last release's relays too, 902 froze and 1,003 were skipped. With `public-address` set, the relay admitted fewer, and the run held.
@@ -11,7 +11,7 @@ With the last release's relays too, 902 froze and 1,003 were skipped. With `publ
 
 **Fix.** Such a viewer is asked for a spare at any density, unless the site is wide enough to take it without (`Room.MayNeedSpare`). One that lists no other relay ignores that. The run then held, with nobody frozen.
 
-**Test.** `TestOlderLibrariesKeepSparesOnADenseRelayOfASmallSite`, in `internal/session/viewer`.
+**Test.** `TestOlderLibrariesKeepSparesOnADenseRelayOfASmallSite`, in `internal/session/...`.
 
 **Cost.** The twin holds those spares, within its own limits for them.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It counts only towards public neighbours, to which it is known to go.
 
-**Test.** `TestAViewerThatNamesNoOthersCountsOnlyForPublicNeighbours` in `internal/session/viewer`. It replaces the case of `TestARelayAdmitsOnlyAsManyAsCouldMoveInTime` that asked for the refusals.
+**Test.** `TestAViewerThatNamesNoOthersCountsOnlyForPublicNeighbours` in `internal/session/admit`. It replaces the case of `TestARelayAdmitsOnlyAsManyAsCouldMoveInTime` that asked for the refusals.
 
 **Cost.** No room is kept for such viewers at private relays that they list, as in the first release. A crowded relay's pause can still take them over 3 s.

@@ -16,6 +16,6 @@ A viewer that asked for 1 ms, which no source can meet, also hid every other vie
 
 **Fix.** A budget below the default counts only as the longest among the track's viewers, or as the default if that is less. So a short budget moves a track only when no viewer can use the active source.
 
-**Test.** `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` in `internal/session/viewer`.
+**Test.** `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` in `internal/session/fanout`.
 
 **Cost.** [A short budget among longer ones](short-budget-among-longer-ones-stays-dark.md) is served no better than in the last release.

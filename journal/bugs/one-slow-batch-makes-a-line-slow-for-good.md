@@ -8,7 +8,7 @@
 
 **Fix.** A whole group that is confirmed bounds the line's time too. One that goes whole to a line that seems slow, and whose end is held anyway, is always confirmed.
 
-**Test.** `TestOneSlowBatchDoesNotMakeALineSlowForGood` in `internal/session/viewer`. In the drill, none of 320 viewers was left so.
+**Test.** `TestOneSlowBatchDoesNotMakeALineSlowForGood` in `internal/session/send`. In the drill, none of 320 viewers was left so.
 
 **Cost.** None. The viewer is still thought slow for one group.
 

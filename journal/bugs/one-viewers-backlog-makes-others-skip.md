@@ -8,6 +8,6 @@
 
 **Fix.** A group older than the default budget goes behind every live one, for up to 4 s. So a backlog takes idle time, and otherwise less than its seat.
 
-**Test.** `TestARewindingSessionCostsOthersNothing`, in `internal/session/viewer`.
+**Test.** `TestARewindingSessionCostsOthersNothing`, in `internal/session/send`.
 
 **Cost.** On a busy relay a viewer with a long budget catches up more slowly.

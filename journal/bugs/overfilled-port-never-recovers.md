@@ -11,7 +11,7 @@
 **Fix.** If most viewers keep losing groups, under twice any load that has been carried, [a trial](slow-lines-are-taken-for-a-full-port.md) finds how many the port carries. Recent viewers who keep losing groups are ended with `overloaded`
 until the rest fit (`room/collapse.go`). In five drills at 50 and 100 Mbit/s, on TLS and QUIC and with stock viewers, 11 to 30 viewers then played on, from 8 to 18 s after the crowd came.
 
-**Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain`, in `internal/session/viewer`. `TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried` is ordinary use.
+**Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain`, in `internal/session/admit`. `TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried` is ordinary use.
 
 **Cost.** Admitted viewers are turned out, those who came just before the crowd too.
 

@@ -11,7 +11,7 @@
 A second tester then had 36 viewers on slow lines, of whom some healed during a trial. Those who were tried had mostly healed, by chance, and the lines that stayed slow supplied the losses that confirmed it:
 in one drill 8 viewers were turned out. So losses confirm a trial only while at most a tenth more gets through than the trial let through. A port that carries more is not the one that the trial found.
 
-**Tests.** `TestAnOutageThatEndsDuringATrialTurnsNobodyOut` and `TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed`, in `internal/session/viewer`.
+**Tests.** `TestAnOutageThatEndsDuringATrialTurnsNobodyOut` and `TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed`, in `internal/session/admit`.
 
 **Cost.** A port that really is overfilled stays so for about 6 s longer. The second condition cost nothing that three drills could show: with a sudden crowd at 50 and 100 Mbit/s, on QUIC and on TLS,
 they carried 256, 578 and 201 groups, against 208, 590 and 229.

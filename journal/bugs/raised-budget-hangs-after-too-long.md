@@ -8,4 +8,4 @@
 
 **Fix.** The core has 3 s to take the new budget. If the condition still stands then, the viewer gets `too long`. It costs nothing.
 
-**Test.** `TestALargerBudgetThatIsStillTooShortIsToldSo`, in `internal/session/viewer`.
+**Test.** `TestALargerBudgetThatIsStillTooShortIsToldSo`, in `internal/session/send`.

@@ -8,6 +8,6 @@
 
 **Fix.** The hub's heartbeat notes a pause of 500 ms or more. No pace is taken across one, and for 10 s the round trip is held to the earlier figure or twice the least. None of 32 such viewers then had a signal.
 
-**Test.** `TestTheRelaysOwnPauseIsNotBlamedOnAStockViewersLine`, in `internal/session/viewer`.
+**Test.** `TestTheRelaysOwnPauseIsNotBlamedOnAStockViewersLine`, in `internal/session/send`.
 
 **Cost.** Just after a pause, a line that has really collapsed gets its signal after 8 s, not 6.

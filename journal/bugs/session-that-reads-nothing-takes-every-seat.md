@@ -10,7 +10,7 @@
 A subscription that has taken no group for 9.5 s must ask again, under the same rule (`viewer/unread.go`). The same session then left 78% of the room free.
 Many sessions could still hold 24 Mbit/s each for good. So on a nearly full relay, a seat in which no group has been taken for 2.75 s, and two have been lost, is taken back.
 
-**Tests.** `TestASessionThatReadsNothingKeepsNobodyOut`, `TestManySessionsThatReadNothingKeepNobodyOut` and `TestASessionThatStopsReadingLosesItsSeats`, in `internal/session/viewer`. `TestAWallOfScreensGetsIntoARelayThatIsHalfFull` and `TestAFullRelayKeepsAViewerWhoseLineStalls` are ordinary use.
+**Tests.** `TestASessionThatReadsNothingKeepsNobodyOut`, `TestManySessionsThatReadNothingKeepNobodyOut` and `TestASessionThatStopsReadingLosesItsSeats`, in `internal/session/admit`. `TestAWallOfScreensGetsIntoARelayThatIsHalfFull` and `TestAFullRelayKeepsAViewerWhoseLineStalls` are ordinary use.
 
 **Cost.** On a loaded relay, a session that asks for dozens of video tracks at once gets them about eight at a time. A viewer whose line carries no group may be told `overloaded` by a nearly full one.
 In drills, newcomers and movers whose lines were stalled for 6 to 16 s before their first group skipped nothing, and no promise broke. The movers played again within about 2 s of the line's return.

@@ -11,7 +11,7 @@ Before the crash, `hitless status` showed no risk, though the standby was of no 
 that one carries at once and takes over with its first whole group. No failback goes to a source that is within 100 ms of being too late. A standby that is too late does not count against `no_standby`, and status names it.
 Links are still told no budget below the default, so they shed nothing more for the others.
 
-**Test.** Those in `internal/core/short_budgets_test.go`, and `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` in `internal/session/viewer`.
+**Test.** Those in `internal/core/short_budgets_test.go`, and `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` in `internal/session/fanout`.
 
 **Cost.** Such viewers can move the track to a dearer source, or back to one that has flapped, and the group that is open then is sent again.
 The risk shows only at their relays.

@@ -12,7 +12,7 @@ for the remaining 20 s of the drill. One session of twelve screens on a slow lin
 **Fix.** They are now only a reason for a trial. Some of the sessions that lose their groups anyway are sent none, and the rate is cut only if the others then play. There is no trial for fewer than eight sessions,
 while anybody else plays such groups steadily, or with `egress`. Groups are weighed by their bits, so that sound hides nothing. In those drills, and with 30 slow viewers alone on every transport, nobody was then refused.
 
-**Tests.** `TestViewersWhoseOwnLinesAreTooSlowAreNotTakenForAFullPort` and `TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays`, in `internal/session/viewer`.
+**Tests.** `TestViewersWhoseOwnLinesAreTooSlowAreNotTakenForAFullPort` and `TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays`, in `internal/session/admit`.
 
 **Cost.** Stock viewers on a port that really is overfilled play again after 14 to 18 s, where one drill had shown 8. A viewer whose line heals while it is left out waits for the trial's end, up to 18 s.
 

@@ -13,7 +13,7 @@ at a tenth of a core, which breaks P2 and P4. The same share of the port in 3 Mb
 One relay on such a port admitted 149 viewers in place of 90, and nobody skipped or froze when the sources failed early or late in a group. At 128 kbit/s, 174 filled 30 Mbit/s likewise.
 A second tester filled each of a pair to 37-39% of a 50 Mbit/s port, at 64, 128, 250 and 500 kbit/s with `egress`, and paused or killed one. Each run held, with nobody refused and nothing skipped.
 
-**Tests.** `TestARelayHasRoomForItsTwinsViewersOfSmallGroups` and `TestSmallGroupsAreOneWriteWhereThePortIsNotTheLimit`, in `internal/session/viewer`.
+**Tests.** `TestARelayHasRoomForItsTwinsViewersOfSmallGroups` and `TestSmallGroupsAreOneWriteWhereThePortIsNotTheLimit`, in `internal/session/admit`.
 
 **Cost.** Three writes for a 2 s group in place of one, and a hold of up to 750 ms on a full port, as larger channels have.
 A full relay also has less time to spare in a failover. When an ingress paused at 95% of a group, 4 to 11% of the viewers skipped that group, which P2 allows. So did 5 to 8% at 3 Mbit/s, and under 1% on the half-full port before.

@@ -21,5 +21,5 @@ The marked tests have no lag, and lines of 1.4 and 1.45 times the bitrate: 3.43 
 **What was considered.** The round trip before the FIN is already saved in this case (`hurries`). Quicker repair of loss was [tried, and was worse](../lossy-lines.md#stock-viewers-on-tcp).
 On QUIC, all but a stream's first byte could go early, and the player could read none of it until that came. But those are bytes of an unfinished group all the same, quic-go cannot send them so, and QMux on TCP has no such gap.
 
-**Tests**, marked as expected to fail: `TestAStockViewerOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze` and `TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume/stock`, in `internal/session/viewer`;
+**Tests**, marked as expected to fail: `TestAStockViewerOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze` and `TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume/stock`, in `internal/session/send`;
 and `go test ./test/promises -faults -run TestPromises/slow-lines`, in which any other breach still fails. `scenarios/lines/early-fault.yaml` shows it in a drill.

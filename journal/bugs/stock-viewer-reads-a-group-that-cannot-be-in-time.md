@@ -10,7 +10,7 @@ In virtual time a stock viewer on any transport also read a group that had been 
 **Fix.** A stock joiner on QUIC waits for the next group if the latest has under five eighths of a period left of its budget. If its session has had a large group, twice that one's pace is enough.
 A group that was held up is not opened if the best that the line has done would be too late (`viewer/untried.go`). None of the same 40 joiners then read a part.
 
-**Tests.** `TestAStockJoinerOnQUICIsSentNoPartOfAGroupThatIsTooOldForItsLine` and `TestAStockViewerIsSentNoPartOfALateGroupThatItsLineCannotBring`, in `internal/session/viewer`.
+**Tests.** `TestAStockJoinerOnQUICIsSentNoPartOfAGroupThatIsTooOldForItsLine` and `TestAStockViewerIsSentNoPartOfALateGroupThatItsLineCannotBring`, in `internal/session/send`.
 `TestAStockViewerOnQUICWhoseLineHasBeenQuickChangesChannelAtOnce` is ordinary use.
 
 **Cost.** More stock joiners on QUIC wait for the next group, however quick their line: with a lone source, 15 of 20 where it was 7, and for up to 1.5 s. One who names a start group is still sent it untried.

@@ -10,7 +10,7 @@ With no fault at all, a stock joiner on a slow line read an eighth of its first 
 **Fix.** Only a viewer that takes notices, or has `ahead=1` or `delivery=stream`, is sent a part of a group that may not follow. Any other's line is timed with QMux PADDING frames,
 and a group that would be late is not opened (`viewer/padding.go`, `qmux/pad.go`). On a tight line the padding can itself make the group late, so its result then stands for the next.
 
-**Tests.** `TestAStockViewerIsSentNothingOfAGroupWhoseStandbyFailsToo` and `TestAStockJoinerIsSentNoPartOfAGroupThatItsLineCannotCarry`, in `internal/session/viewer`.
+**Tests.** `TestAStockViewerIsSentNothingOfAGroupWhoseStandbyFailsToo` and `TestAStockJoinerIsSentNoPartOfAGroupThatItsLineCannotCarry`, in `internal/session/send`.
 
 **Cost.** [Stock viewers on slow lines can resume late](stock-viewer-on-a-slow-line-resumes-late.md). A stock viewer on TCP is sent an eighth of a group more when it joins and after a lost group,
 which makes that group later by an eighth of its time on the line. @moq/qmux 0.3.3 parses 96 KB of padding in 13 to 29 ms under Node. Padding is part of the protocol from draft 01; draft 00 is not timed, as before.

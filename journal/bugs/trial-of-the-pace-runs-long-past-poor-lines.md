@@ -13,7 +13,7 @@ probes are late than is usual. With half of them late anyway, that takes over 50
 more than 63% are usually late it never does. Which sends are probes depends on how the runners race, and that decides whether a bold trial begins
 just below the port's rate. The pacer is the same in the last release.
 
-**Tests.** `TestATrialOfThePaceEndsSoonDespitePoorLines`, in `internal/session/viewer`, is marked, and has the limit of 100 ms.
+**Tests.** `TestATrialOfThePaceEndsSoonDespitePoorLines`, in `internal/session/admit`, is marked, and has the limit of 100 ms.
 `TestAFullNetworkIsSeenPastPoorLines` had that limit. It now runs the same case unmarked, and asserts only that bursts are paced: 250 ms.
 
 **What was tried.**

@@ -8,6 +8,6 @@
 
 **Fix.** A group that no fault has touched has its turn within 750 ms.
 
-**Test.** `TestAViewerWhomNoFaultTouchesDoesNotWaitBehindTheSecondCopies`, in `internal/session/viewer`.
+**Test.** `TestAViewerWhomNoFaultTouchesDoesNotWaitBehindTheSecondCopies`, in `internal/session/send`.
 
 **Cost.** The last second copies are later by those last batches, so a few more touched viewers may skip the one group that P2 allows.

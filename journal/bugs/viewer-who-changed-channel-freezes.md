@@ -8,6 +8,6 @@
 
 **Fix.** A later subscription with no start group takes any slot. One of over twice the bitrate of any that the session has had waits for the slow start, and in the session's first 10 s is a newcomer's.
 
-**Tests.** `TestViewersWithSoundKeepTheirMargin` and `TestACrowdWithSoundDoesNotOverfillThePort`, in `internal/session/viewer`.
+**Tests.** `TestViewersWithSoundKeepTheirMargin` and `TestACrowdWithSoundDoesNotOverfillThePort`, in `internal/session/send`.
 
 **Cost.** A nearly full relay can admit a newcomer's sound and refuse its picture. In that test about 57 got the picture, against 85 of a crowd without sound.

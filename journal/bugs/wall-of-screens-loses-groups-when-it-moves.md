@@ -9,7 +9,7 @@ And eight dark channels kept a session's live one from its first group. Both wer
 
 **Fix.** From half of the allowance, a subscription with nothing to be sent asks for its seat only when it has a group. It is still given its signals meanwhile.
 
-**Tests.** `TestScreensThatWaitForTheirNextGroupHoldUpNoOthers` and `TestDarkScreensAreToldSoAndKeepNoOthersOut`, in `internal/session/viewer`.
+**Tests.** `TestScreensThatWaitForTheirNextGroupHoldUpNoOthers` and `TestDarkScreensAreToldSoAndKeepNoOthersOut`, in `internal/session/admit`.
 
 **Cost.** On a relay that is over a quarter full, the first group of such a session's fifth and later pictures is sent whole, and not ahead.
 

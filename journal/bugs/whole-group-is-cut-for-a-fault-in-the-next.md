@@ -8,4 +8,4 @@
 
 **Fix.** The track remembers the last attempt that became whole. It costs nothing.
 
-**Test.** `TestAWholeGroupIsNotCutForAFaultInTheNext`, in `internal/session/viewer`.
+**Test.** `TestAWholeGroupIsNotCutForAFaultInTheNext`, in `internal/session/send`.

@@ -1,7 +1,7 @@
 about: >
   An edge's crash in a region whose ports are short of packets, for ten cores.
-  Run it as bench/packet-drill 4800 6 FILE OUT.
-duration: 60s
+  Run it as bench/packet-drill 4800 6 FILE OUT --egress 36Mbit.
+duration: 50s
 sample: 15s
 mesh:
   regions: {count: 1, relays: 6, inside: {}}

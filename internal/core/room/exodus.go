@@ -222,14 +222,6 @@ func (r *Room) MoveUse() (use float64) {
 	return use
 }
 
-// MayNeedSpare reports whether a viewer that has not said where it could go, and counts nowhere, is to keep a spare.
-// It cannot be refused for a move that it may never make, but one that has nowhere to go ignores the advice.
-func (r *Room) MayNeedSpare(l *Leaver) bool {
-	const perCore = 500 // handshakes on TLS in moveTime
-	const ingresses = 2 // of the near relays, which no viewer lists
-	e := &r.exodus
-	return len(l.to) == 0 && len(e.leavers) > perCore*r.cfg.Cores*max(len(e.near)-ingresses, 1)
-}
 
 // Destinations is how many relays its viewers would spread over, dead ones included.
 // The one that would get most counts as 1, and the others in proportion.

@@ -37,13 +37,7 @@ func (p *Party) NoteStanding(s lite.Standing) {
 
 // needsSpare reports whether the relay wants this viewer's spare for its move.
 func (p *Party) needsSpare() (needs bool) {
-	p.gate.Meter.Locked(func(r *room.Room, _ time.Time) {
-		if p.Others != nil {
-			needs = r.NeedsSpare(&p.leaver)
-		} else {
-			needs = r.MayNeedSpare(&p.leaver)
-		}
-	})
+	p.gate.Meter.Locked(func(r *room.Room, _ time.Time) { needs = p.Others != nil && r.NeedsSpare(&p.leaver) })
 	return needs
 }
 

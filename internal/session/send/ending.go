@@ -20,8 +20,6 @@ const (
 	signalLimit = 9500 * time.Millisecond
 	// finishPause precedes a FIN, on which stock clients drop the groups that they are still reading.
 	finishPause = 300 * time.Millisecond
-	// longestFinish is how long after its last group a library may go without the FIN, on which older ones wait.
-	longestFinish = 5 * time.Second
 )
 
 // judge ends a subscription that has been sent all it can be, if no more will come.
@@ -150,7 +148,7 @@ func (s *Subscription) finish(v *fanout.View) {
 	}
 	s.finishAt = time.Now()
 	if last := v.Latest(); last != nil && v.Condition == port.Ended && s.peer.Notices.Taken() {
-		s.finishAt = earlier(last.Born.Add(s.terms.MaxLatency), s.served.Add(longestFinish))
+		s.finishAt = last.Born.Add(s.terms.MaxLatency)
 	}
 	s.awaitFinish()
 }

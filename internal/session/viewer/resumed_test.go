@@ -5,38 +5,39 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestOnlyAStockViewerWhoLostATrackIsInvitedBackToIt(t *testing.T) {
-	inRig(t, viewer.Options{}, func(r *rig) {
-		r.directory.Announce("news", true)
-		sink := r.sink("video")
-		sleep(0)
-		clients, heard := map[string]*client{}, map[string]*stream{}
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		r.Directory.Announce("news", true)
+		sink := r.Sink("video")
+		hubtest.Sleep(0)
+		clients, heard := map[string]*hubtest.Client{}, map[string]*hubtest.Stream{}
 		for _, name := range []string{"told", "asks again", "library", "of another track"} {
-			c := r.connect(0, false)
-			clients[name], heard[name] = c, &stream{client: c}
+			c := r.Connect(0, false)
+			clients[name], heard[name] = c, &hubtest.Stream{Client: c}
 			c.Announcements(heard[name], lite.AnnounceRequest{})
 		}
-		clients["told"].subscribe("video", lite.Terms{})
-		clients["asks again"].subscribe("video", lite.Terms{})
-		clients["library"].watchWithNotices(lite.Terms{})
-		play(sink, 0, 0)
+		clients["told"].Watch("video", lite.Terms{})
+		clients["asks again"].Watch("video", lite.Terms{})
+		clients["library"].WatchWithNotices(lite.Terms{})
+		hubtest.Play(sink, 0, 0)
 		sink.Signal(port.Unavailable, "")
-		sleep(3 * time.Second)
-		clients["asks again"].subscribe("video", lite.Terms{})
-		sleep(time.Second)
+		hubtest.Sleep(3 * time.Second)
+		clients["asks again"].Watch("video", lite.Terms{})
+		hubtest.Sleep(time.Second)
 		sink.Signal(port.Flowing, "")
 		for range 2 {
-			r.directory.Resumed("news", "video")
-			sleep(time.Second)
+			r.Directory.Resumed("news", "video")
+			hubtest.Sleep(time.Second)
 		}
 		renewal := lite.Announce{Suffix: "news", Active: true}.Append(lite.Announce{Suffix: "news"}.Append(nil))
 		for name, s := range heard {
-			if got, want := bytes.Count(s.data, renewal), map[string]int{"told": 1}[name]; got != want {
+			if got, want := bytes.Count(s.Data, renewal), map[string]int{"told": 1}[name]; got != want {
 				r.Errorf("%s: %d renewals, want %d", name, got, want)
 			}
 		}
@@ -46,36 +47,36 @@ func TestOnlyAStockViewerWhoLostATrackIsInvitedBackToIt(t *testing.T) {
 // A receiver announces its channel, and has nothing to send until its feed begins.
 func TestATrackThatHasYetToBeginIsWatchedForAStockViewerWhoWaits(t *testing.T) {
 	for _, then := range []string{"it begins", "its source leaves"} {
-		inRig(t, viewer.Options{}, func(r *rig) {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 			watched := func() port.Sink {
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				return r.sinks["catalog.json"]
+				r.Mu.Lock()
+				defer r.Mu.Unlock()
+				return r.Sinks["catalog.json"]
 			}
-			r.directory.Announce("news", true)
-			sleep(0)
-			c := r.connect(0, false)
-			heard := &stream{client: c}
+			r.Directory.Announce("news", true)
+			hubtest.Sleep(0)
+			c := r.Connect(0, false)
+			heard := &hubtest.Stream{Client: c}
 			c.Announcements(heard, lite.AnnounceRequest{})
-			control := c.subscribe("catalog.json", lite.Terms{})
-			sleep(6 * time.Second)
+			control := c.Watch("catalog.json", lite.Terms{})
+			hubtest.Sleep(6 * time.Second)
 			watched().Signal(port.Unavailable, "")
-			sleep(time.Hour)
-			control.expectEnd("unavailable", 6*time.Second)
+			hubtest.Sleep(time.Hour)
+			control.ExpectEnd("unavailable", 6*time.Second)
 			sink := watched()
 			if sink == nil {
 				r.Fatal("nobody would notice the track's start")
 			}
 			if then == "it begins" {
 				sink.Signal(port.Flowing, "")
-				r.directory.Resumed("news", "catalog.json")
+				r.Directory.Resumed("news", "catalog.json")
 			} else {
-				r.directory.Announce("news", false)
+				r.Directory.Announce("news", false)
 			}
-			sleep(5 * time.Second)
+			hubtest.Sleep(5 * time.Second)
 			renewal := lite.Announce{Suffix: "news", Active: true}.Append(lite.Announce{Suffix: "news"}.Append(nil))
-			if bytes.HasSuffix(heard.data, renewal) != (then == "it begins") || watched() != nil {
-				r.Errorf("%s: the announcements are %x, and the track is watched: %v", then, heard.data, watched() != nil)
+			if bytes.HasSuffix(heard.Data, renewal) != (then == "it begins") || watched() != nil {
+				r.Errorf("%s: the announcements are %x, and the track is watched: %v", then, heard.Data, watched() != nil)
 			}
 		})
 	}

@@ -7,13 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
+const ms = time.Millisecond
+
 // restless is a subscribe stream on which the client sends an update every millisecond, unless the last is unread.
 type restless struct {
-	*stream
+	*hubtest.Stream
 	unread  bytes.Reader
 	updates atomic.Int64
 }
@@ -22,9 +25,9 @@ func (s *restless) Read(p []byte) (int, error) { return s.unread.Read(p) }
 func (s *restless) ReadByte() (byte, error)    { return s.unread.ReadByte() }
 
 func (s *restless) WhenReadable(f func()) {
-	ctx, cancel := context.WithTimeout(s.client.ctx, ms)
+	ctx, cancel := context.WithTimeout(s.Client.Ctx, ms)
 	context.AfterFunc(ctx, func() {
-		if cancel(); s.client.ctx.Err() == nil {
+		if cancel(); s.Client.Ctx.Err() == nil {
 			s.unread.Reset(lite.Terms{MaxLatency: time.Duration(5+s.updates.Add(1)%2) * time.Second}.Append(nil))
 		}
 		f()
@@ -33,14 +36,14 @@ func (s *restless) WhenReadable(f func()) {
 
 func TestUpdatesArePacedLikeRequests(t *testing.T) {
 	for _, m := range []lite.Subscribe{{Path: "news", Track: "video"}, {Path: lite.NoticePath, Track: lite.NoticeTrack}} {
-		inRig(t, viewer.Options{}, func(r *rig) {
-			r.sink("video")
-			c := r.connect(0, false)
-			s := &restless{stream: &stream{client: c}}
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			r.Sink("video")
+			c := r.Connect(0, false)
+			s := &restless{Stream: &hubtest.Stream{Client: c}}
 			c.Subscribe(s, m)
-			sleep(2 * time.Second)
+			hubtest.Sleep(2 * time.Second)
 			before := s.updates.Load()
-			sleep(3 * time.Second)
+			hubtest.Sleep(3 * time.Second)
 			if got := s.updates.Load() - before; got < 55 || got > 65 {
 				r.Errorf("%d updates of %s were served in 3 s", got, m.Track)
 			}

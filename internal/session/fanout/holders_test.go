@@ -1,0 +1,39 @@
+package fanout_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+const ms = time.Millisecond
+
+func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
+	const short, usual, long = 2500 * ms, media.DefaultBudget, 10 * time.Second
+	for _, c := range []struct {
+		viewers []time.Duration
+		want    [2]time.Duration
+	}{
+		{[]time.Duration{short}, [2]time.Duration{short, usual}},
+		{[]time.Duration{short, ms}, [2]time.Duration{short, usual}},
+		{[]time.Duration{short, 0}, [2]time.Duration{usual, usual}},
+		{[]time.Duration{short, long}, [2]time.Duration{usual, long}},
+		{[]time.Duration{6 * time.Second, long}, [2]time.Duration{6 * time.Second, long}},
+	} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			for _, budget := range c.viewers {
+				r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: budget})
+			}
+			hubtest.Sleep(time.Second)
+			r.Mu.Lock()
+			defer r.Mu.Unlock()
+			if r.Budgets != c.want {
+				r.Errorf("with viewers of %v the core was told %v, want %v", c.viewers, r.Budgets, c.want)
+			}
+		})
+	}
+}

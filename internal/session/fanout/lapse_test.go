@@ -1,0 +1,41 @@
+package fanout_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, slow := r.Sink("video"), r.Connect(2, false)
+		slow.WatchWithNotices(lite.Terms{})
+		hubtest.Play(sink, 0, 0)
+		sink.Signal(port.Ended, "")
+		sink.Lapsed(true)
+		hubtest.Sleep(5 * time.Second)
+		slow.Expect("0:fin@3s")
+		slow.ExpectSignal(lite.CodeEnded, "")
+
+		library := r.Connect(0, false)
+		library.WatchWithNotices(lite.Terms{})
+		stock := r.Connect(0, false).Watch("video", lite.Terms{})
+		hubtest.Sleep(4 * time.Second)
+		library.ExpectSignal(lite.CodeUnavailable, "no source")
+		stock.ExpectEnd("unavailable", 10*time.Second)
+
+		waiting := r.Connect(0, false)
+		waiting.WatchWithNotices(lite.Terms{})
+		hubtest.Sleep(time.Second)
+		sink.Signal(port.Flowing, "")
+		hubtest.Play(sink, 6, 6)
+		sink.Signal(port.Ended, "")
+		hubtest.Sleep(time.Second)
+		waiting.Expect("6:fin@14s")
+		waiting.ExpectSignal(lite.CodeEnded, "")
+	})
+}

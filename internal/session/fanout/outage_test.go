@@ -1,0 +1,78 @@
+package fanout_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestTheGroupsOfAnOutageCountAsSkippedOnce(t *testing.T) {
+	for name, tapped := range map[string]bool{"the track is dropped meanwhile": false, "it is kept": true} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			watch := func() port.Sink {
+				r.Connect(0, false).Watch("video", lite.Terms{})
+				r.Sinks["video"].Info(media.Info{Timescale: 1000})
+				return r.Sinks["video"]
+			}
+			if tapped {
+				r.Sink("video")
+			}
+			sink := watch()
+			hubtest.Play(sink, 0, 3)
+			hubtest.Sleep(6 * time.Second)
+			sink.Signal(port.Unavailable, "")
+			hubtest.Sleep(16 * time.Second)
+			sink = watch()
+			sink.Signal(port.Flowing, "")
+			hubtest.Play(sink, 15, 17)
+			if got := r.Hub.Stats().Skipped; got != 11 {
+				r.Errorf("%s: %d groups count as skipped", name, got)
+			}
+		})
+	}
+}
+
+func TestAnOutageIsCountedWhileViewersWaitAndNoLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		asks  int           // every 3 s of the outage
+		after time.Duration // from the sources' return until somebody watches
+		want  [2]uint64     // at the outage's end, and once somebody has watched
+	}{
+		"a viewer keeps asking":         {6, 0, [2]uint64{11, 12}},
+		"one waits to be told":          {0, 0, [2]uint64{2, 12}},
+		"one leaves, and a later comes": {3, 3 * time.Minute, [2]uint64{6, 6}},
+	} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			watch := func() port.Sink {
+				r.Connect(0, false).Watch("video", lite.Terms{})
+				r.Sinks["video"].Info(media.Info{Timescale: 1000})
+				return r.Sinks["video"]
+			}
+			sink := watch()
+			hubtest.Play(sink, 0, 3)
+			hubtest.Sleep(6 * time.Second)
+			sink.Signal(port.Unavailable, "")
+			r.Directory.Announce("news", false)
+			for i := range 6 {
+				if i < c.asks {
+					watch().Signal(port.Unavailable, "")
+				}
+				hubtest.Sleep(3 * time.Second)
+			}
+			during := r.Hub.Stats().Skipped
+			r.Directory.Announce("news", true)
+			hubtest.Sleep(c.after)
+			sink = watch()
+			sink.Signal(port.Flowing, "")
+			hubtest.Play(sink, 200, 202)
+			if got := [2]uint64{during, r.Hub.Stats().Skipped}; got != c.want {
+				r.Errorf("%s: got %v, want %v", name, got, c.want)
+			}
+		})
+	}
+}
