@@ -277,6 +277,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
+- [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
 - [A stock viewer with a long budget has no signal for 20 s when its line collapses](bugs/long-budget-puts-off-the-signal.md)
 - [A switch blames the wrong relay or link, or forgets which it was](bugs/switch-blames-the-wrong-part.md)

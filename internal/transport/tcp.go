@@ -53,7 +53,7 @@ func serveTCP(l *Listener, listener net.Listener) *tcpServer {
 	t := &tcpServer{Listener: l, listener: listener, http: serveHTTP(l, listener.Addr())}
 	t.silent.farewell = busyRecord // a hello may be on its way, and its client must hear why it has no answer
 	t.tls = l.cfg.TLS.Clone()
-	t.tls.NextProtos = append(slices.Clone(served), "h2", "http/1.1")
+	t.tls.NextProtos = append(slices.Clone(servedOnTLS), "h2", "http/1.1")
 	t.tls.DynamicRecordSizingDisabled = true
 	t.tls.GetConfigForClient = t.configFor
 	go t.acceptLoop()
@@ -149,8 +149,8 @@ func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 	case isMesh(alpn):
 		c.account.Close()
 		t.cfg.OnMesh(secure)
-	case slices.Contains(served, alpn):
-		info := mux.Info{Over: TLS, Speaks: alpn}
+	case slices.Contains(servedOnTLS, alpn):
+		info := mux.Info{Over: TLS, Speaks: withoutDraft(alpn)}
 		gather(sock)
 		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits}))
 	case alpn == "h2":

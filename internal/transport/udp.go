@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/dunglas/httpsfv"
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
@@ -208,6 +210,12 @@ func (u *udpServer) serveWeb(a *arrival) {
 }
 
 func (u *udpServer) upgrade(w http.ResponseWriter, r *http.Request) {
+	// A browser that is let in and then closed has given up its WebSocket attempt by then. One that is refused has not.
+	if !offersLite(r.Header) {
+		u.complain("WebTransport refused", r.RemoteAddr, errors.New("no protocol in common"))
+		http.Error(w, "HTTP/3 is served here only for WebTransport, with "+strings.Join(served, " or "), http.StatusBadRequest)
+		return
+	}
 	wt, err := u.web.Upgrade(w, r)
 	if err != nil {
 		u.complain("WebTransport refused", r.RemoteAddr, err)
@@ -216,13 +224,18 @@ func (u *udpServer) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	a := arrivalOf(r.Context())
 	protocol := wt.SessionState().ApplicationProtocol
-	if protocol == "" {
-		u.complain("WebTransport refused", r.RemoteAddr, errors.New("no protocol in common"))
-		_ = wt.CloseWithError(0, "this relay speaks "+Lite05+" and "+Lite04)
-		return
-	}
 	a.hasSession.Store(true)
 	u.admit(quicmux.Web(a.conn, wt, w.(http3.HTTPStreamer).HTTPStream(), mux.Info{Over: WebTransport, Speaks: protocol, Request: r.URL, Held: a.account}))
+}
+
+// offersLite reports whether a WebTransport request names a protocol that is served. Firefox names none before version 155.
+func offersLite(h http.Header) bool {
+	offered, _ := httpsfv.UnmarshalList(h.Values("WT-Available-Protocols"))
+	return slices.ContainsFunc(offered, func(m httpsfv.Member) bool {
+		item, _ := m.(httpsfv.Item)
+		name, _ := item.Value.(string)
+		return slices.Contains(served, name)
+	})
 }
 
 func (u *udpServer) close() error {

@@ -29,13 +29,19 @@ func subprotocols(protocols []string) []string {
 	return all
 }
 
-var servedSubprotocols = subprotocols(served)
+var (
+	servedSubprotocols = subprotocols(served)
+	// servedOnTLS are the same names as ALPN tokens. Draft 00 is spoken only on WebSocket.
+	servedOnTLS = slices.DeleteFunc(subprotocols(served), func(p string) bool { return strings.HasPrefix(p, draft00) })
+)
+
+func withoutDraft(name string) string { return name[strings.IndexByte(name, '.')+1:] }
 
 // webSocketConfig describes a connection whose upgrade settled on subprotocol,
 // and which may have read past the upgrade into buffered.
 func webSocketConfig(conn net.Conn, buffered *bufio.Reader, subprotocol string) qmux.Config {
 	cfg := qmux.Config{
-		Info:    mux.Info{Over: WebSocket, Speaks: subprotocol[strings.IndexByte(subprotocol, '.')+1:]},
+		Info:    mux.Info{Over: WebSocket, Speaks: withoutDraft(subprotocol)},
 		Conn:    conn,
 		Draft00: strings.HasPrefix(subprotocol, draft00),
 	}

@@ -1,11 +1,11 @@
 about: >
   An edge's crash in a region whose ports are short of packets, for ten cores.
-  Run it as bench/packet-drill 4800 6 FILE OUT --egress 36Mbit.
+  Run it as bench/packet-drill 5600 6 FILE OUT --egress 42Mbit.
 duration: 50s
 sample: 15s
 mesh:
   regions: {count: 1, relays: 6, inside: {}}
-  egress: 36Mbit
+  egress: 42Mbit
   relays: [a, b]
   links:
     - {between: [a, r0-0], cost: 10}

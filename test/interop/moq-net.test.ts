@@ -3,12 +3,12 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { routes, startMesh, untilRoutes } from "./harness/mesh.ts";
+import { routes, startMesh, startRelay, untilRoutes } from "./harness/mesh.ts";
 import { jsonLines, type Process, start, until } from "./harness/process.ts";
 import { channel, framesPerGroup, groupMs, type Seen } from "./peers/numbered.ts";
 
-function peer(t: TestContext, name: string, script: string, url: string): Process {
-  return start(t, name, process.execPath, [join(import.meta.dirname, "peers", script), url]);
+function peer(t: TestContext, name: string, script: string, ...args: string[]): Process {
+  return start(t, name, process.execPath, [join(import.meta.dirname, "peers", script), ...args]);
 }
 
 async function playThrough(t: TestContext, victim: "source" | "ingress" | "transit", position: number): Promise<void> {
@@ -50,5 +50,26 @@ describe("@moq/net loses no group", { concurrency: 3 }, () => {
     for (const victim of ["source", "ingress", "transit"] as const) {
       test(`when the ${victim} is killed ${position * 100}% into a group`, (t) => playThrough(t, victim, position));
     }
+  }
+});
+
+test("@moq/net takes no cut group for a whole one when it is held as the channel ends", async (t) => {
+  const relay = await startRelay(t, "edge", []);
+  const last = Math.ceil(Date.now() / groupMs) + 6;
+  peer(t, "a", "source.ts", `ws://${relay.listen}/?source=a`, String(last));
+  await untilRoutes(relay, channel, 1);
+  const viewer = peer(t, "viewer", "viewer.ts", `ws://${relay.listen}/`);
+  const seen = jsonLines<Seen>(viewer);
+  await sleep((last + 0.5) * groupMs - Date.now());
+  viewer.kill("SIGSTOP");
+  await sleep(4500); // past the last group's budget, and the relay's pause before a FIN
+  viewer.kill("SIGCONT");
+  await until("the end", () => seen.some((line) => "over" in line));
+  await sleep(500);
+
+  assert.deepEqual(seen.filter((line) => "over" in line), [{ over: "finished" }]);
+  for (const { group, frames } of seen.filter((line) => "group" in line)) {
+    const failed = frames.some((frame) => !frame.startsWith("a/"));
+    assert.ok(failed || frames.length === framesPerGroup, `group ${group} ended cleanly with ${frames.length} frames`);
   }
 });

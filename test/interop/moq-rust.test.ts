@@ -18,8 +18,8 @@ function moq(t: TestContext, name: string, url: string, ...args: string[]): Proc
 }
 
 function watch(t: TestContext, url: string): { viewer: Process; ffmpeg: Decoder } {
-  // Its default budget, 500 ms, is shorter than a group.
-  const viewer = moq(t, `export-${new URL(url).protocol}`, url, "export", "fmp4", "--max-age", "4s");
+  // Its default max latency, 500 ms, is shorter than a group.
+  const viewer = moq(t, `export-${new URL(url).protocol}`, url, "export", "fmp4");
   const ffmpeg = decode(t, "-");
   viewer.stdout.pipe(ffmpeg.process.stdin);
   return { viewer, ffmpeg };

@@ -99,6 +99,9 @@ func (c *Client) Mark() func() bool {
 	return func() bool { return c.Over == transport.QUIC || !time.Now().Before(answered) }
 }
 
+// Ping implements transport.Session.
+func (c *Client) Ping() func() bool { return func() bool { return !c.Stopped.Load() } }
+
 // Pad takes the line as a stream does, but is no record.
 func (c *Client) Pad(size int, by time.Time) error {
 	return (&Stream{Client: c, deadline: by}).WriteConfirmed(nil, []media.Frame{make(media.Frame, size)})

@@ -222,7 +222,6 @@ func (r *Room) MoveUse() (use float64) {
 	return use
 }
 
-
 // Destinations is how many relays its viewers would spread over, dead ones included.
 // The one that would get most counts as 1, and the others in proportion.
 func (r *Room) Destinations() float64 {

@@ -8,6 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/session/notice"
 )
 
 const (
@@ -139,6 +140,10 @@ func (s *Subscription) finish(v *fanout.View) {
 	s.abandon(lite.CodeCut)
 	s.dropBefore(s.cursor.next)
 	s.reply(lite.Reply{Kind: lite.ReplyEnd, Group: s.cursor.next})
+	if !s.peer.Notices.Taken() && !s.awaitReader() {
+		s.Stop(lite.CodeTimeout)
+		return
+	}
 	select {
 	case <-time.After(finishPause + s.peer.Session.RTT()):
 	case <-s.peer.Session.Context().Done():
@@ -151,6 +156,15 @@ func (s *Subscription) finish(v *fanout.View) {
 		s.finishAt = last.Born.Add(s.terms.MaxLatency)
 	}
 	s.awaitFinish()
+}
+
+// awaitReader reports whether the client has read all that it was sent. A stock client that woke to a group's
+// reset and the subscription's FIN together would take the cut group for a whole one.
+func (s *Subscription) awaitReader() bool {
+	read, runs := s.peer.Session.Mark(), s.peer.Session.Ping() // each transport answers at least one truly
+	caughtUp := func() bool { return read() && runs() }
+	s.await(caughtUp, time.Now().Add(notice.Patience))
+	return caughtUp()
 }
 
 // awaitFinish sends the FIN when it is due. A library leaves before that, once it has read all that the notices name.

@@ -44,24 +44,25 @@ type Subscription struct {
 	overdue, sentAway atomic.Bool
 
 	// These belong to whoever moved turn from idle.
-	queuedAt    time.Time
-	owedFrom    time.Time     // that, or when its group will be whole, if that is later
-	begunBefore int64         // Meter.Begun, at queuedAt
-	waited      time.Duration // from then for the latest turn
-	prepaid     int           // bytes booked on the port for this turn
-	joining     bool          // it has not been sent a group yet
-	hold        fanout.Hold
-	terms       lite.Terms
-	epoch       uint64
-	asked       time.Time // it subscribed
-	wanted      time.Time // it first asked for the track, perhaps in an earlier request
-	since       time.Time // it subscribed, or last had a group to send
-	served      time.Time // it subscribed, or last had a group finished
-	finishAt    time.Time // it has been told of the end, and then gets the FIN
-	rtt         time.Duration
-	rttAt       time.Time
-	advice      advice
-	cursor      cursor
+	queuedAt     time.Time
+	owedFrom     time.Time     // that, or when its group will be whole, if that is later
+	begunBefore  int64         // Meter.Begun, at queuedAt
+	waited       time.Duration // from then for the latest turn
+	prepaid      int           // bytes booked on the port for this turn
+	joining      bool          // it has not been sent a group yet
+	hold         fanout.Hold
+	terms        lite.Terms    // with the budget as their MaxLatency
+	askedLatency time.Duration // the max latency that the viewer gave
+	epoch        uint64
+	asked        time.Time // it subscribed
+	wanted       time.Time // it first asked for the track, perhaps in an earlier request
+	since        time.Time // it subscribed, or last had a group to send
+	served       time.Time // it subscribed, or last had a group finished
+	finishAt     time.Time // it has been told of the end, and then gets the FIN
+	rtt          time.Duration
+	rttAt        time.Time
+	advice       advice
+	cursor       cursor
 
 	seat       admit.Seat
 	firstAsked time.Time     // for a seat
@@ -233,7 +234,6 @@ func (s *Subscription) cleanUp() {
 }
 
 func (s *Subscription) setTerms(terms lite.Terms) {
-	terms.MaxLatency = min(cmp.Or(terms.MaxLatency, media.DefaultBudget), media.MaxBudget)
 	if s.track.IsState {
 		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
 	}
@@ -241,13 +241,18 @@ func (s *Subscription) setTerms(terms lite.Terms) {
 		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
 		s.hold.ResumeAt(start)
 	}
-	if terms.MaxLatency != s.hold.Budget {
-		if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, terms.MaxLatency); err == nil {
-			s.hold.Release()
-			s.hold = held
-		}
+	s.terms, s.askedLatency = terms, terms.MaxLatency
+	s.setBudget(cmp.Or(terms.MaxLatency, media.DefaultBudget))
+}
+
+func (s *Subscription) setBudget(budget time.Duration) {
+	if s.terms.MaxLatency = min(budget, media.MaxBudget); s.terms.MaxLatency == s.hold.Budget {
+		return
 	}
-	s.terms = terms
+	if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, s.terms.MaxLatency); err == nil {
+		s.hold.Release()
+		s.hold = held
+	}
 }
 
 // step does the next thing that the track calls for, and reports whether there is more.
@@ -256,6 +261,7 @@ func (s *Subscription) step() (more bool) {
 		s.rtt, s.rttAt = s.readRTT(), s.queuedAt
 	}
 	v := s.track.LookAs(s.asked)
+	s.widenBudget(&v)
 	switch {
 	case !s.finishAt.IsZero():
 		s.awaitFinish()

@@ -1,4 +1,4 @@
-// A source written on unmodified @moq/net. Usage: source.ts URL, with ?source=NAME in the URL.
+// A source written on unmodified @moq/net. Usage: source.ts URL [LAST GROUP], with ?source=NAME in the URL.
 import { setTimeout as sleep } from "node:timers/promises";
 import * as Moq from "@moq/net";
 import { channel, framesPerGroup, groupMs, type Stamp, track } from "./numbered.ts";
@@ -11,7 +11,8 @@ const broadcast = new Moq.Broadcast.Producer();
 const video = broadcast.createTrack(track);
 (await Moq.Connection.connect(url)).publish(Moq.Path.from(channel), broadcast);
 
-for (let sequence = Math.ceil(Date.now() / groupMs); ; sequence++) {
+const last = Number(process.argv[3] ?? Infinity);
+for (let sequence = Math.ceil(Date.now() / groupMs); sequence <= last; sequence++) {
   const group = new Moq.Group.Producer(sequence);
   for (let frame = 0; frame < framesPerGroup; frame++) {
     const due = (sequence + frame / framesPerGroup) * groupMs;
@@ -25,3 +26,7 @@ for (let sequence = Math.ceil(Date.now() / groupMs); ; sequence++) {
   }
   group.close();
 }
+await sleep(200);
+video.close();
+await sleep(200);
+broadcast.close();

@@ -1,0 +1,65 @@
+package send_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestAStockViewerThatIsHeldHasTheCutGroupsResetBeforeTheEnd(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.Connect(0, false)
+		control := c.Watch("video", lite.Terms{})
+		hubtest.Play(sink, 0, 0)
+		c.Stopped.Store(true)
+		hubtest.Play(sink, 1, 1)
+		sink.Signal(port.Ended, "")
+		hubtest.Sleep(3 * time.Second)
+		control.ExpectEnd("", 0)
+		c.Stopped.Store(false)
+		hubtest.Sleep(time.Second)
+		control.ExpectEnd("fin", 7300*ms)
+	})
+}
+
+func TestAStockViewerThatNeverWakesIsNotToldOfACleanEnd(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.Connect(0, false)
+		control := c.Watch("video", lite.Terms{})
+		hubtest.Play(sink, 0, 0)
+		c.Stopped.Store(true)
+		sink.Signal(port.Ended, "")
+		hubtest.Sleep(2 * time.Minute)
+		control.ExpectEnd("timeout", 62*time.Second)
+	})
+}
+
+func TestAStockViewerWhoAsksForLessThanAGroupPlaysThroughAFailover(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.Connect(0, false)
+		control := c.Watch("video", lite.Terms{MaxLatency: 100 * ms})
+		hubtest.Play(sink, 0, 1)
+		hubtest.FailOver(sink, 2, hubtest.Frames-1, 900*ms)
+		c.Expect("0:fin@2s 1:fin@4s 2:fin@6.7s 3:fin@8s 4:fin@10s")
+		control.ExpectEnd("", 0)
+	})
+}
+
+func TestAStockViewersShortWaitIsAddedToGroupsLongerThanTheDefault(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink := r.SinkWith("video", 6*time.Second)
+		control := r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: time.Second})
+		sink.Signal(port.TooLong, "groups last 6s")
+		hubtest.Sleep(time.Second)
+		control.ExpectEnd("", 0)
+		r.Mu.Lock()
+		defer r.Mu.Unlock()
+		if got := r.Budgets[1]; got != 7*time.Second {
+			r.Errorf("the core was told of a budget of %v", got)
+		}
+	})
+}
