@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -56,6 +58,17 @@ func (r *request) flight(seq uint64, now time.Time) *flight {
 
 // bornAt is the earliest that the group can have begun, once it is dated.
 func (f *flight) bornAt() time.Time { return f.request.conn.clock.earliest.Add(f.born) }
+
+// stretch returns the part of its feed that the group holds so far, which is zero if it doesn't say.
+func (f *flight) stretch() fmp4.Stretch {
+	scale := f.request.timescale
+	if len(f.frames) == 0 || scale == 0 || f.state {
+		return fmp4.Stretch{}
+	}
+	first := f.frames[0]
+	reach := media.TimeOf(f.frames[len(f.frames)-1].Timestamp-first.Timestamp, scale)
+	return fmp4.StretchOf(first.Payload, media.TimeOf(first.Timestamp, scale), reach, f.bornAt())
+}
 
 func isVouched(f *flight) bool { return f.vouched }
 

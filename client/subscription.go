@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // maxQueue bounds the events that wait for an application. The budget bounds
@@ -30,10 +31,11 @@ type Subscription struct {
 	id       int
 	since    time.Time // when it began; zero once it has had a group
 	requests []*request
-	next     uint64  // above the last number delivered
-	state    []Frame // the last group of a state track; nil on other tracks
-	extent   extent  // of the last group that was finished
-	offered  *flight // the group that the policy is being asked about
+	next     uint64       // above the last number delivered
+	state    []Frame      // the last group of a state track; nil on other tracks
+	stretch  fmp4.Stretch // of the last group delivered
+	extent   extent       // of the last group that was finished
+	offered  *flight      // the group that the policy is being asked about
 	// details are the latest words for each signal.
 	details map[move.Cause]error
 
@@ -214,7 +216,13 @@ func (s *Subscription) arrived(r *request, f *flight) {
 // deliver queues the group that is on offer, as number seq.
 func (s *Subscription) deliver(seq uint64) {
 	f := s.offered
-	born := f.bornAt()
+	born, stretch := f.bornAt(), f.stretch()
+	if stretch.Repeats(s.stretch) { // the last relay's source gave those pictures another number
+		s.withdraw(s.previewing)
+		s.next = seq + 1
+		return
+	}
+	s.stretch = stretch
 	if f.state {
 		born, s.state = time.Time{}, make([]Frame, len(f.frames))
 		for i, frame := range f.frames {
@@ -237,7 +245,7 @@ func (s *Subscription) preview(f *flight, now time.Time) {
 		return
 	}
 	born := f.bornAt()
-	if s.stale(born, now) || s.w.policy.Sidelined(s.id, f.request.conn.id) {
+	if s.stale(born, now) || s.w.policy.Sidelined(s.id, f.request.conn.id) || s.previewing != f && f.stretch().Repeats(s.stretch) {
 		s.withdraw(f)
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -173,7 +174,8 @@ type relay struct {
 	padding   int               // bytes added to each frame
 	first     media.Seq
 	catalog   string
-	timescale uint64 // 0 means 1,000
+	run       fmp4.Run // that its groups state, if any
+	timescale uint64   // 0 means 1,000
 	whole     []*media.Group
 	open      *media.Group
 	lives     []*life
@@ -344,6 +346,9 @@ func (r *relay) flow(ctx context.Context) {
 				return
 			}
 			frame := media.AppendFrame(nil, 500, fmt.Appendf(nil, "%d/%d%*s", g.Seq, len(g.Frames), r.padding, ""))
+			if r.run.ID != 0 && len(g.Frames) == 0 {
+				frame = media.AppendFrame(nil, int64(n)*500, fmp4.WithRun(nil, r.run))
+			}
 			g.Frames, g.Size = append(g.Frames, frame), g.Size+len(frame)
 			r.tell(func(s port.Sink) { s.Append(frame) })
 			if len(g.Frames) == groupFrames {

@@ -3,6 +3,7 @@ import type { Event, Frame } from "./event.ts";
 import { Inbox } from "./inbox.ts";
 import type { Signal } from "./move/event.ts";
 import type { Request, Whole } from "./request.ts";
+import { repeats, type Stretch, stretchOf } from "./stretch.ts";
 
 export interface WatchOptions {
   /** The oldest that a delivered group may be, in milliseconds from its first frame. 4,000 by default; at most 30,000. */
@@ -47,6 +48,7 @@ export class Track implements Watch {
   readonly #inbox: Inbox;
   readonly #onClose: () => void;
   #last: Frame[] | undefined;
+  #stretch: Stretch | undefined;
 
   constructor(channel: string, name: string, options: WatchOptions, now: Clock, onClose: () => void, onDrop: () => void) {
     const { budget = defaultBudget, kind = name === "catalog.json" ? "state" : "media" } = options;
@@ -78,6 +80,9 @@ export class Track implements Watch {
   }
 
   deliver(group: Whole, relay: string): void {
+    const stretch = stretchOf(group);
+    if (repeats(stretch, this.#stretch)) return; // the last relay's source gave those pictures another number
+    this.#stretch = stretch;
     this.since = undefined;
     if (this.kind === "state") this.#last = group.frames;
     this.details.clear();

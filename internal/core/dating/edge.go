@@ -9,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -51,7 +52,8 @@ type Position struct {
 	Frames  int           // in the latest group that was not short
 	Played  time.Duration // from the first of those to the last, by their timestamps
 
-	slip time.Duration // see slipAt
+	slip  time.Duration // see slipAt
+	shown fmp4.Stretch  // Last's
 }
 
 // New returns the live edge of a track.
@@ -109,7 +111,7 @@ func (e *Edge) Delivered(now time.Time, c *Feed, g *feed.Copy, born time.Time) {
 	p.slip = e.slipAt(g.Seq, born)
 	p.Started, p.Next, p.Last, p.At = true, g.Seq+1, Mark{g.Seq, born}, now
 	e.expectNext()
-	p.Count, e.supplier = c.Clock, g.Life
+	p.Count, p.shown, e.supplier = c.Clock, c.stretch(g), g.Life
 }
 
 // Forget drops every count, when the track has ended.

@@ -94,7 +94,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 	for _, g := range c.Hold.Since(s.startOn(c)) {
 		switch {
 		case g.Dead || whole && !g.Whole || g.Seq > c.Report.Head+nearGroups*s.edge.Stride.Step():
-		case s.guard.Refuses(s.channel.state.Names, s.track, c.Source, g):
+		case s.guard.Refuses(s.channel.state.Names, s.track, c.Source, g), s.edge.Repeats(c.Feed, g):
 		case g.Life != c.Report.Life && c.Live() && (!g.Whole || !s.output.Started || g.Seq > c.Report.Head):
 			// An earlier life left it unfinished, or counted differently.
 		case !s.output.Started && s.edge.OutlastedElsewhere(c.Feed, g):
@@ -232,7 +232,7 @@ func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool 
 	if g.Seq == from.Clock.First.Seq {           // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.Period)
 	}
-	return g.Seq != s.output.Next && s.edge.Age(now, g.Seq-s.edge.Stride.Step(), before) <= s.usualBudget()-sendMargin
+	return g.Seq != s.output.Next && !s.edge.FollowsOn(from.Feed, g) && s.edge.Age(now, g.Seq-s.edge.Stride.Step(), before) <= s.usualBudget()-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.

@@ -15,31 +15,37 @@ type box struct {
 	body []byte
 }
 
+// cutBox splits off the box that data starts with. The kind is nil if there is none that fits.
+func cutBox(data []byte) (kind, body, rest []byte) {
+	if len(data) < 8 {
+		return nil, nil, nil
+	}
+	size, header := uint64(binary.BigEndian.Uint32(data)), uint64(8)
+	if size == 1 && len(data) >= 16 {
+		size, header = binary.BigEndian.Uint64(data[8:]), 16
+	}
+	if size < header || size > uint64(len(data)) {
+		return nil, nil, nil
+	}
+	return data[4:8], data[header:size], data[size:]
+}
+
 // splitBoxes returns the boxes that data starts with, up to the first that doesn't fit.
-func splitBoxes(data []byte) []box {
-	var boxes []box
-	for len(data) >= 8 {
-		size, header := uint64(binary.BigEndian.Uint32(data)), uint64(8)
-		if size == 1 && len(data) >= 16 {
-			size, header = binary.BigEndian.Uint64(data[8:]), 16
-		}
-		if size < header || size > uint64(len(data)) {
-			break
-		}
-		boxes, data = append(boxes, box{string(data[4:8]), data[header:size]}), data[size:]
+func splitBoxes(data []byte) (boxes []box) {
+	for kind, body, rest := cutBox(data); kind != nil; kind, body, rest = cutBox(rest) {
+		boxes = append(boxes, box{string(kind), body})
 	}
 	return boxes
 }
 
-// findBox returns the body of the first box at a path, or nil.
+// findBox returns the body of the first box at a path, or nil. It doesn't allocate, since edges and viewers call it for each group.
 func findBox(data []byte, path ...string) []byte {
-	for _, kind := range path {
-		boxes := splitBoxes(data)
-		i := slices.IndexFunc(boxes, func(b box) bool { return b.kind == kind })
-		if i < 0 {
-			return nil
+	for _, wanted := range path {
+		kind, body, rest := cutBox(data)
+		for kind != nil && string(kind) != wanted {
+			kind, body, rest = cutBox(rest)
 		}
-		data = boxes[i].body
+		data = body
 	}
 	return data
 }

@@ -1,0 +1,38 @@
+package dating
+
+import (
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Two receivers of one feed can give a picture different numbers until word has passed between them.
+// Their groups state the feed's own times, so the edge goes by those.
+
+// stretch returns the part of its feed that a copy holds, which is zero if it doesn't say.
+func (c *Feed) stretch(g *feed.Copy) fmp4.Stretch {
+	if len(g.Frames) == 0 || c.Report.Timescale == 0 {
+		return fmp4.Stretch{}
+	}
+	stamp, payload, _ := g.Frames[0].Split()
+	return fmp4.StretchOf(payload, media.TimeOf(stamp, c.Report.Timescale), c.PlayTime(g), g.Born)
+}
+
+// changesPublisher reports whether g comes from another connection than the last group, which stated its times.
+func (e *Edge) changesPublisher(g *feed.Copy) bool {
+	return e.position.shown.Run != 0 && g.Life != e.supplier
+}
+
+// Repeats reports whether a copy has pictures that viewers have had under another number.
+func (e *Edge) Repeats(c *Feed, g *feed.Copy) bool {
+	return e.changesPublisher(g) && c.stretch(g).Repeats(e.position.shown)
+}
+
+// FollowsOn reports whether no picture is missing between the last group and a copy, though numbers may be.
+func (e *Edge) FollowsOn(c *Feed, g *feed.Copy) bool {
+	if !e.changesPublisher(g) {
+		return false
+	}
+	after, known := c.stretch(g).After(e.position.shown)
+	return known && after > 0 && after < e.Period*3/2
+}
