@@ -18,3 +18,5 @@ With a listed relay on another side, 1,000 sources had all reached it 1.8 to 2.0
 **Still open.** Each 1,000 sources at an ingress still take about 1 s, so with several hundred the viewers beyond the cut can resume late.
 Telling them faster is what cost other viewers their groups. `TestThousandsOfSourcesLookBeyondADoubtfulCutInTime` is marked as expected to fail.
 A later change of the mesh [takes new turns](moves-cost-more-while-a-relay-is-missing.md).
+
+**With a [line-up](../line-up.md).** A listed source is told of a cut only if a relay at which it may enter is missing, so only those take turns (`TestAListedSourceLooksBeyondACutOnlyForItsOwnRelays`). Hundreds that all list the missing relay are as slow as before.

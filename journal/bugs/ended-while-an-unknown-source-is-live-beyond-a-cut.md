@@ -34,3 +34,5 @@ The safe answer there would keep every channel of the mesh from ending while any
 `TestPublishAndWatchOutliveTheirRelaysAndEndCleanly` requires `ended` after two relays with no link between them have been killed.
 
 **Not tried.** A library that lists the missing relay could ask it before believing an end. Every viewer would then dial its whole list at each end while any relay is dead, and stock and HLS viewers would gain nothing.
+
+**With a [line-up](../line-up.md).** Fixed for a channel whose sources are listed: it ends only while all their relays are in reach, and no other relay matters (`TestAListedChannelDoesNotEndWhileOneOfItsRelaysIsOutOfReach`, `TestADeadSiteElsewhereIsNothingToAListedChannel`). A pair also waits out the second in which a silent link is not yet down (`TestAListedPairDoesNotEndBeforeASilentCutCouldShow`).

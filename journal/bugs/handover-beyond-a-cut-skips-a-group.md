@@ -10,3 +10,5 @@ or up to 1.5 s of single frames of sound. After a kill they once resumed in 3.00
 **Test.** `TestSequences/hands-over-to-a-standby-beyond-a-cut`, which needs `-faults`, is marked as expected to fail.
 
 **Not reached.** No fix was tried.
+
+**With a [line-up](../line-up.md).** Fixed. The guess above was right for the skips, and a wait of 1 s at the edge made short groups late. `TestSequences/hands-over-to-a-listed-standby-beyond-a-cut` held with seeds 1 to 3; `TestViewersLookAtOnceForAListedStandbyBeyondACut` is its twin in virtual time.

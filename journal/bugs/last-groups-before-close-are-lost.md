@@ -36,3 +36,5 @@ Edges would have to tell every relay in advance what their viewers wait for, whi
 This is the shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce`, which is marked as expected to fail.
 
 **Not reached.** Two sources of a channel that both come and finish within that round trip. The fix is kept to a lone source, so that a finished one can't set the count for a viewer who joins its partner.
+
+**With a [line-up](../line-up.md).** Fixed for listed tracks, which the ingress asks for as the source connects (`TestAFarViewerGetsTheOnlyGroupOfAListedTrackWhoseSourceLeavesAtOnce`).

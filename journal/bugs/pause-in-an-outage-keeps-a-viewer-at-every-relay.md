@@ -22,3 +22,5 @@ With three connections such a viewer would find a cut that heals at a fourth rel
 Playback returned in time in both.
 A relay that was not playing the channel says `cut off` until it says `unavailable`, though the mesh is whole. Only a track that was watched hears from the ingress that its source left, so `stranded` in `splice/condition.go` takes the source for out of reach.
 `TestAWholeMeshSpeaksOfNoCutWhenTheOnlySourceCrashes` in `internal/core` shows that, and is marked as expected to fail.
+
+**With a [line-up](../line-up.md).** A relay says `cut off` for want of a source only while a relay that the entry lists is missing (`TestARelayThatSeesAllOfAChannelsRelaysSpeaksOfNoCut`). For other channels, a mesh file whose relays are all in reach does the same (`TestWithAMeshFileOnlyAMissingRelayIsACut`). The marked test has no mesh file. A silence as the channel stops is unchanged.

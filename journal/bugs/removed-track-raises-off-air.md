@@ -16,3 +16,5 @@ It is still `off_air` while a moq-lite viewer waits for it, or a source has no r
 
 **Open, not reached.** A channel of sound alone still shows `off_air` for the 40 s that HLS keeps a removed track of any other name, which the alarm cannot tell from a lost picture. HLS knows its kind, and would have to pass that on.
 That case of the second test is marked as expected to fail.
+
+**With a [line-up](../line-up.md).** Fixed where tracks are listed: any other that only HLS holds is no loss (`TestAChannelIsHeldToItsEntry`).

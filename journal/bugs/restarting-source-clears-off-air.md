@@ -14,3 +14,5 @@
 
 **Still open.** In the tester's run the gauge was 0 in 2 samples of 130, and the alert fired but resolved twice. For about a second, a source that had just come back was of unknown health; from the code, its record listed no track and did not say that it was waiting.
 A working source with no catalog has just such a record, so counting it as silent would raise a false alarm. Why this one had it was not traced. `TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir` is marked as expected to fail.
+
+**With a [line-up](../line-up.md).** Fixed where tracks are listed: a source that shows none of them is silent (`TestAChannelIsHeldToItsEntry`).
