@@ -91,19 +91,15 @@ type Rule struct {
 type Lineup struct {
 	timing Timing
 	rules  []Rule
-	exact  map[string]int // the first rule that names each path
-	wild   []int          // the other rules, in order
+	byStem map[string][]int // the rules, in order, by their patterns' stems, so that a search tries few
 }
 
 // New returns a line-up in which the first rule that matches applies. Timing is for channels whose entries state none.
 func New(timing Timing, rules ...Rule) *Lineup {
-	l := &Lineup{timing: timing, rules: rules, exact: map[string]int{}}
+	l := &Lineup{timing: timing, rules: rules, byStem: map[string][]int{}}
 	for i, r := range rules {
-		if path, ok := r.Match.Path(); !ok {
-			l.wild = append(l.wild, i)
-		} else if _, named := l.exact[path]; !named {
-			l.exact[path] = i
-		}
+		stem, _ := r.Match.Stem()
+		l.byStem[stem] = append(l.byStem[stem], i)
 	}
 	return l
 }
@@ -113,7 +109,7 @@ func (l *Lineup) Find(channel string) (e Entry) {
 	if l == nil {
 		return e
 	}
-	if i := l.first(channel); i < len(l.rules) {
+	if i := l.first(channel, func(p pattern.Pattern) bool { return p.Matches(channel) }); i < len(l.rules) {
 		e = l.rules[i].Entry
 	}
 	if e.Timing == Unstated {
@@ -122,15 +118,15 @@ func (l *Lineup) Find(channel string) (e Entry) {
 	return e
 }
 
-// first returns the index of the first rule that matches a channel, or else the number of rules.
-func (l *Lineup) first(channel string) int {
-	first, named := l.exact[channel]
-	if !named {
-		first = len(l.rules)
-	}
-	for _, i := range l.wild {
-		if i > first || l.rules[i].Match.Matches(channel) {
-			return min(i, first)
+// first returns the index of the first rule whose stem begins a text and whose pattern passes a test, or else the number of rules.
+func (l *Lineup) first(text string, passes func(pattern.Pattern) bool) int {
+	first := len(l.rules)
+	for end := range len(text) + 1 {
+		for _, i := range l.byStem[text[:end]] {
+			if i > first || passes(l.rules[i].Match) {
+				first = min(first, i)
+				break
+			}
 		}
 	}
 	return first
@@ -141,8 +137,8 @@ func (l *Lineup) Awaited() (channels []string) {
 	if l == nil {
 		return nil
 	}
-	for path := range l.exact {
-		if len(l.Find(path).Sources) > 0 {
+	for _, r := range l.rules {
+		if path, exact := r.Match.Stem(); exact && len(r.Sources) > 0 {
 			channels = append(channels, path)
 		}
 	}
@@ -151,14 +147,8 @@ func (l *Lineup) Awaited() (channels []string) {
 
 // Hidden returns an earlier rule that matches every channel that rule i does, if there is one.
 func (l *Lineup) Hidden(i int) (by int, hidden bool) {
-	if path, ok := l.rules[i].Match.Path(); ok {
-		by = l.first(path)
-		return by, by < i
-	}
-	for _, by := range l.wild {
-		if by < i && l.rules[by].Match.Contains(l.rules[i].Match) {
-			return by, true
-		}
-	}
-	return i, false
+	own := l.rules[i].Match
+	stem, _ := own.Stem()
+	by = l.first(stem, func(p pattern.Pattern) bool { return p.Contains(own) })
+	return by, by < i
 }

@@ -1,7 +1,11 @@
 package lineup
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,5 +77,44 @@ func TestASourceMayEnterWhereverAnyIngressLetsIt(t *testing.T) {
 	want := Entry{Period: 1, Sources: []Source{{"main", []string{"a", "b", "c"}}, {"backup", []string{"d"}}}}
 	if got := Merge([]Entry{{}, older, newer}); !reflect.DeepEqual(got, want) || len(older.Sources[0].Relays) != 2 {
 		t.Errorf("got %+v from %+v", got, older)
+	}
+}
+
+func TestTheIndexFindsWhatAScanWould(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func(parts ...string) string {
+		path := make([]string, 1+random.IntN(3))
+		for i := range path {
+			path[i] = parts[random.IntN(len(parts))]
+		}
+		return strings.Join(path, "/")
+	}
+	for range 5000 {
+		var texts []string
+		for len(texts) < 6 {
+			if text := draw("a", "ab", "*", "a*", "*b", "**"); strings.Count(text, "**") < 2 {
+				texts = append(texts, text)
+			}
+		}
+		l, channel := numbered(texts...), draw("a", "ab", "b")
+		want := 1 + slices.IndexFunc(l.rules, func(r Rule) bool { return r.Match.Matches(channel) })
+		if got := int(l.Find(channel).Period); got != want {
+			t.Fatalf("%s in %q: got entry %d, want %d", channel, texts, got, want)
+		}
+		want = slices.IndexFunc(l.rules, func(r Rule) bool { return r.Match.Contains(l.rules[5].Match) })
+		if got, _ := l.Hidden(5); got != want {
+			t.Fatalf("%q: the last is hidden by %d, want %d", texts, got, want)
+		}
+	}
+}
+
+func BenchmarkFindAmongTenThousandPatterns(b *testing.B) {
+	texts := make([]string, 10_000)
+	for i := range texts {
+		texts[i] = fmt.Sprintf("tv/channel-%d/*", i)
+	}
+	l := numbered(texts...)
+	for b.Loop() {
+		l.Find("tv/channel-9999/hd")
 	}
 }

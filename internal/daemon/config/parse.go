@@ -60,7 +60,9 @@ func parse(path string, data []byte) (*Mesh, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 
-	p.mesh.text, p.mesh.root = data, doc.Content[0]
+	if p.mesh.text = data; !p.mesh.Whole() { // the tree is large, and only tells what a cut file may lack
+		p.mesh.root = doc.Content[0]
+	}
 	var links []field
 	var channels field
 	for _, f := range p.fields(field{Node: doc.Content[0], line: 1}) {

@@ -78,16 +78,17 @@ func (p *Pattern) UnmarshalJSON(data []byte) (err error) {
 	return err
 }
 
-// Path returns the one path of a pattern that has no wildcard.
-func (p Pattern) Path() (path string, ok bool) {
-	names := make([]string, len(p.head))
-	for i, g := range p.head {
-		if g.wild {
-			return "", false
+// Stem returns the text with which all of p's paths begin, and whether that is its only path.
+func (p Pattern) Stem() (stem string, exact bool) {
+	var names []string
+	exact = !p.open
+	for _, g := range p.head {
+		if names = append(names, g.prefix); g.wild {
+			exact = false
+			break
 		}
-		names[i] = g.prefix
 	}
-	return strings.Join(names, "/"), !p.open
+	return strings.TrimSuffix(strings.Join(names, "/"), "/"), exact
 }
 
 func (g glob) matches(segment string) bool {
