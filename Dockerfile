@@ -12,6 +12,6 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /hitless /hitless
 USER 65532:65532
 ENV HITLESS_CONFIG=/etc/hitless/mesh.yaml
-EXPOSE 4443/tcp 4443/udp
+EXPOSE 4443/tcp 4443/udp 8890/udp 1935/tcp
 ENTRYPOINT ["/hitless"]
 CMD ["relay"]

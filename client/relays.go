@@ -12,6 +12,12 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 )
 
+// Check returns the error that NewPublisher or NewWatcher would have for m. It connects to nothing.
+func (m Mesh) Check() error {
+	_, err := m.prepare()
+	return err
+}
+
 // prepare validates m and fills in its defaults. It returns the relays in the order in which to try them.
 func (m *Mesh) prepare() ([]string, error) {
 	if len(m.Relays) == 0 {

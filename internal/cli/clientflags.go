@@ -19,14 +19,24 @@ import (
 	"github.com/hitless/hitless/internal/daemon/logqueue"
 )
 
-// clientFlags adds the flags with which publish and watch reach a mesh, and
-// returns the function that reads them.
+// clientFlags is meshFlags for a command that has a token of its own.
 func clientFlags(cmd *cobra.Command) func(*slog.Logger) (client.Mesh, error) {
+	read := meshFlags(cmd)
+	token := cmd.Flags().String("token", "", "the `JWT` that grants the channel (default $HITLESS_TOKEN)")
+	return func(log *slog.Logger) (client.Mesh, error) {
+		mesh, err := read(log)
+		// A token that was read from a file or pasted often brings a line end along.
+		mesh.Token = strings.TrimSpace(cmp.Or(*token, os.Getenv("HITLESS_TOKEN")))
+		return mesh, err
+	}
+}
+
+// meshFlags adds the flags with which a client reaches a mesh, and returns the function that reads them.
+func meshFlags(cmd *cobra.Command) func(*slog.Logger) (client.Mesh, error) {
 	var mesh client.Mesh
 	var ca string
 	flags := cmd.Flags()
 	flags.StringArrayVar(&mesh.Relays, "relay", nil, "a relay's `URL`, such as tls://HOST:PORT, or ws://HOST:PORT with --dev; repeat it to have others to move to")
-	flags.StringVar(&mesh.Token, "token", "", "the `JWT` that grants the channel (default $HITLESS_TOKEN)")
 	flags.StringVar(&ca, "ca", "", "a PEM `file` with the authority that signed the relays' certificates (default: the system's)")
 	return func(log *slog.Logger) (client.Mesh, error) {
 		if len(mesh.Relays) == 0 {
@@ -37,8 +47,7 @@ func clientFlags(cmd *cobra.Command) func(*slog.Logger) (client.Mesh, error) {
 				return mesh, usagef("--relay takes one URL; repeat it for each relay")
 			}
 		}
-		// A token that was read from a file or pasted often brings a line end along.
-		mesh.Token, mesh.Logger = strings.TrimSpace(cmp.Or(mesh.Token, os.Getenv("HITLESS_TOKEN"))), log
+		mesh.Logger = log
 		if ca != "" {
 			roots, err := auth.LoadRoots(ca)
 			if err != nil {

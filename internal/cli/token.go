@@ -12,9 +12,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/clients/ingest"
 	"github.com/hitless/hitless/internal/daemon/config"
 	"github.com/hitless/hitless/internal/format/media"
 )
+
+// longToken leaves a stream id room for the names of a channel and a source.
+const longToken = 420
 
 func newToken() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,6 +42,8 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 	flags.StringVar(&claims.Subject, "subject", "", "the `NAME` of the holder, which relays log beside the token's id")
 	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h for 30 days, or 0 for no end (default 24h, or 8760h with --publish)")
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")
+	keys := flags.String("stream-key", "", "print a short key in place of the token, and add both to this `FILE`, for 'hitless ingest --keys'")
+	source := flags.String("source", "", "with --stream-key: the `NAME` of the source that the key stands for")
 	cmd.MarkFlagsOneRequired("publish", "watch")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for _, prefixes := range [][]string{claims.Publish, claims.Watch} {
@@ -50,6 +56,12 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 				}
 				prefixes[i] = media.CleanPath(prefix)
 			}
+		}
+		switch {
+		case *keys != "" && (len(claims.Publish) != 1 || claims.Publish[0] == ""):
+			return usagef("--stream-key needs one --publish, with the channel's whole path")
+		case *keys == "" && *source != "":
+			return usagef("--source needs --stream-key")
 		}
 		if !flags.Changed("expires") {
 			// Both sources of a channel tend to get their tokens together, so a
@@ -74,6 +86,13 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 		token, err := auth.Sign(*key, claims)
 		if err != nil {
 			return err
+		}
+		if *keys != "" {
+			if token, err = ingest.AddKey(*keys, ingest.Key{Channel: media.CleanPath(claims.Root + "/" + claims.Publish[0]), Source: *source, Token: token}); err != nil {
+				return err
+			}
+		} else if len(claims.Publish) > 0 && len(token) > longToken {
+			cmd.PrintErrln("warning: this token may not fit in an SRT stream id, which has 512 bytes at most; --stream-key gives a short key")
 		}
 		cmd.PrintErrln("id", claims.ID)
 		if claims.ExpiresAt != nil {
