@@ -21,6 +21,8 @@ An edge keeps the entry after the last source has left, since that is when the e
 **A pair's end waits 1 s more.** A silent link is down after 1 s, and an end took 0.4 s. So a standby that started just after a cut, and just before the main source finished, was missed.
 One that starts after the finish is a new programme, so a wait that outlasts the links' leaves no such gap. A channel that lists one source doesn't wait.
 
+**Rules are indexed by the text before their first wildcard.** A reload searches for every channel under the shards' locks. With 10,000 patterns a search takes 0.5 µs, and `hitless check` takes 0.4 s where a scan took 2.3 s.
+
 **Two codes for a refusal.** A publisher gives up when a few relays say `unauthorized`. If a wrong relay said that, one that lists more relays than it may use could stop for good in a failover. So that is `limit`, and only a wrong name or format is final.
 Both codes are known to released libraries.
 

@@ -50,8 +50,11 @@ func (ch *channel) useOwnEntry() {
 }
 
 // MayHide implements splice.Routing.
-func (ch *channel) MayHide() bool {
-	return ch.open && ch.shard.split.Load() || slices.ContainsFunc(ch.shared.Entry.Sources, func(s lineup.Source) bool { return !ch.shard.Sees(s.Relays) })
+func (ch *channel) MayHide() bool { return ch.shard.Hides(ch.shared.Entry.Sources, ch.open) }
+
+// Hides reports whether a cut may hide one of some sources or, if open, one that may enter anywhere. Any goroutine may call it.
+func (c *common) Hides(sources []lineup.Source, open bool) bool {
+	return open && c.split.Load() || slices.ContainsFunc(sources, func(s lineup.Source) bool { return !c.Sees(s.Relays) })
 }
 
 // InFullView implements splice.Routing.

@@ -3,6 +3,7 @@ package core_test
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -186,6 +187,41 @@ func TestViewersLookAtOnceForAListedStandbyBeyondACut(t *testing.T) {
 		main.gone = true // it stalls
 		if m.run(900 * time.Millisecond); s.wasTold("cut off") != want {
 			t.Errorf("with the standby's place at %s: %v", standby, s.signals)
+		}
+	}
+}
+
+func TestAListedPairDoesNotEndBeforeASilentCutCouldShow(t *testing.T) {
+	m := pair(t)
+	m.giveEntry(enteringAt("in1", "in2"))
+	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+	s := m.watch("edge", "news", "video")
+	m.run(6 * time.Second)
+	m.encode("in2", "news", "backup", 1, map[string]*encoded{"video": {}})
+	main.exit(true)
+	for range 1100 * time.Millisecond / core.TickEvery { // until the link times out
+		m.run(core.TickEvery)
+		m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.from == "in2" || p.to == "in2" })
+	}
+	m.at("edge").LinkDown(m.now, "in2")
+	if m.run(10 * time.Second); s.wasTold("ended") || s.now != port.Unavailable {
+		t.Errorf("the viewer had %v", s.signals)
+	}
+}
+
+func TestAListedPairEndsWithinTwoSecondsAndTheNextProgrammeMayCountAfreshSooner(t *testing.T) {
+	for _, pause := range []time.Duration{700 * time.Millisecond, 2 * time.Second} {
+		m := pair(t)
+		m.giveEntry(enteringAt("in1", "in2"))
+		main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+		s := m.watch("edge", "news", "video")
+		m.run(6 * time.Second)
+		main.exit(true)
+		m.run(pause)
+		ended, groups := s.now == port.Ended, len(s.groups)
+		m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {back: 500}})
+		if m.run(5 * time.Second); ended != (pause > time.Second) || len(s.groups) == groups {
+			t.Errorf("after %v, the viewer had %v, and %d groups of the new count", pause, s.signals, len(s.groups)-groups)
 		}
 	}
 }

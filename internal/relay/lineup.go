@@ -24,3 +24,9 @@ func (e *engine) SeesAllOf(channel, source string) bool {
 	relays := e.lineup.Load().Find(channel).RelaysOf(source)
 	return relays != nil && e.router.core.Sees(relays)
 }
+
+// mayHide reports whether a source of a channel may be beyond a cut, by this relay's own line-up. It takes no lock.
+func (e *engine) mayHide(channel string) bool {
+	sources := e.lineup.Load().Find(channel).Sources
+	return e.router.core.Hides(sources, len(sources) == 0)
+}

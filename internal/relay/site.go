@@ -20,6 +20,7 @@ func (r *Relay) newSite(name string) *site.Site {
 
 // reportToSite keeps the near relays told of this one, until ctx ends.
 func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
+	r.hub.SetMayHide(r.engine.mayHide)
 	ticker := time.NewTicker(site.TickEvery)
 	defer ticker.Stop()
 	sides := time.NewTicker(sideEvery)
@@ -60,7 +61,6 @@ const sideEvery = 50 * time.Millisecond
 
 func (r *Relay) updateSide(alone bool) {
 	r.engine.router.post(func(c *core.Router, now time.Time) {
-		r.hub.SetSplit(c.Routes.Split())
 		if cutOff := c.Routes.CutOff(); cutOff && !alone && c.Routes.DoubtsCut() {
 			r.hub.SetDoubtfulSide(c.Routes.Side(now))
 		} else {

@@ -18,6 +18,8 @@ const (
 	maxRemembered = 32
 	// endedAfter lets a source that is only changing relays show up again.
 	endedAfter = 400 * time.Millisecond
+	// cutShowsWithin is how long a link may be silent before it is down. The news then has endedAfter to spread.
+	cutShowsWithin = time.Second
 	// movesWithin is more than a viewer takes to leave a dead relay for this one.
 	movesWithin = 4 * time.Second
 	// cutOffAfter is the least silence that goes with doubt about every path.
@@ -304,7 +306,9 @@ func (s *Splicer) ended(now time.Time) bool {
 	if over && k.now != port.Ended && s.channel.Lost() {
 		over, k.finished = false, false // routing forgets a channel that has long had no source
 	}
-	held := over && k.now != port.Ended && s.channel.MayHide() // a source may have started beyond the cut, so the end waits for the heal
+	// A source may have started beyond a cut, so the end waits for the heal. A listed pair's also waits until a silent cut would show.
+	tooSoon := s.channel.Entry.HasPartner() && k.endedAt.IsZero() && (k.heldAt.IsZero() || now.Sub(k.heldAt) < cutShowsWithin)
+	held := over && k.now != port.Ended && (tooSoon || s.channel.MayHide())
 	if !held {
 		k.heldAt = time.Time{}
 	} else if k.heldAt.IsZero() {

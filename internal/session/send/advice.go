@@ -27,15 +27,20 @@ type advice struct {
 	counted bool // in Sender.cutOff
 }
 
-// SetSplit says whether the mesh is partitioned. A channel that has ended may then be back beyond the cut.
-func (s *Sender) SetSplit(split bool) { s.split.Store(split) }
+// SetMayHide gives the test of whether a channel that has ended may be back beyond a cut. It must not block.
+func (s *Sender) SetMayHide(test func(channel string) bool) { s.mayHide.Store(&test) }
+
+func (s *Subscription) mayBeHidden() bool {
+	test := s.peer.sender.mayHide.Load()
+	return test != nil && (*test)(s.track.Key.Channel)
+}
 
 // advise tells the viewer that another relay may do better, and takes that back
 // if the paths return. A gateway that is slow for a moment looks like a cut to its
 // whole region, so nobody is told before it matters.
 func (s *Subscription) advise(v *fanout.View) {
 	a, now := &s.advice, time.Now()
-	mayBeBack := v.Condition == port.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.peer.sender.split.Load()
+	mayBeBack := v.Condition == port.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.mayBeHidden()
 	if v.Condition != port.CutOff && !mayBeBack || !s.peer.Notices.Taken() {
 		if a.told && v.Condition == port.Flowing {
 			s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.Due)

@@ -43,7 +43,7 @@ type Sender struct {
 	scheduler *scheduler
 	pauses    pauses
 	cores     int
-	split     atomic.Bool // see SetSplit
+	mayHide   atomic.Pointer[func(channel string) bool] // see SetMayHide
 
 	ranks                     atomic.Uint64
 	subscriptions, streaming  atomic.Int64

@@ -18,7 +18,7 @@ func TestOneWhoWaitsAfterAnEndIsSentToLookBeyondACut(t *testing.T) {
 			hubtest.Play(sink, 0, 0)
 			sink.Signal(port.Ended, "")
 			sink.Lapsed(true)
-			r.Hub.SetSplit(split)
+			r.Hub.SetMayHide(func(string) bool { return split })
 			hubtest.Sleep(5 * time.Second)
 			waiting := r.Connect(0, false)
 			waiting.WatchWithNotices(lite.Terms{})

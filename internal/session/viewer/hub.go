@@ -118,8 +118,8 @@ func (h *Hub) Epoch() time.Time { return h.started }
 // Live reports whether a channel can be watched, without taking a place for it.
 func (h *Hub) Live(channel string) bool { return h.directory.has(channel) }
 
-// SetSplit says whether the mesh is partitioned.
-func (h *Hub) SetSplit(split bool) { h.sender.SetSplit(split) }
+// SetMayHide is that of send.Sender.
+func (h *Hub) SetMayHide(test func(channel string) bool) { h.sender.SetMayHide(test) }
 
 // Stats returns the Hub's present figures.
 func (h *Hub) Stats() Stats {
