@@ -23,22 +23,15 @@ func (e *Edge) Rebased(c *Feed) wire.Report {
 	if r.Life == 0 {
 		return r
 	}
-	e.restoreStride(&r.Timing)
 	if r.Basis != media.Declared && e.track.Kind() == Other {
 		r.Cover, c.Shift = 0, 0 // a caption covers no time before it is sent, however evenly they come
 		return r
-	}
-	if r.Cover == 0 && r.Steady {
-		r.Cover = e.coverByAnotherPath(c, &r)
 	}
 	c.Shift = shiftOf(&r)
 	compared, atOnce := false, false
 	for _, other := range e.Feeds {
 		switch its := other.Hold.Report(); {
-		case !r.Steady || its.Cover == 0 || its.State != wire.Live:
-		case r.Cover == 0:
-			// It comes by way of a relay that gives no cover. Sources are mostly alike, and the gap shows one that is not.
-			c.Shift = max(c.Shift, min(shiftOf(its), r.Gap-longFrame))
+		case !r.Steady || r.Cover == 0 || its.Cover == 0 || its.State != wire.Live:
 		case other.Source != c.Source && its.Cover <= r.Cover: // an equal one takes back what a passing cover showed
 			trails := r.Born.Sub(its.Born.Add(e.Stride.Span(its.Head, r.Head, r.Period)))
 			compared, atOnce = true, atOnce || trails.Abs() <= InStep && r.Cover-its.Cover-trails > InStep
@@ -58,17 +51,6 @@ func (e *Edge) Rebased(c *Feed) wire.Report {
 	}
 	r.Born = r.Born.Add(-c.Shift)
 	return r
-}
-
-// coverByAnotherPath returns the cover for a report that came without one, or 0. All paths to a source set the same clock.
-func (e *Edge) coverByAnotherPath(c *Feed, r *wire.Report) time.Duration {
-	for _, other := range e.Feeds {
-		if its := other.Hold.Report(); other.Source == c.Source && its.Life == r.Life && its.Cover > 0 && e.Stride.Next(its.Head) >= r.Head {
-			start := its.Born.Add(e.Stride.Span(its.Head, r.Head, r.Period) - its.Cover)
-			return max(r.Born.Sub(start), time.Microsecond)
-		}
-	}
-	return 0
 }
 
 // Birth returns a copy's birth, moved back as c's reports are.

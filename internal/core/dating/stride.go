@@ -1,8 +1,6 @@
 package dating
 
 import (
-	"time"
-
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -24,19 +22,6 @@ func (e *Edge) learnStride() {
 		k.Stride = e.Stride
 	}
 	e.expectNext()
-}
-
-// restoreStride mends a timing that came by way of a relay that passes on no stride. Its period is then the time
-// of one number, which is too short for a group's. All of a track's clocks must go by one stride.
-func (e *Edge) restoreStride(t *media.Timing) {
-	if t.Stride > 0 || t.Period == 0 || t.Period >= media.LeastFrame {
-		return
-	}
-	t.Stride = e.Stride
-	for _, c := range e.Feeds {
-		t.Stride = max(t.Stride, c.Hold.Report().Stride)
-	}
-	t.Period *= time.Duration(t.Stride.Step())
 }
 
 // expectNext works out the number of the group after the last. Steps may differ a little, so a source's word for it beats the stride.
