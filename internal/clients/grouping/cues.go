@@ -74,13 +74,13 @@ func (c cue) sameEvent(o cue) bool {
 }
 
 func (q *cues) add(c cue) {
-	before := len(q.waiting)
+	cancels := func(o cue) bool { return c.Cancel && o.HasID && o.ID == c.ID && !o.Cancel }
 	q.waiting = slices.DeleteFunc(q.waiting, func(o cue) bool {
 		// Some encoders give every break the same ID, so a later one replaces an earlier only if it is that one moved a little.
-		return c.Cancel && o.HasID && o.ID == c.ID && !o.Cancel || c.Timed && c.sameEvent(o) && ticksApart(c.at, o.at) < repeatWindow
+		return cancels(o) || c.Timed && c.sameEvent(o) && ticksApart(c.at, o.at) < repeatWindow
 	})
 	switch {
-	case c.Cancel && len(q.waiting) < before: // nobody has heard of it
+	case c.Cancel && !slices.ContainsFunc(q.past, cancels): // nobody has heard of the event
 	case len(q.waiting) == maxCues:
 		q.log.Warn("leaving out a cue, since too many wait for their pictures", "most", maxCues)
 	default:

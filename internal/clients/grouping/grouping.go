@@ -422,7 +422,7 @@ func (c *Cutter) picture(t *track, s fmp4.Sample, wandered bool) error {
 
 // looksLikeSceneCut reports whether a keyframe is too early for its boundary. Those forced on the clock never are.
 func (c *Cutter) looksLikeSceneCut(t *track, off time.Duration) bool {
-	return t.open && off < -t.early() && c.grid.start%c.grid.length == 0
+	return (t.open || !t.predicts) && off < -t.early() && c.grid.start%c.grid.length == 0
 }
 
 // follows reports whether the grid should move to a keyframe that is off its boundary. Where frames don't divide a group,

@@ -59,7 +59,7 @@ func (f *Feed) Datagram(b []byte) error {
 
 // Write takes MPEG-TS in pieces of any size.
 func (f *Feed) Write(b []byte) (int, error) {
-	for piece := range slices.Chunk(b, 64<<10) {
+	for piece := range slices.Chunk(b, 4<<10) { // so that a burst is judged as it would have been in time
 		if err := f.take(len(piece), func() error { return f.demuxer().Write(piece) }); err != nil {
 			return 0, err
 		}

@@ -100,7 +100,7 @@ type bitReader struct {
 // sliceHeader returns a reader of as much of a slice as is needed here, after its NAL unit's header.
 func sliceHeader(unit []byte, headerSize int) *bitReader {
 	const enough = 40
-	return &bitReader{data: h264.EmulationPreventionRemove(unit[:min(len(unit), enough)]), at: 8 * headerSize}
+	return &bitReader{data: h264.EmulationPreventionRemove(unit[min(len(unit), headerSize):min(len(unit), enough)])}
 }
 
 func (r *bitReader) bits(n int) uint64 {

@@ -41,15 +41,15 @@ func NewTrack(d Description) (*Track, error) {
 		letters := [3]byte{d.Language[0] & 0x1f, d.Language[1] & 0x1f, d.Language[2] & 0x1f}
 		trak = rewriteBoxes(trak, func([]byte) []byte { return encodeBox(&mp4.Mdhd{Timescale: d.Timescale, Language: letters}) }, "mdia", "mdhd")
 	}
+	trak = rewriteBoxes(trak, func(body []byte) []byte {
+		width := body[len(body)-8:] // as it is shown, and in fixed point
+		if w := uint64(binary.BigEndian.Uint32(width)) * uint64(d.Pixel[0]) / uint64(max(d.Pixel[1], 1)); w > 0 && w < 1<<32 {
+			binary.BigEndian.PutUint32(width, uint32(w))
+		}
+		return makeBox("tkhd", body)
+	}, "tkhd")
 	trak = append(trak, roleBox(d.Role)...)
-	t, err := parseTrack(trak, splitBoxes(findBox(trak, stsdPath...)[stsdFields:]), d.Codec.IsVideo(), 0)
-	if err != nil {
-		return nil, err
-	}
-	if w := uint64(t.tkhd.Width) * uint64(d.Pixel[0]) / uint64(max(d.Pixel[1], 1)); w > 0 && w < 1<<32 {
-		t.tkhd.Width = uint32(w)
-	}
-	return t, nil
+	return parseTrack(trak, splitBoxes(findBox(trak, stsdPath...)[stsdFields:]), d.Codec.IsVideo(), 0)
 }
 
 // complete returns the library's sample entry with what that leaves out or makes up.

@@ -95,6 +95,12 @@ func (p *packet) pes() (header, data []byte) {
 	return pes[:end], pes[end:]
 }
 
+// dated reports whether the packet starts a PES packet that has a time, of any stream.
+func (p *packet) dated() bool {
+	_, pes := p.parts()
+	return p.startsPES() && len(pes) >= pesFixed && readStamp(pes).Valid
+}
+
 // opensPicture reports whether the packet begins a picture of H.264 or H.265, with the delimiter that MPEG-TS requires.
 func (p *packet) opensPicture() bool {
 	_, data := p.pes()

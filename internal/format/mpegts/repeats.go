@@ -49,8 +49,7 @@ func (r *repeats) has(p *packet) bool {
 // mayBeginRun reports whether p is a repeat if it equals an earlier packet. After a loss, the rest of a picture
 // may do so by chance. Leaving that out could bring the loss to a multiple of 16 packets, which the counter hides.
 func (r *repeats) mayBeginRun(p *packet, m mark) bool {
-	_, timed := p.decodeTime()
-	return timed || !p.follows(r.counter) && !p.isFiller() && r.contents[m.content] == 1 && (p.startsPES() || !r.still)
+	return p.dated() || !p.follows(r.counter) && !p.isFiller() && r.contents[m.content] == 1 && (p.startsPES() || !r.still)
 }
 
 func (r *repeats) remember(m mark) {

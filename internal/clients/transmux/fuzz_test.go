@@ -1,0 +1,68 @@
+package transmux
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// checkSamples fails the test unless whatever a feed has brought can be published.
+func checkSamples(t *testing.T, r *recording) {
+	for name, track := range r.tracks {
+		if err := new(catalog.Catalog).Put(name, track.mp4, 0, nil); err != nil {
+			t.Errorf("%s cannot be listed: %v", name, err)
+		}
+		for _, group := range track.groups {
+			if _, err := fmp4.Fragment(1, group...); err != nil || !group[0].Key {
+				t.Errorf("%s has a group that begins with no keyframe, or %v", name, err)
+			}
+		}
+	}
+}
+
+const tiny = " -f lavfi -i color=s=32x32:r=2 -f lavfi -i anullsrc=r=48000:cl=mono:d=0.2 -t 3 "
+
+func FuzzFeed(f *testing.F) {
+	for _, args := range []string{x264 + "-g 2 -c:a aac", x264 + "-g 2 -c:a libopus -metadata:s:a language=ger"} {
+		feed := encode(f, tiny+args+" -f mpegts -")
+		f.Add(feed, uint16(datagram))
+		f.Add(slices.Concat(inRTP(feed, datagram)...), uint16(12+datagram))
+	}
+	f.Fuzz(func(t *testing.T, feed []byte, size uint16) {
+		r, _ := record(0, fromDatagrams(slices.Collect(slices.Chunk(feed, int(size)+1))))
+		checkSamples(t, r)
+	})
+}
+
+// Checksums keep FuzzFeed from changing a table. This one seals its own, and has one stream, whose packets are parted by a mark.
+func FuzzStream(f *testing.F) {
+	const mark = "|||"
+	for list, args := range map[string]string{
+		entry(0x1b, videoPID, ""):                          "-an -g 2 -c:v libx264 -x264-params interlaced=1:open-gop=1",
+		entry(0x24, videoPID, ""):                          "-an -c:v libx265 -x265-params log-level=error:keyint=2:info=0:pools=none",
+		entry(0x0f, videoPID, "\x0a\x04eng\x03"):           "-vn -c:a aac",
+		entry(0x11, videoPID, "\x7f\x05\x06\x8bfre"):       "-vn -c:a aac -mpegts_flags latm",
+		entry(0x03, videoPID, ""):                          "-vn -c:a mp2 -b:a 32k",
+		entry(6, videoPID, "\x6a\x02\x80\x50"):             "-vn -c:a ac3 -b:a 32k",
+		entry(0x87, videoPID, ""):                          "-vn -c:a eac3 -b:a 32k",
+		entry(6, videoPID, "\x05\x04Opus\x7f\x02\x80\x01"): "-vn -c:a libopus",
+	} {
+		var packets [][]byte
+		for _, u := range unpack(f, encode(f, tiny+args+" -f mpegts -")) {
+			packets = append(packets, u.data)
+		}
+		f.Add(list, bytes.Join(packets, []byte(mark)), uint32(second/2), uint64(0))
+	}
+	f.Fuzz(func(t *testing.T, list string, data []byte, step uint32, undated uint64) {
+		var units []unit
+		for i, packet := range bytes.Split(data, []byte(mark)) {
+			units = append(units, unit{pid: videoPID, Stamp: at(int64(i) * int64(step)), data: packet})
+			units[i].Valid = undated>>(i%64)&1 == 0
+		}
+		r, _ := record(0, fromBytes(pack(tables(list[:min(len(list), 1000)]), units)))
+		checkSamples(t, r)
+	})
+}

@@ -1,0 +1,157 @@
+package transmux
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const twoProgrammes = picture + tone + "-f lavfi -i testsrc2=s=320x180:r=25 -map 0 -map 1 -map 2" + x264 + "-c:a aac -metadata:s:a language=eng " +
+	"-program program_num=7:title=News:st=0:st=1 -program program_num=9:title=Sport:st=2" + asTS
+
+func TestOneOfSeveralProgrammesMustBeChosen(t *testing.T) {
+	feed := encode(t, twoProgrammes)
+	for _, number := range []int{0, 8} {
+		r, err := record(number, fromBytes(feed))
+		if err == nil || !strings.Contains(err.Error(), "--program") || !strings.HasSuffix(err.Error(), `7 "News" (H.264, AAC eng); 9 "Sport" (H.264)`) || len(r.tracks) > 0 {
+			t.Errorf("programme %d gave %q and %v", number, r.names(), err)
+		}
+	}
+	r, err := record(9, fromBytes(feed))
+	if err != nil || r.names() != "video" || r.tracks["video"].mp4.Width != 320 || len(r.tracks["video"].groups) != 6 {
+		t.Errorf("programme 9 gave %q and %v", r.names(), err)
+	}
+}
+
+func TestALadderHasTheSameGroupsOnEachRung(t *testing.T) {
+	units := unpack(t, encode(t, picture+"-map 0 -map 0"+x264+"-s:v:1 320x180"+asTS))
+	// The second rung is sent first, and the third begins late, within a group.
+	r := receive(t, pack(tables(entry(0x1b, 50, "")+entry(0x1b, 40, "")+entry(0x1b, 30, "")),
+		interleave(only(units, videoPID+1, 40), only(units, videoPID, 50), between(only(units, videoPID, 30), 104.5, 200))))
+	for name, want := range map[string][2]int{"video": {160, 6}, "video1": {320, 6}, "video2": {160, 3}} {
+		if track := r.tracks[name]; track == nil || [2]int{track.mp4.Width, len(track.groups)} != want || track.groups[107] == nil {
+			t.Errorf("%s is wrong in %q:\n%s", name, r.names(), &r.log)
+		}
+	}
+}
+
+func spoken(pid int, language string, kind byte) string {
+	return entry(0x0f, pid, "\x0a\x04"+language+string([]byte{kind}))
+}
+
+func TestTracksAreNamedByWhatIsListedAndNotByWhatSpeaksFirst(t *testing.T) {
+	units := unpack(t, encode(t, usual))
+	sound := func(pid int, from float64) []unit { return between(only(units, audioPID, pid), from, 200) }
+	// The picture is on a PID that DVB keeps for the programmes' names.
+	list := tables(entry(0x1b, 0x11, "") + spoken(20, "eng", 3) + spoken(21, "ENG", 0) + spoken(22, "ger", 0) + spoken(23, "deu", 0) +
+		entry(0x0f, 24, "\x0a\x04qaa\x00\x7f\x05\x06\x8bfre") + spoken(25, "spa", 0))
+	r := receive(t, pack(list, interleave(only(units, videoPID, 0x11), sound(20, 0), sound(21, 104.5), sound(22, 0), sound(23, 0), sound(24, 0))))
+	if got := r.names(); got != "audio audio-deu audio-deu1 audio-eng-description audio-fra-hearing-impaired video" {
+		t.Fatalf("the tracks are %s", got)
+	}
+	for name, want := range map[string]string{"audio": "eng ", "audio-deu": "deu ", "audio-eng-description": "eng description"} {
+		if described := rendition(t, r.tracks[name]); described.Language+" "+described.Role != want {
+			t.Errorf("%s is described as %s %s", name, described.Language, described.Role)
+		}
+	}
+	if r.tracks["audio"].missing(t, r.tracks["audio-deu"]); !slices.Equal(r.tracks["audio"].seqs(), []uint64{105, 106, 107}) {
+		t.Errorf("the sound that began late has groups %v", r.tracks["audio"].seqs())
+	}
+}
+
+func TestAChangedMapIsFollowedUnderTheSameVersion(t *testing.T) {
+	units := unpack(t, encode(t, picture+tone+x264+"-c:a aac -pes_payload_size 0"+asTS))
+	video, whole := entry(0x1b, videoPID, ""), receive(t, pack(tables(usualMap), units))
+	change := func(first, second string, videoTo, soundTo int) *recording {
+		later := between(units, 104.5, 200)
+		return receive(t, pack(tables(first), between(units, 0, 104.5), tables(second), interleave(only(later, videoPID, videoTo), only(later, audioPID, soundTo))))
+	}
+	t.Run("sound moves to another PID", func(t *testing.T) {
+		change(video+spoken(audioPID, "eng", 0), video+spoken(500, "eng", 0), videoPID, 500).equals(t, whole)
+	})
+	t.Run("sound gains a label", func(t *testing.T) {
+		change(usualMap, video+spoken(audioPID, "eng", 0), videoPID, audioPID).equals(t, whole)
+	})
+	t.Run("the picture moves within a group", func(t *testing.T) {
+		r := change(usualMap, entry(0x1b, 500, "")+entry(0x0f, audioPID, ""), 500, audioPID)
+		if lacks := r.tracks["video"].missing(t, whole.tracks["video"]); !slices.Equal(lacks, []uint64{104}) {
+			t.Errorf("it cost groups %v", lacks)
+		}
+	})
+	t.Run("a PID turns into another language", func(t *testing.T) {
+		r := change(video+spoken(audioPID, "eng", 0), video+spoken(audioPID, "deu", 0), videoPID, audioPID)
+		if r.names() != "audio audio-deu video" || slices.Max(r.tracks["audio"].seqs()) != 103 || r.tracks["audio-deu"].seqs()[0] != 105 || len(r.withdrawn) != 1 {
+			t.Errorf("the tracks are %s, with groups %v and %v, and %v were withdrawn", r.names(), r.tracks["audio"].seqs(), r.tracks["audio-deu"].seqs(), r.withdrawn)
+		}
+	})
+	t.Run("sound is added", func(t *testing.T) {
+		if r := change(video, usualMap, videoPID, audioPID); !slices.Equal(r.tracks["audio"].missing(t, whole.tracks["audio"]), []uint64{102, 103, 104}) {
+			t.Errorf("it has groups %v", r.tracks["audio"].seqs())
+		}
+	})
+}
+
+func TestSoundDoesNotWaitForAnIdlePicture(t *testing.T) {
+	units := unpack(t, encode(t, usual))
+	r := receive(t, pack(tables(usualMap), interleave(only(units, audioPID, audioPID), between(only(units, videoPID, videoPID), 105.5, 200))))
+	if sound, video := r.tracks["audio"].seqs(), r.tracks["video"].seqs(); len(sound) < 6 || !slices.Equal(video, []uint64{106, 107}) {
+		t.Errorf("the sound has groups %v, and the picture %v", sound, video)
+	}
+}
+
+func TestWhatIsLeftOutIsLoggedOnce(t *testing.T) {
+	units, list := unpack(t, encode(t, usual)), usualMap+entry(6, 30, "\x56\x05eng\x10\x88")+entry(6, 31, "\x05\x04BSSD")+entry(0x99, 32, "")
+	r := receive(t, pack(tables(list), units[:50], tables(list+entry(6, 33, "\x59\x08fra\x10\x00\x01\x00\x01")), units[50:]))
+	for _, want := range []string{"PID 30 teletext eng", "PID 31 SMPTE 302M audio", "PID 32 type 0x99", "PID 33 DVB subtitles fra"} {
+		if strings.Count(r.log.String(), want) != 1 || r.counts.LeftOut.Load() != 4 {
+			t.Errorf("%s is not once in:\n%s", want, &r.log)
+		}
+	}
+	r.equals(t, receive(t, encode(t, usual)))
+}
+
+func TestAFeedThatCannotWorkSaysWhy(t *testing.T) {
+	units := unpack(t, encode(t, usual))
+	scrambled := pack(tables(usualMap), units)
+	for p := range slices.Chunk(scrambled[2*packetSize:], packetSize) {
+		p[3] |= 0x80
+	}
+	for want, feed := range map[string][]byte{
+		"MPEG-2 video, which is not carried": encode(t, picture+tone+asTS),
+		"no programme table":                 pack(units),
+		"no keyframe":                        pack(tables(usualMap), between(units, 102.1, 102.9)),
+		"scrambled":                          scrambled,
+		"not MPEG-TS":                        encode(t, picture+x264+"-t 6 -f flv -"),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			_, err := record(0, func(f *Feed) (err error) {
+				for ; err == nil && time.Since(began) < time.Minute; time.Sleep(time.Second) {
+					_, err = f.Write(feed)
+				}
+				return err
+			})
+			if err == nil || !strings.Contains(err.Error(), want) || time.Since(began) >= time.Minute {
+				t.Errorf("got %v after %v, want a mention of %s", err, time.Since(began), want)
+			}
+		})
+	}
+}
+
+func TestCuesGetTheTimesOfTheirPictures(t *testing.T) {
+	const wrap = 1 << 33
+	cue := func(command string) []unit {
+		return []unit{sealed(500, 0xfc, "\x00\x00\x00\x00\x00\x00\xff\xff\xff\xff"+command+"\x00\x00")}
+	}
+	units := unpack(t, encode(t, picture+x264+"-bf 0"+asTS))
+	for i := range units {
+		units[i].Stamp = at(wrap - second + int64(i)*3600)
+	}
+	long := "\x06\xfe\x00\x00\x00\x09\x01\x02" + strings.Repeat("\x00\x7f"+strings.Repeat("x", 127), 2) // it takes two packets
+	r := receive(t, pack(tables(usualMap+entry(0x86, 500, "")), units[:5], cue("\x00"), cue(long), units[5:51], cue("\x06\x7f"), units[51:]))
+	if !slices.Equal(r.cues, []int64{wrap + 9, wrap + second}) {
+		t.Errorf("the cues are at %v", r.cues)
+	}
+}
