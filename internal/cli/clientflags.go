@@ -64,7 +64,11 @@ func advise(mesh client.Mesh, err error) error {
 	if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
 		return fmt.Errorf("%w\nGive --ca the mesh's %s, or no --ca if the relay has a public-cert", err, auth.CAFile)
 	}
-	if errors.Is(err, client.ErrRefused) && mesh.Token == "" && strings.Contains(err.Error(), auth.ErrUnauthorized.Error()) {
+	if !errors.Is(err, client.ErrRefused) || mesh.Token != "" {
+		return err
+	}
+	// A reason that begins with the channel is about the source's name or tracks.
+	if _, why, ok := strings.Cut(err.Error(), auth.ErrUnauthorized.Error()); ok && !strings.HasPrefix(why, ": channel ") {
 		return fmt.Errorf("%w\nGive --token, or set HITLESS_TOKEN; 'hitless token' issues one", err)
 	}
 	return err

@@ -196,7 +196,7 @@ func (s *Session) attach(path string) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, lineup.ErrWrongName): // publishers give up at this, and try their other relays after a limit
-		return fmt.Errorf("%w: channel %q: %w", auth.ErrUnauthorized, channel, err)
+		return fmt.Errorf("%w: channel %s: %w", auth.ErrUnauthorized, channel, err)
 	default:
 		return fmt.Errorf("%w: channel %q: %w", ErrLimit, channel, err)
 	}
