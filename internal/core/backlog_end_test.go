@@ -199,7 +199,7 @@ func TestABacklogWithoutTimestampsThatTakesOverASecondIsOldThoughNoGroupCameBefo
 }
 
 func TestASourceWithoutTimestampsPlaysAfterAnOpeningBacklogAtFourTimesItsPace(t *testing.T) {
-	knownbug.Always(t, `only \d+ groups came`)
+	failsIfGuessed(t, `only \d+ groups came`)
 	wantDatedBacklog(t, true, 10*time.Millisecond)
 }
 

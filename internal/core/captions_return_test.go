@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -75,7 +74,9 @@ func TestCaptionsGoOnWhenTheirSourceReturns(t *testing.T) {
 		unwatched string
 	}{{false, ""}, {false, "video"}, {false, "catalog.json"}, {true, ""}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			knownbug.Always(t, `captions were lost`)
+			if c.unstamped {
+				failsIfGuessed(t, `captions were lost`)
+			}
 			for seed := range uint64(36) {
 				if lost := captionsLost(t, seed, c.unstamped, c.unwatched); lost > 0 {
 					t.Fatalf("seed %d: %d captions were lost", seed, lost)
@@ -83,6 +84,15 @@ func TestCaptionsGoOnWhenTheirSourceReturns(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateVideo is that of a source which goes on from where it stopped. Only the media's own timestamps show that.
+func (m *mesh) lateVideo(away time.Duration) programme {
+	p := programme{ahead: -int(away / (2 * time.Second))}
+	if m.mediaTime {
+		p.captured, p.stamp = true, stepAt(0, -away)
+	}
+	return p
 }
 
 // returnLate has a lone source return 6 s late, with timestamps that don't show it. Only its video's numbers do. It checks the captions' ages.
@@ -97,7 +107,7 @@ func returnLate(t *testing.T, lines programme, leaves time.Duration, ingress str
 	m.run(away)
 	late := lines
 	late.begins = func(n int) time.Duration { return lines.begins(n) + away }
-	m.airVideo(ingress, "main", 0, programme{ahead: -3}).air("captions", late)
+	m.airVideo(ingress, "main", 0, m.lateVideo(away)).air("captions", late)
 	m.run(10 * time.Second)
 	if len(viewer.groups) == 0 {
 		t.Error("no captions came")
@@ -116,7 +126,7 @@ func TestTheFirstCaptionsOfASourceThatReturnsLateKeepTheirAge(t *testing.T) {
 }
 
 func TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge(t *testing.T) {
-	knownbug.Always(t, `came at the age of`)
+	failsIfGuessed(t, `came at the age of`)
 	returnLate(t, unevenCaptions(1, 0, 0), 41*time.Second, "in1")
 }
 
@@ -133,7 +143,7 @@ func TestCaptionsOfASourceThatReturnsLateKeepTheirAge(t *testing.T) {
 	m.run(away)
 	late := lines
 	late.ahead = -3
-	m.airVideo("in1", "main", 0, programme{ahead: -3}).air("captions", late)
+	m.airVideo("in1", "main", 0, m.lateVideo(away)).air("captions", late)
 	m.run(10 * time.Second)
 	if len(viewer.groups) < 3 {
 		t.Errorf("only %d captions came", len(viewer.groups))

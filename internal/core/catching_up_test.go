@@ -75,7 +75,7 @@ func TestASourceWithoutTimestampsThatStaysLateIsNotDatedEverOlder(t *testing.T) 
 
 // It sends the same as one that makes up for a late keyframe.
 func TestASourceThatIsLessThanAGroupLateKeepsItsAgeAtASceneCut(t *testing.T) {
-	knownbug.Always(t, `came at the age of`)
+	failsIfGuessed(t, `came at the age of`)
 	const budget = 3 * time.Second
 	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 10}[n == 25] })
 	p.unstamped, p.sent = true, stepAt(46*time.Second, 1600*time.Millisecond)
@@ -103,7 +103,7 @@ func TestSegmentsWithoutTimestampsKeepTheirAgeWhenTheirSourceFallsBehind(t *test
 	} {
 		t.Run(fmt.Sprint(c.segment, " ", c.takes), func(t *testing.T) {
 			if c.segment < 3*time.Second { // such silences are taken for rests, and such groups for live
-				knownbug.Always(t, `came at the age of`)
+				failsIfGuessed(t, `came at the age of`)
 			}
 			const falls = 44 * time.Second
 			p := inSegments(time.Second, c.segment, c.takes)
@@ -134,7 +134,7 @@ func TestSegmentsOfSeveralGroupsWithoutTimestampsPlay(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			if c.takes > 120*time.Millisecond { // in its first 25 s
-				knownbug.Always(t, `groups came, want`)
+				failsIfGuessed(t, `groups came, want`)
 			}
 			p := inSegments(c.period, c.segment, c.takes)
 			viewer := viewLone(t, p, c.budget)
@@ -171,7 +171,7 @@ func TestTheBacklogOfSoundWithoutTimestampsIsOldThoughTheVideosCameFirst(t *test
 	for _, later := range []time.Duration{0, 100 * time.Millisecond, 250 * time.Millisecond, 800 * time.Millisecond} {
 		t.Run(later.String(), func(t *testing.T) {
 			if later > 300*time.Millisecond {
-				knownbug.Always(t, `came at the age of`)
+				failsIfGuessed(t, `came at the age of`)
 			}
 			sound := programme{unstamped: true, period: fullRate, begins: func(n int) time.Duration { return time.Duration(n) * fullRate }, sent: until(ends + later)}
 			m := pair(t)

@@ -318,7 +318,7 @@ func TestABacklogOfSinglePicturesWithoutTimestampsIsOld(t *testing.T) {
 			track, rests := c.track, c.rests
 			t.Run(fmt.Sprintf("%v/%s/rests=%v", period, track, rests), func(t *testing.T) {
 				if track == "video" && rests { // it sends just what video that has fallen behind would
-					knownbug.Always(t, "the last group came at")
+					failsIfGuessed(t, "the last group came at")
 				}
 				m := pair(t)
 				p := programme{unstamped: true, period: period, gap: period, begins: func(n int) time.Duration { return time.Duration(n) * period }}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -43,7 +42,7 @@ func TestAnEarlyBacklogOfSingleFramesDoesNotMakeTheirSourceLateWhenItReturns(t *
 }
 
 func TestSingleFramesThatHaveOnlyComeAsABacklogAreNotLateWhenTheyReturn(t *testing.T) {
-	knownbug.Always(t, "groups of 100 came")
+	failsIfGuessed(t, "groups of 100 came")
 	if n := returnOfSingleFrames(t, 0, 2550*time.Millisecond, 0); n != 100 {
 		t.Errorf("%d groups of 100 came from a punctual source", n)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -16,7 +15,7 @@ func TestSoundOfAStandbyThatFallsALittleBehindKeepsItsAge(t *testing.T) {
 	for _, lot := range []time.Duration{frame, 50 * time.Millisecond} {
 		t.Run(fmt.Sprint(lot), func(t *testing.T) {
 			if lot > frame {
-				knownbug.Always(t, `came at the age of`)
+				failsIfGuessed(t, `came at the age of`)
 			}
 			sound := programme{unstamped: true, period: frame, gap: frame, begins: func(n int) time.Duration { return time.Duration(n) * frame }}
 			early, late := sound, sound

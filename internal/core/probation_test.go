@@ -17,7 +17,7 @@ func slipsAndCatchesUp(speed time.Duration) func(time.Duration) time.Duration {
 }
 
 func TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed(t *testing.T) {
-	for name, p := range map[string]programme{"library": {declared: byLibrary}, "URL": {declared: media.Declaration{Period: 2 * time.Second}}} {
+	for name, p := range map[string]programme{"library": {declared: byLibrary}, "URL": {declared: media.Declaration{Period: 2 * time.Second}}, "media time": {captured: true}} {
 		for _, period := range []time.Duration{40 * time.Millisecond, 2 * time.Second} {
 			for _, speed := range []time.Duration{2, 100} {
 				t.Run(fmt.Sprintf("%s/groups of %v/%d times", name, period, speed), func(t *testing.T) {

@@ -72,6 +72,9 @@ func (e *encoder) air(track string, p programme) {
 	if p.number == nil {
 		p.number = func(n int) media.Seq { return media.Seq(1000 + n) }
 	}
+	if m.mediaTime {
+		p.captured, p.unstamped = true, false
+	}
 	if p.sent == nil {
 		p.sent = unchanged
 	}

@@ -287,7 +287,7 @@ func TestSinglePicturesWithTimesOfCaptureMayLowerTheirRate(t *testing.T) {
 
 // The picture is still for 3.4 s. Without timestamps, a source that cut that group and then fell behind sends the same.
 func TestAnUndeclaredScreenGoesOnAfterALongStill(t *testing.T) {
-	knownbug.Always(t, `\d+ groups were skipped`)
+	failsIfGuessed(t, `\d+ groups were skipped`)
 	m, p := pair(t), stillWithin(15, 2*time.Second)
 	p.unstamped = true
 	m.airVideo("in1", "main", 0, p)
@@ -395,7 +395,7 @@ func TestSingleFramesThatSlowSoonAfterTheyAreAskedForAreNotServedStale(t *testin
 
 // It goes from 25 frames a second to 10. A source that falls behind sends the same.
 func TestSingleFramesThatLowerTheirRateAreDelivered(t *testing.T) {
-	knownbug.Always(t, `\d+ groups were skipped`)
+	failsIfGuessed(t, `\d+ groups were skipped`)
 	m := pair(t)
 	m.airVideo("in1", "main", 0, programme{unstamped: true, frames: oneFrame, begins: func(n int) time.Duration {
 		return time.Duration(n)*40*time.Millisecond + time.Duration(max(n-750, 0))*60*time.Millisecond

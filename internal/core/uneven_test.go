@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -211,7 +210,7 @@ func TestALateSourceWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
 
 // Without timestamps only the numbers show lateness.
 func TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
-	knownbug.Always(t, `of main came at the age of`)
+	failsIfGuessed(t, `of main came at the age of`)
 	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 23] })
 	p.unstamped, p.sent = true, stepAt(46100*time.Millisecond, 4130*time.Millisecond)
 	m := pair(t)
@@ -223,7 +222,7 @@ func TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing
 
 // A slow source's frames don't show their usual pace, and its shorter groups take about as long as the old ones.
 func TestASlowSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge(t *testing.T) {
-	knownbug.Always(t, `of main came at the age of`)
+	failsIfGuessed(t, `of main came at the age of`)
 	p := cutBy(func(n int) int { return map[bool]int{false: 50, true: 25}[n >= 23] })
 	p.unstamped, p.sent = true, func(at time.Duration) time.Duration { return at + max(at-43*time.Second, 0)/3 }
 	m := pair(t)

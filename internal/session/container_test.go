@@ -3,7 +3,6 @@ package session_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
@@ -23,40 +22,31 @@ func (p *publisher) send(id uint64, seq media.Seq, payloads ...[]byte) {
 	}
 }
 
-func TestVideoOnLite04HasItsPayloadsTimestampsIfItsCatalogSaysSo(t *testing.T) {
-	for _, kind := range []string{"legacy", "cmaf"} {
-		t.Run(kind, func(t *testing.T) {
-			r := newRig(t, nil)
-			p := r.publish("ws", lite.V04)
-			video := p.id
-			source := receive(t, r.pullers)
-			source.Pull("catalog.json")
-			p.answer()
-			catalog := fmt.Sprintf(`{"video":{"renditions":{"video":{"container":{"kind":%q}}}}}`, kind)
-			p.send(p.id, 0, []byte(catalog))
-			r.expect("begin 0", "frame "+catalog+" true", "end 0")
-			captured := func() bool { return source.(port.Capturer).Captured("video") }
-
-			// The payloads keep time until they are believed, or for longer than that takes.
-			seq, start := media.Seq(0), time.Now()
-			limit := map[string]time.Duration{"legacy": time.Minute, "cmaf": 1500 * time.Millisecond}[kind]
-			for ; !captured() && time.Since(start) < limit; seq++ {
-				time.Sleep(100 * time.Millisecond)
-				p.send(video, seq, quicvarint.Append(nil, uint64(time.Since(start).Microseconds())))
-				for receive(t, r.calls) != fmt.Sprint("end ", seq) {
-					continue
+// The rig tells of each frame whether its timestamp is higher than the last. Those of arrival never fall.
+func TestFramesOnLite04HaveTheirPayloadsTimestampsIfTheirCatalogSaysSo(t *testing.T) {
+	for _, section := range []string{"video", "audio"} {
+		for _, kind := range []string{"legacy", "unknown"} {
+			t.Run(section+"/"+kind, func(t *testing.T) {
+				r := newRig(t, nil)
+				p := r.publish("ws", lite.V04)
+				track := p.id
+				source := receive(t, r.pullers)
+				source.Pull("catalog.json")
+				p.answer()
+				catalog := fmt.Sprintf(`{%q:{"renditions":{"video":{"container":{"kind":%q}}}}}`, section, kind)
+				p.send(p.id, 0, []byte(catalog))
+				r.expect("begin 0", "frame "+catalog+" true", "end 0")
+				if c := source.(port.Voucher).Content("video"); c.MediaTime != (kind == "legacy") || c.Kind.String() != section {
+					t.Fatalf("the core is told %+v", c)
 				}
-			}
-			if captured() != (kind == "legacy") {
-				t.Fatalf("said to be times of capture: %v", captured())
-			}
 
-			// The rig tells of each frame whether its timestamp is higher than the last. Those of arrival never fall.
-			first, earlier := quicvarint.Append(nil, 1e8), quicvarint.Append(nil, 1e8-10)
-			p.send(video, seq, first, earlier, nil)
-			if r.expect(fmt.Sprint("begin ", seq), "frame "+string(first)+" true"); kind == "legacy" {
-				r.expect("frame "+string(earlier)+" false", "frame  false", fmt.Sprint("end ", seq))
-			}
-		})
+				first, earlier := quicvarint.Append(nil, 1e8), quicvarint.Append(nil, 1e8-10)
+				if p.send(track, 1, first, earlier, nil); kind == "legacy" {
+					r.expect("info 1000000", "begin 1", "frame "+string(first)+" true", "frame "+string(earlier)+" false", "frame  false", "end 1")
+				} else {
+					r.expect("begin 1", "frame "+string(first)+" true")
+				}
+			})
+		}
 	}
 }

@@ -23,13 +23,11 @@ const (
 func (c *capture) proven() bool { return c.even >= evenSteps }
 
 // frame takes the step to a frame of g from the one before, which may be the last of the group before.
-func (c *capture) frame(step time.Duration, g *Group, info media.Info, vouched bool) {
+func (c *capture) frame(step time.Duration, g *Group, info media.Info) {
 	tick := time.Second/time.Duration(min(info.Timescale, 1e6)) + 1
 	switch {
 	case info.Unstamped, step > 0 && step < minFrameStep, step == 0 && g.frames == 0: // layers of one picture share a timestamp
 		c.even = 0
-	case vouched && step > 0:
-		c.even = evenSteps
 	case g.frames > 1 && step <= -minFrameStep && g.stamp+step > g.first:
 		g.reordered, c.even = true, evenSteps
 	case c.proven():

@@ -113,9 +113,8 @@ func (c *clock) byNumber(g *Group, k *cadence) (time.Time, bool) {
 		}
 		since = max(since, most)
 	}
-	// Times of capture know better, unless they have jumped. A long step is no jump if the source vouches for it, and it was waited for.
-	still := g.vouched && ran < g.arrived.Sub(c.came)+lateAt
-	if g.captured && !g.restarts && !c.fresh && (steps < 0 || ran-since <= k.period*3/4 || still) {
+	// Times of capture know better, unless they have jumped.
+	if g.captured && !g.restarts && !c.fresh && (steps < 0 || ran-since <= k.period*3/4) {
 		since = max(since, c.passed(g, since, ran))
 	}
 	return c.seqAt.Add(since), true

@@ -166,14 +166,13 @@ func (k *Track) video(now time.Time, g *Group) (w witness) {
 		return w
 	}
 	for other := range k.Siblings {
-		r, c := &other.timing, &other.clock
-		if !other.live || !r.Steady || r.Period < minNumberPeriod || now.Sub(c.heardAt) >= lateForGood {
+		if !other.Steady || other.Period < minNumberPeriod || now.Sub(other.Heard) >= lateForGood {
 			continue
 		}
-		usual := other.Gap + r.Period/time.Duration(max(other.cadence.frames, 1))
-		if w.seen = true; now.Sub(c.reached) > usual {
-			w.lag = max(w.lag, g.born.Sub(c.reached))
-			w.slowed = w.slowed || !other.capture.proven() && c.byStamp(c.highest).Sub(c.reached) > other.Gap
+		usual := other.Gap + other.Period/time.Duration(max(other.Frames, 1))
+		if w.seen = true; now.Sub(other.Reached) > usual {
+			w.lag = max(w.lag, g.born.Sub(other.Reached))
+			w.slowed = w.slowed || other.Hidden > other.Gap
 		}
 	}
 	return w

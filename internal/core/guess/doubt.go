@@ -57,9 +57,9 @@ func (k *Track) Distrust() { k.doubt.settle(0) }
 
 func (d *doubt) settle(refund time.Duration) { d.until, d.refund = time.Time{}, min(refund, d.charge) }
 
-// raise begins a doubt, unless there is one. A declared track never rests.
+// raise begins a doubt, unless there is one.
 func (k *Track) raise(now time.Time, g *Group, kind silenceKind, charge, lasts time.Duration) {
-	if len(k.doubt.groups) > 0 || charge <= 0 || k.Declared > 0 {
+	if len(k.doubt.groups) > 0 || charge <= 0 {
 		return
 	}
 	k.doubt = doubt{groups: []*Group{g}, charge: charge, since: now, until: now.Add(lasts), kind: kind}

@@ -42,8 +42,8 @@ func (k *Track) noteRest(now time.Time, g *Group, alone bool) {
 // siblingFlowed reports whether a track of many frames has come without a break since a time.
 func (k *Track) siblingFlowed(now, since time.Time) bool {
 	for other := range k.Siblings {
-		c := &other.clock
-		if other.live && (other.cadence.frames > fewFrames || other.cadence.frameSized()) && !c.resumed.After(since) && now.Sub(c.heardAt) < minSilence {
+		frameSized := other.Frames < 2 && other.Period < minNumberPeriod
+		if (other.Frames > fewFrames || frameSized) && !other.Resumed.After(since) && now.Sub(other.Heard) < minSilence {
 			return true
 		}
 	}

@@ -28,7 +28,7 @@ func (k *Track) noteFlood(now time.Time, g *Group) {
 	f, opens := &k.flood, k.firstData.IsZero()
 	resumes := !opens && !f.paused && now.Sub(k.clock.heardAt) > minSilence
 	f.paused = f.paused || resumes
-	if (opens || resumes) && k.Info.Unstamped && k.Declared == 0 && k.cadence.frames < 2 && !k.debt.knowsPace() {
+	if (opens || resumes) && k.Info.Unstamped && k.cadence.frames < 2 && !k.debt.knowsPace() {
 		*f = flood{began: now, until: now.Add(backlogWindow), paused: resumes}
 	}
 	if g.inFlood = now.Before(f.until); !g.inFlood {

@@ -42,7 +42,6 @@ type Group struct {
 	abreast   bool // it came side by side with several others, so its times of arrival give no length
 	reordered bool // it has B-frames
 	gridded   bool // its timestamps are the media's own, so it really took that long
-	vouched   bool // the source says that they are
 	captured  bool // the source's timestamps have been seen to be, see capture
 
 	frames         int

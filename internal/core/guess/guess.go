@@ -1,7 +1,8 @@
 // Package guess estimates what a source has not declared: its tracks' periods, when each
 // group began, and whether it is whole. Frames go in, and those three come out.
 //
-// A source that its rules get wrong should declare.
+// It dates only tracks that have no clock, where the operator allows that. It is frozen: a source that
+// its rules get wrong should declare, and package clock then dates it.
 package guess
 
 import (
@@ -26,11 +27,9 @@ const (
 // Track estimates for one track of one source, over all its connections. The caller keeps the exported fields up to date.
 type Track struct {
 	Info     media.Info
-	Gap      time.Duration    // see wire.Report
-	Declared time.Duration    // the period, while the source's word for it is believed
-	Video    bool             // by its name
-	Captured bool             // its source says that its timestamps are times of capture
-	Siblings iter.Seq[*Track] // all the source's tracks
+	Gap      time.Duration     // see wire.Report
+	Video    bool              // by its name
+	Siblings iter.Seq[Sibling] // the source's tracks that are live
 
 	timing    media.Timing
 	live      bool          // this subscription has begun a group of its present count
@@ -130,11 +129,11 @@ func (k *Track) advance(now time.Time, g *Group) {
 // place returns where on the timeline a frame of g lies.
 func (k *Track) place(now time.Time, g *Group, sent time.Duration) time.Duration {
 	if step, ok := k.timeline.stepTo(sent, g); ok {
-		k.capture.frame(step, g, k.Info, k.Captured)
+		k.capture.frame(step, g, k.Info)
 	}
 	k.timeline.arrivals = k.Info.Unstamped
 	stamp := k.timeline.place(now, sent, g, &k.clock, &k.cadence, k.Settles())
-	g.captured, g.vouched = k.capture.proven() && !k.timeline.blind, k.Captured
+	g.captured = k.capture.proven() && !k.timeline.blind
 	return stamp
 }
 
@@ -223,7 +222,6 @@ func (k *Track) Finish(now time.Time, g *Group, lag time.Duration) Estimate {
 	if k.events() {
 		k.clock.early.owed = 0 // the silences were rests
 	}
-	k.clock.early.period = max(k.clock.early.period, k.Declared)
 	born := k.clock.finish(cmp.Or(g.ended, now), g, &k.cadence)
 	k.clock.lag = lag
 	k.publishCadence()

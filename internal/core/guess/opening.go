@@ -45,7 +45,7 @@ func (k *Track) noteGain(now time.Time) {
 func (k *Track) noteBlindBacklog(now time.Time, g *Group) {
 	c, o := &k.clock, &k.opening
 	switch {
-	case !k.unstamped() || k.Declared > 0 || k.cadence.steady || c.early.period >= minNumberPeriod || c.early.owed <= minSilence:
+	case !k.unstamped() || k.cadence.steady || c.early.period >= minNumberPeriod || c.early.owed <= minSilence:
 		o.leader = nil
 	case now.Sub(c.heardAt) >= minSilence:
 		o.leader, o.segment = g, o.segments.begin(now, g.seq, now.Sub(c.heardAt), c.latest.backlog)

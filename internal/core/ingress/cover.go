@@ -50,41 +50,41 @@ func (c *cover) startOf(seq media.Seq, period time.Duration) time.Time {
 
 // staysLate reports whether a group is as late as those before it, and the source has not yet been called live again.
 func (c *cover) staysLate(g *group, born time.Time, period time.Duration) bool {
-	start := c.startOf(g.seq, period)
-	return c.late > lateSlack && (g.endedAt.Sub(start)-period-c.late).Abs() < lateSlack &&
-		g.endedAt.Sub(c.lateSince) < timetable.LateForGood && born.Sub(start) < c.frame+startSlack
+	start := c.startOf(g.Seq, period)
+	return c.late > lateSlack && (g.Ended.Sub(start)-period-c.late).Abs() < lateSlack &&
+		g.Ended.Sub(c.lateSince) < timetable.LateForGood && born.Sub(start) < c.frame+startSlack
 }
 
 // heldUp reports whether a source that was on time has sent a group of shorter frames in a burst. None of them came
 // when it was due, so the birth may still follow the start by as much as one of the longer frames.
 func (c *cover) heldUp(g *group, born time.Time, period, frame time.Duration) bool {
-	since := born.Sub(c.startOf(g.seq, period))
-	return !c.start.IsZero() && c.late <= lateSlack && g.grew.Sub(g.begun) < g.reach-startSlack && since > frame+startSlack && since < c.frame+startSlack
+	since := born.Sub(c.startOf(g.Seq, period))
+	return !c.start.IsZero() && c.late <= lateSlack && g.Grew.Sub(g.Begun) < g.Reach-startSlack && since > frame+startSlack && since < c.frame+startSlack
 }
 
 // learn takes a whole group. unstamped says that timestamps are only times of arrival.
 func (c *cover) learn(g *group, born time.Time, period time.Duration, unstamped bool) {
-	if g.frames == 0 {
+	if g.Frames == 0 {
 		return
 	}
-	frame := period / time.Duration(g.frames)
+	frame := period / time.Duration(g.Frames)
 	if !unstamped {
-		frame = min(frame, period-g.reach)
+		frame = min(frame, period-g.Reach)
 	}
 	// A source that ends a group long after its last frame sends each one as its time begins.
-	frame = max(frame-g.endedAt.Sub(g.grew), 0)
+	frame = max(frame-g.Ended.Sub(g.Grew), 0)
 	if c.staysLate(g, born, period) || c.heldUp(g, born, period, frame) {
 		frame = max(frame, c.frame) // shorter frames come no sooner, so its births still follow its starts by a long one
 	}
 	c.frame = frame
 	took := c.frame
 	if !c.start.IsZero() { // a group can't end before its time is over
-		took = min(max(c.of(g.seq, born, period), born.Add(period).Sub(g.endedAt)), c.frame)
+		took = min(max(c.of(g.Seq, born, period), born.Add(period).Sub(g.Ended)), c.frame)
 	} else if c.stated > 0 {
 		took = min(took, c.stated)
 	}
-	c.seq, c.start = g.seq, born.Add(-took)
-	if late := g.endedAt.Sub(c.start) - period; (late - c.late).Abs() >= lateSlack {
-		c.late, c.lateSince = late, g.endedAt
+	c.seq, c.start = g.Seq, born.Add(-took)
+	if late := g.Ended.Sub(c.start) - period; (late - c.late).Abs() >= lateSlack {
+		c.late, c.lateSince = late, g.Ended
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -21,24 +22,27 @@ const (
 
 // bench is one ingress with one wanted track, in virtual time.
 type bench struct {
-	t        *testing.T
-	now      time.Time
-	table    *ingress.Table
-	feeds    *feed.Table
-	hold     feed.Hold
-	source   *ingress.Source
-	pulls    int
-	replaced int
+	t         *testing.T
+	now       time.Time
+	table     *ingress.Table
+	feeds     *feed.Table
+	hold      feed.Hold
+	source    *ingress.Source
+	pulls     int
+	replaced  int
+	mediaTime bool // see TestWithMediaTime
 }
 
-func (b *bench) Pull(string)     { b.pulls++ }
-func (b *bench) Release(string)  {}
-func (b *bench) Replaced()       { b.replaced++ }
-func (b *bench) Changed()        {}
-func (b *bench) Heard(time.Time) {}
+func (b *bench) Pull(string)                     { b.pulls++ }
+func (b *bench) Release(string)                  {}
+func (b *bench) Replaced()                       { b.replaced++ }
+func (b *bench) Content(string) port.Content     { return port.Content{MediaTime: b.mediaTime} }
+func (b *bench) Unclocked(string, lineup.Timing) {}
+func (b *bench) Changed()                        {}
+func (b *bench) Heard(time.Time)                 {}
 
 func newBench(t *testing.T) *bench {
-	b := &bench{t: t, now: time.Unix(1000, 0)}
+	b := &bench{t: t, now: time.Unix(1000, 0), mediaTime: hasMediaTime(t)}
 	b.table = ingress.NewTable(ingress.Config{
 		Finish: func(time.Time, string, string) {}, Lost: func(string) bool { return false },
 		Name:     "a",

@@ -5,8 +5,12 @@ import "github.com/hitless/hitless/internal/core/port"
 // Refuse turns away a source that is connected. Its session then leaves.
 func (t *Table) Refuse(channel, name string, why error) {
 	if s := t.sources[sourceKey{channel, name}]; s != nil {
-		if p, ok := s.puller.(port.Refuser); ok {
-			p.Refuse(why)
-		}
+		s.refuse(why)
+	}
+}
+
+func (s *Source) refuse(why error) {
+	if p, ok := s.puller.(port.Refuser); ok {
+		p.Refuse(why)
 	}
 }

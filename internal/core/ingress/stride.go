@@ -9,8 +9,6 @@ import (
 
 const (
 	strideSteps = 7
-	// leastReach is more than a backlog's group takes to be stamped as it comes.
-	leastReach = 50 * time.Millisecond
 	// leastTurn is more than lies between the groups of a burst, which may come in any order.
 	leastTurn = 5 * time.Millisecond
 	// leastFine is the least step that is taken at once for one of a fine count, such as milliseconds.
@@ -39,8 +37,8 @@ func (s *stride) begin(g *group, unstamped bool) {
 	if s.ones >= 2 {
 		return
 	}
-	if last != nil && g.seq <= last.seq {
-		if last.seq-g.seq == 1 { // it was only overtaken
+	if last != nil && g.Seq <= last.Seq {
+		if last.Seq-g.Seq == 1 { // it was only overtaken
 			s.steps, s.usual = nil, 0
 		}
 		return
@@ -48,7 +46,7 @@ func (s *stride) begin(g *group, unstamped bool) {
 	if s.last = g; last == nil {
 		return
 	}
-	step := g.seq - last.seq
+	step := g.Seq - last.Seq
 	if max(step, s.step)-min(step, s.step) > step/10 {
 		s.alike = 0
 	}
@@ -70,14 +68,14 @@ func (s *stride) begin(g *group, unstamped bool) {
 // but those of sending or arrival leave none when a late source skips ahead. So a small step must also recur. Single frames
 // show no room either way, and a source may well send only every n-th.
 func (s *stride) counts(last, g *group, unstamped bool) bool {
-	turn := g.begun.Sub(last.begun)
+	turn := g.Begun.Sub(last.Begun)
 	fine := s.step >= leastFine && s.step > media.Seq(turn/media.LeastFrame)
 	switch {
 	case s.step > media.MaxStride.Step():
 		return false
-	case last.frames == 1:
-		return last.ended && turn >= leastTurn && fine && s.alike >= 2
-	case !last.runsInto(g):
+	case last.Frames == 1:
+		return last.ended() && turn >= leastTurn && fine && s.alike >= 2
+	case !last.RunsInto(&g.Group):
 		return false
 	}
 	return fine || s.alike >= strideSteps || !unstamped && s.alike >= 2
@@ -100,9 +98,4 @@ func (s *stride) placeOf(seq media.Seq) media.Seq {
 		return s.placed - min(media.Seq(max(s.usual.Groups(seq, s.seq), 1)), s.placed)
 	}
 	return s.placed
-}
-
-// runsInto reports whether next begins less than half a group after g's frames end.
-func (g *group) runsInto(next *group) bool {
-	return g.reach >= leastReach && next.frames > 0 && (next.first-g.first-g.reach-g.step).Abs() < (g.reach+g.step)/2 && (g.frames == 2 || g.step <= g.reach/2)
 }

@@ -1,6 +1,6 @@
 // Package ingress turns what local sources send into feeds. It subscribes to a
-// source's track while a feed wants it, dates each group by the source's declaration or
-// else by package guess, and reports the source's progress.
+// source's track while a feed wants it, dates each group by package clock or,
+// where that is allowed, by package guess, and reports the source's progress.
 //
 // The package is a pure state machine.
 package ingress
@@ -105,7 +105,7 @@ func (t *Table) Attach(now time.Time, channel, name string, cost uint32, p port.
 	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path must have 1 to %d bytes, and a source's name at most %d", media.MaxPath, media.MaxName)
 	}
-	s := &Source{table: t, key: sourceKey{channel, name}, cost: cost, came: now, unnamed: unnamed, puller: p, declared: map[string]media.Declaration{}}
+	s := &Source{table: t, key: sourceKey{channel, name}, cost: cost, came: now, connected: now, unnamed: unnamed, puller: p, declared: map[string]media.Declaration{}}
 	old := t.sources[s.key]
 	if y, ok := p.(port.Yielder); ok && y.Yields() && old != nil && !old.stopped(now) {
 		return nil, port.ErrNameInUse
@@ -142,9 +142,9 @@ func (t *Table) Open(now time.Time, f *feed.Feed) {
 	}
 	k := &track{table: t, name: id.Name, feed: f}
 	k.guess.Video = strings.HasPrefix(id.Name, "video")
-	k.guess.Siblings = func(yield func(*guess.Track) bool) {
+	k.guess.Siblings = func(yield func(guess.Sibling) bool) {
 		for _, other := range t.tracks[at] {
-			if !yield(&other.guess) {
+			if s, live := other.asSibling(); live && !yield(s) {
 				return
 			}
 		}
@@ -193,7 +193,7 @@ func (t *Table) Woke(now time.Time, asleep time.Duration) {
 	for _, tracks := range t.tracks {
 		for _, k := range tracks {
 			if k.pulling {
-				k.guess.Paused(now, asleep)
+				k.paused(now, asleep)
 			}
 		}
 	}
@@ -202,15 +202,16 @@ func (t *Table) Woke(now time.Time, asleep time.Duration) {
 // Source is one life of one source. Calls after it has left are ignored, so its
 // frames can never finish a successor's group.
 type Source struct {
-	table    *Table
-	key      sourceKey
-	cost     uint32
-	unnamed  bool // its name is this relay's choice
-	puller   port.Puller
-	came     time.Time // zero once it has taken a lost source's place
-	changed  time.Time // when one of its state tracks last did
-	gone     bool
-	declared map[string]media.Declaration // by track
+	table     *Table
+	key       sourceKey
+	cost      uint32
+	unnamed   bool // its name is this relay's choice
+	puller    port.Puller
+	came      time.Time // zero once it has taken a lost source's place
+	connected time.Time
+	changed   time.Time // when one of its state tracks last did
+	gone      bool
+	declared  map[string]media.Declaration // by track
 	silence
 }
 
@@ -233,7 +234,7 @@ func (s *Source) Declare(track string, d media.Declaration) {
 func (s *Source) Info(track string, info media.Info) {
 	if k := s.track(track); k != nil && info.Timescale > 0 {
 		// Edges hear of a period before any group, so that they know a track that starts silent for one that never rests.
-		if k.describe(info, s.declared[track]); k.declared.believed() {
+		if k.describe(info); k.report.Basis == media.Declared {
 			k.unsent = true
 			k.later()
 		}
@@ -249,15 +250,15 @@ func (s *Source) Begin(now time.Time, track string, seq media.Seq) {
 
 // Born gives the birth of a group that has no frames yet.
 func (s *Source) Born(track string, seq media.Seq, born time.Time) {
-	if _, g := s.group(track, seq); g != nil && g.frames == 0 {
-		g.stated = born
+	if k, g := s.group(track, seq); g != nil && g.Frames == 0 {
+		g.Stated, g.lay = born, k.clock.Period() == 0 && !k.feed.HoldsState()
 	}
 }
 
 // Covers follows Born, with the most by which that birth followed the group's start, or 0.
 func (s *Source) Covers(track string, seq media.Seq, cover time.Duration) {
-	if k, g := s.group(track, seq); g != nil && g.frames == 0 {
-		k.cover.stated = min(cover, k.declared.Period)
+	if k, g := s.group(track, seq); g != nil && g.Frames == 0 {
+		k.cover.stated = min(cover, k.clock.Period())
 	}
 }
 
@@ -293,7 +294,7 @@ func (s *Source) group(name string, seq media.Seq) (*track, *group) {
 		return nil, nil
 	}
 	for _, g := range k.open {
-		if g.seq == seq && !g.ended {
+		if g.Seq == seq && !g.ended() {
 			return k, g
 		}
 	}
@@ -338,7 +339,8 @@ func (s *Source) detach(now time.Time, clean bool) {
 		k.source, k.endedAlone = nil, k.endedAlone && !clean
 		if k.over(now, clean || k.report.State == wire.Ended); countOver {
 			k.guess.CountOver()
-			k.declared, k.whole = newDeclared(k.declared.Declaration), wire.Report{}
+			k.clock.CountOver()
+			k.whole = wire.Report{}
 		}
 	}
 }

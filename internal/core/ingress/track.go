@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/clock"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/guess"
 	"github.com/hitless/hitless/internal/core/port"
@@ -40,20 +41,25 @@ type track struct {
 
 	source     *Source
 	pulling    bool
+	deferred   bool // see awaitsCatalog
 	repullAt   time.Time
 	endedAlone bool          // its source has finished it, and not the channel
 	rest       time.Duration // between requests, from when the source finishes the track until it shows a new group
 
-	open     []*group
-	order    order
-	stride   stride
-	gaps     gaps
-	cover    cover
-	declared declared
-	stated   bool        // the source's word alone dates the latest group
-	whole    wire.Report // as the last group ended, in this subscription or an earlier one
-	// guess runs beside a declaration too, so that it is ready if the frames contradict that.
-	guess guess.Track
+	open   []*group
+	order  order
+	stride stride
+	gaps   gaps
+	cover  cover
+	delay  delay
+	whole  wire.Report // as the last group ended, in this subscription or an earlier one
+
+	dater     dater        // of the latest group; nil if the track is refused for want of a clock
+	dated     clock.Report // what that last said
+	clock     clock.Track
+	guess     guess.Track
+	listed    port.Content // as of its source's latest catalog, in this connection or an earlier one
+	unclocked time.Time    // since when its groups have had no clock
 
 	report   wire.Report
 	reported time.Time
@@ -63,27 +69,29 @@ type track struct {
 
 // group is a group that the source has begun.
 type group struct {
-	seq       media.Seq
-	begun     time.Time
-	stated    time.Time // its birth, if the source gave that
-	announced bool      // Begin has gone out, which waits for the first timestamp
-	ended     bool      // End is waiting for the estimator
-
-	grew, endedAt time.Time // when its latest frame came, and its end
-
-	frames      int
-	ticks       int64         // the latest frame's timestamp, as sent
-	first       time.Duration // the first frame's
-	reach, step time.Duration // how far the highest lies beyond that, and the longest step on the way
-	guess       *guess.Group
+	clock.Group
+	dater     dater
+	guess     *guess.Group // if that dates it
+	born      time.Time    // as Begin gave it
+	announced bool         // Begin has gone out, which waits for the first timestamp
+	lay       bool         // its stated birth is only that of a group which lay waiting
+	ticks     int64        // the latest frame's timestamp, as sent
 }
 
-func (g *group) tag() wire.Tag { return wire.Tag(g.seq) }
+func (g *group) tag() wire.Tag { return wire.Tag(g.Seq) }
+
+// ended reports whether the source has finished g. Its End may be waiting for its dater.
+func (g *group) ended() bool { return !g.Ended.IsZero() }
 
 func (k *track) pull(now time.Time, s *Source) {
 	if k.source, k.pulling = s, true; k.rest == 0 {
 		k.order = order{}
 		k.start(now, media.Info{Timescale: 1000})
+	}
+	if k.deferred = k.awaitsCatalog(now); k.deferred {
+		k.pulling = false
+		k.later()
+		return
 	}
 	k.table.pulls++
 	s.puller.Pull(k.name)
@@ -91,11 +99,11 @@ func (k *track) pull(now time.Time, s *Source) {
 
 // start forgets the last subscription.
 func (k *track) start(now time.Time, info media.Info) {
-	k.declared.renew(media.Declaration{})
+	k.clock.Subscribed()
 	k.guess.Subscribed()
 	k.stride.renew()
-	k.report, k.endedAlone = wire.Report{}, false
-	k.describe(info, k.source.declared[k.name])
+	k.report, k.endedAlone, k.delay, k.unclocked = wire.Report{}, false, delay{}, time.Time{}
+	k.describe(info)
 	if !k.repullAt.IsZero() {
 		k.report.State = wire.Away // a track that was refused stays so until it shows a group
 	}
@@ -106,6 +114,9 @@ func (k *track) start(now time.Time, info media.Info) {
 func (k *track) over(now time.Time, clean bool) {
 	k.distrust(now)
 	for _, g := range slices.Clone(k.open) {
+		if clean {
+			g.Last()
+		}
 		k.giveUp(now, g)
 	}
 	clean = clean || k.rest > 0
@@ -127,13 +138,9 @@ func (k *track) over(now time.Time, clean bool) {
 }
 
 // describe takes what the source says of the track, before its groups.
-func (k *track) describe(info media.Info, d media.Declaration) {
+func (k *track) describe(info media.Info) {
 	k.report.Info, k.guess.Info = info, info
-	p, ok := k.source.puller.(port.Capturer)
-	k.guess.Captured = ok && !info.Unstamped && p.Captured(k.name)
-	if d.Period > 0 && !k.feed.HoldsState() {
-		k.declared.renew(d)
-	}
+	k.choose()
 	k.reportTiming()
 }
 
@@ -150,7 +157,7 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		k.guess.Recounted()
 		k.cover = cover{}
 		k.stride.renew()
-		k.declared = newDeclared(k.declared.Declaration)
+		k.clock.CountOver()
 	case inOrder:
 	}
 	if k.rest > 0 {
@@ -161,18 +168,28 @@ func (k *track) begin(now time.Time, seq media.Seq) {
 		k.start(now, k.report.Info)
 		k.source.noteFinished(now)
 	}
-	g := &group{seq: seq, begun: now, guess: guess.NewGroup(k.stride.place(seq))}
+	if k.choose(); !k.admits(now, seq) {
+		return
+	}
+	g := &group{Group: clock.Group{Seq: seq, Place: k.stride.place(seq), Begun: now}, dater: k.dater}
+	if k.guesses() {
+		g.guess = guess.NewGroup(g.Place)
+	}
 	if i := slices.IndexFunc(k.open, func(o *group) bool { return o.tag() == g.tag() }); i >= 0 {
 		k.giveUp(now, k.open[i])
 	}
 	if len(k.open) >= MaxOpenGroups {
-		k.giveUp(now, k.open[0])
+		if oldest := k.open[0]; oldest.dater == (clocked{k}) {
+			k.abort(now, oldest) // only the end of its backlog would date it
+		} else {
+			k.giveUp(now, oldest)
+		}
 	}
 	k.open = append(k.open, g)
 }
 
 func (k *track) giveUp(now time.Time, g *group) {
-	if g.ended {
+	if g.ended() {
 		k.finish(now, g)
 	} else {
 		k.abort(now, g)
@@ -186,69 +203,39 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 		return
 	}
 	k.resolve(now)
-	g.ticks, g.grew = g.ticks+delta, now
+	g.ticks += delta
 	stamp := media.TimeOf(g.ticks, k.report.Timescale)
-	k.guess.Frame(now, g.guess, stamp, len(k.open) == 1)
-	if g.frames++; g.frames == 1 {
-		g.first = stamp
-		if before := k.find(g.seq - k.report.Stride.Step()); before != nil && before.guess.FollowedBy(g.guess) {
-			k.finish(now, before)
+	g.Add(now, stamp)
+	if g.dater.frame(now, g, stamp); g.Frames == 1 {
+		if before := k.find(g.Seq - k.report.Stride.Step()); before != nil && before.dater == g.dater && g.dater.followedBy(before, g) {
+			k.finishReady(now, before)
 		}
 		k.announce(now, g)
 	} else {
-		reach := max(g.reach, stamp-g.first)
-		g.reach, g.step = reach, max(g.step, reach-g.reach)
-		k.declared.frame(now, g)
+		k.clock.Check(now, &g.Group, k.stride.usual)
 	}
-	k.gaps.frame(now, k.guess.Settles())
+	k.noteDelay(now, g)
 	k.tellFrame(now, g, f)
-	if k.reportTiming() || g.frames > 1 && k.report.Unheard && !k.guess.Unheard() {
+	retimed := k.reportTiming()
+	if k.gaps.frame(now, k.dated.Settles); retimed || g.Frames > 1 && k.report.Unheard && !k.dated.Unheard {
 		k.send(now)
 	}
 }
 
-// dated reports whether the source's word alone dates g.
-func (k *track) dated(g *group) bool { return k.declared.believed() && !g.stated.IsZero() }
-
-// birth returns when g began, given the estimate. A period alone can't date a group that was late
-// from the start, so the earlier answer wins.
-func (k *track) birth(g *group, guessed time.Time) time.Time {
-	if k.feed.HoldsState() {
-		return g.begun // its timestamps need not be times at all
-	}
-	// Timestamps that run slower than the period have a wrong timescale, and arrivals that do were a backlog's.
-	// Either would make each group seem later than the last.
-	d, estimate := &k.declared, k.guess.Timing()
-	slack := d.Period / 100
-	if k.report.Unstamped {
-		slack = d.Period / 10
-	}
-	offRate := estimate.Steady && estimate.Period < d.Period-slack
-	if born := d.timetable.Born(g.seq); k.dated(g) || d.believed() && (offRate || born.Before(guessed)) {
-		return born
-	}
-	if d.Period == 0 && !g.stated.IsZero() && g.stated.Before(guessed) {
-		return g.stated // it had ended before the track was asked for
-	}
-	return guessed
-}
-
 func (k *track) announce(now time.Time, g *group) {
 	g.announced = true
-	// A busy publisher may declare a track only after it has described it.
-	if d := k.source.declared[k.name]; d.Period > 0 && k.declared.Period == 0 && !k.feed.HoldsState() {
-		k.declared.renew(d)
-	}
-	if !k.feed.HoldsState() {
-		k.stride.begin(g, k.report.Unstamped)
-	}
-	k.declared.begin(now, g, k.report.Unstamped, k.stride.usual)
-	// The library states the birth of an undeclared group only if that has been lying there.
-	if p, ok := k.source.puller.(port.Awaiter); ok && k.report.Life == 0 && g.stated.IsZero() && p.Awaited(k.name) {
+	if p, ok := k.source.puller.(port.Awaiter); ok && k.report.Life == 0 && g.Stated.IsZero() && p.Awaited(k.name) {
+		k.clock.Await()
 		k.guess.Await()
 	}
-	k.stated = k.dated(g)
-	born := k.birth(g, k.guess.Begin(now, g.guess))
+	if g.dater != (events{k}) {
+		k.stride.begin(g, k.report.Unstamped)
+	}
+	if k.clock.Check(now, &g.Group, k.stride.usual); g.Frames == 1 {
+		k.reconsider(now, g)
+	}
+	g.born = g.earlier(g.dater.begin(now, g))
+	born := g.born
 	if k.resolve(now); k.guess.Doubt() > 0 {
 		k.later()
 	}
@@ -259,89 +246,78 @@ func (k *track) announce(now time.Time, g *group) {
 		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
 		k.reportGap(now)
 	}
-	r.Leeway = k.guess.Leeway().Truncate(time.Millisecond)
-	if first || g.seq > r.Head {
+	r.Leeway = k.dated.Leeway.Truncate(time.Millisecond)
+	if first || g.Seq > r.Head {
 		// The report of the last group's end already implies that the next has begun. But a joiner must know when to pass over one of unknown age.
-		expected := !first && r.Whole && g.seq == r.Stride.Next(r.Head) && !k.guess.LastUndated()
+		expected := !first && r.Whole && g.Seq == r.Stride.Next(r.Head) && !k.dated.Undated
 		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
 		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
-		r.State, r.Head, r.Whole, r.Born = wire.Live, g.seq, false, born
+		r.State, r.Head, r.Whole, r.Born = wire.Live, g.Seq, false, born
 		if moved := k.reportCover(); first || redated || moved || r.Stride != stride {
 			k.send(now)
 		} else if !expected || retimed {
 			k.sendSoon(now)
 		}
 	}
-	k.tell(now, g.seq, wire.Begin{Seq: g.seq, Life: r.Life, Born: born})
+	k.tell(now, g.Seq, wire.Begin{Seq: g.Seq, Life: r.Life, Born: born})
 }
 
 func (k *track) end(now time.Time, g *group) {
 	if !g.announced {
 		k.announce(now, g)
 	}
-	if g.ended, g.endedAt = true, now; k.dated(g) && k.declared.Whole {
-		k.finish(now, g)
-		return
-	}
-	var next *guess.Group
-	if after := k.find(k.report.Stride.Next(g.seq)); after != nil {
-		next = after.guess
-	}
-	k.guess.End(now, g.guess, next)
-	if alone := k.table.cfg.Alone; alone != nil && alone(k.feed.Track().Channel) && !k.feed.HoldsState() {
-		k.guess.AwaitLive(g.guess)
-	}
-	if !k.declared.Whole && k.declared.Frames == 0 && !k.feed.HoldsState() {
-		k.guess.AwaitTail(now, g.guess)
-	}
+	alone := k.table.cfg.Alone
+	g.Ended = now
+	g.dater.end(now, g, k.find(k.report.Stride.Next(g.Seq)), alone != nil && alone(k.feed.Track().Channel))
 	if k.finishWaiting(now) {
 		k.later()
 	}
 }
 
-// finishWaiting finishes the groups that the estimator is ready to judge, and reports whether any still wait.
+// finishWaiting finishes the groups that their daters are ready to judge, and reports whether any still wait.
 func (k *track) finishWaiting(now time.Time) (waiting bool) {
 	for i := 0; i < len(k.open); {
-		if g := k.open[i]; g.ended && k.guess.Ready(now, g.guess) {
+		if g := k.open[i]; g.ended() && g.dater.ready(now, g) {
 			k.finish(now, g)
 		} else {
-			waiting = waiting || g.ended
+			waiting = waiting || g.ended()
 			i++
 		}
 	}
 	return waiting
 }
 
-func (k *track) finish(now time.Time, g *group) {
-	if !k.feed.HoldsState() && !g.guess.Datable() && !k.dated(g) {
-		k.abort(now, g)
-		return
+// finishReady finishes a group that has ended, unless it must wait for something else.
+func (k *track) finishReady(now time.Time, g *group) {
+	if g.guess != nil || g.dater.ready(now, g) {
+		k.finish(now, g)
 	}
-	if k.declared.end(g); k.declared.lacksFrames(g) {
+}
+
+func (k *track) finish(now time.Time, g *group) {
+	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > pausedAfter {
+		k.paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
+	}
+	v := clock.Verdict{Drop: true}
+	if !k.clock.Lacks(&g.Group) {
+		v = g.dater.finish(now, g)
+	}
+	if v.Drop {
 		k.abort(now, g)
 		return
 	}
 	k.close(g)
-	if ticked := k.table.ticked; !ticked.IsZero() && now.Sub(ticked) > pausedAfter {
-		k.guess.Paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
-	}
-	estimate := k.guess.Finish(now, g.guess, k.feed.Lag())
-	if g.guess.Cut() { // only now, so that the estimator has seen the count vary
-		k.abort(now, g)
-		return
-	}
 	k.reportTiming()
 	k.reportGap(now)
-	r, born, short := &k.report, k.birth(g, estimate.Born), k.declared.short(g, estimate.Short, k.guess.Timing().Steady)
-	if r.Steady && !short && !k.feed.HoldsState() {
-		g.endedAt = cmp.Or(g.endedAt, now)
+	r, born, short := &k.report, g.earlier(v.Born), v.Short
+	if r.Steady && !short {
 		k.cover.learn(g, born, r.Period, r.Unstamped)
 	}
-	if g.seq == r.Head {
+	if g.Seq == r.Head {
 		r.Whole, r.Born = true, born
 	}
 	moved := k.reportCover()
-	if g.seq == r.Head {
+	if g.Seq == r.Head {
 		k.noteSlip()
 	}
 	// The report goes first, so that whoever gets the group knows its period and cover.
@@ -350,7 +326,22 @@ func (k *track) finish(now time.Time, g *group) {
 	} else {
 		k.sendSoon(now)
 	}
-	k.tell(now, g.seq, wire.End{Tag: g.tag(), Frames: g.frames, Born: k.birth(g, estimate.Earliest), Short: short})
+	k.tell(now, g.Seq, wire.End{Tag: g.tag(), Frames: g.Frames, Born: g.earlier(v.Earliest), Short: short})
+}
+
+// earlier returns a birth, or an earlier one that was stated for a group of a track with no period.
+// The library states those only of groups that had ended before the track was asked for.
+func (g *group) earlier(born time.Time) time.Time {
+	if g.lay && g.Stated.Before(born) {
+		return g.Stated
+	}
+	return born
+}
+
+// paused takes a time for which this relay was not running.
+func (k *track) paused(now time.Time, asleep time.Duration) {
+	k.clock.Paused(now, asleep)
+	k.guess.Paused(now, asleep)
 }
 
 // noteSlip compares the date of a group that has just ended with the last one's.
@@ -367,12 +358,12 @@ func (k *track) noteSlip() {
 
 // reportTiming brings the report's period up to date, and says whether it has changed.
 func (k *track) reportTiming() bool {
-	guessed := k.guess.Timing()
-	guessed.Stride = k.stride.usual
-	timing := k.declared.timing(guessed)
-	if k.guess.Declared = 0; k.declared.believed() {
-		k.guess.Declared = k.declared.Period
+	k.dated = clock.Report{}
+	if k.dater != nil {
+		k.dated = k.dater.report()
 	}
+	k.dated.Stride = k.stride.usual
+	timing := k.clock.Timing(k.dated.Timing)
 	changed := timing != k.report.Timing
 	k.report.Timing, k.cover.stride = timing, timing.Stride
 	return changed
@@ -395,13 +386,13 @@ func (k *track) reportGap(now time.Time) {
 
 func (k *track) abort(now time.Time, g *group) {
 	if k.close(g); g.announced {
-		k.tell(now, g.seq, wire.Abort{Tag: g.tag()})
+		k.tell(now, g.Seq, wire.Abort{Tag: g.tag()})
 	}
 }
 
 func (k *track) find(seq media.Seq) *group {
 	for _, g := range k.open {
-		if g.seq == seq {
+		if g.Seq == seq {
 			return g
 		}
 	}
@@ -417,7 +408,7 @@ func (k *track) send(now time.Time) {
 	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState() || k.endedAlone
 	k.report.Paired = k.source != nil && k.source.hadPartner()
 	live := k.report.State == wire.Live && !k.feed.HoldsState()
-	k.report.Awaited, k.report.Unheard = live && !k.report.Steady && k.guess.Awaited(), live && !k.stated && k.guess.Unheard()
+	k.report.Awaited, k.report.Unheard = live && !k.report.Steady && k.dated.Awaited, live && k.dated.Unheard
 	k.tell(now, k.report.Head, wire.Progress{Report: k.report})
 }
 
@@ -450,8 +441,8 @@ func (k *track) tick(now time.Time) bool {
 		k.send(now)
 	}
 	refused := k.source != nil && !k.pulling && !k.repullAt.IsZero()
-	if refused && !now.Before(k.repullAt) {
+	if k.deferred = k.deferred && k.source != nil; (k.deferred || refused && !now.Before(k.repullAt)) && !k.awaitsCatalog(now) {
 		k.pull(now, k.source)
 	}
-	return waiting || k.unsent || refused
+	return waiting || k.unsent || refused || k.deferred
 }

@@ -252,7 +252,7 @@ func TestTrueTimestampsGiveTrueAges(t *testing.T) {
 func TestTrueTimestampsGiveTrueAgesWithAStallAndAReconnect(t *testing.T) {
 	for _, seed := range []uint64{160, 971} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if seed == 160 {
+			if seed == 160 && !hasMediaTime(t) {
 				knownbug.Always(t, `is dated \S+ early`)
 			}
 			if what := newBroadcast(seed).misdated(t); what != "" {

@@ -94,7 +94,7 @@ func (s *source) review(now time.Time) {
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
 			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun && !listed.Rests
 		}
-		if (t.Video || len(s.videos) == 0 && t.Format != "") && !t.Guessed {
+		if (t.Video || len(s.videos) == 0 && t.Format != "") && !t.Guessed && k.hold.Report().Basis != media.Stamped {
 			t.Mark = k.mark
 		}
 		record.Tracks = append(record.Tracks, t)

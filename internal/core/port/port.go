@@ -62,11 +62,6 @@ type Awaiter interface {
 	Awaited(track string) bool
 }
 
-// Capturer is a Puller that may know a track's timestamps for times of capture, by the time that it gives its Info, which it repeats if that changes.
-type Capturer interface {
-	Captured(track string) bool
-}
-
 // ErrNameInUse refuses a source that yields.
 var ErrNameInUse = errors.New("another source has this name at the relay")
 

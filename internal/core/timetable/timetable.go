@@ -1,6 +1,6 @@
-// Package timetable says when the groups of a track with a declared period began.
-// A publisher keeps a timetable from what its encoder hands it, and an ingress keeps
-// one from what arrives.
+// Package timetable says when a track's groups began: a Timetable by their numbers and a declared
+// period, and Stamps by the media's timestamps. A publisher keeps a timetable from what its
+// encoder hands it, and an ingress keeps one from what arrives.
 //
 // It trusts no wall clock, and rests on one fact: no frame comes before its time.
 // The frame that came soonest fixes the timetable, and every later arrival is

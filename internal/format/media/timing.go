@@ -37,9 +37,14 @@ const (
 	Guessed      Basis = iota // the source declares nothing, so its ingress estimates
 	Declared                  // the source states it, and its frames agree
 	Contradicted              // the source states one that its frames don't keep, so its ingress estimates
+	Stamped                   // the source vouches for its timestamps, by which its ingress measures
+	Events                    // there is none: its groups come when there is something to say
 )
 
-func (b Basis) String() string { return [...]string{"guessed", "declared", "contradicted"}[b] }
+// String says only whether the track has a clock.
+func (b Basis) String() string {
+	return [...]string{"guessed", "declared", "contradicted", "declared", "declared"}[b]
+}
 
 // Timing is how a track's groups follow one another.
 type Timing struct {

@@ -286,7 +286,7 @@ func (m *Progress) code(c *coder) kind {
 	}
 	backlog := m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Cover != 0 || m.Stride != 0
 	if c.optional(m.Basis != media.Guessed || m.Slip != 0 || backlog) {
-		number(c, &m.Basis, media.Contradicted)
+		number(c, &m.Basis, media.Events)
 		c.duration(&m.Slip, time.Millisecond)
 	}
 	if c.optional(backlog) {

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/hitless/hitless/internal/format/media"
+
 // The protocol versions that this build speaks.
 const (
 	OldestVersion = 4
@@ -18,6 +20,11 @@ func ForVersion(m Message, version uint64) Message {
 // forVersion4 leaves out what version 5 added. Frames never come here.
 func forVersion4(m Message) Message {
 	switch m := m.(type) {
+	case Progress:
+		if m.Basis > media.Contradicted {
+			m.Basis = media.Guessed
+		}
+		return m
 	case Subscribe:
 		m.Want.Spare = false
 		return m

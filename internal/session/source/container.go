@@ -1,122 +1,161 @@
 package source
 
 import (
+	"fmt"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// Frames have no timestamps on lite-04, but the catalog may say that each payload begins with one. Only
-// those tell a still picture from a source that has fallen behind. Sound is left to its arrivals, which show a mute.
-
 const (
 	maxCatalog = 256 << 10
-	// The catalog is believed once the payloads have kept to their arrivals for trialLasts, within one part in trialDrift.
-	trialLasts, trialDrift = time.Second, 50
-	// trialJitter is the most that a longer trial may yet show to have been jitter.
-	trialJitter = 250 * time.Millisecond
+	// maxStamp is the highest timestamp that every browser can read.
+	maxStamp = 1<<52 - 1
 )
 
-// containers is what a lite-04 source's latest catalog says of its video.
-type containers struct {
+// listings is what a source's catalogs have said of its pictures and sound. A track that is
+// taken out may flow for a moment more, so it keeps its listing.
+type listings struct {
 	mu     sync.Mutex
-	videos map[string]catalog.Rendition
+	tracks map[string]listing
 }
 
-// read takes a frame of the catalog.
-func (c *containers) read(frame media.Frame) {
+type listing struct {
+	kind  lineup.Kind
+	timed bool        // its container is one whose timestamps are the media's
+	read  stampReader // finds them in a payload, on lite-04
+}
+
+// stampReader returns the timestamp in a payload, in µs.
+type stampReader func(payload []byte) (micros int64, ok bool)
+
+// take takes a frame of the catalog.
+func (c *listings) take(frame media.Frame, version lite.Version) {
 	_, text, _ := frame.Split()
 	if len(text) > maxCatalog {
 		return
 	}
-	if parsed, err := catalog.Parse(text); err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.videos = parsed.Video.Renditions
+	parsed, err := catalog.Parse(text)
+	if err != nil {
+		return
 	}
-}
-
-func (c *containers) isLegacy(track string) bool {
+	latest := map[string]listing{}
+	for kind, section := range map[lineup.Kind]catalog.Section{lineup.Video: parsed.Video, lineup.Audio: parsed.Audio} {
+		for name, r := range section.Renditions {
+			l := listing{kind: kind, timed: r.Container.Kind == catalog.Legacy || r.Container.Kind == catalog.CMAF}
+			if version < lite.V05 {
+				l.read = readerOf(r)
+			}
+			latest[name] = l
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.videos[track].Container.Kind == catalog.Legacy
-}
-
-// payloadClock relates the timestamps in a subscription's payloads to the times of arrival. Both are in µs.
-type payloadClock struct {
-	believed atomic.Bool
-
-	// Guarded by life.gate.
-	trying bool
-	since  int64 // when the trial began
-	zero   int64 // the payloads' timestamp at the session's start
-}
-
-// try takes a group's first frame, and reports whether the payloads have now been seen to tell the time.
-func (c *payloadClock) try(micros, arrived int64) bool {
-	off, lasted := max(micros-c.zero-arrived, arrived+c.zero-micros), arrived-c.since
-	if !c.trying || off > trialJitter.Microseconds() {
-		c.trying, c.since, c.zero = true, arrived, micros-arrived
-		return false
+	for name, l := range c.tracks {
+		if _, still := latest[name]; !still && len(latest) < media.MaxTracks {
+			latest[name] = l
+		}
 	}
-	return lasted >= trialLasts.Microseconds() && off <= lasted/trialDrift
+	c.tracks = latest
 }
 
-// payloadStamp returns the timestamp that a payload begins with, if it is one that a step could carry.
-func payloadStamp(payload []byte) (micros int64, ok bool) {
+func (c *listings) of(track string) (l listing, catalogued bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tracks[track], len(c.tracks) > 0
+}
+
+// readerOf returns nil if a rendition's payloads have no timestamps that can be read.
+func readerOf(r catalog.Rendition) stampReader {
+	if r.Container.Kind == catalog.Legacy {
+		return legacyStamp
+	}
+	track, err := r.MP4()
+	if err != nil {
+		return nil
+	}
+	return func(payload []byte) (int64, bool) {
+		samples, err := fmp4.ParseFragments(payload, track)
+		if err != nil || len(samples) == 0 {
+			return 0, false
+		}
+		return samples[0].PTS().Microseconds(), true
+	}
+}
+
+func legacyStamp(payload []byte) (int64, bool) {
 	n, _, err := quicvarint.Parse(payload)
-	return int64(n), err == nil && n < 1<<59
+	return int64(n), err == nil
 }
 
-// chooseStamps takes the first frame of the highest group, and tells the core if timestamps have another origin from now on. It needs life.gate.
-func (p *pull) chooseStamps(ingest port.Ingest, payload []byte, arrived int64) {
-	c := &p.payloads
-	micros, ok := payloadStamp(payload)
-	believed := p.life.containers.isLegacy(p.track) && (c.believed.Load() || ok && c.try(micros, arrived))
-	if c.believed.Swap(believed) != believed {
-		c.trying = false
-		info := p.described
-		info.Unstamped = !believed
-		ingest.Info(p.track, info)
+// Content implements port.Voucher. The URL's word goes first.
+func (l *life) Content(track string) port.Content {
+	listed, catalogued := l.listings.of(track)
+	said := l.session.Declared.of(track)
+	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests}
+	if said.events {
+		c.Kind = lineup.Events
 	}
+	c.MediaTime = said.timestamps == mediaTime || said.timestamps == "" && (listed.timed || l.session.library.Load())
+	return c
 }
 
-// Captured implements port.Capturer.
-func (l *life) Captured(track string) bool {
-	p := l.pullOf(track)
-	return p != nil && p.payloads.believed.Load()
+// stampsOf returns what finds the timestamps of a track on lite-04, whose frames have none, or nil if nothing vouches for its payloads.
+func (l *life) stampsOf(track string) stampReader {
+	c := l.Content(track)
+	if l.session.Version >= lite.V05 || !c.MediaTime || c.Kind == lineup.Events || c.Catalogued && !c.Listed || l.session.Origin.IsState(track) {
+		return nil
+	}
+	if listed, _ := l.listings.of(track); listed.timed {
+		return listed.read
+	}
+	return legacyStamp
 }
 
-// stamper gives the frames of one lite-04 group their timestamps. They come with the steps between their arrivals.
-type stamper struct {
-	frames  int
-	arrived int64 // the latest
-	stamp   int64 // and its timestamp
+// chooseStamps takes the start of a group on lite-04, and tells the core if timestamps have another origin from now on. It needs life.gate.
+func (p *pull) chooseStamps(ingest port.Ingest) stampReader {
+	read := p.life.stampsOf(p.track)
+	if unstamped := read == nil; p.life.session.Version < lite.V05 && unstamped != p.described.Unstamped {
+		p.described.Unstamped = unstamped
+		ingest.Info(p.track, p.described)
+	}
+	return read
 }
 
-// restamp gives a frame its payload's timestamp, if those are believed. One that has none keeps the last. It needs life.gate.
-func (p *pull) restamp(ingest port.Ingest, seq media.Seq, g *stamper, frame media.Frame) media.Frame {
-	step, payload, _ := frame.Split()
-	c, last, highest := &p.payloads, g.stamp, seq+1 == p.next
-	if g.frames, g.arrived = g.frames+1, g.arrived+step; g.frames == 1 && highest {
-		p.chooseStamps(ingest, payload, g.arrived)
+// restamp gives a frame its payload's timestamp, after one with the timestamp last. One that has none keeps that.
+func restamp(frame media.Frame, read stampReader, last int64) (_ media.Frame, stamp int64) {
+	_, payload, _ := frame.Split()
+	stamp, ok := read(payload)
+	if !ok || stamp < 0 || stamp > maxStamp {
+		stamp = last
 	}
-	switch micros, ok := payloadStamp(payload); {
-	case !c.believed.Load(), !ok && g.frames == 1:
-		g.stamp = g.arrived
-	case ok && micros >= c.zero:
-		g.stamp = micros - c.zero
-	case ok && highest: // they have started over, and browsers can't read a negative one
-		c.zero, g.stamp = micros-g.arrived, g.arrived
+	return media.AppendFrame(nil, stamp-last, payload), stamp
+}
+
+// cure says how a track gets a clock.
+const cure = "add period=2s (its time from one group to the next) to the URL, or timestamps=media if its timestamps are those of capture, " +
+	"or events=TRACK if it is captions or the like; or give the channel a period or `timing: guess` in the mesh file"
+
+// Unclocked implements port.Voucher. It speaks once of each source.
+func (l *life) Unclocked(track string, policy lineup.Timing) {
+	if !l.toldUnclocked.CompareAndSwap(false, true) {
+		return
 	}
-	if g.stamp-last == step {
-		return frame
+	s := l.session
+	log := s.Log.With("channel", l.channel, "source", s.Name, "track", track)
+	switch policy {
+	case lineup.Declared:
+		l.Refuse(fmt.Errorf("track %q has no clock: %s", track, cure))
+	case lineup.Guess:
+		go log.Info("guessing the timing of a track that has no clock")
+	case lineup.Unstated:
+		go log.Warn("guessing the timing of a track that has no clock, which a secured mesh would refuse", "cure", cure)
 	}
-	return media.AppendFrame(nil, g.stamp-last, payload)
 }

@@ -1,13 +1,14 @@
 package source
 
 import (
-	"math/rand/v2"
+	"net/url"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -18,72 +19,67 @@ type infos struct {
 
 func (i *infos) Info(_ string, info media.Info) { i.unstamped = append(i.unstamped, info.Unstamped) }
 
-// stampsOf plays 20 s of lite-04 video with up to 30 ms of jitter. Payloads and the catalog's container go by the time in µs.
-// It returns how far the last timestamp lies from its frame's arrival, and what the core was told.
-func stampsOf(t *testing.T, payload func(at int64) int64, container func(at int64) string) (off time.Duration, unstamped []bool) {
-	const frames, step = 20, 100_000
-	p, ingest := &pull{life: &life{}, track: "video"}, &infos{}
-	for seq := range media.Seq(10) {
-		at := int64(seq+1) * frames * step
-		p.life.containers.read(media.AppendFrame(nil, 0, []byte(`{"video":{"renditions":{"video":{"container":{"kind":"`+container(at)+`"}}}}}`)))
-		p.next = seq + 1
-		var g stamper
-		var arrived, stamp int64
-		for i := range int64(frames) {
-			now := at + i*step + (int64(seq)+i)%2*30_000
-			frame := media.AppendFrame(nil, now-arrived, quicvarint.Append(nil, uint64(payload(at+i*step))))
-			delta, _, _ := p.restamp(ingest, seq, &g, frame).Split()
-			if arrived, stamp = now, stamp+delta; stamp < 0 {
-				t.Fatalf("group %d has the timestamp %d", seq, stamp)
-			}
-			off = time.Duration(stamp-arrived) * time.Microsecond
-		}
+type stateless struct{ port.Origin }
+
+func (stateless) IsState(string) bool { return false }
+
+// legacyPull is a subscription to the video of a lite-04 source with some query in its URL.
+func legacyPull(t *testing.T, query string) *pull {
+	values, _ := url.ParseQuery(query)
+	declared, err := ParseDeclarations(values)
+	if err != nil {
+		t.Fatal(err)
 	}
-	return off, ingest.unstamped
+	s := &Session{Config: Config{Version: lite.V04, Declared: declared, Origin: stateless{}}}
+	return &pull{life: &life{session: s}, track: "video", described: media.Info{Unstamped: true}}
 }
 
-func always(int64) string { return "legacy" }
+func (p *pull) list(catalog string) {
+	p.life.listings.take(media.AppendFrame(nil, 0, []byte(catalog)), lite.V04)
+}
 
-func TestPayloadsThatDoNotKeepTimeAreNotBelieved(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 1))
-	for name, payload := range map[string]func(int64) int64{
-		"in ms":      func(at int64) int64 { return at / 1000 },
-		"at 90 kHz":  func(at int64) int64 { return at * 9 / 100 },
-		"in 100 ns":  func(at int64) int64 { return at * 10 },
-		"slow":       func(at int64) int64 { return at * 5 / 6 },
-		"fast":       func(at int64) int64 { return at * 2 },
-		"all alike":  func(int64) int64 { return 0 },
-		"no numbers": func(int64) int64 { return dice.Int64N(1 << 62) },
+func inContainer(kind string) string {
+	return `{"video":{"renditions":{"video":{"container":{"kind":"` + kind + `"}}}}}`
+}
+
+func TestPayloadsAreReadOnlyIfSomethingVouchesForThem(t *testing.T) {
+	for _, c := range []struct {
+		query, catalog string
+		read           bool
+	}{
+		{"", "", false},
+		{"", inContainer("legacy"), true},
+		{"", inContainer("unknown"), false},
+		{"", inContainer("cmaf"), false}, // with no initialization segment
+		{"timestamps=media", "", true},
+		{"timestamps=media&events=video", "", false},
+		{"timestamps=media", `{"audio":{"renditions":{"audio":{}}}}`, false},
+		{"timestamps.video=none", inContainer("legacy"), false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			if off, told := stampsOf(t, payload, always); off != 0 || len(told) > 0 {
-				t.Errorf("timestamps are %v from arrivals, and the core was told %v", off, told)
-			}
-		})
-	}
-}
-
-func TestPayloadsTimestampsThatStartOverStayPositive(t *testing.T) {
-	const reset = 13_500_000
-	off, told := stampsOf(t, func(at int64) int64 {
-		if at < reset {
-			return at + time.Hour.Microseconds()
+		p := legacyPull(t, c.query)
+		if p.list(c.catalog); (p.chooseStamps(&infos{}) != nil) != c.read {
+			t.Errorf("%+v: that is not so", c)
 		}
-		return at - reset
-	}, always)
-	if off.Abs() > 30*time.Millisecond || len(told) != 1 {
-		t.Errorf("timestamps are %v from arrivals, and the core was told %v", off, told)
 	}
 }
 
+func TestAPayloadWithNoTimestampThatABrowserCanReadKeepsTheLast(t *testing.T) {
+	for _, payload := range [][]byte{nil, {0xc0}, quicvarint.Append(nil, 1<<53)} {
+		frame, stamp := restamp(media.AppendFrame(nil, 5, payload), legacyStamp, 70)
+		if delta, _, _ := frame.Split(); delta != 0 || stamp != 70 {
+			t.Errorf("%x has the timestamp %d, by a step of %d", payload, stamp, delta)
+		}
+	}
+}
+
+// A track that is taken out of the catalog may flow for a moment more.
 func TestACatalogThatComesLateOrChangesIsFollowed(t *testing.T) {
-	off, told := stampsOf(t, func(at int64) int64 { return at }, func(at int64) string {
-		if at > 5e6 && at < 15e6 {
-			return "legacy"
-		}
-		return "cmaf"
-	})
-	if off != 0 || len(told) != 2 || told[0] || !told[1] {
-		t.Errorf("timestamps are %v from arrivals, and the core was told %v", off, told)
+	p, ingest := legacyPull(t, ""), &infos{}
+	for _, catalog := range []string{inContainer("cmaf"), inContainer("legacy"), `{}`, inContainer("legacy"), inContainer("cmaf")} {
+		p.list(catalog)
+		p.chooseStamps(ingest)
+	}
+	if !slices.Equal(ingest.unstamped, []bool{false, true}) {
+		t.Errorf("the core was told %v", ingest.unstamped)
 	}
 }

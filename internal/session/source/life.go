@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -45,7 +46,8 @@ type life struct {
 	latest  map[string]*pull // by track, while it runs; guarded by Session.mu
 	retries *rate.Limiter
 
-	containers containers
+	listings      listings
+	toldUnclocked atomic.Bool
 
 	// gate orders the calls to ingest. The core never waits for it.
 	gate    sync.Mutex
@@ -85,7 +87,7 @@ func (l *life) attach() error {
 	s.Log.Info("source announced", "channel", l.channel, "source", s.Name, "cost", s.Cost)
 	for track, d := range s.Declared {
 		if track != "" && d.Period > 0 {
-			ingest.Declare(track, d)
+			ingest.Declare(track, d.Declaration)
 		}
 	}
 	return nil

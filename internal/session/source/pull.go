@@ -46,8 +46,7 @@ type pull struct {
 	isState  bool
 	repeated bool // the source refused the track last time
 
-	described media.Info // set before informed is closed
-	payloads  payloadClock
+	described media.Info // set before informed is closed, and then guarded by life.gate
 
 	wait   wait
 	inVain time.Time // since when it has been asked for and has brought nothing; guarded by Session.mu
@@ -156,7 +155,7 @@ func (p *pull) subscribe() error {
 	}
 	p.life.tell(func(ingest port.Ingest) {
 		delete(p.life.broken, p.track)
-		if d := cmp.Or(info.Declared, p.life.session.Declared.of(p.track)); d.Period > 0 {
+		if d := cmp.Or(info.Declared, p.life.session.Declared.of(p.track).Declaration); d.Period > 0 {
 			ingest.Declare(p.track, d)
 		}
 		ingest.Info(p.track, info.Info)
@@ -203,7 +202,7 @@ func (p *pull) awaitTrack(subscription transport.Stream) error {
 func (p *pull) info(subscription transport.Stream, replies *lite.Reader) (lite.TrackInfo, error) {
 	if p.life.session.Version < lite.V05 {
 		ok, err := replies.Reply()
-		info := media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale, Unstamped: true}
+		info := media.Info{Priority: ok.Terms.Priority, Ordered: ok.Terms.Ordered, Timescale: lite.LegacyTimescale, Unstamped: p.life.stampsOf(p.track) == nil}
 		return lite.TrackInfo{Info: info}, err
 	}
 	if err := p.awaitTrack(subscription); err != nil {
@@ -276,6 +275,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 		}
 	}
 	began := false
+	var stamps stampReader
 	p.life.tell(func(ingest port.Ingest) {
 		if began = !p.over && p.open[seq] == nil; began {
 			p.makeRoom(ingest)
@@ -285,6 +285,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 			if p.open[seq] = stream; seq >= p.next {
 				p.next, p.rose = seq+1, time.Now()
 			}
+			stamps = p.chooseStamps(ingest)
 			ingest.Begin(p.track, seq)
 			if b := header.Birth; b.Now > 0 {
 				// No birth lies ahead, and one that is older than any budget is only that.
@@ -296,7 +297,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 	if !began {
 		return lite.CodeLimit
 	}
-	err := p.readFrames(stream, seq)
+	err := p.readFrames(stream, seq, stamps)
 	p.life.tell(func(ingest port.Ingest) {
 		if p.open[seq] != stream {
 			return
@@ -331,12 +332,11 @@ func (p *pull) makeRoom(ingest port.Ingest) {
 }
 
 // readFrames returns nil only if the stream finished between two frames.
-func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
+func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq, stamps stampReader) error {
 	s := p.life.session
 	r := lite.NewReader(stream, s.Version)
 	var total int
 	var stamp int64
-	var stamps stamper
 	for count := 1; ; count++ {
 		delta, size, err := r.FrameHeader()
 		if errors.Is(err, io.EOF) {
@@ -347,7 +347,7 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 		if total += size; total > media.MaxGroup || count > media.MaxGroupFrames {
 			return fmt.Errorf("%w: a group may have %d bytes and %d frames", ErrLimit, media.MaxGroup, media.MaxGroupFrames)
 		}
-		if s.Version < lite.V05 {
+		if s.Version < lite.V05 && stamps == nil {
 			delta = time.Since(s.started).Microseconds() - stamp
 			stamp += delta
 		}
@@ -355,20 +355,19 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq) error {
 		if err != nil {
 			return err
 		}
-		if s.Version < lite.V05 && p.track == catalog.Track {
-			p.life.containers.read(frame)
+		if stamps != nil {
+			frame, stamp = restamp(frame, stamps, stamp)
+		}
+		if p.track == catalog.Track {
+			p.life.listings.take(frame, s.Version)
 		}
 		if s.library.Load() {
 			s.Heard()
 		}
 		p.life.tell(func(ingest port.Ingest) {
-			if p.open[seq] != stream {
-				return
+			if p.open[seq] == stream {
+				ingest.Frame(p.track, seq, frame)
 			}
-			if s.Version < lite.V05 {
-				frame = p.restamp(ingest, seq, &stamps, frame)
-			}
-			ingest.Frame(p.track, seq, frame)
 		})
 	}
 }

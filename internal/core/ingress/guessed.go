@@ -3,9 +3,66 @@ package ingress
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/clock"
+	"github.com/hitless/hitless/internal/core/guess"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
+
+// guessed dates a track that has no clock, by package guess.
+type guessed struct{ k *track }
+
+func (d guessed) frame(now time.Time, g *group, stamp time.Duration) {
+	d.k.guess.Frame(now, g.guess, stamp, len(d.k.open) == 1)
+}
+
+func (guessed) followedBy(g, next *group) bool {
+	waited := g.guess.FollowedBy(next.guess)
+	g.Seamless = g.guess.Seamless()
+	return waited
+}
+
+func (d guessed) begin(now time.Time, g *group) time.Time { return d.k.guess.Begin(now, g.guess) }
+
+func (d guessed) end(now time.Time, g, next *group, alone bool) {
+	var after *guess.Group
+	if next != nil {
+		after = next.guess
+	}
+	if d.k.guess.End(now, g.guess, after); alone {
+		d.k.guess.AwaitLive(g.guess)
+	}
+	d.k.guess.AwaitTail(now, g.guess)
+	g.Seamless = g.guess.Seamless()
+}
+
+func (d guessed) ready(now time.Time, g *group) bool { return d.k.guess.Ready(now, g.guess) }
+
+func (d guessed) finish(now time.Time, g *group) clock.Verdict {
+	if !g.guess.Datable() {
+		return clock.Verdict{Drop: true}
+	}
+	e := d.k.guess.Finish(now, g.guess, d.k.feed.Lag())
+	return clock.Verdict{Drop: g.guess.Cut(), Short: e.Short, Born: e.Born, Earliest: e.Earliest}
+}
+
+func (d guessed) report() clock.Report {
+	g := &d.k.guess
+	return clock.Report{Timing: g.Timing(), Leeway: g.Leeway(), Awaited: g.Awaited(), Unheard: g.Unheard(), Undated: g.LastUndated(), Settles: g.Settles()}
+}
+
+// asSibling describes the track to those of its source that are guessed.
+func (k *track) asSibling() (s guess.Sibling, live bool) {
+	if k.guesses() {
+		return k.guess.AsSibling()
+	}
+	f, r := k.clock.Flow(), &k.report
+	s = guess.Sibling{Timing: r.Timing, Gap: r.Gap, Frames: f.Frames, Heard: f.Heard, Resumed: f.Resumed, Reached: f.Reached}
+	if r.Unstamped {
+		s.Hidden = f.Heard.Sub(f.Reached)
+	}
+	return s, r.State == wire.Live && k.dater == clocked{k}
+}
 
 // A date that has gone out can only be made earlier, and a group that is too old by it is dropped on the way.
 // So while the estimator can't tell a rest from a stall, and that may cost the groups, the feed is told nothing.
@@ -28,7 +85,7 @@ func (k *track) tell(now time.Time, seq media.Seq, m wire.Message) {
 // tellFrame is tell without an allocation for each frame.
 func (k *track) tellFrame(now time.Time, g *group, f media.Frame) {
 	if k.withholds() {
-		k.tell(now, g.seq, wire.Frame{Tag: g.tag(), Data: f})
+		k.tell(now, g.Seq, wire.Frame{Tag: g.tag(), Data: f})
 	} else {
 		k.feed.Apply(now, wire.Frame{Tag: g.tag(), Data: f})
 	}

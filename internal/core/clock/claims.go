@@ -1,0 +1,133 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/timetable"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// claims checks a declared period and count of frames against the groups.
+type claims struct {
+	media.Declaration
+	period, frames credit
+	kept           int           // the frames in the latest group that kept the period
+	turn           time.Duration // from the last group but one to the last
+
+	// Frames that don't divide the period make a group one frame shorter now and then, as at 29.97 a second.
+	lackedOne *Group // the latest such group
+	varies    bool   // it was no accident
+}
+
+// variesWithin is how many groups apart two that lack one frame may be, and show that the count varies.
+const variesWithin = 64
+
+// credit counts the groups that bear a claim out, less those that don't. The claim is believed while it is not negative.
+type credit int
+
+// fullCredit lets a claim that has held survive two odd groups in a row, such as a stall makes.
+const fullCredit = 2
+
+func (c *credit) note(holds bool) {
+	if holds {
+		*c = min(*c+1, fullCredit)
+	} else {
+		*c = max(*c-1, -1-fullCredit)
+	}
+}
+
+// newClaims gives the period no credit, since a wrong one darkens the channel while it is believed.
+// The count of frames has it all: it is there to catch a first group that is cut short.
+func newClaims(d media.Declaration) claims { return claims{Declaration: d, frames: fullCredit} }
+
+func (c *claims) believed() bool { return c.Period > 0 && c.period >= 0 && c.frames >= 0 }
+
+// Contradiction says what the frames contradict, if anything.
+func (t *Track) Contradiction() string {
+	switch c := &t.claims; {
+	case c.period < 0:
+		return fmt.Sprintf("it declares a period of %v, but its groups' timestamps are not that far apart", c.Period)
+	case c.frames < 0:
+		return fmt.Sprintf("it declares %d frames a group, but sends another number", c.Frames)
+	case c.varies:
+		return fmt.Sprintf("it declares %d frames a group, but often sends one fewer", c.Frames)
+	}
+	return ""
+}
+
+// Check takes each frame, whatever dates its group, and holds it against the declared period.
+func (t *Track) Check(now time.Time, g *Group, stride media.Stride) {
+	c, last := &t.claims, t.checked
+	switch {
+	case c.Period == 0:
+	case g.Frames > 1:
+		// The next group may be a long time coming.
+		if length := g.Reach - t.stall(g.Step); length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 {
+			c.period.note(false)
+		}
+		return
+	case last == nil || g.Seq <= last.Seq:
+	case g.Seq == last.Seq+1:
+		t.checkTurn(now, last, g)
+	case stride > 0 && last.RunsInto(g):
+		// Groups that last for several periods skip numbers, and rightly.
+		c.period.note(g.First-last.First > media.Stride(0).Span(last.Seq, g.Seq, c.Period)*3/4)
+	}
+	if last == nil || g.Seq > last.Seq {
+		t.checked = g
+	}
+}
+
+// stall returns how much of a step between frames may have been a stall. Timestamps that nobody vouches for may be times of sending.
+func (t *Track) stall(step time.Duration) time.Duration {
+	if t.word.MediaTime {
+		return 0
+	}
+	return step
+}
+
+// checkTurn takes two groups in a row.
+func (t *Track) checkTurn(now time.Time, last, g *Group) {
+	c, turn := &t.claims, g.First-last.First
+	again := (turn - c.turn).Abs() < turn/10
+	if c.turn = turn; timetable.Keeps(turn, c.Period, last.Step) {
+		c.period.note(true)
+		c.kept = last.Frames
+		return
+	}
+	if !t.word.MediaTime && c.believed() {
+		backlog := turn >= 0 && turn < c.Period && (last.opening || now.Sub(t.numbers.Born(last.Seq)) > c.Period+lateAt || c.period > 0 && now.Sub(t.numbers.Born(last.Seq)) > c.Period)
+		stalled := turn > c.Period && !again && turn-max(last.Step, turn-last.Reach) < c.Period
+		slow := t.info.Unstamped && turn > c.Period && c.kept > 0 && last.Frames <= c.kept+c.kept/10
+		if backlog || stalled || slow {
+			return
+		}
+	}
+	c.period.note(false)
+}
+
+// Lacks takes a group that has ended, and reports whether it has fewer frames than are declared.
+func (t *Track) Lacks(g *Group) bool {
+	c := &t.claims
+	if c.Frames == 0 {
+		return false
+	}
+	c.frames.note(g.Frames == c.Frames)
+	lately := c.lackedOne != nil && g.Seq <= c.lackedOne.Seq+variesWithin
+	if c.varies = c.varies && lately; g.Frames > 0 && g.Frames == c.Frames-1 {
+		c.lackedOne, c.varies = g, lately || c.seamless(g)
+	}
+	return c.frames >= 0 && g.Frames < c.Frames && (!c.varies || g.Frames < c.Frames-1)
+}
+
+// into returns how far into its group g's latest frame lies. The count of frames is right even for a backlog that is stamped as it is sent.
+func (c *claims) into(g *Group) time.Duration {
+	if c.Frames > 0 {
+		return c.Period * time.Duration(min(max(g.Frames, 1), c.Frames)-1) / time.Duration(c.Frames)
+	}
+	return min(g.Reach, c.Period)
+}
+
+// seamless reports whether the next group's first frame follows on from g's last. A backlog that is stamped at once doesn't show that.
+func (c *claims) seamless(g *Group) bool { return g.Seamless && g.Reach >= c.into(g)-c.Period/10 }

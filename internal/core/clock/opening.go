@@ -1,0 +1,116 @@
+package clock
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A subscription opens with its source's latest group, or with a backlog. Until a frame has come on
+// time, only the end of that burst dates it, so its groups wait. A source that has stalled made
+// even the newest frame long ago, so what follows a silence straight after the burst is another.
+
+const (
+	// burstGap is the longest pause within a burst. That rises to longestHiccup for one that holds several seconds.
+	burstGap, longestHiccup = 40 * time.Millisecond, 200 * time.Millisecond
+	// longestBurst bounds the wait for a burst's end, and longestBacklog if the source was seen to have stalled.
+	longestBurst, longestBacklog = time.Second, 10 * time.Second
+	// leastGain is more than a live frame comes sooner than the one before it leads one to expect.
+	leastGain = 10 * time.Millisecond
+	// minSilence is more than lies between the frames of a source that runs, and briefGroup is less than makes a group worth doubting.
+	minSilence, briefGroup = 500 * time.Millisecond, 500 * time.Millisecond
+	// wakeWindow is how long a relay may take to read what waited while it was paused.
+	wakeWindow = 500 * time.Millisecond
+)
+
+type opening struct {
+	began   time.Time // the subscription's first frame; zero before that
+	heard   time.Time // its latest
+	resumed time.Time // the end of its latest silence
+	due     time.Time // the frame that should follow, if the burst ended with a whole group
+
+	settles time.Time     // the end of the latest burst's first moment
+	until   time.Time     // of the burst, as far as it has gone on,
+	latest  time.Time     // and the latest that it is waited for
+	gained  time.Duration // by how much the burst has outrun real time
+
+	awaited bool // the source had no group when it was asked, so the burst is as new as it seems
+	counted bool // an earlier subscription dates it
+
+	woke   time.Time     // from a pause that the burst may have waited through,
+	waited time.Duration // of this length
+}
+
+// frame takes a frame of g that lies so far beyond the one before.
+func (o *opening) frame(now time.Time, g *Group, rise time.Duration) {
+	waited := now.Sub(o.heard)
+	if waited > minSilence {
+		o.resumed = now
+	}
+	switch {
+	case o.began.IsZero():
+		o.began = now
+		o.open(now, longestBurst)
+	case o.silent() && (!o.due.IsZero() && !now.Before(o.due) || g.Frames > 1 && waited > minSilence):
+		o.open(now, longestBacklog)
+	case rise-waited > leastGain && now.Before(o.until) && now.Before(o.latest):
+		o.gained += rise - waited
+		o.until = now.Add(min(max(o.gained/40, burstGap), longestHiccup))
+	}
+	if o.heard = now; g.Frames == 1 {
+		g.opening = now.Before(o.settles)
+	}
+	g.undated = g.undated || g.opening && now.Before(o.settles) && g.Frames > 2 && g.Reach < time.Duration(g.Frames)*media.LeastFrame
+}
+
+func (o *opening) open(now time.Time, longest time.Duration) {
+	o.settles, o.until, o.latest = now.Add(burstGap), now.Add(burstGap), now.Add(longest)
+}
+
+// await makes groups wait for the end of the backlog that is coming.
+func (o *opening) await(now time.Time) {
+	if !now.Before(o.until) {
+		o.until, o.latest, o.gained = now.Add(burstGap), now.Add(longestBacklog), 0
+	}
+}
+
+// silent reports whether nothing has come since the first burst's first moment.
+func (o *opening) silent() bool { return o.heard.Sub(o.began) < burstGap }
+
+// unheard reports whether nothing has shown that the source runs, or dated what it has sent.
+func (o *opening) unheard() bool { return !o.began.IsZero() && !o.awaited && !o.counted && o.silent() }
+
+// Await says that the subscription's first group, which has yet to begin, is new.
+func (t *Track) Await() { t.opening.awaited = true }
+
+// Paused takes a time for which this relay was not running. A subscription that had shown nothing before has no measure of how long its data waited.
+func (t *Track) Paused(now time.Time, asleep time.Duration) {
+	if o := &t.opening; o.began.IsZero() || now.Sub(o.began) <= asleep {
+		o.woke, o.waited = now, asleep
+	}
+}
+
+// hidden returns how much older than their dates this relay's pause may have made the groups that end now.
+func (o *opening) hidden(now time.Time) time.Duration {
+	if now.Sub(o.woke) < wakeWindow {
+		return o.waited
+	}
+	return 0
+}
+
+// doubt takes a group that has ended. One that was whole in the opening burst is dropped unless a frame follows when it is due.
+// Captions and brief sounds are sent and then rest, so they are left alone, and an edge has a partner's numbers to go by.
+func (t *Track) doubt(g *Group, alone bool) {
+	o, length, frame := &t.opening, g.played(), g.frame()
+	if t.claims.believed() { // it never rests, so a new group is soon to be had
+		length, frame = t.claims.Period, max(frame, t.claims.Period/time.Duration(max(g.Frames, 1)))
+	}
+	if !o.unheard() || length <= briefGroup || g.Frames <= fewFrames && !t.word.Video && !t.claims.believed() {
+		return
+	}
+	if g.Frames == 1 {
+		frame = 0 // by the time of the next, it would be too old anyway
+	}
+	o.due = o.settles.Add(frame + seamSlack)
+	g.unproven = alone || g.played() <= briefGroup
+}

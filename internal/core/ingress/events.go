@@ -1,0 +1,101 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/clock"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// eventSpan is how far apart an event and the media that was made with it may come, when both were held up.
+	eventSpan = 200 * time.Millisecond
+	// firstMedia is how long after it connects a source may begin its first group of media.
+	firstMedia = media.DefaultBudget/2 + eventSpan
+)
+
+// delay is how late a track's frames have been, at worst, within eventSpan of the latest.
+type delay struct {
+	first, heard time.Time // of this subscription
+	worst        time.Duration
+	at           time.Time
+}
+
+// noteDelay takes g's latest frame.
+func (k *track) noteDelay(now time.Time, g *group) {
+	if g.Seq != k.report.Head {
+		return
+	}
+	d, late := &k.delay, now.Sub(g.born)-g.Reach-k.report.Gap
+	if d.heard = now; d.first.IsZero() {
+		d.first = now
+	}
+	if late > d.worst || now.Sub(d.at) > eventSpan {
+		d.worst, d.at = max(late, 0), now
+	}
+}
+
+// events dates captions and the like by their arrival, less the lateness of their source's media.
+// They have no period, and their numbers and timestamps date nothing. State tracks are never late.
+type events struct{ k *track }
+
+// late returns the lateness of the source's most punctual media track, and how long g must wait for that to be known.
+// Tracks that are silent count only if all are: they may have a backlog to come, so g waits a moment.
+func (e events) late(g *group) (late time.Duration, known time.Time) {
+	if e.k.feed.HoldsState() || e.k.source == nil {
+		return 0, known
+	}
+	const unheard, silent, flowing = 1, 2, 3
+	best := 0
+	for _, k := range e.k.table.tracks[e.k.source.key] {
+		if !k.pulling || k.dater == (events{k}) {
+			continue
+		}
+		// An edge that has seen better time kept says so within a round trip of the track's first group.
+		d := &k.delay
+		rank, its, at := flowing, d.worst+k.feed.Lag(), d.first.Add(eventSpan)
+		if d.heard.IsZero() {
+			rank, its, at = unheard, 0, e.k.source.connected.Add(firstMedia)
+		} else if g.Begun.Sub(d.heard) > k.report.Gap+eventSpan {
+			rank, at = silent, g.Begun.Add(eventSpan)
+		}
+		if rank > best || rank == best && (its < late || its == late && at.Before(known)) {
+			best, late, known = rank, its, at
+		}
+	}
+	return late, known
+}
+
+func (events) frame(time.Time, *group, time.Duration) {}
+
+func (events) followedBy(_, _ *group) bool { return false }
+
+// begin charges only what is known already, as a date that has gone out can only be made earlier.
+func (e events) begin(now time.Time, g *group) time.Time {
+	if late, known := e.late(g); !now.Before(known) {
+		return g.Begun.Add(-late)
+	}
+	return g.Begun
+}
+
+func (events) end(time.Time, *group, *group, bool) {}
+
+func (e events) ready(now time.Time, g *group) bool {
+	_, known := e.late(g)
+	return !now.Before(known)
+}
+
+func (e events) finish(now time.Time, g *group) clock.Verdict {
+	born := g.born
+	if late, _ := e.late(g); born.Equal(g.Begun) {
+		born = born.Add(-late)
+	}
+	return clock.Verdict{Born: born, Earliest: born}
+}
+
+func (e events) report() clock.Report {
+	if e.k.feed.HoldsState() {
+		return clock.Report{}
+	}
+	return clock.Report{Timing: media.Timing{Basis: media.Events}}
+}

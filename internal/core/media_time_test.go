@@ -1,0 +1,140 @@
+package core_test
+
+import (
+	"path"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func hasMediaTime(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestWithMediaTime/") }
+
+// failsIfGuessed marks a test that only a source with no clock fails.
+func failsIfGuessed(t *testing.T, reason string) {
+	t.Helper()
+	if !hasMediaTime(t) {
+		knownbug.Always(t, reason)
+	}
+}
+
+// These tests have sources with no clock. Here each sends the same frames at the same times, with the media's own timestamps, and says so.
+func TestWithMediaTime(t *testing.T) {
+	for _, test := range []func(*testing.T){
+		TestAStalledSourcesLastGroupIsNotServedAsFresh,
+		TestAStalledSourcesLastGroupWaitsForItsStandbysAnswer,
+		TestAStalledSourcesLastGroupIsNotServedBeforeItsStandbyAnswers,
+		TestTheLastGroupOfAPairThatHasStalledIsNotServedAsFresh,
+		TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt,
+		TestAStalledSourcesLastGroupIsNotServedForItsDeclaredPeriod,
+		TestAStalledSourcesLastFewPicturesAreNotServedAsFresh,
+		TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld,
+		TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore,
+		TestABacklogWithoutTimestampsAtTenTimesItsPaceIsOldThoughNoGroupCameBefore,
+		TestABacklogWithoutTimestampsThatTakesOverASecondIsOldThoughNoGroupCameBefore,
+		TestASourceWithoutTimestampsPlaysAfterAnOpeningBacklogAtFourTimesItsPace,
+		TestABacklogWithTimestampsThatTakesSecondsIsOldThoughNoGroupCameBefore,
+		TestALateSourceOfWholeGroupsIsNotServedStale,
+		TestCaptionsGoOnWhenTheirSourceReturns,
+		TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge,
+		TestCaptionsOfASourceThatReturnsLateKeepTheirAge,
+		TestASourceThatMakesUpForALateKeyframePlaysOn,
+		TestASourceThatCatchesUpByDroppingFramesIsOnTimeAgain,
+		TestASourceWithoutTimestampsThatStaysLateIsNotDatedEverOlder,
+		TestASourceThatIsLessThanAGroupLateKeepsItsAgeAtASceneCut,
+		TestSegmentsWithoutTimestampsKeepTheirAgeWhenTheirSourceFallsBehind,
+		TestSegmentsOfSeveralGroupsWithoutTimestampsPlay,
+		TestTheBacklogOfSoundWithoutTimestampsIsOldThoughTheVideosCameFirst,
+		TestALeapInTheTimestampsCostsNothing,
+		TestABacklogIsOldThoughItsTimestampsLeap,
+		TestAStillPictureAddsNoLateness,
+		TestAStandbysTimescaleDisturbsNoSoundSource,
+		TestASourceThatKeptPaceIsServedSoonAfterAStandbyThatLedItStops,
+		TestAnEdgeThatHasJustComeIsToldThatASourceKeptPace,
+		TestAPunctualStandbyShowsThatASourceHasAlwaysBeenLate,
+		TestASlowSourceWithoutTimestampsIsNotServedStale,
+		TestABacklogOfSinglePicturesWithoutTimestampsIsOld,
+		TestTheFirstSinglePicturesAreAsOldAsTheTimeThatTheyCover,
+		TestAStandbyThatBeginsWithABacklogDisturbsNoSoundSource,
+		TestAStandbysBacklogDisturbsNoSourceThatOnceWasLate,
+		TestABacklogsPaceDoesNotOutvoteADeclaredPeriod,
+		TestABacklogOfSoundIsOldThoughItsPaceWasNeverSeen,
+		TestAnEarlyBacklogOfSingleFramesDoesNotMakeTheirSourceLateWhenItReturns,
+		TestSingleFramesThatHaveOnlyComeAsABacklogAreNotLateWhenTheyReturn,
+		TestSoundOfAStandbyThatFallsALittleBehindKeepsItsAge,
+		TestOnlyVideoThatFallsSilentIsUnavailable,
+		TestEveryCaptionIsDeliveredWhateverThePauses,
+		TestThumbnailsAreNotUnavailableBetweenPictures,
+		TestAPairOfSingleFramesGoesOnAfterARest,
+		TestTheFirstSingleFrameAfterARestIsDelivered,
+		TestTheFirstFramesOfSoundAfterAMuteAreDelivered,
+		TestSoundAfterABriefMuteIsNotHeldBack,
+		TestAnUndeclaredSourceGoesOnAfterAStillOrAMuteWithinAGroup,
+		TestAnUndeclaredScreenGoesOnAfterALongStill,
+		TestABacklogIsNotTakenForARest,
+		TestBriefRestsOfSingleFramesDoNotAddUp,
+		TestVideoOfSingleFramesThatFallsBehindIsLateUntilItHasKeptPace,
+		TestSingleFramesThatSlowSoonAfterTheyAreAskedForAreNotServedStale,
+		TestSingleFramesThatLowerTheirRateAreDelivered,
+		TestCaptionsThatCameEvenlyAreNotDatedAnIntervalTooOldAfterAPause,
+		TestEvenCaptionsThatTheCatalogDoesNotListCoverNoTime,
+		TestBurstsWithRestsBetweenAreNotTooLong,
+		TestBurstsThatGrowToFillTheirTimeAreTooLong,
+		TestAGroupWithFewerThanItsDeclaredFramesIsSkipped,
+		TestACountOfFramesThatVariesIsContradictedAndCostsOneGroupAtMost,
+		TestAShortGroupAmongASourcesFirstIsTakenFromTheStandby,
+		TestAShortGroupAfterOneThatWasJoinedIsTakenFromTheStandby,
+		TestAJoinerIsNotStartedOnAShortFirstGroup,
+		TestAnUndeclaredLoneSourcesShortGroupIsSkipped,
+		TestASourceThatOftenFinishesGroupsEarlyIsBelieved,
+		TestRareShortGroupsOfAnUndeclaredSourceAreAllSkipped,
+		TestAnUndeclaredLoneSourcesShortSecondGroupIsSkipped,
+		TestAGroupThatIsMeantToBeShortIsDelivered,
+		TestASourceThatSlowsInItsFirstGroupsMakesNoOthersLookShort,
+		TestNumbersMayRiseByMoreThanOne,
+		TestAPairWhoseNumbersRiseByMoreThanOneFailsOverAndBack,
+		TestALateSourceWhoseNumbersRiseByMoreThanOneIsNotServed,
+		TestASourceThatLeavesOutEveryOtherGroupHasNoStride,
+		TestNumbersThatRiseFasterThanADeclaredPeriodContradictIt,
+		TestAStandbyWhoseGroupsGetLongerPlaysOn,
+		TestASourceWhoseGroupsChangeLengthAfterAMovePlaysOn,
+		TestUnevenGroupsKeepTheirAgeWhenTheEarlierSourceDies,
+		TestALateStandbyCostsNoGroupThatASceneCutShortens,
+		TestAStandbyThatIsLessThanAGroupLateHoldsUpOnlyAGroupThatLacksFrames,
+		TestQuickSceneCutsDoNotCostTheGroupBeforeThem,
+		TestASceneCutAfterTheEarlierSourceHasDiedDoesNotHideItsLead,
+		TestALateSourceWhoseGroupsGetShorterKeepsItsAge,
+		TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge,
+		TestASlowSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge,
+		TestALateStandbyOfSinglePicturesIsNoHeir,
+		TestAStandbyThatSlowsIsNoHeir,
+		TestCaptionsGoOnAfterAFailoverAndAPause,
+		TestABacklogOfWholeGroupsWithoutTimestampsKeepsItsAge,
+		TestASourceThatComesBackWithLowerNumbersIsServedOnceItIsLateForGood,
+		TestASourceIsLateAgainAfterItHasCountedAfresh,
+		TestASourceThatHasCarriedOnElsewhereIsLateAtTheRelayThatHeardItsWord,
+		TestATrackThatIsFinishedAloneDoesNotEndTheChannel,
+		TestAFinishedTrackIsAskedForSoonAfterTheCatalogChanges,
+		TestTheReturnOfOneTrackIsReportedWhileAnotherPlays,
+		TestATrackThatWasFinishedAloneMayCountAfresh,
+		TestAJoinerIsNotHeldToTheCountOfATrackThatFinishedLongBefore,
+		TestAStandbyThatJoinsHoldsUpNoGroupThatASceneCutShortens,
+		TestAScreenThatGoesStillKeepsItsDates,
+		TestAJoinerIsServedAScreenThatHasJustGoneStill,
+		TestAStandbyOfAnotherFrameRateIsDatedLikeMain,
+		TestASlateThatSendsEachFrameAtOnceDoesNotAgeMain,
+		TestAStillScreenThatMovesAgainKeepsItsDates,
+		TestALateSourceThatRaisesItsFrameRateIsStillLate,
+		TestAScreenThatHasJustGoneStillKeepsItsDatesAtANewIngress,
+		TestTheFirstGroupsOfAnUndeclaredSlowSourceAreDatedByItsLead,
+		TestAnUndeclaredSourceThatStallsAsItsFrameRateRisesKeepsItsDates,
+		TestAnUndeclaredScreenThatFallsToAFewPicturesAGroupLosesNone,
+	} {
+		t.Run(strings.TrimPrefix(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()), ".Test"), func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+}
