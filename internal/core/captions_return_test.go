@@ -97,8 +97,11 @@ func (m *mesh) lateVideo(away time.Duration) programme {
 
 // returnLate has a lone source return 6 s late, with timestamps that don't show it. Only its video's numbers do. It checks the captions' ages.
 func returnLate(t *testing.T, lines programme, leaves time.Duration, ingress string) {
+	pair(t).returnLate(t, lines, leaves, ingress)
+}
+
+func (m *mesh) returnLate(t *testing.T, lines programme, leaves time.Duration, ingress string) {
 	const away = 6 * time.Second
-	m := pair(t)
 	first := m.airVideo("in1", "main", 0, programme{})
 	first.air("captions", lines)
 	viewer := first.watchCaptions("")

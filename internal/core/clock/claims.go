@@ -96,8 +96,10 @@ func (t *Track) checkTurn(now time.Time, last, g *Group) {
 		c.kept = last.Frames
 		return
 	}
+	// Times of sending or of arrival say nothing of the period in a backlog, across a stall, or while a source falls behind.
 	if !t.word.MediaTime && c.believed() {
-		backlog := turn >= 0 && turn < c.Period && (last.opening || now.Sub(t.numbers.Born(last.Seq)) > c.Period+lateAt || c.period > 0 && now.Sub(t.numbers.Born(last.Seq)) > c.Period)
+		late := now.Sub(t.numbers.Born(last.Seq)) - c.Period
+		backlog := turn >= 0 && turn < c.Period && (late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, last))
 		stalled := turn > c.Period && !again && turn-max(last.Step, turn-last.Reach) < c.Period
 		slow := t.info.Unstamped && turn > c.Period && c.kept > 0 && last.Frames <= c.kept+c.kept/10
 		if backlog || stalled || slow {

@@ -13,8 +13,8 @@ import (
 const (
 	// burstGap is the longest pause within a burst. That rises to longestHiccup for one that holds several seconds.
 	burstGap, longestHiccup = 40 * time.Millisecond, 200 * time.Millisecond
-	// longestBurst bounds the wait for a burst's end, and longestBacklog if the source was seen to have stalled.
-	longestBurst, longestBacklog = time.Second, 10 * time.Second
+	// longestBacklog bounds the wait for a burst's end.
+	longestBacklog = 10 * time.Second
 	// leastGain is more than a live frame comes sooner than the one before it leads one to expect.
 	leastGain = 10 * time.Millisecond
 	// minSilence is more than lies between the frames of a source that runs, and briefGroup is less than makes a group worth doubting.
@@ -34,6 +34,7 @@ type opening struct {
 	latest  time.Time     // and the latest that it is waited for
 	gained  time.Duration // by how much the burst has outrun real time
 
+	stalled bool // straight after its first burst
 	awaited bool // the source had no group when it was asked, so the burst is as new as it seems
 	counted bool // an earlier subscription dates it
 
@@ -50,9 +51,10 @@ func (o *opening) frame(now time.Time, g *Group, rise time.Duration) {
 	switch {
 	case o.began.IsZero():
 		o.began = now
-		o.open(now, longestBurst)
+		o.open(now)
 	case o.silent() && (!o.due.IsZero() && !now.Before(o.due) || g.Frames > 1 && waited > minSilence):
-		o.open(now, longestBacklog)
+		o.stalled = true
+		o.open(now)
 	case rise-waited > leastGain && now.Before(o.until) && now.Before(o.latest):
 		o.gained += rise - waited
 		o.until = now.Add(min(max(o.gained/40, burstGap), longestHiccup))
@@ -63,8 +65,10 @@ func (o *opening) frame(now time.Time, g *Group, rise time.Duration) {
 	g.undated = g.undated || g.opening && now.Before(o.settles) && g.Frames > 2 && g.Reach < time.Duration(g.Frames)*media.LeastFrame
 }
 
-func (o *opening) open(now time.Time, longest time.Duration) {
-	o.settles, o.until, o.latest = now.Add(burstGap), now.Add(burstGap), now.Add(longest)
+func (o *opening) open(now time.Time) {
+	if o.settles = now.Add(burstGap); !o.counted {
+		o.await(now)
+	}
 }
 
 // await makes groups wait for the end of the backlog that is coming.
@@ -72,6 +76,11 @@ func (o *opening) await(now time.Time) {
 	if !now.Before(o.until) {
 		o.until, o.latest, o.gained = now.Add(burstGap), now.Add(longestBacklog), 0
 	}
+}
+
+// holdsBacklog reports whether g came in a burst's first moment, or in the burst that follows a stall.
+func (o *opening) holdsBacklog(now time.Time, g *Group) bool {
+	return g.opening || o.stalled && now.Before(o.until)
 }
 
 // silent reports whether nothing has come since the first burst's first moment.

@@ -34,6 +34,9 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 	if t.filled = g.Frames; g.kind == Births {
 		return
 	}
+	if g.kind == Numbers && g.opening && !t.opening.counted && now.Sub(t.opening.settles) < t.claims.Period*3/4 {
+		t.opening.await(now) // only now is it known how long a frame is, and so whether the next come too fast
+	}
 	t.doubt(g, alone)
 	r, wait := &t.rhythm, max(gap, g.frame())+seamSlack
 	switch {
@@ -60,13 +63,13 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 // mayBeCut reports whether g has fewer frames than its track's groups are known to have, and nothing stated explains that.
 func (t *Track) mayBeCut(now time.Time, g *Group) bool {
 	r, stated := &t.rhythm, t.claims.believed()
-	if t.word.Rests || t.claims.Whole || t.claims.Frames > 0 || g.opening || g.Frames == 0 || g != t.last || t.period() < leastTail {
+	if t.word.Rests || t.claims.Whole || t.claims.Frames > 0 || g.Frames == 0 || g != t.last || t.period() < leastTail {
 		return false
 	}
 	if stated && g.kind == Stamps && g.Frames > fewFrames && g.Step < g.frame()*3/2 {
 		return true // its own even frames show how many the period holds
 	}
-	if g.Frames+1 >= r.frames || !stated && t.habit.note(now) {
+	if g.opening || g.Frames+1 >= r.frames || !stated && t.habit.note(now) {
 		return false
 	}
 	return r.fixed() && (len(r.recent) >= alikeGroups && r.frames > fewFrames && (r.steady || stated) || r.frames >= manyFrames && len(r.recent) < alikeGroups)
