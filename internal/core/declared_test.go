@@ -178,7 +178,10 @@ func TestAPeriodShowsThatASourceWithoutMediaTimeIsLate(t *testing.T) {
 		"slowly":             func(at time.Duration) time.Duration { return at + max(at-30*time.Second, 0)/5 },
 		"in whole groups":    func(at time.Duration) time.Duration { return stepAt(40*time.Second, 2500*time.Millisecond)(whole(at)) },
 		"from an opening stall": func(at time.Duration) time.Duration {
-			return max(at, 28300*time.Millisecond, min(at/(25*time.Second), 1)*(35200*time.Millisecond+(at-25*time.Second)/4))
+			if at < 25*time.Second {
+				return 28300 * time.Millisecond
+			}
+			return max(at, 35200*time.Millisecond+(at-25*time.Second)/4)
 		},
 	} {
 		for _, unstamped := range []bool{false, true} {

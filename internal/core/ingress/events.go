@@ -85,7 +85,7 @@ func (e events) ready(now time.Time, g *group) bool {
 	return !now.Before(known)
 }
 
-func (e events) finish(now time.Time, g *group) clock.Verdict {
+func (e events) finish(_ time.Time, g *group) clock.Verdict {
 	born := g.born
 	if late, _ := e.late(g); born.Equal(g.Begun) {
 		born = born.Add(-late)
