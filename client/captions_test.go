@@ -46,3 +46,12 @@ func TestTheFirstCaptionsAllComeToAViewerWhoWaited(t *testing.T) {
 func TestTheFirstCaptionsAllComeAsTheRelayCrashes(t *testing.T) {
 	firstBurst(t, (*relay).crash)
 }
+
+func TestASparseTrackMayRestForLong(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		v := w.view(client.WatcherConfig{}, "video", client.SubscribeOptions{Sparse: true})
+		w.until(1900 * time.Millisecond)
+		w.all(func(r *relay) { r.with(func() { r.stalled = true }) })
+		v.expect(time.Minute, "100@a")
+	})
+}

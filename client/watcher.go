@@ -73,6 +73,9 @@ type SubscribeOptions struct {
 	// measured with it. It is off because such frames can be withdrawn. Turn it on only if the
 	// application can take them back. See journal/whole-or-stream.md.
 	Early bool
+	// Sparse is for a track of events, such as captions or cues. Only a relay can then say that it is
+	// unavailable, where 8 s without a group would otherwise do.
+	Sparse bool
 }
 
 // Watcher is one viewer: any number of subscriptions on one connection. While
@@ -151,7 +154,7 @@ func (w *Watcher) Subscribe(channel, track string, opts SubscribeOptions) (*Subs
 		default:
 			w.lastSub++
 			s.id, s.since, w.subs = w.lastSub, w.now, append(w.subs, s)
-			w.tell(move.Event{Kind: move.Watch, Sub: s.id, Channel: channel, Budget: millis(s.budget), Seq: opts.Start, Early: s.early})
+			w.tell(move.Event{Kind: move.Watch, Sub: s.id, Channel: channel, Budget: millis(s.budget), Seq: opts.Start, Early: s.early, Sparse: opts.Sparse})
 		}
 	})
 	if err != nil {

@@ -127,7 +127,7 @@ func (p *Player) follow(ctx context.Context, tracks []string) error {
 }
 
 func (p *Player) subscribe(ctx context.Context, track string) error {
-	sub, err := p.Watcher.Subscribe(p.Channel, track, client.SubscribeOptions{Budget: p.Budget})
+	sub, err := p.Watcher.Subscribe(p.Channel, track, client.SubscribeOptions{Budget: p.Budget, Sparse: track == catalog.CueTrack})
 	if err != nil {
 		return err
 	}
