@@ -8,6 +8,9 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
+// keptBuffer is the most that stays allocated for the sake of one large frame.
+const keptBuffer = 1 << 20
+
 // published returns an input track as viewers see it, alone in its MP4.
 func published(t *fmp4.Track) *fmp4.Track {
 	if t.Codec.IsVideo() {
@@ -30,6 +33,7 @@ type cmafOutput struct {
 	input    *fmp4.Track // that the latest sample came from, and that the next two are made of
 	mp4      *fmp4.Track
 	segment  []byte
+	buffer   []byte
 	open     bool
 	frames   int // in the open group
 	fragment uint32
@@ -59,12 +63,15 @@ func (o *cmafOutput) Write(s fmp4.Sample) (err error) {
 		return nil
 	}
 	o.fragment++
-	frame, err := fmp4.Fragment(o.fragment, s.On(o.mp4))
+	frame, err := fmp4.AppendFragment(o.buffer[:0], o.fragment, s.On(o.mp4))
 	if err != nil {
 		return err
 	}
 	if o.frames++; o.frames == 1 {
 		frame = fmp4.WithInit(fmp4.WithRun(frame, o.run), o.segment)
+	}
+	if cap(frame) <= keptBuffer {
+		o.buffer = frame // the Track copies it
 	}
 	return o.Track.Write(s.On(o.clock).DTS, frame)
 }

@@ -17,20 +17,22 @@ type picture struct {
 	slice // its first
 	data  []byte
 
-	slices   int
-	sequence bool // it has a sequence parameter set
-	recovery bool // it says that decoding may begin here
-	delayed  bool // it says that decoding which begins here is right only later
-	damaged  bool
-	marked   bool // by hitless mend
+	slices, sets int
+	sequence     bool // it has a sequence parameter set
+	recovery     bool // it says that decoding may begin here
+	delayed      bool // it says that decoding which begins here is right only later
+	damaged      bool
+	marked       bool // by hitless mend
 }
 
 // take notes one of the picture's NAL units.
 func (p *picture) take(s syntax, kind unitKind, unit []byte) {
 	switch kind {
 	case sequenceSet, pictureSet:
-		p.sequence = p.sequence || kind == sequenceSet
-		s.learn(unit)
+		p.sequence, p.sets = p.sequence || kind == sequenceSet, p.sets+1
+		if p.damaged = p.damaged || p.sets > maxSets; !p.damaged {
+			s.learn(unit)
+		}
 	case prefix:
 		if frames, ok := recoveryPoint(unit); ok {
 			p.recovery, p.delayed = frames == 0, frames > 0

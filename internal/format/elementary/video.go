@@ -16,6 +16,8 @@ const (
 	maxPicture = media.MaxFrame - 64<<10
 	// maxSet is many times a real parameter set. Some hundreds of them may be remembered.
 	maxSet = 2 << 10
+	// maxSets bounds the work that one picture's parameter sets can make.
+	maxSets = 80
 	// keptBuffer is the most that stays allocated for the sake of one large picture.
 	keptBuffer = 1 << 20
 )

@@ -19,6 +19,7 @@ const (
 	trunDuration   = 0x100
 	trunSize       = 0x200
 	trunFlags      = 0x400
+	trunOffset     = 0x800
 
 	sampleNotSync = 1 << 16
 )

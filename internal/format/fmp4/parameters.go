@@ -61,6 +61,8 @@ func (t *Track) setID(set []byte) uint32 {
 		at = 16
 	}
 	switch kind := t.kindOf(set); {
+	case len(set) <= at/8, kind == sequenceSet && len(set) <= 4: // the library would read past the end
+		return 0
 	case kind == videoSet:
 		id, _ := bits.ReadBits(set, &at, 4)
 		return uint32(id)

@@ -2,12 +2,14 @@
 package fmp4
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/abema/go-mp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
@@ -85,18 +87,53 @@ func rescale(v, from, to int64) int64 { return v/from*to + v%from*to/from }
 
 // Fragment builds a moof and its mdat from consecutive samples of one track.
 func Fragment(number uint32, samples ...Sample) ([]byte, error) {
-	run := &fmp4.PartTrack{ID: int(samples[0].Track.ID), BaseTime: uint64(samples[0].DTS)}
-	size := 128 // room for the boxes
+	return AppendFragment(nil, number, samples...)
+}
+
+// AppendFragment appends what Fragment builds. It runs for every frame, and go-mp4's reflection took a third of a publisher's time.
+func AppendFragment(b []byte, number uint32, samples ...Sample) ([]byte, error) {
+	const (
+		boxHead, baseIsMoof, version1 = 8, 0x020000, 1 << 24
+		mfhd, tfhd, tfdt, trunFixed   = 16, 16, 20, 20
+	)
+	flags, size := uint32(trunDataOffset|trunDuration|trunSize), 0
 	for _, s := range samples {
-		size += 16 + len(s.Data)
-		run.Samples = append(run.Samples, &fmp4.Sample{
-			Duration: s.Duration, PTSOffset: s.Offset, IsNonSyncSample: !s.Key, Payload: s.Data,
-		})
+		size += len(s.Data)
+		flags |= pick(s.Key, 0, trunFlags) | pick(s.Offset == 0, 0, trunOffset)
 	}
-	var out seekablebuffer.Buffer
-	out.Grow(size)
-	if err := (fmp4.Part{SequenceNumber: number, Tracks: []*fmp4.PartTrack{run}}).Marshal(&out); err != nil {
-		return nil, fmt.Errorf("building an MP4 fragment: %w", err)
+	trun := trunFixed + 4*(bits.OnesCount32(flags)-1)*len(samples)
+	traf := boxHead + tfhd + tfdt + trun
+	moof := boxHead + mfhd + traf
+	if moof+boxHead+size > math.MaxInt32 {
+		return nil, fmt.Errorf("an MP4 fragment cannot hold %d bytes", size)
 	}
-	return out.Bytes(), nil
+	b = slices.Grow(b, moof+boxHead+size)
+	put := func(fields ...uint32) {
+		for _, field := range fields {
+			b = binary.BigEndian.AppendUint32(b, field)
+		}
+	}
+	open := func(kind string, size int, fields ...uint32) {
+		b = append(binary.BigEndian.AppendUint32(b, uint32(size)), kind...)
+		put(fields...)
+	}
+	open("moof", moof)
+	open("mfhd", mfhd, 0, number)
+	open("traf", traf)
+	open("tfhd", tfhd, baseIsMoof, samples[0].Track.ID)
+	open("tfdt", tfdt, version1, uint32(samples[0].DTS>>32), uint32(samples[0].DTS))
+	open("trun", trun, version1|flags, uint32(len(samples)), uint32(moof+boxHead))
+	for _, s := range samples {
+		if put(s.Duration, uint32(len(s.Data))); flags&trunFlags != 0 {
+			put(pick(s.Key, 0, sampleNotSync))
+		}
+		if flags&trunOffset != 0 {
+			put(uint32(s.Offset))
+		}
+	}
+	open("mdat", boxHead+size)
+	for _, s := range samples {
+		b = append(b, s.Data...)
+	}
+	return b, nil
 }

@@ -130,7 +130,7 @@ func (d *Demuxer) remap(streams []Stream) error {
 			d.streams[s.PID] = was
 			delete(old, s.PID)
 		case sink != nil:
-			d.streams[s.PID] = &pesStream{sink: sink, repeats: repeats{contents: map[uint64]int{}}}
+			d.streams[s.PID] = &pesStream{sink: sink}
 		}
 	}
 	endAll(old)

@@ -59,7 +59,7 @@ func (m *mender) packet(p *packet) error {
 		return err
 	}
 	if m.n++; m.seen[pid] == nil && p.startsPES() {
-		m.seen[pid] = &repeats{contents: map[uint64]int{}}
+		m.seen[pid] = new(repeats)
 		m.reportLate(pid)
 	}
 	if r := m.seen[pid]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {

@@ -76,7 +76,7 @@ func (p *packet) stuffed() bool {
 // isFiller reports whether the packet has nothing but the bytes with which an encoder keeps up its bitrate.
 func (p *packet) isFiller() bool {
 	_, payload := p.parts()
-	return len(payload) == packetSize-headerSize && bytes.Count(payload, []byte{0xff})+bytes.Count(payload, []byte{0}) == len(payload)
+	return len(payload) == packetSize-headerSize && (payload[0] == 0xff || payload[0] == 0) && bytes.Count(payload, []byte{0xff})+bytes.Count(payload, []byte{0}) == len(payload)
 }
 
 // startsPES reports whether the packet starts pictures, sound or other data that is no table.
