@@ -67,6 +67,11 @@ func (e *engine) Numbering(channel, source string) (n port.Numbering) {
 	return n
 }
 
+// Sourced implements hls.Mesh.
+func (e *engine) Sourced(channel string) bool {
+	return readRouter(e.router, func(c *core.Router) bool { return len(c.Routes.Routes(channel)) > 0 })
+}
+
 // Preceded implements port.Partners.
 func (e *engine) Preceded(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })

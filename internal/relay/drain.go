@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
@@ -14,17 +15,20 @@ const (
 	drainPoll    = 20 * time.Millisecond
 )
 
-// Drain moves transit traffic, sources and viewers to other relays. It returns
-// when they have gone, or can't go, or ctx is done.
+// Drain moves transit traffic, sources and viewers to other relays, and serves HLS while balancers notice.
+// It returns when they have gone, or can't go, or ctx is done.
 func (r *Relay) Drain(ctx context.Context) {
 	r.draining.Store(true)
 	r.engine.router.do(func(c *core.Router, now time.Time) { c.Routes.SetDraining(now) })
+	var players sync.WaitGroup
+	defer players.Wait()
+	players.Go(func() { r.hls.Drain(ctx) })
 	r.sessions.Drain(ctx)
 
-	ctx, cancel := context.WithTimeout(ctx, rerouteLimit)
+	rerouting, cancel := context.WithTimeout(ctx, rerouteLimit)
 	defer cancel()
 	forwarding := func(s *shard) bool { return readShard(s, func(c *core.Shard) bool { return c.Feeds.Forwarding() }) }
-	for ctx.Err() == nil && slices.ContainsFunc(r.engine.shards, forwarding) {
+	for rerouting.Err() == nil && slices.ContainsFunc(r.engine.shards, forwarding) {
 		time.Sleep(drainPoll)
 	}
 }

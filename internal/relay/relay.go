@@ -55,6 +55,7 @@ type Relay struct {
 	links    *link.Manager
 	hub      *viewer.Hub
 	sessions *session.Server
+	hls      *hls.Handler
 	listener *transport.Listener
 	ledger   *ledger.Ledger
 	switches *switchLog
@@ -95,10 +96,11 @@ func Start(cfg Config) (*Relay, error) {
 
 	meshTLS := cfg.Auth.PeerServerTLS()
 	meshTLS.NextProtos = []string{transport.MeshALPN}
+	r.hls = hls.New(hls.TapHub(r.hub, r.engine), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
-		Handler: r.withReadiness(hls.New(hls.TapHub(r.hub), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)),
+		Handler: r.withReadiness(r.hls),
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
 		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal, TurnAway: r.sessions.TurnAway,
 	})

@@ -44,6 +44,7 @@ type cue struct {
 // cues sends each of an input's cues once.
 type cues struct {
 	out     groupWriter
+	runs    *runClock
 	counts  *Counts
 	log     *slog.Logger
 	waiting []cue // by time
@@ -58,7 +59,7 @@ func (s *Source) ExpectCues() error {
 	}
 	track, err := s.Publisher.AddTrack(client.TrackConfig{Name: catalog.CueTrack, Timescale: wrapRate, Priority: cuePriority})
 	if err == nil {
-		s.cues, s.stale = &cues{out: track, counts: s.Counts, log: s.Log}, true
+		s.cues, s.stale = &cues{out: track, runs: &s.runs, counts: s.Counts, log: s.Log}, true
 	}
 	return err
 }
@@ -119,6 +120,7 @@ func (q *cues) sendUpTo(now, offset int64) (err error) {
 			seq := max(c.at, q.next)
 			q.next = seq + 1
 			q.counts.Cues.Add(1)
+			q.runs.note(c)
 			err = errors.Join(err, q.out.Begin(uint64(seq)), q.out.Write(c.at, c.section), q.out.Finish())
 		}
 		return true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/scte35"
 )
 
 // originSlack is how far apart two sources of a pair can find their origins.
@@ -17,12 +18,22 @@ const originSlack = 2 * time.Second
 type runClock struct {
 	times    *timeline
 	run      fmp4.Run
-	next     uint64    // the number after the latest that a track has begun
-	earliest time.Time // the origin by the promptest sample since the last group began, if any
+	next     uint64        // the number after the latest that a track has begun
+	earliest time.Time     // the origin by the promptest sample since the last group began, if any
+	latest   time.Duration // timestamp
+	out      cue           // that began the advert break which is on, if one is
+}
+
+// note takes a cue that has been published.
+func (c *runClock) note(sent cue) {
+	if sent.Kind == scte35.Out || sent.Kind == scte35.In {
+		c.out = sent
+	}
 }
 
 // observe takes a sample's timestamp as it comes from the encoder.
 func (c *runClock) observe(now time.Time, timestamp time.Duration) {
+	c.latest = timestamp
 	if origin := time.UnixMilli(now.Add(-timestamp).UnixMilli()); c.earliest.IsZero() || origin.Before(c.earliest) {
 		c.earliest = origin
 	}
@@ -38,7 +49,10 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	if fresh {
 		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
-	c.run.Shift = c.times.shift()
+	c.run.Shift, c.run.Break, c.run.BreakAt = c.times.shift(), "", 0
+	if at := media.TimeOf(c.out.at, wrapRate); c.out.Kind == scte35.Out && c.latest < at+c.out.Longest() {
+		c.run.Break, c.run.BreakAt = string(c.out.section), at
+	}
 	if partner, _ := c.times.mesh.Timeline(); partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
 		c.run.Origin = partner.Origin
 	}

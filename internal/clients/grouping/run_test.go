@@ -1,11 +1,13 @@
 package grouping
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/scte35"
 )
 
 func TestARunStandsStillWhileItsTimestampsKeepTime(t *testing.T) {
@@ -52,5 +54,28 @@ func TestARunStandsStillWhileItsTimestampsKeepTime(t *testing.T) {
 	}
 	if leapt := group(7, -time.Hour); leapt.ID == first.ID || !leapt.Origin.Equal(origin.Add(-time.Hour)) {
 		t.Errorf("after a leap of an hour the run is %v", leapt)
+	}
+}
+
+func TestEachGroupOfABreakStatesTheCueThatBeganIt(t *testing.T) {
+	const period = 2 * time.Second
+	c := runClock{run: fmp4.Run{Period: period}, times: newTimeline(&word{}, period, quiet)}
+	sent := map[uint64]cue{
+		2:  {scte35.Cue{Kind: scte35.Out}, 4 * wrapRate, []byte("a")},
+		3:  {scte35.Cue{Kind: scte35.Other}, 6 * wrapRate, []byte("x")},
+		5:  {scte35.Cue{Kind: scte35.In}, 10 * wrapRate, []byte("y")},
+		10: {scte35.Cue{Kind: scte35.Out, Duration: period}, 20 * wrapRate, []byte("b")}, // no In follows
+	}
+	stated := ""
+	for seq := range uint64(18) {
+		c.note(sent[seq])
+		c.observe(time.Now(), time.Duration(seq)*period)
+		run := fmp4.RunOf(fmp4.WithRun(nil, c.begin(seq)))
+		if stated += cmp.Or(run.Break, "."); run.Break == "b" && run.BreakAt != 20*time.Second {
+			t.Errorf("group %d has the break at %v", seq, run.BreakAt)
+		}
+	}
+	if want := "..aaa.....bbbbbb.."; stated != want {
+		t.Errorf("the groups state %s, want %s", stated, want)
 	}
 }

@@ -13,6 +13,11 @@ type Run struct {
 	Origin time.Time     // when they were 0, by the publisher's clock, in whole milliseconds
 	Period time.Duration // a group's number is its timestamp divided by this
 	Shift  time.Duration // what the publisher has added to its feed's times, so that they never go back
+
+	// Break is the SCTE-35 section that began an advert break which is still on, and BreakAt the time of its splice.
+	// A relay that begins to serve the channel then can have that cue from nowhere else.
+	Break   string
+	BreakAt time.Duration
 }
 
 const (
@@ -26,6 +31,9 @@ func WithRun(fragment []byte, r Run) []byte {
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Origin.UnixMilli()))
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Period))
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Shift))
+	if r.Break != "" {
+		body = append(binary.BigEndian.AppendUint64(body, uint64(r.BreakAt)), r.Break...)
+	}
 	return append(fragment, makeBox("skip", body)...)
 }
 
@@ -42,6 +50,9 @@ func RunOf(frame []byte) Run {
 	}
 	if len(body) >= runSize+8 {
 		r.Shift = time.Duration(binary.BigEndian.Uint64(body[runSize:]))
+	}
+	if len(body) > runSize+16 {
+		r.BreakAt, r.Break = time.Duration(binary.BigEndian.Uint64(body[runSize+8:])), string(body[runSize+16:])
 	}
 	if r.ID == 0 || r.Period <= 0 {
 		return Run{}

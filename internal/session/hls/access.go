@@ -43,7 +43,7 @@ func (p permit) cacheControl(f file) string {
 		return "no-store"
 	}
 	audience, lifetime := "public", f.lifetime
-	if f.private || p.bearer || p.token != "" && f.contentType != mp4Type {
+	if p.bearer || p.token != "" && f.contentType != mp4Type {
 		audience = "private"
 	}
 	if !p.expires.IsZero() {

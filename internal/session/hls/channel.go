@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
@@ -17,15 +18,38 @@ type channel struct {
 	memory *memory
 
 	mu      sync.Mutex
-	changed chan struct{} // closed and replaced at each change
+	changed chan struct{} // closed and replaced at each change,
+	version uint64        // which this counts
 	catalog *catalog.Catalog
 	status  // of the catalog's track
+	lineup  lineup.Entry
 	tracks  []*track
-	eras    []*era
-	runs    []sighting
-	first   bookmark // of the first group that came
-	issued  bookmark // to new players
-	size    int      // bytes counted in memory
+	cues    cues
+	origin  time.Time // the date of timestamp 0 by this relay's clock, for a source that states none
+	closed  bool      // a playlist has said that the programme is over
+	ended   *edition  // the playlists before these, if any,
+	after   media.Seq // and the number after their last group, which names the present edition
+	size    int       // bytes counted in memory
+
+	sourceless bool      // the mesh had no source,
+	looked     time.Time // when an overdue group last raised that question
+}
+
+// unixSlack is how close timestamps must be to Unix time to be taken for it.
+const unixSlack = time.Minute
+
+// originOf returns the date of a group's timestamp 0. It is the same at every relay unless it comes from this one's clock.
+func (c *channel) originOf(s *segment) time.Time {
+	measured, unix := s.born.Round(0).Add(-s.start), time.Unix(0, 0)
+	switch {
+	case measured.Sub(unix).Abs() < unixSlack, s.run.ID != 0 && s.run.Origin.Sub(unix).Abs() < unixSlack:
+		return unix
+	case s.run.ID != 0:
+		return s.run.Origin
+	case measured.Sub(c.origin).Abs() > maxSlip:
+		c.origin = measured
+	}
+	return c.origin
 }
 
 func (c *channel) track(name string) *track {
@@ -35,8 +59,11 @@ func (c *channel) track(name string) *track {
 	return nil
 }
 
-// ended reports whether the programme is over. One track that ends alone is only missing.
-func (c *channel) ended() (ended bool) {
+// over reports whether the programme has ended. One track that ends alone is only missing.
+func (c *channel) over() (ended bool) {
+	if c.closed {
+		return true
+	}
 	for _, t := range c.tracks {
 		if !t.stopped() && !t.empty() {
 			return false
@@ -49,7 +76,7 @@ func (c *channel) ended() (ended bool) {
 // endedLongAgo reports whether the programme is over, and its players have had the time to reload their playlists and see that.
 func (c *channel) endedLongAgo(now time.Time) bool {
 	const leastWait = 4 * time.Second
-	return c.ended() && !slices.ContainsFunc(c.tracks, func(t *track) bool {
+	return c.over() && !slices.ContainsFunc(c.tracks, func(t *track) bool {
 		return t.condition == port.Ended && now.Sub(t.signalled) <= max(leastWait, 2*t.target)
 	})
 }
@@ -88,7 +115,10 @@ func (c *channel) deliver(t *track, g *media.Group) {
 		if t.invalid = err; err != nil {
 			return
 		}
-		t.invalid = t.add(g.Seq, s, time.Now())
+		t.invalid = t.add(s, time.Now())
+		if s.run.Break != "" {
+			c.cues.add(s.run.BreakAt, []byte(s.run.Break))
+		}
 		for c.account(); c.memory.held.Load() > c.memory.limit && t.evict(); {
 			c.account()
 		}
@@ -100,13 +130,15 @@ func (c *channel) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
+	c.version++
 	c.account()
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
 
 func (c *channel) account() {
-	size := 0
+	c.forgetEnded()
+	size := c.ended.size()
 	for _, t := range c.tracks {
 		size += t.size
 	}

@@ -33,26 +33,16 @@ var (
 	errNotYet    = refusal{http.StatusGatewayTimeout, "the file is not ready; insist"}
 )
 
-// desertion is how far a cache's players have left a count. If they came back to it from another
-// relay they would find gaps, and lower numbers if that relay had missed a restart.
-type desertion uint8
-
-const (
-	attended desertion = iota
-	sentAway           // the cache was told to try elsewhere, and has not come back to insist
-	replaced           // it came back only when the channel did, and has a new count for good
-)
-
 // openOrDecline is open for a cache that is trying. A relay that sees the whole mesh starts no
 // move: no other could do better, and a change of relay has its own risks.
-func (h *Handler) openOrDecline(ctx context.Context, n name, from *bookmark, l links) (file, error) {
+func (h *Handler) openOrDecline(ctx context.Context, n name, l links) (file, error) {
 	cutOff := h.table.edge.CutOff()
 	if h.table.sendsAway(n, cutOff) {
 		return file{}, errElsewhere
 	}
 	ctx, cancel := context.WithTimeout(ctx, promptly)
 	defer cancel()
-	f, err := h.open(ctx, n, from, l, trying)
+	f, err := h.open(ctx, n, l, trying)
 	switch {
 	case cutOff && !h.table.underWay(n.channel), errors.Is(err, errMayBeBack):
 		return file{}, errElsewhere
@@ -62,23 +52,25 @@ func (h *Handler) openOrDecline(ctx context.Context, n name, from *bookmark, l l
 	return f, err
 }
 
-// sendsAway reports whether the channel brings nothing here, and may do so elsewhere.
+// sendsAway reports whether the channel brings nothing here, and may do so elsewhere. A cache
+// that has gone is sent away until the playlists are free of the gaps that were listed meanwhile.
 func (t *table) sendsAway(n name, cutOff bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	cs := t.channels[n.channel]
+	e := t.channels[n.channel]
 	switch {
-	case !cutOff && !slices.ContainsFunc(cs, func(e *entry) bool { return e.desertion == sentAway }):
+	case !cutOff && (e == nil || !e.sentAway):
 		return false
-	case !cs.anyTrack(func(*track) bool { return true }):
+	case !e.anyTrack(func(*track) bool { return true }):
 		return !t.edge.Live(n.channel)
-	case cs.anyTrack((*track).lit):
-		return false
+	case !e.anyTrack((*track).lit):
+		e.sentAway = e.sentAway || n.kind == listSuffix
+		return true
 	}
-	if n.kind == listSuffix {
-		cs.turn(attended, sentAway)
-	}
-	return true
+	e.sentAway = e.sentAway && e.anyTrack(func(tr *track) bool {
+		return tr.lit() && !tr.empty() && slices.ContainsFunc(tr.listed(), (*segment).gap)
+	})
+	return e.sentAway
 }
 
 // underWay needs a second segment. When a source returns, a relay that was not serving it
@@ -86,36 +78,17 @@ func (t *table) sendsAway(n name, cutOff bool) bool {
 func (t *table) underWay(path string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.channels[path].unreplaced().anyTrack(func(tr *track) bool { return tr.lit() && (len(tr.segments) > 1 || tr.stopped()) })
+	return t.channels[path].anyTrack(func(tr *track) bool { return tr.lit() && (tr.entries > 1 || tr.stopped()) })
 }
 
 func (t *track) lit() bool { return t.condition != port.CutOff && t.condition != port.Unavailable }
 
-// openTo returns the counts that may serve a request, and notes what that says of their players.
-func (cs counts) openTo(n name, a attempt) counts {
-	switch {
-	case a != trying && a != insisting || n.kind == initSuffix || n.kind == segmentSuffix:
-		return cs
-	case a == trying && len(cs) < maxCounts:
-		cs.turn(sentAway, replaced)
-	case n.kind == listSuffix:
-		cs.turn(sentAway, attended)
+// anyTrack may be called on nil.
+func (e *entry) anyTrack(match func(*track) bool) bool {
+	if e == nil {
+		return false
 	}
-	return cs.unreplaced()
-}
-
-func (cs counts) turn(from, to desertion) {
-	for _, e := range cs {
-		if e.desertion == from {
-			e.desertion = to
-		}
-	}
-}
-
-func (cs counts) unreplaced() counts {
-	return slices.DeleteFunc(slices.Clone(cs), func(e *entry) bool { return e.desertion == replaced })
-}
-
-func (cs counts) anyTrack(match func(*track) bool) bool {
-	return find(slices.All(cs), func(c *channel) bool { return slices.ContainsFunc(c.tracks, match) }) != nil
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.ContainsFunc(e.tracks, match)
 }

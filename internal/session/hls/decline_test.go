@@ -34,7 +34,7 @@ func TestARelayThatIsCutOffSendsOnlyACacheThatTriesElsewhere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second := newRelay(), newRelay()
 		play(1, 4, "main", first, second)
-		list := first.join(t)
+		list := first.join(t, "video")
 		first.lose(true)
 		second.cutOff = true // it misses the first
 		play(5, 10, "main", second)
@@ -57,7 +57,7 @@ func TestAnOutageOfTheSourcesMovesNoCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRelay()
 		play(1, 4, "main", r)
-		list := r.join(t)
+		list := r.join(t, "video")
 		r.lose(false)
 		time.Sleep(10 * time.Second)
 		expect(t, r.try(list), http.StatusOK)
@@ -65,11 +65,11 @@ func TestAnOutageOfTheSourcesMovesNoCache(t *testing.T) {
 }
 
 // The ingress has died, so both relays miss one, and the source starts again at another.
-func TestPlayersStayWithTheirCountIfNoRelayDidBetter(t *testing.T) {
+func TestPlayersStayWithTheirRelayIfNoRelayDidBetter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second := carrying("main", runFrom(1, 100)), newRelay()
 		broadcast(100, 103, first)
-		list := first.join(t)
+		list := first.join(t, "video")
 		first.lose(true)
 		second.lose(true)
 		time.Sleep(10 * time.Second)
@@ -77,13 +77,13 @@ func TestPlayersStayWithTheirCountIfNoRelayDidBetter(t *testing.T) {
 		expect(t, second.try(list), http.StatusForbidden)
 		expect(t, first.insist(list), http.StatusOK)
 
-		first.restart(runFrom(2, 0))
+		first.stated = runFrom(2, 109)
 		first.gone, second.gone, second.stated = false, false, first.stated
 		first.signal(port.Flowing)
 		time.Sleep(period - promptly/2)
 		time.AfterFunc(promptly/2, func() {
 			for _, r := range []*relay{second, first} {
-				r.send(0, 0, period, "video")
+				r.send(109, 109*period, period, "video")
 			}
 		})
 		expect(t, second.try(list), http.StatusForbidden)
@@ -92,26 +92,29 @@ func TestPlayersStayWithTheirCountIfNoRelayDidBetter(t *testing.T) {
 	})
 }
 
-func TestACacheComesBackFromAnotherRelayToItsNumbersAndNoGaps(t *testing.T) {
+func TestACacheComesBackFromAnotherRelayToNoGaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		list, witness, cold := afterARestart(t)
-		expect(t, witness.try(list), http.StatusOK)
-		witness.lose(true)
-		for seq := range media.Seq(6) {
-			broadcast(8+seq, 8+seq, cold)
-			expect(t, witness.try(list), http.StatusForbidden)
-			expect(t, cold.try(list), http.StatusOK)
-			expect(t, witness.get(list), http.StatusOK) // a player of its own
+		first := carrying("main", runFrom(1, 100))
+		second := carrying("main", first.stated)
+		broadcast(100, 107, first, second)
+		list := first.join(t, "video")
+		first.lose(true)
+		for seq := media.Seq(108); seq < 114; seq++ {
+			broadcast(seq, seq, second)
+			expect(t, first.try(list), http.StatusForbidden)
+			expect(t, second.try(list), http.StatusOK)
+			expect(t, first.get(list), http.StatusOK) // a player of its own
 		}
-		witness.heal()
-		go witness.try(list)
-		broadcast(14, 19, witness, cold)
-		own := witness.position(list)
-		for _, w := range []*httptest.ResponseRecorder{witness.try(list), witness.insist(list)} {
-			equal(t, strings.Join(segmentLinks.FindAllString(w.Body.String(), -1), " "), strings.Join(cold.segments(list), " "))
+		first.heal()
+		for seq := media.Seq(114); seq < 119; seq++ {
+			broadcast(seq, seq, first, second)
+			expect(t, first.try(list), http.StatusForbidden)
+		}
+		broadcast(119, 119, first, second)
+		for _, w := range []*httptest.ResponseRecorder{first.try(list), first.insist(list)} {
+			equal(t, w.Body.String(), second.get(list).Body.String())
 			equal(t, strings.Contains(w.Body.String(), "#EXT-X-GAP"), false)
 		}
-		equal(t, witness.position(list), own)
 	})
 }
 

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -27,8 +29,10 @@ const (
 	catchUpWait = time.Second
 )
 
-func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links, a attempt) (file, error) {
-	e, err := h.table.channel(ctx, n, from, a)
+var errNoHeader = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
+
+func (h *Handler) open(ctx context.Context, n name, l links, a attempt) (file, error) {
+	e, err := h.table.channel(ctx, n, a)
 	if err != nil {
 		return file{}, err
 	}
@@ -52,22 +56,36 @@ func (h *Handler) open(ctx context.Context, n name, from *bookmark, l links, a a
 	if err != nil {
 		return file{}, err
 	}
+	if l.variant = n.variant; t.video {
+		l.timescale = 0 // pictures are too large to convert
+	}
 	switch n.kind {
 	case initSuffix:
 		return t.initFile(ctx, n)
 	case listSuffix:
-		h.watchStandIns(e, c, t)
-		return t.listFile(ctx, from, l)
+		h.prepareForLoss(e, c, t)
+		return t.listFile(ctx, l)
 	default:
 		return t.segmentFile(ctx, n)
 	}
 }
 
-// watchStandIns watches the channel's pictures while a track is missing, since they may have to stand in for it.
-func (h *Handler) watchStandIns(e *entry, c *catalog.Catalog, t *track) {
+// prepareForLoss acts while a track is missing. It watches the channel's pictures, since they
+// may have to stand in for it, and finds out whether any source is left to wait for.
+func (h *Handler) prepareForLoss(e *entry, c *catalog.Catalog, t *track) {
+	const lookEvery = 100 * time.Millisecond
+	now := time.Now()
 	e.mu.Lock()
-	wanting := t.wanting(time.Now())
+	wanting := t.wanting(now)
+	look := wanting && now.Sub(e.looked) > lookEvery
+	if look {
+		e.looked = now
+	}
 	e.mu.Unlock()
+	if look {
+		sourced := h.table.edge.Sourced(e.path)
+		e.update(func() { e.sourceless = !sourced })
+	}
 	if wanting {
 		for name := range c.Video.Renditions {
 			_, _ = h.table.track(e, name) // without it, the track lists gaps
@@ -88,7 +106,7 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 	var failure error = refusal{http.StatusNotImplemented, "the channel's catalog has no video or audio"}
 	// All tracks start before the wait for any.
 	var tracks []*track
-	for _, name := range slices.Concat(c.Video.Names(), c.Audio.Names()) {
+	for _, name := range offered(c, h.table.edge.Entry(e.path)) {
 		if t, err := h.table.track(e, name); err != nil {
 			failure = err
 		} else {
@@ -96,9 +114,12 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 		}
 	}
 	for _, t := range tracks {
-		ctx, cancel := context.WithDeadline(ctx, t.since.Add(runUpWait))
+		e.mu.Lock()
+		deadline := t.since.Add(runUpWait)
+		e.mu.Unlock()
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		t.read(ctx, func() bool { return len(t.segments) >= runUp }, func() {})
+		t.read(ctx, func() bool { return t.entries >= runUp || t.absent() && !t.empty() }, func() {})
 	}
 
 	e.mu.Lock()
@@ -109,7 +130,7 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 			tracks = append(tracks, t)
 		}
 	}
-	anyPicture := slices.ContainsFunc(tracks, func(t *track) bool { return t.video && t.playable() > 0 })
+	anyPicture := slices.ContainsFunc(tracks, func(t *track) bool { return t.video && t.playable() })
 	// Long groups take longer to come than one request may wait. The player's next one waits for the rest.
 	starting := !slices.ContainsFunc(tracks, func(t *track) bool { return !t.empty() })
 	var video, audio []rendition
@@ -117,7 +138,7 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 		switch {
 		case t.empty() && (!starting || t.stopped()):
 			failure = t.why()
-		case anyPicture && t.playable() == 0: // it would stop a player that chose it
+		case anyPicture && !t.playable(): // it would stop a player that chose it
 		case t.video:
 			video = append(video, t.rendition())
 		default:
@@ -127,8 +148,19 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 	if len(video)+len(audio) == 0 {
 		return file{}, failure
 	}
-	l.bookmark = e.bookmark(time.Now())
-	return file{contentType: playlistType, parts: [][]byte{indexPlaylist(video, audio, l)}, lifetime: time.Second}, nil
+	l.variant = e.present()
+	return playlistFile(indexPlaylist(video, audio, l), time.Second), nil
+}
+
+// offered returns the catalog's pictures, and the sound of the line-up in its order and then of the catalog.
+func offered(c *catalog.Catalog, entry lineup.Entry) []string {
+	names := c.Video.Names()
+	for _, t := range entry.Tracks {
+		if t.Kind == lineup.Audio {
+			names = append(names, t.Name)
+		}
+	}
+	return append(names, slices.DeleteFunc(c.Audio.Names(), func(name string) bool { return slices.Contains(names, name) })...)
 }
 
 func (t *track) rendition() rendition {
@@ -137,28 +169,67 @@ func (t *track) rendition() rendition {
 		h = t.last.header
 	}
 	r := rendition{Rendition: h.Rendition, track: t.name}
+	listed, _ := t.channel.lineup.Track(t.name)
+	r.Language, r.Role, r.Captions = cmp.Or(listed.Language, r.Language), cmp.Or(listed.Role, r.Role), t.header.Captions
+	if r.Role == "main" {
+		r.Role = ""
+	}
+	if t.video {
+		r.videoRange = h.videoRange()
+	} else {
+		r.timescale = h.mp4.Timescale
+	}
 	r.Framerate = cmp.Or(r.Framerate, t.meter.framerate)
 	r.peak, r.average = t.meter.rates(h)
 	return r
 }
 
-func (t *track) listFile(ctx context.Context, from *bookmark, l links) (f file, err error) {
+func (t *track) listFile(ctx context.Context, l links) (f file, err error) {
 	// A relay that was cold gets the recent past in a burst. Listing half of it
 	// would show a player from another relay a playlist that has gone backwards.
-	cold := false
-	t.read(ctx, func() bool { return !t.empty() }, func() { cold = time.Since(t.filled) < catchUpWait })
-	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
-	defer cancel()
-	t.read(ctx, func() bool { return !cold || t.live(time.Now()) }, func() {
-		if t.empty() {
-			err = t.why()
-			return
+	c, cold := t.channel, false
+	t.read(ctx, func() bool { return !t.empty() || c.endedFor(l.variant).window(t.name) != nil }, func() {
+		if cold = time.Since(t.filled) < catchUpWait && !t.live(time.Now()); !cold {
+			f, err = t.playlist(l)
 		}
-		by := t.channel.leapFor(from, t.target)
-		playlist := mediaPlaylist(&t.window, t.name, t.channel.ended(), by, l)
-		f = file{contentType: playlistType, parts: [][]byte{playlist}, lifetime: t.target / 2, private: by.numbers > 0}
 	})
+	if cold {
+		ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+		defer cancel()
+		t.read(ctx, func() bool { return t.live(time.Now()) }, func() { f, err = t.playlist(l) })
+	}
 	return f, err
+}
+
+func (t *track) playlist(l links) (file, error) {
+	c := t.channel
+	ended := c.endedFor(l.variant)
+	if w := ended.window(t.name); w != nil {
+		return playlistFile(mediaPlaylist(w, ended.cues, t.name, true, l), w.target/2), nil
+	}
+	if t.empty() {
+		return file{}, t.why()
+	}
+	t.served, c.closed = true, c.over()
+	// Every player that has no token in its URL gets the same bytes, so they are written and compressed once.
+	if state := (playlistState{l, t.newest(), t.first, c.version, c.closed}); state != t.written {
+		t.written, t.file = state, playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2)
+	}
+	return t.file, nil
+}
+
+// playlistState is all that a playlist's bytes depend on.
+type playlistState struct {
+	links   links
+	newest  *segment
+	first   media.Seq
+	version uint64
+	closed  bool
+}
+
+// held returns the segment that n asks for, or one with the header that it asks for.
+func (t *track) held(n name) *segment {
+	return cmp.Or(t.channel.endedFor(n.variant).window(t.name).find(n.matches), t.find(n.matches))
 }
 
 // initFile returns the initialization segment with an id or, without one, the latest.
@@ -166,14 +237,14 @@ func (t *track) initFile(ctx context.Context, n name) (f file, err error) {
 	// Another relay may have listed one that is still on its way to this one, in any group that had ended by now.
 	asked := time.Now()
 	caughtUp := func() bool { return !t.empty() && !t.newest().gap() && t.newest().finished().After(asked) }
-	t.read(ctx, func() bool { return n.header == "" || t.find(n.matches) != nil || caughtUp() }, func() {
+	t.read(ctx, func() bool { return n.header == "" || t.held(n) != nil || caughtUp() }, func() {
 		h, lifetime, substitute := t.header, time.Second, false
-		switch s := t.find(n.matches); {
+		switch s := t.held(n); {
 		case n.header == "":
 		case s != nil:
 			h, lifetime = s.header, t.lifetime()
-		case t.empty() || !t.video || !t.newest().header.sharesTimescale(n.header):
-			err = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
+		case t.empty() || !t.video || t.newest().header.mp4.Timescale != n.timescale:
+			err = errNoHeader
 			return
 		case t.condition == port.Ended || caughtUp() || !t.stopped() && !t.newest().gap() && t.live(time.Now()): // a long group outlasts the wait
 			// That relay plays the other source of a pair. Keyframes carry their parameters, so either's will do.
@@ -182,7 +253,13 @@ func (t *track) initFile(ctx context.Context, n name) (f file, err error) {
 			err = errors.New("this relay is behind, and may not have had that initialization segment yet")
 			return
 		}
-		f = file{contentType: mp4Type, parts: [][]byte{h.Container.Init}, etag: etag(h.Container.Init), lifetime: lifetime, substitute: substitute}
+		init := h.Container.Init
+		if n.header != "" && n.timescale != h.mp4.Timescale {
+			if init, err = fmp4.Init(h.mp4.As(h.mp4.ID, n.timescale)); t.video || n.timescale == 0 {
+				err = errNoHeader
+			}
+		}
+		f = file{contentType: mp4Type, parts: [][]byte{init}, etag: etag(init), lifetime: lifetime, substitute: substitute}
 	})
 	return f, err
 }
@@ -190,21 +267,21 @@ func (t *track) initFile(ctx context.Context, n name) (f file, err error) {
 // lifetime is how long caches may keep media. It ends before the relay forgets an idle
 // channel, after which a source that has started again may use the number again.
 func (t *track) lifetime() time.Duration {
-	return min(time.Duration(t.kept())*t.period, idleAfter-patience)
+	return min(2*listedTargets*t.target+t.period, idleAfter-patience)
 }
 
 func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	// Another relay may have listed a segment that is still on its way to this one.
 	decided := func() bool {
-		if t.empty() {
-			return false
+		if found := t.held(n) != nil; found || t.empty() {
+			return found
 		}
 		edge := t.newest().number
 		return n.number <= edge || n.number > edge+t.length() && t.live(time.Now())
 	}
 	var found *segment
 	t.read(ctx, decided, func() {
-		found = t.find(n.matches)
+		found = t.held(n)
 		switch {
 		case found != nil:
 			f = file{contentType: mp4Type, parts: found.parts, lifetime: t.lifetime()}
@@ -214,9 +291,14 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 			err = refusal{http.StatusNotFound, "this relay has no such segment"}
 		}
 	})
-	if found != nil {
-		f.etag = found.etag() // hashed outside the lock
-		f.later = uint64(n.hours) * 3600 * uint64(found.header.mp4.Timescale)
+	switch { // hashing and converting are done outside the lock
+	case found == nil:
+	case n.timescale == 0 || t.video:
+		f.etag = found.etag()
+	default:
+		var converted []byte
+		converted, err = found.rescaled(n.timescale)
+		f.parts, f.etag = [][]byte{converted}, etag(converted)
 	}
 	return f, err
 }

@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -76,6 +81,8 @@ type relay struct {
 	cutOff  bool
 	stated  fmp4.Run // by the groups that send delivers
 	source  string   // of those
+	entry   lineup.Entry
+	began   atomic.Uint64 // one more than the first number that a tap had
 
 	mu      sync.Mutex
 	history []*media.Group
@@ -91,6 +98,10 @@ func newRelay() *relay {
 
 func (r *relay) Live(channel string) bool { return channel == "news/one" && !r.gone }
 
+func (r *relay) Sourced(channel string) bool { return r.Live(channel) }
+
+func (r *relay) Entry(string) lineup.Entry { return r.entry }
+
 func (r *relay) CutOff() bool { return r.cutOff }
 
 func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
@@ -99,7 +110,13 @@ func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*m
 	switch track {
 	case catalog.Track:
 		deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(r.catalog.Frame()))}})
+	case catalog.CueTrack:
 	default:
+		pass := deliver
+		deliver = func(g *media.Group) {
+			r.began.CompareAndSwap(0, uint64(sequenceOf(g))+1)
+			pass(g)
+		}
 		for _, g := range r.history {
 			if time.Since(g.Born) <= budget {
 				deliver(g)
@@ -129,7 +146,7 @@ func (r *relay) deliver(g *media.Group) {
 	r.history = append(r.history, g)
 	r.mu.Unlock()
 	r.each(func(k key, l listener) {
-		if k.track != catalog.Track {
+		if k.track != catalog.Track && k.track != catalog.CueTrack {
 			l.deliver(g)
 		}
 	})
@@ -174,10 +191,15 @@ func (r *relay) outline(t *testing.T) string {
 	return r.outlineOf(t, "video")
 }
 
-// outlineOf is a playlist in short, such as "7 gap | 9 end", where | is a discontinuity.
 func (r *relay) outlineOf(t *testing.T, track string) string {
 	t.Helper()
-	w := r.get(track + listSuffix)
+	return r.outlineAt(t, track+listSuffix)
+}
+
+// outlineAt is a playlist in short, such as "7 gap 9 end". It leaves out the gaps before the relay's first group.
+func (r *relay) outlineAt(t *testing.T, list string) string {
+	t.Helper()
+	w := r.get(list)
 	expect(t, w, http.StatusOK)
 	var words []string
 	gap := false
@@ -191,7 +213,10 @@ func (r *relay) outlineOf(t *testing.T, track string) string {
 			words = append(words, "end")
 		case line[0] == '#':
 		case gap:
-			words, gap = append(words, "gap"), false
+			if number, _, _ := strings.Cut(strings.Split(line, ".")[1], "_"); must(strconv.ParseUint(number, 10, 64))+1 >= r.began.Load() {
+				words = append(words, "gap")
+			}
+			gap = false
 		default:
 			words = append(words, strings.Split(line, ".")[1])
 		}
@@ -215,4 +240,54 @@ func equal[T comparable](t *testing.T, got, want T) {
 	if got != want {
 		t.Fatalf("got:\n%v\nwant:\n%v", got, want)
 	}
+}
+
+var (
+	listLinks    = regexp.MustCompile(`[\w-]+\.list\.m3u8[^"\n]*`)
+	segmentLinks = regexp.MustCompile(`(?m)^[^#\n]+`)
+)
+
+// join reads the index as a new player does, and returns the URL of a track's playlist.
+func (r *relay) join(t *testing.T, track string) string {
+	t.Helper()
+	w := r.get(indexFile)
+	for _, link := range listLinks.FindAllString(w.Body.String(), -1) {
+		if strings.HasPrefix(link, track+listSuffix) {
+			return link
+		}
+	}
+	t.Fatalf("the index lacks %s:\n%s", track, w.Body)
+	return ""
+}
+
+// runFrom is the run of a publisher whose group seq begins now.
+func runFrom(id uint32, seq media.Seq) fmp4.Run {
+	return fmp4.Run{ID: id, Origin: time.Now().Add(-time.Duration(seq) * period), Period: period}
+}
+
+// carrying returns a relay that has been asked for a source's tracks, and has yet to get a group.
+func carrying(source string, run fmp4.Run) *relay {
+	r := newRelay()
+	r.source, r.stated = source, run
+	go r.get("video" + listSuffix)
+	go r.get("audio" + listSuffix)
+	synctest.Wait()
+	return r
+}
+
+// broadcast sends groups to all the relays in real time.
+func broadcast(from, to media.Seq, relays ...*relay) {
+	for seq := from; seq <= to; seq++ {
+		time.Sleep(period)
+		for _, r := range relays {
+			r.send(seq, time.Duration(seq)*period, period, "video", "audio")
+		}
+		synctest.Wait()
+	}
+}
+
+func (r *relay) restart(run fmp4.Run) {
+	r.signal(port.Renumbered)
+	r.signal(port.Flowing)
+	r.stated = run
 }

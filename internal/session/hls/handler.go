@@ -1,8 +1,8 @@
 // Package hls serves spliced tracks as HTTP Live Streaming (RFC 8216).
 //
-// A segment is one whole group, and its media sequence number is the group's
-// number, unless that would make it fall. A URL therefore means the same on every
-// relay, and a relay needs no history of a player to answer it. Two relays may hold
+// A playlist is a function of the groups: a segment is one whole group with its own timestamps,
+// its media sequence number is the group's number, and holes are gaps. A URL therefore means the
+// same on every relay, and a relay needs no history of a player to answer it. Two relays may hold
 // the same group from different sources. Either copy plays, but a mix of them would
 // not, so segments are served only whole, and their entity tags come from their bytes.
 package hls
@@ -12,14 +12,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/cores"
-	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -44,37 +43,39 @@ type Handler struct {
 	authorize Authorize
 	admit     func() bool
 	table     table
+	asked     atomic.Pointer[time.Time] // when a player last did
 }
 
 // New returns a handler that gets its groups from edge, and asks admit about each new player.
 func New(edge Edge, authorize Authorize, admit func() bool) *Handler {
 	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
 	limit := cores.Memory() / 4
-	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]counts{}}}
+	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
 
 // file is the answer to a request.
 type file struct {
 	contentType string
 	parts       [][]byte
-	later       uint64 // ticks to add to a segment's timestamps
+	gzipped     func() []byte // of a playlist
 	etag        string
 	lifetime    time.Duration // in caches
-	private     bool          // it depends on the query, which a cache may ignore
 	substitute  bool          // it is not what its URL names, so no cache may keep it
 }
 
-// pieces yields the bytes. It makes no copy of a segment, which a player that reads nothing would hold.
-func (f file) pieces(yield func([]byte) bool) {
-	if f.later == 0 {
-		slices.Values(f.parts)(yield)
-		return
-	}
-	for _, part := range f.parts {
-		for piece := range fmp4.Later(part, f.later) {
-			if !yield(piece) {
-				return
-			}
+// Drain returns once balancers have stopped sending requests, or have had time enough to, or ctx is done.
+// The relay must be failing its readiness check.
+func (h *Handler) Drain(ctx context.Context) {
+	const (
+		quiet = 5 * time.Second  // longer than players of usual groups leave between requests
+		limit = 15 * time.Second // players that ask this relay directly never stop
+	)
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for last := h.asked.Load(); last != nil && time.Since(*last) < quiet && ctx.Err() == nil; last = h.asked.Load() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(quiet - time.Since(*last)):
 		}
 	}
 }
@@ -116,6 +117,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	transport.Allow(r)
+	h.asked.Store(new(time.Now()))
 	if n.kind == accessFile {
 		w.Header().Set("Cache-Control", p.cacheControl(file{lifetime: accessLifetime}))
 		w.WriteHeader(http.StatusNoContent)
@@ -129,10 +131,13 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	var f file
-	if from, a := parseBookmark(r.URL.Query().Get("from")), attempt(r.Header.Get(failoverHeader)); a == trying {
-		f, err = h.openOrDecline(ctx, n, from, p.links)
+	if n.kind == listSuffix {
+		n.variant, _ = parseVariant(r.URL.Query().Get("from"))
+	}
+	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
+		f, err = h.openOrDecline(ctx, n, p.links)
 	} else {
-		f, err = h.open(ctx, n, from, p.links, a)
+		f, err = h.open(ctx, n, p.links, a)
 	}
 	if err != nil {
 		return err
@@ -156,8 +161,15 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 			return
 		}
 	}
+	if f.gzipped != nil {
+		w.Header().Add("Vary", "Accept-Encoding")
+		if acceptsGzip(r) {
+			w.Header().Set("Content-Encoding", "gzip")
+			f.parts = [][]byte{f.gzipped()}
+		}
+	}
 	size := 0
-	for p := range f.pieces {
+	for _, p := range f.parts {
 		size += len(p)
 	}
 	w.Header().Set("Content-Type", f.contentType)
@@ -168,7 +180,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	out := bufio.NewWriterSize(w, min(size, 64<<10))
-	for p := range f.pieces {
+	for _, p := range f.parts {
 		_, _ = out.Write(p)
 	}
 	_ = out.Flush()

@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"compress/gzip"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -30,8 +32,8 @@ func TestPlaylists(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		index := r.get("index.m3u8")
 		expect(t, index, http.StatusOK, "Content-Type", playlistType, "Access-Control-Allow-Origin", "*")
-		equal(t, bookmarks.ReplaceAllString(index.Body.String(), ""), preamble+
-			`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8"
+		equal(t, index.Body.String(), preamble+
+			`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8?from=t48000"
 #EXT-X-STREAM-INF:BANDWIDTH=3128000,AVERAGE-BANDWIDTH=3128000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,FRAME-RATE=25.000,AUDIO="audio"
 video.list.m3u8
 `)
@@ -39,11 +41,15 @@ video.list.m3u8
 		play(104, 104, "b", r)
 		list := r.get("video.list.m3u8")
 		expect(t, list, http.StatusOK, "Cache-Control", "public, max-age=1")
-		init := links{}.init("video", must(newHeader(r.catalog.Video.Renditions["video"])).label())
+		init := links{}.init("video", must(newHeader(r.catalog.Video.Renditions["video"])))
 		equal(t, list.Body.String(), preamble+`#EXT-X-TARGETDURATION:2
-#EXT-X-MEDIA-SEQUENCE:100
+#EXT-X-MEDIA-SEQUENCE:99
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-MAP:URI="`+init+`"
+#EXT-X-PROGRAM-DATE-TIME:1999-12-31T23:59:58.000Z
+#EXT-X-GAP
+#EXTINF:2.00000,
+video.99.m4s
 #EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:00.000Z
 #EXTINF:2.00000,
 video.100.m4s
@@ -67,6 +73,33 @@ video.104.m4s
 	})
 }
 
+func TestPlaylistsAreCompressedForThoseWhoAsk(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		for _, file := range []string{indexFile, "video.list.m3u8"} {
+			w := r.get(file, "Accept-Encoding", "br, gzip;q=0.5")
+			expect(t, w, http.StatusOK, "Content-Encoding", "gzip", "Vary", "Accept-Encoding")
+			plain := r.get(file, "Accept-Encoding", "gzip;q=0")
+			expect(t, plain, http.StatusOK, "Content-Encoding", "", "Vary", "Accept-Encoding")
+			equal(t, string(must(io.ReadAll(must(gzip.NewReader(w.Body))))), plain.Body.String())
+		}
+		expect(t, r.get("video.102.m4s", "Accept-Encoding", "gzip"), http.StatusOK, "Content-Encoding", "")
+	})
+}
+
+func TestADrainLastsWhileRequestsCome(t *testing.T) {
+	for asking, want := range map[time.Duration]time.Duration{0: 5 * time.Second, 6 * time.Second: 11 * time.Second, 20 * time.Second: 15 * time.Second} {
+		onAir(t, func(t *testing.T, r *relay) {
+			began := time.Now()
+			newRelay().Drain(t.Context())
+			for at := asking; at > 0; at -= period {
+				defer time.AfterFunc(at, func() { r.outline(t) }).Stop()
+			}
+			r.Drain(t.Context())
+			equal(t, time.Since(began), want)
+		})
+	}
+}
+
 func TestAFullRelayRefusesOnlyNewPlayers(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		r.full = true
@@ -83,7 +116,7 @@ func TestAudioOnlyChannel(t *testing.T) {
 		r := newRelay()
 		r.catalog.Video = catalog.Section{}
 		play(1, 3, "a", r)
-		equal(t, bookmarks.ReplaceAllString(r.get("index.m3u8").Body.String(), ""), preamble+"#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS=\"mp4a.40.2\"\naudio.list.m3u8\n")
+		equal(t, r.get("index.m3u8").Body.String(), preamble+"#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS=\"mp4a.40.2\"\naudio.list.m3u8?from=t48000\n")
 	})
 }
 
@@ -239,7 +272,7 @@ func TestCatalogTextStaysText(t *testing.T) {
 	r := rendition{Rendition: catalog.Rendition{Codec: hostile}, track: hostile}
 	playlist := string(indexPlaylist([]rendition{r}, []rendition{r}, links{token: hostile}))
 	equal(t, strings.Count(playlist, "\n"), 6)
-	equal(t, strings.Count(playlist, `"`), 10)
+	equal(t, strings.Count(playlist, `"`), 12)
 }
 
 func TestTokens(t *testing.T) {
@@ -261,7 +294,7 @@ func TestTokens(t *testing.T) {
 			expect(t, r.get(file+"?jwt="+good), http.StatusOK)
 		}
 		equal(t, strings.Count(r.get("index.m3u8?jwt="+good).Body.String(), "?jwt="+good), 2)
-		equal(t, strings.Count(r.get("video.list.m3u8?jwt="+good).Body.String(), "?jwt="+good), 4)
+		equal(t, strings.Count(r.get("video.list.m3u8?jwt="+good).Body.String(), "?jwt="+good), 7)
 		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusOK, "Cache-Control", "public, max-age=5")
 		expect(t, r.get("video.101.m4s", "Authorization", "Bearer "+good), http.StatusOK, "Cache-Control", "private, max-age=5")
 		for _, file := range []string{"index.m3u8", "video.list.m3u8"} {
@@ -287,11 +320,11 @@ func FuzzNames(f *testing.F) {
 	f.Add("a/b:c.1.list.m3u8?", uint32(0))
 	f.Fuzz(func(t *testing.T, track string, seq uint32) {
 		parseName(Prefix + track)
-		label := (&segment{number: media.Seq(seq), shift: media.Seq(seq % 3)}).label()
-		got, ok := parseName(Prefix + "news/one/" + links{}.segment(track, label, int(seq%2)))
+		l := links{variant: variant{after: media.Seq(seq % 3), timescale: seq % 2 * 44100}}
+		got, ok := parseName(Prefix + "news/one/" + l.segment(track, &segment{number: media.Seq(seq), header: &header{mp4: testTrack}}))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, "", label, media.Seq(seq), media.Seq(seq % 3), int(seq % 2)})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), l.variant})
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"regexp"
@@ -9,20 +10,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 func TestSoundAloneIsALadderOnlyInOneLanguage(t *testing.T) {
 	for language, want := range map[string]string{
 		"deu": `#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS="mp4a.40.2"
-audio.list.m3u8
+audio.list.m3u8?from=t48000
 #EXT-X-STREAM-INF:BANDWIDTH=192000,AVERAGE-BANDWIDTH=192000,CODECS="mp4a.40.2"
-audio1.list.m3u8
+audio1.list.m3u8?from=t48000
 `,
-		"eng": `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio1",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHANNELS="2",URI="audio1.list.m3u8"
+		"eng": `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8?from=t48000"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio1",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHANNELS="2",URI="audio1.list.m3u8?from=t48000"
 #EXT-X-STREAM-INF:BANDWIDTH=192000,AVERAGE-BANDWIDTH=192000,CODECS="mp4a.40.2",AUDIO="audio"
-audio.list.m3u8
+audio.list.m3u8?from=t48000
 `,
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -31,8 +34,45 @@ audio.list.m3u8
 			second.Language, second.Bitrate = language, 192e3
 			r.catalog.Video, r.catalog.Audio.Renditions["audio1"] = catalog.Section{}, second
 			play(100, 102, "a", r)
-			equal(t, bookmarks.ReplaceAllString(r.get(indexFile).Body.String(), ""), preamble+want)
+			equal(t, r.get(indexFile).Body.String(), preamble+want)
 		})
+	}
+}
+
+func TestEachSoundCodecHasItsOwnGroupAndVariant(t *testing.T) {
+	sound := func(track, codec, language, role string) rendition {
+		return rendition{Rendition: catalog.Rendition{Codec: codec, Language: language, Role: role}, track: track, peak: 1}
+	}
+	video := []rendition{{Rendition: catalog.Rendition{Codec: "avc1", Captions: []string{"CC3", "CC1", "x"}}, track: "video", peak: 10}}
+	audio := []rendition{
+		sound("ad", aacLC, "eng", catalog.Description), sound("en", aacLC, "eng", ""), sound("other", aacLC, "", ""), sound("dolby", "ac-3", "eng", ""),
+	}
+	equal(t, string(indexPlaylist(video, audio, links{})), preamble+
+		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="ad",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="ad.list.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="en",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="en",URI="en.list.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="other",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="und",URI="other.list.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="en",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="en",URI="dolby.list.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="ad",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="ad.list.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="other",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="und",URI="other.list.m3u8"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC1",INSTREAM-ID="CC1"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC3",INSTREAM-ID="CC3"
+#EXT-X-STREAM-INF:BANDWIDTH=11,AVERAGE-BANDWIDTH=0,CODECS="avc1,mp4a.40.2",AUDIO="audio",CLOSED-CAPTIONS="captions"
+video.list.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=11,AVERAGE-BANDWIDTH=0,CODECS="avc1,ac-3,mp4a.40.2",AUDIO="audio1",CLOSED-CAPTIONS="captions"
+video.list.m3u8
+`)
+}
+
+func TestTheIndexSaysWhichPicturesHaveAHighDynamicRange(t *testing.T) {
+	for transfer, want := range map[string]string{"smpte2084": ",VIDEO-RANGE=PQ\n", "arib-std-b67": ",VIDEO-RANGE=HLG\n", "bt709": "FRAME-RATE=25.000\n"} {
+		for _, codec := range []string{"libx264", "libx265 -x265-params log-level=error:pools=1"} {
+			movie := ffmpegtest.Output(t, "-f lavfi -i color=s=64x64:d=0.04 -c:v "+codec+" -color_trc "+transfer+" -f mp4 -movflags empty_moov -")
+			in := must(fmp4.NewReader(bytes.NewReader(movie)))
+			track := &track{channel: &channel{}, name: "video", video: true, header: must(describe(must(fmp4.Init(in.Tracks[0]))))}
+			if index := string(indexPlaylist([]rendition{track.rendition()}, nil, links{})); !strings.Contains(index, want) {
+				t.Errorf("%s in %s:\n%s", transfer, codec, index)
+			}
+		}
 	}
 }
 
@@ -50,14 +90,9 @@ func TestTheFirstPlayerOfLongGroupsIsNotRefused(t *testing.T) {
 	})
 }
 
-func TestTheCacheRecipePassesOnEveryBookmark(t *testing.T) {
+func TestTheCacheRecipePassesOnAPlaylistsVariant(t *testing.T) {
 	recipe := must(os.ReadFile("../../../packaging/nginx-hls.conf"))
 	passed := regexp.MustCompile(string(regexp.MustCompile(`map \$arg_from .*{ ~(\S+) `).FindSubmatch(recipe)[1]))
-	// Timestamps in Unix time that are ahead of the relay's clock put the origin before 1970.
-	for _, origin := range []int64{1.8e12, -2671} {
-		if text := (bookmark{at: time.UnixMilli(1.8e12), origin: time.UnixMilli(origin), formats: 0xabc}).String(); !passed.MatchString(text) {
-			t.Errorf("%s is dropped", text)
-		}
-	}
+	equal(t, passed.MatchString(variant{after: 900_000_000, timescale: 48000}.String()), true)
 	equal(t, passed.MatchString("1_0&jwt=x"), false)
 }

@@ -9,7 +9,7 @@ import (
 
 // How long a group may be overdue before something else is listed in its place.
 const (
-	// A gap stops a player anyway, so it waits as long as other viewers do.
+	// A gap cannot be taken back, so while a source may yet bring the group, it waits as long as other viewers do.
 	gapWait = media.DefaultBudget
 	// A stand-in must come before a player that is three segments behind runs dry.
 	standInWait = 2 * time.Second
@@ -17,53 +17,71 @@ const (
 	peerWait = time.Second
 )
 
+// maxSlip is how far timestamps may move against the groups' ages and still be the
+// same timeline. A failover moves them by the skew between two sources, which is less.
+const maxSlip = media.DefaultBudget
+
 // keepPace lists what is overdue, so that the playlist moves at the channel's pace
 // through an outage and players keep asking.
 func (t *track) keepPace(now time.Time) {
-	if t.channel.ended() || t.empty() && !t.startWithout(now) {
+	if t.channel.over() || t.empty() && !t.startWithout(now) {
 		return
 	}
-	settled := now.Add(-peerWait)
-	now = now.Add(-t.lag)
-	if t.rest != nil && now.Sub(t.rest.finished()) > t.period+standInWait {
+	if t.rest != nil && t.overdue(now) > standInWait {
 		t.listRest()
 	}
-	for t.rest == nil && t.overdue(now, standInWait) {
-		before := *t.newest()
+	forGap := gapWait
+	if t.channel.sourceless {
+		forGap = min(gapWait, t.target*5/4-t.period) // a playlist must change within one and a half target durations
+	}
+	for t.rest == nil && t.overdue(now) > min(standInWait, forGap) {
+		before := t.newest()
 		// Nobody has asked for a while, so most of what is overdue need never be listed.
-		if unseen := (now.Sub(before.finished()) - 2*maxListed*t.period).Truncate(t.period); unseen > 0 {
-			before.number += media.Seq(unseen / t.period)
-			before.born, before.start = before.born.Add(unseen), before.start+unseen
+		if unseen := t.overdue(now)/t.period - 2*maxListed; unseen > 0 {
+			before = before.gapAt(before.number+media.Seq(unseen), before.start+unseen*t.period, before.duration)
 		}
-		s := t.missing(&before, t.period)
-		if s.gap() && !t.overdue(now, gapWait) || s.came.After(settled) {
+		s := t.missing(before, t.period)
+		if s.gap() && t.overdue(now) <= forGap || now.Sub(s.came) < peerWait {
 			return
 		}
-		t.append(s)
+		t.list(s)
+		if s.standIn {
+			t.reached, t.came = s.number, s.finished()
+		}
 	}
 }
 
-func (t *track) overdue(now time.Time, wait time.Duration) bool {
-	return now.Sub(t.newest().finished()) > t.period+wait
+// overdue returns how long ago the group that follows the playlist should have come. It goes by the last that
+// did come, so a source that has slipped doesn't find each of its numbers already taken by a gap.
+func (t *track) overdue(now time.Time) time.Duration {
+	gaps := t.newest().number - min(t.reached, t.newest().number)
+	return now.Sub(t.came) - time.Duration(gaps+1)*t.period
 }
 
 // wanting reports whether the track needs others to stand in for it, or soon will.
 func (t *track) wanting(now time.Time) bool {
-	return t.empty() && t.stopped() || !t.empty() && (!t.newest().own() || t.overdue(now.Add(-t.lag), 0))
+	return t.empty() && (t.stopped() || t.absent()) || !t.empty() && (!t.newest().own() || t.overdue(now) > 0)
+}
+
+// absent reports whether no source lists the track.
+func (t *track) absent() bool {
+	_, listed := t.channel.catalog.Rendition(t.name)
+	return !listed
 }
 
 // startWithout begins the playlist of a track that has brought nothing, in step with one
 // that plays, and reports whether it has.
 func (t *track) startWithout(now time.Time) bool {
 	for _, other := range t.channel.tracks {
-		if other.last == nil || other.empty() || t.invalid != nil || min(now.Sub(t.since), now.Sub(other.filled)) < gapWait {
+		first := other.find(func(s *segment) bool { return s.own() && s.number >= other.first })
+		if first == nil || t.invalid != nil || !t.absent() && min(now.Sub(t.since), now.Sub(other.filled)) < gapWait {
 			continue
 		}
-		first := other.listed()[0]
-		t.target, t.period = other.target, other.period
-		t.append(t.missing(&segment{
-			number: first.number - 1, shift: first.shift, era: first.era, header: t.header, born: first.born, start: first.start,
-		}, t.period))
+		t.target, t.period, t.filled = other.target, other.period, now
+		before := first.gapAt(first.number-1, first.start, 0)
+		before.header = t.header
+		t.append(t.missing(before, t.period))
+		t.reached, t.came, t.entries = t.newest().number, first.finished(), 1
 		return true
 	}
 	return false
@@ -73,35 +91,33 @@ func (t *track) startWithout(now time.Time) bool {
 // another track plays, that is silence or another rendition's picture. Otherwise it is
 // a gap, at which players stop until there is more.
 func (t *track) missing(before *segment, duration time.Duration) *segment {
-	s := &segment{
-		number: before.number + 1, shift: before.shift, retimed: before.retimed, rescaled: before.rescaled, era: before.era, header: before.header,
-		born: before.finished(), start: before.end(), duration: duration,
-	}
+	s := before.gapAt(before.number+1, before.end(), duration)
 	peer := t.peer(s)
-	if peer == nil || peer.era.number < before.era.number {
-		s.era = t.channel.eraOf(s, before.era)
-		s.start += before.era.origin.Sub(s.era.origin)
+	if peer == nil {
 		return s
 	}
-	s.born, s.came = s.bornBy(peer), peer.came
+	s.born, s.came, s.origin = s.bornBy(peer), peer.came, peer.origin
 	inStep := s.born.Sub(peer.born).Abs() < duration/2 && (peer.duration-duration).Abs() < duration/4
 	if inStep {
 		s.born, s.duration = peer.born, min(peer.duration, t.longest())
 	}
-	s.retimed = s.retimed || peer.retimed
-	s.era, s.start = peer.era, peer.start+s.born.Sub(peer.born)
+	if inStep && peer.period > 0 {
+		s.number = max(s.number, peer.number) // its source has left numbers out
+	}
+	s.start = peer.start + s.born.Sub(peer.born)
 	if t.video {
 		if inStep && peer.header.format == s.header.format && peer.header.mp4.ID == s.header.mp4.ID {
-			s.header, s.parts, s.size, s.etag, s.standIn = peer.header, peer.parts, peer.size, peer.etag, true
+			s.header, s.delay, s.parts, s.size, s.etag, s.standIn = peer.header, peer.delay, peer.parts, peer.size, peer.etag, true
 		}
 		return s
 	}
 	from := s.start
-	if s.adjoins(before, t.longest()) {
+	if s.delay = 0; s.adjoins(before, t.longest()) {
 		from = before.end()
 	}
 	if quiet := s.silence(from, s.end()); quiet != nil {
 		// It keeps the peer's age, so that rounding to frames never adds up.
+		quiet.duration = min(quiet.duration, t.longest())
 		quiet.born, quiet.standIn = s.finished().Add(-quiet.duration), true
 		return quiet
 	}
@@ -110,16 +126,16 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 
 // bornBy dates s by another track's segment, if their timestamps can be compared.
 func (s *segment) bornBy(other *segment) time.Time {
-	if s.era != other.era {
-		return s.born
+	if born := other.born.Add(s.start - other.start); born.Sub(s.born).Abs() <= maxSlip {
+		return born
 	}
-	return other.born.Add(s.start - other.start)
+	return s.born
 }
 
 // adjoins reports whether s could be stretched back to the end of before.
 func (s *segment) adjoins(before *segment, longest time.Duration) bool {
 	span := s.end() - before.end()
-	return !before.gap() && before.era == s.era && span > 0 && span <= longest
+	return !before.gap() && span > 0 && span <= longest
 }
 
 // peer returns another track's own segment from the time of s. Of several, it takes
@@ -158,7 +174,7 @@ func (t *track) pad(s *segment) {
 			s.prepend(quiet)
 		}
 	}
-	if peer := t.peer(s); peer != nil && peer.era == s.era && s.duration < t.period*9/10 {
+	if peer := t.peer(s); peer != nil && s.duration < t.period*9/10 {
 		if quiet := s.silence(s.end(), min(peer.end(), s.start+t.period)); quiet != nil {
 			quiet.prepend(s)
 			*s = *quiet

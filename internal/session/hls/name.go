@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"cmp"
+	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -15,28 +17,66 @@ const (
 	indexFile     = "index.m3u8"
 	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
 	listSuffix    = ".list.m3u8"
-	initSuffix    = ".mp4" // after TRACK.init-ID, or TRACK.init for the latest
-	segmentSuffix = ".m4s" // after TRACK.NUMBER, or what segment.label adds to that, and then any _HOURS of a leap
+	initSuffix    = ".mp4" // after TRACK.init-ID_TIMESCALE, or TRACK.init for the latest
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, and any _VARIANT
 )
+
+// variant is what a URL says beyond its track. An index gives it to a playlist as ?from=, which passes it on to its segments.
+type variant struct {
+	// after names the edition that followed one which ended before this number.
+	after media.Seq
+	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so it must not change.
+	timescale uint32
+}
+
+func (v variant) String() string {
+	var parts []string
+	if v.after > 0 {
+		parts = append(parts, "e"+strconv.FormatUint(uint64(v.after), 10))
+	}
+	if v.timescale > 0 {
+		parts = append(parts, "t"+strconv.FormatUint(uint64(v.timescale), 10))
+	}
+	return strings.Join(parts, "_")
+}
+
+// parseVariant reports false for text that String did not write, such as an older relay's ?from=.
+func parseVariant(text string) (v variant, ok bool) {
+	for part := range strings.SplitSeq(text, "_") {
+		if digits, is := strings.CutPrefix(part, "e"); is {
+			after, _ := strconv.ParseUint(digits, 10, 63)
+			v.after = media.Seq(after)
+		} else if digits, is := strings.CutPrefix(part, "t"); is {
+			v.timescale = parseTimescale(digits)
+		}
+	}
+	if v.String() != text {
+		return variant{}, false
+	}
+	return v, true
+}
+
+func parseTimescale(digits string) uint32 {
+	timescale, _ := strconv.ParseUint(digits, 10, 31)
+	return uint32(timescale)
+}
 
 // name is what a URL asks for.
 type name struct {
 	channel string
 	kind    string // a file, or a suffix
 	track   string
-	header  string
-	label   string // of a segment
+	header  string // the id of an initialization segment
 	number  media.Seq
-	shift   media.Seq // how far that is ahead of its group's
-	hours   int       // to add to its timestamps
+	variant
 }
 
 // matches reports whether n asks for s, or for its initialization segment.
 func (n name) matches(s *segment) bool {
 	if n.kind == initSuffix {
-		return s.header.label() == n.header
+		return s.header.id == n.header
 	}
-	return s.number == n.number && s.label() == n.label && !s.gap()
+	return s.number == n.number && !s.gap()
 }
 
 // parseName reads a URL's escaped path.
@@ -65,21 +105,14 @@ func parseName(path string) (name, bool) {
 		dot := strings.LastIndexByte(n.track, '.')
 		last := n.track[dot+1:]
 		if n.track = n.track[:max(dot, 0)]; n.kind == initSuffix {
-			var first string
-			first, n.header, _ = strings.Cut(last, "-")
-			ok = first == "init"
+			first, label, _ := strings.Cut(last, "-")
+			id, timescale, _ := strings.Cut(label, "_")
+			n.header, n.timescale, ok = id, parseTimescale(timescale), first == "init"
 		} else {
-			last, hours, leapt := strings.Cut(last, "_")
-			if n.hours, _ = strconv.Atoi(hours); leapt && (n.hours < 1 || n.hours > maxHours) {
-				return name{}, false
-			}
-			first, second, _ := strings.Cut(last, "-")
-			number, err := strconv.ParseUint(first, 10, 63)
-			n.number, n.label, ok = media.Seq(number), last, err == nil
-			second, _, _ = strings.Cut(second, "-")
-			if group, err := strconv.ParseUint(second, 10, 63); err == nil {
-				n.shift = n.number - media.Seq(group)
-			}
+			digits, rest, _ := strings.Cut(last, "_")
+			number, err := strconv.ParseUint(digits, 10, 63)
+			n.variant, ok = parseVariant(rest)
+			n.number, ok = media.Seq(number), ok && err == nil
 		}
 	}
 	return n, ok && n.track != "" && len(n.track) <= media.MaxName
@@ -88,8 +121,8 @@ func parseName(path string) (name, bool) {
 // links writes the relative URLs of a playlist. Players don't copy a playlist's
 // query to what it lists, so each carries the token.
 type links struct {
-	token    string
-	bookmark string // for the links of an index
+	token string
+	variant
 }
 
 func (l links) to(track, suffix string) string {
@@ -101,22 +134,29 @@ func (l links) to(track, suffix string) string {
 	return link
 }
 
-func (l links) list(track string) string {
-	switch link := l.to(track, listSuffix); {
-	case l.bookmark == "":
+func (l links) list(r rendition) string {
+	switch link, from := l.to(r.track, listSuffix), (variant{l.after, r.timescale}).String(); {
+	case from == "":
 		return link
 	case l.token == "":
-		return link + "?from=" + l.bookmark
+		return link + "?from=" + from
 	default:
-		return link + "&from=" + l.bookmark
+		return link + "&from=" + from
 	}
 }
 
-func (l links) init(track, id string) string { return l.to(track, ".init-"+id+initSuffix) }
+// init names an initialization segment in one word, which is what a cache set up from packaging/nginx-hls.conf lets through.
+func (l links) init(track string, h *header) string {
+	return l.to(track, fmt.Sprintf(".init-%s_%d%s", h.id, cmp.Or(l.timescale, h.mp4.Timescale), initSuffix))
+}
 
-func (l links) segment(track, label string, hours int) string {
-	if hours > 0 {
-		label += "_" + strconv.Itoa(hours)
+func (l links) segment(track string, s *segment) string {
+	label := "." + strconv.FormatUint(uint64(s.number), 10)
+	if l.timescale == s.header.mp4.Timescale {
+		l.timescale = 0
 	}
-	return l.to(track, "."+label+segmentSuffix)
+	if l.variant != (variant{}) {
+		label += "_" + l.String()
+	}
+	return l.to(track, label+segmentSuffix)
 }

@@ -46,7 +46,7 @@ func (r *relay) twin(t *testing.T, change func(*catalog.Catalog)) *relay {
 
 func TestARelayThatOncePlayedAnUnlikeStandbyListsWhatTheOthersDo(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
-		other, p := r.twin(t, pictureOf(720)), r.newPlayer(t, map[string]string{})
+		other, lists := r.twin(t, pictureOf(720)), r.lists(t)
 		for seq := media.Seq(103); seq < 140; seq++ {
 			switch seq {
 			case 105:
@@ -57,8 +57,8 @@ func TestARelayThatOncePlayedAnUnlikeStandbyListsWhatTheOthersDo(t *testing.T) {
 			}
 			r.run(seq, seq, "video", "audio")
 			other.send(seq, time.Duration(seq)*period, period, "video", "audio")
-			for _, list := range p.lists {
-				equal(t, other.position(list), r.position(list))
+			for _, list := range lists {
+				equal(t, other.outlineAt(t, list), r.outlineAt(t, list))
 				equal(t, strings.Contains(other.get(list).Body.String(), "#EXT-X-DISCONTINUITY\n"), false)
 			}
 		}

@@ -6,69 +6,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// header is a rendition with its initialization segment parsed.
-type header struct {
-	catalog.Rendition
-	mp4    *fmp4.Track
-	format string
-	// id comes from what a decoder is set up with and how its picture is shown, not from the bytes,
-	// so it is the same for both encoders of a like pair.
-	id string
-}
-
-func newHeader(r catalog.Rendition) (*header, error) {
-	mp4, err := r.MP4()
-	if err != nil {
-		return nil, err
-	}
-	h := &header{Rendition: r, mp4: mp4, format: r.Format()}
-	sum := sha256.Sum256(append(fmt.Append(nil, h.format, r.Codec, r.Width, r.Height, mp4.ID), mp4.Display...))
-	h.id = fmt.Sprintf("%x", sum[:4])
-	return h, nil
-}
-
-// label names the initialization segment in its URL. Each count of a channel keeps the timescale that it began with.
-// It is one word, which is what a cache set up from packaging/nginx-hls.conf lets through.
-func (h *header) label() string { return fmt.Sprintf("%s_%d", h.id, h.mp4.Timescale) }
-
-// sharesTimescale reports whether another header's label names the timescale of h.
-func (h *header) sharesTimescale(label string) bool {
-	return strings.HasSuffix(label, strings.TrimPrefix(h.label(), h.id))
-}
-
-func describe(init []byte) (*header, error) {
-	r, err := catalog.Describe(init)
-	if err != nil {
-		return nil, err
-	}
-	return newHeader(r)
-}
-
 // segment is one entry of a playlist. Most are a group: its frames' payloads, end to end.
 type segment struct {
-	number   media.Seq // its media sequence number
-	shift    media.Seq // how far that is ahead of the group's, modulo 2^64
-	retimed  bool      // its timestamps are not the source's
-	rescaled bool      // nor is their timescale, or its track's ID
-	era      *era
-	header   *header
-	run      fmp4.Run // if its publisher states one
-	source   string
-	stride   media.Stride
+	number  media.Seq // its media sequence number
+	strided bool      // its source's numbers rise by more than one
+	header  *header
+	run     fmp4.Run      // if its publisher states one
+	period  time.Duration // that the run or the line-up states, or 0
 
 	came            time.Time // when its group, or the one that it keeps in step with, reached this relay
 	born            time.Time
-	start, duration time.Duration // by the media's timestamps
+	origin          time.Time     // the date of timestamp 0
+	start, duration time.Duration // by the media's decode times
+	delay           time.Duration // from when its first picture is decoded to when it is shown
 	standIn         bool          // it is not this track's own media
 
 	parts [][]byte // none for a gap
@@ -76,23 +33,16 @@ type segment struct {
 	etag  func() string
 }
 
-func (s *segment) gap() bool           { return len(s.parts) == 0 }
-func (s *segment) own() bool           { return !s.gap() && !s.standIn }
-func (s *segment) end() time.Duration  { return s.start + s.duration }
-func (s *segment) middle() time.Time   { return s.born.Add(s.duration / 2) }
-func (s *segment) finished() time.Time { return s.born.Add(s.duration) }
-func (s *segment) date() time.Time     { return s.era.origin.Add(s.start) }
+func (s *segment) gap() bool            { return len(s.parts) == 0 }
+func (s *segment) own() bool            { return !s.gap() && !s.standIn }
+func (s *segment) end() time.Duration   { return s.start + s.duration }
+func (s *segment) shown() time.Duration { return s.start + s.delay }
+func (s *segment) finished() time.Time  { return s.born.Add(s.duration) }
+func (s *segment) date() time.Time      { return s.origin.Add(s.shown()) }
 
-// label names the segment in its URL. A relay that did not see a source restart gives its groups
-// other numbers and timestamps, so a segment that this one has changed also names its group.
-func (s *segment) label() string {
-	switch {
-	case s.rescaled:
-		return fmt.Sprintf("%d-%d-%d", s.number, s.number-s.shift, s.header.mp4.Timescale)
-	case s.shift == 0 && !s.retimed:
-		return strconv.FormatUint(uint64(s.number), 10)
-	}
-	return fmt.Sprintf("%d-%d", s.number, s.number-s.shift)
+// gapAt returns a gap on the timeline of s.
+func (s *segment) gapAt(number media.Seq, start, duration time.Duration) *segment {
+	return &segment{number: number, header: s.header, origin: s.origin, born: s.born.Add(start - s.start), start: start, duration: duration, delay: s.delay}
 }
 
 func (s *segment) setParts(parts ...[]byte) {
@@ -126,7 +76,7 @@ func newSegment(g *media.Group, listed *header) (*segment, error) {
 	for i, f := range g.Frames {
 		_, parts[i], _ = f.Split()
 	}
-	s := &segment{header: listed, born: g.Born, run: fmp4.RunOf(parts[0]), source: g.Source, stride: g.Stride}
+	s := &segment{number: sequenceOf(g), strided: g.Stride > 0, header: listed, born: g.Born, run: fmp4.RunOf(parts[0])}
 	s.setParts(parts...)
 	if init := fmp4.InitOf(parts[0]); init != nil && !bytes.Equal(init, listed.Container.Init) {
 		var err error
@@ -148,6 +98,7 @@ func newSegment(g *media.Group, listed *header) (*segment, error) {
 	}
 	last := tail[len(tail)-1]
 	s.start, s.duration = track.Time(head[0].DTS), track.Time(last.DTS+int64(last.Duration)-head[0].DTS)
+	s.delay = track.Time(int64(head[0].Offset))
 	if s.duration <= 0 || s.duration > media.MaxBudget {
 		return nil, fmt.Errorf("the group lasts %v", s.duration)
 	}
@@ -169,34 +120,17 @@ func (s *segment) with(samples []fmp4.Sample) (*segment, error) {
 	return &out, err
 }
 
-// retime returns s with its era's timestamps, and the ID and timescale of track. ffmpeg
-// ignores discontinuities and new headers, and starves a track whose times leave the others'.
-func (s *segment) retime(track *fmp4.Track) (*segment, error) {
-	own := s.header.mp4
-	alike := own.ID == track.ID && own.Timescale == track.Timescale
-	if alike && s.era.offset == 0 {
-		return new(*s), nil
-	}
+// rescaled returns the media of s in another timescale.
+func (s *segment) rescaled(timescale uint32) ([]byte, error) {
 	samples, err := s.samples()
 	if err != nil {
 		return nil, err
 	}
-	out := *s
-	out.start, out.retimed, out.rescaled = s.start+s.era.offset, true, !alike
-	if !alike {
-		init, err := fmp4.Init(own.As(track.ID, track.Timescale))
-		if err != nil {
-			return nil, err
-		}
-		if out.header, err = describe(init); err != nil {
-			return nil, err
-		}
-	}
+	track := s.header.mp4.As(s.header.mp4.ID, timescale)
 	for i, sample := range samples {
 		samples[i] = sample.On(track)
-		samples[i].DTS += ticks(track, s.era.offset)
 	}
-	return out.with(samples)
+	return fmp4.Fragment(uint32(s.number), samples...)
 }
 
 // split cuts a long group into one segment for each period in which it has samples,

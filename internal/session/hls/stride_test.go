@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -26,26 +25,16 @@ func inMilliseconds(from, to media.Seq, relays ...*relay) {
 	}
 }
 
-func TestGroupsThatAreNumberedInMillisecondsAreListedInARow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := carrying("main", fmp4.Run{})
-		inMilliseconds(100, 102, r)
-		for _, track := range []string{"video", "audio"} {
-			equal(t, r.outlineOf(t, track), "200000 200001-202000 200002-204000")
-			r.samples(t, track)
-		}
-	})
-}
-
 func TestAPlayerOfGroupsThatAreNumberedInMillisecondsChangesRelay(t *testing.T) {
-	knownbug.Always(t, "the media sequence fell")
 	synctest.Test(t, func(t *testing.T) {
 		first := carrying("main", fmp4.Run{})
 		inMilliseconds(100, 103, first)
-		list := first.join(t)
+		lists := first.lists(t)
 		second := carrying("main", fmp4.Run{})
 		inMilliseconds(104, 111, first, second)
-		move(t, list, first, second)
-		move(t, list, second, first)
+		alike(t, lists, first, second)
+		for _, track := range []string{"video", "audio"} {
+			equal(t, first.outlineOf(t, track), "207 208 gap 210 gap 212 gap 214 gap 216")
+		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
@@ -50,17 +51,18 @@ type table struct {
 	early  atomic.Int64 // requests that wait for their channel to appear
 
 	mu       sync.Mutex // taken before a channel's, and never by a tap's calls
-	channels map[string]counts
+	channels map[string]*entry
 	taps     int
 }
 
-// entry is one count of a channel, with its taps, by the name of their track. The catalog's outlasts the others.
+// entry is a channel with its taps, by the name of their track. The catalog's outlasts the others.
 type entry struct {
 	*channel
 	path string
 	taps map[string]*tap
 
-	desertion desertion // guarded by the table's lock
+	// sentAway says that a cache was told to try another relay, and has not come back to insist. The table's lock guards it.
+	sentAway bool
 }
 
 type tap struct {
@@ -69,9 +71,9 @@ type tap struct {
 	idle     *time.Timer
 }
 
-// channel returns the count that serves a request, with its catalog watched. A name that leads nowhere takes no place.
-func (t *table) channel(ctx context.Context, n name, from *bookmark, a attempt) (*entry, error) {
-	if e, err := t.enter(n, from, a); !errors.Is(err, errUnknown) {
+// channel returns an entry with its catalog watched. A name that leads nowhere takes no place.
+func (t *table) channel(ctx context.Context, n name, a attempt) (*entry, error) {
+	if e, err := t.enter(n, a); !errors.Is(err, errUnknown) {
 		return e, err
 	}
 	defer t.early.Add(-1)
@@ -87,37 +89,25 @@ func (t *table) channel(ctx context.Context, n name, from *bookmark, a attempt) 
 		case <-time.After(earlyPoll):
 		}
 	}
-	return t.enter(n, from, a)
+	return t.enter(n, a)
 }
 
-func (t *table) enter(n name, from *bookmark, a attempt) (*entry, error) {
+func (t *table) enter(n name, a attempt) (*entry, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var e *entry
-	outdated := true
-	if cs := t.channels[n.channel].openTo(n, a); len(cs) > 0 {
-		e, outdated = cs.serving(n, from, time.Now())
-	}
-	if outdated && len(t.channels[n.channel]) < maxCounts || e == nil {
-		if fresh, err := t.startCount(n.channel); err == nil {
-			e = fresh
-		} else if e == nil {
+	e := t.channels[n.channel]
+	if e == nil {
+		if !t.edge.Live(n.channel) {
+			return nil, errUnknown
+		}
+		e = &entry{channel: &channel{memory: &t.memory, changed: make(chan struct{})}, path: n.channel, taps: map[string]*tap{}}
+		if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
 			return nil, err
 		}
+		t.channels[n.channel] = e
 	}
 	e.taps[catalog.Track].lastUsed = time.Now()
-	return e, nil
-}
-
-func (t *table) startCount(path string) (*entry, error) {
-	if !t.edge.Live(path) {
-		return nil, errUnknown
-	}
-	e := &entry{channel: &channel{memory: &t.memory, changed: make(chan struct{})}, path: path, taps: map[string]*tap{}}
-	if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
-		return nil, err
-	}
-	t.channels[path] = append(t.channels[path], e)
+	e.sentAway = e.sentAway && (a != insisting || n.kind != listSuffix)
 	return e, nil
 }
 
@@ -129,12 +119,16 @@ func (t *table) track(e *entry, name string) (*track, error) {
 	e.mu.Lock()
 	tr, c := e.track(name), e.catalog
 	e.mu.Unlock()
+	if len(c.Cues.Renditions) > 0 && e.taps[catalog.CueTrack] == nil {
+		_ = t.start(e, catalog.CueTrack, e.deliverCue, func(port.Condition, string) {}) // the next request tries again
+	}
 	if tr == nil {
 		var err error
-		if tr, err = newTrack(e.channel, c, name); err != nil {
+		listed := t.edge.Entry(e.path)
+		if tr, err = newTrack(e.channel, c, listed, name); err != nil {
 			return nil, err
 		}
-		e.update(func() { e.tracks = append(e.tracks, tr) })
+		e.update(func() { e.tracks, e.lineup = append(e.tracks, tr), listed })
 		deliver := func(g *media.Group) { e.deliver(tr, g) }
 		signal := func(c port.Condition, detail string) { e.update(func() { tr.signal(c, detail) }) }
 		if err := t.start(e, name, deliver, signal); err != nil {
@@ -144,28 +138,39 @@ func (t *table) track(e *entry, name string) (*track, error) {
 	}
 	e.taps[name].lastUsed = time.Now()
 	// A player that changes language needs the segments that it has reached, and a track that starts anew may lack them.
-	for other := range c.Audio.Renditions {
-		if tap := e.taps[other]; tap != nil && !tr.video {
-			tap.lastUsed = time.Now()
+	for other, tap := range e.taps {
+		if _, sound := c.Audio.Renditions[other]; sound && !tr.video || other == catalog.CueTrack {
+			tap.lastUsed = e.taps[name].lastUsed
 		}
 	}
 	return tr, nil
 }
 
-func newTrack(c *channel, list *catalog.Catalog, name string) (*track, error) {
-	r, ok := list.Rendition(name)
-	if !ok {
-		return nil, refusal{http.StatusNotFound, "the channel's catalog has no such track"}
-	}
-	if name == catalog.Track || name == "" || len(name) > media.MaxName {
+// newTrack returns a track of the catalog, or one that the line-up lists and another can stand in for.
+func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string) (*track, error) {
+	if name == catalog.CueTrack || name == "" || len(name) > media.MaxName {
 		return nil, refusal{http.StatusNotImplemented, "the catalog has a track whose name is reserved or too long"}
 	}
-	h, err := newHeader(r)
-	if err != nil {
+	t := &track{channel: c, name: name, since: time.Now()}
+	r, ok := list.Rendition(name)
+	_, t.video = list.Video.Renditions[name]
+	var err error
+	switch listed, _ := entry.Track(name); {
+	case ok && name == catalog.Track:
+		return nil, refusal{http.StatusNotImplemented, "the catalog lists itself"}
+	case ok:
+	case listed.Kind == lineup.Audio:
+		t.header, err = silentHeader(listed)
+		return t, err
+	case listed.Kind == lineup.Video && len(list.Video.Renditions) > 0:
+		r, t.video = list.Video.Renditions[list.Video.Names()[0]], true
+	default:
+		return nil, refusal{http.StatusNotFound, "the channel's catalog has no such track"}
+	}
+	if t.header, err = newHeader(r); err != nil {
 		return nil, refusal{http.StatusNotImplemented, fmt.Sprintf("track %q cannot be served as HLS: %v", name, err)}
 	}
-	_, video := list.Video.Renditions[name]
-	return &track{channel: c, name: name, video: video, header: h, since: time.Now()}, nil
+	return t, nil
 }
 
 func (e *entry) forget(name string) {
@@ -204,7 +209,6 @@ func (t *table) expire(e *entry, name string) {
 	if delete(e.taps, name); len(e.taps) > 0 {
 		return
 	}
-	if t.channels[e.path] = slices.DeleteFunc(t.channels[e.path], func(other *entry) bool { return other == e }); len(t.channels[e.path]) == 0 {
-		delete(t.channels, e.path)
-	}
+	e.update(func() { e.ended = nil })
+	delete(t.channels, e.path)
 }

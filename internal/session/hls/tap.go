@@ -3,6 +3,7 @@ package hls
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
@@ -11,7 +12,8 @@ import (
 
 // Edge supplies channels.
 type Edge interface {
-	// Live reports whether the mesh has a source for a channel.
+	Mesh
+	// Live reports whether the mesh has a source for a channel, or had one a moment ago.
 	Live(channel string) bool
 	// CutOff reports whether the relay has lost sight of another, which may have a source.
 	CutOff() bool
@@ -22,10 +24,21 @@ type Edge interface {
 		deliver func(*media.Group), signal func(port.Condition, string)) (stop func(), err error)
 }
 
-// TapHub takes tracks from a hub, which shares them with its other viewers.
-func TapHub(hub *viewer.Hub) Edge { return hubEdge{hub} }
+// Mesh is what the relay's core knows of a channel.
+type Mesh interface {
+	// Entry returns what the line-up says.
+	Entry(channel string) lineup.Entry
+	// Sourced reports whether any source is in reach just now.
+	Sourced(channel string) bool
+}
 
-type hubEdge struct{ *viewer.Hub }
+// TapHub takes tracks from a hub, which shares them with its other viewers.
+func TapHub(hub *viewer.Hub, mesh Mesh) Edge { return hubEdge{hub, mesh} }
+
+type hubEdge struct {
+	*viewer.Hub
+	Mesh
+}
 
 func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
 	tap, err := e.Tracks.Tap(channel, track, budget)

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -134,40 +135,48 @@ func TestAGapIsNotTakenBack(t *testing.T) {
 	})
 }
 
-func TestARestartCountsOnAfterADiscontinuity(t *testing.T) {
-	watched(t, func(t *testing.T, r *relay) {
-		r.signal(port.Renumbered)
-		r.signal(port.Flowing)
-		r.run(0, 1, "video", "audio")
-		for _, track := range []string{"video", "audio"} {
-			equal(t, r.outlineOf(t, track), "100 101 102 | 103-0 104-1")
+func TestWithNoSourceLeftAPlaylistMovesWithinOneAndAHalfTargets(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.gone = true
+		was, changed := r.outline(t), time.Now()
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			if now := r.get("video.list.m3u8").Body.String(); now != was {
+				was, changed = now, time.Now()
+			} else if time.Since(changed) >= period*3/2 {
+				t.Fatalf("it has stood still at %s", r.outline(t))
+			}
 		}
-		expect(t, r.get("video.103.m4s"), http.StatusNotFound)
-		equal(t, must(fmp4.ParseFragments(r.get("audio.103-0.m4s").Body.Bytes(), testTrack))[0].PTS(), 103*period)
-
-		r.signal(port.Ended)
-		equal(t, r.outline(t), "100 101 102 | 103-0 104-1 end")
-		r.signal(port.Flowing)
-		r.run(5000, 5000, "video", "audio")
-		equal(t, r.outline(t), "5000")
-		equal(t, strings.Contains(r.get("audio.list.m3u8").Body.String(), "DISCONTINUITY-SEQUENCE:2\n"), true)
 	})
 }
 
-func TestANewHeaderHasANewURLAndADiscontinuityInEveryTrack(t *testing.T) {
+func TestAPlaylistIsNeverShort(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		for _, seq := range []media.Seq{103, 1904, 1<<62 - 10} {
+			time.Sleep(period)
+			r.send(seq, time.Duration(min(seq, 5000))*period, period, "video")
+			list := r.get("video.list.m3u8").Body.String()
+			equal(t, strings.Count(list, "#EXTINF:2.0"), 6)
+			equal(t, strings.HasSuffix(list, fmt.Sprintf("video.%d.m4s\n", seq)), true)
+		}
+	})
+}
+
+func TestSoundKeepsTheTimescaleThatAPlayerJoinedWith(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
+		list := r.join(t, "audio")
 		r.recatalog(soundAt(44100))
 		r.run(103, 104, "audio", "video")
-		equal(t, r.outline(t), "100 101 102 | 103 104")
-		equal(t, r.outlineOf(t, "audio"), "100 101 102 | 103-103-48000 104-104-48000")
-		maps := strings.Split(r.get("audio.list.m3u8").Body.String(), `#EXT-X-MAP:URI="`)[1:]
+		equal(t, r.outlineAt(t, list), "100 101 102 103_t48000 104_t48000")
+		equal(t, r.outlineAt(t, r.join(t, "audio")), "100_t44100 101_t44100 102_t44100 103 104")
+		maps := initLinks.FindAllStringSubmatch(r.get(list).Body.String(), -1)
 		equal(t, len(maps), 2)
 		for i, want := range []int{48000, 44100} {
-			url, _, _ := strings.Cut(maps[i], `"`)
-			served := must(catalog.Describe(r.get(url).Body.Bytes()))
+			served := must(catalog.Describe(r.get(maps[i][1]).Body.Bytes()))
 			equal(t, served.SampleRate, want)
 			equal(t, must(served.MP4()).Timescale, 48000)
 		}
+		equal(t, must(fmp4.ParseFragments(r.get("audio.104_t48000.m4s").Body.Bytes(), testTrack))[0].PTS(), 104*period)
 	})
 }
 
@@ -177,12 +186,12 @@ func TestALongGroupIsSplit(t *testing.T) {
 		tenths int
 	}
 	for want, groups := range map[string][]group{
-		"101 102 103 104 105 106":         {{103, 60}, {106, 20}},            // two keyframes were missed
-		"100 101 102 103 104 105":         {{103, 32}, {104, 8}, {105, 20}},  // one came late
-		"101 102 103 104 105-104 106-105": {{103, 40}, {104, 20}, {105, 20}}, // the source counts its groups
+		"101 102 103 104 105 106": {{103, 60}, {106, 20}},           // two keyframes were missed
+		"100 101 102 103 104 105": {{103, 32}, {104, 8}, {105, 20}}, // one came late
 	} {
 		onAir(t, func(t *testing.T, r *relay) {
 			at := 103 * period
+			r.stated = runFrom(1, 103)
 			for _, g := range groups {
 				duration := time.Duration(g.tenths) * time.Second / 10
 				time.Sleep(duration)
@@ -239,25 +248,6 @@ func TestATrackThatComesJustAfterAnotherIsNotReplaced(t *testing.T) {
 	}
 }
 
-func TestLeapsAndRestartsDoNotWrapTheMediaSequence(t *testing.T) {
-	onAir(t, func(t *testing.T, r *relay) {
-		last := 0
-		for range 6 {
-			for i, seq := range []media.Seq{0, 1, 1<<62 - 10, 1<<62 - 9} {
-				time.Sleep(period)
-				r.send(seq, time.Duration(i)*period, period, "video")
-				words := strings.Fields(r.outline(t))
-				expect(t, r.get("video."+words[len(words)-1]+segmentSuffix), http.StatusOK)
-				number := must(strconv.Atoi(strings.Split(words[len(words)-1], "-")[0]))
-				if number <= last {
-					t.Fatalf("the media sequence went from %d to %d", last, number)
-				}
-				last = number
-			}
-		}
-	})
-}
-
 func TestANewPlayerGetsSilenceWhileTheSoundIsAway(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		r.history = nil
@@ -302,11 +292,14 @@ type auditor struct {
 	first, next, target int
 	entries             map[int]string    // all that was said of each number
 	bodies              map[string]string // by URL
+	list                string            // the playlist's URL, once the first has ended
+	unstated            bool              // its source states no period, so a segment may be long
 }
 
 func (a *auditor) check(t *testing.T, r *relay, track string) {
 	t.Helper()
-	w := r.get(track + listSuffix)
+	list := cmp.Or(a.list, track+listSuffix)
+	w := r.get(list)
 	expect(t, w, http.StatusOK)
 	fail := func(why string) { t.Helper(); t.Fatalf("%s:\n%s", why, w.Body) }
 	var number, era int
@@ -316,7 +309,7 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 		figure, _ := strconv.ParseFloat(strings.TrimSuffix(value, ","), 64)
 		switch tag {
 		case "#EXT-X-TARGETDURATION":
-			if int(figure) != a.target {
+			if a.target = cmp.Or(a.target, int(figure)); int(figure) != a.target {
 				fail("the target changed")
 			}
 		case "#EXT-X-MEDIA-SEQUENCE":
@@ -331,7 +324,7 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 		case "#EXT-X-MAP":
 			init = strings.Split(value, `"`)[1]
 		case "#EXTINF", "#EXT-X-GAP", "#EXT-X-PROGRAM-DATE-TIME":
-			if entry += line; figure >= float64(a.target)+0.5 {
+			if entry += line; figure >= float64(a.target)+0.5 && !a.unstated {
 				fail("a segment is too long")
 			}
 		}
@@ -356,6 +349,14 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 		fail("the end went back")
 	}
 	a.next = number
+	if strings.HasSuffix(w.Body.String(), "#EXT-X-ENDLIST\n") {
+		if a.list = (links{variant: r.table.channels["news/one"].present()}).list(rendition{track: track}); a.list == list {
+			fail("it has ended, and has no successor")
+		}
+		a.first, a.next, a.target = 0, 0, 0
+		clear(a.entries)
+		clear(a.bodies)
+	}
 }
 
 func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
@@ -368,6 +369,7 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 				for _, track := range []string{"video", "audio"} {
 					auditors[track] = &auditor{target: 2, entries: map[int]string{}, bodies: map[string]string{}}
 				}
+				r.stated = runFrom(1, 103)
 				seq, moved := media.Seq(103), map[string]time.Time{}
 				pass := func(periods int, tracks ...string) {
 					for range periods {
@@ -375,7 +377,7 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 						seq++
 						for track, a := range auditors {
 							before := a.next
-							if a.check(t, r, track); a.next > before {
+							if a.check(t, r, track); a.next != before {
 								moved[track] = time.Now()
 							} else if at, ok := moved[track]; ok && time.Since(at) > 4*period {
 								t.Fatalf("the %s has stood still at %s", track, r.outlineOf(t, track))
@@ -393,9 +395,8 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 						pass(n, "audio")
 					case 3:
 						pass(n - 1)
-						r.signal(port.Renumbered)
-						r.signal(port.Flowing)
 						seq = media.Seq(random.IntN(300))
+						r.restart(runFrom(2, seq))
 					case 4:
 						r.recatalog(soundAt([]uint32{32000, 44100, 48000}[n%3]))
 					case 5:
@@ -407,10 +408,9 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 					pass(2, "video", "audio")
 				}
 				pass(6, "video", "audio")
-				equal(t, strings.ContainsAny(r.outline(t), "g|"), false)
-				equal(t, strings.ContainsAny(r.outlineOf(t, "audio"), "g|"), false)
-				era := func(track string) int { return r.table.channels["news/one"][0].track(track).newest().era.number }
-				equal(t, era("audio"), era("video"))
+				for _, list := range r.lists(t) {
+					equal(t, strings.ContainsAny(r.outlineAt(t, list), "g|"), false)
+				}
 				equal(t, auditors["audio"].next, auditors["video"].next)
 			})
 		})
@@ -427,7 +427,7 @@ func TestNonsenseFromASource(t *testing.T) {
 				tenths := func(n int) time.Duration { return time.Duration(random.IntN(n)) * time.Second / 10 }
 				tracks, auditors := []string{"video", "audio"}, map[string]*auditor{}
 				for _, track := range tracks {
-					auditors[track] = &auditor{entries: map[int]string{}, bodies: map[string]string{}}
+					auditors[track] = &auditor{entries: map[int]string{}, bodies: map[string]string{}, unstated: true}
 				}
 				seq, start := media.Seq(103), 103*period
 				for range 40 {
@@ -436,7 +436,6 @@ func TestNonsenseFromASource(t *testing.T) {
 					r.send(seq, start, duration, tracks[random.IntN(2)])
 					seq, start = seq+media.Seq(random.IntN(4)), max(0, start+tenths(80)-2*time.Second)
 					for track, a := range auditors {
-						a.target = int(r.table.channels["news/one"][0].track(track).target / time.Second)
 						a.check(t, r, track)
 					}
 				}

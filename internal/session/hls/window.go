@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// listedTargets is a playlist's length in target durations, as Apple's rules ask.
+	// listedTargets is a playlist's length in target durations, and its least in segments, as Apple's rules ask.
 	// Players start three from the end, and the others let them fall behind.
 	listedTargets = 6
 	// maxListed bounds the playlist of a track whose groups are very short.
@@ -18,8 +18,8 @@ const (
 // window is a track's recent segments, gaps included. It only ever appends to what
 // it has listed, as RFC 8216 section 6.2.1 requires. The zero window is empty.
 type window struct {
-	segments []*segment    // numbered without a hole from first on
-	first    media.Seq     // where the playlist starts; it never falls
+	segments []*segment
+	first    media.Seq     // where the playlist starts; from there on no number is missing
 	target   time.Duration // whole seconds
 	period   time.Duration // a group's usual duration
 	size     int           // bytes in segments
@@ -32,32 +32,37 @@ func (w *window) newest() *segment { return w.segments[len(w.segments)-1] }
 // longest is the most that a segment may last: its duration must round to the target.
 func (w *window) longest() time.Duration { return w.target + 499*time.Millisecond }
 
-// length is the number of entries in a full playlist. It depends on the media
-// alone, so relays that have the same groups list the same ones.
+// length is the number of groups in a full playlist.
 func (w *window) length() media.Seq {
 	return media.Seq(min(max((listedTargets*w.target+w.period/2)/w.period, listedTargets), maxListed))
 }
 
-// kept is the number of entries held. One that leaves the playlist must stay
-// available for its own duration plus the playlist's (RFC 8216 section 6.2.2).
-func (w *window) kept() int { return 2*int(w.length()) + 1 }
-
 func (w *window) listed() []*segment {
-	return w.segments[slices.IndexFunc(w.segments, func(s *segment) bool { return s.number >= w.first }):]
+	return w.segments[len(w.segments)-1-int(w.newest().number-w.first):]
 }
 
-// append lists a segment. If numbers are missing before it, the playlist starts with it.
+// append lists a segment. If it follows no other, gaps stand for what came before it, so that the playlist is never short.
 func (w *window) append(s *segment) {
 	if w.empty() || s.number != w.newest().number+1 {
-		w.first = s.number
+		w.first = s.number - min(s.number, w.length()-1)
+		if !w.empty() {
+			w.first = max(w.first, w.newest().number+1)
+		}
+		for number := w.first; number < s.number; number++ {
+			before := time.Duration(s.number-number) * w.period
+			w.segments = append(w.segments, s.gapAt(number, s.start-before, w.period))
+		}
 	}
-	if !w.empty() && s.era.number < w.newest().era.number {
-		s.era = w.newest().era // a stand-in has passed a discontinuity that this track had not
-	}
-	s.duration = min(s.duration, w.longest()) // whole frames can run a little over
 	w.segments, w.size = append(w.segments, s), w.size+s.size
-	w.first = max(w.first, s.number-min(s.number, w.length()-1))
-	for len(w.segments) > w.kept() {
+
+	// The length depends on the media alone, so relays that have the same groups list the same ones.
+	listed, lasts, n := w.listed(), time.Duration(0), 0
+	for ; n < min(len(listed), maxListed) && (n < listedTargets || lasts < listedTargets*w.target-w.period/2); n++ {
+		lasts += listed[len(listed)-1-n].duration
+	}
+	w.first = s.number + 1 - media.Seq(n)
+	// A segment that leaves the playlist must stay available for its own duration plus the playlist's (RFC 8216 section 6.2.2).
+	for len(w.segments) > 2*max(n, int(w.length()))+1 {
 		w.evict()
 	}
 }
@@ -72,21 +77,20 @@ func (w *window) evict() bool {
 	return true
 }
 
+// find may be called on nil.
 func (w *window) find(match func(*segment) bool) *segment {
+	if w == nil {
+		return nil
+	}
 	if i := slices.IndexFunc(w.segments, match); i >= 0 {
 		return w.segments[i]
 	}
 	return nil
 }
 
-// playable is the number of listed segments that are not gaps.
-func (w *window) playable() (n int) {
-	for _, s := range w.segments {
-		if s.number >= w.first && !s.gap() {
-			n++
-		}
-	}
-	return n
+// playable reports whether any listed segment is no gap.
+func (w *window) playable() bool {
+	return !w.empty() && slices.ContainsFunc(w.listed(), func(s *segment) bool { return !s.gap() })
 }
 
 // live reports whether the newest segment is the newest that exists. It is false

@@ -1,0 +1,158 @@
+package hls
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/language"
+
+	"github.com/hitless/hitless/internal/format/catalog"
+)
+
+// rendition is a track that has segments to offer.
+type rendition struct {
+	catalog.Rendition
+	track         string
+	timescale     uint32 // of sound
+	videoRange    string // of pictures: SDR, PQ or HLG
+	peak, average int64  // bits a second
+}
+
+// soundGroup is the sound that a player with one codec chooses from.
+type soundGroup struct {
+	id      string
+	members []member
+}
+
+// member is a rendition in a group. Those that differ only by their codec have one name.
+type member struct {
+	rendition
+	name string
+}
+
+// aacLC is the codec that every player has.
+const aacLC = "mp4a.40.2"
+
+// groupSound makes a group for each codec, so that a player which lacks one can play another.
+func groupSound(audio []rendition) (groups []soundGroup) {
+	for _, a := range audio {
+		i := slices.IndexFunc(groups, func(g soundGroup) bool { return g.members[0].Codec == a.Codec })
+		if i < 0 {
+			i, groups = len(groups), append(groups, soundGroup{id: catalog.Numbered(false, len(groups))})
+		}
+		m := member{a, a.track}
+		for _, g := range groups {
+			if j := slices.IndexFunc(g.members, func(o member) bool { return o.Language == a.Language && o.Role == a.Role && !groups[i].has(o.name) }); j >= 0 {
+				m.name = g.members[j].name
+				break
+			}
+		}
+		groups[i].members = append(groups[i].members, m)
+	}
+	// Groups should have the same members, so AAC fills in for a language that another codec lacks.
+	if common := slices.IndexFunc(groups, func(g soundGroup) bool { return g.members[0].Codec == aacLC }); common >= 0 {
+		for _, m := range groups[common].members {
+			for i := range groups {
+				if !groups[i].has(m.name) {
+					groups[i].members = append(groups[i].members, m)
+				}
+			}
+		}
+	}
+	return groups
+}
+
+func (g soundGroup) has(name string) bool {
+	return slices.ContainsFunc(g.members, func(m member) bool { return m.name == name })
+}
+
+// characteristics has Apple's names for the roles of sound.
+var characteristics = map[string]string{
+	catalog.Description:     "public.accessibility.describes-video",
+	catalog.HearingImpaired: "public.accessibility.enhances-speech-intelligibility",
+}
+
+// appendMedia writes the group's tags. main names the sound that a player starts with, if the group has it.
+func (g soundGroup) appendMedia(b []byte, main string, l links) []byte {
+	if !g.has(main) {
+		main = g.members[max(0, slices.IndexFunc(g.members, func(m member) bool { return m.Role == "" }))].name
+	}
+	yes := map[bool]string{true: "YES", false: "NO"}
+	for _, m := range g.members {
+		tag, _ := language.Parse(m.Language) // the shortest code, such as de for MP4's deu, or else und
+		b = fmt.Appendf(b, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="%s",NAME="%s",DEFAULT=%s,AUTOSELECT=%s,LANGUAGE="%s"`,
+			g.id, url.PathEscape(m.name), yes[m.name == main], yes[m.name == main || m.Role != catalog.Commentary], tag)
+		if c := characteristics[m.Role]; c != "" {
+			b = fmt.Appendf(b, `,CHARACTERISTICS="%s"`, c)
+		}
+		if m.Channels > 0 {
+			b = fmt.Appendf(b, `,CHANNELS="%d"`, m.Channels)
+		}
+		b = fmt.Appendf(b, ",URI=\"%s\"\n", l.list(m.rendition))
+	}
+	return b
+}
+
+// appendVariant writes the tag for a rendition that is played with a group, which may be empty. more is further attributes.
+func (g soundGroup) appendVariant(b []byte, v rendition, more string, l links) []byte {
+	codecs := []string{url.PathEscape(v.Codec)}
+	var peak, average int64
+	for _, m := range g.members {
+		peak, average = max(peak, m.peak), max(average, m.average)
+		if codec := url.PathEscape(m.Codec); !slices.Contains(codecs, codec) {
+			codecs = append(codecs, codec)
+		}
+	}
+	b = fmt.Appendf(b, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS="%s"`, v.peak+peak, v.average+average, strings.Join(codecs, ","))
+	if v.Width > 0 && v.Height > 0 {
+		b = fmt.Appendf(b, ",RESOLUTION=%dx%d", v.Width, v.Height)
+	}
+	if v.Framerate > 0 {
+		b = fmt.Appendf(b, ",FRAME-RATE=%.3f", v.Framerate)
+	}
+	if g.id != "" {
+		b = fmt.Appendf(b, `,AUDIO="%s"`, g.id)
+	}
+	return fmt.Appendf(b, "%s\n%s\n", more, l.list(v))
+}
+
+// indexPlaylist offers each video rendition with each group of sound, or the
+// sound alone. The catalog comes from a source, so its text is escaped.
+func indexPlaylist(video, audio []rendition, l links) []byte {
+	b := []byte(preamble)
+	if len(video) == 0 && !slices.ContainsFunc(audio, func(a rendition) bool { return a.Language != audio[0].Language || a.Role != audio[0].Role }) {
+		video, audio = audio, nil // sound in one language is a ladder
+	}
+	groups := groupSound(audio)
+	for _, g := range groups {
+		b = g.appendMedia(b, audio[max(0, slices.IndexFunc(audio, func(a rendition) bool { return a.Role == "" }))].track, l)
+	}
+	more := ""
+	for _, id := range []string{"CC1", "CC2", "CC3", "CC4"} {
+		if slices.ContainsFunc(video, func(v rendition) bool { return slices.Contains(v.Captions, id) }) {
+			b = fmt.Appendf(b, "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"%[1]s\",INSTREAM-ID=\"%[1]s\"\n", id)
+			more = `,CLOSED-CAPTIONS="captions"`
+		}
+	}
+	if len(groups) == 0 {
+		groups = []soundGroup{{}}
+	}
+	anyHDR := slices.ContainsFunc(video, func(v rendition) bool { return v.videoRange == "PQ" || v.videoRange == "HLG" })
+	for _, g := range groups {
+		if len(video) == 0 { // the one variant stands for whichever language is chosen
+			first := g.members[0].rendition
+			first.peak, first.average = 0, 0
+			b = g.appendVariant(b, first, "", l)
+		}
+		for _, v := range video {
+			if anyHDR {
+				b = g.appendVariant(b, v, ",VIDEO-RANGE="+v.videoRange+more, l)
+			} else {
+				b = g.appendVariant(b, v, more, l)
+			}
+		}
+	}
+	return b
+}
