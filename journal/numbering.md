@@ -31,6 +31,11 @@ After a pause it is rounded up to 0.5 s. A whole period could put a source 2 s a
 
 The same notice carries the channel's time, so the publisher no longer watches its own channel to count MPEG-TS's wraps.
 
+Leaps ahead are shifted away too. A sender that restarts with arbitrary times leaps half the time, and ffmpeg's HLS reader loses its sound at a leap of over 13 hours.
+
+A publisher that starts again first judged "the same feed" by the time that its input had reached, with 1.5 s of slack. A sender that had run for only 2.4 s passed for that, and was dark for 20 s.
+It now goes by the input's first timestamp, which a feed that ran on always has after the last one published.
+
 My first version took Unix time only if the relay could see the whole mesh. A relay that has just started never says so, and that was the very case.
 
 ## What is left

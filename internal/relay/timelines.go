@@ -30,7 +30,7 @@ func timelineOf(record health.Record, age time.Duration) (media.Timeline, bool) 
 		if t.Count.Period > 0 && t.Mark != (media.Mark{}) {
 			since := time.Duration((t.Count.After(age).At - float64(t.Mark.Seq)) * float64(t.Count.Period))
 			reached := t.Mark.Timestamp + since
-			return media.Timeline{Reached: reached, Live: true, Shift: t.Mark.Shift, Origin: t.Mark.Origin}, reached > 0 && t.Mark.Shift >= 0
+			return media.Timeline{Reached: reached, Live: true, Shift: t.Mark.Shift, Origin: t.Mark.Origin}, reached > 0
 		}
 	}
 	return media.Timeline{}, false

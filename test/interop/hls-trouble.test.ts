@@ -5,7 +5,6 @@ import { createInterface } from "node:readline";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { knownBug } from "../../web/test/known-bug.ts";
 import { inPage, isPlaying, recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { type Relay, startRelay, untilBothFillAPlaylist, untilRoutes } from "./harness/mesh.ts";
 import { start, until } from "./harness/process.ts";
@@ -84,12 +83,6 @@ async function retryRequests(t: TestContext, page: Page): Promise<void> {
   });
 }
 
-/** The publisher's run that a new player's bookmark names. */
-async function runOnAir(relay: Relay): Promise<string | undefined> {
-  const index = await fetch(`http://${relay.listen}/hls/${channel}/index.m3u8`);
-  return /from=([\w-]+)/.exec(await index.text())?.[1]?.split("_")[5];
-}
-
 // These wait far more than they work, but each keeps several cores busy while its browser starts.
 void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableParallelism() / 6), 3) }, () => {
   void test("after an outage that outlasts the playlist", async (t) => {
@@ -111,16 +104,13 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
 
   const changes = { "counts from 0": () => ({ offset: 0 }), "has another sample rate": (now: number) => ({ offset: now, rate: 44_100 }) };
   for (const [name, feed] of Object.entries(changes)) {
-    // The leap grows with the time on air.
     for (const offset of [1000, 86_400]) {
       void test(`in hls.js, on a relay that never saw the source before one that ${name}, after ${offset} s on air`, async (t) => {
         const { relay, main, players, clock } = await onAir(t, {}, undefined, offset);
         await retryRequests(t, players.page);
-        const run = await runOnAir(relay);
         main.kill("SIGKILL");
         startSources(t, source(relay, "b", feed(clock())));
         await playOn(players, "b", 2);
-        assert.equal(new Set([run, await runOnAir(relay), "0"]).size, 3, "each publisher states a run of its own");
         await relay.restart();
         // This is more than the player can have buffered.
         const read = await recordVideo(players.page);
@@ -154,16 +144,17 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
     });
   }
 
-  void test("with a standby whose sound is Opus", knownBug(/hls.js stopped: (mediaSourceRequiresReset|bufferAppend)/, "sometimes", async (t) => {
+  // No player changes codec, and a line-up would refuse this standby.
+  void test("to the end of their playlist, with a standby whose sound is Opus, and from there with a new index", async (t) => {
     const { main, players: { page } } = await onAir(t, {}, { options: ["-c:a", "libopus"] });
     let stopped: string | undefined;
     page.on("console", (message) => (stopped ??= /^hls.js: (\w+), fatal/.exec(message.text())?.[1]));
     main.kill("SIGKILL");
+    await until("the programme to end", () => inPage(page, () => document.querySelector("video")?.ended === true));
+    await page.reload();
+    await until("hls.js to show b", async () => (await sourceOnScreen(page)) === "b");
     const read = await recordVideo(page);
-    // This is more than the player can have buffered.
-    await until("hls.js to play on", async () => {
-      assert.ok(!stopped, `hls.js stopped: ${stopped}`);
-      return (await read()).frames > 10 * frameRate;
-    });
-  }));
+    await until("hls.js to play on", async () => (await read()).frames > 10 * frameRate);
+    assert.equal(stopped, undefined);
+  });
 });

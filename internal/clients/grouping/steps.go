@@ -15,7 +15,7 @@ const (
 	settleTime = 3 * time.Second
 )
 
-// steps takes the steps back out of a feed's times, as at an advert splice or a sender's restart. Where the feed flows on,
+// steps takes the steps out of a feed's times, as at an advert splice or a sender's restart. Where the feed flows on,
 // the shift depends on its timestamps alone, so two receivers find the same. Otherwise the pause is added.
 type steps struct {
 	log    *slog.Logger
@@ -59,7 +59,7 @@ func (p *steps) mend(samples []fmp4.Sample, now time.Time) {
 		switch dts := s.Track.Time(s.DTS); {
 		case !known:
 			t.shift = p.after
-		case p.before != p.after || dts+p.after < t.dts-maxReorder: // an encoder that takes over starts decoding a little early
+		case p.before != p.after || p.breaks(t, dts, now):
 			p.choose(t, dts, pause(t, samples[i:], now), now)
 		default:
 			t.shift = p.after
@@ -87,15 +87,29 @@ func (p *steps) track(s fmp4.Sample) (t *stepping, known bool) {
 	return t, false
 }
 
-// choose gives a track the shift with which a sample follows on best. If it would go back with either, that is a new step.
+// breaks reports whether a sample, with the latest shift, would go back or leap far ahead of the clock.
+// An encoder that takes over starts decoding a little before its first frame, which is no step.
+func (p *steps) breaks(t *stepping, dts time.Duration, now time.Time) bool {
+	if dts += p.after; dts < t.dts-maxReorder {
+		return true
+	}
+	for _, other := range p.tracks {
+		if dts < other.end+now.Sub(other.came)+sameFeed {
+			return false
+		}
+	}
+	return true
+}
+
+// choose gives a track the shift with which a sample follows on best. If neither will do, that is a new step.
 func (p *steps) choose(t *stepping, dts, pause time.Duration, now time.Time) {
 	needed := t.end + pause - dts
-	if dts+p.after < t.dts-maxReorder {
+	if p.breaks(t, dts, now) {
 		p.before, p.after, p.stepped = p.after, needed.Round(time.Microsecond), now
 		if pause > 0 {
 			p.after = roundUp(needed)
 		}
-		p.log.Info("the input's times have gone back, so they are shifted to go on", "by", p.after-p.before)
+		p.log.Info("the input's times have stepped, so they are shifted to go on", "by", p.after-p.before)
 	}
 	if t.shift = p.after; (needed - p.before).Abs() < (needed - p.after).Abs() {
 		t.shift = p.before
@@ -116,4 +130,10 @@ func pause(t *stepping, samples []fmp4.Sample, now time.Time) time.Duration {
 	return silence
 }
 
-func roundUp(shift time.Duration) time.Duration { return (shift + pauseStep - 1).Truncate(pauseStep) }
+func roundUp(shift time.Duration) time.Duration {
+	whole := shift.Truncate(pauseStep)
+	if whole < shift {
+		whole += pauseStep
+	}
+	return whole
+}

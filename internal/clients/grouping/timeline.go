@@ -123,7 +123,7 @@ func (l *timeline) match(channel client.Timeline) (wraps int64, ahead time.Durat
 	return wraps, wrapTime(wraps) - behind
 }
 
-// follow takes up the shift and the wraps of a partner that has the same feed, where they are higher.
+// follow takes up the shift and the wraps of a partner that has the same feed, at its start or where they are higher.
 func (l *timeline) follow(partner client.Timeline) {
 	wraps, ahead := l.match(partner)
 	if ahead.Abs() >= sameFeed || l.steps.settling(time.Now()) {
@@ -131,28 +131,32 @@ func (l *timeline) follow(partner client.Timeline) {
 	}
 	l.wraps = max(l.wraps, wraps)
 	// If only the partner's feed has stepped back, its shift would put this source ahead of it.
-	if more := partner.Shift - l.shift(); more > rounding && ahead < max(estimateError, more/2) {
+	if more := partner.Shift - l.shift(); more > rounding && ahead < max(estimateError, more/2) || more < 0 && !l.placed {
 		l.base += more
 	}
 }
 
-// goOn takes up the count of a channel that has no source on the air.
+// goOn takes up the count of a channel that has no source on the air. Times that lie far ahead
+// are brought back, since players follow a leap badly, unless they are Unix time.
 func (l *timeline) goOn(channel client.Timeline) {
 	wraps, ahead := l.match(channel)
 	behind := channel.Reached - l.steps.reached()
+	wentBack := *l.first+wrapTime(wraps)+channel.Shift < channel.Reached-channel.Idle-pauseStep
 	switch {
-	case wraps >= 0 && ahead.Abs() < sameFeed && -ahead < channel.Idle+estimateError: // it is the same feed, and has not gone back
-		l.base, l.wraps = max(0, channel.Shift-l.steps.shift()), wraps
-	case behind > estimateError:
+	case wraps >= 0 && ahead.Abs() < sameFeed && !wentBack: // it is the same feed
+		l.base, l.wraps = channel.Shift-l.steps.shift(), wraps
+	case behind > 0, behind < -sameFeed && (sinceEpoch()-l.steps.reached()).Abs() > time.Hour:
 		l.base = roundUp(behind)
 	}
 }
+
+func sinceEpoch() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // startAlone puts an input that counts from its own start on Unix time, so that its next start comes later even
 // if every relay has forgotten this one. Two that start together need no word while they keep their own times.
 func (l *timeline) startAlone() {
 	if !l.mesh.Partner().Present && *l.first > -time.Second && *l.first < ownStart {
-		l.base = (time.Duration(time.Now().UnixNano()) - l.steps.reached()).Round(l.group).Round(time.Microsecond)
+		l.base = (sinceEpoch() - l.steps.reached()).Round(l.group).Round(time.Microsecond)
 	}
 }
 

@@ -83,8 +83,11 @@ func TestASourceStartsOnItsChannelsTimes(t *testing.T) {
 		"after a wrap":                      {own: own, channel: stopped(own+wrap, 0), want: own + wrap},
 		"a sender that has restarted":       {own: 4 * s, channel: stopped(own+200*time.Millisecond, 0), want: own + s/2},
 		"after 20 s":                        {own: 4 * s, channel: stopped(day+25*s, day), want: day + 25*s},
-		"a feed that has stalled":           {own: own - 4*s, channel: stopped(own, 0), want: own - 4*s},
-		"times that lie ahead":              {own: unix, channel: stopped(own+day, day), want: unix},
+		"after 3 s":                         {own: 2 * s, channel: stopped(day+7*s, day), want: day + 7*s},
+		"with times an hour ahead":          {own: own + time.Hour, channel: stopped(own+200*time.Millisecond, 0), want: own + s/2},
+		"and a receiver that joins it":      {own: own + time.Hour, channel: live(own, -time.Hour), want: own},
+		"a feed that has stalled":           {own: own - 3*s, channel: stopped(own, 0), want: own - 3*s},
+		"Unix time":                         {own: unix, channel: stopped(own+day, day), want: unix},
 		"a new channel":                     {own: own, partner: noPartner, want: own},
 		"one that counts from 0":            {own: 2 * s, partner: noPartner, want: unix},
 		"beside a partner":                  {own: 2 * s, partner: client.Partner{Current: true, Present: true}, want: 2 * s},
@@ -227,9 +230,9 @@ func (r *tuner) take(t *testing.T, s fmp4.Sample) {
 	}
 }
 
-func TestAStepBackInAFeedThatFlowsOnCostsNothing(t *testing.T) {
+func TestAStepInAFeedThatFlowsOnCostsNothing(t *testing.T) {
 	const ms = time.Millisecond
-	for _, back := range []time.Duration{400 * ms, 1240 * ms, 20 * time.Second, 990 * time.Second} {
+	for _, back := range []time.Duration{400 * ms, 1240 * ms, 20 * time.Second, 990 * time.Second, -time.Hour} {
 		for _, glitch := range []bool{false, true} {
 			for at := 10 * time.Second; at < 12*time.Second; at += 480 * ms {
 				f := steppingFeed{at: at, back: back, glitch: glitch}

@@ -8,8 +8,9 @@ import (
 
 // TimelineNotice returns the NoticeTimeline for a channel.
 func TimelineNotice(path string, t media.Timeline) Notice {
-	// The origin of timestamps in Unix time can be just before 1970, and a notice has no negative numbers.
-	n := Notice{Kind: NoticeTimeline, Path: path, Age: t.Reached, Seq: media.Seq(t.Shift / time.Microsecond), Frames: uint64(max(0, t.Origin)), Period: t.Idle}
+	// A notice has no negative numbers. The shift is zigzag-coded, and an origin just before 1970 stands for Unix time.
+	shift := t.Shift.Microseconds()
+	n := Notice{Kind: NoticeTimeline, Path: path, Age: t.Reached, Seq: media.Seq(shift<<1 ^ shift>>63), Frames: uint64(max(0, t.Origin)), Period: t.Idle}
 	if t.Live {
 		n.Code = 1
 	}
@@ -18,5 +19,6 @@ func TimelineNotice(path string, t media.Timeline) Notice {
 
 // Timeline undoes TimelineNotice.
 func (m *Notice) Timeline() media.Timeline {
-	return media.Timeline{Reached: m.Age, Shift: time.Duration(m.Seq) * time.Microsecond, Origin: int64(m.Frames), Idle: m.Period, Live: m.Code == 1}
+	shift := int64(m.Seq>>1) ^ -int64(m.Seq&1)
+	return media.Timeline{Reached: m.Age, Shift: time.Duration(shift) * time.Microsecond, Origin: int64(m.Frames), Idle: m.Period, Live: m.Code == 1}
 }
