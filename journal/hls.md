@@ -51,6 +51,22 @@ Gaps keep a sound playlist in step, but a browser plays only what is buffered fo
 silence instead. A silent AAC frame is a few bytes with no bands, and needs no encoder. Its timestamps come from the picture's segment of that time, so nothing drifts. The groups in which the sound
 leaves and returns are padded, and hls.js played 14 s without sound with one buffered range. A missing video rendition borrows the segments of its nearest sibling.
 
+## A playlist is a function of the groups
+
+The three sections after this one tell how relays counted on across a restart, and how bookmarks, counts, eras and runs tried to make their counts agree. Six bugs stayed open,
+since a relay that missed an event cannot know of it. All of that is gone. [The publisher keeps the numbers rising](numbering.md), and a relay counts nothing.
+
+| Case | Now | What lost |
+|---|---|---|
+| Numbers fall, the codec or the period changes, or the channel returns after `EXT-X-ENDLIST` | The playlists end. For 40 s the index names new ones by `?from=`, and their segments have URLs of their own. | A new path: an older relay would answer 404 for it, and the cache recipe already keys on `from`. |
+| Another sample rate | No discontinuity. The index puts the sound's timescale in the playlist's URL, and any relay converts to it on request. | Converting to the first timescale that a relay saw, which is history. Not converting starves ffmpeg's picture. |
+| A leap in the numbers, or a relay with few groups | Gaps before the first group, so there are always six segments | Ending the playlist |
+| Numbers in milliseconds | Divided by a power of two below the stride | Dividing by the stride, which is an estimate: 1,999 for 2,000 moves every number. |
+| Dates | The origin that the publisher states, which a pair agrees on | Each relay's clock, with which no cue could be the same everywhere |
+| A break that began before a relay came | Each group states the cue that began it | Repeating the cue on its track, which other viewers would get twice |
+
+The cost is that players of a stock source must load the index again after it restarts from 0, where they played on at a relay that had seen it.
+
 ## A restart
 
 | Option | Result |

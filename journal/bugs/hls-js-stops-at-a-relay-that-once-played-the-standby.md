@@ -18,3 +18,5 @@ This is fixed for every pair that raises no alarm. It is open for a standby in a
 
 **Why a relay cannot prevent that.** Two players read one index before the cut, and so have the same URLs. One stays at the relay that lists the two discontinuities, and the other plays from a relay that lists none.
 When both later ask the first relay, it must give one a sequence of 2, which RFC 8216 forbids to fall, and the other 0. It cannot tell them apart, and a URL for each player would not say where that player has been.
+
+**Closed since.** Playlists have no discontinuities, since [a playlist is a function of the groups](../hls.md#a-playlist-is-a-function-of-the-groups). `TestARelayThatMissedAnEventListsWhatOneThatSawItDoes` has the case.

@@ -12,3 +12,5 @@ This is open. Such a pair raises `mismatched`.
 
 **What was considered.** The playlist's URL could carry the format. But a relay's tracks are shared, so one viewer would then decide what the others get, and could fill the relay's table with tracks that never existed.
 The mesh could remember the tracks of departed sources, which is a change to what every viewer's catalog means. Neither was built.
+
+**Narrowed since.** A track that the line-up lists is served by every relay, as silence or as another picture (`TestAPlayerMovesToARelayThatHasOnlySeenAStandbyWithoutItsTrack`). For a channel outside it, `TestSoundThatNoLineUpListsIsServedByARelayThatNeverSawIt` is marked as expected to fail.

@@ -21,3 +21,5 @@ to help those who alternate between relays. It was not built. [The other designs
 
 **What would help the second.** A leap grows with each hour by which the timestamps went back, and could grow with each minute. But each relay measures that for itself, and two that round it differently stop a player that alternates between them.
 That would be 60 times as common, and an encoder's drift of 17 s a day would add to it. It was not built.
+
+**Narrowed since.** No relay counts on: [a playlist is a function of the groups](../hls.md#a-playlist-is-a-function-of-the-groups), which `TestARelayThatMissedAnEventListsWhatOneThatSawItDoes` and `TestAPlayerMovesToARelayThatMissedALongGroup` show. If a source other than `hitless publish` counts again, a relay that saw it ends the playlist. One that didn't cannot know, and shows lower numbers. `TestAPlayerIsToldOfANewCountByARelayThatMissedIt` is marked as expected to fail.

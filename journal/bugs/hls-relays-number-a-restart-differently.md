@@ -19,3 +19,5 @@ They check it against their own measure, and use that if the two are 2 s apart, 
 
 **Why relays alone cannot agree.** A playlist has no holes, and grows by gaps through an outage. So the first new number must rise with the outage's length, and at some length it steps. Two measures a millisecond apart can lie on both sides of that.
 Numbers that leap by a constant have no such step. But the playlist would start again with one segment at every restart, for every player, which RFC 8216 forbids, and would never agree with an older relay's. That was not built.
+
+**Closed since.** No relay numbers a restart: [a playlist is a function of the groups](../hls.md#a-playlist-is-a-function-of-the-groups).

@@ -18,7 +18,7 @@ hls.js then missed no picture in a cut of 25 s, or in a pause. One that had live
 **Test.** `decline_test.go` in `internal/session/hls`, `TestAnIngressKeepsGroupsAWhileForTheViewersOfARequesterThatHasLeft` in `internal/core/feed`, and "nginx asks the backup when its relay is cut off or paused" in `test/interop/cdn.test.ts`.
 
 **Cost.** A request that takes over 1 s is made twice, and one for a channel that is dark everywhere three times while a relay is missing. A relay that takes 2 s to answer loses the cache for 10 s.
-So does an older relay with a channel that nobody was watching, so the relays must be upgraded before the recipe. A cut now moves players, who can meet the [other limits of a move](../../docs/playing.md#moving-between-relays).
+So does an older relay with a channel that nobody was watching, so the relays must be upgraded before the recipe. A cut now moves players, who can meet the [other limits of a move](../../docs/hls.md#when-the-players-relay-goes).
 
 | Option | Why not |
 |---|---|

@@ -25,3 +25,5 @@ The simulator's sources have no strides, so no sweep covers them.
 
 **Still open, not reached.** Above a stride of 30, each relay counts HLS segments from the first group that it saw, so a player that changes relay can stop.
 `TestAPlayerOfGroupsThatAreNumberedInMillisecondsChangesRelay` is marked as expected to fail. Dividing by the stride would make relays agree only where steps never wander, and the first group comes before the stride is known.
+
+**HLS is closed since.** Above a stride of 30 the media sequence is the number divided by a power of two, at every relay. That lists about one gap of 1 ms for each group.

@@ -20,3 +20,5 @@ and a bookmark without them is read as before. Both ffmpeg players then had 1,25
 
 **Why it must.** Take a source that restarts with timestamps that go on, and an issuing relay whose clock is 10 s slow. Then take one that restarts with timestamps 10 s back, and right clocks. The later relay has the same bookmark, groups and clock
 in both. The first player needs the source's numbers and the second a leap, without which it stops. The relay leaps, since a replay is the smaller harm. The publisher's clock could be asked too, but in the second case it may be what went back.
+
+**Closed since.** The bookmarks are gone, since [a playlist is a function of the groups](../hls.md#a-playlist-is-a-function-of-the-groups). The test is `TestAWrongWallClockChangesNothing`.

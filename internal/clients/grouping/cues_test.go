@@ -50,7 +50,7 @@ func TestACueIsSentOnceJustBeforeItsPicture(t *testing.T) {
 	} {
 		var log bytes.Buffer
 		sent := new(cueLog)
-		q := cues{out: sent, counts: new(Counts), log: slog.New(slog.NewTextHandler(&log, nil))}
+		q := cues{runs: &runClock{}, out: sent, counts: new(Counts), log: slog.New(slog.NewTextHandler(&log, nil))}
 		for ; sent.now < 60*wrapRate; sent.now += wrapRate / 10 {
 			for _, a := range c.cues {
 				if a.cue.Timed = a.at > 0; int64(a.when*wrapRate) == sent.now {

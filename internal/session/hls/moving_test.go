@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -155,5 +156,26 @@ func TestAPlayerMovesToARelayThatHasOnlySeenAStandbyWithoutItsTrack(t *testing.T
 		cold.samples(t, "audio")
 		equal(t, strings.Contains(cold.get(indexFile).Body.String(), `LANGUAGE="en",CHANNELS="2",URI="`+list), true)
 		expect(t, cold.get("audio1.list.m3u8"), http.StatusNotFound)
+	})
+}
+
+func TestSoundThatNoLineUpListsIsServedByARelayThatNeverSawIt(t *testing.T) {
+	knownbug.Always(t, "the channel's catalog has no such track")
+	synctest.Test(t, func(t *testing.T) {
+		cold := newRelay()
+		clear(cold.catalog.Audio.Renditions)
+		play(111, 111, "backup", cold)
+		expect(t, cold.get("audio.list.m3u8"), http.StatusOK)
+	})
+}
+
+func TestAPlayerIsToldOfANewCountByARelayThatMissedIt(t *testing.T) {
+	knownbug.Always(t, "the media sequence fell")
+	onAir(t, func(t *testing.T, r *relay) {
+		list, cold := r.join(t, "video"), newRelay()
+		play(0, 2, "a", cold)
+		if outline := cold.outlineAt(t, list); !strings.HasSuffix(outline, "end") {
+			t.Fatalf("the media sequence fell, to %s", outline)
+		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -135,9 +136,25 @@ func TestAGapIsNotTakenBack(t *testing.T) {
 	})
 }
 
-func TestWithNoSourceLeftAPlaylistMovesWithinOneAndAHalfTargets(t *testing.T) {
+func TestAChangeOfPictureSizeHasADiscontinuity(t *testing.T) {
+	knownbug.Always(t, "100 101 102 103")
 	onAir(t, func(t *testing.T, r *relay) {
-		r.gone = true
+		r.recatalog(pictureOf(360))
+		r.run(103, 103, "video")
+		equal(t, r.outline(t), "100 101 102 | 103")
+	})
+}
+
+func TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls(t *testing.T) {
+	knownbug.Always(t, "it has stood still")
+	keepsMoving(t, false)
+}
+
+func TestWithNoSourceLeftAPlaylistMovesWithinOneAndAHalfTargets(t *testing.T) { keepsMoving(t, true) }
+
+func keepsMoving(t *testing.T, gone bool) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.gone = gone
 		was, changed := r.outline(t), time.Now()
 		for range 100 {
 			time.Sleep(100 * time.Millisecond)
