@@ -182,5 +182,6 @@ func (l *timeline) flush() [][]fmp4.Sample {
 
 // later returns s with a shift added, to the nearest tick.
 func later(s fmp4.Sample, shift time.Duration) fmp4.Sample {
-	return s.Later(int64(shift+s.Track.Time(1)/2), int64(time.Second))
+	s.DTS += s.Track.Ticks(shift)
+	return s
 }

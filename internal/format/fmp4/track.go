@@ -60,6 +60,12 @@ func (t *Track) Time(ticks int64) time.Duration {
 	return time.Duration(rescale(ticks, int64(t.Timescale), int64(time.Second)))
 }
 
+// Ticks converts a time to the nearest timestamp of the track.
+func (t *Track) Ticks(d time.Duration) int64 {
+	scale := time.Duration(t.Timescale)
+	return int64(d/time.Second*scale + (d % time.Second * scale).Round(time.Second)/time.Second)
+}
+
 // PTS returns the sample's presentation time.
 func (s Sample) PTS() time.Duration { return s.Track.Time(s.DTS + int64(s.Offset)) }
 

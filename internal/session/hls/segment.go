@@ -152,7 +152,7 @@ func (s *segment) split(period time.Duration) ([]*segment, error) {
 			n++
 		}
 		if last := &samples[n-1]; last.Length() > period/4 {
-			last.Duration = uint32(max(1, min(int64(last.Duration), ticks(track, s.start+time.Duration(i+1)*period)-last.DTS)))
+			last.Duration = uint32(max(1, min(int64(last.Duration), track.Ticks(s.start+time.Duration(i+1)*period)-last.DTS)))
 		}
 		piece, err := s.with(samples[:n])
 		if err != nil {
@@ -165,10 +165,4 @@ func (s *segment) split(period time.Duration) ([]*segment, error) {
 		pieces, samples = append(pieces, piece), samples[n:]
 	}
 	return pieces, nil
-}
-
-// ticks converts a time to the nearest timestamp of a track.
-func ticks(track *fmp4.Track, t time.Duration) int64 {
-	scale := int64(track.Timescale)
-	return int64(t/time.Second)*scale + (int64(t%time.Second)*scale+int64(time.Second/2))/int64(time.Second)
 }

@@ -15,7 +15,7 @@ func (s *segment) silence(from, to time.Duration) *segment {
 		return nil
 	}
 	var samples []fmp4.Sample
-	for at, end := ticks(track, from), ticks(track, to); at+length/2 < end; at += length {
+	for at, end := track.Ticks(from), track.Ticks(to); at+length/2 < end; at += length {
 		samples = append(samples, fmp4.Sample{Track: track, DTS: at, Duration: uint32(length), Key: true, Data: frame})
 	}
 	if len(samples) == 0 {

@@ -33,7 +33,7 @@ func (r *relay) group(name string, seq media.Seq, start, duration time.Duration)
 	g := &media.Group{Seq: seq, Born: time.Now().Add(-duration), Source: r.source}
 	const length = 100 * time.Millisecond
 	for at := start; at < start+duration; at += length {
-		sample := fmp4.Sample{Track: mp4, DTS: ticks(mp4, at), Duration: uint32(ticks(mp4, length)), Key: at == start, Data: []byte(name + g.Born.String())}
+		sample := fmp4.Sample{Track: mp4, DTS: mp4.Ticks(at), Duration: uint32(mp4.Ticks(length)), Key: at == start, Data: []byte(name + g.Born.String())}
 		payload := must(fmp4.Fragment(1, sample))
 		if at == start && r.stated.ID != 0 {
 			payload = fmp4.WithRun(payload, r.stated)
