@@ -62,8 +62,8 @@ func (t *Track) Time(ticks int64) time.Duration {
 
 // Ticks converts a time to the nearest timestamp of the track.
 func (t *Track) Ticks(d time.Duration) int64 {
-	scale := time.Duration(t.Timescale)
-	return int64(d/time.Second*scale + (d % time.Second * scale).Round(time.Second)/time.Second)
+	scale := int64(t.Timescale)
+	return int64(d/time.Second)*scale + int64(time.Duration(int64(d%time.Second)*scale).Round(time.Second)/time.Second)
 }
 
 // PTS returns the sample's presentation time.

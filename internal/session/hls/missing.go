@@ -37,8 +37,8 @@ func (t *track) keepPace(now time.Time) {
 	for t.rest == nil && t.overdue(now) > min(standInWait, forGap) {
 		before := t.newest()
 		// Nobody has asked for a while, so most of what is overdue need never be listed.
-		if unseen := t.overdue(now)/t.period - 2*maxListed; unseen > 0 {
-			before = before.gapAt(before.number+media.Seq(unseen), before.start+unseen*t.period, before.duration)
+		if unseen := int64(t.overdue(now)/t.period) - 2*maxListed; unseen > 0 {
+			before = before.gapAt(before.number+media.Seq(unseen), before.start+time.Duration(unseen)*t.period, before.duration)
 		}
 		s := t.missing(before, t.period)
 		if s.gap() && t.overdue(now) <= forGap || now.Sub(s.came) < peerWait {
