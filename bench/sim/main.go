@@ -42,7 +42,7 @@ var (
 	listed  = flag.Bool("lineup", false, "give the relays a line-up that describes the channels")
 	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
-	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), guessed (as the scenario has them), or mixed")
+	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), stamped (only media time), guessed (as the scenario has them), or mixed")
 	budget  = flag.Duration("budget", 0, "give every viewer this latency budget")
 	trace   = flag.String("trace", "", "trace this scenario file, or this seed, shrunk if it fails")
 )
@@ -90,9 +90,11 @@ func chooseGenerator() error {
 		generate = func(seed uint64) *scenario.Scenario { return sim.Declaring(draft(seed)) }
 	case "mixed":
 		generate = func(seed uint64) *scenario.Scenario { return sim.Mixed(draft(seed), seed) }
+	case "stamped":
+		generate = func(seed uint64) *scenario.Scenario { return sim.Stamped(draft(seed)) }
 	case "guessed":
 	default:
-		return fmt.Errorf("-sources must be declared, guessed or mixed, not %q", *sources)
+		return fmt.Errorf("-sources must be declared, stamped, guessed or mixed, not %q", *sources)
 	}
 	return nil
 }

@@ -4,12 +4,20 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // usesLibrary reports whether the source declares all that the Go library does: the period, whole groups only, and births.
 func (s *source) usesLibrary() bool { return !s.Guessed && !s.URL }
+
+// Content implements port.Voucher.
+func (p puller) Content(string) port.Content { return port.Content{MediaTime: p.source.Stamped} }
+
+// Unclocked implements port.Voucher. These relays guess.
+func (puller) Unclocked(string, lineup.Timing) {}
 
 // publisher is what the process between an encoder and its connection knows of one track.
 type publisher struct {

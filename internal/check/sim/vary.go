@@ -26,12 +26,20 @@ func eachSource(s *scenario.Scenario, change func(*scenario.Source)) *scenario.S
 	return s
 }
 
-func useLibrary(s *scenario.Source) { s.Guessed, s.URL, s.Unstamped = false, false, false }
+func useLibrary(s *scenario.Source) { s.Guessed, s.Stamped, s.URL, s.Unstamped = false, false, false, false }
 
 // Declaring has the sources declare everything and stay aligned.
 func Declaring(s *scenario.Scenario) *scenario.Scenario {
 	s.Faults = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Renumber })
 	return eachSource(s, useLibrary)
+}
+
+// Stamped has the sources declare only that their timestamps are the media's own, as stock publishers' catalogs do.
+func Stamped(s *scenario.Scenario) *scenario.Scenario {
+	return eachSource(s, func(source *scenario.Source) {
+		useLibrary(source)
+		source.Guessed, source.Stamped = true, true
+	})
 }
 
 // Mixed has each source declare nothing, only what a URL can, or everything, as the seed says.
@@ -40,7 +48,7 @@ func Mixed(s *scenario.Scenario, seed uint64) *scenario.Scenario {
 		if source.Guessed, source.URL = seed%3 == 0, seed%3 == 1; seed%3 == 2 {
 			useLibrary(source)
 		}
-		seed /= 3
+		source.Stamped, seed = source.Stamped && source.Guessed, seed/3
 	})
 }
 

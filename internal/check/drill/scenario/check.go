@@ -96,6 +96,7 @@ func (c *checker) channels(set *Channels) {
 		between(c, "jitter", s.Jitter, 0, set.Group)
 		c.require(slices.IndexFunc(set.Sources, func(o Source) bool { return o.Name == s.Name }) == rank, "name", "%q is named twice", s.Name)
 		c.require(!s.Guessed || !s.URL, "url", "does not go with guessed")
+		c.require(!s.Stamped || s.Guessed && !s.Unstamped, "stamped", "needs guessed, and does not go with unstamped")
 		c.require(!s.Unstamped || s.Guessed || s.URL, "unstamped", "needs guessed or url, since the library stamps its frames")
 		rank++
 		c.require(-set.Group < s.Skew.Min && s.Skew.Max <= set.Group, "skew", "must be within a group")

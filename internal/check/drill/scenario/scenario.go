@@ -111,6 +111,8 @@ type Source struct {
 	Process bool `yaml:"process,omitempty"`
 	// Guessed has the source declare nothing, so that its ingress must estimate its timing.
 	Guessed bool `yaml:"guessed,omitempty"`
+	// Stamped has such a source say that its timestamps are the media's own, as a catalog does. In a drill the library always says so.
+	Stamped bool `yaml:"stamped,omitempty"`
 	// URL has it declare only its period and frames, as a stock publisher can.
 	URL bool `yaml:"url,omitempty"`
 	// Unstamped frames are stamped as they arrive, as lite-04's are.
