@@ -26,7 +26,9 @@ func eachSource(s *scenario.Scenario, change func(*scenario.Source)) *scenario.S
 	return s
 }
 
-func useLibrary(s *scenario.Source) { s.Guessed, s.Stamped, s.URL, s.Unstamped = false, false, false, false }
+func useLibrary(s *scenario.Source) {
+	s.Guessed, s.Stamped, s.URL, s.Unstamped = false, false, false, false
+}
 
 // Declaring has the sources declare everything and stay aligned.
 func Declaring(s *scenario.Scenario) *scenario.Scenario {
