@@ -23,6 +23,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 
 | Entry | The decision |
 |---|---|
+| [copies](copies.md) | Copies are compared by stated times and lengths |
 | [languages](languages.md) | A sound track's name belongs to one language and role |
 | [where-to-splice](where-to-splice.md) | Only the edge splices, and on what evidence |
 | [standby](standby.md) | A standby is watched, not carried |

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -147,9 +146,9 @@ func TestSegmentsOfSeveralGroupsWithoutTimestampsPlay(t *testing.T) {
 	}
 }
 
-// A standby that slows sends the same.
+// Without a clock, a standby that slows sends the same.
 func TestAStandbyWhoseGroupsGetLongerWithNoMoreFramesPlaysOn(t *testing.T) {
-	knownbug.Always(t, `were skipped`)
+	failsIfGuessed(t, `were skipped`)
 	halved := func(at time.Duration) time.Duration { return at + max(at-52*time.Second, 0) }
 	p := programme{period: time.Second, sent: halved, stamp: halved}
 	m := pair(t)

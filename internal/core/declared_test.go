@@ -265,5 +265,7 @@ func TestEventsAreAsLateAsTheirSourcesMedia(t *testing.T) {
 			}
 		})
 	}
-	t.Run("a late return", func(t *testing.T) { listed(t, everyTwoSeconds, captions).returnLate(t, lines, 27*time.Second, "in1") })
+	for _, ingress := range []string{"in1", "in2"} {
+		t.Run("a late return at "+ingress, func(t *testing.T) { listed(t, everyTwoSeconds, captions).returnLate(t, lines, 27*time.Second, ingress) })
+	}
 }

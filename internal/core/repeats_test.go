@@ -38,7 +38,7 @@ func (s *screen) picturesLost(t *testing.T) (lost int) {
 func TestNoPictureComesTwiceFromAStandbyWithHigherNumbers(t *testing.T) {
 	for _, ahead := range []int{1, 3} {
 		for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 400 * time.Millisecond} {
-			for _, joins := range []time.Duration{0, time.Second} {
+			for _, joins := range []time.Duration{0, 9 * time.Second} {
 				for _, dies := range []time.Duration{20100 * time.Millisecond, 21 * time.Second, 21900 * time.Millisecond} {
 					t.Run(fmt.Sprintf("%d ahead/skew %v/joins at %v/main dies at %v", ahead, skew, joins, dies), func(t *testing.T) {
 						m := pair(t)
@@ -73,4 +73,42 @@ func TestAStepBackInTheFeedIsNoRepeat(t *testing.T) {
 	main.leave(false)
 	m.run(10 * time.Second)
 	s.wantUnbroken(t, 0)
+}
+
+// Its numbers make it look a group late. The group that it gives the last number delivered is lost.
+func TestAStandbyWithLowerNumbersIsNotTakenForLate(t *testing.T) {
+	for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 400 * time.Millisecond} {
+		t.Run(skew.String(), func(t *testing.T) {
+			m := pair(t)
+			main := m.airVideo("in1", "main", 0, receiver(1, 1, 0))
+			m.airVideo("in2", "backup", 100, receiver(2, 0, skew))
+			s := m.view("video", media.DefaultBudget)
+			m.run(21 * time.Second)
+			main.leave(false)
+			m.run(20 * time.Second)
+			if lost := s.picturesLost(t); lost > 1 || len(s.signals) > 0 || s.longestGap() > 4500*time.Millisecond {
+				t.Errorf("%d groups' pictures were lost, and the longest gap was %v; signals: %v", lost, s.longestGap(), s.signals)
+			}
+		})
+	}
+}
+
+func TestAReceiverWithHigherNumbersDoesNotDisturbTheMainSource(t *testing.T) {
+	for _, ahead := range []int{1, 2, 3, 10} {
+		for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 400 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%d ahead/skew %v", ahead, skew), func(t *testing.T) {
+				m := pair(t)
+				m.airVideo("in1", "main", 0, receiver(1, 0, 0))
+				s := m.view("video", media.DefaultBudget)
+				m.run(9 * time.Second)
+				backup := m.airVideo("in2", "backup", 100, receiver(2, ahead, skew))
+				m.run(10 * time.Second)
+				backup.leave(false)
+				m.run(30 * time.Second)
+				if s.wantUnbroken(t, 0); s.picturesLost(t) > 0 || s.longestGap() > 2100*time.Millisecond {
+					t.Errorf("the longest gap was %v", s.longestGap())
+				}
+			})
+		}
+	}
 }

@@ -278,3 +278,35 @@ func TestASourceThatSlowsInItsFirstGroupsMakesNoOthersLookShort(t *testing.T) {
 		}
 	}
 }
+
+// Both encoders cut group 22 at a change of scene. Neither has more of it, which their reports show.
+func TestAShortGroupThatThePartnerHasNoMoreOfIsNotFetchedAgain(t *testing.T) {
+	m := pair(t)
+	p := programme{captured: true, frames: cutting(22, 15), begins: func(n int) time.Duration {
+		return stepAt(46*time.Second, -1400*time.Millisecond)(time.Duration(n) * 2 * time.Second)
+	}}
+	m.airVideo("in1", "main", 0, p)
+	p.sent = stepAt(0, -200*time.Millisecond)
+	m.airVideo("in2", "backup", 100, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(10 * time.Second)
+	before := m.at("edge").Counters().Hedges
+	m.run(20 * time.Second)
+	s.wantUnbroken(t, 0)
+	if hedges := m.at("edge").Counters().Hedges - before; hedges > 0 {
+		t.Errorf("the edge asked for %d second copies", hedges)
+	}
+}
+
+// The standby has half the frame rate, so its whole copy has fewer frames than the main source's cut one.
+func TestCopiesAreComparedByTimeAndNotByFrames(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{captured: true, frames: cutting(12, 30)})
+	m.airVideo("in2", "backup", 100, programme{captured: true, gap: 80 * time.Millisecond})
+	s := m.view("video", media.DefaultBudget)
+	m.run(16 * time.Second)
+	s.wantUnbroken(t, 0)
+	if g := s.groups[0]; g.Seq != 1012 || g.Source != "backup" {
+		t.Errorf("group %d came first, from %s with %d frames", g.Seq, g.Source, len(g.Frames))
+	}
+}

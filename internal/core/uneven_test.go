@@ -239,7 +239,9 @@ func TestALateStandbyOfSinglePicturesIsNoHeir(t *testing.T) {
 			p := programme{period: period, gap: period, begins: func(n int) time.Duration { return time.Duration(n) * period }}
 			m := pair(t)
 			main := m.airVideo("in1", "main", 0, p)
-			p.sent, p.stamp = stepAt(53*time.Second, 5*time.Second), stepAt(53*time.Second, 5*time.Second)
+			if p.sent = stepAt(53*time.Second, 5*time.Second); !hasMediaTime(t) {
+				p.stamp = p.sent
+			}
 			m.airVideo("in2", "backup", 100, p)
 			viewer := m.view("video", media.DefaultBudget)
 			m.run(49*time.Second - m.clock())
@@ -261,7 +263,9 @@ func TestAStandbyThatSlowsIsNoHeir(t *testing.T) {
 				p.sent = func(at time.Duration) time.Duration {
 					return min(at, from) + max(at-from, 0)*time.Duration(percent)/100
 				}
-				p.stamp = p.sent
+				if !hasMediaTime(t) {
+					p.stamp = p.sent
+				}
 				m.airVideo("in2", "backup", 100, p)
 				viewer := m.view("video", media.DefaultBudget)
 				m.run(49*time.Second - m.clock())

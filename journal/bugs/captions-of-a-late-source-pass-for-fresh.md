@@ -10,3 +10,5 @@ That happens with a lone source, at the same ingress or another, and with a stan
 **Test.** `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` in `internal/core` is marked as expected to fail.
 
 **Not reached.** A fix would charge captions with their source's video's lateness. It could not help one that comes before the video, or while nobody watches that.
+
+**A return at another ingress.** Only an edge sees that the video is late, by the count of the source's last connection. It charges the source's events with that (`dating/events.go`), so it must be watching that video.

@@ -12,7 +12,7 @@
 **Cost.** A new undeclared track with uneven groups can have a second copy fetched while a long one lasts.
 
 **Still open.** In those 3, the first viewer of a track of two frames a group joins while its best path is cut and the next is slow. Nothing is overdue for 2.15 s, and the first detour shares the slow link,
-so it starts just after 3 s. `TestAJoinerOfTwoFramesFindsAThirdPathInTime` is marked as expected to fail.
+so it starts just after 3 s. `TestAJoinerOfTwoFramesFindsAThirdPathInTime` is marked as expected to fail for a join at 3.9 s. Its first case, at 3.865 s, has passed since reports grew by a few bytes, which mended nothing.
 
 **Tried.** Giving a joiner's second route only 350 ms to bring a group that is known to be finished. The third path was then asked 0.65 s sooner, and had a whole group at the edge with 0.2 s to spare.
 That was not delivered, by the code because a joiner doesn't start on an undeclared group of a few frames once a later one is reported (`afterUndated`): it may be far older than its date.

@@ -21,3 +21,6 @@ The same tester found that an heir that slows, with timestamps that stretch even
 It sends the same bytes at the same times as the standby of `TestAStandbyThatSlowsIsNoHeir`, so no relay can get both right.
 
 **Tried.** Taking only the unexplained time off the heir's dates. A standby that merely halved its frame rate then lost eight groups.
+
+**Closed since, for sources with a clock.** An heir whose timestamps are known to be the media's is believed with no count of frames, because a slow source's would show it late. The marked test passes with media time, and so do both tests of heirs that slow, given their true timestamps.
+`heir.go` stays for sources with no clock, whose tests need its weighing. Making a young source with a clock an heir at once served a stalled source's opening group 5.5 s old, so that wait stays too.

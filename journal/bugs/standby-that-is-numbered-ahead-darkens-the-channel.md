@@ -29,3 +29,5 @@ If nobody had watched it for 20 s, it has never been a last source for that long
 An edge also waits up to 20 s if it is behind a relay of an earlier release, which drops the flag, or if it comes after the standby has stopped and no other edge saw that.
 
 **Tried.** Calling a source sound after 20 s alone. A tester who read that fix started the main source 2.5 s late and a punctual standby 32 s later, and viewers got stale groups for good.
+
+**Closed since, for two receivers of one feed.** Their reports give the feed's own time, and the edge [compares those](../copies.md). A receiver that is 1 to 10 numbers ahead then disturbs nobody (`TestAReceiverWithHigherNumbersDoesNotDisturbTheMainSource`). Two encoders with their own times stay as above.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -267,7 +268,15 @@ faults:
 
 // The best path is cut and the next is slow as the first viewer joins.
 func TestAJoinerOfTwoFramesFindsAThirdPathInTime(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came`)
+	t.Run("3.865s", joinTwoFrames)
+	t.Run("3.9s", func(t *testing.T) {
+		knownbug.Always(t, `P2 at .*no new group came`)
+		joinTwoFrames(t)
+	})
+}
+
+// joinTwoFrames has its viewer join at the time that names the test.
+func joinTwoFrames(t *testing.T) {
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -288,7 +297,7 @@ channels:
     sources:
       - {name: main, at: [r5], guessed: true}
 viewers:
-  - {at: [r0], join: 3.865s}
+  - {at: [r0], join: `+path.Base(t.Name())+`}
 faults:
   - {do: slow, links: [[r0, r1]], at: 3.666s, rate: 1.024kbit}
   - {do: cut, links: [[r2, r0]], at: 3.125s, for: 5.343s}

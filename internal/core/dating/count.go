@@ -35,7 +35,7 @@ func (e *Edge) align(now time.Time) {
 		e.outvote(now, best.Clock)
 	}
 	for _, k := range e.clocks {
-		k.wasLate = k.wasLate || k.Born.Sub(e.Born(k.Seq, k.Born)) > outvoteLead
+		k.wasLate = k.wasLate || k.Born.Sub(e.Born(k, k.Seq, k.Born)) > outvoteLead
 	}
 }
 
@@ -104,7 +104,7 @@ func (e *Edge) ledBy(newcomer *Clock) *Clock {
 
 // leads returns how much sooner than another k begins a group.
 func (k *Clock) leads(other *Clock) time.Duration {
-	return other.Born.Sub(k.Born) + other.Stride.Span(other.Seq, k.Seq, other.Period)
+	return other.Born.Sub(k.Born) + other.Stride.Span(other.Seq, k.Seq, other.Period) - k.numberedAhead(other)
 }
 
 // quicker reports whether k's period is by times of arrival, and markedly shorter than another's.
@@ -125,7 +125,7 @@ func (k *Clock) outruns(other *Clock) bool {
 
 // offset is how far k's numbers are ahead of those that m stands for.
 func (e *Edge) offset(k *Clock, m Mark) time.Duration {
-	if near := NearGroups * e.Stride.Step(); k.Seq+near > m.Seq && m.Seq+near > k.Seq {
+	if near := NearGroups * e.Stride.Step(); k.Seq+near > m.Seq && m.Seq+near > k.Seq || e.events() {
 		return 0
 	}
 	d := float64(int64(k.Seq-m.Seq))*float64(e.LikelyPeriod())/float64(e.Stride.Step()) - float64(k.Born.Sub(m.Born))

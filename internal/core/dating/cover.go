@@ -23,7 +23,7 @@ func (e *Edge) Rebased(c *Feed) wire.Report {
 	if r.Life == 0 {
 		return r
 	}
-	if r.Basis != media.Declared && e.track.Kind() == Other {
+	if r.Basis != media.Declared && e.Kind() == Other {
 		r.Cover, c.Shift = 0, 0 // a caption covers no time before it is sent, however evenly they come
 		return r
 	}
@@ -84,7 +84,7 @@ func (k *Clock) givesCover() bool { return k.covered && !k.misaligned }
 // frameOf returns the time that each frame of a copy covers, if the copy shows that.
 func (e *Edge) frameOf(c *Feed, g *feed.Copy) (frame time.Duration, known bool) {
 	period, n := e.LikelyPeriod(), len(g.Frames)
-	if !g.Whole || e.Short(c, g) || n == 0 || n == 1 && !e.Steady && (e.Period == 0 || !e.track.Kind().Media()) {
+	if !g.Whole || e.Short(c, g) || n == 0 || n == 1 && !e.Steady && (e.Period == 0 || !e.Kind().Media()) {
 		return 0, false
 	}
 	frame = period / time.Duration(n)
@@ -98,7 +98,7 @@ func (e *Edge) frameOf(c *Feed, g *feed.Copy) (frame time.Duration, known bool) 
 // learnCover finds how long before its birth a group's age began.
 func (e *Edge) learnCover() {
 	cover := Forever
-	if !e.Declared && e.track.Kind() == Other {
+	if !e.Declared && e.Kind() == Other {
 		e.Cover = 0
 		return
 	}

@@ -20,6 +20,8 @@ type Track interface {
 	Kind() Kind
 	// Entry is what the line-up says of the channel.
 	Entry() *lineup.Entry
+	// Lateness is shared by the channel's tracks.
+	Lateness() *Lateness
 	// Playing reports whether viewers have had a group, and have not been told since that there are none.
 	Playing() bool
 	// FirstCount returns the feed whose numbers count until a group has been delivered, or nil.
@@ -61,6 +63,14 @@ func New(track Track, position *Position) *Edge {
 	return &Edge{track: track, position: position}
 }
 
+// Kind returns what the track carries. Its ingress's word that it is one of events goes before its name and the catalog.
+func (e *Edge) Kind() Kind {
+	if e.events() {
+		return Other
+	}
+	return e.track.Kind()
+}
+
 // LearnCadence takes the track's stride and period from its sources. The active one goes first.
 func (e *Edge) LearnCadence(active *Feed) {
 	e.active = active
@@ -75,6 +85,7 @@ func (e *Edge) Compare(now time.Time) {
 	e.notePartners()
 	e.inDoubt = e.leadUnknown(now)
 	e.learnCover()
+	e.shareLateness(now)
 }
 
 // Date returns when a copy's group began at the earliest source that is known, and
@@ -82,7 +93,7 @@ func (e *Edge) Compare(now time.Time) {
 func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration) {
 	own := e.ownBirth(c, g)
 	// The lag of a source that has no cover may include its long frame.
-	born = e.Born(g.Seq, own.Add(min(c.Birth(g).Sub(own)-c.Report.Lag, 0)))
+	born = e.Born(c.Clock, g.Seq, own.Add(min(c.Birth(g).Sub(own)-c.Report.Lag, 0)-e.eventLag(c)))
 	return born, e.doubt(g.Seq, born, own.Sub(born))
 }
 
@@ -98,10 +109,10 @@ func (e *Edge) Group(c *Feed, g *feed.Copy) *media.Group {
 
 // Weigh learns from a copy that is being delivered what the track's groups are like.
 func (e *Edge) Weigh(c *Feed, g *feed.Copy) {
-	if !e.Short(c, g) {
+	if !e.suspect(c, g) {
 		e.position.Frames, e.position.Played = len(g.Frames), c.PlayTime(g)
 	}
-	e.single = len(g.Frames) == 1 && e.track.Kind().Media()
+	e.single = len(g.Frames) == 1 && e.Kind().Media()
 	e.weigh(c.Clock, len(g.Frames), c.PlayTime(g))
 }
 

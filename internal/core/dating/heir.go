@@ -84,10 +84,10 @@ func (e *Edge) byHeir(k *Clock, seq media.Seq) (time.Time, bool) {
 	if h == nil || h.misaligned || seq <= k.Seq {
 		return time.Time{}, false
 	}
-	if e.single {
+	if e.single && !h.vouched {
 		return time.Time{}, false // no count of frames shows its ingress whether a group is longer, or late
 	}
-	if k.heir.stretched > 2*LateAllowance {
+	if k.heir.stretched > 2*LateAllowance && !h.vouched {
 		return e.projectBy(k.Mark, seq, k.Period), k.Steady // the track's period may be the slow one by now
 	}
 	if h.progress.Sub(h.fellBehind) < CountLasts {

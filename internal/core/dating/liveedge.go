@@ -64,6 +64,8 @@ type Clock struct {
 	First      Mark
 	onPace     Mark // since which it has neither gained nor lost time
 	past       []Mark
+	lengths    []wire.Length // of its latest groups
+	feed       wire.FeedTime // of its mark
 	heir       heir
 	fellBehind time.Time // when its own dates last showed it late
 	Appeared   time.Time
@@ -75,6 +77,7 @@ type Clock struct {
 	covered    bool          // its ingress has given its cover
 	progress   time.Time     // when seq last rose, or was finished
 	whole      bool
+	vouched    bool // its dates go by timestamps that are known to be the media's
 	withdrawn  bool // its ingress gave a period, and has found that its groups are events
 	Unstamped  bool
 	recounted  bool // its ingress knows that it does not go on from the source's last life
@@ -93,10 +96,10 @@ type Edge struct {
 	// Feeds are the track's, in the splicer's order.
 	Feeds []*Feed
 
-	track     Track
-	position  *Position
-	active    *Feed   // as of this step
-	outlasted groupID // see AwaitsMeasure
+	track    Track
+	position *Position
+	active   *Feed   // as of this step
+	overrun  groupID // see AwaitsMeasure
 
 	clocks []*Clock
 	cadence
@@ -142,6 +145,7 @@ func (e *Edge) Hear(now time.Time, c *Feed) {
 		k.fellBehind = now // this group was due long before the last was finished
 	}
 	k.opening.update(now, r)
+	k.noteLength(r.Ended)
 	if r.Head > k.Seq || r.Head == k.Seq && r.Whole && !k.whole {
 		k.progress = now
 	}
@@ -156,8 +160,8 @@ func (e *Edge) Hear(now time.Time, c *Feed) {
 		k.heir = heir{}
 	}
 	if r.Head >= k.Seq { // a slower path to the same source brings older news
-		k.Mark, k.whole, k.leeway = Mark{r.Head, r.Born}, r.Whole, r.Leeway
-		k.Shift, k.covered = shift, r.Cover > 0
+		k.Mark, k.whole, k.leeway, k.feed = Mark{r.Head, r.Born}, r.Whole, r.Leeway, r.Feed
+		k.Shift, k.covered, k.vouched = shift, r.Cover > 0, r.Basis == media.Stamped
 		k.withdrawn = r.Period == 0 && (k.withdrawn || k.own.Period > 0)
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}
 		k.cadence, k.wasLate = k.own, k.wasLate || max(r.Lag, r.Slip) > outvoteLead
@@ -320,19 +324,21 @@ func (e *Edge) byCount(k *Clock, seq media.Seq) (time.Time, bool) {
 	return k.Born, seq <= k.Seq
 }
 
-// Born corrects one source's own idea of when a group began.
-func (e *Edge) Born(seq media.Seq, own time.Time) time.Time {
+// Born corrects one source's own idea of when a group began. Its clock may be nil.
+func (e *Edge) Born(of *Clock, seq media.Seq, own time.Time) time.Time {
 	for _, k := range e.clocks {
-		if at, ok := e.bornBy(k, seq); ok && !k.misaligned && at.Before(own) {
-			own = at
+		if at, ok := e.bornBy(k, seq); ok && !k.misaligned {
+			if at = at.Add(k.numberedAhead(of)); at.Before(own) {
+				own = at
+			}
 		}
 	}
 	return own
 }
 
 // Age returns how long ago a group began, given when one source says that it did.
-func (e *Edge) Age(now time.Time, seq media.Seq, own time.Time) time.Duration {
-	return now.Sub(e.Born(seq, own))
+func (e *Edge) Age(now time.Time, of *Clock, seq media.Seq, own time.Time) time.Duration {
+	return now.Sub(e.Born(of, seq, own))
 }
 
 // LagStep is the precision of a reported lag, and what it must change by.
@@ -361,7 +367,7 @@ func (e *Edge) Lag(now time.Time, k *Clock, told time.Duration) time.Duration {
 			if !k.covered && k.Shift < other.Shift {
 				at = at.Add(other.Shift - k.Shift) // its frames may be as long
 			}
-			lag = max(lag, k.Born.Sub(at), wire.NoLag)
+			lag = max(lag, k.Born.Sub(at)-other.numberedAhead(k), wire.NoLag)
 		}
 	}
 	switch {

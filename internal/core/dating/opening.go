@@ -43,7 +43,7 @@ func (e *Edge) running(now time.Time, k *Clock) bool {
 func (e *Edge) Unproven(now time.Time, c *Feed, g *feed.Copy) bool {
 	const fewFrames, briefGroup = 4, 500 * time.Millisecond // as for captions, which are sent and then rest
 	r := &c.Report
-	if !g.Whole || c.Clock.opening.awaited || g.Seq > c.Clock.First.Seq || c.PlayTime(g) <= briefGroup || len(g.Frames) <= fewFrames && e.track.Kind() != Video {
+	if !g.Whole || c.Clock.opening.awaited || g.Seq > c.Clock.First.Seq || c.PlayTime(g) <= briefGroup || len(g.Frames) <= fewFrames && e.Kind() != Video {
 		return false
 	}
 	if g.Grew.Sub(c.Clock.Appeared) > LateAllowance && e.running(now, c.Clock) {

@@ -1,6 +1,8 @@
 package dating
 
 import (
+	"time"
+
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -28,11 +30,30 @@ func (e *Edge) Repeats(c *Feed, g *feed.Copy) bool {
 	return e.changesPublisher(g) && c.stretch(g).Repeats(e.position.shown)
 }
 
-// FollowsOn reports whether no picture is missing between the last group and a copy, though numbers may be.
+// FollowsOn reports whether nothing is missing between the last group and a copy, though numbers may be.
 func (e *Edge) FollowsOn(c *Feed, g *feed.Copy) bool {
+	if e.events() && g.Seq > e.position.Next+NearGroups {
+		return true // its numbers leap, as cues' do
+	}
 	if !e.changesPublisher(g) {
 		return false
 	}
 	after, known := c.stretch(g).After(e.position.shown)
 	return known && after > 0 && after < e.Period*3/2
+}
+
+// numberedAhead returns how much higher than another k numbers the same picture, as a time. It is 0 unless both state that.
+func (k *Clock) numberedAhead(other *Clock) time.Duration {
+	if other == nil || other == k || !k.feed.Stated || !other.feed.Stated || k.Period == 0 || !k.feedTime().SameFeed(other.feedTime()) {
+		return 0
+	}
+	// Keyframes wander a little, and two encoders' differ by their frames' order.
+	if ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At); ahead.Abs() > k.Period/4 {
+		return ahead
+	}
+	return 0
+}
+
+func (k *Clock) feedTime() fmp4.FeedTime {
+	return fmp4.FeedTime{At: k.feed.At, Shift: k.feed.Shift, Born: k.Born}
 }

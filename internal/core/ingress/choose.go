@@ -90,6 +90,8 @@ func (k *track) choose() {
 	default:
 		k.dater = nil
 	}
+	_, listed := entry.Track(k.name)
+	k.mayRest, k.stated = w.Period == 0 && (w.Rests || k.dater == events{k}), listed || content.Listed
 	if k.dater != was && k.report.Life != 0 {
 		k.clock.Restart()
 		k.guess.Subscribed()

@@ -15,6 +15,8 @@ import (
 const (
 	// catchUp is how long a source that has woken gets to send the changes that it had waiting.
 	catchUp = 500 * time.Millisecond
+	// flowsFor is how long a frame shows that its source runs. With an edge's own wait, viewers still have a signal within 10 s.
+	flowsFor = 3 * time.Second
 	// listenEvery is how often sources are checked for silence.
 	listenEvery = 250 * time.Millisecond
 )
@@ -24,17 +26,26 @@ type silence struct {
 	heard  time.Time // its last frame
 	silent bool
 	until  time.Time // when that ends, if frames have come again
+
+	flowed  time.Time // its last frame of a track that never rests
+	flowing bool
 }
 
-// listen brings the reports of state tracks up to date.
+// rests is wire.Report.Rests. A name that nothing lists must first show that it is a track.
+func (k *track) rests() bool {
+	return k.mayRest && (k.stated || k.report.Life != 0) && k.source != nil && k.source.flowing
+}
+
+// listen brings the reports of state tracks, and of those that may rest, up to date.
 func (t *Table) listen(now time.Time) {
 	var changed []*Source
 	for _, s := range t.sources {
 		if s.stopped(now) || s.unresponsive(now) {
 			s.until = now.Add(catchUp)
 		}
-		if silent := now.Before(s.until); silent != s.silent {
-			s.silent, changed = silent, append(changed, s)
+		silent := now.Before(s.until)
+		if flowing := !silent && now.Sub(s.flowed) < flowsFor; silent != s.silent || flowing != s.flowing {
+			s.silent, s.flowing, changed = silent, flowing, append(changed, s)
 		}
 	}
 	slices.SortFunc(changed, func(a, b *Source) int {
@@ -42,7 +53,7 @@ func (t *Table) listen(now time.Time) {
 	})
 	for _, s := range changed {
 		for _, k := range t.tracksOf(s.key) {
-			if k.feed.HoldsState() {
+			if k.feed.HoldsState() && k.report.Silent != s.silent || k.report.Rests != k.rests() {
 				k.send(now)
 			}
 		}
@@ -84,4 +95,11 @@ func (s *Source) unresponsive(now time.Time) bool {
 	}
 	// A question may wait for one round before it is asked.
 	return hasState && pinger.Ping() >= wire.SilentAfter-listenEvery
+}
+
+// hear takes a frame of a media track.
+func (s *Source) hear(now time.Time, k *track) {
+	if s.heard = now; !k.mayRest {
+		s.flowed = now
+	}
 }

@@ -268,7 +268,7 @@ func (s *Source) Frame(now time.Time, track string, seq media.Seq, f media.Frame
 		if k.feed.HoldsState() {
 			s.stateChanged(now)
 		} else {
-			s.heard = now
+			s.hear(now, k)
 		}
 		k.frame(now, g, f)
 	}

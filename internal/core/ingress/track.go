@@ -41,6 +41,8 @@ type track struct {
 
 	source     *Source
 	pulling    bool
+	mayRest    bool // it is stated to be of events, or to pause
+	stated     bool // the source or the line-up names it
 	deferred   bool // see awaitsCatalog
 	repullAt   time.Time
 	endedAlone bool          // its source has finished it, and not the channel
@@ -70,6 +72,7 @@ type track struct {
 // group is a group that the source has begun.
 type group struct {
 	clock.Group
+	feedTime  wire.FeedTime
 	dater     dater
 	guess     *guess.Group // if that dates it
 	born      time.Time    // as Begin gave it
@@ -207,6 +210,7 @@ func (k *track) frame(now time.Time, g *group, f media.Frame) {
 	stamp := media.TimeOf(g.ticks, k.report.Timescale)
 	g.Add(now, stamp)
 	if g.dater.frame(now, g, stamp); g.Frames == 1 {
+		g.feedTime = feedTimeOf(f, stamp)
 		if before := k.find(g.Seq - k.report.Stride.Step()); before != nil && before.dater == g.dater && g.dater.followedBy(before, g) {
 			k.finishReady(now, before)
 		}
@@ -243,7 +247,7 @@ func (k *track) announce(now time.Time, g *group) {
 	stride := r.Stride
 	first, retimed := r.Life == 0, k.reportTiming()
 	if first {
-		r.Life, k.repullAt, k.gaps.longest = k.table.newLife(), time.Time{}, 0
+		r.Life, r.Ended, k.repullAt, k.gaps.longest = k.table.newLife(), wire.Length{}, time.Time{}, 0
 		k.reportGap(now)
 	}
 	r.Leeway = k.dated.Leeway.Truncate(time.Millisecond)
@@ -252,7 +256,7 @@ func (k *track) announce(now time.Time, g *group) {
 		expected := !first && r.Whole && g.Seq == r.Stride.Next(r.Head) && !k.dated.Undated
 		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
 		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
-		r.State, r.Head, r.Whole, r.Born = wire.Live, g.Seq, false, born
+		r.State, r.Head, r.Whole, r.Born, r.Feed = wire.Live, g.Seq, false, born, g.feedTime
 		if moved := k.reportCover(); first || redated || moved || r.Stride != stride {
 			k.send(now)
 		} else if !expected || retimed {
@@ -315,6 +319,9 @@ func (k *track) finish(now time.Time, g *group) {
 	}
 	if g.Seq == r.Head {
 		r.Whole, r.Born = true, born
+	}
+	if !k.feed.HoldsState() {
+		r.Ended = wire.Length{Seq: g.Seq, Frames: g.Frames, Reach: g.Reach.Round(time.Millisecond)}
 	}
 	moved := k.reportCover()
 	if g.Seq == r.Head {
@@ -406,6 +413,7 @@ func (k *track) close(g *group) {
 func (k *track) send(now time.Time) {
 	k.reported, k.unsent = now, false
 	k.report.Silent = k.source != nil && k.source.silent && k.feed.HoldsState() || k.endedAlone
+	k.report.Rests = k.rests()
 	k.report.Paired = k.source != nil && k.source.hadPartner()
 	live := k.report.State == wire.Live && !k.feed.HoldsState()
 	k.report.Awaited, k.report.Unheard = live && !k.report.Steady && k.dated.Awaited, live && k.dated.Unheard

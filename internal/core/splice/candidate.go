@@ -192,7 +192,7 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 	}
 	awaited := c.InProgress()
 	if s.edge.Steady {
-		return s.edge.Age(now, awaited, s.reported(c, awaited)) < s.edge.Period+workingSlack
+		return s.edge.Age(now, c.Clock, awaited, s.reported(c, awaited)) < s.edge.Period+workingSlack
 	}
 	return awaited >= s.output.Next || s.edge.Stride.Next(awaited) == s.output.Next && now.Sub(s.output.At) < workingSlack
 }
@@ -257,7 +257,7 @@ func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
 		return false // on a long path, that report may have left before the request came
 	}
 	g := c.Hold.Copy(r.Head)
-	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.Born(r.Head, r.Born.Add(-r.Lag)))
+	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.Born(c.Clock, r.Head, r.Born.Add(-r.Lag)))
 }
 
 // prune drops routes that are outside the plan and of no more use.

@@ -214,7 +214,7 @@ func (s *Splicer) restsBetween() bool {
 	if s.edge.Declared || !o.Started || s.edge.Latest.Sub(o.At) > 2*s.edge.Period {
 		return false
 	}
-	return o.Frames == 1 && s.kind() == dating.Other || o.Frames > 1 && o.Played > 0 && 2*o.Played*time.Duration(o.Frames) < s.edge.Period*time.Duration(o.Frames-1)
+	return o.Frames == 1 && s.edge.Kind() == dating.Other || o.Frames > 1 && o.Played > 0 && 2*o.Played*time.Duration(o.Frames) < s.edge.Period*time.Duration(o.Frames-1)
 }
 
 func (s *Splicer) whyTooLong() string {
@@ -274,7 +274,7 @@ func (s *Splicer) bringsGroup(now time.Time, c *candidate, by time.Time) bool {
 		return s.dueBy(c, c.Birth(g)).Before(by)
 	}
 	seq := c.InProgress()
-	if r := &c.Report; r.Whole && r.Head >= s.output.Next && c.Hold.Copy(r.Head) == nil && s.fresh(now, s.edge.Born(r.Head, r.Born)) {
+	if r := &c.Report; r.Whole && r.Head >= s.output.Next && c.Hold.Copy(r.Head) == nil && s.fresh(now, s.edge.Born(c.Clock, r.Head, r.Born)) {
 		seq = r.Head // it was finished before the request got there
 	}
 	return s.edge.Steady && c.Want.Carry && s.dueBy(c, s.reported(c, seq)).Before(by) // its frames follow its report
@@ -364,6 +364,10 @@ func (s *Splicer) allowRest(now time.Time) {
 		}
 		return // a period says that the track never rests
 	}
+	if slices.ContainsFunc(s.candidates, s.statedToRest) {
+		k.since = now
+		return
+	}
 	if s.channel.state.Flowing.After(k.since) && s.restingBesideSibling(now) && !s.lostInFlow() && !s.videoStalled() {
 		k.since, k.rested = s.channel.state.Flowing, s.channel.state.Flowing
 	}
@@ -376,6 +380,12 @@ func (s *Splicer) allowRest(now time.Time) {
 			}
 		}
 	}
+}
+
+// statedToRest reports whether c's source is running, may rest on this track, and has sent nothing that viewers have missed.
+func (s *Splicer) statedToRest(c *candidate) bool {
+	r := &c.Report
+	return r.Rests && c.Usable() && !r.Doubt && (r.Head < s.output.Next || r.Born.Before(s.created))
 }
 
 // restingBesideSibling reports whether the sources just have nothing to say on
@@ -392,7 +402,7 @@ func (s *Splicer) restingBesideSibling(now time.Time) bool {
 }
 
 // videoStalled reports whether the silent track is video that has kept time. Captions and sound may rest, but that doesn't.
-func (s *Splicer) videoStalled() bool { return s.edge.Steady && s.kind() == dating.Video }
+func (s *Splicer) videoStalled() bool { return s.edge.Steady && s.edge.Kind() == dating.Video }
 
 // lostInFlow reports whether a regular track went quiet because the source that was supplying it
 // is gone. The silence of the others is then a stall, unless that source was seen to rest too.

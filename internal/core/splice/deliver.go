@@ -97,7 +97,7 @@ func (s *Splicer) offered(now time.Time, c *candidate, whole bool) *feed.Copy {
 		case s.guard.Refuses(s.channel.state.Names, s.track, c.Source, g), s.edge.Repeats(c.Feed, g):
 		case g.Life != c.Report.Life && c.Live() && (!g.Whole || !s.output.Started || g.Seq > c.Report.Head):
 			// An earlier life left it unfinished, or counted differently.
-		case !s.output.Started && s.edge.OutlastedElsewhere(c.Feed, g):
+		case !s.output.Started && s.edge.Outlasted(c.Feed, g):
 			// It is short, and a joiner can start on the other copy or after it.
 		case !s.output.Started && s.edge.Unproven(now, c.Feed, g):
 		case g.Life != c.Clock.Life && g.Seq > c.Clock.Seq:
@@ -145,7 +145,7 @@ func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
 	}
 	for _, g := range c.Hold.Copies() {
 		few := len(g.Frames) > 1 && len(g.Frames) <= fewFrames
-		if few && g.Whole && (c.Report.Unstamped || c.Report.Basis != media.Declared) && head > g.Seq && s.kind().Media() {
+		if few && g.Whole && (c.Report.Unstamped || c.Report.Basis != media.Declared) && head > g.Seq && s.edge.Kind().Media() {
 			start = g.Seq + 1
 		}
 	}
@@ -232,7 +232,7 @@ func (s *Splicer) skipsFresh(now time.Time, from *candidate, g *feed.Copy) bool 
 	if g.Seq == from.Clock.First.Seq {           // a source that has just come back has no pace yet to go by
 		before = before.Add(-s.edge.Period)
 	}
-	return g.Seq != s.output.Next && !s.edge.FollowsOn(from.Feed, g) && s.edge.Age(now, g.Seq-s.edge.Stride.Step(), before) <= s.usualBudget()-sendMargin
+	return g.Seq != s.output.Next && !s.edge.FollowsOn(from.Feed, g) && s.edge.Age(now, from.Clock, g.Seq-s.edge.Stride.Step(), before) <= s.usualBudget()-sendMargin
 }
 
 // awaitsEarlier reports whether a group before g may yet come in time.
@@ -291,11 +291,11 @@ func (s *Splicer) awaitsLonger(now time.Time, from *candidate, g *feed.Copy) boo
 			return false
 		}
 		theirs := c.Hold.Copy(g.Seq)
-		coming := c.Finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.edge.LongerElsewhere(g) && theirs == nil
+		coming := c.Finished(g.Seq) || theirs != nil && now.Sub(theirs.Grew) < gapWait || s.edge.Overrun(g) && theirs == nil
 		// A source that has gone straight on with the next group left nothing out. Only one that is in step is then worth a wait.
 		if next := from.Hold.Copy(s.edge.Stride.Next(g.Seq)); next != nil && next.Life == g.Life && now.Sub(g.Grew) > inStep {
 			behind := theirs != nil && !c.Finished(g.Seq) && c.PlayTime(theirs) <= from.PlayTime(g)
-			startedLater := theirs == nil && c.Hold.Copy(next.Seq) != nil && !s.edge.LongerElsewhere(g)
+			startedLater := theirs == nil && c.Hold.Copy(next.Seq) != nil && !s.edge.Overrun(g) && !s.edge.Outlasted(from.Feed, g)
 			if (!coming || behind || startedLater) && s.runsInto(from, g, next) {
 				return false
 			}

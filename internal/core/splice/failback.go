@@ -220,7 +220,7 @@ func (c *candidate) jerky() bool { return c.Report.Gap > c.usualGap+gapAllowance
 
 // behindEdge returns how long after the earliest source's last frame a copy was whole.
 func (s *Splicer) behindEdge(c *candidate, g *feed.Copy) time.Duration {
-	return g.Grew.Sub(s.edge.Born(g.Seq, c.Birth(g))) - s.edge.Period + s.edge.Cover
+	return g.Grew.Sub(s.edge.Born(c.Clock, g.Seq, c.Birth(g))) - s.edge.Period + s.edge.Cover
 }
 
 // refuge returns the route to go on with, if the active one's ingress drains. That ends in the middle of a group, maybe before a

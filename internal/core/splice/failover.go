@@ -58,6 +58,8 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 	}
 	g := s.awaited(c)
 	switch {
+	case s.statedToRest(c) && (g == nil || g.Whole) && !s.late(read, c):
+		return ""
 	case s.leavesMoverOut(now, c):
 		return causeIncomplete
 	case g != nil && g.Whole && c.Clock != nil && !s.edge.Short(c.Feed, g) && s.fresh(now, s.bornOf(c, g)):
@@ -114,7 +116,7 @@ func (s *Splicer) missesUsualPace(now time.Time, c *candidate) bool {
 		return false
 	}
 	usual := max(s.edge.Period, guessedPeriod, o.Played+o.Played/time.Duration(o.Frames-1))
-	return s.passed(now, o.At.Add(usual+lateAllowance)) && s.passed(now, c.trying.Add(answerWithin+slowAllowance)) && s.kind().Media()
+	return s.passed(now, o.At.Add(usual+lateAllowance)) && s.passed(now, c.trying.Add(answerWithin+slowAllowance)) && s.edge.Kind().Media()
 }
 
 // silent reports whether frames have stopped for longer than can be afforded.
@@ -213,6 +215,7 @@ func (s *Splicer) trailsTooFar(c *candidate) bool {
 
 // leavesJoinerOut reports whether a joiner has passed over c's copy of a group as short, and could still start on another source's.
 func (s *Splicer) leavesJoinerOut(now time.Time, c *candidate) bool {
-	g := s.edge.Outlasted(c.Feed)
-	return !s.output.Started && g != nil && s.fresh(now, s.bornOf(c, g))
+	return !s.output.Started && slices.ContainsFunc(c.Hold.Copies(), func(g *feed.Copy) bool {
+		return s.edge.Outlasted(c.Feed, g) && s.fresh(now, s.bornOf(c, g))
+	})
 }

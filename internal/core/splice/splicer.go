@@ -82,6 +82,7 @@ type Channel struct {
 	Entry lineup.Entry // the channel's, which its owner may change between steps
 
 	state     state.Channel
+	lateness  dating.Lateness
 	unfit     map[dating.SourceID]complaint
 	renumbers time.Time // when a track was last renumbered
 }
@@ -139,14 +140,13 @@ func New(now time.Time, host *Host, channel *Channel, path, track string, isStat
 type dated struct{ s *Splicer }
 
 func (d dated) Absent(since time.Time) []string { return d.s.channel.Absent(since) }
-func (d dated) Kind() dating.Kind               { return d.s.kind() }
+func (d dated) Kind() dating.Kind               { return d.s.channel.state.Kind(d.s.track) }
+func (d dated) Lateness() *dating.Lateness      { return &d.s.channel.lateness }
 func (d dated) Playing() bool                   { return d.s.playing() }
 func (d dated) Entry() *lineup.Entry            { return &d.s.channel.Entry }
 func (d dated) LookAgain(now time.Time)         { d.s.lookAgain(now) }
 
 func (d dated) FirstCount(now time.Time) *dating.Feed { return d.s.firstCount(now).feed() }
-
-func (s *Splicer) kind() dating.Kind { return s.channel.state.Kind(s.track) }
 
 // setCandidates keeps the edge's feeds in the same order.
 func (s *Splicer) setCandidates(candidates []*candidate) {

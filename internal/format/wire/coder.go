@@ -16,8 +16,8 @@ type coder struct {
 	err     error     // the first fault in what was read
 }
 
-// maxSpan bounds durations at 73 years, so that a few can be added without overflow.
-const maxSpan = time.Duration(1 << 61)
+// MaxSpan bounds durations at 73 years, so that a few can be added without overflow.
+const MaxSpan = time.Duration(1 << 61)
 
 func (c *coder) fail(format string, args ...any) {
 	if c.err == nil {
@@ -74,9 +74,9 @@ func (c *coder) flags(flags ...*bool) {
 
 // duration codes a signed whole number of units.
 func (c *coder) duration(d *time.Duration, unit time.Duration) {
-	n := int64(min(max(*d, -maxSpan), maxSpan) / unit)
+	n := int64(min(max(*d, -MaxSpan), MaxSpan) / unit)
 	zigzag := uint64(n<<1 ^ n>>63)
-	number(c, &zigzag, 2*uint64(maxSpan/unit))
+	number(c, &zigzag, 2*uint64(MaxSpan/unit))
 	*d = time.Duration(int64(zigzag>>1)^-int64(zigzag&1)) * unit
 }
 

@@ -107,6 +107,25 @@ type Report struct {
 	Unheard bool
 	// Established says that the source kept real-time pace for 20 s in which edges watched it and none saw it late, and has kept pace since.
 	Established bool
+	// Rests says that the track may have nothing to say, and that the source's other media flows.
+	Rests bool
+	// Ended is the length of the latest group that the source has finished. Not on state tracks.
+	Ended Length
+	// Feed is when Head begins on the clock of the source's feed.
+	Feed FeedTime
+}
+
+// Length is how much a source sent of one group. The zero value is none.
+type Length struct {
+	Seq    media.Seq
+	Frames int
+	Reach  time.Duration // from its first frame to its last; whole ms
+}
+
+// FeedTime is an fmp4.FeedTime in whole ms, if the source states one.
+type FeedTime struct {
+	Stated    bool
+	At, Shift time.Duration
 }
 
 // SilentAfter is the least time without a frame for which a source is reported Silent.

@@ -284,7 +284,8 @@ func (m *Progress) code(c *coder) kind {
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
 	}
-	backlog := m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Cover != 0 || m.Stride != 0
+	lengths := m.Ended != Length{} || m.Feed.Stated
+	backlog := lengths || m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Rests || m.Cover != 0 || m.Stride != 0
 	if c.optional(m.Basis != media.Guessed || m.Slip != 0 || backlog) {
 		number(c, &m.Basis, media.Events)
 		c.duration(&m.Slip, time.Millisecond)
@@ -292,18 +293,35 @@ func (m *Progress) code(c *coder) kind {
 	if c.optional(backlog) {
 		c.duration(&m.Backlog.Wait, time.Millisecond)
 		number(c, &m.Backlog.Link, MaxHops)
-		c.flags(&m.Backlog.Shed, &m.Backlog.Blind, &m.Silent, &m.Paired, &m.Awaited, &m.Unheard, &m.Established)
+		c.flags(&m.Backlog.Shed, &m.Backlog.Blind, &m.Silent, &m.Paired, &m.Awaited, &m.Unheard, &m.Established, &m.Rests)
 	}
-	if c.optional(m.Cover != 0 || m.Stride != 0) {
+	if c.optional(lengths || m.Cover != 0 || m.Stride != 0) {
 		c.duration(&m.Cover, time.Microsecond)
 	}
-	if c.optional(m.Stride != 0) {
+	if c.optional(lengths || m.Stride != 0) {
 		number(c, &m.Stride, media.MaxStride)
+	}
+	if c.optional(lengths) {
+		m.Ended.code(c, m.Head)
+	}
+	if m.Feed.Stated = c.optional(m.Feed.Stated); m.Feed.Stated {
+		c.duration(&m.Feed.At, time.Millisecond)
+		c.duration(&m.Feed.Shift, time.Millisecond)
 	}
 	if c.reading && m.Life != 0 && m.Timescale == 0 {
 		c.fail("a track's timescale is 0")
 	}
 	return kindProgress
+}
+
+// code gives the group by how far it is behind the head.
+func (l *Length) code(c *coder, head media.Seq) {
+	if number(c, &l.Frames, media.MaxGroupFrames); l.Frames > 0 {
+		behind := head - l.Seq
+		number64(c, &behind)
+		l.Seq = head - behind
+		c.duration(&l.Reach, time.Millisecond)
+	}
 }
 
 func (m *Begin) code(c *coder) kind {

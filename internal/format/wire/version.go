@@ -21,6 +21,7 @@ func ForVersion(m Message, version uint64) Message {
 func forVersion4(m Message) Message {
 	switch m := m.(type) {
 	case Progress:
+		m.Ended, m.Feed, m.Rests = Length{}, FeedTime{}, false
 		if m.Basis > media.Contradicted {
 			m.Basis = media.Guessed
 		}

@@ -1,0 +1,49 @@
+package dating
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// An ingress dates events by their arrival, less the lateness of their source's media. A source that
+// comes back late at another ingress is seen to be late only by an edge, which adds that.
+
+// events reports whether the track's groups come when there is something to say. Their numbers then tell no time.
+func (e *Edge) events() bool {
+	return slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Basis == media.Events })
+}
+
+// Lateness is what a channel's media tracks have shown of its sources, beyond what their ingresses know. The zero value is ready.
+type Lateness struct{ of map[SourceID]lateness }
+
+type lateness struct {
+	by   time.Duration
+	seen time.Time
+}
+
+// shareLateness notes the sources that this track shows to be late, by more than skew. What no track repeats is forgotten.
+func (e *Edge) shareLateness(now time.Time) {
+	l := e.track.Lateness()
+	maps.DeleteFunc(l.of, func(_ SourceID, old lateness) bool { return now.Sub(old.seen) > WorkingSlack })
+	for _, c := range e.Feeds {
+		if k := c.Clock; k != nil && e.Steady && c.Live() && c.Aligned() {
+			if by := k.Born.Sub(e.Born(k, k.Seq, k.Born)) - c.Report.Lag; by > InStep {
+				if l.of == nil {
+					l.of = map[SourceID]lateness{}
+				}
+				l.of[c.Source] = lateness{by, now}
+			}
+		}
+	}
+}
+
+// eventLag returns how much later than their dates c's events are.
+func (e *Edge) eventLag(c *Feed) time.Duration {
+	if c.Report.Basis != media.Events {
+		return 0
+	}
+	return e.track.Lateness().of[c.Source].by
+}
