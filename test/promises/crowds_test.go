@@ -165,8 +165,8 @@ var nearTheRoomToMove = []string{
 
 // TestCrowds runs one scenario at a time, since each takes thousands of open files.
 func TestCrowds(t *testing.T) {
-	if !*faults {
-		t.Skip("needs -faults")
+	if !*faults && !*long {
+		t.Skip("needs -faults or -long")
 	}
 	meshtest.Binary(t)
 	for i, s := range crowdScenarios {

@@ -13,6 +13,7 @@ import (
 
 var (
 	faults = flag.Bool("faults", false, "run every scenario, not only the short set; it takes about 25 minutes with -parallel 8")
+	long   = flag.Bool("long", false, "run the crowds, sequences and twins too; unlike with -faults, a void run counts as skipped")
 	older  = flag.String("older", "", "an older release of hitless, for the meshes that mix it with this one")
 	seed   = flag.Uint64("seed", 1, "sets where faults fall within groups, the skews, and the viewers' choices")
 	keep   = flag.String("keep", "", "a directory in which to keep each run's record and findings, as JSON")

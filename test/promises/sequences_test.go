@@ -199,8 +199,8 @@ func (w *world) narrow(link string, copies float64) {
 }
 
 func TestSequences(t *testing.T) {
-	if !*faults {
-		t.Skip("needs -faults")
+	if !*faults && !*long {
+		t.Skip("needs -faults or -long")
 	}
 	for i, s := range sequences {
 		if s.cast.channels == nil {

@@ -4,8 +4,8 @@ import "testing"
 
 // TestTwins has two relays with one name, as when a machine is replaced while the old one may still run.
 func TestTwins(t *testing.T) {
-	if !*faults {
-		t.Skip("needs -faults")
+	if !*faults && !*long {
+		t.Skip("needs -faults or -long")
 	}
 	with := func(links string) layout { return layout{ladder.links + " " + links, "i1", "i2", ladder.edges} }
 	play(t, "twin-transit", with("t1'-i1 e1-t1' e2-t1'"), cast{channels: channels, later: []string{"t1'"}}, 0, func(w *world) {
