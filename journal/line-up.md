@@ -38,3 +38,14 @@ Both codes are known to released libraries.
 - With its tracks listed, the handover to a standby beyond a cut lost no group, but 40 ms groups came 1.2 to 1.7 s late in three runs of three. The edge waited 1 s before it sent viewers looking, as it does where no source is known beyond a cut.
   A listed source that has no route now counts as known, and three runs of three held.
 - A publisher with two relays never stopped over a wrong format. Each relay took it before it read the catalog, which wiped the count of refusals. A refusal within 10 s now undoes that.
+- Routing let a newcomer take a lost source's place, as it must where names change with each run. So a listed backup that started after the main source had died, and then finished, ended the channel. Listed sources no longer replace one another.
+
+## Checks
+
+`bench/sim -lineup` passed 10,000 seeds each of the plain and crowded sweeps, with declared and with mixed sources. Once the ingress took periods from the line-up, it passed 4,000 each of the mixed, guessed and crowded mixed sweeps.
+With real processes, a relay that had no line-up missed a standby by the entry of an ingress, across a relay of ae1f77f5.
+
+## Not reached
+
+- HLS still goes by any missing relay, not by the channel's own, when it sends a cache elsewhere or doubts an old end.
+- A source that will be refused for its format is in the routes until its catalog has been read.

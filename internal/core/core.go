@@ -59,6 +59,7 @@ type common struct {
 	catchingUp       atomic.Bool                     // see route.Table.CatchingUp
 	split            atomic.Bool                     // see splice.Routing
 	whole            atomic.Bool                     // see route.Table.Whole; false while catching up
+	latest           atomic.Pointer[lineup.Lineup]   // the last that any shard was given
 	inView           atomic.Pointer[map[string]bool] // see route.Table.InView
 	meshSources      atomic.Int64                    // as the router last counted them
 	sources, spliced atomic.Int64                    // sources and tracks, in all shards
@@ -70,6 +71,7 @@ func Split(cfg Config, outputs []Output) (*Router, []*Shard) {
 		cfg.StateTracks = DefaultStateTracks
 	}
 	c := &common{cfg: cfg}
+	c.latest.Store(cfg.Lineup)
 	shards := make([]*Shard, len(outputs))
 	for i, out := range outputs {
 		shards[i] = newShard(c, out, i, len(outputs))

@@ -72,6 +72,7 @@ func (c *common) Sees(relays []string) bool {
 func (s *Shard) SetLineup(l *lineup.Lineup) {
 	old := s.lineup
 	s.lineup = l
+	s.latest.Store(l)
 	s.monitor.Relist()
 	for path, ch := range s.channels {
 		// An edit also reaches a channel whose sources have left, so that dropping a dead relay lets it end.
@@ -80,6 +81,9 @@ func (s *Shard) SetLineup(l *lineup.Lineup) {
 		}
 	}
 }
+
+// LatestEntry is ownEntry for those who hold no shard's lock. Any goroutine may call it.
+func (c *common) LatestEntry(channel string) lineup.Entry { return c.latest.Load().Find(channel) }
 
 // ownEntry returns what this relay's line-up says of a channel, which rules for the sources that enter here.
 func (s *Shard) ownEntry(channel string) lineup.Entry { return s.lineup.Find(channel) }

@@ -225,3 +225,19 @@ func TestAListedPairEndsWithinTwoSecondsAndTheNextProgrammeMayCountAfreshSooner(
 		}
 	}
 }
+
+func TestAListedSourceDoesNotTakeALostOnesPlace(t *testing.T) {
+	m := pair(t)
+	m.giveEntry(enteringAt("in1", "in2"))
+	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+	s := m.watch("edge", "news", "video")
+	m.run(6 * time.Second)
+	main.exit(false)
+	m.run(time.Second)
+	backup := m.encode("in2", "news", "backup", 1, map[string]*encoded{"video": {}})
+	m.run(6 * time.Second)
+	backup.exit(true)
+	if m.run(10 * time.Second); s.wasTold("ended") || s.now != port.Unavailable {
+		t.Errorf("the main source never finished, and the viewer had %v", s.signals)
+	}
+}

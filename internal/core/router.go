@@ -54,6 +54,7 @@ func newRouter(c *common) *Router {
 	r.Routes = route.New(route.Config{
 		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
 		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) }, OnHealth: r.noteHealth,
+		Listed: func(channel string) bool { return len(c.LatestEntry(channel).Sources) > 0 },
 	})
 	r.publishMesh()
 	return r

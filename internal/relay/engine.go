@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/quota"
 	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/session/link"
@@ -22,7 +20,6 @@ type engine struct {
 	*quota.Quotas
 	shards        []*shard
 	router        *router
-	lineup        atomic.Pointer[lineup.Lineup]
 	dispatchers   sync.Map // each linked peer's *core.Dispatcher
 	sortedBatches sync.Pool
 	timelines     timelines
@@ -34,7 +31,6 @@ const frameShare = 10
 // init makes the core's parts, which send by links. cfg.Send is set here.
 func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
 	e.router = newRouter(links)
-	e.lineup.Store(cfg.Lineup)
 	cfg.Send = e.router.outbox.Send
 	outputs := make([]core.Output, shards)
 	for i := range outputs {

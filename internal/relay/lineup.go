@@ -9,7 +9,6 @@ import (
 
 // SetLineup replaces the line-up.
 func (r *Relay) SetLineup(l *lineup.Lineup) {
-	r.engine.lineup.Store(l)
 	r.engine.everyShard(func(s *core.Shard, _ time.Time) { s.SetLineup(l) })
 }
 
@@ -21,12 +20,12 @@ func (e *engine) Entry(channel string) (entry lineup.Entry) {
 
 // SeesAllOf implements port.Entrances.
 func (e *engine) SeesAllOf(channel, source string) bool {
-	relays := e.lineup.Load().Find(channel).RelaysOf(source)
+	relays := e.router.core.LatestEntry(channel).RelaysOf(source)
 	return relays != nil && e.router.core.Sees(relays)
 }
 
 // mayHide reports whether a source of a channel may be beyond a cut, by this relay's own line-up. It takes no lock.
 func (e *engine) mayHide(channel string) bool {
-	sources := e.lineup.Load().Find(channel).Sources
+	sources := e.router.core.LatestEntry(channel).Sources
 	return e.router.core.Hides(sources, len(sources) == 0)
 }

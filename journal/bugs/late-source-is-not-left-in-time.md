@@ -17,3 +17,5 @@ so it starts just after 3 s. `TestAJoinerOfTwoFramesFindsAThirdPathInTime` is ma
 **Tried.** Giving a joiner's second route only 350 ms to bring a group that is known to be finished. The third path was then asked 0.65 s sooner, and had a whole group at the edge with 0.2 s to spare.
 That was not delivered, by the code because a joiner doesn't start on an undeclared group of a few frames once a later one is reported (`afterUndated`): it may be far older than its date.
 The next came 0.14 s after the limit. Of 300 scenarios near this one, 187 failed before and 186 after, so the change was not kept.
+
+**With a [line-up](../line-up.md).** Fixed where it states the period (`joiner-of-two-listed-frames-finds-a-third-path`). Of 300 scenarios near that one, 155 failed without it and none with it.

@@ -44,6 +44,9 @@ func (t *Table) forgetVacancies(now time.Time) {
 // succeed gives a lost source's place to one that came, at its cost, after its last frame, and reports whether there is one.
 // A silent death takes seconds to show, so a restart can come first.
 func (t *Table) succeed(lost *Source) bool {
+	if len(t.cfg.Entry(lost.key.channel).Sources) > 0 {
+		return false // a listed source restarts under its own name
+	}
 	for _, s := range t.channels[lost.key.channel] {
 		if s != lost && s.cost == lost.cost && !lost.heard.IsZero() && s.came.After(lost.heard) && lost.silent {
 			s.came = time.Time{}

@@ -158,13 +158,15 @@ func (t *Table) arrive(c *channel, source string) {
 		d.finished = slices.Delete(d.finished, i, i+1)
 	} else if slices.Contains(d.lost, source) {
 		d.forgetLoss(source)
-	} else {
+	} else if !t.listed(c.name) {
 		d.replace()
 	}
 	if len(d.lost)+len(d.finished) == 0 {
 		delete(t.departed, c.name)
 	}
 }
+
+func (t *Table) listed(channel string) bool { return t.cfg.Listed != nil && t.cfg.Listed(channel) }
 
 // settleStranded looks for ingresses that are back without their sources.
 func (t *Table) settleStranded(channel string, d *departures) {

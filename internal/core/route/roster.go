@@ -68,6 +68,9 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	ours := t.roster(theirs.channel)
 	unknown := slices.DeleteFunc(slices.Clone(theirs.unfinished), ours.names)
 	newcomers := len(slices.DeleteFunc(slices.Concat(ours.unfinished, ours.finished), theirs.names))
+	if t.listed(theirs.channel) {
+		newcomers = 0
+	}
 	learnt, at := false, t.now.Add(-theirs.idle)
 	var maybeLive []string
 	for i, source := range unknown {

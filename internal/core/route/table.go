@@ -52,6 +52,8 @@ type Config struct {
 	// Send queues an advert on a link that is up. Adverts must arrive in order, or
 	// else the link must go down at both ends. It must not call the Table.
 	Send func(peer string, a wire.Advert)
+	// Listed, if set, reports whether a line-up names a channel's sources. None of them is then another under a new name.
+	Listed func(channel string) bool
 	// OnHealth, if set, is told that a health record of a channel's has come or changed. It may read the Table.
 	OnHealth func(channel string)
 }
