@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -115,6 +114,5 @@ func TestALinkOfNineTenthsCarriesWhatIsOwed(t *testing.T) { pass(t, nineTenths(2
 
 // Headers leave it 83% of such a track.
 func TestALinkOfNineTenthsCarriesWhatIsOwedOfSmallFrames(t *testing.T) {
-	knownbug.Always(t, `groups came over a link that carries 90%`)
 	pass(t, nineTenths(20.48))
 }

@@ -212,7 +212,6 @@ faults:
 
 // The source still changes three times at a few phases of the next test's scenario.
 func TestTwoEdgesBehindAnOverfullLinkSettleAtEveryPhase(t *testing.T) {
-	knownbug.Always(t, `P5 at .*the source changed`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -417,7 +416,6 @@ faults:
 
 // Both paths are too slow. The second recovers just after it was tried, and carries nothing that could show it.
 func TestAPathThatRecoveredUnseenIsTriedAgainInTime(t *testing.T) {
-	knownbug.Always(t, `P2 at .*no new group came`)
 	if r, err := Run("scenario", `
 mesh:
   links:

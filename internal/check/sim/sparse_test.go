@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -51,7 +50,6 @@ faults:
 
 // The last frame never comes. The link could just bring the other copy in time, if that were asked for at once.
 func TestAStallBeforeTheLastOfFewFramesCostsNoGroupOnANarrowLink(t *testing.T) {
-	knownbug.Always(t, `groups were skipped`)
 	skipsNothingOfFewFrames(t, 0, "at: 15.3s")
 }
 

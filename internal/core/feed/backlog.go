@@ -10,7 +10,7 @@ import (
 
 // Much of a link's queue lies in sockets and routers, where its sender can't see it. So the sender
 // marks a feed's frames with the time, and the receiver measures their wait and their rate. It tells
-// the edges, which then keep second copies off that link, and it has the sender leave out the
+// the edges, and it has the sender leave out the
 // groups that would come too late and make the next ones late too.
 const (
 	markEvery = 50 * time.Millisecond
@@ -66,7 +66,6 @@ type backlog struct {
 	frameAt time.Time     // of the latest frame
 	share   time.Duration // of the track, going by its size
 	surplus time.Duration // of the track, that has drained beyond roomyCopies
-	surged  time.Time     // when that was last proof of room
 
 	lastSize, lastFrames int       // of the latest whole group,
 	lastSeq              media.Seq // its number,
@@ -100,9 +99,13 @@ type sample struct {
 	bytes, own int
 }
 
+// measured reports whether a request's marks are read. The wait of spare frames says nothing of the link's rate. They are
+// marked all the same, since they may become primary while they wait.
+func measured(w wire.Want) bool { return w.Timed && !w.Spare }
+
 // marked takes a Mark from upstream.
 func (f *Feed) marked(now time.Time, m wire.Mark) {
-	if f.timed = f.asked.Timed; f.timed {
+	if f.timed = measured(f.asked); f.timed {
 		if m.Due.After(f.backlog.arrived) {
 			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link
 		}
@@ -177,20 +180,9 @@ func (f *Feed) noteSurge(now time.Time, size int) {
 		b.surplus = time.Duration(max(float64(b.surplus)+brought-roomyCopies*float64(now.Sub(b.frameAt)), 0))
 	}
 	if b.frameAt = now; b.surplus > surgeProof {
-		b.surged = now
 		f.endOmission()
 		f.link.setNarrow(now, false)
 	}
-}
-
-// Surged returns when a backlog last drained so fast that the feed's path has room for a second copy.
-func (h Hold) Surged() time.Time { return h.backlog.surged }
-
-// OnItsWay reports whether the feed's link is busy with sparse frames: the next one's mark has come, or the latest was so long on the
-// line that there was no room for a second copy. That holds until a mark or frame is long overdue, since a link may drop a frame.
-func (h Hold) OnItsWay(now time.Time) bool {
-	b := &h.backlog
-	return h.timed && h.gap() > SparseGap && (b.markLeads || b.lastTook > 0) && !h.stopped(now)
 }
 
 // gap returns the usual wait between frames. Until the ingress has timed that, as for a track's first viewer,

@@ -26,6 +26,7 @@ type Feed struct {
 	asked    wire.Want // From is as the requesters put it, before any resumption
 	resumed  bool      // upstream was asked for less than that
 	carried  time.Time // when it began to ask for frames
+	joined   bool      // a requester has begun to carry since the last request
 	upstream wire.Report
 	lag      lag   // at the ingress
 	stray    stray // likewise
@@ -128,6 +129,10 @@ func (f *Feed) request(now time.Time) {
 	if l == nil || f.link == nil && !f.findRoom(l) {
 		return
 	}
+	if f.joined {
+		f.joined = false
+		f.fetchHeadAgain(now)
+	}
 	if f.holdsBack(now, l, want) {
 		want.Carry, want.Timed, want.Spare = false, false, false
 	}
@@ -137,9 +142,9 @@ func (f *Feed) request(now time.Time) {
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
 		want.Carry, want.From, want.Timed, want.Spare = true, f.asked.From, f.asked.Timed, f.asked.Spare // until Tick looks again
 	}
-	if f.asked.Timed && !want.Timed {
+	if was, is := measured(f.asked), measured(want); was && !is {
 		f.stopMeasuring()
-	} else if f.asked.Carry && !f.asked.Timed && want.Timed {
+	} else if f.asked.Carry && !was && is {
 		f.backlog.blind = true
 		f.publish()
 	}
@@ -171,6 +176,22 @@ func (f *Feed) request(now time.Time) {
 	f.publish()
 }
 
+// fetchHeadAgain asks once more for the latest whole group, if a full link has dropped it. A requester
+// that is alone gets that by carrying anew, and one that shares the feed must fare no worse.
+func (f *Feed) fetchHeadAgain(now time.Time) {
+	const answered = time.Second
+	r, want := &f.upstream, f.asked
+	if c := f.Copy(r.Head); c != nil && !c.Dead || !r.Whole || r.State != wire.Live || f.report.Backlog.Wait > 0 || f.report.Backlog.Shed {
+		return
+	}
+	if !want.Carry || want.From > r.Head || f.keep == 0 || now.Sub(f.carried) < answered || f.stale(now, r.Born, f.keep) {
+		return
+	}
+	want.From, f.carried = r.Head, now
+	f.table.cfg.Send(f.link.peer, wire.Update{ID: f.id, Want: wire.Want{Keep: want.Keep, Lag: want.Lag, Stray: want.Stray}})
+	f.table.cfg.Send(f.link.peer, wire.Update{ID: f.id, Want: want})
+}
+
 // asksTooMuch reports whether the request has frames or marks in it that nobody needs any more.
 func (f *Feed) asksTooMuch(now time.Time) bool {
 	if !f.asked.Carry {
@@ -189,6 +210,12 @@ const maxSeq = media.Seq(1<<62 - 1)
 func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
 	if want.Keep == 0 || f.recounts() {
 		return want
+	}
+	// If all before a cached group is stale, it goes on from that one.
+	for _, c := range f.Since(want.From + 1) {
+		if want.From > 0 && !c.Dead && f.upstream.Steady && f.stale(now, c.Born.Add(-f.upstream.Period), f.keep) && !f.stale(now, c.Born, f.keep) {
+			want.From = c.Seq
+		}
 	}
 	for {
 		var best *Copy

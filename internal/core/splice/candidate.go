@@ -38,21 +38,18 @@ type candidate struct {
 	// returned: routing has brought it back since this life began, and its reports may be slow to follow.
 	returned bool
 
-	heardAgain   time.Time // when a link of its path was last heard after going quiet
 	tooOldAt     time.Time // when it last finished a group that was already too old for the budget
 	alignedAt    time.Time // when its numbers last counted
 	healthySince time.Time // working without a break since then; zero if not working
 
-	askedAt     time.Time     // when it was asked to carry as a hedge; zero if it is none
-	backoff     time.Duration // after its last hedge, if that fell behind
-	backoffEnds time.Time
-	wasLate     bool      // its reports were, already when it was last asked
-	trying      time.Time // since when it has been carrying; fetching a shed group again is no new start
-	refetch     bool      // it has stopped carrying only to do that
-	heard       time.Time // its latest frame, or couldSend
-	answeredAt  time.Time // when the first frame came
-	answered    bool      // a frame has come since it was asked to carry
+	askedAt    time.Time // when it was asked to carry as a hedge; zero if it is none
+	trying     time.Time // since when it has been carrying; fetching a shed group again is no new start
+	refetch    bool      // it has stopped carrying only to do that
+	heard      time.Time // its latest frame, or couldSend
+	answeredAt time.Time // when the first frame came
+	answered   bool      // a frame has come since it was asked to carry
 
+	progress progress
 	jitter   jitter
 	transit  time.Duration // how long after its end a group is usually here
 	lateBy   time.Duration // how much later than that the latest was
@@ -140,7 +137,7 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			c.CouldSend, c.trying, c.heard, c.answered = now, now, now, false
 		}
 		if old.Doubt && !r.Doubt {
-			c.trying, c.heardAgain = now, now // what the link has held back comes now
+			c.trying = now // what the link has held back comes now
 		}
 		firstWord := c.role == detour && old.Life == 0 && r.Life != 0
 		if firstWord {
@@ -232,13 +229,14 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	} else if c.role == retired {
 		want.Lag, want.Stray = c.Want.Lag, c.Want.Stray // it is about to be closed, which is not worth an update
 	}
-	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c) || s.wouldBringOld(c); c.refetch {
+	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
-	} else if c.Aligned() && (c == s.active || c.hedged() || c == s.failback.successor) {
+	} else if c.Aligned() && s.duty(c) != watching {
 		// A short budget is one viewer's problem, and must not make a link shed what the others can use.
 		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
 			want.Need = max(s.least, media.DefaultBudget)
 		}
+		want.Spare = s.contest.primary != nil && c != s.contest.primary
 		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
 			want.From = min(want.From, c.Want.From)
 		}
@@ -288,6 +286,9 @@ func (s *Splicer) release(now time.Time, c *candidate, cause string) {
 		s.active = nil
 		s.lookAgain(now)
 		s.endSegment(c, cause)
+	}
+	if c == s.contest.primary {
+		s.contest.primary = nil
 	}
 	if c == s.failback.successor {
 		s.failback.successor = nil

@@ -152,8 +152,8 @@ func (s *Splicer) afterUndated(c *candidate) (start media.Seq) {
 	return start
 }
 
-// deliverNext delivers one group if it can.
-func (s *Splicer) deliverNext(now time.Time) bool {
+// nextGroup returns the copy to deliver now, if there is one.
+func (s *Splicer) nextGroup(now time.Time) choice {
 	var from *candidate
 	var group *feed.Copy
 	for _, c := range s.candidates {
@@ -162,27 +162,27 @@ func (s *Splicer) deliverNext(now time.Time) bool {
 		}
 	}
 	if group == nil {
-		return false
+		return choice{}
 	}
 	s.lookAgain(now) // whatever holds it back is a matter of time
 	if s.awaitsEarlier(now, from, group) || s.edge.AwaitsMeasure(now, from.Feed, group) && !s.nearlyStale(now, s.bornOf(from, group)) ||
 		s.edge.Short(from.Feed, group) && s.awaitsLonger(now, from, group) {
-		return false
+		return choice{}
+	}
+	if from == s.active {
+		return choice{from, "", group}
 	}
 	if from == s.failback.successor && s.relieves(from) {
-		s.promote(now, from, causeFailback)
+		return choice{from, causeFailback, group}
 	}
-	if from != s.active {
-		cause := s.causeToLeave(now, from, group)
-		if cause == "" || s.keepsGroup(now, from, group, cause) {
-			return false
-		}
-		if !s.borrows(now, from, cause) {
-			s.promote(now, from, cause)
-		}
+	switch cause := s.causeToLeave(now, from, group); {
+	case cause == "" || s.keepsGroup(now, from, group, cause):
+		return choice{}
+	case s.borrows(now, from, cause):
+		return choice{from, "", group}
+	default:
+		return choice{from, cause, group}
 	}
-	s.deliver(now, from, group)
-	return true
 }
 
 // causeToLeave returns why the active route should lose a group that a rival has whole, or "" if
@@ -343,7 +343,6 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	o.gap, o.rests = time.Time{}, false
 	s.condition.since, s.condition.pathLost, s.condition.hasEnded, s.condition.declared = now, false, false, false
 	s.channel.state.Supplied(now, s.track, c.Source)
-	s.moveAtBoundary(now)
 }
 
 // describe gives the sink the track's description, before its first group and when it changes.

@@ -184,7 +184,7 @@ func (s *Splicer) shunned(now time.Time, source dating.SourceID) (routes []route
 // pathSuspect reports whether c's path, and not its source, may be what keeps the next group away.
 func (s *Splicer) pathSuspect(now time.Time, c *candidate) bool {
 	if _, finished := s.sourceFinished(c.Source); finished {
-		return c.Want.Carry || s.tardy(now, c) || now.Before(c.backoffEnds)
+		return c.Want.Carry || s.tardy(now, c)
 	}
 	// Silence is taken to be the source's in one round, and the path's in the next.
 	return s.failover.search.rounds%2 == 1 && (!s.mayLack(c) || s.tardy(now, c))

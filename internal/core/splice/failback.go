@@ -46,9 +46,13 @@ type failback struct {
 }
 
 type failure struct {
-	count int
-	at    time.Time
+	count  int
+	at     time.Time
+	queued bool // its frames were waiting at a link
 }
+
+// hold is how long the route must prove itself.
+func (f failure) hold() time.Duration { return min(firstHold<<min(f.count, 10), maxHold) }
 
 // key survives the candidate, which goes when its route is withdrawn.
 func (c *candidate) key() string { return c.route.Source + "\x00" + strings.Join(c.route.Hops, "\x00") }
@@ -59,7 +63,7 @@ func (f *failback) blame(now time.Time, c *candidate) {
 	}
 	maps.DeleteFunc(f.failures, func(_ string, old failure) bool { return now.Sub(old.at) > forgiveAfter })
 	key := c.key()
-	f.failures[key] = failure{f.failures[key].count + 1, now}
+	f.failures[key] = failure{f.failures[key].count + 1, now, c.queues()}
 	c.healthySince = time.Time{}
 }
 
@@ -68,7 +72,7 @@ func (f *failback) heldLongEnough(now time.Time, c *candidate) bool {
 		return false
 	}
 	past := f.failures[c.key()]
-	return now.Sub(past.at) > forgiveAfter || now.Sub(c.healthySince) >= min(firstHold<<min(past.count, 10), maxHold)
+	return now.Sub(past.at) > forgiveAfter || now.Sub(c.healthySince) >= past.hold()
 }
 
 // complaint is until when the channel's tracks avoid a source for the sake of one of them.
@@ -151,20 +155,20 @@ func (s *Splicer) replacesPath(c *candidate) bool {
 	return s.active.role == retired && c.role == planned && c.Source == s.active.Source && c.Usable() && !c.Report.Doubt
 }
 
-// planMove starts, follows and calls off the trial of a better route.
-func (s *Splicer) planMove(now time.Time) {
+// planMove starts, follows and calls off the trial of a better route. A new path to the same source needs none.
+func (s *Splicer) planMove(now time.Time) choice {
 	f := &s.failback
 	if f.drained = cmp.Or(f.drained, now); !s.active.route.Draining {
 		f.drained = time.Time{}
 	}
 	if s.failover.troubleAt.Equal(now) {
-		return
+		return choice{}
 	}
 	c := s.preferred(now)
 	switch {
 	case c == s.active, s.active.route.Draining && !c.route.Draining && now.Sub(f.drained) <= publisherMoves:
 		f.successor = nil // later, a trial starts only at a boundary at which c was no refuge
-	case c != f.successor && (s.competes(now, c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
+	case c != f.successor && (s.active.queuesWith(c) || !s.replacesPath(c) && !s.mayStartTrial(now, c)):
 		f.successor = nil
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.Floor(), 0, forever
@@ -172,11 +176,12 @@ func (s *Splicer) planMove(now time.Time) {
 		behind := s.output.Started && s.active.healthy() && !c.Finished(s.output.Last.Seq) // between two groups, only its reports show that
 		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.healthy() && !behind && s.trouble(now, c) == "" &&
 			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
-			s.promote(now, c, causeReroute)
+			return choice{route: c, cause: causeReroute}
 		}
 	default:
 		s.followTrial(now, c)
 	}
+	return choice{}
 }
 
 // mayStartTrial reports whether the links can spare a second copy of the track, and
@@ -247,29 +252,24 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 	return nil
 }
 
-// moveAtBoundary ends a successful trial, or leaves an ingress that drains. It is called just after a delivery,
+// plannedMove ends a successful trial, or leaves an ingress that drains. It is called just after a delivery,
 // so the successor's segment starts with a group of which nothing has been sent.
-func (s *Splicer) moveAtBoundary(now time.Time) {
-	if c := s.refuge(now); c != nil {
-		cause := causeFailback
-		if c.Source.Name == s.active.Source.Name {
-			cause = causeReroute
-		}
-		s.promote(now, c, cause)
-		return
+func (s *Splicer) plannedMove(now time.Time) choice {
+	if c := s.refuge(now); c != nil && c.Source.Name == s.active.Source.Name {
+		return choice{route: c, cause: causeReroute}
+	} else if c != nil {
+		return choice{route: c, cause: causeFailback}
 	}
 	f := &s.failback
-	c := f.successor
-	if c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.healthy() || s.silent(s.readUntil(now, c), c) {
-		return
-	}
-	if c.jerky() {
+	switch c := f.successor; {
+	case c == nil || f.passed < trialGroups || now.Sub(f.since) < trialTime || !c.healthy() || s.silent(s.readUntil(now, c), c):
+		return choice{}
+	case c.jerky():
 		f.successor = nil
-		return
-	}
-	if c.Source == s.active.Source || s.active.role == retired {
-		s.promote(now, c, causeReroute)
-	} else {
-		s.promote(now, c, causeFailback)
+		return choice{}
+	case c.Source == s.active.Source || s.active.role == retired:
+		return choice{route: c, cause: causeReroute}
+	default:
+		return choice{route: c, cause: causeFailback}
 	}
 }

@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 const (
 	// A hedge lasts until a group is delivered, within these bounds. It is never
 	// withdrawn sooner, since each new request sends the cached groups again.
-	shortestHedge  = 100 * time.Millisecond
-	longestHedge   = 2 * time.Second
-	longestBackoff = 16 * time.Second
+	shortestHedge = 100 * time.Millisecond
+	longestHedge  = 2 * time.Second
 	// giveWay is how long a track with time to spare waits after a crash. The groups that
 	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
 	giveWay = 100 * time.Millisecond
@@ -19,14 +20,12 @@ const (
 
 // failover is the state of the response to trouble.
 type failover struct {
-	since     time.Time // when the present trouble began
-	troubleAt time.Time // when the active route was last in trouble
-	helpless  time.Time // since when no standby has been hopeful either
-	search    search
-	narrow    narrow
-	overfull  narrow    // the link that last shed groups of a route that crosses it
-	fled      narrow    // the link whose backlog viewers were last moved away from
-	slippedAt time.Time // when the active route's frames were last a little late
+	since      time.Time // when the present trouble began
+	troubleAt  time.Time // when the active route was last in trouble
+	helpless   time.Time // since when no standby has been hopeful either
+	search     search
+	bottleneck bottleneck
+	slippedAt  time.Time // when the active route's frames were last a little late
 	// longShots counts those that the present trouble has taken from the ration.
 	longShots int
 
@@ -36,14 +35,19 @@ type failover struct {
 	witnessAt time.Time // when to choose it again; zero if there is no need
 }
 
-// hedge asks standbys to carry while the active route is in trouble. The active
-// route keeps its place if it recovers in time.
-func (s *Splicer) hedge(now time.Time) {
+// hedge asks standbys to carry while the active route is in trouble, and returns one if it should take over
+// before it has a whole group. The active route keeps its place if it recovers in time.
+func (s *Splicer) hedge(now time.Time) choice {
 	f := &s.failover
 	cause := s.trouble(now, s.active)
+	s.noteBacklogs(now)
 	s.endHedges(now, cause)
-	if s.thinOut(now, cause) {
-		return
+	if c := s.failback.successor; c != nil && s.active.queuesWith(c) && !s.replacesPath(c) {
+		s.failback.successor = nil // the link has no room for a trial
+		s.failback.blame(now, c)
+	}
+	if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return s.crossesAnyway(now, c) }); i >= 0 && s.switchFrom == nil {
+		return choice{route: s.candidates[i], cause: causeLate}
 	}
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
@@ -53,19 +57,14 @@ func (s *Splicer) hedge(now time.Time) {
 	}
 	if cause == "" {
 		f.since, f.helpless, f.search, f.longShots = time.Time{}, time.Time{}, search{}, 0
-		if s.output.At.Sub(f.troubleAt) > s.edge.Period {
-			for _, c := range s.candidates {
-				c.backoff, c.backoffEnds = 0, time.Time{}
-			}
-		}
-		return
+		return choice{}
 	}
 	f.troubleAt, s.failback.successor = now, nil
 	if now.Sub(s.condition.since) < unavailableAfter {
 		s.lookAgain(now)
 	}
 	if f.since = cmp.Or(f.since, now); !s.active.Usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
-		return
+		return choice{}
 	}
 	standby := s.askStandbys(now, cause)
 	if (standby == nil || s.tardy(now, standby) || s.hurried(now)) && s.tryDetours(now) {
@@ -77,31 +76,36 @@ func (s *Splicer) hedge(now time.Time) {
 	// A route that is gone, or long silent while the standby flows, won't win the
 	// race. Giving it up now lets streaming viewers start again sooner.
 	if standby != nil && (!s.active.Usable() || cause == causeSilent && s.output.Started && standby.answered &&
-		s.active.longSilent(now) && (standby.Source == s.active.Source || s.hopeless(now))) && !s.isNoWider(now, standby) {
-		s.promote(now, standby, cause)
-		s.host.Wake(s)
+		s.active.longSilent(now) && (standby.Source == s.active.Source || s.hopeless(now))) && !s.sharesOverfullLink(now, standby) {
+		return choice{route: standby, cause: cause}
+	}
+	return choice{}
+}
+
+// endHedges withdraws those that can bring nothing, or whose time is up.
+func (s *Splicer) endHedges(now time.Time, cause string) {
+	for _, c := range s.candidates {
+		if c.hedged() && (c.Report.State == wire.Broken || s.getsNoRoom(now, c) || s.hedgeIsOver(now, c, cause)) {
+			c.askedAt = time.Time{}
+		}
 	}
 }
 
-// endHedges withdraws those whose time is up. A route that fell behind while it carried may
-// share a full link with the active one, so it backs off, for longer each time.
-// While the active route is in trouble, one that is bringing the next group has until that is overdue,
-// or for as long as its frames come if the active route has lost the group.
-func (s *Splicer) endHedges(now time.Time, cause string) {
-	for _, c := range s.candidates {
-		age := now.Sub(c.askedAt)
-		if !c.hedged() || age <= longestHedge && (age <= shortestHedge || !s.output.At.After(c.askedAt)) {
-			continue
-		}
-		if g := s.offered(now, c, false); (cause != "" || s.switchFrom != nil) && g != nil && g.Seq == s.output.Next &&
-			(!s.overdue(now, c, g) || cause == causeIncomplete && !s.silent(now, c)) {
-			continue
-		}
-		if c.askedAt = (time.Time{}); c.answered && !c.wasLate && s.delay(now, c) > lateAllowance {
-			c.backoff = min(max(2*c.backoff, longestHedge), longestBackoff)
-			c.backoffEnds = now.Add(c.backoff)
-		}
+// hedgeIsOver reports whether c has had its time. While the active route is in trouble, one that is bringing the next group has
+// until that is overdue, or for as long as its frames come if the active route has lost the group. The primary route goes on.
+func (s *Splicer) hedgeIsOver(now time.Time, c *candidate, cause string) bool {
+	age, delivered := now.Sub(c.askedAt), s.output.At.After(c.askedAt)
+	if age <= shortestHedge || age <= longestHedge && !delivered {
+		return false
 	}
+	if c == s.contest.primary && (cause != "" || !delivered && !c.longSilent(now)) {
+		return false
+	}
+	g := s.offered(now, c, false)
+	if cause == "" && s.switchFrom == nil || g == nil || g.Seq != s.output.Next {
+		return true
+	}
+	return s.overdue(now, c, g) && (cause != causeIncomplete || s.silent(now, c))
 }
 
 // repay ends a hedge that has done good. If that was on a detour, so has the search.
@@ -118,6 +122,9 @@ func (s *Splicer) repay(c *candidate) {
 
 // urgent reports whether the next group is nearly due at a time, or may be.
 func (s *Splicer) urgent(at time.Time) bool { return !at.Before(s.lastFrame(s.active).Add(-patience)) }
+
+// mayBring reports whether asking c could bring the next group, or a later one.
+func (s *Splicer) mayBring(c *candidate) bool { return c.Usable() || c.leftWhole(s.output.Next) }
 
 // askStandbys has routes carry until it comes to one that can be counted on, and returns that. Failing
 // that, it returns the first that may yet bring the group. If the path is at fault, other paths to
@@ -142,14 +149,14 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 	}
 	for t := sameSource; t <= doubtful; t++ {
 		for _, c := range s.candidates {
-			if c == s.active || !c.Usable() && !c.leftWhole(s.output.Next) || turn(c) != t {
+			if c == s.active || !s.mayBring(c) || turn(c) != t {
 				continue
 			}
 			if !c.hedged() && s.addsNothing(now, c, standby) {
 				continue
 			}
 			if !c.hedged() && s.worthAsking(now, c, cause) {
-				c.askedAt, c.wasLate = now, s.delay(now, c) > lateAllowance
+				c.askedAt = now
 				s.host.Counters.Hedges++
 			}
 			// A route known to be behind may come good, but is nothing to count on.
@@ -179,8 +186,8 @@ func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
 	})
 }
 
-// worthAsking keeps hedges from feeding the congestion that may have caused the
-// trouble. A route must look quicker than the active one, and the ration allow it.
+// worthAsking reports whether a hedge could do good. Links give it only the room that is left, but it costs
+// every relay on its path CPU, which may be what is short. So a route must look quicker, and the ration allow it.
 func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !s.active.Usable() || s.offered(now, c, true) != nil {
 		return true
@@ -188,7 +195,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.Finished(g.Seq) {
 		return true // no link is to blame for a short group, and viewers are waiting for the other copy
 	}
-	if s.crowds(now, c) || s.backsOff(now, c, cause) || transient(cause) && !s.looksQuicker(now, c) {
+	if s.getsNoRoom(now, c) || cause == causeLate && s.wouldFallBehind(now, c) || transient(cause) && !s.looksQuicker(now, c) {
 		return false
 	}
 	if !c.Finished(s.output.Next) {
@@ -202,14 +209,14 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
 }
 
-// backsOff reports whether c's last hedge still speaks against another. If c shares nothing with
-// the active route, or has a group that is otherwise lost, it waits only until it is punctual.
-func (s *Splicer) backsOff(now time.Time, c *candidate, cause string) bool {
-	if !now.Before(c.backoffEnds) || s.active.longSilent(now) || s.lagsBehind(c) {
+// wouldFallBehind reports whether c was lately left for a backlog, and the active source only trails and keeps its own time.
+// Reports cross a link that is too slow as promptly as any, so viewers would change source each time that its queue clears.
+func (s *Splicer) wouldFallBehind(now time.Time, c *candidate) bool {
+	if a := s.active; c.Source == a.Source || !s.playing() || s.edge.Trails(a.Feed) <= inStep || s.delay(now, a) >= lateAllowance {
 		return false
 	}
-	excused := !c.meets(s.active) || !transient(cause) && c.Finished(s.output.Next)
-	return !excused || s.delay(now, c) > lateAllowance
+	past := s.failback.failures[c.key()]
+	return past.queued && now.Sub(past.at) < past.hold()
 }
 
 // looksQuicker reports whether a route's reports show less delay than the active

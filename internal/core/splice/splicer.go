@@ -17,16 +17,18 @@
 //	start.go      which count and route a track starts on
 //	mover.go      which groups it starts with, for viewers from another relay
 //	renumber.go   when it starts on another count
+//	choice.go     every change of the active route
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
 //	failover.go   what counts as trouble
 //	pause.go      what this relay's own pauses excuse
 //	hedge.go      which other routes are asked then
-//	crowd.go      which of them a full link has room for
+//	forecast.go   which of them goes first on the links
+//	backlog.go    what the links say of their queues
 //	standby.go    whether one of them can be counted on
 //	detour.go     paths outside the plan, and the witness
 //	verdict.go    when one of them takes over
-//	ration.go     how many second copies a relay fetches
+//	ration.go     how many detours and trials a relay starts
 //	failback.go   planned moves
 //	shortbudget.go  sources that trail too far for some viewers
 //	condition.go  ended, unavailable and the rest
@@ -108,6 +110,7 @@ type Splicer struct {
 	Index          int       // for the Host's use, to find it
 	candidates     []*candidate
 	active         *candidate
+	contest        contest
 	edge           *dating.Edge
 	output         output
 	failover       failover
@@ -283,11 +286,8 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.startInTime(now)
 	s.startOnBetter(now)
 	s.startInStep()
-	for s.deliverNext(now) {
-	}
-	s.hedge(now)
-	s.keepWitness(now)
-	s.planMove(now)
+	s.advance(now)
+	s.choosePrimary(now)
 	s.stream(now)
 }
 
@@ -304,45 +304,6 @@ func (s *Splicer) settled(now time.Time) bool {
 		s.lookAgain(now)
 	}
 	return s.settledAtStart
-}
-
-// endSegment notes the route that viewers are leaving. Those that follow it and supply nothing don't count.
-func (s *Splicer) endSegment(from *candidate, cause string) {
-	if s.switchFrom == nil && s.output.Started {
-		s.switchFrom, s.switchCause = from, cause
-	}
-}
-
-// promote starts a new segment at the next group.
-func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
-	old := s.active
-	s.repay(c)
-	if s.switchFrom != nil && transient(cause) && old.Usable() {
-		old.askedAt = now // neither has supplied a group yet, so both carry until one does
-	}
-	s.endSegment(old, cause)
-	if cause == causeFailback || cause == causeReroute {
-		s.failback.displaced = false
-	} else if s.output.Started {
-		s.sink.Failover()
-		s.failback.displaced = true
-		s.failback.blame(now, old)
-		if c.Source != old.Source {
-			s.noteFlight(now, old, c)
-			s.verdict.open(now, old, s.output.Next, cause)
-		}
-	}
-	s.active, s.failback.successor, old.needed = c, nil, now
-	s.replanned(now)
-	for _, other := range s.candidates {
-		if other.skew = unknownSkew; cause == causeFailback && s.edge.Steady && other.healthy() && other.Report.Steady {
-			// The trial has shown how the two compare. Without timestamps, only the ends of their groups do.
-			byStarts := s.edge.Trails(c.Feed) + c.transit - s.edge.Trails(other.Feed) - other.transit
-			byEnds := c.DoneAt.Add(s.edge.Span(c.Done, other.Done)).Sub(other.DoneAt)
-			other.skew = min(max(byStarts, byEnds, 0), unknownSkew)
-		}
-	}
-	s.lookAgain(now)
 }
 
 type discard struct{}

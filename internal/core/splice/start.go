@@ -92,8 +92,8 @@ func (s *Splicer) failsJoiner(now time.Time, c *candidate) bool {
 	if now.Sub(c.tooOldAt) < c.Report.Period+workingSlack {
 		return true
 	}
-	n := s.failover.narrow
-	return now.Before(n.until) && c.crosses(n.link) && s.passed(now, s.condition.since.Add(max(c.Report.Period, guessedPeriod)+lateAllowance))
+	b := &s.failover.bottleneck
+	return now.Sub(b.queuedAt) < narrowFor && c.crosses(b.link) && s.passed(now, s.condition.since.Add(max(c.Report.Period, guessedPeriod)+lateAllowance))
 }
 
 // ownDelay is Splicer.delay by the source's own period. The track's depends on the count that is chosen, so that choice can't go by it.

@@ -114,7 +114,7 @@ func (s *Splicer) aboutToFinish(now time.Time, rival *candidate, seq media.Seq, 
 	if !s.edge.Steady || now.Sub(c.heard) > c.tolerated() || s.output.At.Before(s.dueBy(rival, born).Add(playersWait-s.edge.Period)) {
 		return false
 	}
-	return waited < gapAllowance || waited < s.edge.Period+shortGrace && s.lacks(c) <= shortGrace && now.Sub(s.finishedAt(rival, seq)) < longGrace
+	return waited < gapAllowance || waited < s.edge.Period+shortGrace && s.lacks(c, c.Hold.Copy(s.output.Next))+s.frameTime() <= shortGrace && now.Sub(s.finishedAt(rival, seq)) < longGrace
 }
 
 // onlyShortOfBudget reports whether the active route counts as late merely because the budget is short:
@@ -154,7 +154,7 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 		// However long a newcomer's budget, it does not start on a source that is behind.
 		return theirs.Seq < own.Seq && !s.leavesMoverOut(now, c)
 	}
-	if s.isNoWider(now, rival) {
+	if s.sharesOverfullLink(now, rival) {
 		return true
 	}
 	if s.switchFrom != nil || own == nil && !s.playing() {

@@ -72,6 +72,9 @@ func (s *mediaSender) send(it *item) (taken bool, err error) {
 	s.urgency = max(s.urgency, urgencyOf(it.other))
 	s.inbox.dirty.Store(true) // a flush may have come between
 	it.at = s.lane.clock.now()
+	if it.spare {
+		s.clearOldSpares(it.ID, it.at)
+	}
 	return s.queueOf(it.spare).push(it.ID, it.entry()), nil
 }
 

@@ -3,6 +3,8 @@ package link
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // A link sends the messages of spare feeds only while none of its lanes has a primary one waiting. Each lane
@@ -47,6 +49,24 @@ func (s *mediaSender) setBlocks(blocks bool) {
 func (s *mediaSender) wakeIfBlocking() {
 	if s.blocks {
 		s.wake.raise()
+	}
+}
+
+// clearOldSpares keeps a spare feed that gets no room from being refused its fresh groups. What has waited
+// too long makes way: expired frames are dropped, and the reports between them go as primary. The caller holds s.mu.
+func (s *mediaSender) clearOldSpares(id wire.FeedID, now time.Duration) {
+	q := &s.spares
+	for b := q.feeds[id]; b != nil && now-b.entries.first().at > maxWait; b = q.feeds[id] {
+		e := b.entries.first()
+		if e.size > 0 && !e.expires.passed(now) {
+			return
+		}
+		if q.cut > 0 && q.bursts.first() == b {
+			q.cut = 0
+		}
+		if _, isMark := q.pop(b).msg.(wire.Mark); e.size == 0 && !isMark {
+			s.primary.add(id, e)
+		}
 	}
 }
 

@@ -1,9 +1,11 @@
 package link
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -103,4 +105,31 @@ func TestTwoFeedsChangePlacesWithAllThatTheyHaveWaiting(t *testing.T) {
 			b.expect()
 		})
 	}
+}
+
+func TestASpareFeedThatGetsNoRoomKeepsItsFreshFramesAndItsReports(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		a, b := n.narrowPair(frameSize)
+		send := a.outbox.Outlet("b")
+		a.post("b", slices.Repeat([]wire.Message{frame(1, frameSize)}, 300)...) // for 9 s
+		const frames, budget = 40, 2 * time.Second
+		for i := range frames {
+			a.post("b", wire.Progress{ID: 2, Report: wire.Report{Head: media.Seq(i)}})
+			a.sending.Lock()
+			if !send(frame(2, frameSize), time.Now().Add(budget)) {
+				t.Fatalf("frame %d was refused", i)
+			}
+			a.outbox.Post(nil).Flush()
+			a.sending.Unlock()
+			time.Sleep(200 * time.Millisecond)
+		}
+		early, _ := b.received()
+		if !slices.ContainsFunc(early, func(m wire.Message) bool { _, ok := m.(wire.Progress); return ok }) {
+			t.Error("no report came while the link was full")
+		}
+		time.Sleep(3 * time.Second)
+		if got := len(b.arrivals()[2]); got == 0 || got > 10 {
+			t.Errorf("%d spare frames came", got)
+		}
+	})
 }

@@ -18,6 +18,9 @@ const socketBytes, socketTime = 64 << 10, 500 * time.Millisecond
 // So a primary frame waits for up to three, which is about what a real lane writes ahead.
 const sparePiece = 35 * time.Millisecond
 
+// primaryAhead is what a real lane writes ahead of a primary feed.
+const primaryAhead = 200 * time.Millisecond
+
 // throttle is the media queue of a slow link. As on a real link, feeds take turns, each is bounded
 // by itself, and those that are spare go only while no other waits.
 type throttle struct {
@@ -72,6 +75,16 @@ func (t *throttle) push(m wire.Message, expires time.Time) bool {
 		i, t.feeds = len(t.feeds), append(t.feeds, &backlog{id: id})
 	}
 	b := t.feeds[i]
+	// What is too old of a spare feed makes way, and its reports go as primary.
+	for t.spare[id] && len(b.waiting) > 0 && now-b.waiting[0].since > maxWait {
+		if w := b.waiting[0]; !isA[wire.Frame](w.Message) && !isA[wire.Mark](w.Message) {
+			_, size, _ := describe(w.Message)
+			t.socket, t.held = append(t.socket, piece{w.Message, size}), t.held+size
+		} else if isA[wire.Frame](w.Message) && !w.expired(t.from.link.net.Now()) {
+			break
+		}
+		b.waiting = b.waiting[1:]
+	}
 	if refusable && len(b.waiting) > 0 && now-b.waiting[0].since > maxWait {
 		b.refused = true
 		return false
@@ -95,8 +108,23 @@ func (t *throttle) heed(id wire.FeedID, want wire.Want) {
 	if useless := want.Sieve(); useless != nil {
 		t.sift(id, useless)
 	}
+	if want.Spare && !t.spare[id] {
+		t.commit(id)
+	}
 	if delete(t.spare, id); want.Spare {
 		t.spare[id] = true
+	}
+}
+
+// commit moves to the socket what a real lane would have written already of a feed that was primary until now.
+func (t *throttle) commit(id wire.FeedID) {
+	for room := int(float64(t.from.link.rate) * primaryAhead.Seconds()); t.held < room; {
+		i := slices.IndexFunc(t.feeds, func(b *backlog) bool { return b.id == id })
+		if i < 0 {
+			return
+		}
+		p := t.takeTurn(i, room-t.held)
+		t.socket, t.held = append(t.socket, p), t.held+p.size
 	}
 }
 

@@ -1,0 +1,139 @@
+package splice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// A route's report says at which link its primary frames wait, and whether that link sheds groups. That tells a full link from a slow source.
+
+const (
+	// timedFor is how long after trouble the links go on measuring their queues.
+	timedFor = 10 * time.Second
+	// They begin when frames are this late, so that the cause is known by the time that it is trouble.
+	slipsAfter = 100 * time.Millisecond
+	// A link with a backlog of longBacklog is remembered for narrowFor.
+	longBacklog, narrowFor = 300 * time.Millisecond, 30 * time.Second
+)
+
+// link is two neighbours on a route, the nearer first.
+type link [2]string
+
+// bottleneck is the link of the active route where frames last waited long.
+type bottleneck struct {
+	link
+	queuedAt, shedAt time.Time
+}
+
+// link returns one of a route's links, counted from this relay, or the zero value.
+func (c *candidate) link(i int) link {
+	if hops := c.route.Hops; i+1 < len(hops) {
+		return link{hops[i], hops[i+1]}
+	}
+	return link{}
+}
+
+func (c *candidate) crosses(l link) bool {
+	i := slices.Index(c.route.Hops, l[0])
+	return i >= 0 && c.link(i) == l
+}
+
+// queues reports whether the route's frames are waiting at a link.
+func (c *candidate) queues() bool { return c.Report.Backlog.Wait > 0 || c.Report.Backlog.Shed }
+
+// queuesWith reports whether c's frames are waiting at a link that other crosses too.
+func (c *candidate) queuesWith(other *candidate) bool {
+	return c.queues() && other.crosses(c.link(c.Report.Backlog.Link))
+}
+
+// noteBacklogs takes what the routes' frames and reports show of the links.
+func (s *Splicer) noteBacklogs(now time.Time) {
+	a, f := s.active, &s.failover
+	if a.paced() && a.answered && a.heard.Sub(s.reached(a)) > a.Report.Gap+slipsAfter {
+		f.slippedAt = now
+	}
+	for _, c := range s.candidates {
+		b := c.Report.Backlog
+		if b.Wait <= longBacklog && (!b.Shed || b.Wait == 0) || !c.Want.Carry || !c.queuesWith(a) {
+			continue
+		}
+		if l := c.link(b.Link); l != f.bottleneck.link {
+			f.bottleneck = bottleneck{link: l}
+		}
+		if f.bottleneck.queuedAt = now; b.Shed {
+			f.bottleneck.shedAt = now
+		}
+	}
+}
+
+// timed reports whether a route's links should measure their queues.
+func (s *Splicer) timed(now time.Time, c *candidate) bool {
+	f := &s.failover
+	return !s.playing() || now.Sub(f.troubleAt) < timedFor || now.Sub(f.slippedAt) < timedFor ||
+		now.Sub(f.bottleneck.queuedAt) < narrowFor || s.failback.successor != nil || c.Report.Gap > feed.SparseGap
+}
+
+// bringsThroughQueue reports whether a fresh group is coming by a route whose reports wait behind its frames, and so say little.
+func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
+	return c.queues() && !c.longSilent(now) && s.offered(now, c, false) != nil
+}
+
+// getsNoRoom reports whether c crosses a link where the primary route's frames wait. As a spare it would bring nothing, and its
+// reports would wait too. A relay of protocol 4 would send the two as equals.
+func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
+	p := s.contest.primary
+	return c != p && (p != nil && p.Usable() && p.queuesWith(c) && now.Sub(p.heard) <= p.tolerated() || s.sharesOverfullLink(now, c))
+}
+
+// sharesOverfullLink reports whether c's source is no further on than the active one, behind a link that has lately shed groups.
+// The link would shed its groups too, and viewers would change source for every one.
+func (s *Splicer) sharesOverfullLink(now time.Time, c *candidate) bool {
+	a, b := s.active, &s.failover.bottleneck
+	if !s.output.Started || now.Sub(b.shedAt) >= timedFor || now.Sub(b.queuedAt) > s.edge.Period+workingSlack {
+		return false
+	}
+	if c.Source == a.Source || !a.crosses(b.link) || !c.crosses(b.link) || !a.Live() || !a.Aligned() {
+		return false
+	}
+	// The active route's reports wait behind its frames.
+	return s.edge.Trails(a.Feed) <= inStep && (a.Report.Backlog.Wait > 0 || s.edge.Span(a.InProgress(), c.InProgress()) <= max(s.edge.Period, inStep))
+}
+
+// crossesAnyway reports whether another edge is fetching c over the link where the active route's frames wait, and this edge
+// should change to it. A joiner does so at once, since it has nothing to lose and the other has viewers who play. But another
+// path of the same source may only be showing the backlog of the active one. Any other change comes when the link sheds groups,
+// and every edge goes by the same order.
+func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
+	a := s.active
+	switch {
+	case c == a || c.Want.Carry || !c.Live() || !c.Aligned() || !a.queuesWith(c) || !c.queuesWith(a) || s.edge.Trails(c.Feed) > unknownSkew:
+		return false
+	case !s.output.Started && c.Source != a.Source && c.healthy() && s.edge.Trails(c.Feed) <= inStep && slices.Index(s.candidates, c) > slices.Index(s.candidates, a):
+		return !slices.ContainsFunc(s.candidates, func(own *candidate) bool { // or else the backlog may be that of its own hedge
+			return own.Source == c.Source && (own.Want.Carry || now.Sub(own.heard) <= answerWithin)
+		})
+	default:
+		return a.Report.Backlog.Shed && c.key() < a.key()
+	}
+}
+
+// bringsOld reports whether c has much left to bring of a group that has been settled without it. A route on trial has to bring those.
+func (s *Splicer) bringsOld(now time.Time, c *candidate) bool {
+	if !s.output.Started || !c.Want.Carry || c.Want.From >= s.output.Floor() {
+		return false
+	}
+	if c.Report.State == wire.Broken {
+		return true // it would be sent them when the path heals
+	}
+	starved := c.Want.Spare && s.duty(c) == hedging // its links measure no backlog
+	if !c.queues() && !starved || now.Sub(c.CouldSend) < answerWithin || c == s.failback.successor {
+		return false
+	}
+	if g := c.Hold.Copy(s.output.Last.Seq); g != nil {
+		return !g.Whole && !g.Dead && c.PlayTime(g) < s.edge.Period-slowAllowance
+	}
+	return starved && len(c.Hold.Since(s.output.Floor())) == 0
+}
