@@ -268,10 +268,7 @@ faults:
 // The best path is cut and the next is slow as the first viewer joins.
 func TestAJoinerOfTwoFramesFindsAThirdPathInTime(t *testing.T) {
 	t.Run("3.865s", joinTwoFrames)
-	t.Run("3.9s", func(t *testing.T) {
-		knownbug.Always(t, `P2 at .*no new group came`)
-		joinTwoFrames(t)
-	})
+	t.Run("3.9s", joinTwoFrames)
 }
 
 // joinTwoFrames has its viewer join at the time that names the test.
