@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // publishOverLine publishes 1 Mbit/s, in frames of 40 ms, over one uplink for all its connections.
@@ -20,6 +19,21 @@ func (w *world) publishOverLine(kbit int) *client.Publisher { return w.declareOv
 
 // declareOverLine is publishOverLine for a track with a Period.
 func (w *world) declareOverLine(kbit int, period time.Duration) *client.Publisher {
+	p, track := w.publisherWith(w.meshOverLine(kbit), period)
+	go func() {
+		for seq := uint64(0); track.Begin(seq) == nil; seq++ {
+			for range 50 {
+				_ = track.Write(time.Since(w.start).Microseconds(), make([]byte, 5000))
+				time.Sleep(groupLength / 50)
+			}
+			_ = track.Finish()
+		}
+	}()
+	return p
+}
+
+// meshOverLine has all connections share one uplink.
+func (w *world) meshOverLine(kbit int) client.Mesh {
 	l, mesh := &line{kbit: kbit}, w.mesh()
 	mesh.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		c, err := w.dial(ctx, network, addr)
@@ -36,17 +50,7 @@ func (w *world) declareOverLine(kbit int, period time.Duration) *client.Publishe
 		go pass(far, c)
 		return near, nil
 	}
-	p, track := w.publisherWith(mesh, period)
-	go func() {
-		for seq := uint64(0); track.Begin(seq) == nil; seq++ {
-			for range 50 {
-				_ = track.Write(time.Since(w.start).Microseconds(), make([]byte, 5000))
-				time.Sleep(groupLength / 50)
-			}
-			_ = track.Finish()
-		}
-	}()
-	return p
+	return mesh
 }
 
 // lateGroups waits for groups from to end, and returns those that none of the relays had whole within the default budget.
@@ -95,7 +99,6 @@ func TestAPublisherDoesNotFillANarrowUplinkWithItsOwnCopies(t *testing.T) {
 
 // Finding the relay silent takes a second, and what it may have missed has to cross the line again.
 func TestAMoveOnANarrowUplinkResumesWithin3s(t *testing.T) {
-	knownbug.Always(t, `the group in progress came after [34]\.`)
 	inWorld(t, 2, func(w *world) {
 		w.publishOverLine(1500)
 		w.until(12100 * time.Millisecond)

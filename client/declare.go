@@ -59,6 +59,7 @@ func (t *Track) keepTime(g *outgoing) {
 	}
 	g.reach = min(max(g.reach, stamp-g.first), t.cfg.Period)
 	t.timetable.Frame(g.written, media.Seq(g.seq), g.reach)
+	g.due = t.timetable.Born(media.Seq(g.seq))
 }
 
 // takesTiming reports whether the relay takes declarations. It says so in its first notice, which another server never sends.
@@ -66,7 +67,7 @@ func (t *Track) keepTime(g *outgoing) {
 func (u *uplink) takesTiming(timeout <-chan time.Time) bool {
 	for {
 		u.mu.Lock()
-		answered, takes, changed := u.answered > 0, u.timing, u.changed.wait()
+		answered, takes, changed := u.greeted, u.timing, u.changed.wait()
 		u.mu.Unlock()
 		if answered {
 			return takes
@@ -85,18 +86,14 @@ func (u *uplink) takesTiming(timeout <-chan time.Time) bool {
 // the relay's notices, so the answer errs towards older by the time that the quickest took.
 func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 	u.mu.Lock()
-	takes, covers, zero := u.timing, u.covers, u.clock.latest
+	takes, zero := u.timing, u.clock.latest
 	u.mu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch now := time.Now(); {
 	case !takes || len(g.frames) == 0:
 	case t.declaration().Period > 0:
-		birth := lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq)))}
-		if covers {
-			birth.Cover = t.timetable.Cover()
-		}
-		return birth
+		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq))), Cover: t.timetable.Cover()}
 	case !t.cfg.State && g.finished && g.written.Before(t.asked): // the relay has no earlier group to date it by
 		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(g.born)}
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/session"
 )
 
@@ -45,12 +44,10 @@ func (w *world) expectGroupsWithin(d time.Duration) {
 }
 
 func TestADrainOnANarrowUplinkDelaysNoGroupOfALoneSource(t *testing.T) {
-	knownbug.Always(t, "was not whole")
 	drainOnALine(t, 1500, false, func(w *world) { w.expectGroupsWithin(3 * time.Second) })
 }
 
 func TestADrainOnANarrowUplinkDelaysNoGroupOfAPair(t *testing.T) {
-	knownbug.Always(t, "was not whole")
 	drainOnALine(t, 1500, true, func(w *world) { w.expectGroupsWithin(3 * time.Second) })
 }
 

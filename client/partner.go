@@ -14,7 +14,7 @@ type Partner struct {
 	Seq       uint64
 	Timestamp time.Duration
 	// Current says that the source is in the relay's reach, or else that no other is making video anywhere in the mesh.
-	// It is false while the relay cannot know, as when it is cut off, and with an older relay.
+	// It is false while the relay cannot know, as when it is cut off.
 	Current bool
 	// Present says that another source is connected just now, though it may have made no group yet.
 	Present bool

@@ -11,7 +11,6 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -40,8 +39,6 @@ type Publisher struct {
 	added   broadcast // a track was added
 	serving *uplink   // the one in use, if any
 	partner Partner
-	excused time.Time     // see excuseBacklog
-	crowded time.Time     // until then two copies may be in the line
 	closing chan struct{} // closed by Close
 
 	furthest atomic.Pointer[Count]
@@ -69,7 +66,7 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	}
 	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
-	go (&keeper{p: p, roster: move.NewRoster(relays, seed()), epoch: newEpoch(nil), events: make(chan uplinkEvent)}).run()
+	go (&keeper{p: p}).run(relays)
 	return p, nil
 }
 
@@ -104,6 +101,12 @@ func (p *Publisher) awaitsRequest(announced time.Time) bool {
 		}
 	}
 	return false
+}
+
+func (p *Publisher) serve(u *uplink) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.serving = u
 }
 
 // Source returns the source's name.

@@ -2,19 +2,18 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/clients/supply"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 
 const (
-	// After a move, groups that ended this recently are sent again, since they may
-	// have gone into a connection that was already dead. So are a new track's, for which the relay could not ask sooner.
-	resendRecent = 1500 * time.Millisecond
-	// writeSize is about how much of a backlog is written at a time, which shows how fast it goes.
-	writeSize = 16 << 10
+	// A new track's groups that ended this recently are sent, since the relay could not ask for them sooner.
+	resendRecent = supply.Recent
 	// trackWait covers a relay that asks for a track just before it is added.
 	trackWait = time.Second
 	// A relay asks for a track's info as it subscribes. Another server may never do so.
@@ -34,7 +33,7 @@ func (u *uplink) serve(stream transport.Stream) {
 	case kind == lite.StreamSubscribe:
 		err = u.supply(stream, r)
 	case kind == lite.StreamGoaway:
-		u.report(uplinkDraining, nil)
+		u.tell(u.conn.Draining)
 		abandon(stream, lite.CodeCancel)
 	default:
 		abandon(stream, lite.CodeUnsupported)
@@ -48,7 +47,7 @@ func (u *uplink) serve(stream transport.Stream) {
 // streamFailed passes on the codes that concern more than one stream.
 func (u *uplink) streamFailed(err error) {
 	if code := codeOf(err); code == lite.CodeReplaced || code == lite.CodeUnauthorized {
-		u.report(uplinkDown, err)
+		u.fail(err)
 	}
 }
 
@@ -67,20 +66,27 @@ func (u *uplink) announce(stream transport.Stream, r *lite.Reader) error {
 	case <-u.ctx.Done():
 		return u.ctx.Err()
 	}
-	u.mu.Lock()
-	u.announced = time.Now()
-	u.mu.Unlock()
+	u.tell(func(now time.Time) {
+		u.conn.Announcing(now)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.announced = now
+	})
 	if err := send(stream, reply, false); err != nil {
 		return err
 	}
-	u.mu.Lock()
-	u.withdraw = func() error { return u.say(stream, lite.Announce{Suffix: suffix}.Append(nil)) }
-	u.changed.signal() // so that the probe which confirms it goes ahead of any backlog
-	u.mu.Unlock()
+	u.tell(func(now time.Time) {
+		u.withdraw = func() {
+			if err := u.say(stream, lite.Announce{Suffix: suffix}.Append(nil)); err != nil {
+				u.fail(err)
+			}
+		}
+		u.conn.Announced(now)
+	})
 	go u.listTracks(stream, suffix)
 	stream.WhenReadable(func() {
 		if _, err := stream.ReadByte(); turnedAway(err) || codeOf(err) == lite.CodeReplaced {
-			u.report(uplinkDown, err)
+			u.fail(err)
 		}
 	})
 	return nil
@@ -171,13 +177,12 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 		}
 	}()
 
-	next, hasMoved := t.first(0), u.moved && time.Since(u.sess.asked) < keepFor
-	again := t.first(resendRecent)
+	next, again := t.first(0), t.first(resendRecent)
 	if t.ask(u.announcedAt()) {
 		next = again
 	}
-	if hasMoved {
-		again = min(again, u.firstMissed(t))
+	if offered, ok := u.firstOffered(t); ok {
+		again = min(again, offered)
 		next = again
 	}
 	if start, ok := request.Start.Seq(); ok && !t.cfg.State {
@@ -225,64 +230,17 @@ func (u *uplink) awaitFarEdges(ctx context.Context) {
 	}
 }
 
-// firstMissed returns the first group that the last relay may not have passed on, and that is still fresh. A slow move
-// takes that further back than resendRecent, which is safe only if the relay is told when each group began.
-func (u *uplink) firstMissed(t *Track) uint64 {
+// firstOffered returns the first group that the last relay may not have passed on.
+func (u *uplink) firstOffered(t *Track) (first uint64, ok bool) {
 	u.mu.Lock()
-	takes := u.timing
+	dated := u.timing && t.declaration().Period > 0
 	u.mu.Unlock()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, g := range t.groups {
-		if takes && t.declaration().Period > 0 && u.troubled.Sub(g.written) < resendRecent && time.Since(g.begun) < spentAfter {
-			return g.seq
+	u.k.schedule(func(now time.Time) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if i := slices.IndexFunc(t.groups, func(g *outgoing) bool { return u.conn.Offers(now, g.summary(), dated) }); i >= 0 {
+			first, ok = t.groups[i].seq, true
 		}
-	}
-	return t.next
-}
-
-// sendGroup sends g from its first frame, as its frames come, and reports whether
-// it was finished. Every other way out resets the stream.
-func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscription uint64) bool {
-	if now, _ := t.view(g); !t.cfg.State && u.load.spares(now) {
-		return false
-	}
-	stream, err := u.sess.OpenUni(ctx)
-	if err != nil {
-		return false
-	}
-	defer stream.Reset(cancelled)
-	d, announced := &delivery{stream: stream, began: time.Now()}, u.announcedAt()
-	defer u.load.written(d, 0)
-	for sent := 0; ; {
-		now, changed := t.view(g)
-		if now.aborted || stream.SetWriteDeadline(time.Now().Add(keepFor)) != nil {
-			return false
-		}
-		for more := now.finished || len(now.frames) > sent; more; more = len(now.frames) > sent {
-			var head []byte
-			if sent == 0 {
-				head = lite.GroupHeader{Subscription: subscription, Seq: media.Seq(g.seq), Birth: u.birth(t, g)}.Append(nil)
-			}
-			if !t.cfg.State && !u.load.write(d, now, later(now.written, announced)) {
-				return false
-			}
-			from, bytes := sent, 0
-			for ; sent < len(now.frames) && bytes < writeSize; sent++ {
-				bytes += len(now.frames[sent])
-			}
-			if stream.WriteFrames(head, now.frames[from:sent], now.finished && sent == len(now.frames)) != nil {
-				return false
-			}
-			u.load.written(d, bytes)
-		}
-		if now.finished {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
+	})
+	return first, ok
 }

@@ -9,21 +9,19 @@ import (
 	"maps"
 	"net"
 	"net/url"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 	"unicode/utf8"
 
 	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/clients/supply"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 
 const (
-	dialTimeout  = time.Duration(move.DialTimeout) * time.Millisecond
-	silenceLimit = time.Duration(move.SilenceLimit) * time.Millisecond
 	// viewerDialTimeout outlasts the policy, which ends a viewer's dials itself.
 	viewerDialTimeout = 10 * time.Minute
 	// writeTimeout ends a write that the relay will not take. Silence is noticed
@@ -40,7 +38,7 @@ type session struct {
 	transport.Session
 	notices  transport.Stream // the subscription; an update on it asks for the clock
 	asked    time.Time        // just before it was sent
-	probing  sync.Mutex       // an answer can come before the write that asked has returned
+	probing  chan struct{}    // full while a probe is being written, which may wait behind media
 	standing atomic.Uint32    // a lite.Standing, which each question repeats
 }
 
@@ -61,7 +59,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	if m.Sockets != nil && overUDP(u.Scheme) {
 		dialer = &m.Sockets.dialer
 	}
-	limit := dialTimeout
+	limit := supply.DialTimeout
 	if how.purpose != transport.Publish {
 		limit = viewerDialTimeout
 	}
@@ -71,7 +69,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Session: conn}
+	s := &session{Session: conn, probing: make(chan struct{}, 1)}
 	setup := lite.Setup{Role: lite.RoleSubscriber}
 	if how.purpose == transport.Publish {
 		setup.Role = lite.RolePublisher
@@ -115,8 +113,8 @@ func (s *session) request(ctx context.Context, message []byte, last bool) (trans
 
 // probe asks for a clock notice that repeats n.
 func (s *session) probe(n uint64) error {
-	s.probing.Lock()
-	defer s.probing.Unlock()
+	s.probing <- struct{}{}
+	defer func() { <-s.probing }()
 	return send(s.notices, lite.Terms{Priority: uint8(s.standing.Load()), Start: lite.At(media.Seq(n))}.Append(nil), false)
 }
 

@@ -45,7 +45,7 @@ func TestAPublisherStaysWhenAnotherOfItsRelaysStarts(t *testing.T) {
 	for name, c := range map[string]struct {
 		says     string // until it has joined
 		announce bool   // it can't be told from another side
-	}{"it is starting": {"0-0", false}, "it is older": {"", false}, "the mesh changes meanwhile": {"4-all", true}} {
+	}{"it is starting": {"0-0", false}, "the mesh changes meanwhile": {"4-all", true}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(w *world) {
 				first, second := w.relays[0], w.relays[1]
@@ -58,9 +58,8 @@ func TestAPublisherStaysWhenAnotherOfItsRelaysStarts(t *testing.T) {
 				second.with(func() { second.down = false })
 				w.until(7 * time.Second)
 				first.hub.SetSide("4-all", true)
-				if w.until(8 * time.Second); c.says != "" {
-					second.hub.SetSide("4-all", false)
-				}
+				w.until(8 * time.Second)
+				second.hub.SetSide("4-all", false)
 				w.until(19900 * time.Millisecond)
 				w.expectReceived(0, "0:4 1:4 2:4 3:4 4:4 5:4 6:4 7:4 8:4 9:4")
 				if got := second.received(); got != "" != c.announce || p.Relay() != first.url() || w.dialled() > 20 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quic-go/quic-go/quicvarint"
 
+	"github.com/hitless/hitless/internal/clients/supply"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -75,6 +76,7 @@ type outgoing struct {
 	timestamp    int64
 	first, reach time.Duration // the first frame's timestamp, and how far the highest lies beyond it
 	begun        time.Time
+	due          time.Time // when it began by the track's timetable, if that has a period
 	born         time.Time // when its first frame was written
 	written      time.Time // its last frame
 	finished     bool
@@ -202,11 +204,21 @@ func (t *Track) first(recent time.Duration) uint64 {
 	return first
 }
 
-// beganBetween reports whether a group began in that time, which ended those before it.
-func (t *Track) beganBetween(from, to time.Time) bool {
+// summary describes g to the policy.
+func (g *outgoing) summary() supply.Group {
+	return supply.Group{Born: earlier(g.begun, g.due), Begun: g.begun, Written: g.written, Size: g.size, Finished: g.finished}
+}
+
+// describe returns the summary of a view of a group, and of the groups after it.
+func (t *Track) describe(g *outgoing) (group supply.Group, following []supply.Group) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.groups, func(g *outgoing) bool { return !g.begun.Before(from) && g.begun.Before(to) })
+	for _, next := range t.groups {
+		if next.seq > g.seq {
+			following = append(following, next.summary())
+		}
+	}
+	return g.summary(), following
 }
 
 // isNew reports whether a relay that heard of the channel at announced may have wanted the track, and not been able to ask yet.

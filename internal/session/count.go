@@ -42,15 +42,17 @@ func (s *session) tellNeed(origin port.Origin) {
 			s.viewer.Publisher.TellWhether(kind, path, yes)
 		}
 	}
-	for wait := newcomerEvery; ; {
+	for looked := time.Now(); ; {
 		select {
 		case <-s.conn.Context().Done():
 			return
-		case <-time.After(wait):
+		case <-time.After(newcomerEvery):
 		}
-		if time.Since(s.began) > countEvery {
-			wait = countEvery
+		// Just after a cut, a publisher must soon know whether this side has kept any viewers.
+		if min(time.Since(s.began), s.viewer.Publisher.SideAge()) > countEvery && time.Since(looked) < countEvery {
+			continue
 		}
+		looked = time.Now()
 		if s.source.Channels() != 1 { // our library publishes one
 			continue
 		}

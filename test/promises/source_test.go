@@ -19,20 +19,21 @@ const afresh = 1 << 63
 // channel says how a channel's sources behave.
 type channel struct {
 	name     string
-	library  bool   // publish through the client package
-	declares bool   // its period: in TrackConfig, or else in its URL
-	legacy   bool   // lite-04, which has no timestamps
-	stamp    clock  // of its frames; media time if nil
-	shape    shape  // of its video groups; evenly full if nil
-	first    uint64 // the number of slot 0
-	audio    int    // frames in an audio group; 0 for no audio
-	patient  bool   // a viewer with a long budget shares its tracks
-	small    bool   // its frames are tiny, so that a crowd is cheap to serve
-	heavy    bool   // its frames are all of heavyFrame bytes
-	fixed    bool   // its phase and skew are given, and not drawn by the seed
-	scheme   string // of its sources
-	skew     Time   // of the backup
-	phase    Time   // when slot 0 begins
+	library  bool    // publish through the client package
+	declares bool    // its period: in TrackConfig, or else in its URL
+	legacy   bool    // lite-04, which has no timestamps
+	stamp    clock   // of its frames; media time if nil
+	shape    shape   // of its video groups; evenly full if nil
+	first    uint64  // the number of slot 0
+	audio    int     // frames in an audio group; 0 for no audio
+	patient  bool    // a viewer with a long budget shares its tracks
+	small    bool    // its frames are tiny, so that a crowd is cheap to serve
+	heavy    bool    // its frames are all of heavyFrame bytes
+	uplink   float64 // if set, its video has 3 Mbit/s, and each of its sources a line of so many times that
+	fixed    bool    // its phase and skew are given, and not drawn by the seed
+	scheme   string  // of its sources
+	skew     Time    // of the backup
+	phase    Time    // when slot 0 begins
 }
 
 // moment is when a frame is made, in each of the ways that a source could count.
@@ -135,6 +136,9 @@ func (s *source) publishLibrary(cost uint32) func(string) outlet {
 	if s.life.Spare != "" {
 		relays = append(relays, s.url(s.life.Spare))
 	}
+	if s.ch.uplink > 0 {
+		relays = s.w.throughUplink(relays, s.ch.uplink)
+	}
 	p, err := client.NewPublisher(client.PublisherConfig{
 		Mesh:    client.Mesh{Relays: relays, InOrder: len(relays) > 1, TLS: anyCertificate},
 		Channel: s.ch.name, Source: s.life.Name, Cost: cost,
@@ -190,6 +194,8 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 			}
 			if s.ch.heavy {
 				size = heavyFrame
+			} else if s.ch.uplink > 0 {
+				size = broadcastFrame
 			}
 			stamp := Time(sent.Seq)*Time(frames)*frameGap + Time(i)*gap
 			if s.ch.stamp != nil {

@@ -20,6 +20,7 @@ type NoticeKind uint8
 const (
 	// NoticeClock is the first notice, and the answer to each update of the notice
 	// subscription; Seq is that update's start group, and Frames the number of viewers.
+	// To a publisher, Text names the relay's side of any partition, and Age says how long that has been so.
 	NoticeClock NoticeKind = iota
 	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
 	NoticeGroup

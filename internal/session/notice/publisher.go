@@ -27,6 +27,7 @@ type side struct {
 	name     string
 	cutOff   bool
 	doubtful bool
+	since    time.Time // when the name last changed
 }
 
 // Sides knows which part of the mesh the relay reaches, and paces the telling of a cut.
@@ -49,12 +50,21 @@ func (x *Sides) ownSide() *side { return cmp.Or(x.side.Load(), &side{name: "0-0"
 
 // SetSide names the part of the mesh that the relay reaches, and says whether it is cut off from another.
 // Sources are told, so that they publish there too.
-func (x *Sides) SetSide(name string, cutOff bool) { x.side.Store(&side{name: name, cutOff: cutOff}) }
+func (x *Sides) SetSide(name string, cutOff bool) { x.set(&side{name: name, cutOff: cutOff}) }
 
 // SetDoubtfulSide is SetSide for a cut that is more likely a crash. Sources are told a few at a time, since a
 // rush of handshakes would cost groups to viewers whom the crash did not touch.
 func (x *Sides) SetDoubtfulSide(name string) {
-	x.side.Store(&side{name: name, cutOff: true, doubtful: true})
+	x.set(&side{name: name, cutOff: true, doubtful: true})
+}
+
+func (x *Sides) set(s *side) {
+	if last := x.ownSide(); last.name == s.name {
+		s.since = last.since
+	} else {
+		s.since = time.Now()
+	}
+	x.side.Store(s)
 }
 
 // Publisher sends the notices that are for a session's publishing side.
@@ -75,11 +85,17 @@ func NewPublisher(notices *Stream, sides *Sides, publishes bool) *Publisher {
 	return &Publisher{notices: notices, sides: sides, publishes: publishes}
 }
 
-// Advice returns the code and the text for the answer to a probe.
-func (p *Publisher) Advice(standing lite.Standing) (code lite.Code, text string) {
+// SideAge returns how long the relay has reached the same part of the mesh, up to a minute.
+func (p *Publisher) SideAge() time.Duration {
+	return min(time.Since(p.sides.ownSide().since), time.Minute)
+}
+
+// Advise adds to the answer to a probe what a publisher needs to know of the relay's side. One that
+// comes from another side can tell from the age which of its groups this one lacks.
+func (p *Publisher) Advise(answer *lite.Notice, standing lite.Standing) {
 	p.spoke.Store(int64(time.Since(p.notices.epoch)))
 	if !p.publishes {
-		return 0, ""
+		return
 	}
 	s := p.sides.ownSide()
 	// A new name has a source ask its other relays again, so that takes a new turn.
@@ -90,9 +106,9 @@ func (p *Publisher) Advice(standing lite.Standing) (code lite.Code, text string)
 	}
 	if s.cutOff && (p.Confined == nil || !p.Confined()) && (!s.doubtful || told || p.sides.takeTurn(s)) {
 		p.toldOfCut.Store(s)
-		code = lite.CodeCutOff
+		answer.Code = lite.CodeCutOff
 	}
-	return code, s.name
+	answer.Text, answer.Age = s.name, p.SideAge()
 }
 
 // takeTurn reports whether one more source may be told of a doubtful cut.

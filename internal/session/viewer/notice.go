@@ -56,8 +56,9 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
-		code, side := v.Publisher.Advice(lite.Standing(terms.Priority))
-		v.notices.Tell(&lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.Viewers()), Code: code, Text: side})
+		answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.Viewers())}
+		v.Publisher.Advise(&answer, lite.Standing(terms.Priority))
+		v.notices.Tell(&answer)
 		v.refer()
 	}, gone)
 }
