@@ -55,7 +55,7 @@ func (c *clip) Start(s elementary.Stamp) { c.dts = s.DTS }
 func (c *clip) Data([]byte)              { c.ends[c.dts] = c.at }
 func (*clip) Gap(bool)                   {}
 func (*clip) End()                       {}
-func (*clip) Section([]byte)             {}
+func (*clip) Section(int, []byte)        {}
 func (*clip) Loss()                      {}
 func (*clip) Scrambled(int)              {}
 

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/clients/ingest"
+	"github.com/hitless/hitless/internal/cores"
 )
 
 func newIngest() *cobra.Command {
@@ -61,6 +62,7 @@ its own token, or a stream key that stands for one. The relays judge it before i
 			return usagef("a token in --relay would let in every sender; each brings its own")
 		}
 		warnOfSlowTCP(cfg.Mesh)
+		cores.Frugal()
 		server, err := ingest.Listen(cfg)
 		if err != nil {
 			return err

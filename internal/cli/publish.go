@@ -16,6 +16,7 @@ import (
 	"github.com/hitless/hitless/internal/clients/ingest"
 	"github.com/hitless/hitless/internal/clients/synthetic"
 	"github.com/hitless/hitless/internal/clients/transmux"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/mpegts"
@@ -88,6 +89,7 @@ SIGINT or SIGTERM. If the encoder is killed, the mesh counts the source as lost.
 				return usagef("--input: %w", err)
 			}
 			defer in.Close()
+			cores.Frugal()
 			read = func(ctx context.Context, feed transmux.Config) error { return in.Publish(ctx, feed, timeout) }
 		}
 		warnOfSlowTCP(cfg.Mesh)

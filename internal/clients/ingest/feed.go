@@ -71,6 +71,7 @@ func (f *feed) watch(done <-chan struct{}, cfg transmux.Config, timeout time.Dur
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	var last, credit int64 // in bytes
+	_, unpairable := f.sender.(*rtmpSender)
 	for heard := time.Now(); ; {
 		select {
 		case <-done:
@@ -79,6 +80,11 @@ func (f *feed) watch(done <-chan struct{}, cfg transmux.Config, timeout time.Dur
 			f.stop(cfg.Publisher.Err())
 			return
 		case <-ticker.C:
+		}
+		if unpairable && cfg.Publisher.Partner().Present {
+			unpairable = false
+			cfg.Log.Warn("the channel has another source, and RTMP senders count from their own starts, so a failover is unlikely to be hitless",
+				"advice", "send a pair by SRT")
 		}
 		total := f.line.bytes.Load()
 		if total > last {

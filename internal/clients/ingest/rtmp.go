@@ -140,8 +140,8 @@ func (s *rtmpSender) addTrack(out *transmux.Feed, first rtmp.Unit) func(rtmp.Uni
 	codec, known := rtmpCodecs[first.Codec]
 	switch {
 	case !known || first.Video != (first.Codec == rtmp.H264 || first.Codec == rtmp.H265):
-		s.log.Warn("leaving out a track whose codec is not carried", "remote", s.remote().String(), "codec", first.Codec)
-		return func(rtmp.Unit) error { return nil }
+		err := out.LeaveOut(first.Codec, first.Video)
+		return func(rtmp.Unit) error { return err }
 	case first.Video:
 		video := out.AddVideo(codec)
 		return func(u rtmp.Unit) error {

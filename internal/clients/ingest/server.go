@@ -69,7 +69,7 @@ type Server struct {
 	gate       *gate
 	keys       keyFile
 	secure     *tls.Config
-	srt        srt.Listener
+	srt        []srt.Listener
 	rtmp       net.Listener
 	workers    sync.WaitGroup
 
@@ -109,11 +109,11 @@ func Listen(cfg Config) (s *Server, err error) {
 		s.log.Info("listening for RTMP", "address", s.rtmp.Addr().String(), "rtmps", s.secure != nil)
 	}
 	if cfg.SRT != "" {
-		if s.srt, err = srt.Listen("srt", cfg.SRT, srtConfig()); err != nil {
+		if s.srt, err = listenSRT(cfg.SRT); err != nil {
 			s.closePorts()
 			return nil, err
 		}
-		s.log.Info("listening for SRT", "address", s.srt.Addr().String(), "passphrase", cfg.Passphrase != "")
+		s.log.Info("listening for SRT", "address", s.srt[0].Addr().String(), "passphrase", cfg.Passphrase != "")
 	}
 	return s, nil
 }
@@ -122,8 +122,8 @@ func (s *Server) closePorts() {
 	if s.rtmp != nil {
 		s.rtmp.Close()
 	}
-	if s.srt != nil {
-		s.srt.Close()
+	for _, listener := range s.srt {
+		listener.Close()
 	}
 }
 
@@ -131,8 +131,8 @@ func (s *Server) closePorts() {
 func (s *Server) Serve(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	if s.srt != nil {
-		s.workers.Go(func() { stop(s.serveSRT(ctx)) })
+	for _, listener := range s.srt {
+		s.workers.Go(func() { stop(s.serveSRT(ctx, listener)) })
 	}
 	if s.rtmp != nil {
 		s.workers.Go(func() { s.serveRTMP(ctx) })
@@ -146,9 +146,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) serveSRT(ctx context.Context) error {
+func (s *Server) serveSRT(ctx context.Context, listener srt.Listener) error {
 	for {
-		req, err := s.srt.Accept2()
+		req, err := listener.Accept2()
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net"
+	"strconv"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
@@ -19,6 +20,28 @@ func srtConfig() srt.Config {
 	cfg := srt.DefaultConfig()
 	cfg.UDPReceiveBufferSize = socketBuffer
 	return cfg
+}
+
+// listenSRT opens a port for many senders. After an error, those that it returns must still be closed.
+func listenSRT(address string) (listeners []srt.Listener, err error) {
+	// A socket that shares with none fails if the port is taken, even by another ingest.
+	alone, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	alone.Close()
+	host, _, _ := net.SplitHostPort(address)
+	address = net.JoinHostPort(host, strconv.Itoa(alone.LocalAddr().(*net.UDPAddr).Port))
+	cfg := srtConfig()
+	cfg.ListenerControl = sharePort
+	for range srtSockets() {
+		listener, err := srt.Listen("srt", address, cfg)
+		if err != nil {
+			return listeners, err
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, nil
 }
 
 // CheckPassphrase refuses one that no SRT sender could use. Empty is none.

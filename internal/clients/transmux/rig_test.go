@@ -202,11 +202,11 @@ func (u *unpacker) Streams(streams []mpegts.Stream) (map[int]mpegts.Sink, error)
 	}
 	return sinks, nil
 }
-func (*unpacker) Section([]byte) {}
-func (*unpacker) Loss()          {}
-func (*unpacker) Scrambled(int)  {}
-func (*unpacker) Gap(bool)       {}
-func (*unpacker) End()           {}
+func (*unpacker) Section(int, []byte) {}
+func (*unpacker) Loss()               {}
+func (*unpacker) Scrambled(int)       {}
+func (*unpacker) Gap(bool)            {}
+func (*unpacker) End()                {}
 
 func (u *unpacked) Start(s elementary.Stamp) {
 	u.latest, u.units = len(u.units), append(u.units, unit{pid: u.pid, Stamp: s, bound: u.pid != videoPID})

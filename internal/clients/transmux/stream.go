@@ -137,7 +137,7 @@ func (ts *transportStream) newInput(s mpegts.Stream, t *track) *input {
 func (ts *transportStream) omit(streams []mpegts.Stream) {
 	f := ts.feed
 	for _, s := range streams {
-		why := "only H.264, H.265, AAC, Opus, AC-3, E-AC-3, MP2, MP3 and SCTE-35 are carried"
+		why := whatIsCarried
 		if s.Codec != 0 {
 			why = errTooMany.Error()
 		}
@@ -155,6 +155,12 @@ func (ts *transportStream) omit(streams []mpegts.Stream) {
 	}
 }
 
+const whatIsCarried = "only H.264, H.265, AAC, Opus, AC-3, E-AC-3, MP2, MP3 and SCTE-35 are carried"
+
+func notCarried(codec string) error {
+	return fmt.Errorf("the feed has %s, which is not carried; set the encoder to H.264 or H.265 with AAC, or transcode with ffmpeg", codec)
+}
+
 // checkCodecs refuses a programme whose picture cannot be carried, or whose sound cannot if it has no picture. What is left would pass for the whole.
 func checkCodecs(streams []mpegts.Stream) error {
 	for _, kind := range []mpegts.Kind{mpegts.Video, mpegts.Audio} {
@@ -168,25 +174,32 @@ func checkCodecs(streams []mpegts.Stream) error {
 			}
 		}
 		if len(names) > 0 {
-			return fmt.Errorf("the feed has %s, which is not carried; set the encoder to H.264 or H.265 with AAC, or transcode with ffmpeg",
-				strings.Join(slices.Compact(names), " and "))
+			return notCarried(strings.Join(slices.Compact(names), " and "))
 		}
 	}
 	return nil
 }
 
 // Section implements mpegts.Handler.
-func (ts *transportStream) Section(section []byte) {
+func (ts *transportStream) Section(pid int, section []byte) {
+	f := ts.feed
 	cue, err := scte35.Parse(section)
+	if i := slices.IndexFunc(ts.omitted, func(s mpegts.Stream) bool { return s.PID == pid }); i >= 0 {
+		if err != nil || f.out.ExpectCues() != nil {
+			return
+		}
+		f.cfg.Log.Info("a private stream has cues after all", "stream", ts.omitted[i])
+		ts.omit(slices.Delete(ts.omitted, i, i+1))
+	}
 	switch {
 	case err != nil && time.Since(ts.cueWarning) >= warnEvery:
 		ts.cueWarning = time.Now()
-		ts.feed.cfg.Log.Warn("leaving out a cue", "why", err)
+		f.cfg.Log.Warn("leaving out a cue", "why", err)
 	case err != nil, cue.Kind == scte35.Null, !ts.clocked:
 	case cue.Timed:
-		ts.feed.out.Cue(ts.unwrap(cue.Time), cue, section)
+		f.out.Cue(ts.unwrap(cue.Time), cue, section)
 	default:
-		ts.feed.out.Cue(ts.now, cue, section)
+		f.out.Cue(ts.now, cue, section)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/elementary"
+	"github.com/hitless/hitless/internal/format/mpegts"
 )
 
 var errTooMany = fmt.Errorf("a feed may have %d pictures, and %d tracks in all", maxVideos, maxTracks)
@@ -28,9 +29,19 @@ func (f *Feed) AddVideo(codec elementary.Codec) *Video {
 	return &Video{f, t}
 }
 
-// AddAudio adds a stream of sound, at any time. Its language is as in ISO 639-2/T, or "".
+// AddAudio adds a stream of sound, at any time. Its language is as in ISO 639-2, or "".
 func (f *Feed) AddAudio(codec elementary.Codec, language string) *Audio {
-	return &Audio{f, elementary.NewAudio(f.stream(f.add(identity{language: language}), codec))}
+	return &Audio{f, elementary.NewAudio(f.stream(f.add(identity{language: mpegts.Language(language)}), codec))}
+}
+
+// LeaveOut notes a stream whose codec is not carried. That is an error if it is the feed's only picture.
+func (f *Feed) LeaveOut(codec string, video bool) error {
+	if video && f.lead() == nil {
+		return notCarried(codec)
+	}
+	f.cfg.Counts.LeftOut.Add(1)
+	f.cfg.Log.Warn("leaving out a stream", "stream", codec, "why", whatIsCarried)
+	return nil
 }
 
 // add claims a track. If there is none to be had, the feed has failed.

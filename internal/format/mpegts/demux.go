@@ -19,8 +19,8 @@ type Sink interface {
 type Handler interface {
 	// Streams takes the programme's map when it is new or has changed, and returns where each stream that is wanted goes, by PID.
 	Streams([]Stream) (map[int]Sink, error)
-	// Section takes one of a stream of Cues.
-	Section(section []byte)
+	// Section takes one of a stream whose kind is Cues or Private.
+	Section(pid int, section []byte)
 	// Loss says that a counter has jumped, or that the transport has reported a loss.
 	Loss()
 	// Scrambled says that a packet of a wanted stream is.
@@ -92,7 +92,7 @@ func (d *Demuxer) packet(p *packet) error {
 		return nil
 	}
 	if s := d.cues[pid]; s != nil && p.hasPayload() && !p.damaged() {
-		s.push(p, d.handler.Section)
+		s.push(p, func(section []byte) { d.handler.Section(pid, section) })
 	} else if !d.tables.push(p) {
 		return nil
 	}
@@ -124,7 +124,7 @@ func (d *Demuxer) remap(streams []Stream) error {
 	d.streams, d.cues = map[int]*pesStream{}, map[int]*sections{}
 	for _, s := range streams {
 		switch was, sink := old[s.PID], sinks[s.PID]; {
-		case s.Kind == Cues:
+		case s.Kind == Cues, s.Kind == Private:
 			d.cues[s.PID] = new(sections)
 		case was != nil && was.sink == sink:
 			d.streams[s.PID] = was

@@ -109,7 +109,7 @@ func (m *mender) report(streams []Stream) {
 		switch {
 		case slices.Contains(m.listed, s):
 		case s.Kind == Cues:
-			m.log.Warn("ffmpeg will leave out the feed's cues", "stream", s, "advice", nativeAdvice)
+			m.log.Warn("an MP4 from ffmpeg will lack the feed's cues", "stream", s, "advice", nativeAdvice)
 		case s.Kind != Video && s.Kind != Audio:
 			m.log.Warn("ffmpeg will leave out a stream that is neither video nor audio", "stream", s)
 		}

@@ -21,6 +21,7 @@ const (
 	Audio
 	Cues // SCTE-35
 	Subtitles
+	Private // of no stated kind, which is how ffmpeg passes on SCTE-35
 )
 
 // Stream is an entry of a programme's map.
@@ -44,6 +45,8 @@ const (
 	ac3Tag, eac3Tag, dtsTag, extensionTag, atscAC3Tag        = 0x6a, 0x7a, 0x7b, 0x7f, 0x81
 	supplementaryAudio, ac4Extension, opusExtension          = 0x06, 0x15, 0x80
 )
+
+const privateType = 0x06
 
 func video(c elementary.Codec) Stream { return Stream{Kind: Video, Codec: c, Name: c.String()} }
 func audio(c elementary.Codec) Stream { return Stream{Kind: Audio, Codec: c, Name: c.String()} }
@@ -96,11 +99,13 @@ func parseStream(pid int, kind byte, list []byte) Stream {
 		}
 	}
 	if s.PID = pid; !known {
-		s.Name = fmt.Sprintf("type %#02x", kind)
+		if s.Name = fmt.Sprintf("type %#02x", kind); kind == privateType {
+			s.Kind, s.Name = Private, "private data"
+		}
 	}
 	for _, tag := range []byte{teletextTag, subtitlingTag, languageTag} {
 		if d := descriptor(list, tag); len(d) >= 3 && s.Kind != Video {
-			s.Language = languageOf(d[:3])
+			s.Language = Language(string(d[:3]))
 		}
 	}
 	if s.Kind == Audio {
@@ -149,14 +154,14 @@ func (s *Stream) readRole(list []byte) {
 	if d := descriptor(list, extensionTag, supplementaryAudio); len(d) > 0 {
 		mark(map[byte]string{1: fmp4.AudioDescription, 2: fmp4.HearingImpaired, 3: fmp4.AudioDescription}[d[0]>>2&0x1f])
 		if len(d) > 3 && d[0]&1 != 0 {
-			s.Language = languageOf(d[1:4])
+			s.Language = Language(string(d[1:4]))
 		}
 	}
 }
 
-// languageOf returns one code for a language that has two, such as "ger" and "deu", and "" for none.
-func languageOf(code []byte) string {
-	name := strings.ToLower(string(code))
+// Language returns the one code of ISO 639-2/T for a language that has several, such as "ger" and "deu", and "" for none.
+func Language(code string) string {
+	name := strings.ToLower(code)
 	if len(name) != 3 || name == "und" || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz") != "" {
 		return ""
 	}

@@ -28,7 +28,9 @@ type sections struct {
 // push takes the PID's next packet. A section that it yields is whole, and is valid only meanwhile.
 func (s *sections) push(p *packet, yield func(section []byte)) {
 	_, payload := p.parts()
-	if p.starts() && len(payload) > 0 {
+	if p.startsPES() && len(payload) >= pesFixed { // ffmpeg wraps them so
+		s.data, s.inside, payload = s.data[:0], true, payload[min(pesFixed+int(payload[pesFixed-1]), len(payload)):]
+	} else if p.starts() && len(payload) > 0 {
 		begins := min(1+int(payload[0]), len(payload))
 		s.add(payload[1:begins], yield)
 		s.data, s.inside, payload = s.data[:0], true, payload[begins:]

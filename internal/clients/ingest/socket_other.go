@@ -6,3 +6,8 @@ import "syscall"
 
 // onlyJoinedGroups has nothing to do: only Linux delivers other sockets' groups.
 func onlyJoinedGroups(string, string, syscall.RawConn) error { return nil }
+
+// srtSockets is 1, since only Linux spreads senders over the sockets of a port.
+func srtSockets() int { return 1 }
+
+func sharePort(string, string, syscall.RawConn) error { return nil }

@@ -1,0 +1,33 @@
+package cores
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+)
+
+// Frugal suits the runtime to a process that receives live feeds, unless GOMAXPROCS or GOGC say otherwise. See journal/native-ingest.md.
+//
+// Each datagram passes through several goroutines, and with cores to spare each hand-over wakes a thread, which costs more than
+// the work. So the process keeps to one core until it has used a fifth of that. Its heap is mostly frames, which the collector
+// need not scan, so collecting twice as often costs little and saves a quarter of the memory.
+var Frugal = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
+	if os.Getenv("GOMAXPROCS") != "" || Spent() == 0 {
+		return
+	}
+	runtime.GOMAXPROCS(1)
+	go func() {
+		const look = 250 * time.Millisecond
+		for before := Spent(); ; before = Spent() {
+			if time.Sleep(look); Spent()-before > look/5 {
+				runtime.SetDefaultGOMAXPROCS()
+				return
+			}
+		}
+	}()
+})
