@@ -1,5 +1,5 @@
 # promtool test rules packaging/alerts_test.yaml
-rule_files: [alerts.yaml]
+rule_files: [alerts.yaml, ingest-alerts.yaml]
 evaluation_interval: 15s
 tests:
   - name: a failover that mends itself, and a restart, alert nobody
@@ -90,3 +90,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: one of two}
             exp_annotations: {summary: "one of two has little room for a neighbour's viewers"}
+  - name: an ingest warns of a lossy feed and of an encoder that it keeps refusing, but not of one attempt
+    interval: 15s
+    input_series:
+      - {series: 'hitless_ingest_spoilt_groups_total{channel="tv",source="main"}', values: 0x30 1x10}
+      - {series: 'hitless_ingest_refusals_total{instance="a",reason="unauthorized"}', values: 0+3x40}
+      - {series: 'hitless_ingest_refusals_total{instance="a",reason="empty"}', values: 0+3x40}
+      - {series: 'hitless_ingest_refusals_total{instance="a",reason="malformed"}', values: 0x38 1x2}
+    alert_rule_test:
+      - alertname: HitlessFeedLosing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, channel: tv, source: main}
+            exp_annotations: {summary: main of tv has left groups to its standby}
+      - alertname: HitlessSendersRefused
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, reason: unauthorized}
+            exp_annotations: {summary: a keeps refusing senders as unauthorized}

@@ -16,10 +16,15 @@ import (
 
 // The unit's command and the example's settings are run as systemd runs them, but by a shell.
 func TestTheSourceServicePublishesAndStopsCleanly(t *testing.T) {
+	t.Run("as it is packaged", func(t *testing.T) { runSourceService(t, "packaging/publish.env") })
+	t.Run("with the last release's settings", func(t *testing.T) { runSourceService(t, "test/e2e/testdata/publish-ae1f77f5.env") })
+}
+
+func runSourceService(t *testing.T, settings string) {
 	ffmpegtest.Command(t, "")
 	o := operate(t, "", "in,edge")
 	packaged := func(name string) string {
-		data, err := os.ReadFile("../../packaging/" + name)
+		data, err := os.ReadFile("../../" + name)
 		o.check(err)
 		return string(data)
 	}
@@ -27,11 +32,11 @@ func TestTheSourceServicePublishesAndStopsCleanly(t *testing.T) {
 	o.check(err)
 	defer claim.Close()
 	token := o.run("token", "--publish", "news", "--watch", "news")
-	command := regexp.MustCompile(`(?m)^ExecStart=(.*)$`).FindStringSubmatch(packaged("hitless-publish@.service"))[1]
+	command := regexp.MustCompile(`(?m)^ExecStart=(.*)$`).FindStringSubmatch(packaged("packaging/hitless-publish@.service"))[1]
 	script := strings.NewReplacer(
 		"$$", "$", "/usr/bin/hitless", meshtest.Binary(t), "0.0.0.0:5000", feed, "/etc/hitless", string(o.dir),
 		"lon.example.com:4443", o.Relay("in").Addr, "lon2.example.com:4443", o.Relay("edge").Addr, "HITLESS_TOKEN=", "HITLESS_TOKEN="+token,
-	).Replace("set -a\n" + packaged("publish.env") + "exec " + command)
+	).Replace("set -a\n" + packaged(settings) + "exec " + command)
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", script)
 	service := o.Exec("service", cmd)
 	defer func() { _ = syscall.Kill(-service.Pid(), syscall.SIGKILL) }() // the encoder, as KillMode=mixed does

@@ -86,8 +86,8 @@ func TestTheRecipesLoseNoPictureAtASplice(t *testing.T) {
 	t.Run("unmarked", func(t *testing.T) { pictures(t, "") })
 }
 
-func TestTheServiceReceivesAsTheManualDoes(t *testing.T) {
-	settings, err := os.ReadFile("../../../packaging/publish.env")
+func TestTheLastReleasesServiceReceivesAsTheManualDoes(t *testing.T) {
+	settings, err := os.ReadFile("../../../test/e2e/testdata/publish-ae1f77f5.env")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -134,4 +134,21 @@ func TestInputThatDoesNotBeginIsLogged(t *testing.T) {
 			t.Error("there was input, or not one warning")
 		}
 	})
+}
+
+// $UNWRAP garbles the times of an encoder whose time base is its frame rate.
+func TestTheRecipesThatMakeKeyframesWorkBehindAReceiver(t *testing.T) {
+	input := feed(t, "64x64", 9, 50.3, "-map 0 -map 1 -map 1 -f mpegts")
+	for _, recipe := range []string{"LADDER", "LANGUAGES"} {
+		for _, keys := range []string{"", "-force_key_frames source"} {
+			options := ffmpegtest.Recipe(t, "TS") + "-i -" + ffmpegtest.Recipe(t, "UNWRAP") + ffmpegtest.Recipe(t, recipe) + keys + " -preset ultrafast" + ffmpegtest.Recipe(t, "MP4")
+			movie, _ := ffmpegtest.Filter(t, input[len(input)/10/188*188:], "-loglevel fatal"+options+"-")
+			tracks, _, err := cut(movie, 2*time.Second)
+			for _, track := range tracks {
+				if !errors.Is(err, fmp4.ErrCutOff) || !slices.Equal(track.seqs, []uint64{26, 27, 28}) {
+					t.Errorf("%s %s: %s has groups %v, and the end was %v", recipe, keys, track.name, track.seqs, err)
+				}
+			}
+		}
+	}
 }

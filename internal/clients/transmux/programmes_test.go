@@ -1,11 +1,19 @@
 package transmux
 
 import (
+	"bytes"
+	"io"
+	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/mpegts"
 )
 
 const twoProgrammes = picture + tone + "-f lavfi -i testsrc2=s=320x180:r=25 -map 0 -map 1 -map 2" + x264 + "-c:a aac -metadata:s:a language=eng " +
@@ -154,4 +162,69 @@ func TestCuesGetTheTimesOfTheirPictures(t *testing.T) {
 	if !slices.Equal(r.cues, []int64{wrap + 9, wrap + second}) {
 		t.Errorf("the cues are at %v", r.cues)
 	}
+}
+
+// ffmpeg passes SCTE-35 on in PES packets, as private data, and writes new counters.
+func TestTheRecipeForAACKeepsCuesLanguagesAndLosses(t *testing.T) {
+	units := unpack(t, encode(t, picture+tone+x264+"-c:a mp2"+asTS))
+	cue := sealed(500, 0xfc, "\x00\x00\x00\x00\x00\x00\xff\xff\xf0\x05\x06\xfe\x00\x90\x32\x10\x00\x00") // at 105 s
+	list := []unit{tables("")[0], sealed(mapPID, 2, "\x00\x01\xc1\x00\x00\xe1\x00\xf0\x06\x05\x04CUEI"+
+		entry(0x1b, videoPID, "")+entry(3, audioPID, "\x0a\x04deu\x03")+entry(0x86, 500, ""))}
+	feed := pack(list, between(units, 0, 103), []unit{cue}, between(units, 103, 200))
+	whole, at := receive(t, feed), len(feed)/packetSize*3/5
+	for pidOf(feed[at*packetSize:]) != videoPID {
+		at++
+	}
+	var mended bytes.Buffer
+	lossy := slices.Concat(inRTP(slices.Concat(feed[:at*packetSize], feed[(at+1)*packetSize:]), datagram)...)
+	if err := mpegts.Mend(&mended, bytes.NewReader(lossy), 0, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	out, _ := ffmpegtest.Filter(t, mended.Bytes(), ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, "UNWRAP")+ffmpegtest.Recipe(t, "AAC")+"-")
+	r := receive(t, out)
+	if r.names() != "audio-deu-description video" || !slices.Equal(r.cues, []int64{105 * second}) || !r.tracks["audio-deu-description"].mp4.PlaysInBrowsers() {
+		t.Fatalf("the tracks are %s, and the cues at %v", r.names(), r.cues)
+	}
+	if lacks := r.tracks["video"].missing(t, whole.tracks["video"]); !slices.Equal(lacks, touched(feed, at, at+1)) {
+		t.Errorf("the loss cost groups %v", lacks)
+	}
+}
+
+func TestMendCopiesOneProgrammeOrRefuses(t *testing.T) {
+	feed, quiet := encode(t, twoProgrammes), slog.New(slog.DiscardHandler)
+	var out bytes.Buffer
+	if err := mpegts.Mend(&out, bytes.NewReader(feed), 0, quiet); err == nil || !strings.Contains(err.Error(), `9 "Sport"`) || out.Len() > packetSize {
+		t.Errorf("it copied %d bytes, and gave %v", out.Len(), err)
+	}
+	out.Reset()
+	if err := mpegts.Mend(&out, bytes.NewReader(feed), 9, quiet); err != nil {
+		t.Fatal(err)
+	}
+	movie, _ := ffmpegtest.Filter(t, out.Bytes(), ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, "COPY")+"-")
+	if tracks, err := fmp4.ParseInit(movie); err != nil || len(tracks) != 1 || tracks[0].Width != 320 {
+		t.Errorf("ffmpeg made %d tracks of programme 9, and %v", len(tracks), err)
+	}
+}
+
+func TestMendTakesOffRTPAndLogsWhatFFmpegLeavesOut(t *testing.T) {
+	units := unpack(t, encode(t, usual))
+	early := pack(tables(usualMap+entry(6, 30, "\x56\x05eng\x10\x88")+entry(0x86, 500, "")), only(units, videoPID, videoPID))
+	late := pack(only(units, audioPID, audioPID))
+	synctest.Test(t, func(t *testing.T) {
+		in, sender := io.Pipe()
+		go func() {
+			for _, part := range [][]byte{early, late} {
+				_, _ = sender.Write(slices.Concat(inRTP(part, datagram)...))
+				time.Sleep(6 * time.Second)
+			}
+			sender.Close()
+		}()
+		var out, log bytes.Buffer
+		if err := mpegts.Mend(&out, in, 0, slog.New(slog.NewTextHandler(&log, nil))); err != nil || !bytes.Equal(out.Bytes(), slices.Concat(early, late)) {
+			t.Errorf("it copied %d bytes of %d, and gave %v", out.Len(), len(early)+len(late), err)
+		}
+		if !regexp.MustCompile(`^.*PID 30 teletext.*\n.*cues.*PID 500.*\n.*begun late.*PID 257 AAC.*\n$`).Match(log.Bytes()) {
+			t.Errorf("it logged:\n%s", &log)
+		}
+	})
 }

@@ -253,6 +253,9 @@ func (u unit) payload() []byte {
 		return append([]byte{0}, u.data...)
 	}
 	header := []byte{0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0}
+	if u.pid == audioPID {
+		header[3] = 0xc0
+	}
 	if u.Valid {
 		header[7], header[8] = 0xc0, 10
 		for _, t := range []int64{u.PTS, u.DTS} {
