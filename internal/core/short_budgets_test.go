@@ -31,7 +31,7 @@ func TestAShortBudgetIsServedAsSoonAsMainIsBack(t *testing.T) {
 	wantServedAsMainReturns(t, 2500*time.Millisecond, 2500*time.Millisecond)
 }
 
-// Beside a viewer with the default budget, the core is not told of a shorter one.
+// Beside a viewer with the default budget, the track moves only at a group's end, and not at once to a source that keeps failing.
 func TestAShortBudgetAmongLongerOnesIsServedAsSoonAsMainIsBack(t *testing.T) {
 	knownbug.Always(t, `the group that came from backup at \S+ was 2\.6\d*s old`)
 	wantServedAsMainReturns(t, 2500*time.Millisecond, media.DefaultBudget)
@@ -43,6 +43,9 @@ func wantServedAsMainReturns(t *testing.T, budget, told time.Duration) {
 	main := m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
 	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 600*time.Millisecond))
 	viewer := m.viewWithin(told)
+	if budget < told {
+		viewer.watch.SetShortBudgets([]time.Duration{budget})
+	}
 	m.run(15 * time.Second)
 	for range 3 { // each failure doubles the ordinary hold
 		main.leave(false)
@@ -106,5 +109,66 @@ func TestAStandbyThatIsTooLateForAViewerIsNoStandby(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A viewer that asks for 1 ms, which no source can meet, hides nobody.
+func shortAmongLonger(budget time.Duration) []time.Duration {
+	return []time.Duration{time.Millisecond, budget}
+}
+
+func TestAShortBudgetAmongLongerOnesIsServedByTheEarlierSource(t *testing.T) {
+	const budget = 2400 * time.Millisecond
+	m := pair(t)
+	m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 450*time.Millisecond))
+	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 0))
+	viewer := m.viewWithin(media.DefaultBudget)
+	m.run(20 * time.Second)
+	joined, before := m.clock(), len(m.at("edge").switches)
+	viewer.groups, viewer.times = nil, nil
+	for range 5 { // it comes and goes
+		viewer.watch.SetShortBudgets(shortAmongLonger(budget))
+		m.run(20 * time.Second)
+		viewer.watch.SetShortBudgets(nil)
+		m.run(20 * time.Second)
+	}
+	viewer.wantWithin(t, joined+2*time.Second, budget)
+	if switches := m.at("edge").switches[before:]; len(switches) != 1 || viewer.longestGap() > 2100*time.Millisecond {
+		t.Errorf("the longest gap was %v, and the switches were %+v", viewer.longestGap(), switches)
+	}
+	if m.run(11 * time.Minute); viewer.groups[len(viewer.groups)-1].Source != "main" {
+		t.Error("the track stayed on the dearer source")
+	}
+}
+
+func TestAShortBudgetAmongLongerOnesIsServedTwoGroupsAfterMainIsBack(t *testing.T) {
+	const budget = 2500 * time.Millisecond
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
+	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 600*time.Millisecond))
+	viewer := m.viewWithin(media.DefaultBudget)
+	viewer.watch.SetShortBudgets(shortAmongLonger(budget))
+	m.run(15 * time.Second)
+	main.leave(false)
+	m.run(8 * time.Second)
+	m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
+	back := m.clock()
+	m.run(30 * time.Second)
+	viewer.wantWithin(t, back+4*time.Second, budget)
+}
+
+func TestAShortBudgetAmongLongerOnesFollowsAFlappingSourceOnlyOnce(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in2", "backup", 100, paced(byLibrary, fullRate, 600*time.Millisecond))
+	viewer := m.viewWithin(media.DefaultBudget)
+	viewer.watch.SetShortBudgets(shortAmongLonger(2500 * time.Millisecond))
+	for range 6 {
+		main := m.airVideo("in1", "main", 0, paced(byLibrary, fullRate, 0))
+		m.run(11 * time.Second)
+		main.leave(false)
+		m.run(4 * time.Second)
+	}
+	if viewer.wantUnbroken(t, 0); len(m.at("edge").switches) > 4 {
+		t.Errorf("there were %d switches", len(m.at("edge").switches))
 	}
 }

@@ -81,6 +81,9 @@ func (w *Watch) Set(viewers int, least, budget time.Duration) {
 	w.splicer.SetLeastBudget(least)
 }
 
+// SetShortBudgets is port.ShortBudgets'.
+func (w *Watch) SetShortBudgets(budgets []time.Duration) { w.splicer.SetShortBudgets(budgets) }
+
 // ResumeAt is port.Resumer's.
 func (w *Watch) ResumeAt(seq media.Seq) { w.splicer.ResumeAt(seq) }
 

@@ -37,6 +37,14 @@ func (d *demand) Set(viewers int, least, budget time.Duration) {
 	})
 }
 
+func (d *demand) SetShortBudgets(budgets []time.Duration) {
+	d.do(func(*core.Shard, time.Time) {
+		if d.watch != nil {
+			d.watch.SetShortBudgets(budgets)
+		}
+	})
+}
+
 func (d *demand) ResumeAt(seq media.Seq) {
 	d.do(func(*core.Shard, time.Time) {
 		if d.watch != nil {

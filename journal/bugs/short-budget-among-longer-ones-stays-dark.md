@@ -1,4 +1,4 @@
-# A viewer with a short budget stays dark on a source that the others can use (open)
+# A viewer with a short budget stays dark on a source that the others can use (open in part)
 
 **Found by** a tester of the operator's tools.
 
@@ -17,3 +17,14 @@ A second splice for short budgets was tried in the core alone. It served both vi
 With sources of different formats that changed 47 times in a minute, and whichever source it followed, it would be wrong for one viewer. By the code, two more things stand in the way.
 The second copy would fill a narrow link for the sake of one viewer's budget, and a viewer learns a track's timescale before it gives its budget, so from the wrong splice.
 A fix needs a catalog and a timescale for each splice, and must give way on a full link. That has not been built.
+
+**Fixed in part.** The harm to other viewers had three parts: the open group was cut, the hold was skipped for a source that kept failing, and the track moved back whenever the viewer left.
+The splicer is now told those budgets apart, and has none of the three (`haven` in `splice/shortbudget.go`). It moves only at a group's end, and at once only to a source that has failed at most once in ten minutes. It stays for ten minutes after the viewer has gone.
+
+| In virtual time | Before | Now |
+|---|---|---|
+| The cheaper source trails by 0.45 s, and a viewer with 2.4 s comes and goes five times | Dark throughout | Served within 2 s. One switch, and no skip. |
+| Main returns after one crash | 13 to 17 s | Within 4 s |
+| Main crashes six times, 15 s apart | | At most 4 switches, and no skip |
+
+**Still open.** The marked test asks for 2.5 s after each of three crashes, which takes the rule that harmed the others.

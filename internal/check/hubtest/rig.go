@@ -33,10 +33,11 @@ type Rig struct {
 	Lulls     *atomic.Int64
 	Runnable  atomic.Int64 // stands in for the runtime's run queue, which follows no virtual clock
 
-	Mu      sync.Mutex
-	Sinks   map[string]port.Sink
-	Watches int
-	Budgets [2]time.Duration // the least and the largest that the core was last told of
+	Mu           sync.Mutex
+	Sinks        map[string]port.Sink
+	Watches      int
+	ShortBudgets []time.Duration
+	Budgets      [2]time.Duration // the least and the largest that the core was last told of
 }
 
 // Run calls f with a Rig, and then checks that its Hub has let go of everything.
@@ -91,6 +92,12 @@ func (d demand) Set(_ int, least, budget time.Duration) {
 	d.Mu.Lock()
 	defer d.Mu.Unlock()
 	d.Budgets = [2]time.Duration{least, budget}
+}
+
+func (d demand) SetShortBudgets(budgets []time.Duration) {
+	d.Mu.Lock()
+	defer d.Mu.Unlock()
+	d.ShortBudgets = budgets
 }
 
 func (d demand) Close() {

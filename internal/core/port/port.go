@@ -106,6 +106,12 @@ type Demand interface {
 	Close()
 }
 
+// ShortBudgets is a Demand that can be told of viewers with less than the least that Set gives.
+type ShortBudgets interface {
+	// SetShortBudgets gives those budgets, in rising order. The track prefers a source that meets them, as far as that harms nobody else.
+	SetShortBudgets(budgets []time.Duration)
+}
+
 // Resumer is a Demand that can be told of viewers who come from another relay.
 type Resumer interface {
 	// ResumeAt says that a viewer needs every fresh group from seq on. A track that has yet to

@@ -110,6 +110,9 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		if s.edge.Trails(c.Feed) > unknownSkew || c != s.active && (s.edge.Trails(c.Feed) > inStep || s.tooLate(c, 2*lagStep) && s.edge.Trails(c.Feed) > s.edge.Trails(s.active.Feed)+lagStep) {
 			continue // viewers are better off on a dearer source that is in step
 		}
+		if s.meetsTight(c) != nil {
+			continue
+		}
 		fit := c == s.active || s.failback.heldLongEnough(now, c)
 		if !fit && c.Source != s.active.Source && now.Sub(s.output.At) < s.edge.Period+workingSlack {
 			s.channel.complain(now, c)
@@ -258,6 +261,9 @@ func (s *Splicer) plannedMove(now time.Time) choice {
 	if c := s.refuge(now); c != nil && c.Source.Name == s.active.Source.Name {
 		return choice{route: c, cause: causeReroute}
 	} else if c != nil {
+		return choice{route: c, cause: causeFailback}
+	}
+	if c := s.haven(now); c != nil {
 		return choice{route: c, cause: causeFailback}
 	}
 	f := &s.failback

@@ -39,3 +39,59 @@ func (s *Splicer) relief() *candidate {
 	}
 	return nil
 }
+
+// Viewers with a short budget among longer ones can't have that relief, which cuts the open group and skips the hold.
+// For them the track moves only as a failback does, at a group's end, and stays until they have long gone.
+
+// tight is the shortest budget that a viewer has lately had, of those that the earliest source can meet.
+type tight struct {
+	asked  []time.Duration // see port.ShortBudgets
+	budget time.Duration
+	seen   time.Time
+}
+
+// SetShortBudgets is port.ShortBudgets'.
+func (s *Splicer) SetShortBudgets(budgets []time.Duration) { s.tight.asked = budgets }
+
+// noteTight brings that up to date, after a delivery.
+func (s *Splicer) noteTight(now time.Time) {
+	t, needs := &s.tight, viewerMargin+s.edge.Cover+s.edge.Period+s.active.transit
+	if now.Sub(t.seen) > forgiveAfter {
+		t.budget = 0
+	}
+	if i := slices.IndexFunc(t.asked, func(b time.Duration) bool { return b > needs }); i >= 0 && (t.budget == 0 || t.asked[i] <= t.budget) {
+		t.budget, t.seen = t.asked[i], now
+	}
+}
+
+// tightLeft is timeLeft for that budget.
+func (s *Splicer) tightLeft(c *candidate) time.Duration {
+	return s.timeLeft(c) - s.leastBudget() + s.tight.budget
+}
+
+// meetsTight returns the best route to a source that is earlier than c's and meets that budget, if c misses it. A route that is not active needs a margin.
+func (s *Splicer) meetsTight(c *candidate) *candidate {
+	if s.tight.budget == 0 || s.tightLeft(c) >= 2*lagStep || c == s.active && s.tightLeft(c) >= 0 {
+		return nil
+	}
+	for _, other := range s.candidates {
+		if other.role == planned && other.healthy() && other.Report.Steady && !other.route.Draining && s.tightLeft(other) > 0 &&
+			s.edge.Trails(c.Feed)-s.edge.Trails(other.Feed) > lagStep {
+			return other
+		}
+	}
+	return nil
+}
+
+// haven returns the route to go on with at once for such viewers, or nil. One that has failed more than once waits out its hold and its trial.
+func (s *Splicer) haven(now time.Time) *candidate {
+	s.noteTight(now)
+	c := s.meetsTight(s.active)
+	if c == nil || !s.tight.seen.Equal(now) || !c.Finished(s.output.Last.Seq) || s.delay(now, c) > lateAllowance || s.active.queuesWith(c) {
+		return nil
+	}
+	if past := s.failback.failures[c.key()]; past.count > 1 && now.Sub(past.at) <= forgiveAfter {
+		return nil
+	}
+	return c
+}

@@ -104,6 +104,7 @@ type Splicer struct {
 	sink           port.Sink
 	budget         time.Duration // the largest among the viewers
 	least          time.Duration // and the smallest
+	tight          tight
 	viewers        int
 	created, due   time.Time // due: when Step next has something to look at
 	Queued         bool      // for the Host's use, to wake it only once

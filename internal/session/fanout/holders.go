@@ -3,6 +3,7 @@ package fanout
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
@@ -144,7 +145,25 @@ func (h *Hub) reportDemand(t *Track) {
 	}
 	budget = t.budget
 	t.mu.Unlock()
-	t.demand.Set(holders, cmp.Or(t.leastBudget(), budget), budget)
+	least := t.leastBudget()
+	t.demand.Set(holders, cmp.Or(least, budget), budget)
+	if d, ok := t.demand.(port.ShortBudgets); ok {
+		if short := t.budgetsBelow(least); !slices.Equal(short, t.short) {
+			t.short = short
+			d.SetShortBudgets(short)
+		}
+	}
+}
+
+// budgetsBelow returns the holders' budgets that are less than some time, in rising order. It needs Hub.mu.
+func (t *Track) budgetsBelow(limit time.Duration) (short []time.Duration) {
+	for b := range t.holds {
+		if b < limit {
+			short = append(short, b)
+		}
+	}
+	slices.Sort(short)
+	return short
 }
 
 // judgedBudget returns the least budget that the core may be going by, since it learns of a change a moment later. It needs t.mu.

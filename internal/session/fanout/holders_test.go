@@ -1,6 +1,7 @@
 package fanout_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,4 +37,18 @@ func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheCoreIsToldApartOfShortBudgetsAmongLongerOnes(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		for _, budget := range []time.Duration{2500 * ms, 0, ms, 2500 * ms} {
+			r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: budget})
+		}
+		hubtest.Sleep(time.Second)
+		r.Mu.Lock()
+		defer r.Mu.Unlock()
+		if want := []time.Duration{ms, 2500 * ms}; !slices.Equal(r.ShortBudgets, want) {
+			r.Errorf("the core was told %v, want %v", r.ShortBudgets, want)
+		}
+	})
 }

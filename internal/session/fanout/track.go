@@ -25,6 +25,7 @@ type Track struct {
 	// Guarded by Hub.mu.
 	demand    port.Demand
 	holds     map[time.Duration]int // by budget
+	short     []time.Duration       // that the core was last told of; see port.ShortBudgets
 	resumesAt *media.Seq            // the lowest that demand has been told
 	lingering *time.Timer
 	asked     time.Time // when it was started, while it is unproven
