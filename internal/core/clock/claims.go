@@ -56,32 +56,43 @@ func (t *Track) Contradiction() string {
 	return ""
 }
 
-// Check takes each frame, whatever dates its group, and holds it against the declared period.
+// Check takes each frame, whatever dates its group, and holds it against what is declared.
 func (t *Track) Check(now time.Time, g *Group, stride media.Stride) {
 	c, last := &t.claims, t.checked
-	switch {
-	case c.Period == 0:
-	case g.Frames > 1:
+	if g.Frames > 1 {
 		// The next group may be a long time coming.
-		if length := g.Reach - t.stall(g.Step); length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 {
+		if length := g.Reach - t.stall(g.Step); c.Period > 0 && length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 {
 			c.period.note(false)
 		}
 		return
-	case last == nil || g.Seq <= last.Seq:
+	}
+	if g.Frames == 0 || last != nil && g.Seq <= last.Seq {
+		return
+	}
+	if t.checked = g; last != nil && t.word.MediaTime && g.Place == last.Place+1 {
+		t.stampsTell.note(tellsTime(last, g))
+	}
+	switch {
+	case last == nil || c.Period == 0:
 	case g.Seq == last.Seq+1:
 		t.checkTurn(now, last, g)
 	case stride > 0 && last.RunsInto(g):
 		// Groups that last for several periods skip numbers, and rightly.
 		c.period.note(g.First-last.First > media.Stride(0).Span(last.Seq, g.Seq, c.Period)*3/4)
 	}
-	if last == nil || g.Seq > last.Seq {
-		t.checked = g
-	}
+}
+
+// tellsTime reports whether any real frames could have the timestamps of two groups in a row. Those
+// that are all 0, count frames, start over or have a timescale that is far out could not.
+func tellsTime(g, next *Group) bool {
+	const stillest, fastest = 10 * time.Second, 20
+	turn, frames := next.First-g.First, time.Duration(g.Frames)
+	return turn >= frames*media.LeastFrame && (turn < frames*stillest || turn/fastest < next.Begun.Sub(g.Begun))
 }
 
 // stall returns how much of a step between frames may have been a stall. Timestamps that nobody vouches for may be times of sending.
 func (t *Track) stall(step time.Duration) time.Duration {
-	if t.word.MediaTime {
+	if t.stamped() {
 		return 0
 	}
 	return step
@@ -90,6 +101,10 @@ func (t *Track) stall(step time.Duration) time.Duration {
 // checkTurn takes two groups in a row.
 func (t *Track) checkTurn(now time.Time, last, g *Group) {
 	c, turn := &t.claims, g.First-last.First
+	arrivals := t.info.Unstamped || !t.stamped() && !tellsTime(last, g)
+	if arrivals {
+		turn = g.Begun.Sub(last.Begun)
+	}
 	again := (turn - c.turn).Abs() < turn/10
 	if c.turn = turn; timetable.Keeps(turn, c.Period, last.Step) {
 		c.period.note(true)
@@ -97,11 +112,11 @@ func (t *Track) checkTurn(now time.Time, last, g *Group) {
 		return
 	}
 	// Times of sending or of arrival say nothing of the period in a backlog, across a stall, or while a source falls behind.
-	if !t.word.MediaTime && c.believed() {
+	if !t.stamped() && c.believed() {
 		late := now.Sub(t.numbers.Born(last.Seq)) - c.Period
-		backlog := turn >= 0 && turn < c.Period && (late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, last))
+		backlog := turn < c.Period && (!again && turn < c.Period/2 || late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, last))
 		stalled := turn > c.Period && !again && turn-max(last.Step, turn-last.Reach) < c.Period
-		slow := t.info.Unstamped && turn > c.Period && c.kept > 0 && last.Frames <= c.kept+c.kept/10
+		slow := arrivals && turn > c.Period && c.kept > 0 && last.Frames <= c.kept+c.kept/10
 		if backlog || stalled || slow {
 			return
 		}

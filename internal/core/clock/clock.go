@@ -37,10 +37,11 @@ const lateAt = 300 * time.Millisecond
 
 // Track follows one track of one source, over all its connections. The zero value has no clock.
 type Track struct {
-	word    Word
-	info    media.Info
-	claims  claims
-	checked *Group // the highest that was held against the claims
+	word       Word
+	info       media.Info
+	claims     claims
+	stampsTell credit // of Word.MediaTime
+	checked    *Group // the highest that was held against the claims
 
 	numbers timetable.Timetable
 	stamps  timetable.Stamps
@@ -67,20 +68,25 @@ func (t *Track) Describe(info media.Info, w Word) {
 	t.info, t.word = info, w
 }
 
-// Kind returns the track's clock. A period that the frames contradict counts as none.
+// Kind returns the track's clock. A declaration that the frames contradict counts as none.
 func (t *Track) Kind() Kind {
 	switch believed := t.claims.believed(); {
 	case believed && t.word.Whole:
 		return Births
 	case t.word.Events && !believed:
 		return Events
-	case t.word.MediaTime:
+	case t.stamped():
 		return Stamps
 	case believed:
 		return Numbers
 	}
 	return None
 }
+
+func (t *Track) stamped() bool { return t.word.MediaTime && t.stampsTell >= 0 }
+
+// Claimed reports whether a clock is declared, whether or not it is believed.
+func (t *Track) Claimed() bool { return t.claims.Period > 0 || t.word.MediaTime }
 
 // Period returns the declared period, whether or not it is believed.
 func (t *Track) Period() time.Duration { return t.claims.Period }

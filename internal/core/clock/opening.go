@@ -80,7 +80,7 @@ func (o *opening) await(now time.Time) {
 
 // holdsBacklog reports whether g came in a burst's first moment, or in the burst that follows a stall.
 func (o *opening) holdsBacklog(now time.Time, g *Group) bool {
-	return g.opening || o.stalled && now.Before(o.until)
+	return g.opening || o.stalled && now.Before(o.latest)
 }
 
 // silent reports whether nothing has come since the first burst's first moment.

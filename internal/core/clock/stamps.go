@@ -36,6 +36,9 @@ func (t *Track) beginByStamps(now time.Time, last, g *Group) time.Duration {
 	suspect, junk := false, false
 	if next {
 		suspect, junk = t.weighTurn(last, g.First-last.First)
+	} else if last != nil {
+		counted := media.Stride(0).Span(last.Place, g.Place, t.period())
+		suspect = counted > 0 && g.First-last.First > counted*3/2+lateAt && t.rhythm.steady
 	}
 	step := t.stamps.Begin(now, g.First, suspect, junk)
 	if g.at = t.stamps.Highest(); step.Unproven {
@@ -94,7 +97,7 @@ func (t *Track) resumeAt(now time.Time, last, g *Group) (at time.Duration, ok bo
 	counted, ran := time.Duration(steps)*period, g.First-last.First
 	// They may run far beyond the numbers across a rest, but no frame comes before its time.
 	if steps > 0 && ran >= counted/2 && ran < max(now.Sub(t.due(last))+lateAt, counted*3/2) {
-		return last.at + ran, true
+		return last.at + max(ran, counted), true
 	}
 	steady := t.claims.believed() || t.rhythm.steady && !t.sparse
 	return last.at + counted, (steps == 0 || steady && (steps > 0 || t.rhythm.fixed())) && !timetable.Young(min(g.Seq, last.Seq), period)

@@ -83,7 +83,7 @@ func (k *track) choose() {
 		k.dater = events{k}
 	case kind != clock.None:
 		k.dater = clocked{k}
-	case entry.Timing != lineup.Declared || w.Period > 0: // a wrong period has its own alarm
+	case entry.Timing != lineup.Declared || k.clock.Claimed(): // a source is not taken off the air for a few odd groups
 		k.dater = guessed{k}
 	case (content.Kind == 0 || content.Catalogued && !content.Listed) && k.besideMedia(entry):
 		k.dater = events{k} // nothing says that it is pictures or sound
@@ -99,9 +99,9 @@ func (k *track) choose() {
 	}
 }
 
-// reconsider takes a group's first frame, which may have contradicted a period or borne it out again.
+// reconsider takes a group's first frame, which may have contradicted a declaration or borne it out again.
 func (k *track) reconsider(now time.Time, g *group) {
-	if k.clock.Period() == 0 || (k.clock.Kind() == clock.None) == k.guesses() {
+	if !k.clock.Claimed() || (k.clock.Kind() == clock.None) == k.guesses() {
 		return
 	}
 	if k.choose(); k.guesses() {
@@ -147,7 +147,7 @@ func (k *track) awaitsCatalog(now time.Time) bool {
 func (k *track) admits(now time.Time, seq media.Seq) bool {
 	v, vouches := k.source.puller.(port.Voucher)
 	switch {
-	case k.dater != nil && (!k.guesses() || k.clock.Period() > 0):
+	case k.dater != nil && (!k.guesses() || k.clock.Claimed()):
 		k.unclocked = time.Time{}
 	case k.unclocked.IsZero():
 		k.unclocked = now

@@ -67,6 +67,9 @@ func (b *bench) connect() {
 	if b.source, err = b.table.Attach(b.now, "news", "main", 0, b); err != nil {
 		b.t.Fatal(err)
 	}
+	if hasPeriod(b.t) {
+		b.source.Declare("video", media.Declaration{Period: period})
+	}
 	b.source.Info("video", media.Info{Timescale: 1000})
 }
 

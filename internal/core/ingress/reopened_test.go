@@ -26,6 +26,8 @@ func stalledOpening(t *testing.T, seed uint64, unstamped bool, heldUp time.Durat
 		var stamp int64
 		if unstamped {
 			stamp = b.now.Sub(start).Microseconds()
+		} else if b.mediaTime {
+			stamp = (time.Duration(seq)*period + time.Duration(sent[seq])*interval).Microseconds()
 		}
 		b.source.Frame(b.now, "video", seq, media.AppendFrame(nil, stamp-last[seq], []byte("frame")))
 		if last[seq], sent[seq] = stamp, sent[seq]+1; sent[seq] == frames {

@@ -93,6 +93,9 @@ func TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps(t *testing.T) {
 		"any":              func(seq int) time.Duration { return share(10 + seq*37%90)(seq) },
 	}
 	for stamps := range stampers {
+		if hasMediaTime(t) && (stamps == "as sent" || stamps == "none") {
+			continue // that would be false
+		}
 		for fill, busy := range fills {
 			t.Run(fmt.Sprintf("timestamps %s, frames fill %s", stamps, fill), func(t *testing.T) {
 				ahead := sendsAhead(stamps, fill)

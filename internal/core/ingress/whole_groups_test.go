@@ -73,7 +73,9 @@ func TestALateSourceOfWholeGroupsKeepsItsAgeAtABusyRelay(t *testing.T) {
 
 // Its first groups come a sixth of a period early or late, so they show no pace before it falls behind.
 func TestALateSourceOfWholeGroupsKeepsItsAgeAfterAnUnevenStart(t *testing.T) {
-	knownbug.Always(t, `too young`)
+	if !hasPeriod(t) {
+		knownbug.Always(t, `too young`)
+	}
 	const late = 350 * time.Millisecond
 	wholeGroups{every: 2 * time.Second, perFrame: 20 * time.Microsecond, hiccups: []int{0}, delays: []time.Duration{0, 0, late, 0, late}}.wantTrueAges(t)
 }

@@ -22,7 +22,7 @@ type Stamps struct {
 
 	rise, usual time.Duration // the step to it, and the shorter of the last two
 	paced       bool          // it took about as long to come as that step
-	rushed      bool          // it took under half as long, as in a backlog
+	gained      time.Duration // how far the frames up to it, each well before its time, have moved the timetable
 }
 
 // Step is what a frame showed.
@@ -49,7 +49,7 @@ func (t *Stamps) Due(at time.Duration) time.Time { return t.due.Add(at - t.at + 
 // and junk that its timestamp is known to tell no time.
 func (t *Stamps) Begin(now time.Time, stamp time.Duration, suspect, junk bool) Step {
 	if !t.Started() {
-		t.stamp, t.due, t.heard, t.rise, t.rushed = stamp, now, now, firstReorder, true
+		t.stamp, t.due, t.heard, t.rise, t.gained = stamp, now, now, firstReorder, lateAt
 		return Step{}
 	}
 	return t.advance(now, stamp, junk || stamp-t.stamp <= 0, suspect)
@@ -69,7 +69,7 @@ func (t *Stamps) Mend(longer time.Duration) { t.stamp -= longer }
 
 // Resume takes the first frame of another connection, which lies at a known place whatever its timestamp.
 func (t *Stamps) Resume(now time.Time, stamp, at time.Duration) {
-	t.stamp, t.since, t.paced, t.rushed = stamp, time.Time{}, false, true
+	t.stamp, t.since, t.paced, t.gained = stamp, time.Time{}, false, lateAt
 	t.arrive(now, at-t.at)
 }
 
@@ -80,7 +80,7 @@ func (t *Stamps) advance(now time.Time, stamp time.Duration, back, suspect bool)
 	case back || step.Rise > longestSkip:
 		step.Broke = true
 	case step.Rise <= likely+lateAt:
-	case late < -lateAt && !t.rushed: // no frame comes before its time
+	case late < -lateAt && t.gained < lateAt && suspect: // no frame comes before its time, once one has come on time
 		step.Broke = true
 	case late > lateAt && paced && t.paced && suspect && t.usual > 0: // a source that is no faster than its frames has not caught up
 		step.Broke = true
@@ -93,7 +93,12 @@ func (t *Stamps) advance(now time.Time, stamp time.Duration, back, suspect bool)
 	if waited >= min(step.Rise, t.usual)/2 { // the frame before ended a batch
 		t.judge(t.heard)
 	}
-	t.stamp, t.paced, t.rushed = stamp, paced, waited < step.Rise/2 && t.late+waited < step.Rise
+	if early := step.Rise - t.late - waited; early > step.Rise/2 {
+		t.gained += early
+	} else {
+		t.gained = 0
+	}
+	t.stamp, t.paced = stamp, paced
 	t.rise, t.usual = step.Rise, min(step.Rise, t.rise)
 	t.arrive(now, step.Rise)
 	return step
