@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { decode, type Decoder } from "./harness/decode.ts";
-import { startMesh, untilRoutes } from "./harness/mesh.ts";
+import { declaredTiming, startMesh, untilRoutes } from "./harness/mesh.ts";
 import { type Process, start, within } from "./harness/process.ts";
 import { channel, sourceFaults, startEncoder, startStudio } from "./harness/studio.ts";
 
@@ -44,7 +44,7 @@ describe("the Rust client", { skip, concurrency: true }, () => {
 
   for (const [scheme, transport] of Object.entries(schemes)) {
     test(`publishes over ${transport}, and ends cleanly`, async (t) => {
-      const mesh = await startMesh(t);
+      const mesh = await startMesh(t, declaredTiming);
       const encoder = startEncoder(t, "a", "red", 0, ["-movflags", "empty_moov+default_base_moof+frag_keyframe", "-frag_duration", "100000"]);
       encoder.stdout.pipe(moq(t, "import", `${scheme}://${mesh.ingressA.listen}/`, "import", "fmp4").stdin);
       await untilRoutes(mesh.edge, channel, 1);

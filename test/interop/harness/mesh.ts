@@ -20,6 +20,7 @@ export interface Route {
   source: string;
   hops: string[];
   health: string;
+  timing: string;
 }
 
 /** Each relay, with the peers that it dials and their costs. Both edges are two hops from both ingresses. */
@@ -34,19 +35,22 @@ const topology = {
 
 export type Mesh = Record<keyof typeof topology, Relay>;
 
+/** Settings by which a relay refuses a track with no clock, as one in a secured mesh does. */
+export const declaredTiming = ["--timing", "declared"];
+
 /** Starts six relays, and waits until all are ready. */
-export async function startMesh(t: TestContext): Promise<Mesh> {
+export async function startMesh(t: TestContext, settings: string[] = []): Promise<Mesh> {
   const relays = new Map<string, Relay>();
   for (const [name, peers] of Object.entries(topology)) {
     const links = Object.entries<number>(peers).map(([peer, cost]) => `${relays.get(peer)?.listen ?? ""}?cost=${cost}`);
-    relays.set(name, await startRelay(t, name, links));
+    relays.set(name, await startRelay(t, name, links, settings));
   }
   return Object.fromEntries(relays) as Mesh;
 }
 
-export async function startRelay(t: TestContext, name: string, peers: string[]): Promise<Relay> {
+export async function startRelay(t: TestContext, name: string, peers: string[], settings: string[] = []): Promise<Relay> {
   const [listen, admin] = [await freeAddress(), await freeAddress()];
-  const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin];
+  const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin, ...settings];
   const launch = (log: string): Process => start(t, log, hitless, [...args, ...peers.flatMap((p) => ["--peer", p])]);
   const relay: Relay = {
     listen,
