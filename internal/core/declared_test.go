@@ -52,7 +52,7 @@ func TestOnlyPicturesAndSoundWithNoClockAreRefused(t *testing.T) {
 		"the library":               {track: "video", p: programme{declared: byLibrary}, wantedAs: media.Declared},
 		"a period in the URL":       {track: "video", p: programme{declared: byURL, unstamped: true}, wantedAs: media.Declared},
 		"a period in the line-up":   {track: "video", p: programme{unstamped: true}, entry: lineup.Entry{Period: 2 * time.Second}, wantedAs: media.Declared},
-		"a wrong period":            {track: "video", entry: lineup.Entry{Period: time.Second}, wantedAs: media.Contradicted},
+		"a wrong period":            {track: "video", entry: lineup.Entry{Period: 4 * time.Second}, wantedAs: media.Contradicted},
 		"media time":                {track: "video", p: programme{captured: true}, wantedAs: media.Stamped},
 		"events in the line-up":     {track: "captions", entry: lineup.Entry{Tracks: []lineup.Track{captions}}, wantedAs: media.Events},
 		"no kind, beside a period":  {track: "scores", beside: &programme{declared: byURL}, wantedAs: media.Events},
@@ -198,6 +198,31 @@ func TestAPeriodShowsThatASourceWithoutMediaTimeIsLate(t *testing.T) {
 			})
 		}
 	}
+}
+
+// It arrives just as one whose groups are longer than the line-up says.
+func TestASourceThatIsSlowerThanTheLineupsPeriodFromItsStartIsLateAndRaisesTheAlarm(t *testing.T) {
+	m, p := listed(t, everyTwoSeconds), cutBy(func(int) int { return 50 })
+	p.unstamped, p.sent = true, func(at time.Duration) time.Duration { return max(at, at+(at-24*time.Second)/4) }
+	m.airVideo("in1", "main", 0, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(time.Minute)
+	s.wantNoOlderThan(t, p, media.DefaultBudget)
+	if _, alarm := m.at("in1").Sources.Timing("news", "main", "video"); alarm == "" {
+		t.Error("there is no alarm")
+	}
+}
+
+// Its catalog says that its timestamps are times of capture, and they are times of sending.
+func TestTheLineupCanSayThatASourcesTimestampsAreNotTheMedias(t *testing.T) {
+	video, lags := everyTwoSeconds, stepAt(46*time.Second, 4*time.Second)
+	video.Untimed = true
+	m, p := listed(t, video), cutBy(func(int) int { return 50 })
+	p.captured, p.sent, p.stamp = true, lags, lags
+	m.airVideo("in1", "main", 0, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(40 * time.Second)
+	s.wantWithinBudget(t, p)
 }
 
 func TestABacklogThatIsTheFirstThatASourceSendsIsOld(t *testing.T) {

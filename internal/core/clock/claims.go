@@ -12,6 +12,7 @@ import (
 type claims struct {
 	media.Declaration
 	period, frames credit
+	pace           credit        // of a firm period, which is believed whatever this says
 	kept           int           // the frames in the latest group that kept the period
 	turn           time.Duration // from the last group but one to the last
 
@@ -48,6 +49,8 @@ func (t *Track) Contradiction() string {
 	switch c := &t.claims; {
 	case c.period < 0:
 		return fmt.Sprintf("it declares a period of %v, but its groups' timestamps are not that far apart", c.Period)
+	case c.pace < 0:
+		return fmt.Sprintf("the line-up states a period of %v, but its groups take longer", c.Period)
 	case c.frames < 0:
 		return fmt.Sprintf("it declares %d frames a group, but sends another number", c.Frames)
 	case c.varies:
@@ -61,7 +64,7 @@ func (t *Track) Check(now time.Time, g *Group, stride media.Stride) {
 	c, last := &t.claims, t.checked
 	if g.Frames > 1 {
 		// The next group may be a long time coming.
-		if length := g.Reach - t.stall(g.Step); c.Period > 0 && length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 {
+		if length := g.Reach - t.stall(g.Step); c.Period > 0 && length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 && !t.firm() {
 			c.period.note(false)
 		}
 		return
@@ -108,6 +111,7 @@ func (t *Track) checkTurn(now time.Time, last, g *Group) {
 	again := (turn - c.turn).Abs() < turn/10
 	if c.turn = turn; timetable.Keeps(turn, c.Period, last.Step) {
 		c.period.note(true)
+		c.pace.note(true)
 		c.kept = last.Frames
 		return
 	}
@@ -121,8 +125,14 @@ func (t *Track) checkTurn(now time.Time, last, g *Group) {
 			return
 		}
 	}
-	c.period.note(false)
+	if turn > c.Period && t.firm() {
+		c.pace.note(false)
+	} else {
+		c.period.note(false)
+	}
 }
+
+func (t *Track) firm() bool { return t.word.Firm && !t.stamped() }
 
 // Lacks takes a group that has ended, and reports whether it has fewer frames than are declared.
 func (t *Track) Lacks(g *Group) bool {

@@ -30,6 +30,8 @@ type Word struct {
 	Events    bool // its groups come when there is something to say
 	Rests     bool // it may pause, also within a group
 	Video     bool
+	// Firm says that the period is the operator's. A source with no media time that is slower than that is late, and can't set it aside.
+	Firm bool
 }
 
 // lateAt is more than the jitter of a source that is on time.

@@ -19,14 +19,18 @@ func playUnstamped(t *testing.T, d dice, track string, groups [][]sample, l line
 	b.source.Leave(b.now, false)
 	p.waitUntil(from)
 	p.connect()
-	p.source.Info(track, media.Info{Timescale: 1e6, Unstamped: true})
+	p.source.Info(track, media.Info{Timescale: 1e6, Unstamped: !b.mediaTime})
 	last := map[media.Seq]time.Duration{}
 	for _, a := range l.carry(d, track, 1000, groups, from, time.Hour) {
 		if p.waitUntil(a.at); a.i == 0 {
 			p.source.Begin(p.now, track, a.seq)
 		}
-		p.source.Frame(p.now, track, a.seq, media.AppendFrame(nil, a.at.Microseconds()-last[a.seq].Microseconds(), nil))
-		if last[a.seq] = a.at; a.i == len(a.group)-1 {
+		stamp := a.at
+		if b.mediaTime {
+			stamp = a.group[a.i].made
+		}
+		p.source.Frame(p.now, track, a.seq, media.AppendFrame(nil, stamp.Microseconds()-last[a.seq].Microseconds(), nil))
+		if last[a.seq] = stamp; a.i == len(a.group)-1 {
 			p.source.End(p.now, track, a.seq)
 			p.waiting = append(p.waiting, dated{arrival: a})
 		}
@@ -72,7 +76,9 @@ func TestASourceWithoutTimestampsIsLiveOnceItHasCaughtUp(t *testing.T) {
 
 // Its line carries about twice its bitrate. The first group was under way when it was asked for, and the line stalls in the second.
 func TestASourceWhoseFirstGroupsAreAllHurriedIsLive(t *testing.T) {
-	knownbug.Always(t, `live group \d+ is dated`)
+	if !hasMediaTime(t) {
+		knownbug.Always(t, `live group \d+ is dated`)
+	}
 	wantLiveAfterAStall(t, 1782)
 }
 

@@ -55,9 +55,9 @@ func (k *track) word(entry lineup.Entry) (w clock.Word, c port.Content) {
 	case (c.Catalogued || k.listed.Catalogued && !k.listed.Listed) && k.besideMedia(entry):
 		c.Kind = lineup.Events
 	}
-	w = clock.Word{Declaration: s.declared[track], MediaTime: c.MediaTime, Events: c.Kind == lineup.Events, Rests: c.Rests || listed.Rests, Video: c.Kind == lineup.Video}
+	w = clock.Word{Declaration: s.declared[track], MediaTime: c.MediaTime && !listed.Untimed, Events: c.Kind == lineup.Events, Rests: c.Rests || listed.Rests, Video: c.Kind == lineup.Video}
 	if stated := entry.Declaration(track); w.Period == 0 && !w.Events && !w.Rests {
-		w.Declaration = stated
+		w.Declaration, w.Firm = stated, true
 	} else if w.Period == stated.Period && w.Frames == 0 && !w.Whole {
 		w.Frames = stated.Frames
 	}
@@ -154,7 +154,7 @@ func (k *track) admits(now time.Time, seq media.Seq) bool {
 	case vouches && now.Sub(k.unclocked) >= unclockedFor:
 		v.Unclocked(k.name, k.entry().Timing)
 	}
-	if seq > maxNumber && k.entry().Timing == lineup.Declared {
+	if seq > maxNumber && k.entry().Timing == lineup.Declared && vouches && !v.Content(k.name).Library {
 		k.source.refuse(fmt.Errorf("track %q has group numbers from 2^53, which browsers cannot hold: subtract a constant from them", k.name))
 		return false
 	}

@@ -12,6 +12,9 @@ func hasMediaTime(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestW
 func TestWithMediaTime(t *testing.T) {
 	t.Run("true ages", TestTrueTimestampsGiveTrueAges)
 	t.Run("a stall and a reconnect", TestTrueTimestampsGiveTrueAgesWithAStallAndAReconnect)
+	t.Run("a stall", TestASourceWithoutTimestampsIsLiveOnceItHasCaughtUp)
+	t.Run("hurried first groups", TestASourceWhoseFirstGroupsAreAllHurriedIsLive)
+	t.Run("sound in batches", TestSoundWithoutTimestampsThatComesInBatchesIsDatedRightly)
 	t.Run("any timestamps", TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps)
 	t.Run("a stalled opening", func(t *testing.T) { wantOnTimeAfterAStalledOpening(t, false, 60*time.Millisecond) })
 }

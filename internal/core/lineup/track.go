@@ -35,6 +35,7 @@ type Track struct {
 	Period     time.Duration `json:"p,omitempty"` // its own, or else its entry's; 0 for events
 	Frames     int           `json:"f,omitempty"` // in every group
 	Rests      bool          `json:"z,omitempty"` // it may pause while its source is well, as a muted microphone does
+	Untimed    bool          `json:"u,omitempty"` // its timestamps are not the media's, whatever its catalog says
 }
 
 // Continuous reports whether the track is of pictures or sound that never pause.

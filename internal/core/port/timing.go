@@ -7,6 +7,7 @@ type Content struct {
 	Kind      lineup.Kind // 0 if it doesn't say
 	MediaTime bool        // the timestamps are the media's own
 	Rests     bool        // it may pause, also within a group
+	Library   bool        // the source is ours, which warns of numbers that browsers cannot hold
 	// Catalogued says that its catalog lists some pictures or sound, and Listed that this track is among them.
 	Catalogued, Listed bool
 }

@@ -208,8 +208,10 @@ func (p *parser) trackKey(t *lineup.Track, f field) {
 		t.Frames = p.number(f, 1, media.MaxGroupFrames)
 	case "rests":
 		t.Rests = p.word(f, []string{"true", "false"}) == "true"
+	case "timestamps":
+		t.Untimed = p.word(f, []string{"none"}) == "none"
 	default:
-		p.unknown(f, "kind", "codec", "sample-rate", "channels", "language", "role", "period", "frames", "rests")
+		p.unknown(f, "kind", "codec", "sample-rate", "channels", "language", "role", "period", "frames", "rests", "timestamps")
 	}
 }
 

@@ -18,7 +18,7 @@ const listed = twoRelays + `channels:
     tracks:
       video: {codec: h264, frames: 50}
       audio: {codec: aac, sample-rate: 48000, channels: 2, language: eng, role: main}
-      mic: {kind: audio, period: 20ms, rests: true}
+      mic: {kind: audio, period: 20ms, rests: true, timestamps: none}
       small: av1
       captions: events
   - match: old/**
@@ -48,7 +48,7 @@ func TestALineupIsRead(t *testing.T) {
 		Tracks: []lineup.Track{
 			{Name: "video", Kind: lineup.Video, Codec: "h264", Period: period, Frames: 50},
 			{Name: "audio", Kind: lineup.Audio, Codec: "aac", SampleRate: 48000, Channels: 2, Language: "eng", Role: "main", Period: period},
-			{Name: "mic", Kind: lineup.Audio, Period: 20 * time.Millisecond, Rests: true},
+			{Name: "mic", Kind: lineup.Audio, Period: 20 * time.Millisecond, Rests: true, Untimed: true},
 			{Name: "small", Kind: lineup.Video, Codec: "av1", Period: period},
 			{Name: "captions", Kind: lineup.Events},
 		},

@@ -99,11 +99,11 @@ func legacyStamp(payload []byte) (int64, bool) {
 func (l *life) Content(track string) port.Content {
 	listed, catalogued := l.listings.of(track)
 	said := l.session.Declared.of(track)
-	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests}
+	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests, Library: l.session.library.Load()}
 	if said.events {
 		c.Kind = lineup.Events
 	}
-	c.MediaTime = said.timestamps == mediaTime || said.timestamps == "" && (listed.timed || l.session.library.Load())
+	c.MediaTime = said.timestamps == mediaTime || said.timestamps == "" && (listed.timed || c.Library)
 	return c
 }
 

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// With no clock, this arrives just as a still picture with a mute does.
+func TestSoundWithAClockThatIsCutAndFallsBehindWithItsVideoIsOld(t *testing.T) {
+	for stamps, listed := range map[string]bool{"stamped": false, "unstamped": true} {
+		t.Run(stamps, func(t *testing.T) {
+			pass(t, fmt.Sprintf(`
+mesh:
+  links:
+    - {between: [r4, r0], rtt: 6ms}
+channels:
+  - path: news/one
+    listed: %v
+    tracks: [video, audio]
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4], guessed: true, %s: true}
+viewers:
+  - {at: [r4], join: 2.21s}
+faults:
+  - {do: lag, sources: {name: main}, at: 13.662s, by: 11.734s}
+  - {do: truncate, sources: {name: main}, at: 13.662s, finish: true}
+`, listed, stamps))
+		})
+	}
+}
+
+// Its ingress was first asked for it while it was late, so the jump is further than it was known to be behind.
+func TestASourceWithMediaTimeThatSkipsAheadIsOnTimeAgain(t *testing.T) {
+	pass(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 26ms}
+    - {between: [r2, r0], rtt: 40ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], guessed: true, stamped: true}
+viewers:
+  - {at: [r2], join: 1.993s}
+faults:
+  - {do: isolate, relays: [r2], at: 11.357s, for: 8.063s}
+  - {do: slow, sources: {name: main}, at: 11.357s, for: 12.765s, then: jump}
+`)
+}
