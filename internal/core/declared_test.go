@@ -143,14 +143,18 @@ func TestEveryFinishedGroupOfATrackThatRestsIsWhole(t *testing.T) {
 		"two stills":          {frames: func(n int) int { return cutting(2, 15)(n % 20) }},
 		"one picture a group": {sent: stepAt(44*time.Second, 1960*time.Millisecond), frames: func(n int) int { return map[bool]int{false: 50, true: 1}[n >= 22] }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			m := listed(t, thatRests)
-			p.captured = true
-			m.airVideo("in1", "main", 0, p)
-			s := m.view("video", media.DefaultBudget)
-			m.run(150 * time.Second)
-			s.wantUnbroken(t, 0)
-		})
+		for _, p.captured = range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/media time=", p.captured), func(t *testing.T) {
+				m := listed(t, thatRests)
+				if !p.captured {
+					m.giveEntry(lineup.Entry{Timing: lineup.Guess, Tracks: []lineup.Track{thatRests}})
+				}
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				m.run(150 * time.Second)
+				s.wantUnbroken(t, 0)
+			})
+		}
 	}
 }
 

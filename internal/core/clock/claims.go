@@ -89,8 +89,9 @@ func (t *Track) Check(now time.Time, g *Group, stride media.Stride) {
 // that are all 0, count frames, start over or have a timescale that is far out could not.
 func tellsTime(g, next *Group) bool {
 	const stillest, fastest = 10 * time.Second, 20
-	turn, frames := next.First-g.First, time.Duration(g.Frames)
-	return turn >= frames*media.LeastFrame && (turn < frames*stillest || turn/fastest < next.Begun.Sub(g.Begun))
+	turn := next.First - g.First
+	frame := turn / time.Duration(g.Frames)
+	return frame >= media.LeastFrame && (frame < stillest || turn/fastest < next.Begun.Sub(g.Begun))
 }
 
 // stall returns how much of a step between frames may have been a stall. Timestamps that nobody vouches for may be times of sending.

@@ -90,6 +90,9 @@ func (t *Track) stamped() bool { return t.word.MediaTime && t.stampsTell >= 0 }
 // Claimed reports whether a clock is declared, whether or not it is believed.
 func (t *Track) Claimed() bool { return t.claims.Period > 0 || t.word.MediaTime }
 
+// Rests reports whether the track is declared to pause.
+func (t *Track) Rests() bool { return t.word.Rests }
+
 // Period returns the declared period, whether or not it is believed.
 func (t *Track) Period() time.Duration { return t.claims.Period }
 

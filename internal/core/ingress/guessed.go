@@ -32,7 +32,9 @@ func (d guessed) end(now time.Time, g, next *group, alone bool) {
 	if d.k.guess.End(now, g.guess, after); alone {
 		d.k.guess.AwaitLive(g.guess)
 	}
-	d.k.guess.AwaitTail(now, g.guess)
+	if !d.k.clock.Rests() {
+		d.k.guess.AwaitTail(now, g.guess)
+	}
 	g.Seamless = g.guess.Seamless()
 }
 
