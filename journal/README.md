@@ -31,6 +31,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [mass-failover](mass-failover.md) | What hundreds of failovers at once put on the links |
 | [age](age.md) | How old a group is, without a wall clock |
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |
+| [one-clock](one-clock.md) | Each track has one clock, chosen by what is declared |
 | [counts](counts.md) | Whose numbers count when a source restarts them |
 
 ## Sending to viewers

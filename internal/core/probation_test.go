@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -17,10 +18,13 @@ func slipsAndCatchesUp(speed time.Duration) func(time.Duration) time.Duration {
 }
 
 func TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed(t *testing.T) {
-	for name, p := range map[string]programme{"library": {declared: byLibrary}, "URL": {declared: media.Declaration{Period: 2 * time.Second}}, "media time": {captured: true}} {
+	for name, p := range map[string]programme{"library": {declared: byLibrary}, "URL": {declared: media.Declaration{Period: 2 * time.Second}}, "media time": {captured: true}, "no clock": {}} {
 		for _, period := range []time.Duration{40 * time.Millisecond, 2 * time.Second} {
 			for _, speed := range []time.Duration{2, 100} {
 				t.Run(fmt.Sprintf("%s/groups of %v/%d times", name, period, speed), func(t *testing.T) {
+					if name == "no clock" {
+						knownbug.Always(t, `came at the age of`)
+					}
 					m, p := pair(t), p
 					if p.period, p.sent = period, slipsAndCatchesUp(speed); p.declared.Period > 0 {
 						p.declared.Period = period

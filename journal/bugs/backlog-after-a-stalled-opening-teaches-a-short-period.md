@@ -14,3 +14,5 @@ That was learnt twice, as its own length and as the turn to the next, and two al
 **Cost.** Such a track is steady a group later. If the relay is held up for over 0.25 s in all while it reads the backlog, later dates can still err old by 0.4 s. That is open, and the test's last case is marked as expected to fail.
 
 **Tried.** Passing over only the groups that follow others. The live group is often the first to be read, and the scenario failed as before.
+
+**Since each track has [one clock](../one-clock.md).** With a period, what is marked above passes in `TestWithAPeriod`. It stays open only for a track with no clock, which a secured mesh refuses.

@@ -14,3 +14,5 @@
 
 **What no relay can tell.** In the other 19 runs, the sound went on at its usual pace for over 0.3 s after the video's backlog. Until its own backlog comes, it sends the same frames at the same times as sound that was muted and is live.
 Any longer wait has such a case too, and darkens muted sound for longer. The test's case of 0.8 s is marked as expected to fail.
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

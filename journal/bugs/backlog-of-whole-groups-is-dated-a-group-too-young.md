@@ -17,3 +17,5 @@ Groups that are less late keep their dates, so that uneven arrivals cost nothing
 **What no relay can tell.** A source that makes all of a group's frames at the start of its period sends the same frames at the same times, and its late groups are now dated up to a period too old.
 With groups of 2 s, it loses one more group of a backlog, and is dark for 20 s if it falls 1.5 to 3.5 s behind. One history needs such a group dropped and the other needs it served, and freshness wins.
 Those cases of `TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps` in `internal/core/ingress` are marked as expected to fail.
+
+**Since each track has [one clock](../one-clock.md).** With media time such groups are dated rightly. With only a period, a group that comes at once is taken to have been held back, as a live source can't send ahead. The guess stays as it is for a track with no clock, which a secured mesh refuses.

@@ -18,3 +18,5 @@ In its draw, the one live group that is misdated is that in which the backlog en
 
 **Tried.** Taking the length from the last quarter of a group whose frames slow down by half. That test then passes, and 1,000 other draws are as before. It was not kept: a line that slows within a group, with
 some of the backlog still to come, sends just the same frames at the same times, and its group would be dated seconds too young. No earlier group has shown the real length, so nothing tells the two apart.
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

@@ -24,3 +24,5 @@ The cure is for the source to subtract a constant, the same in all its tracks an
 |---|---|
 | `Write` and `Begin` refuse them | A source with a signed 32-bit clock would run for hours and then go off the air for every viewer. |
 | The relay shifts the timestamps, which would help stock players | Go viewers of the last release would get wrong ones, and it cannot tell those from browsers. |
+
+**Since each track has [one clock](../one-clock.md).** A secured mesh refuses numbers from 2^53 from a stock source, with the cure (`test/interop/timing.test.ts`). Programs on the Go library may have only Go viewers, so they keep their warning.

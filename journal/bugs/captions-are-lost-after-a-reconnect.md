@@ -21,3 +21,5 @@ A tester who read that fix had 21 such sources return 6 s late at another ingres
 | With that, only once the video has been seen on time | 30 |
 
 **Not reached.** Dating captions by their source's video at the edge, which would also mend [captions that pass for fresh](captions-of-a-late-source-pass-for-fresh.md).
+
+**Since each track has [one clock](../one-clock.md).** Captions beside media with a clock are events, whose numbers date nothing. The test has lost its mark but for lite-04 video with no clock, which passes in `TestWithMediaTime`.

@@ -18,3 +18,5 @@ and its single frames are never too long for a budget.
 
 **The signal.** The pause also gave `unavailable`, because nothing else of the channel was watched at that relay. Such a viewer is owed a group or a signal within 10 s, and gets the signal after 6 s as on any track.
 With the video watched there is none, whether that has long groups or single frames.
+
+**Since each track has [one clock](../one-clock.md).** The ingress reads the catalog, and tells edges that the track is of events: `TestEventsCoverNoTimeThoughNobodyWatchesTheCatalog`. `events=` and the line-up say the same. It stays open for a source that says none of these.

@@ -10,3 +10,5 @@
 
 **What no relay can tell.** A source that loses all but the first frame of two groups running sends the same numbers and timestamps at the same times. Only the third group tells them apart, and by then the first is 4 s old.
 One history needs the group served and the other needs it skipped. A wrong group counts for worse than a skipped one.
+
+**Since each track has [one clock](../one-clock.md).** A track that is declared to rest loses none: `TestEveryFinishedGroupOfATrackThatRestsIsWhole`.

@@ -40,3 +40,5 @@ That takes opaque payloads. [Video whose catalog says where its timestamps are](
 Any other track is believed, and so is video whose timestamps cover the silence. If those are times of sending, a cut and a lag within one group then pass for a still.
 On lite-05, a still that leaves its group nine tenths of its frames is read as a lag. Even timestamps excuse up to three quarters of a period.
 Believing them beyond that was tried, and dated groups 1.9 s too young when timestamps jumped in a backlog, and 8.5 s when they were times of sending (`TestAStepInTimestampsWithinABacklogLeavesLaterGroupsOnTime`, `TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps`).
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

@@ -25,3 +25,5 @@ A standby that is just as short settles nothing, since one fault in the feed tha
 A wrong group counts for worse than a skipped one, so it is skipped. `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered` is marked as expected to fail, and its first short group is the one that `TestAnUndeclaredLoneSourcesShortGroupIsSkipped` must skip.
 
 Such a source loses nothing if it finishes each group when it begins the next, or publishes with the Go library and a period.
+
+**Since each track has [one clock](../one-clock.md).** A track that is declared to rest loses none: `TestEveryFinishedGroupOfATrackThatRestsIsWhole`. One with a period and no `rests` loses every such group.

@@ -25,3 +25,5 @@ Without timestamps, a backlog of 8 ms or more a frame arrives just as live video
 Such a backlog can be served old, or leave the source dark afterwards. `TestASourceWithoutTimestampsPlaysAfterAnOpeningBacklogAtFourTimesItsPace` is marked as expected to fail.
 
 **Tried.** Without timestamps, counting the burst as open while a group's frames come under 2 ms apart. That dated such backlogs rightly up to 1 ms a frame, but the simulator's `leader-stops-in-its-first-group` then served a group 4.34 s old.
+
+**Since each track has [one clock](../one-clock.md).** With media time the marked test passes in `TestWithMediaTime`, and any opening backlog is waited for for 10 s: `TestABacklogThatIsTheFirstThatASourceSendsIsOld`. With only a period, so is one that follows a stall. One that is the first thing sent looks like a period that is too long, and stays open. So does one that takes over 10 s or comes at under 1.33 times its pace, which is a source that is late when it connects.

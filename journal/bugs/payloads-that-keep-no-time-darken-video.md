@@ -18,3 +18,5 @@ On real processes, 18 kinds of payload now play without a finding, of which six 
 **What no relay can tell.** A source that lists `legacy`, writes times of sending there, and falls behind between two groups sends the same bytes at the same times as a screen that was still. Its groups are then served over the budget.
 `TestASourceThatMistakesItsTimesOfSendingForCaptureIsSeenToBeLate` in `internal/core` is marked as expected to fail. That came with reading the payloads, and the fix stays:
 the dark screen needed no fault and the stock publisher, where this needs a source that misuses its container and also falls behind.
+
+**Since each track has [one clock](../one-clock.md).** The trial of the payloads is gone, since it left the first groups and all sound without a clock. The catalog is believed at once. Timestamps that no frames could have are still set aside, but ones that run evenly slow or fast are believed: no player could show them either. `timestamps=none` in the URL, or `timestamps: none` in the line-up, overrules the catalog: `TestTheLineupCanSayThatASourcesTimestampsAreNotTheMedias`. Without that the marked test stays.

@@ -22,3 +22,5 @@ Sound that comes in spurts, with numbers that stand still between them, can pass
 - Segments up to 2.5 s apart, and those whose frames come 8 ms or more apart, are dated by their arrival, and are served over the budget if their source stalls or falls behind. The second test's case of 2 s is marked as expected to fail.
 - Segments that take 0.4 s to come lose over half of their groups in the first 25 s, for a cause that was not traced. That case of the first test is marked.
 - A segment whose length differs from the last by over a quarter is dropped.
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

@@ -17,3 +17,5 @@ It was then far too short, and the source seemed late by much of the time that i
 Its groups after the return would show one, by which the debt could be worked out again. `TestSingleFramesThatHaveOnlyComeAsABacklogAreNotLateWhenTheyReturn` is marked as expected to fail.
 
 **Tried.** Leaving out every burst after a silence: sound that comes in long batches was then never seen to, and was misdated by up to 10 s.
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

@@ -13,3 +13,5 @@ Numbers and times are the same, and the payloads are opaque. An old group counts
 **Test.** `TestSingleFramesThatLowerTheirRateAreDelivered` is marked as expected to fail. `TestSingleFramesThatSlowSoonAfterTheyAreAskedForAreNotServedStale` is the other history.
 
 Such a source loses nothing on lite-05, where its frames have timestamps. Nor does video on lite-04 [whose payloads begin with one](browser-screen-is-dark-after-a-still.md).
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

@@ -17,3 +17,5 @@ Frames, numbers and times of arrival are the same on both tracks. Letting the so
 Timestamps, or a [declared period](../../docs/timing.md), tell the two apart.
 
 **Test.** `TestSoundThatIsCutAndFallsBehindWithItsVideoIsOld` in `internal/check/sim`, marked as expected to fail.
+
+**Since each track has [one clock](../one-clock.md).** With media time or a period it is dated rightly: `TestSoundWithAClockThatIsCutAndFallsBehindWithItsVideoIsOld`. It stays open only for a track with no clock, which a secured mesh refuses.

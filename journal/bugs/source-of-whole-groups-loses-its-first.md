@@ -18,3 +18,5 @@ and `TestAGroupThatARunningSourceSendsLongAfterTheRequestIsNew` and `TestAGroupT
 With a round trip of over about 0.3 s the answers may be too old to count. A QUIC source that takes no datagrams can't be pinged, and is taken to have answered.
 
 **Considered.** Believing any group that comes long after the request. A stalled uplink holds an old group up for just as long.
+
+**Since each track has [one clock](../one-clock.md).** No declaration but a birth says when such a group was made, so it stays open for a source that answers no pings. With a catalog or a line-up the track is asked for as its source connects, so a later viewer doesn't meet it.

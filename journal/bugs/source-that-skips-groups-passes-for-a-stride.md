@@ -18,3 +18,5 @@ It sends the same bytes at the same times as one with longer groups and that str
 
 **Still open, not reached.** So are single frames with a small stride, for good. With a step of 5, a failover can take 6 s and give `renumbered`. `TestSingleFramesWhoseNumbersRiseByAFewFailOver` is marked as expected to fail.
 An ingress can't tell them from frames that are thinned out. An edge that kept a stride for each source would not need to.
+
+**Since each track has [one clock](../one-clock.md).** Declaring the time of one number as the period mends it: `TestSingleFramesThatSkipNumbersFailOverIfEachNumberHasAPeriod`. Strides are not refused, since the library has always allowed them.

@@ -27,3 +27,5 @@ It is served, since dropping it would leave every first viewer of slides or capt
 `TestAStalledSourcesLastSinglePictureIsNotServedAsFresh` is marked as expected to fail. The Go library states the birth of such a group.
 
 **Tried.** Dropping the group at the ingress in a pair too, or taking no word from a source that is within it. With no fault, joiners then started on the standby and changed source (`TestAJoinerStartsOnTheCheaperSourceHoweverItBatches`).
+
+**Since each track has [one clock](../one-clock.md).** A track with a period never rests, so its single picture is dropped too: `TestAStalledSourcesLastSinglePictureIsNotServedIfItsTrackHasAPeriod`. With no period it stays open, and so does any group of up to 0.5 s.

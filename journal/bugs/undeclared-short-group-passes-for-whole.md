@@ -31,3 +31,5 @@ Declare `frames`, or publish with the Go library or `hitless publish`. `TestAnUn
 
 **Not tried.** Holding the group across a hang-up, in case the source is back before the next is due. It could only change which history loses: a lost connection is no sign of a cut, since a publisher that exits without closing leaves one too,
 and the next programme may follow on the same grid.
+
+**Since each track has [one clock](../one-clock.md).** A period now decides: a group that is finished early and is followed by a hole, a silence or a hang-up is not whole, however often that happens. With media time that includes a source's first. `TestAPeriodSaysThatAShortGroupBeforeACrashIsNotWhole` and `TestAPeriodSaysThatEveryGroupWhichLeavesAHoleIsNotWhole` pass. A lone source with no period is judged as above, and a group that lacks one frame, or comes in batches, still needs `frames`.

@@ -30,3 +30,5 @@ Sources that had caught up lost up to 16 groups, and the second form fails `Test
 **What no relay can tell.** A source of 50 frames every 2 s is 3 s late, and then sends three groups of 25 frames, a second each. In one history its groups were shorter, and it is still 3 s late.
 In the other it dropped every second frame, and has caught up. Numbers, counts and arrivals are the same from then on. The first needs its groups dropped, and the second needs them served.
 They are served, since the rules that drop them mended under a fifth of the runs. A source that sends times of capture, or declares its timing, has neither problem.
+
+**Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.

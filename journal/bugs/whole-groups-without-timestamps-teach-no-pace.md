@@ -20,3 +20,5 @@ Of 20,000 random runs, two thirds with a lag of 5 s from the fifth to seventh gr
 `TestALateSourceOfWholeGroupsKeepsItsAgeAfterAnUnevenStart` is marked as expected to fail.
 
 **Tried.** Counting frames under 2 ms apart as one lot left 245 such runs. Not believing a single turn after a silence left 185, and dated more punctual groups too old.
+
+**Since each track has [one clock](../one-clock.md).** With a period, what is marked above passes in `TestWithAPeriod`. It stays open only for a track with no clock, which a secured mesh refuses.
