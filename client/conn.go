@@ -207,7 +207,7 @@ func (c *conn) notice(n lite.Notice) {
 		case r != nil:
 			r.notice(n, now)
 		case n.Kind == lite.NoticeClock && c.clock.answered(uint64(n.Seq), n.Now):
-			c.tell(move.Event{Kind: move.Clock, Viewers: int(min(n.Frames, math.MaxInt32)), Loose: c.clock.loose()})
+			c.tell(move.Event{Kind: move.Clock, Viewers: int(min(n.Frames, math.MaxInt32)), Loose: c.clock.loose(), Whole: n.Code == lite.CodeWhole})
 		case n.Kind == lite.NoticeNear:
 			c.tell(c.referral(n.Text))
 		case n.Kind == lite.NoticeSilent:

@@ -18,6 +18,7 @@ export const Code = {
   cutOff: 72,
   ended: 73,
   spare: 74,
+  whole: 76,
 } as const;
 
 /** Times are in milliseconds, and `now` is on the relay's clock. */

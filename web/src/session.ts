@@ -2,7 +2,7 @@ import * as Moq from "@moq/net";
 import { type Clock, RelayClock } from "./clock.ts";
 import type { OnRefusal } from "./dial.ts";
 import type { Event, Failure, Verdict } from "./move/event.ts";
-import { Kind, type Notice, noticePath, noticeTrack, parseNotice } from "./notice.ts";
+import { Code, Kind, type Notice, noticePath, noticeTrack, parseNotice } from "./notice.ts";
 import { causeOf, type Request } from "./request.ts";
 import { subscribe } from "./subscribe.ts";
 
@@ -114,7 +114,7 @@ export class Session {
     this.clock.heard(this.now(), notice.now);
     tell({ kind: "heard" });
     // The first answer is loose by the round trips that subscribing took.
-    if (answers) tell({ kind: "clock", viewers: notice.frames, loose: notice.sequence === 0 || this.clock.loose });
+    if (answers) tell({ kind: "clock", viewers: notice.frames, loose: notice.sequence === 0 || this.clock.loose, whole: notice.code === Code.whole });
     if (answers) for (const request of this.#requests) request.release();
     if (notice.kind === Kind.move && notice.path === "") tell({ kind: "draining" });
     if (notice.kind === Kind.silent) tell({ kind: "alarm" });

@@ -65,6 +65,7 @@ type conn struct {
 	restored  Time // when the last outage ended
 	tardy     Time // see leg.excuse
 	draining  bool
+	whole     bool // by its last answer, the relay reaches the whole mesh
 
 	crowd   Time // how many viewers the relay has
 	crowded bool // its last group came with the advice to keep a spare
@@ -129,7 +130,7 @@ func (c *conn) clock(e Event) {
 	if e.Loose && c.answers < looseTries {
 		c.refresh = p.now + doubled(looseWait, c.answers, Never) - looseWait
 	}
-	c.answers++
+	c.answers, c.whole = c.answers+1, e.Whole
 }
 
 // ask asks for the relay's clock, unless a question is open. The answer also proves life.

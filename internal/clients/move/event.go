@@ -48,7 +48,7 @@ const (
 	Down EventKind = "down"
 	// Heard is any notice, and precedes the event for its kind: Conn.
 	Heard EventKind = "heard"
-	// Clock is the answer to the last question: Conn, Viewers, Loose.
+	// Clock is the answer to the last question: Conn, Viewers, Loose, Whole.
 	Clock EventKind = "clock"
 	// Draining says that the relay is shutting down: Conn.
 	Draining EventKind = "draining"
@@ -106,6 +106,7 @@ type Event struct {
 	Early   bool        `json:"early,omitempty"`
 	Sparse  bool        `json:"sparse,omitempty"` // long silences are normal
 	Loose   bool        `json:"loose,omitempty"`  // the relay's clock is still known only roughly
+	Whole   bool        `json:"whole,omitempty"`  // the relay reaches the whole mesh
 	Spare   bool        `json:"spare,omitempty"`
 	State   bool        `json:"state,omitempty"`
 	Same    bool        `json:"same,omitempty"`

@@ -37,6 +37,7 @@ type leg struct {
 	overdue  bool  // see judgeDelay
 	excused  Time  // until then a delay is not its own
 	upstream Time  // nor until then, if its word that the source is late is to be believed
+	checked  bool  // its relay was asked whether it is cut off, when it said unavailable
 	behind   bool  // its relay has said that a link sheds the track
 	verdict  Cause // why it ended the last request, until a group comes
 	retry    Time  // when to ask, while there is no request
@@ -193,10 +194,19 @@ func (l *leg) over(cause Cause, retry Time) {
 	}
 	l.verdict, l.proven, l.answered = cause, false, min(l.answered, s.p.now)
 	s.noSource = s.noSource || cause == Unavailable && (!s.urgent || l.wouldHaveHeardOfCut())
+	if cause == Unavailable && !l.checked && s.mayBeCutOff() {
+		l.checked, l.conn.whole = true, false
+		l.conn.ask()
+	}
 	// A relay holds a request that it cannot serve yet, so this rarely waits.
 	l.retry = l.sent + s.jittered(retryInterval)
 	l.unsubscribe()
 	s.told(l, cause)
+}
+
+// seesNoSource reports whether a relay that reaches the whole mesh has no groups. It will have them as soon as any other.
+func (l *leg) seesNoSource() bool {
+	return l.checked && l.verdict == Unavailable && l.conn.whole && !l.conn.silent
 }
 
 // wouldHaveHeardOfCut reports whether the request was open at the viewer's own relay before that gave up on the track.

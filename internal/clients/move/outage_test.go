@@ -108,3 +108,26 @@ func TestACutThatASilenceHidIsWaitedOutAtEveryRelay(t *testing.T) {
 		}
 	}
 }
+
+// One that reaches the whole mesh has nothing to hide, so the viewer need wait only there.
+func TestAnOutageThatBeganInASilenceIsWaitedOutAtFewRelays(t *testing.T) {
+	for _, whole := range []string{longList, "h"} {
+		for _, silence := range []move.Time{9000, 20_000} {
+			w := newWorld(t, longList, longList, inOrder)
+			w.each(whole, func(r *relay) { r.whole = true })
+			w.watch()
+			w.until(5000)
+			w.pause(longList, silence)
+			w.each(longList, func(r *relay) { r.verdict = move.Unavailable })
+			if w.until(30_000); whole == "h" && silence == 9000 {
+				w.share("outage-seen-whole")
+			}
+			w.until(150_000)
+			held := len(w.conns)
+			w.each(whole, func(r *relay) { r.verdict = "" })
+			if took := w.resumed(); held > 5 || took > 3000 {
+				t.Errorf("after a silence of %d ms, with %s whole: held %d connections, and took %d ms", silence, whole, held, took)
+			}
+		}
+	}
+}

@@ -329,6 +329,9 @@ func (s *subscription) lastHeard() Time {
 
 // mayBeCutOff reports whether the channel may come back at just one relay. A state track goes by its channel's others too.
 func (s *subscription) mayBeCutOff() bool {
+	if s.anyLeg((*leg).seesNoSource) {
+		return false
+	}
 	return s.cut || s.urgent && !slices.ContainsFunc(s.p.subs, func(other *subscription) bool {
 		return other.noSource && (other == s || s.state && other.channel == s.channel && !other.cut)
 	})
@@ -337,13 +340,13 @@ func (s *subscription) mayBeCutOff() bool {
 // makeRoom closes legs for the sake of a new one. The first stays: that relay is the likeliest to come back.
 // In a long outage few others do. But a cut may heal at any one relay, so the viewer waits at each that answers.
 func (s *subscription) makeRoom() {
-	room, everywhere := maxLegs, s.mayBeCutOff()
+	room, everywhere, sure := maxLegs, s.mayBeCutOff(), find(s.legs, (*leg).seesNoSource)
 	if everywhere {
 		room = max(room, s.p.known())
 	}
 	for len(s.legs) > 2 {
 		i := slices.IndexFunc(s.legs[1:], func(l *leg) bool {
-			return l.doubted() && !l.conn.expired && (!everywhere || l.conn.silent || l.conn.answers == 0)
+			return l != sure && l.doubted() && !l.conn.expired && (!everywhere || l.conn.silent || l.conn.answers == 0)
 		})
 		if len(s.legs) < room && (i < 0 || s.signalled == "") {
 			break

@@ -172,7 +172,7 @@ func (s *subscription) flowing(l *leg, born Time) {
 	if s.restful() {
 		s.deadline = Never
 	}
-	l.proven, l.overdue, l.verdict = true, false, ""
+	l.proven, l.overdue, l.checked, l.verdict = true, false, false, ""
 	// A group from before the cut shows only that the relay had it in store. A later
 	// one clears the channel's state tracks too, which may never bring another.
 	for _, other := range l.conn.legs {

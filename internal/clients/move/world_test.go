@@ -54,6 +54,7 @@ type relay struct {
 	stalled  bool // it has no new groups, but says that it lives
 	sheds    bool // it never gets a group with an even number
 	knows    bool // and says so, once a period
+	whole    bool // it says that it reaches the whole mesh
 	draining bool
 	crowded  bool
 	viewers  int
@@ -185,7 +186,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		w.tell(move.Event{Kind: move.Up, Conn: c.id})
 	default:
 		c.answer = move.Never
-		w.notice(c, move.Event{Kind: move.Clock, Viewers: r.viewers})
+		w.notice(c, move.Event{Kind: move.Clock, Viewers: r.viewers, Whole: r.whole})
 		if len(r.near) > 0 {
 			w.notice(c, move.Event{Kind: move.Referral, Name: r.name, Near: r.near, Shed: r.shed})
 		}

@@ -28,6 +28,7 @@ const (
 	CodeEnded       Code = 73 // every source finished; in notices, and in place of track info
 	CodeSpare       Code = 74 // in a group's notice, keep a spare connection; in the first clock notice, this is one
 	CodeNameInUse   Code = 75 // a source that yields found its name taken
+	CodeWhole       Code = 76 // in a clock notice that answers a question: the relay reaches the whole mesh
 )
 
 // closingCodes are the numbers that moq-lite registers for closing a session.
@@ -56,7 +57,7 @@ var codeNames = map[Code]string{
 	CodeNotFound: "not found", CodeProtocol: "protocol violation", CodeUnsupported: "unsupported",
 	CodeUnavailable: "unavailable", CodeRenumbered: "renumbered", CodeTooLong: "too long",
 	CodeOverloaded: "overloaded", CodeCut: "cut", CodeReplaced: "replaced", CodeDraining: "draining",
-	CodeLimit: "limit", CodeCutOff: "cut off", CodeEnded: "ended", CodeSpare: "spare", CodeNameInUse: "name in use",
+	CodeLimit: "limit", CodeCutOff: "cut off", CodeEnded: "ended", CodeSpare: "spare", CodeNameInUse: "name in use", CodeWhole: "whole",
 }
 
 func (c Code) String() string {

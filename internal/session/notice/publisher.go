@@ -30,6 +30,9 @@ type side struct {
 	since    time.Time // when the name last changed
 }
 
+// whole reports whether the relay has joined the mesh, and misses none of it.
+func (s *side) whole() bool { return !s.cutOff && !strings.HasPrefix(s.name, "0-") }
+
 // Sides knows which part of the mesh the relay reaches, and paces the telling of a cut.
 type Sides struct {
 	side           atomic.Pointer[side]
@@ -90,14 +93,17 @@ func (p *Publisher) SideAge() time.Duration {
 	return min(time.Since(p.sides.ownSide().since), time.Minute)
 }
 
-// Advise adds to the answer to a probe what a publisher needs to know of the relay's side. One that
+// Advise adds to the answer to a probe what a client needs to know of the relay's side. A publisher that
 // comes from another side can tell from the age which of its groups this one lacks.
 func (p *Publisher) Advise(answer *lite.Notice, standing lite.Standing) {
 	p.spoke.Store(int64(time.Since(p.notices.epoch)))
+	s := p.sides.ownSide()
+	if s.whole() {
+		answer.Code = lite.CodeWhole
+	}
 	if !p.publishes {
 		return
 	}
-	s := p.sides.ownSide()
 	// A new name has a source ask its other relays again, so that takes a new turn.
 	last := p.toldOfCut.Swap(nil)
 	told := last != nil && last.name == s.name
@@ -140,7 +146,7 @@ func (p *Publisher) TellWhether(kind lite.NoticeKind, path string, yes bool) {
 func (p *Publisher) TellPartner(path string, others port.Numbering, present bool, last lite.Notice) lite.Notice {
 	n := lite.Notice{Kind: lite.NoticePartner, Path: path, Seq: others.Highest.Seq, Age: others.Highest.Timestamp}
 	s := p.sides.ownSide()
-	if seesAll := !s.cutOff && !strings.HasPrefix(s.name, "0-"); others.Highest != (media.Mark{}) || seesAll && !others.Unmarked {
+	if others.Highest != (media.Mark{}) || s.whole() && !others.Unmarked {
 		n.Frames = lite.PartnerCurrent
 	}
 	if present {

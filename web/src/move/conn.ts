@@ -43,6 +43,8 @@ export class Conn {
   /** The gate did not count its dial. */
   free = false;
   draining = false;
+  /** By its last answer, the relay reaches the whole mesh. */
+  whole = false;
   /** When a relay without a crowd last wrote a sign of life late. */
   tardy: Time = longAgo;
 
@@ -140,7 +142,7 @@ export class Conn {
     return never;
   }
 
-  #clock({ viewers = 0, loose }: Event): void {
+  #clock({ viewers = 0, loose, whole = false }: Event): void {
     const p = this.#p;
     if (this.asked === never) return;
     this.crowd = Math.min(viewers, largestCrowd);
@@ -149,7 +151,7 @@ export class Conn {
     this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);
     [this.asked, this.#answered] = [never, p.now];
     this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : clockRefresh);
-    this.answers++;
+    [this.answers, this.whole] = [this.answers + 1, whole];
   }
 
   fail(cause: Verdict | Failure): void {

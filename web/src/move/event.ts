@@ -54,6 +54,7 @@ export interface Event {
   early?: boolean;
   sparse?: boolean;
   loose?: boolean;
+  whole?: boolean;
   spare?: boolean;
   state?: boolean;
   same?: boolean;

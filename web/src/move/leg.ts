@@ -5,6 +5,7 @@ import { leaveBy, needsLead, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
+import { mayBeCutOff } from "./search.ts";
 import { distrustFor, type Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
@@ -64,6 +65,8 @@ export class Leg {
   overdue = false;
   /** Its relay has said that a link sheds the track. */
   behind = false;
+  /** Its relay was asked whether it is cut off, when it said unavailable. */
+  checked = false;
   /** Why it ended the last request, until a group comes. */
   verdict: Verdict | undefined;
 
@@ -94,6 +97,11 @@ export class Leg {
   /** Whether the viewer means to go, however well the leg does. */
   get leaving(): boolean {
     return this.conn.draining || this.conn === this.sub.p.plans.from;
+  }
+
+  /** Whether a relay that reaches the whole mesh has no groups. It will have them as soon as any other. */
+  get seesNoSource(): boolean {
+    return this.checked && this.verdict === "unavailable" && this.conn.whole && !this.conn.silent;
   }
 
   /** Ranks legs by how likely each is to last. */
@@ -217,6 +225,10 @@ export class Leg {
     [this.verdict, this.proven, this.answered] = [cause, false, Math.min(this.answered, sub.p.now)];
     const wouldHaveHeardOfCut = request.spoken && this.conn.relay === sub.lastRelay && request.sent < sub.lastBorn + relayGivesUp;
     sub.search.noSource ||= cause === "unavailable" && (!sub.search.urgent || wouldHaveHeardOfCut);
+    if (cause === "unavailable" && !this.checked && mayBeCutOff(sub)) {
+      [this.checked, this.conn.whole] = [true, false];
+      this.conn.ask();
+    }
     this.#retry = request.sent + sub.jittered(retryInterval);
     this.unsubscribe();
     sub.told(this, cause);

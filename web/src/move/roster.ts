@@ -87,6 +87,6 @@ export function share(time: Time, over: number, under: number): Time {
 }
 
 /** Returns a new array, so that a loop over the old one is not disturbed. */
-export function without<T>(items: T[], item: T): T[] {
+export function without<T>(items: T[], item: T | undefined): T[] {
   return items.filter((other) => other !== item);
 }

@@ -4,7 +4,7 @@ import { type Doubt, longAgo, never, type Time } from "./event.ts";
 import { Leg } from "./leg.ts";
 import { candidates, isNear, known, tried } from "./near.ts";
 import { settle } from "./plan.ts";
-import { doubled, share } from "./roster.ts";
+import { doubled, share, without } from "./roster.ts";
 import { type Subscription, unavailableAfter } from "./subscription.ts";
 
 export const [urgentPatience, calmPatience] = [200, 700];
@@ -214,6 +214,7 @@ function lastHeard({ p: { gate }, legs }: Subscription): Time {
 
 /** Whether the channel may come back at just one relay. A state track goes by its channel's others too. */
 export function mayBeCutOff(sub: Subscription): boolean {
+  if (sub.legs.some((leg) => leg.seesNoSource)) return false;
   const explains = (other: Subscription): boolean => other.search.noSource && (other === sub || (sub.state && other.channel === sub.channel && !other.search.cut));
   return sub.search.cut || (sub.search.urgent && !sub.p.subs.some(explains));
 }
@@ -221,10 +222,10 @@ export function mayBeCutOff(sub: Subscription): boolean {
 /** Closes legs for the sake of a new one. The first stays: that relay is the likeliest to come back. */
 export function makeRoom(sub: Subscription): void {
   // A cut may heal at any one relay, so the viewer waits at each that answers.
-  const everywhere = mayBeCutOff(sub);
+  const [everywhere, sure] = [mayBeCutOff(sub), sub.legs.find((leg) => leg.seesNoSource)];
   const room = everywhere ? Math.max(maxLegs, known(sub.p)) : maxLegs;
   while (sub.legs.length > 2) {
-    const doubted = sub.legs.slice(1).find(({ doubt, conn }) => doubt && !conn.expired && (!everywhere || conn.silent || conn.answers === 0));
+    const doubted = without(sub.legs.slice(1), sure).find(({ doubt, conn }) => doubt && !conn.expired && (!everywhere || conn.silent || conn.answers === 0));
     if (sub.legs.length < room && (!doubted || !sub.signalled)) break;
     const old = doubted ?? sub.legs[1];
     if (old && old.conn.answers > 0 && !old.conn.silent) sub.p.gate.absent.delete(old.conn.relay);

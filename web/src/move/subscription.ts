@@ -219,7 +219,7 @@ export class Subscription {
     p.gate.served(p.now, leg.conn.crowd, !this.state, !p.subs.some((other) => other !== this && !other.state && (other.search.searching || this.state)));
     if (this.restful) this.deadline = never;
     this.due = leg.request.promise === never ? longAgo : leg.request.promise;
-    [this.search.renumbered, leg.proven, leg.overdue, leg.verdict] = [never, true, false, undefined];
+    [this.search.renumbered, leg.proven, leg.overdue, leg.checked, leg.verdict] = [never, true, false, false, undefined];
     for (const other of leg.conn.legs) {
       if (!this.state && born > other.cutOff && (other === leg || (other.sub.state && other.sub.channel === this.channel))) other.cutOff = never;
     }
