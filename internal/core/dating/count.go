@@ -35,7 +35,7 @@ func (e *Edge) align(now time.Time) {
 		e.outvote(now, best.Clock)
 	}
 	for _, k := range e.clocks {
-		k.wasLate = k.wasLate || k.Born.Sub(e.Born(k, k.Seq, k.Born)) > outvoteLead
+		k.wasLate = k.wasLate || e.behind(k) > outvoteLead
 	}
 }
 
@@ -196,7 +196,7 @@ func (e *Edge) Recount(now time.Time, c *Feed) {
 	for _, k := range e.clocks {
 		k.misaligned = false
 	}
-	e.Since = now
+	e.Since, e.changes = now, e.changes+1
 }
 
 // Restarted reports whether c's source has started its count afresh since the last group was delivered.

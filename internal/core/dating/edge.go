@@ -74,17 +74,20 @@ func (e *Edge) Kind() Kind {
 // LearnCadence takes the track's stride and period from its sources. The active one goes first.
 func (e *Edge) LearnCadence(active *Feed) {
 	e.active = active
+	e.changes++
 	e.learnStride()
 	e.learnPeriod(active.Clock)
 }
 
 // Compare weighs the sources against each other. It follows LearnCadence in each step.
 func (e *Edge) Compare(now time.Time) {
+	e.comparing = true
 	e.playing = e.track.Playing() && now.Sub(e.position.At) < OutageAfter
 	e.align(now)
 	e.notePartners()
 	e.inDoubt = e.leadUnknown(now)
 	e.learnCover()
+	e.comparing, e.changes = false, e.changes+1
 	e.shareLateness(now)
 }
 
@@ -112,6 +115,7 @@ func (e *Edge) Weigh(c *Feed, g *feed.Copy) {
 	if !e.suspect(c, g) {
 		e.position.Frames, e.position.Played = len(g.Frames), c.PlayTime(g)
 	}
+	e.changes++
 	e.single = len(g.Frames) == 1 && e.Kind().Media()
 	e.weigh(c.Clock, len(g.Frames), c.PlayTime(g))
 }
@@ -119,6 +123,7 @@ func (e *Edge) Weigh(c *Feed, g *feed.Copy) {
 // Delivered moves the position past a copy, which Date put at born.
 func (e *Edge) Delivered(now time.Time, c *Feed, g *feed.Copy, born time.Time) {
 	p := e.position
+	e.changes++
 	p.slip = e.slipAt(g.Seq, born)
 	p.Started, p.Next, p.Last, p.At = true, g.Seq+1, Mark{g.Seq, born}, now
 	e.expectNext()
@@ -126,4 +131,4 @@ func (e *Edge) Delivered(now time.Time, c *Feed, g *feed.Copy, born time.Time) {
 }
 
 // Forget drops every count, when the track has ended.
-func (e *Edge) Forget() { e.clocks = nil }
+func (e *Edge) Forget() { e.clocks, e.changes = nil, e.changes+1 }

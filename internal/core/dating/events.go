@@ -30,7 +30,7 @@ func (e *Edge) shareLateness(now time.Time) {
 	maps.DeleteFunc(l.of, func(_ SourceID, old lateness) bool { return now.Sub(old.seen) > WorkingSlack })
 	for _, c := range e.Feeds {
 		if k := c.Clock; k != nil && e.Steady && c.Live() && c.Aligned() {
-			if by := k.Born.Sub(e.Born(k, k.Seq, k.Born)) - c.Report.Lag; by > InStep {
+			if by := e.behind(k) - c.Report.Lag; by > InStep {
 				if l.of == nil {
 					l.of = map[SourceID]lateness{}
 				}

@@ -72,6 +72,8 @@ type Clock struct {
 	opening    opening
 	found      *Clock // the live edge when it appeared; see Edge.reinstate
 	reinstated time.Time
+	behind     time.Duration // see Edge.behind
+	behindAt   uint64
 	leeway     time.Duration // see wire.Report
 	Shift      time.Duration // see longFrame
 	covered    bool          // its ingress has given its cover
@@ -96,10 +98,12 @@ type Edge struct {
 	// Feeds are the track's, in the splicer's order.
 	Feeds []*Feed
 
-	track    Track
-	position *Position
-	active   *Feed   // as of this step
-	overrun  groupID // see AwaitsMeasure
+	track     Track
+	position  *Position
+	active    *Feed   // as of this step
+	changes   uint64  // counts the calls that can change a date
+	comparing bool    // one of them is under way
+	overrun   groupID // see AwaitsMeasure
 
 	clocks []*Clock
 	cadence
@@ -122,6 +126,7 @@ type Edge struct {
 
 // Hear sets c's clock by its Report.
 func (e *Edge) Hear(now time.Time, c *Feed) {
+	e.changes++
 	source, r, shift := c.Source, &c.Report, c.Shift
 	i := slices.IndexFunc(e.clocks, func(k *Clock) bool { return k.Source == source && k.Life == r.Life })
 	if i < 0 {

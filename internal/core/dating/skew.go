@@ -35,11 +35,11 @@ func (e *Edge) leadUnknown(now time.Time) bool {
 		if k.Steady && !k.misaligned {
 			// Only a group that ends on time has a date that is more than an estimate.
 			punctual := now.Sub(k.Born) < 2*k.Period+WorkingSlack && k.whole && k.progress.Sub(k.Born) < k.Period+maxSkew
-			k.sighted = (k.sighted || punctual) && k.Born.Sub(e.Born(k, k.Seq, k.Born)) <= maxSkew+LagStep && !e.leftBehind(k)
+			k.sighted = (k.sighted || punctual) && e.behind(k) <= maxSkew+LagStep && !e.leftBehind(k)
 			e.sighted = e.sighted || k.sighted
 		} else if k.sighted && e.Steady && !k.misaligned {
 			// Its dates have turned rough, but still show a lag of more than skew.
-			k.sighted = k.Born.Sub(e.Born(k, k.Seq, k.Born)) <= outvoteLead
+			k.sighted = e.behind(k) <= outvoteLead
 		}
 	}
 	unsighted := func(name string) bool {
@@ -137,7 +137,15 @@ func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Dur
 // Trails returns how much later than the earliest source c's begins its groups.
 func (e *Edge) Trails(c *Feed) time.Duration {
 	if k := c.Clock; k != nil && e.Steady && k.Steady {
-		return k.Born.Sub(e.Born(k, k.Seq, k.Born))
+		return e.behind(k)
 	}
 	return 0
+}
+
+// behind returns how much later than the earliest source k began its latest group. A step asks that many times.
+func (e *Edge) behind(k *Clock) time.Duration {
+	if k.behindAt != e.changes || e.comparing {
+		k.behind, k.behindAt = k.Born.Sub(e.Born(k, k.Seq, k.Born)), e.changes
+	}
+	return k.behind
 }
