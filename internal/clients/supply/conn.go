@@ -84,7 +84,7 @@ func (c *Conn) Yields() bool { return len(c.served) > 0 || c.bypasses }
 
 // Up says that the connection is open, and has subscribed to notices.
 func (c *Conn) Up(now time.Time, rtt time.Duration) {
-	c.opened, c.nextTick, c.rtt, c.gauge = now, now.Add(probeInterval), rtt, newGauge(now, rtt)
+	c.opened, c.nextTick, c.rtt, c.gauge = now, now.Add(probeInterval), rtt, newGauge(now)
 	if len(c.served) == 0 {
 		c.need()
 	}

@@ -28,7 +28,7 @@ type gauge struct {
 	heard       time.Time
 	received    time.Time // the relay has all that was written until then
 
-	minRTT time.Duration
+	minRTT time.Duration // of a probe, so with the relay's own delay; 0 until one is answered
 	queued time.Duration // what the last probe waited beyond that
 	rate   float64       // bytes a second that the connection gets without a queue; 0 until measured
 
@@ -46,8 +46,8 @@ type mark struct {
 	sent, acked int
 }
 
-func newGauge(now time.Time, rtt time.Duration) gauge {
-	return gauge{minRTT: rtt, ackedAt: now, heard: now, allowance: rate.NewLimiter(rate.Every(markSpacing), markBurst)}
+func newGauge(now time.Time) gauge {
+	return gauge{ackedAt: now, heard: now, allowance: rate.NewLimiter(rate.Every(markSpacing), markBurst)}
 }
 
 func (g *gauge) inFlight() int { return g.sent - g.acked }

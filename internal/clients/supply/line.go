@@ -21,6 +21,8 @@ const (
 
 	// passedOn is how long a relay takes to pass on what it has received.
 	passedOn = 300 * time.Millisecond
+	// toViewer is how much of the budget a group needs to have left when it is whole at the relay.
+	toViewer = 200 * time.Millisecond
 	// spentAfter is the age from which a group is not worth beginning to send.
 	spentAfter = Budget - 700*time.Millisecond
 	// How long spare bytes may queue on the line, and those of a whole group that is primary.
@@ -115,8 +117,8 @@ func (t *Transfer) Next(now time.Time, g Group, following []Group) Grant {
 		return Grant{Abandon: true}
 	case !primary:
 		window = c.gauge.window(now, spareQueue)
-	case !deadline.IsZero(): // little is queued, so that it can still be given up
-		window = c.gauge.window(now, spareQueue+c.gauge.minRTT)
+	case !deadline.IsZero(): // little is queued, so that it can still be given up; but a busy relay's late answers must not starve it
+		window = max(c.gauge.window(now, spareQueue+c.gauge.minRTT), g.Size/10)
 	case p.roster.Len() > 1 && c.gauge.stalled(now): // the next relay may be about to need the line
 		return Grant{}
 	case p.roster.Len() > 1 && g.Finished && (t.unsent() > max(g.Size/3, largestWrite) || t.burst): // and so a burst goes in thirds, at the least
@@ -154,7 +156,7 @@ func (t *Transfer) Wrote(now time.Time, bytes int) (probe uint64) {
 func (t *Transfer) deadline(primary bool, following []Group) (deadline time.Time) {
 	g := &t.group
 	if len(following) > 0 && g.Written.Sub(g.Born) < spentAfter { // a longer one's viewers have a longer budget
-		deadline = g.Born.Add(Budget - passedOn)
+		deadline = g.Born.Add(Budget - toViewer)
 	}
 	if i := slices.IndexFunc(following, t.c.isPrimary); i >= 0 && !primary {
 		return earlier(deadline, later(t.c.announced.Add(headStart), following[i].Begun.Add(overlap)))

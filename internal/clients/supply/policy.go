@@ -203,6 +203,7 @@ func (p *Policy) turnTo(c *Conn, now time.Time) {
 		last.since, last.handover = now, now.Add(handoverAfter)
 	}
 	p.current, c.resting, c.bypasses = c, false, false
+	p.bypass.told = time.Time{} // that was the last relay's word
 }
 
 // changed acts on a connection's new state or side.
