@@ -38,6 +38,11 @@ func TestCuesComeAtOnceFromEitherSourceAndTheirRestsRaiseNoSignal(t *testing.T) 
 				if len(s.groups) != 5 || len(s.signals)+len(joiner.signals) > 0 {
 					t.Fatalf("%d cues came; signals: %v and %v", len(s.groups), s.signals, joiner.signals)
 				}
+				for _, change := range m.at("edge").switches {
+					if change.Hit > 150*time.Millisecond {
+						t.Errorf("a switch had a hit of %v", change.Hit)
+					}
+				}
 				for n, at := range s.times {
 					if late := at - cues(0).begins(n) - max(skew, 0); late > 150*time.Millisecond {
 						t.Errorf("cue %d came %v late", n, late)

@@ -335,7 +335,7 @@ func (s *Splicer) deliver(now time.Time, c *candidate, g *feed.Copy) {
 	s.sink.Deliver(group)
 
 	s.host.Counters.Delivered++
-	s.reportSwitch(now, c, g.Seq)
+	s.reportSwitch(now, c, g)
 	s.edge.Weigh(c.Feed, g)
 	s.learnSkews(now, g, c.Birth(g))
 	s.edge.Delivered(now, c.Feed, g, born)
@@ -357,7 +357,7 @@ func (s *Splicer) describe(c *candidate) {
 	}
 }
 
-func (s *Splicer) reportSwitch(now time.Time, to *candidate, seq media.Seq) {
+func (s *Splicer) reportSwitch(now time.Time, to *candidate, g *feed.Copy) {
 	from := s.switchFrom
 	if s.switchFrom = nil; from == nil || from == to {
 		return
@@ -365,10 +365,14 @@ func (s *Splicer) reportSwitch(now time.Time, to *candidate, seq media.Seq) {
 	if from.Source != to.Source && !s.verdict.changed.Before(s.output.At) {
 		s.verdict.changed = now
 	}
+	due := s.output.At.Add(s.edge.Span(s.output.Last.Seq, s.output.Next))
+	if to.Report.Basis == media.Events {
+		due = g.Born.Add(to.PlayTime(g)) // nothing was due while they rested
+	}
 	s.host.OnSwitch(status.Switch{
 		At: now, Channel: s.path, Track: s.track, From: s.describeRoute(from), To: s.describeRoute(to),
-		Group: uint64(seq), Cause: s.switchCause, Viewers: s.viewers, Since: s.output.At,
-		Hit: max(now.Sub(s.output.At)-s.edge.Span(s.output.Last.Seq, s.output.Next), 0),
+		Group: uint64(g.Seq), Cause: s.switchCause, Viewers: s.viewers, Since: s.output.At,
+		Hit: max(now.Sub(due), 0),
 	})
 }
 

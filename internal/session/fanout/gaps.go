@@ -26,6 +26,7 @@ func (t *Track) noteGap(groups []*media.Group, previous *media.Group) {
 	}
 	switch seq, stride := latest.Seq, t.source.Stride; {
 	case previous == nil || seq <= previous.Seq || stride.Follows(previous.Seq, seq):
+	case t.source.Basis == media.Events: // their numbers may leap
 	case t.taps.Load() > 0:
 		t.hub.skipped.Add(stride.Groups(previous.Seq, seq) - 1)
 	default:

@@ -76,3 +76,19 @@ func TestAnOutageIsCountedWhileViewersWaitAndNoLonger(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLeapsInEventsNumbersAreNoSkips(t *testing.T) {
+	for basis, want := range map[media.Basis]uint64{media.Events: 0, media.Guessed: 89_999} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			r.Connect(0, false).Watch("cues", lite.Terms{})
+			sink := r.Sink("cues")
+			sink.Info(media.Info{Timescale: 90_000, Timing: media.Timing{Basis: basis}})
+			hubtest.Play(sink, 90_000, 90_000)
+			hubtest.Play(sink, 180_000, 180_000)
+			hubtest.Sleep(time.Second)
+			if got := r.Hub.Tracks.Skipped(); got != want {
+				r.Errorf("%d groups count as skipped, want %d", got, want)
+			}
+		})
+	}
+}
