@@ -360,3 +360,25 @@ func TestAListenerForOneChannelRefusesAnotherStreamID(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAReceiverThatStartsAfterTheWrapJoinsItsPartner(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	main := openDoor(t, s.Mesh, "main-ingest", "--relay", s.Relay("main").URL(), "--source", "main")
+	standby := openDoor(t, s.Mesh, "standby-ingest", "--relay", s.Relay("standby").URL(), "--source", "standby", "--cost", "10")
+	var late atomic.Pointer[func([]byte)]
+	// The 33 bits run out at 95,443.7 s, and ffmpeg adds 1.4.
+	split(s, contribution+"-output_ts_offset 95438.6 ", s.call(main.addr, "tv"), func(b []byte) {
+		if send := late.Load(); send != nil {
+			(*send)(b)
+		}
+	})
+	s.WaitRoutes("edge", "tv", 1)
+	video := watchVideo(t, client.Mesh{Relays: []string{s.Relay("edge").URL()}}, "tv")
+	for g := video.awaitGroup(); g.Frames[0].Timestamp < 1<<33; {
+		g = video.awaitGroup()
+	}
+	late.Store(new(s.call(standby.addr, "tv")))
+	standby.awaitMetric(`hitless_ingest_groups_total\{.*\} ([4-9]|\d\d+)`)
+	s.playThrough(main.Kill)
+}

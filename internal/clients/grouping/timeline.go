@@ -88,7 +88,7 @@ func (l *timeline) add(samples []fmp4.Sample) (ready [][]fmp4.Sample, moved bool
 // relay knows of a partner that started at about the same time.
 func (l *timeline) waitedEnough(samples []fmp4.Sample, heard bool) bool {
 	for _, s := range samples {
-		l.heldSize += len(s.Data)
+		l.heldSize += max(len(s.Data), 128) // what a sample costs to hold, however small
 	}
 	spansGroup := l.steps.reached()-*l.first >= min(l.group, answerWait)-maxReorder
 	return spansGroup && (heard || time.Since(l.began) >= answerWait) || l.heldSize > maxHeld

@@ -374,3 +374,14 @@ func TestAccessUnitsGiveTheSameGroups(t *testing.T) {
 		t.Errorf("a bad picture and a skipped one cost groups %v", lacks)
 	}
 }
+
+func TestBFramesWithNoDecodeTimesAreNotPublished(t *testing.T) {
+	pictures := unpack(t, encode(t, picture+x264+"-b_strategy 0"+asTS))
+	for i := range pictures {
+		pictures[i].DTS = pictures[i].PTS
+	}
+	r, _ := record(0, fromBytes(pack(tables(usualMap), pictures)))
+	if groups := r.tracks["video"].seqs(); len(groups) > 0 || !strings.Contains(r.log.String(), "B-frames no DTS") {
+		t.Errorf("groups %v were published, and the log has:\n%s", groups, &r.log)
+	}
+}

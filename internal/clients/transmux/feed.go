@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hitless/hitless/internal/format/elementary"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -21,7 +23,11 @@ const (
 	startLimit = 30 * time.Second
 	// warnEvery spaces the warnings about one stream.
 	warnEvery = time.Minute
+	// Each change of a map or a description costs a catalog and a line of the log. A real feed has a few at each programme's end.
+	changesPerSecond, changesAtOnce = 5, 300
 )
+
+var errUnsettled = errors.New("the feed keeps changing its streams or their formats, as when two feeds are mixed on one address")
 
 // output is a grouping.Source.
 type output interface {
@@ -45,12 +51,15 @@ type Feed struct {
 	size    int       // of ready, until it is open
 	open    bool      // the output has had samples
 	began   time.Time // when input first came
-	problem error     // the latest that a stream has had
+	changes *rate.Limiter
+	problem error // the latest that a stream has had
 
 	ts *transportStream // nil unless the input is that
 }
 
-func newFeed(cfg Config, out output) *Feed { return &Feed{cfg: cfg, out: out} }
+func newFeed(cfg Config, out output) *Feed {
+	return &Feed{cfg: cfg, out: out, changes: rate.NewLimiter(changesPerSecond, changesAtOnce)}
+}
 
 // Datagram takes a datagram of MPEG-TS. If the feed has RTP headers, it follows their numbers.
 func (f *Feed) Datagram(b []byte) error {
@@ -118,7 +127,9 @@ func (f *Feed) describe(mp4 *fmp4.Track) error {
 	if t.described == mp4 {
 		return nil
 	}
-	t.described = mp4
+	if t.described = mp4; !f.changes.Allow() {
+		return errUnsettled
+	}
 	return f.out.Describe(t.name, mp4)
 }
 

@@ -189,11 +189,7 @@ func TestReceiversAgreeWheneverTheyJoin(t *testing.T) {
 
 func TestAllStreamsCountOnAcrossTheWrap(t *testing.T) {
 	const shift = (1<<33)/second*second - 104*second // the wrap comes within a group
-	units := unpack(t, encode(t, usual))
-	for i := range units {
-		units[i].PTS, units[i].DTS = units[i].PTS+shift, units[i].DTS+shift
-	}
-	whole := receive(t, encode(t, usual))
+	units, whole := shifted(unpack(t, encode(t, usual)), shift), receive(t, encode(t, usual))
 	for name, track := range receive(t, pack(tables(usualMap), units)).tracks {
 		unshifted := &recorded{groups: map[uint64][]fmp4.Sample{}}
 		for seq, group := range track.groups {

@@ -2,6 +2,7 @@ package transmux
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"regexp"
@@ -227,4 +228,20 @@ func TestMendTakesOffRTPAndLogsWhatFFmpegLeavesOut(t *testing.T) {
 			t.Errorf("it logged:\n%s", &log)
 		}
 	})
+}
+
+func TestAFeedThatKeepsChangingIsRefused(t *testing.T) {
+	mono, surround := encode(t, tone+"-c:a aac -pes_payload_size 0"+asTS), encode(t, tone+"-c:a aac -ac 6 -pes_payload_size 0"+asTS)
+	blocks := only(unpack(t, mono), videoPID, audioPID)
+	for i, other := range only(unpack(t, surround), videoPID, audioPID) {
+		blocks[i].data = [][]byte{blocks[i].data, other.data}[i%2]
+	}
+	for _, feed := range [][]byte{
+		pack(tables(entry(0x0f, audioPID, "")), blocks, shifted(blocks, 7*second)),
+		pack(slices.Repeat(slices.Concat(tables(usualMap), tables(entry(0x24, videoPID, ""))), 200)),
+	} {
+		if _, err := record(0, fromBytes(feed)); !errors.Is(err, errUnsettled) {
+			t.Errorf("got %v", err)
+		}
+	}
 }

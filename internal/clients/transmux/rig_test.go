@@ -284,6 +284,14 @@ func between(units []unit, from, to float64) []unit {
 	return slices.DeleteFunc(slices.Clone(units), func(u unit) bool { return float64(u.DTS) < from*second || float64(u.DTS) >= to*second })
 }
 
+func shifted(units []unit, ticks int64) []unit {
+	units = slices.Clone(units)
+	for i := range units {
+		units[i].PTS, units[i].DTS = units[i].PTS+ticks, units[i].DTS+ticks
+	}
+	return units
+}
+
 func interleave(streams ...[]unit) []unit {
 	return slices.SortedStableFunc(slices.Values(slices.Concat(streams...)), func(a, b unit) int { return cmp.Compare(a.DTS, b.DTS) })
 }

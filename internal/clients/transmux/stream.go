@@ -73,6 +73,9 @@ func (ts *transportStream) Streams(streams []mpegts.Stream) (map[int]mpegts.Sink
 		return nil, err
 	}
 	f, inputs, sinks := ts.feed, map[int]*input{}, map[int]mpegts.Sink{}
+	if !f.changes.AllowN(time.Now(), 1+len(streams)/8) {
+		return nil, errUnsettled
+	}
 	for _, t := range f.tracks {
 		t.listed = false
 	}
@@ -140,6 +143,8 @@ func (ts *transportStream) omit(streams []mpegts.Stream) {
 		why := whatIsCarried
 		if s.Codec != 0 {
 			why = errTooMany.Error()
+		} else if s.Kind == mpegts.Private {
+			why = "the feed does not say what it is; it will be carried if it turns out to be SCTE-35"
 		}
 		if !slices.Contains(ts.omitted, s) {
 			f.cfg.Log.Warn("leaving out a stream", "stream", s, "why", why)

@@ -9,7 +9,13 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-var errTooLarge = fmt.Errorf("a picture has over %d bytes", maxPicture)
+var (
+	errTooLarge  = fmt.Errorf("a picture has over %d bytes", maxPicture)
+	errReordered = errors.New("its decode times keep going back, as when a muxer gives B-frames no DTS; turn B-frames off")
+)
+
+// One step back in the decode times is a splice. Another within this many frames is the stream's way.
+const stepsApart = 8
 
 // picture is a frame, or one field of it.
 type picture struct {
@@ -72,6 +78,7 @@ type timer struct {
 	measured  float64 // ticks a frame, between the last two such times
 	keyOffset int64   // by how much the latest keyframe was decoded before it was shown
 	duration  int64   // of the latest sample
+	wary      int     // frames for which a step back would be a second one
 
 	bare  *fmp4.Track // has only the kind of codec
 	sets  fmp4.Parameters
@@ -170,7 +177,15 @@ func (t *timer) lose() {
 
 // release emits the frame that is held, now that the next one's decode time is known.
 func (t *timer) release(next int64) {
-	switch duration := next - t.held.DTS; {
+	duration, wary := next-t.held.DTS, t.wary > 0
+	if t.wary = max(t.wary-1, 0); duration < 0 {
+		t.wary = stepsApart
+	}
+	switch {
+	case duration < 0 && wary:
+		t.Warn(errReordered)
+		t.held = nil
+		t.lose()
 	case t.gapped && (duration <= 0 || duration > t.duration*5/4):
 		t.lose()
 	case duration <= 0 || duration > math.MaxInt32: // the times have leapt
