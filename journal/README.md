@@ -58,6 +58,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [client-library](client-library.md), [browser-library](browser-library.md) | How each library finds another relay |
 | [move-policy](move-policy.md) | One pure policy in two languages, held to the same traces |
 | [moves](moves.md) | What a move costs, in round trips and CPU |
+| [retry-gate](retry-gate.md) | Every retry of a viewer passes one gate, and a refusal says when to come back |
 | [spares](spares.md) | Spare connections, and the density at which they lose |
 | [crowded-pause](crowded-pause.md) | Why a crowded relay's pause still freezes some of its viewers |
 | [site](site.md) | Near relays refer viewers, warn them and even their load |
@@ -67,6 +68,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | Entry | The decision |
 |---|---|
 | [grouping](grouping.md) | Groups are numbered on a grid of the encoder's time |
+| [uplink](uplink.md) | A publisher's second copy takes only the room that the first leaves |
 | [ingest-door](ingest-door.md) | Relays judge an encoder before it is let in, and a hang-up is not an end |
 | [numbering](numbering.md) | Numbers that never go back, and that a pair agrees on |
 | [feed-times](feed-times.md) | A publisher exits when its times go back, and asks the mesh after a wrap |
@@ -359,7 +361,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Frame rates that fall or differ are misdated behind relays of version 3 (open)](bugs/frame-rates-are-misdated-behind-older-relays.md)
 - [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
 - [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
-- [Groups of 8 s or more bring a false `unavailable` (open)](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
+- [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
 - [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)

@@ -19,3 +19,5 @@
 Not tried: pacing the second copy, or having relays fetch what the new ingress lacks from the draining one.
 
 **To avoid it,** give the uplink three times the bitrate. Twice was enough with a queue of 200 ms, but not with one of 1 s.
+
+**Fixed since,** by [pacing the second copy](../uplink.md). The draining relay keeps the primary copy of the groups that begin up to a second after the next is up, and the next relay gets them as spares. On a wide line it so has the open group at once, which the handover lacked. Both tests have lost their marks, and `TestNarrowUplinks` in `test/promises` drains real relays.

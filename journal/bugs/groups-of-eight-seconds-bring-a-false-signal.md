@@ -1,4 +1,4 @@
-# Groups of 8 s or more bring a false `unavailable` (open)
+# Groups of 8 s or more bring a false `unavailable`
 
 **Found by** a tester of the core, on real processes.
 
@@ -11,3 +11,5 @@
 **What cannot be fixed.** A viewer is promised a group or a signal within 10 s of the last group, so groups of over 10 s must bring a signal.
 
 **Not reached.** Shorter ones could be spared, by waiting while the relay says that the next group is on its way. That would leave less time to ask other relays.
+
+**Fixed since,** up to 9.2 s. While its relay is in touch and the period, or the first group's age, is over 6.8 s, a library takes the overtime that a sweep has. The test has lost its mark.

@@ -30,3 +30,5 @@ A track that the new relay cannot serve, and says nothing of, asks the next up t
 
 **Tried.** Leaving out the wait behind any bytes gave no skip in four drills, but a late relay's bytes can overtake their own notice, so viewers left relays that were merely late (`TestARelayThatGrowsLateIsNotLeft`).
 Leaving out only the bytes of tracks whose notice had come still skipped 26 to 34.
+
+**Once a lone source's groups had their whole budget,** one drill of each skipped 0 on `several-tracks.yaml`, 5 on `narrow-move.yaml` and 0 on `lossy-move.yaml`, on a busy machine. The mark stays.

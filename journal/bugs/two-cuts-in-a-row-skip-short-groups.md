@@ -8,3 +8,5 @@
 
 **Open: tried and failed.** `TestTheFarSideOfTwoCutsInARowIsSentTheGroupsFromTheFirst` is marked as expected to fail. The source's relay sees just what it would after one cut.
 So the source would have to go back 2.2 s after every cut. That was tried for one cut, and sends groups that had got through, which `TestAPublisherSendsAgainEveryShortGroupThatACutHasKeptBack` forbids.
+
+**Fixed since.** The far side's relay gave up its link a second after the first cut, and now says how long it has been on its side. The source goes back from the earlier of that and its own news. The test has lost its mark, and its script now has the far relay name its side at that time.

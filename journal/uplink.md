@@ -1,0 +1,60 @@
+# A publisher's second copy is spare
+
+## The problem
+
+A publisher sends a second copy during a move and across a cut. Both shared its uplink as equals, until one had waited 400 ms. By then the burst was in the line's queue,
+so on a line of under twice the bitrate [a drain skipped groups](bugs/drain-on-a-narrow-uplink-skips-groups.md), and [a pause or a cut took up to 8 s](bugs/publisher-fills-its-uplink-with-its-own-copies.md).
+The missing facts were the line's queue and rate, and what the mesh already had.
+
+## The design
+
+`clients/supply` is a pure state machine, and `client` asks it before each write.
+
+| Fact | Where it comes from |
+|---|---|
+| The queue and the rate | A probe follows the bytes before it, so its answer acknowledges them. While there are two copies one follows every quarter of a window. Released relays answer these too. |
+| What the mesh has, after a crash, a pause or a drain | The last relay's acknowledgements, less 0.3 s. A relay with no viewer of the channel knows nothing, so the next one is not asked. |
+| What the far side of a cut lacks | Its relay says how long it has been on that side. |
+
+- Each group is primary on one connection. Spare bytes go while no primary byte waits, and keep the queue to 60 ms. A stalled connection's bytes don't count as waiting.
+- The last 1.5 s are still offered, but as spares: viewers who leave the same relay may lack a group that it had. On a narrow line they are dropped within 0.6 s.
+- A backlog is measured as it goes, and given up if it would arrive over 3.8 s old. Throughput counts only once it has stopped rising, so slow start is not taken for a narrow line.
+- A lasting copy is given up if it has fallen behind the first for a second.
+- A relay that has said nothing at all for 0.5 s and a round trip is silent. That took 0.8 to 1 s.
+
+## What it gains
+
+In virtual time (`TestNoSingleFaultOnANarrowUplinkBreaksAPromise`), with a round trip of 50 ms and ten positions in a 2 s group: the longest time from the fault to a group that ended after it, and the groups skipped in all.
+
+| Source and line | Fault | Before | Now |
+|---|---|---|---|
+| Frames, 1.5 times the bitrate | drain | 2.62 s, 0 | 1.92 s, 0 |
+| | crash | 2.92 s, 0 | 2.38 s, 0 |
+| | pause | **4.78 s**, 3 | 2.48 s, 2 |
+| | cut | **5.78 s**, 9 | **3.12 s**, 5 |
+| Whole groups, twice the bitrate | drain | 2.94 s, 0 | 2.90 s, 0 |
+| | crash | 2.86 s, 4 | 2.86 s, 3 |
+| | pause | **3.78 s**, 9 | 2.86 s, 4 |
+| | cut | **4.94 s**, 14 | **4.30 s**, 12 |
+
+## Each step by itself
+
+| Step | Gain, in the same model |
+|---|---|
+| Spare copies, and giving up a stale backlog | Frames: the drain's oldest group went from 3.04 s to 2.14, the pause from 4.78 s to 2.66, and the cut from 5.78 s to 3.12. Whole groups still took 3.78 s after a pause. |
+| The shorter silence, with a whole group written in thirds and nothing written to a stalled relay | That pause came within 3 s. A whole group had gone into the queue towards the paused relay, and the next handshake waited a second behind it. |
+| Giving up at 3.8 s in place of 3.7, with a window of at least a tenth of the group | Skips after a crash, a pause and a cut went from 1, 4 and 6 to 0, 2 and 5. |
+
+## What stays
+
+A cut is known after 1 s. A probe brings the news within 0.2 s, the next relay takes 0.15 s, and the group needs 1.37 s, which leaves 0.2 s for everything else. Finding out that the group before it
+can't be saved takes 0.2 to 0.3 s. Knowing the rate beforehand would mend that; keyframes could show it, but that was not built. A source of whole groups has 0.9 s to spare, which is less than the cut takes to show.
+
+A source that is told of a shedding link keeps a copy at its next relay for 2 minutes after the last such word, and twice as long each time that the link is still slow. No relay says whether
+edges use that copy. On a line with no room it is dropped after a second, and tried once a minute.
+
+## What was not done
+
+- **A window for every primary byte.** A busy relay's late answers look like a queue, and the window would shrink to nothing. An open group that is primary has none.
+- **Sending the newest group first.** It would measure the line for free, but how edges take groups out of order was not looked into.
+- **Asking the edges what they lack.** Their requests reach the new relay a route's advertisement and a round trip after the publisher has begun.
