@@ -119,12 +119,17 @@ func TestAPeriodSaysThatAShortGroupBeforeACrashIsNotWhole(t *testing.T) {
 }
 
 func TestAPeriodSaysThatEveryGroupWhichLeavesAHoleIsNotWhole(t *testing.T) {
-	m := listed(t, everyTwoSeconds)
-	m.airVideo("in1", "main", 0, programme{captured: true, frames: func(n int) int { return cutting(0, 15)(n % 4) }})
-	s := m.view("video", media.DefaultBudget)
-	m.run(time.Minute)
-	s.wantOnlyWholeGroups(t)
-	s.wantUnbroken(t, 7)
+	for _, batch := range []time.Duration{fullRate, 400 * time.Millisecond} {
+		m := listed(t, everyTwoSeconds)
+		m.airVideo("in1", "main", 0, programme{
+			captured: true, frames: func(n int) int { return cutting(0, 15)(n % 4) },
+			sent: func(at time.Duration) time.Duration { return at.Truncate(batch) + batch - fullRate },
+		})
+		s := m.view("video", media.DefaultBudget)
+		m.run(time.Minute)
+		s.wantOnlyWholeGroups(t)
+		s.wantUnbroken(t, 7)
+	}
 }
 
 func TestAProgrammesLastGroupIsWholeThoughItsTrackHasAPeriod(t *testing.T) {
@@ -202,6 +207,17 @@ func TestAPeriodShowsThatASourceWithoutMediaTimeIsLate(t *testing.T) {
 			})
 		}
 	}
+}
+
+// It stamps its frames as it sends them, and slows to half speed.
+func TestASlowSourceDoesNotContradictThePeriodInItsURL(t *testing.T) {
+	m, p := pair(t), cutBy(func(int) int { return 50 })
+	p.declared, p.sent = byURL, func(at time.Duration) time.Duration { return max(at, 2*at-36*time.Second) }
+	p.stamp = p.sent
+	m.airVideo("in1", "main", 0, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(56*time.Second - m.clock())
+	s.wantNoOlderThan(t, p, media.DefaultBudget)
 }
 
 // It arrives just as one whose groups are longer than the line-up says.

@@ -30,3 +30,19 @@ The same seed at 4dbecccd, with load averages of up to 330, added these.
 - Under a load of several times the cores, `TestSequences/short-group-of-a-lone-source` served an undeclared short group as whole. It held with the same seed afterwards. That may be [a case that no relay can tell](undeclared-short-group-passes-for-whole.md).
 - A starved stock viewer got a last group that was cut short.
 - A lite-04 track that was muted for 12 s did not return, at 96b03b56 too.
+
+**Two of these have since been brought back, in virtual time.** Each sender is held up at random, about once a second, and then sends what it has.
+
+The 11 s outage: while a track with no clock is young, the guess takes such delays for lateness, and dates its groups up to 1.1 s before they began. If that source then dies, the edge
+holds the live edge to its last dates for 20 s, and the survivor's groups are 0.5 s too old for a budget of 3 s. The survivor's own dates are right.
+
+| Of 400 draws, lose five groups running, when held up for up to | 0.2 s | 0.6 s | 1.5 s |
+|---|---|---|---|
+| No clock | 0 | 11 | 15 |
+| A period, media time or the library | 0 | 0 | 0 |
+
+A period failed one draw at first, because such delays contradicted it. `TestASurvivorIsServedAfterItsPartnerWasHeldUpAndCrashed` is marked for a track with no clock. Other draws lose one to three groups, which fits the skipped lite-04 groups.
+
+The short group: a sender that is held up for 0.5 s after it makes it look like the last before a rest. With a period it is skipped (`TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`).
+
+These have the symptoms that were seen, but the original runs kept too little to prove that they had the same causes. The mute was not brought back: moq's browser publisher, muted for 12 s, returns within 2 s with `renumbered`.

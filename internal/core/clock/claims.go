@@ -13,7 +13,8 @@ type claims struct {
 	media.Declaration
 	period, frames credit
 	pace           credit        // of a firm period, which is believed whatever this says
-	kept           int           // the frames in the latest group that kept the period
+	kept           int           // the frames in a group when the period was last kept,
+	keptAt         time.Time     // and when that was
 	turn           time.Duration // from the last group but one to the last
 
 	// Frames that don't divide the period make a group one frame shorter now and then, as at 29.97 a second.
@@ -113,24 +114,34 @@ func (t *Track) checkTurn(now time.Time, last, g *Group) {
 	if c.turn = turn; timetable.Keeps(turn, c.Period, last.Step) {
 		c.period.note(true)
 		c.pace.note(true)
-		c.kept = last.Frames
+		if c.keptAt = now; !last.Ended.IsZero() {
+			c.kept = max(last.Frames, c.Frames, t.rhythm.frames)
+		}
 		return
 	}
-	// Times of sending or of arrival say nothing of the period in a backlog, across a stall, or while a source falls behind.
-	if !t.stamped() && c.believed() {
-		late := now.Sub(t.numbers.Born(last.Seq)) - c.Period
-		backlog := turn < c.Period && (!again && turn < c.Period/2 || late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, last))
-		stalled := turn > c.Period && !again && turn-max(last.Step, turn-last.Reach) < c.Period
-		slow := arrivals && turn > c.Period && c.kept > 0 && last.Frames <= c.kept+c.kept/10
-		if backlog || stalled || slow {
-			return
-		}
+	if !t.stamped() && c.believed() && t.heldUp(now, last, turn, again, arrivals) {
+		return
 	}
 	if turn > c.Period && t.firm() {
 		c.pace.note(false)
 	} else {
 		c.period.note(false)
 	}
+}
+
+// heldUp reports whether delays explain why the time from g to the next group is not the period. That takes timestamps
+// which may be times of sending. again says that the turn before was as long, and arrivals that they are times of arrival.
+func (t *Track) heldUp(now time.Time, g *Group, turn time.Duration, again, arrivals bool) bool {
+	c, born := &t.claims, t.numbers.Born(g.Seq)
+	if turn > c.Period {
+		stall := max(g.Step, turn-g.Reach)
+		// The usual frames in more time are a source falling behind. Timestamps that may be true can say otherwise, once a late source would have been forgiven.
+		slow := c.kept > 0 && g.Frames <= c.kept+c.kept/10 && (arrivals || now.Sub(c.keptAt) < timetable.LateForGood)
+		return slow || !again && (stall > lateAt || turn-stall < c.Period)
+	}
+	late := now.Sub(born) - c.Period
+	backlog := late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, g)
+	return backlog || !again && (turn < c.Period/2 || g.Begun.Sub(born) > (c.Period-turn)/2)
 }
 
 func (t *Track) firm() bool { return t.word.Firm && !t.stamped() }

@@ -26,10 +26,10 @@ const (
 // Word is all that a source and the line-up declare of a track.
 type Word struct {
 	media.Declaration
-	MediaTime bool // its timestamps are the media's own
-	Events    bool // its groups come when there is something to say
-	Rests     bool // it may pause, also within a group
-	Video     bool
+	MediaTime    bool // its timestamps are the media's own
+	Events       bool // its groups come when there is something to say
+	Rests        bool // it may pause, also within a group
+	Video, Sound bool // it is known to be that
 	// Firm says that the period is the operator's. A source with no media time that is slower than that is late, and can't set it aside.
 	Firm bool
 }
@@ -182,6 +182,7 @@ type Verdict struct {
 // Finish judges a group that has ended. lag is how far edges have seen the source behind another.
 func (t *Track) Finish(now time.Time, g *Group, lag time.Duration) Verdict {
 	if g.unproven && t.opening.silent() && !now.Before(t.opening.due) {
+		t.rhythm.note(g)
 		return Verdict{Drop: true}
 	}
 	v, timed := Verdict{Born: g.born}, g.Frames > 0
@@ -228,7 +229,7 @@ func (t *Track) Report() Report {
 // keepsNoPeriod reports whether the time between groups is no length of theirs, as with captions.
 func (t *Track) keepsNoPeriod() bool {
 	r := &t.rhythm
-	return r.frames == 1 && r.period > longestFrame || r.frames <= fewFrames && (t.sparse || !r.steady && !t.word.Video && r.period > minSilence)
+	return r.frames == 1 && r.period > longestFrame || r.frames <= fewFrames && (t.sparse || !r.steady && !t.word.Video && !t.word.Sound && r.period > minSilence)
 }
 
 // Flow is how a track's frames are coming.

@@ -8,8 +8,8 @@ import "time"
 
 const (
 	seamSlack = 30 * time.Millisecond // beyond the source's usual gap between frames
-	// A source with longer gaps than maxSeamWait sends in batches, and isn't waited for.
-	maxSeamWait = 150 * time.Millisecond
+	// A source with longer gaps than maxSeamWait sends in batches. It is waited for only if it states enough to settle the matter.
+	maxSeamWait, maxBatchWait = 150 * time.Millisecond, 600 * time.Millisecond
 	// alikeGroups in a row show that a count doesn't vary. One is enough if it has manyFrames, as no caption does.
 	alikeGroups, manyFrames = 3, 10
 	// Groups under leastTail are sound's. After almost any mute, the next begins about where it would have.
@@ -47,14 +47,16 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 			g.heldUntil = now.Add(wait)
 		}
 	case t.mayBeCut(now, g):
-		// One that is finished only when the next is due had a still picture, or dropped frames.
 		period := t.period()
 		frame := period / time.Duration(max(r.frames, 1))
 		if len(r.recent) == 0 {
 			frame = g.frame()
 		}
+		// One that is finished only when the next is due had a still picture, or dropped frames. Without
+		// both a period and media time to go by, any delay in finishing it may be that.
 		wait, lacks := max(gap, frame)+seamSlack, period-frame-g.played()
-		if wait <= maxSeamWait && now.Sub(g.Grew) < min(wait, lacks/2) && lacks > frame*3/2 {
+		prompt := wait <= maxSeamWait && now.Sub(g.Grew) < wait || g.kind == Stamps && t.claims.believed() && wait <= maxBatchWait
+		if prompt && now.Sub(g.Grew) < lacks/2 && lacks > frame*3/2 {
 			g.heldUntil, g.tail = now.Add(lacks+wait+lateAt), true
 		}
 	}

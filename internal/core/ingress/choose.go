@@ -55,10 +55,12 @@ func (k *track) word(entry lineup.Entry) (w clock.Word, c port.Content) {
 	case (c.Catalogued || k.listed.Catalogued && !k.listed.Listed) && k.besideMedia(entry):
 		c.Kind = lineup.Events
 	}
-	w = clock.Word{Declaration: s.declared[track], MediaTime: c.MediaTime && !listed.Untimed, Events: c.Kind == lineup.Events, Rests: c.Rests || listed.Rests, Video: c.Kind == lineup.Video}
-	if stated := entry.Declaration(track); w.Period == 0 && !w.Events && !w.Rests {
-		w.Declaration, w.Firm = stated, true
-	} else if w.Period == stated.Period && w.Frames == 0 && !w.Whole {
+	w = clock.Word{Declaration: s.declared[track], MediaTime: c.MediaTime && !listed.Untimed, Events: c.Kind == lineup.Events, Rests: c.Rests || listed.Rests, Video: c.Kind == lineup.Video, Sound: c.Kind == lineup.Audio}
+	stated := entry.Declaration(track)
+	if w.Period == 0 && !w.Events && !w.Rests {
+		w.Period = stated.Period
+	}
+	if w.Firm = w.Period == stated.Period; w.Firm && w.Frames == 0 && !w.Whole {
 		w.Frames = stated.Frames
 	}
 	return w, c
