@@ -16,8 +16,11 @@ An edge asks each source for its own name for that label. The same script now he
 
 A test of a source that changes its language found that cached groups in the old one were served under the new name. A group is now judged by its own header, or else by whether it began before the change.
 
+At first each relay went only by its own memory and the sources' claims. An outside check restarted the main source's sender and then an edge, which bound `audio` to the standby's German, now the older claim.
+While any source's names differ from the channel's, ingresses now repeat the channel's in their records, with their ages.
+
 **Cost.** A source that changes a track's language for good leaves that name `unavailable` until the channel ends or the line-up states the language. The catalog lists the track as `audio-deu` meanwhile.
 Records are decoded only when they change, and only for channels that have a label.
 
-**Limits, outside the line-up.** Relays can disagree if two mismatched sources start within a link's delay of each other while the channel is watched, or if a relay starts after the first source has left or reconnected.
+**Limits, outside the line-up.** Relays can disagree if two mismatched sources start within a link's delay of each other while the channel is watched, or if every ingress of the channel restarts at once.
 A stock source has no header in its groups, so frames that it sends before its new catalog has reached the edge go by the old one.

@@ -253,3 +253,28 @@ func TestAGroupWhoseHeaderHasAnotherLanguageIsNotDelivered(t *testing.T) {
 	s.wantHeard(t, english)
 	s.wantUnbroken(t, 0)
 }
+
+// The main source's claim is younger than the standby's once it has reconnected, or is gone.
+func TestARelayThatStartsAfterTheFirstSourceHasLeftLearnsTheNames(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		m := newMesh(t, "edge", "in1", "in2")
+		m.link("in1", "in2")
+		main := m.speak("in1", "main", 0, "eng", "deu")
+		m.run(5 * time.Second)
+		m.speak("in2", "backup", 100, "deu", "eng")
+		m.run(5 * time.Second)
+		main.leave(false)
+		if m.run(5 * time.Second); returns {
+			m.speak("in1", "main", 0, "eng", "deu")
+		}
+		m.run(5 * time.Second)
+		m.link("edge", "in2")
+		m.run(time.Second)
+		s := m.view("audio", media.DefaultBudget)
+		m.run(10 * time.Second)
+		s.wantHeard(t, "eng")
+		if alarms := m.at("edge").mismatches(); len(alarms) > 0 {
+			t.Errorf("both sources have both languages, and the alarms are %q", alarms)
+		}
+	}
+}

@@ -73,6 +73,14 @@ func (r *Router) names(path string) *naming.Names {
 	return nil
 }
 
+// recordedNames is monitor.Config.Names.
+func (s *Shard) recordedNames(now time.Time, path string) []health.Name {
+	if ch := s.channels[path]; ch != nil {
+		return ch.shared.Names().Record(now)
+	}
+	return nil
+}
+
 // mismatches describes the tracks of a route's source that have another label than the channel's.
 func (r *Router) mismatches(by route.Route) []string {
 	if ch := r.namer.channels[by.Channel]; ch != nil {
@@ -81,12 +89,12 @@ func (r *Router) mismatches(by route.Route) []string {
 	return nil
 }
 
-// renamed returns the watched channels whose names a health record has changed.
+// renamed returns the channels whose names a health record has changed.
 func (r *Router) renamed() []string {
 	stale := r.namer.stale
 	r.namer.stale = nil
 	slices.Sort(stale)
-	return slices.DeleteFunc(slices.Compact(stale), func(path string) bool { return !r.rename(path) || !r.watched[path] })
+	return slices.DeleteFunc(slices.Compact(stale), func(path string) bool { return !r.rename(path) })
 }
 
 // forgetNames frees the names of the channels that have ended.

@@ -91,8 +91,9 @@ func (r *Router) Updates() []Update {
 		if u.polled {
 			u.flowing = r.flowing(u.listing.Plan)
 		}
-		if r.rename(path); u.planned {
-			u.entries, u.names = r.entries(path), r.names(path)
+		r.rename(path)
+		if u.names = r.names(path); u.planned {
+			u.entries = r.entries(path)
 			r.told[path] = u.entries
 		}
 		updates[i] = u

@@ -43,7 +43,7 @@ func (r *Router) RoutesOf(path string) []status.Route {
 		health := r.Routes.Health(found)
 		out := status.Route{
 			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
-			Mismatches: r.mismatches(found),
+			Mismatches: r.mismatches(found), OwnNames: r.names(path).Own(found.SourceID()),
 		}
 		if found.Unstable {
 			out.State = "unstable"

@@ -26,8 +26,19 @@ type Record struct {
 	Tracks []Track `json:"tracks"` // sorted by name
 	// Waiting: it has declared a catalog and sent none, so its encoder has yet to start.
 	Waiting bool `json:"waiting,omitempty"`
+	// Names are the channel's for its sound tracks, if some source's differ. A relay that starts later learns them here.
+	Names []Name `json:"names,omitempty"`
 	// Entry is what the ingress's line-up says of the channel. It stays the last field, for EntryTexts.
 	Entry lineup.Entry `json:"entry,omitzero"`
+}
+
+// Name is a track's name, and the language and role that it belongs to; see package naming.
+type Name struct {
+	Track     string        `json:"track"`
+	Language  string        `json:"language,omitempty"`
+	Role      string        `json:"role,omitempty"`
+	Ambiguous bool          `json:"ambiguous,omitempty"` // another track has the same language and role
+	Age       time.Duration `json:"age"`                 // since it was first published, when the record was made
 }
 
 // Track is one track that a source's catalog lists, or that it declares.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Declared func(channel, source string) []string
 	// Timing says whether a track's timing is guessed, and how its frames contradict a declaration, if they do.
 	Timing func(channel, source, track string) (guessed bool, contradiction string)
+	// Names, if set, returns the channel's names for its sound tracks.
+	Names func(now time.Time, channel string) []health.Name
 	// Entry returns what the relay's line-up says of a channel.
 	Entry func(channel string) lineup.Entry
 	// Refuse turns away a source that has a track unlike the listed one.

@@ -99,6 +99,9 @@ func (s *source) review(now time.Time) {
 		}
 		record.Tracks = append(record.Tracks, t)
 	}
+	if names := s.table.cfg.Names; names != nil {
+		record.Names = names(now, s.channel)
+	}
 	if s.isNews(now, record) {
 		s.record, s.told = record, now
 		s.table.cfg.Tell(now, s.channel, s.name, record.Encode())
@@ -120,7 +123,12 @@ func (s *source) isNews(now time.Time, record health.Record) bool {
 		return true // a source with no record passes for a standby
 	}
 	age := now.Sub(s.told)
-	return record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
+	sameNames := slices.EqualFunc(s.record.Names, record.Names, func(was, is health.Name) bool {
+		aged := was.Age + age
+		was.Age = is.Age
+		return was == is && (is.Age-aged).Abs() < time.Second
+	})
+	return !sameNames || record.Waiting != s.record.Waiting || !slices.EqualFunc(s.record.Tracks, record.Tracks, func(was, is health.Track) bool {
 		// A track that stops keeping time for a while keeps its count, so that a doubtful one isn't told again and again.
 		sameCount := is.Count.Period == 0 || age < health.Renewal && foretells(was.Count, age, is.Count)
 		sameMark := is.Count.Period == 0 || is.Mark == media.Mark{} || was.Mark.Foretells(is.Mark, is.Count.Period)

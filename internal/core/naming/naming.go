@@ -4,6 +4,7 @@
 // Viewers know a track by the channel's name for it. That name belongs to the label with which it was
 // first published, or that the line-up gives it, until the channel ends. Every relay works this out from
 // the sources' health records, whether or not anybody watches, so a viewer who moves finds the same names.
+// Ingresses repeat the result in those records, so it outlasts the first source and any one relay.
 //
 // The package is a pure state machine.
 package naming
@@ -36,7 +37,7 @@ type Source struct {
 
 // Names maps a channel's names for its tracks to each source's. It is never changed, and nil maps each name to itself.
 type Names struct {
-	labels map[string]catalog.Label
+	bound map[string]binding
 	// own has, for each source, the names that mean something else to it. "" is for a track that it lacks.
 	own    map[route.SourceID]map[string]string
 	turned map[sourceTrack]time.Time // when a source last gave one of its own names to another label
@@ -49,10 +50,24 @@ type sourceTrack struct {
 
 // Label returns the label that a name belongs to, if it is bound.
 func (n *Names) Label(track string) (l catalog.Label, bound bool) {
-	if n != nil {
-		l, bound = n.labels[track]
+	if n == nil {
+		return l, false
 	}
-	return l, bound
+	b, bound := n.bound[track]
+	return b.Label, bound
+}
+
+// Record returns the names for an ingress to put in its records, or nil while every source has them as its own.
+func (n *Names) Record(now time.Time) (names []health.Name) {
+	if n == nil || len(n.own) == 0 {
+		return nil
+	}
+	for _, track := range slices.Sorted(maps.Keys(n.bound)) {
+		if b := n.bound[track]; !b.since.IsZero() {
+			names = append(names, health.Name{Track: track, Language: b.Language, Role: b.Role, Ambiguous: b.ambiguous, Age: now.Sub(b.since).Round(time.Millisecond)})
+		}
+	}
+	return names
 }
 
 // Own returns a source's names for the tracks that it doesn't name as the channel does. The caller must not change it.
@@ -186,6 +201,9 @@ func (ch *Channel) describe(s Source) map[string]binding {
 			ch.turned[sourceTrack{s.SourceID, name}] = claim.since
 		}
 	}
+	for _, n := range s.Names {
+		claims[n.Track] = binding{catalog.Label{Language: n.Language, Role: n.Role}, s.Made.Add(-n.Age), n.Ambiguous}
+	}
 	if described { // or else its catalog has yet to come
 		ch.sources[s.SourceID] = own
 	}
@@ -225,24 +243,22 @@ func (ch *Channel) differences(own sounds) map[string]string {
 }
 
 func (ch *Channel) publish() {
-	next := &Names{labels: map[string]catalog.Label{}, own: map[route.SourceID]map[string]string{}, turned: maps.Clone(ch.turned)}
-	for name, b := range ch.bound {
-		next.labels[name] = b.Label
-	}
+	next := &Names{bound: maps.Clone(ch.bound), own: map[route.SourceID]map[string]string{}, turned: maps.Clone(ch.turned)}
+	same := func(a, b binding) bool { return a.Label == b.Label && a.since.Sub(b.since).Abs() < time.Second }
 	for id, own := range ch.sources {
 		if names := ch.differences(own); len(names) > 0 {
 			next.own[id] = names
 		}
 	}
-	if old := ch.names; old == nil || !maps.Equal(old.labels, next.labels) || !maps.EqualFunc(old.own, next.own, maps.Equal) || !maps.Equal(old.turned, next.turned) {
+	if old := ch.names; old == nil || !maps.EqualFunc(old.bound, next.bound, same) || !maps.EqualFunc(old.own, next.own, maps.Equal) || !maps.Equal(old.turned, next.turned) {
 		ch.names = next
 	}
 }
 
-// Mismatches describes the tracks that a source gives another label than the channel does.
+// Mismatches describes the tracks that a source lacks, and whose names it gives to other labels.
 func (ch *Channel) Mismatches(source route.SourceID) (found []string) {
 	for name, l := range ch.sources[source] {
-		if b, bound := ch.bound[name]; bound && !l.Fits(b.Label) {
+		if b, bound := ch.bound[name]; bound && ch.names.At(source, name) == lacking {
 			found = append(found, fmt.Sprintf("The track %s is %q for viewers, but %q from %s", name, b.Label, l, source.Name))
 		}
 	}

@@ -89,6 +89,9 @@ type Channel struct {
 	renumbers time.Time // when a track was last renumbered
 }
 
+// Names returns those of the channel's sound tracks.
+func (c *Channel) Names() *naming.Names { return c.state.Names }
+
 // SetNames gives the names of the channel's sound tracks. SetPlan must follow for each of its splicers.
 func (c *Channel) SetNames(names *naming.Names) { c.state.Names = names }
 

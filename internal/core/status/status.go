@@ -24,6 +24,8 @@ type Route struct {
 	RecordDue bool      `json:"-"` // the source is too new to have one
 	// Mismatches describes its sound tracks that have another language or role than the channel's of the same name.
 	Mismatches []string `json:"-"`
+	// OwnNames maps the channel's names for sound tracks to the source's, where they differ; "" is for one that it lacks.
+	OwnNames map[string]string `json:"-"`
 }
 
 // Ingress returns the relay that the source publishes to.

@@ -36,7 +36,20 @@ type source struct {
 
 func newSource(r *status.Route) source {
 	record, recorded := health.Decode(r.Record)
-	return source{r.Source, r, recorded, record.Waiting, record.Tracks}
+	own := source{r.Source, r, recorded, record.Waiting, record.Tracks}
+	// Its tracks are compared under the channel's names for them.
+	s := own
+	s.tracks = slices.DeleteFunc(slices.Clone(own.tracks), func(t health.Track) bool {
+		_, renamed := r.OwnNames[t.Name]
+		return renamed
+	})
+	for _, name := range slices.Sorted(maps.Keys(r.OwnNames)) {
+		if t, has := own.track(r.OwnNames[name]); has {
+			t.Name = name
+			s.tracks = append(s.tracks, t)
+		}
+	}
+	return s
 }
 
 func (s source) track(name string) (health.Track, bool) {

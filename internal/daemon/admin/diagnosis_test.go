@@ -34,6 +34,7 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		untrue = health.Track{Name: "video", Video: true, Format: "H.264", Guessed: true, Contradiction: "its groups last 1s"}
 	)
 	stalled := func(k health.Track) health.Track { k.Stalled = true; return k }
+	named := func(name string, k health.Track) health.Track { k.Name = name; return k }
 	in := func(language string) health.Track { k := audio; k.Language = language; return k }
 	has := func(tracks ...health.Track) status.Route {
 		return status.Route{Record: health.Record{Tracks: tracks}.Encode(), Recorded: time.Now()}
@@ -49,28 +50,32 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		sources       []status.Route
 		risks, reason string
 	}{
-		"a sound pair":                   {[]status.Route{well, well}, "", ""},
-		"behind an old relay":            {[]status.Route{well, {}}, "", ""},
-		"a pair with no catalogs":        {[]status.Route{has(), has()}, "", ""},
-		"a third that has stalled":       {[]status.Route{well, well, has(stalled(audio), stalled(video))}, "", ""},
-		"one declares more":              {[]status.Route{well, has(audio, data, video)}, "", ""},
-		"alone":                          {[]status.Route{well}, "no_standby", "s0 is the only source"},
-		"a hung standby":                 {[]status.Route{well, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
-		"hung, beside an unknown":        {[]status.Route{{}, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
-		"each lacks half":                {[]status.Route{has(stalled(audio), video), has(audio, stalled(video))}, "no_standby", "s0 has stalled on audio; s1"},
-		"neither has had input":          {[]status.Route{waiting, waiting}, "off_air", "No source is sending."},
-		"a standby with no input":        {[]status.Route{well, waiting}, "no_standby", "s1 is connected, but has had no input"},
-		"a standby with no tracks":       {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
-		"a standby with no group":        {[]status.Route{well, has(audio, health.Track{Name: "video", Starting: true})}, "no_standby", "s1 has yet to send"},
-		"neither has made a group":       {[]status.Route{has(health.Track{Name: "video", Starting: true}), waiting}, "off_air no_standby", "No source has sent a whole group"},
-		"one has only just come":         {[]status.Route{{RecordDue: true}, waiting}, "off_air", "No source is sending."},
-		"a standby that flaps":           {[]status.Route{well, {State: "unstable"}}, "no_standby", "s1 keeps disconnecting"},
-		"both hung":                      {[]status.Route{has(stalled(video)), has(stalled(video))}, "off_air", "No source is sending."},
-		"sound alone":                    {[]status.Route{has(audio, stalled(video))}, "off_air silent_track no_standby", "a picture"},
-		"no sound":                       {[]status.Route{has(stalled(audio), video), has(stalled(audio), video)}, "silent_track", "sending audio"},
-		"one rendition":                  {[]status.Route{has(video, stalled(small)), has(video, stalled(small))}, "silent_track", "sending video1"},
-		"another sample rate":            {[]status.Route{well, has(cd, video)}, "mismatched", "48000 Hz 2 ch from s0, but AAC 44100"},
-		"another language":               {[]status.Route{has(in("eng")), has(in("deu"))}, "mismatched", `"eng" from s0, but in "deu" from s1`},
+		"a sound pair":             {[]status.Route{well, well}, "", ""},
+		"behind an old relay":      {[]status.Route{well, {}}, "", ""},
+		"a pair with no catalogs":  {[]status.Route{has(), has()}, "", ""},
+		"a third that has stalled": {[]status.Route{well, well, has(stalled(audio), stalled(video))}, "", ""},
+		"one declares more":        {[]status.Route{well, has(audio, data, video)}, "", ""},
+		"alone":                    {[]status.Route{well}, "no_standby", "s0 is the only source"},
+		"a hung standby":           {[]status.Route{well, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
+		"hung, beside an unknown":  {[]status.Route{{}, has(audio, stalled(video))}, "no_standby", "s1 has stalled on video"},
+		"each lacks half":          {[]status.Route{has(stalled(audio), video), has(audio, stalled(video))}, "no_standby", "s0 has stalled on audio; s1"},
+		"neither has had input":    {[]status.Route{waiting, waiting}, "off_air", "No source is sending."},
+		"a standby with no input":  {[]status.Route{well, waiting}, "no_standby", "s1 is connected, but has had no input"},
+		"a standby with no tracks": {[]status.Route{well, has()}, "no_standby", "s1 is connected, but"},
+		"a standby with no group":  {[]status.Route{well, has(audio, health.Track{Name: "video", Starting: true})}, "no_standby", "s1 has yet to send"},
+		"neither has made a group": {[]status.Route{has(health.Track{Name: "video", Starting: true}), waiting}, "off_air no_standby", "No source has sent a whole group"},
+		"one has only just come":   {[]status.Route{{RecordDue: true}, waiting}, "off_air", "No source is sending."},
+		"a standby that flaps":     {[]status.Route{well, {State: "unstable"}}, "no_standby", "s1 keeps disconnecting"},
+		"both hung":                {[]status.Route{has(stalled(video)), has(stalled(video))}, "off_air", "No source is sending."},
+		"sound alone":              {[]status.Route{has(audio, stalled(video))}, "off_air silent_track no_standby", "a picture"},
+		"no sound":                 {[]status.Route{has(stalled(audio), video), has(stalled(audio), video)}, "silent_track", "sending audio"},
+		"one rendition":            {[]status.Route{has(video, stalled(small)), has(video, stalled(small))}, "silent_track", "sending video1"},
+		"another sample rate":      {[]status.Route{well, has(cd, video)}, "mismatched", "48000 Hz 2 ch from s0, but AAC 44100"},
+		"another language":         {[]status.Route{has(in("eng")), has(in("deu"))}, "mismatched", `"eng" from s0, but in "deu" from s1`},
+		"other names for the same languages": {[]status.Route{
+			has(in("eng"), named("audio1", in("deu"))),
+			{Record: has(in("deu"), named("audio1", in("eng"))).Record, OwnNames: map[string]string{"audio": "audio1", "audio1": "audio"}},
+		}, "", ""},
 		"two spellings":                  {[]status.Route{has(in("ger")), has(in("de"))}, "", ""},
 		"a survivor in another language": {[]status.Route{{Record: has(in("deu")).Record, Mismatches: []string{"The track audio is wrong"}}}, "no_standby mismatched", "The track audio is wrong."},
 		"one names its language":         {[]status.Route{has(in("eng")), has(audio)}, "", ""},
