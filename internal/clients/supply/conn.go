@@ -184,6 +184,9 @@ func (c *Conn) step(now time.Time) {
 		if c.starting() && c.side != "" {
 			side = c.side // it has woken, and is most likely where it was
 		}
+		if c.isTooSlow(now) {
+			next = silent
+		}
 		if c.overdue = false; next != c.state || side != c.side {
 			c.p.changed(c, next, side, now)
 		}
@@ -200,6 +203,14 @@ func (c *Conn) isOverdue(now time.Time) bool {
 		return false
 	}
 	return !now.Before(c.silentAt()) || now.After(c.p.excused) && time.Duration(c.waited-silentProbes)*probeInterval >= c.rtt
+}
+
+// isTooSlow reports whether the source's groups have fallen far behind on this connection, though its probes are answered.
+func (c *Conn) isTooSlow(now time.Time) bool {
+	return c == c.p.current && c.p.roster.Len() > 1 && now.Sub(c.confirmed) > catchUp && slices.ContainsFunc(c.transfers, func(t *Transfer) bool {
+		g := &t.group
+		return g.Finished && t.unsent() > 0 && now.Sub(g.Written) > max(Budget/2, min(g.Written.Sub(g.Born), Budget)) && c.isPrimary(*g)
+	})
 }
 
 // silentAt returns when the relay will have said nothing at all for too long, or the zero time.

@@ -31,6 +31,7 @@ type world struct {
 type relay struct {
 	conn     *supply.Conn
 	open     bool
+	capped   bool // its writes block while the line's queue is over 200 ms
 	answers  []answer
 	transfer *supply.Transfer
 	seq      int
@@ -80,6 +81,9 @@ func (w *world) supply(r *relay) {
 			return
 		}
 		grant := r.transfer.Next(w.now, g, following)
+		if grant.Bytes > 0 && r.capped && w.free.Sub(w.now) > 200*time.Millisecond {
+			return
+		}
 		arrives := w.now
 		if r.sent += grant.Bytes; grant.Bytes > 0 {
 			arrives, grant.Probe = w.send(grant.Bytes), r.transfer.Wrote(w.now, grant.Bytes)
@@ -208,4 +212,32 @@ func TestThatCopyTakesOverWhenTheFirstRelayFails(t *testing.T) {
 	w.until(5*time.Minute, false)
 	w.expect(t, "a b", 1)
 	w.relays[1].expectTimely(t, 6, 140, 100*time.Millisecond)
+}
+
+// The path to another relay may be wider. A backlog keeps the queue short, so no probe is late.
+func TestASourceThatKeepsFallingBehindTriesAnotherRelay(t *testing.T) {
+	w := newWorld(4)
+	w.until(10*time.Second, false)
+	w.relays[0].conn.Down(w.now, supply.Failure{})
+	w.until(14*time.Second, false)
+	w.relays[1].capped, w.copies = true, 0.7
+	for at := 14 * time.Second; at < 26*time.Second && len(w.dials) == 2; at += tick {
+		w.until(at, false)
+	}
+	w.copies = 4
+	w.until(40*time.Second, false)
+	w.expect(t, "a b a", 1)
+}
+
+func TestASourceWhoseOwnLineIsTooSlowSeldomMoves(t *testing.T) {
+	w := newWorld(0.7)
+	for at := time.Duration(0); at < 2*time.Minute; at += tick {
+		for _, r := range w.relays {
+			r.capped = true
+		}
+		w.until(at, false)
+	}
+	if len(w.dials) > 12 {
+		t.Errorf("it dialled %v", w.dials)
+	}
 }
