@@ -317,12 +317,13 @@ func (f *Feed) stopMeasuring() {
 
 // worst returns the backlog to report: this link's, or the one that upstream reports.
 func (b *backlog) worst(upstream wire.Backlog) wire.Backlog {
+	blindUpstream := upstream.Blind && !b.blind && !b.roomy
 	upstream.Blind = upstream.Blind || b.blind || b.roomy
 	wait := max(b.wait, b.onLine)
 	if b.inTheWay {
 		wait = max(wait, time.Millisecond)
 	}
-	if b.omit.Count > 0 || !upstream.Shed && wait >= upstream.Wait {
+	if b.omit.Count > 0 || !upstream.Shed && wait >= upstream.Wait && (wait > 0 || !blindUpstream) {
 		return wire.Backlog{Wait: wait, Shed: b.omit.Count > 0, Blind: upstream.Blind}
 	}
 	upstream.Link = min(upstream.Link+1, wire.MaxHops)

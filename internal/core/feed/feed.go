@@ -82,7 +82,7 @@ func (f *Feed) merged() wire.Want {
 		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
 		if r.want.Carry {
 			all.Timed, need = all.Timed || r.want.Timed, min(need, cmp.Or(r.want.Need, r.want.Keep))
-			primary = primary || !r.want.Spare
+			primary, all.Behind = primary || !r.want.Spare, max(all.Behind, r.want.Behind)
 		}
 		if r.want.Carry && (!all.Carry || r.want.From < all.From) {
 			all.Carry, all.From = true, r.want.From

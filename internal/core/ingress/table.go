@@ -176,6 +176,7 @@ func (t *Table) Close(f *feed.Feed) {
 func (t *Table) Tick(now time.Time) {
 	if now.Unix() != t.ticked.Unix() {
 		t.forgetVacancies(now)
+		t.warnSources()
 	}
 	if now.Sub(t.listened) >= listenEvery {
 		t.listened = now

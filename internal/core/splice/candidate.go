@@ -49,6 +49,7 @@ type candidate struct {
 	answeredAt time.Time // when the first frame came
 	answered   bool      // a frame has come since it was asked to carry
 
+	frames   int // that have come
 	progress progress
 	jitter   jitter
 	transit  time.Duration // how long after its end a group is usually here
@@ -85,7 +86,7 @@ func (c *candidate) Changed() { c.splicer.host.Wake(c.splicer) }
 // Heard implements feed.Listener. It is the only work done for each frame.
 func (c *candidate) Heard(now time.Time) {
 	s := c.splicer
-	if c.answered {
+	if c.frames++; c.answered {
 		c.jitter.heard(now, now.Sub(c.heard))
 	}
 	if c.heard = now; !c.answered || s.isState {
@@ -236,7 +237,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
 			want.Need = max(s.least, media.DefaultBudget)
 		}
-		want.Spare = s.contest.primary != nil && c != s.contest.primary
+		want.Spare, want.Behind = s.contest.primary != nil && c != s.contest.primary, s.slowLink(now, c)
 		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
 			want.From = min(want.From, c.Want.From)
 		}

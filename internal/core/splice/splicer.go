@@ -25,6 +25,7 @@
 //	hedge.go      which other routes are asked then
 //	forecast.go   which of them goes first on the links
 //	backlog.go    what the links say of their queues
+//	behind.go     who is told of a link that is too slow
 //	standby.go    whether one of them can be counted on
 //	detour.go     paths outside the plan, and the witness
 //	verdict.go    when one of them takes over
@@ -120,6 +121,7 @@ type Splicer struct {
 	failover       failover
 	verdict        verdict
 	failback       failback
+	behind         behind
 	condition      condition
 	pauses         pauses
 	state          state.Track
@@ -292,6 +294,7 @@ func (s *Splicer) stepMedia(now time.Time) {
 	s.startInStep()
 	s.advance(now)
 	s.choosePrimary(now)
+	s.noteBehind(now)
 	s.stream(now)
 }
 

@@ -53,6 +53,8 @@ type Want struct {
 
 	// Spare asks for the frames as a second copy: each link sends them only while it has no primary frame waiting.
 	Spare bool
+	// Behind names a link that an edge has found too slow for the feed, with no way round. The ingress tells the source.
+	Behind string
 
 	Timed bool          // send Marks with the frames
 	Need  time.Duration // the shortest budget among the viewers, if that is less than Keep, or else 0; whole ms

@@ -261,10 +261,13 @@ func (w *Want) code(c *coder) {
 	number64(c, &w.From)
 	number(c, &w.Skip, media.MaxGroupFrames)
 	number64(c, &w.Life)
-	if c.optional(w.Need != 0 || w.Omit != Range{}) {
+	if c.optional(w.Need != 0 || w.Omit != Range{} || w.Behind != "") {
 		c.duration(&w.Need, time.Millisecond)
 		number64(c, &w.Omit.First)
 		number(c, &w.Omit.Count, MaxOmitted)
+	}
+	if c.optional(w.Behind != "") {
+		c.text(&w.Behind, 2*media.MaxName+1)
 	}
 }
 

@@ -27,10 +27,10 @@ func forVersion4(m Message) Message {
 		}
 		return m
 	case Subscribe:
-		m.Want.Spare = false
+		m.Want.Spare, m.Want.Behind = false, ""
 		return m
 	case Update:
-		m.Want.Spare = false
+		m.Want.Spare, m.Want.Behind = false, ""
 		return m
 	}
 	return m

@@ -60,6 +60,7 @@ type View struct {
 	Open      Opening
 	Condition port.Condition
 	Detail    string
+	Behind    Behind
 	LapsedAt  time.Time     // see port.Sink; zero while the condition holds for everybody
 	TooLongAt time.Duration // the budget that the core found too short
 	Epoch     uint64        // rises when the numbering changes

@@ -40,6 +40,7 @@ func (s *Subscription) mayBeHidden() bool {
 // whole region, so nobody is told before it matters.
 func (s *Subscription) advise(v *fanout.View) {
 	a, now := &s.advice, time.Now()
+	s.warn(v, now)
 	mayBeBack := v.Condition == port.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.mayBeHidden()
 	if v.Condition != port.CutOff && !mayBeBack || !s.peer.Notices.Taken() {
 		if a.told && v.Condition == port.Flowing {
@@ -59,6 +60,14 @@ func (s *Subscription) advise(v *fanout.View) {
 	if !a.told && !now.Before(a.at) {
 		a.told = true
 		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.Detail}, time.Time{}, v.Due)
+	}
+}
+
+// warn passes on, once, the word that a link is too slow for the track.
+func (s *Subscription) warn(v *fanout.View, now time.Time) {
+	if b := v.Behind; b.At.After(s.warnedAt) && now.Sub(b.At) < time.Second {
+		s.warnedAt = b.At
+		s.peer.Notices.Tell(&lite.Notice{Kind: lite.NoticeBehind, Path: s.path, Track: s.track.Key.Name, Text: b.Link})
 	}
 }
 

@@ -62,6 +62,7 @@ type Subscription struct {
 	rtt          time.Duration
 	rttAt        time.Time
 	advice       advice
+	warnedAt     time.Time // of the fanout.Behind that it was last told of
 	cursor       cursor
 
 	seat       admit.Seat

@@ -155,6 +155,13 @@ func (l *life) Release(track string) {
 // Yields implements port.Yielder.
 func (l *life) Yields() bool { return l.session.Yields }
 
+// Behind implements port.Warnable.
+func (l *life) Behind(link string) {
+	if l.session.library.Load() {
+		go l.session.Behind(link) // the core is waiting
+	}
+}
+
 // HadPartner implements port.Pairer.
 func (l *life) HadPartner() bool { return l.session.Paired }
 

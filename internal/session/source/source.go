@@ -49,6 +49,8 @@ type Config struct {
 	Fail func(error)
 	// Heard is called for each frame from our library.
 	Heard func()
+	// Behind is called, for our library, while a link is too slow for its viewers.
+	Behind func(link string)
 	// Departed is called when the peer has announced a channel's end, and again when the mesh has been told.
 	Departed func(path string, told bool)
 }
