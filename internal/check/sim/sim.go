@@ -146,12 +146,7 @@ func (w *world) at(t time.Duration, do func()) {
 	w.lastEvent = max(w.lastEvent, t)
 }
 
-func (w *world) play() {
-	defer func() {
-		if p := recover(); p != nil {
-			w.breach("panic", "%v\n%s", p, debug.Stack())
-		}
-	}()
+func (w *world) start() {
 	for _, s := range w.sources {
 		s.start()
 	}
@@ -160,6 +155,15 @@ func (w *world) play() {
 			r.Start()
 		}
 	}
+}
+
+func (w *world) play() {
+	defer func() {
+		if p := recover(); p != nil {
+			w.breach("panic", "%v\n%s", p, debug.Stack())
+		}
+	}()
+	w.start()
 	w.pass(w.lastEvent)
 	w.checkSettled()
 	w.judge()

@@ -32,7 +32,10 @@ func (e *Edge) Rebased(c *Feed) wire.Report {
 	for _, other := range e.Feeds {
 		switch its := other.Hold.Report(); {
 		case !r.Steady || r.Cover == 0 || its.Cover == 0 || its.State != wire.Live:
-		case other.Source != c.Source && its.Cover <= r.Cover: // an equal one takes back what a passing cover showed
+		case other.Source == c.Source:
+		case its.Cover == r.Cover:
+			compared = true // an equal one takes back what a passing cover showed
+		case its.Cover < r.Cover:
 			trails := r.Born.Sub(its.Born.Add(e.Stride.Span(its.Head, r.Head, r.Period)))
 			compared, atOnce = true, atOnce || trails.Abs() <= InStep && r.Cover-its.Cover-trails > InStep
 		}

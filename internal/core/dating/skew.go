@@ -101,7 +101,7 @@ func (e *Edge) slipped(seq media.Seq, born time.Time) time.Duration {
 	}
 	slip := e.slipAt(seq, born)
 	for _, c := range e.Feeds {
-		if c.Live() && c.Aligned() {
+		if c.Report.Slip > slip && c.Live() && c.Aligned() {
 			slip = max(slip, min(c.Report.Slip-e.Trails(c), maxSkew))
 		}
 	}
@@ -117,21 +117,23 @@ func (e *Edge) notePartners() {
 
 // doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
 func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
-	doubt, spread := e.slipped(seq, born), late
-	for _, c := range e.Feeds {
-		// No source is more than the allowed skew ahead of one that keeps time.
-		if c.Live() && c.Aligned() && c.Clock != nil && c.Clock.sighted && c.Report.Slip < LagStep {
-			spread = max(spread, e.Trails(c))
-		}
-	}
+	doubt := e.slipped(seq, born)
 	switch {
 	case !e.inDoubt:
 		return doubt
 	case !e.paired, late > maxSkew+LagStep && !e.track.Playing():
 		return maxSkew // the copy's own date bounds nothing
-	default:
-		return max(doubt, maxSkew-spread)
 	}
+	spread := late
+	for i, c := range e.Feeds {
+		// No source is more than the allowed skew ahead of one that keeps time.
+		if c.Live() && c.Aligned() && c.Clock != nil && c.Clock.sighted && c.Report.Slip < LagStep {
+			if !slices.ContainsFunc(e.Feeds[:i], func(o *Feed) bool { return o.Clock == c.Clock && o.Live() && o.Report.Slip < LagStep }) { // paths share a clock
+				spread = max(spread, e.Trails(c))
+			}
+		}
+	}
+	return max(doubt, maxSkew-spread)
 }
 
 // Trails returns how much later than the earliest source c's begins its groups.

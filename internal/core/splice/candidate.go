@@ -126,8 +126,10 @@ func (c *candidate) leftWhole(seq media.Seq) bool {
 
 // observe reads a candidate's report.
 func (s *Splicer) observe(now time.Time, c *candidate) {
-	r := *c.Hold.Report()
-	if !s.isState {
+	var r wire.Report
+	if s.isState {
+		r = *c.Hold.Report()
+	} else {
 		r = s.edge.Rebased(c.Feed)
 	}
 	if r != c.Report {

@@ -99,7 +99,7 @@ func (s *Splicer) hurried(now time.Time) bool {
 // pass heartbeats, so routing will not do this for us.
 func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	search := &s.failover.search
-	if waited := now.Sub(search.last); search.rounds >= detourRounds || waited < detourEvery/2 || waited < detourEvery && !s.hurried(now) {
+	if search.rounds >= detourRounds || !s.passed(now, search.last.Add(detourEvery/2-1)) || !s.passed(now, search.last.Add(detourEvery-1)) && !s.hurried(now) {
 		return false
 	}
 	search.on, search.last = true, now

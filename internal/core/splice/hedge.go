@@ -16,6 +16,9 @@ const (
 	// giveWay is how long a track with time to spare waits after a crash. The groups that
 	// are due then cross the links alone, and not behind hundreds of others and their lost packets.
 	giveWay = 100 * time.Millisecond
+	// A track in trouble is looked at after this fraction of the time that it has been so, and at least every longestLook. News
+	// and deadlines wake it besides. What lasts is usually common to hundreds of tracks, and polling those would take cores.
+	troubleLooks, longestLook = 10, 100 * time.Millisecond
 )
 
 // failover is the state of the response to trouble.
@@ -60,10 +63,10 @@ func (s *Splicer) hedge(now time.Time) choice {
 		return choice{}
 	}
 	f.troubleAt, s.failback.successor = now, nil
-	if now.Sub(s.condition.since) < unavailableAfter {
-		s.lookAgain(now)
+	if f.since = cmp.Or(f.since, now); now.Sub(s.condition.since) < unavailableAfter {
+		s.passed(now, now.Add(min(now.Sub(f.since)/troubleLooks, longestLook)))
 	}
-	if f.since = cmp.Or(f.since, now); !s.active.Usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
+	if !s.active.Usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
 		return choice{}
 	}
 	standby := s.askStandbys(now, cause)
