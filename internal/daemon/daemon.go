@@ -81,7 +81,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	defer switches.Flush()
 	d.relay, err = relay.Start(relay.Config{
 		Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
-		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "",
+		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
 		Log: d.log, OnSwitch: switches.Record,
 	})

@@ -75,6 +75,8 @@ func (d *daemon) reload(first, asked bool) {
 		"address":        s.ViewerAddress() == d.started.ViewerAddress() || s.Address == d.started.Address,
 		"listen":         s.Listen == d.started.Listen,
 		"public-address": s.PublicAddress == d.started.PublicAddress,
+		"cookie-origins": slices.Equal(s.CookieOrigins, d.started.CookieOrigins),
+		"proxy-protocol": slices.Equal(s.Balancers, d.started.Balancers),
 		"admin":          s.Admin == d.started.Admin,
 		"state-tracks":   slices.Equal(s.StateTracks, d.started.StateTracks),
 		"capacity":       s.Capacity == d.started.Capacity,

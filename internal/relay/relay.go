@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -35,7 +36,9 @@ type Config struct {
 	// PublicAddress, its neighbours' viewers may come though they don't list it.
 	Address       string
 	PublicAddress bool
-	Dev           bool // also accept plaintext
+	CookieOrigins []string       // whose pages may send cookies with HLS requests
+	Balancers     []netip.Prefix // that may send PROXY headers
+	Dev           bool           // also accept plaintext
 	Peers         []link.Peer
 	Auth          *auth.Store
 	// StateTracks are never stale; nil means core.DefaultStateTracks.
@@ -97,10 +100,13 @@ func Start(cfg Config) (*Relay, error) {
 	meshTLS := cfg.Auth.PeerServerTLS()
 	meshTLS.NextProtos = []string{transport.MeshALPN}
 	r.hls = hls.New(hls.TapHub(r.hub, r.engine), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)
+	if r.hls.CookieOrigins = cfg.CookieOrigins; cfg.PublicAddress {
+		r.hls.Steering = hls.Steering{Address: cfg.Address, Refer: near.Refer}
+	}
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
-		Handler: r.withReadiness(r.hls),
+		Handler: r.withReadiness(r.hls), Balancers: cfg.Balancers,
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
 		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal, TurnAway: r.sessions.TurnAway,
 	})

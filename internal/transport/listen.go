@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -37,6 +38,8 @@ type Config struct {
 	TLS *tls.Config
 	// Dev also accepts plaintext ws:// and http://, and serves /certificate.sha256.
 	Dev bool
+	// Balancers may begin a TCP connection with a PROXY header, which names its client.
+	Balancers []netip.Prefix
 	// RestartSecret lets the listener end the QUIC connections of an earlier one that had
 	// the same secret and address. Whoever knows it and sees a connection can end it.
 	RestartSecret []byte

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -171,6 +172,11 @@ func hungUp(err error) bool {
 func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn, error) {
 	_ = sock.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = sock.SetDeadline(time.Time{}) }()
+	if t.isBalancer(sock.RemoteAddr()) {
+		if err := sock.ReadProxyHeader(); err != nil {
+			return nil, err
+		}
+	}
 	first, err := sock.Peek()
 	if err != nil || first != tlsHandshake && t.cfg.Dev {
 		return nil, err
@@ -181,6 +187,11 @@ func (t *tcpServer) handshake(ctx context.Context, sock *socket.Conn) (*tls.Conn
 	}
 	conn := tls.Server(sock, t.tls)
 	return conn, conn.HandshakeContext(ctx) // the deadline bounds it without a goroutine
+}
+
+func (t *tcpServer) isBalancer(remote net.Addr) bool {
+	tcp, ok := remote.(*net.TCPAddr)
+	return ok && slices.ContainsFunc(t.cfg.Balancers, func(p netip.Prefix) bool { return p.Contains(tcp.AddrPort().Addr().Unmap()) })
 }
 
 func (t *tcpServer) close() error {

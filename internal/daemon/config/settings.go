@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -39,6 +40,8 @@ type Settings struct {
 	Credentials           string
 	PublicCert, PublicKey string
 	Public                []string
+	CookieOrigins         []string
+	Balancers             []netip.Prefix
 	TokenAudience         string
 	RevokedTokens         []string
 	StateTracks           []string
@@ -104,6 +107,14 @@ var settings = []setting{
 	// to all. See journal/access.md.
 	{key: "public", usage: "let anyone watch the channels under `PREFIX`, or all of them for /; repeatable",
 		setList: setPublic},
+	// It lets those pages' players send cookies, as a CDN's signed ones need. It is off because browsers then want the origin
+	// named, so a cache keeps a copy for each. Set it for such a CDN. It has no gain to measure. See journal/hls.md.
+	{key: "cookie-origins", usage: "let pages of this `ORIGIN`, such as https://tv.example.com, send cookies with HLS requests; repeatable",
+		setList: setCookieOrigins},
+	// With it the log has clients' own addresses. It is off because whoever may send the header can claim any address.
+	// Set it behind a balancer that passes TCP on with its own. It has no gain to measure. See journal/hls.md.
+	{key: "proxy-protocol", usage: "take a PROXY header on TCP from balancers at this `ADDRESS`, such as 10.0.0.5 or 10.0.0.0/24; repeatable",
+		setList: setBalancers},
 	// It lets in the tokens of issuers that always write aud; set it for those. It is off so that
 	// another service's tokens are refused. It has no gain to measure. See journal/access.md.
 	{key: "token-audience", usage: "the `NAME` that a token's aud claim must hold, if it has one (default: such tokens are refused)",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -36,6 +37,20 @@ func (h *Handler) permit(r *http.Request, channel string) (permit, error) {
 	return p, nil
 }
 
+// allowOrigin lets any page ask, since tokens are never ambient. For one that sends cookies, a browser takes no wildcard.
+func (h *Handler) allowOrigin(answer http.Header, r *http.Request) {
+	origin := "*"
+	if len(h.CookieOrigins) > 0 {
+		answer.Add("Vary", "Origin")
+		if asking := r.Header.Get("Origin"); slices.Contains(h.CookieOrigins, asking) {
+			origin = asking
+			answer.Set("Access-Control-Allow-Credentials", "true")
+		}
+	}
+	answer.Set("Access-Control-Allow-Origin", origin)
+	answer.Set("Access-Control-Expose-Headers", "*")
+}
+
 // cacheControl lets shared caches keep only what is public, and media whose URL has the
 // token. A playlist holds the token itself, which a cache that ignores queries would hand out.
 func (p permit) cacheControl(f file) string {
@@ -43,7 +58,7 @@ func (p permit) cacheControl(f file) string {
 		return "no-store"
 	}
 	audience, lifetime := "public", f.lifetime
-	if p.bearer || p.token != "" && f.contentType != mp4Type {
+	if p.bearer || p.others != "" || p.token != "" && f.contentType != mp4Type {
 		audience = "private"
 	}
 	if !p.expires.IsZero() {

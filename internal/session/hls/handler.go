@@ -9,6 +9,7 @@ package hls
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -40,6 +41,10 @@ type Authorize func(path, token string) (auth.Grant, error)
 // Handler serves HLS. It watches a track from the first request for it until
 // there has been none for a while.
 type Handler struct {
+	// CookieOrigins are those whose pages may send cookies. Like Steering, they are set before the first request.
+	CookieOrigins []string
+	Steering      Steering
+
 	authorize Authorize
 	admit     func() bool
 	table     table
@@ -89,12 +94,10 @@ type refusal struct {
 func (r refusal) Error() string { return r.reason }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	// Tokens are never ambient, so any page may ask.
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "*")
+	h.allowOrigin(w.Header(), r)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if r.Method == http.MethodOptions {
-		w.Header().Set("Access-Control-Allow-Headers", "Authorization, *")
+		w.Header().Set("Access-Control-Allow-Headers", cmp.Or(r.Header.Get("Access-Control-Request-Headers"), "Authorization, *"))
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 		return
@@ -124,8 +127,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
-	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached && !h.admit() {
-		return refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}
+	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached {
+		if !h.admit() {
+			return refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}
+		}
+		p.others = h.Steering.others(r)
 	}
 
 	ctx, cancel := context.WithTimeout(r.Context(), patience)

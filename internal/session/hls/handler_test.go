@@ -100,6 +100,17 @@ func TestADrainLastsWhileRequestsCome(t *testing.T) {
 	}
 }
 
+func TestOnlyNamedOriginsMaySendCookies(t *testing.T) {
+	const named, allow, credentials = "https://tv.example.com", "Access-Control-Allow-Origin", "Access-Control-Allow-Credentials"
+	onAir(t, func(t *testing.T, r *relay) {
+		r.CookieOrigins = []string{named}
+		expect(t, r.get("video.102.m4s", "Origin", named), http.StatusOK, allow, named, credentials, "true", "Vary", "Origin")
+		expect(t, r.get("video.102.m4s", "Origin", named+".test"), http.StatusOK, allow, "*", credentials, "", "Vary", "Origin")
+		preflight := r.do(http.MethodOptions, "/hls/news/one/index.m3u8", "Origin", named, "Access-Control-Request-Headers", "authorization, cmcd-object")
+		expect(t, preflight, http.StatusNoContent, allow, named, credentials, "true", "Access-Control-Allow-Headers", "authorization, cmcd-object")
+	})
+}
+
 func TestAFullRelayRefusesOnlyNewPlayers(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		r.full = true

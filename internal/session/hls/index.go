@@ -121,36 +121,51 @@ func (g soundGroup) appendVariant(b []byte, v rendition, more string, l links) [
 // indexPlaylist offers each video rendition with each group of sound, or the
 // sound alone. The catalog comes from a source, so its text is escaped.
 func indexPlaylist(video, audio []rendition, l links) []byte {
-	b := []byte(preamble)
 	if len(video) == 0 && !slices.ContainsFunc(audio, func(a rendition) bool { return a.Language != audio[0].Language || a.Role != audio[0].Role }) {
 		video, audio = audio, nil // sound in one language is a ladder
 	}
-	groups := groupSound(audio)
-	for _, g := range groups {
-		b = g.appendMedia(b, audio[max(0, slices.IndexFunc(audio, func(a rendition) bool { return a.Role == "" }))].track, l)
-	}
-	more := ""
+	pathways := l.pathways()
+	b := appendSteering([]byte(preamble), pathways)
+	captions := ""
 	for _, id := range []string{"CC1", "CC2", "CC3", "CC4"} {
 		if slices.ContainsFunc(video, func(v rendition) bool { return slices.Contains(v.Captions, id) }) {
 			b = fmt.Appendf(b, "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"%[1]s\",INSTREAM-ID=\"%[1]s\"\n", id)
-			more = `,CLOSED-CAPTIONS="captions"`
+			captions = `,CLOSED-CAPTIONS="captions"`
 		}
+	}
+	for _, p := range pathways {
+		b = p.appendRenditions(b, video, audio, captions)
+	}
+	return b
+}
+
+// appendRenditions writes a pathway's part of the index. more is attributes for every variant.
+func (p pathway) appendRenditions(b []byte, video, audio []rendition, more string) []byte {
+	groups := groupSound(audio)
+	for i := range groups {
+		if p.id != "" {
+			groups[i].id += "-" + p.id
+		}
+		b = groups[i].appendMedia(b, audio[max(0, slices.IndexFunc(audio, func(a rendition) bool { return a.Role == "" }))].track, p.links)
 	}
 	if len(groups) == 0 {
 		groups = []soundGroup{{}}
+	}
+	if p.id != "" {
+		more += `,PATHWAY-ID="` + p.id + `"`
 	}
 	anyHDR := slices.ContainsFunc(video, func(v rendition) bool { return v.videoRange == "PQ" || v.videoRange == "HLG" })
 	for _, g := range groups {
 		if len(video) == 0 { // the one variant stands for whichever language is chosen
 			first := g.members[0].rendition
 			first.peak, first.average = 0, 0
-			b = g.appendVariant(b, first, "", l)
+			b = g.appendVariant(b, first, more, p.links)
 		}
 		for _, v := range video {
 			if anyHDR {
-				b = g.appendVariant(b, v, ",VIDEO-RANGE="+v.videoRange+more, l)
+				b = g.appendVariant(b, v, ",VIDEO-RANGE="+v.videoRange+more, p.links)
 			} else {
-				b = g.appendVariant(b, v, more, l)
+				b = g.appendVariant(b, v, more, p.links)
 			}
 		}
 	}

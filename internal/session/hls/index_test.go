@@ -2,7 +2,10 @@ package hls
 
 import (
 	"bytes"
+	"encoding/base64"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
@@ -13,6 +16,7 @@ import (
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 func TestSoundAloneIsALadderOnlyInOneLanguage(t *testing.T) {
@@ -48,14 +52,14 @@ func TestEachSoundCodecHasItsOwnGroupAndVariant(t *testing.T) {
 		sound("ad", aacLC, "eng", catalog.Description), sound("en", aacLC, "eng", ""), sound("other", aacLC, "", ""), sound("dolby", "ac-3", "eng", ""),
 	}
 	equal(t, string(indexPlaylist(video, audio, links{})), preamble+
-		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="ad",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="ad.list.m3u8"
+		`#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC1",INSTREAM-ID="CC1"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC3",INSTREAM-ID="CC3"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="ad",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="ad.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="en",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="en",URI="en.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="other",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="und",URI="other.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="en",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="en",URI="dolby.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="ad",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="ad.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="other",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="und",URI="other.list.m3u8"
-#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC1",INSTREAM-ID="CC1"
-#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC3",INSTREAM-ID="CC3"
 #EXT-X-STREAM-INF:BANDWIDTH=11,AVERAGE-BANDWIDTH=0,CODECS="avc1,mp4a.40.2",AUDIO="audio",CLOSED-CAPTIONS="captions"
 video.list.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=11,AVERAGE-BANDWIDTH=0,CODECS="avc1,ac-3,mp4a.40.2",AUDIO="audio1",CLOSED-CAPTIONS="captions"
@@ -74,6 +78,32 @@ func TestTheIndexSaysWhichPicturesHaveAHighDynamicRange(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAPlayerThatTalksStraightToARelayIsGivenOthers(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		plain := r.get(indexFile).Body.String()
+		r.Steering = Steering{Address: "a.example:443", Refer: func(bool) (lite.Referral, bool) {
+			return lite.Referral{Near: []lite.Neighbour{
+				{Address: "private:443", RoomOnTCP: true}, {Address: "full:443", Public: true}, {Address: "b.example:443", Public: true, RoomOnTCP: true},
+			}}, true
+		}}
+		const direct = "https://a.example/hls/news/one/index.m3u8"
+		w := r.do(http.MethodGet, direct)
+		expect(t, w, http.StatusOK, "Cache-Control", "private, max-age=1")
+		manifest := base64.StdEncoding.EncodeToString([]byte(`{"PATHWAY-PRIORITY":["0","1"],"TTL":300,"VERSION":1}`))
+		want := preamble + `#EXT-X-CONTENT-STEERING:SERVER-URI="data:application/json;base64,` + manifest + `",PATHWAY-ID="0"` + "\n"
+		for id, folder := range []string{"", "//b.example:443/hls/news/one/"} {
+			want += strings.NewReplacer(
+				`GROUP-ID="audio"`, fmt.Sprintf(`GROUP-ID="audio-%d"`, id), `AUDIO="audio"`, fmt.Sprintf(`AUDIO="audio-%d",PATHWAY-ID="%d"`, id, id),
+				"audio.list", folder+"audio.list", "video.list", folder+"video.list", preamble, "",
+			).Replace(plain)
+		}
+		equal(t, w.Body.String(), want)
+		for _, w := range []*httptest.ResponseRecorder{r.get(indexFile), r.do(http.MethodGet, direct, "Via", "1.1 cache"), r.do(http.MethodGet, direct, "User-Agent", "Lavf/59.27.100")} {
+			equal(t, w.Body.String(), plain)
+		}
+	})
 }
 
 func TestTheFirstPlayerOfLongGroupsIsNotRefused(t *testing.T) {

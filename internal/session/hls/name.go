@@ -123,11 +123,13 @@ func parseName(path string) (name, bool) {
 type links struct {
 	token string
 	variant
+	// For an index: the channel's folders at other relays, with spaces between, and the one that links now lead to.
+	others, folder string
 }
 
 func (l links) to(track, suffix string) string {
 	// A colon would make the name read as a scheme.
-	link := strings.ReplaceAll(url.PathEscape(track), ":", "%3A") + suffix
+	link := l.folder + strings.ReplaceAll(url.PathEscape(track), ":", "%3A") + suffix
 	if l.token != "" {
 		link += "?jwt=" + url.QueryEscape(l.token)
 	}

@@ -41,6 +41,8 @@ type Conn struct {
 	// Account, if set before the first read, counts what is read, and ends with the connection.
 	Account *ledger.Account
 
+	client net.Addr // for which a balancer has made the connection, if one has
+
 	// Owned by the one reader.
 	in     *[largeBuffer]byte // nil unless unread has bytes
 	unread []byte

@@ -1,9 +1,11 @@
-// hls.js with its defaults, on ?url=.
+// hls.js on ?url=, with its defaults or, given &impatient, with the manual's settings for a relay that goes silent.
 import Hls from "hls.js";
 
-const hls = new Hls();
+const query = new URLSearchParams(location.search);
+const policy = { default: { maxTimeToFirstByteMs: 1500, maxLoadTimeMs: 20_000, timeoutRetry: null, errorRetry: { maxNumRetry: 2, retryDelayMs: 500, maxRetryDelayMs: 2000 } } };
+const hls = new Hls(query.has("impatient") ? { playlistLoadPolicy: policy, fragLoadPolicy: policy } : {});
 hls.on(Hls.Events.ERROR, (_, { details, fatal }) => console.log(`hls.js: ${details}${fatal ? ", fatal" : ""}`));
-hls.loadSource(new URLSearchParams(location.search).get("url") ?? "");
+hls.loadSource(query.get("url") ?? "");
 document.querySelectorAll("video").forEach((video) => hls.attachMedia(video));
 
 // The page's data says what hls.js has understood, as lines of text.

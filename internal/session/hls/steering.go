@@ -1,0 +1,72 @@
+package hls
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+// maxOthers is enough for a rolling upgrade that meets a crash. Each lengthens the index by a copy of it.
+const maxOthers = 2
+
+// Steering gives a player that talks straight to this relay others to move to, as the pathways
+// of HLS content steering. The zero value gives none.
+type Steering struct {
+	Address string // this relay's public HOST:PORT
+	Refer   func(newcomer bool) (lite.Referral, bool)
+}
+
+// others returns links.others for an index. A player that came by any other name has a cache or a balancer, which it should not leave.
+func (s Steering) others(r *http.Request) string {
+	direct := strings.EqualFold(r.Host, s.Address) || strings.EqualFold(r.Host+":443", s.Address)
+	// ffmpeg would open every pathway as a programme of its own, and move to none.
+	if s.Refer == nil || !direct || strings.HasPrefix(r.UserAgent(), "Lavf/") {
+		return ""
+	}
+	referral, _ := s.Refer(false)
+	var folders []string
+	for _, n := range referral.Near {
+		if n.Public && n.RoomOnTCP && len(folders) < maxOthers {
+			folders = append(folders, (&url.URL{Host: n.Address, Path: path.Dir(r.URL.Path) + "/"}).String())
+		}
+	}
+	return strings.Join(folders, " ")
+}
+
+// pathway is one relay's copy of the renditions. Without steering there is one, with no id.
+type pathway struct {
+	id string
+	links
+}
+
+// pathways returns this relay's first.
+func (l links) pathways() []pathway {
+	if l.others == "" {
+		return []pathway{{links: l}}
+	}
+	all := []pathway{{"0", l}}
+	for l.folder = range strings.FieldsSeq(l.others) {
+		all = append(all, pathway{strconv.Itoa(len(all)), l})
+	}
+	return all
+}
+
+// appendSteering writes the tag. Its manifest is in the URI, since it is needed when this relay is gone.
+func appendSteering(b []byte, pathways []pathway) []byte {
+	if len(pathways) < 2 {
+		return b
+	}
+	var ids []string
+	for _, p := range pathways {
+		ids = append(ids, p.id)
+	}
+	manifest, _ := json.Marshal(map[string]any{"VERSION": 1, "TTL": 300, "PATHWAY-PRIORITY": ids}) // these cannot fail
+	return fmt.Appendf(b, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"data:application/json;base64,%s\",PATHWAY-ID=\"%s\"\n", base64.StdEncoding.EncodeToString(manifest), ids[0])
+}
