@@ -101,7 +101,7 @@ func Start(cfg Config) (*Relay, error) {
 	meshTLS.NextProtos = []string{transport.MeshALPN}
 	r.hls = hls.New(hls.TapHub(r.hub, r.engine), cfg.Auth.AuthorizeRequest, r.hub.AdmitPlayer)
 	if r.hls.CookieOrigins = cfg.CookieOrigins; cfg.PublicAddress {
-		r.hls.Steering = hls.Steering{Address: cfg.Address, Refer: near.Refer}
+		r.hls.Steering = hls.Steering{Address: cfg.Address, Plain: cfg.Dev, Refer: near.Refer}
 	}
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{

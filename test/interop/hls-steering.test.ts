@@ -14,13 +14,13 @@ void describe("hls.js moves to a neighbour when its own relay is", { concurrency
     void test(fault, async (t) => {
       const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
       const ingress = await startRelay(t, "ingress", []);
-      const neighbour = await startRelay(t, "neighbour", [ingress.listen], { isPublic: true });
-      const own = await startRelay(t, "own", [ingress.listen, neighbour.listen], { isPublic: true });
+      const neighbour = await startRelay(t, "neighbour", [ingress.listen], { publicHost: "localhost" });
+      const own = await startRelay(t, "own", [ingress.listen, neighbour.listen], { publicHost: "127.0.0.1" });
       const encoding = () => ["-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(2 * frameRate), "-sc_threshold", "0", "-c:a", "aac"];
       startSources(t, { name: "a", relay: ingress, frameRate, rate: 48_000, offset: 1000, encoding });
       await untilRoutes(own, channel, 1);
       const index = `http://${own.listen}/hls/${channel}/index.m3u8`;
-      await until("an index that names the neighbour", async () => (await (await fetch(index)).text()).includes(neighbour.listen));
+      await until("an index that names the neighbour", async () => (await (await fetch(index)).text()).includes("//localhost:"));
       const page = await open("hls.js", `test/interop/pages/hls.html?url=${index}${settings}`);
       await until("a picture", async () => (await sourceOnScreen(page)) === "a");
       const started = await recordVideo(page);

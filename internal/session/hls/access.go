@@ -58,7 +58,7 @@ func (p permit) cacheControl(f file) string {
 		return "no-store"
 	}
 	audience, lifetime := "public", f.lifetime
-	if p.bearer || p.others != "" || p.token != "" && f.contentType != mp4Type {
+	if p.bearer || p.folders != "" || p.token != "" && f.contentType != mp4Type {
 		audience = "private"
 	}
 	if !p.expires.IsZero() {

@@ -131,7 +131,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		if !h.admit() {
 			return refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}
 		}
-		p.others = h.Steering.others(r)
+		p.folders = h.Steering.folders(r)
 	}
 
 	ctx, cancel := context.WithTimeout(r.Context(), patience)

@@ -93,7 +93,7 @@ func TestOnlyAPlayerThatTalksStraightToARelayIsGivenOthers(t *testing.T) {
 		expect(t, w, http.StatusOK, "Cache-Control", "private, max-age=1")
 		manifest := base64.StdEncoding.EncodeToString([]byte(`{"PATHWAY-PRIORITY":["0","1"],"TTL":300,"VERSION":1}`))
 		want := preamble + `#EXT-X-CONTENT-STEERING:SERVER-URI="data:application/json;base64,` + manifest + `",PATHWAY-ID="0"` + "\n"
-		for id, folder := range []string{"", "//b.example:443/hls/news/one/"} {
+		for id, folder := range []string{"https://a.example/hls/news/one/", "https://b.example:443/hls/news/one/"} {
 			want += strings.NewReplacer(
 				`GROUP-ID="audio"`, fmt.Sprintf(`GROUP-ID="audio-%d"`, id), `AUDIO="audio"`, fmt.Sprintf(`AUDIO="audio-%d",PATHWAY-ID="%d"`, id, id),
 				"audio.list", folder+"audio.list", "video.list", folder+"video.list", preamble, "",

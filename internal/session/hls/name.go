@@ -123,8 +123,8 @@ func parseName(path string) (name, bool) {
 type links struct {
 	token string
 	variant
-	// For an index: the channel's folders at other relays, with spaces between, and the one that links now lead to.
-	others, folder string
+	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
+	folders, folder string
 }
 
 func (l links) to(track, suffix string) string {

@@ -20,22 +20,32 @@ const maxOthers = 2
 // of HLS content steering. The zero value gives none.
 type Steering struct {
 	Address string // this relay's public HOST:PORT
+	Plain   bool   // relays take http://
 	Refer   func(newcomer bool) (lite.Referral, bool)
 }
 
-// others returns links.others for an index. A player that came by any other name has a cache or a balancer, which it should not leave.
-func (s Steering) others(r *http.Request) string {
+// folders returns links.folders for an index. A player that came by any other name has a cache or a balancer, which it should not leave.
+func (s Steering) folders(r *http.Request) string {
 	direct := strings.EqualFold(r.Host, s.Address) || strings.EqualFold(r.Host+":443", s.Address)
 	// ffmpeg would open every pathway as a programme of its own, and move to none.
 	if s.Refer == nil || !direct || strings.HasPrefix(r.UserAgent(), "Lavf/") {
 		return ""
 	}
 	referral, _ := s.Refer(false)
-	var folders []string
+	// Shaka tells pathways apart only by whole URLs.
+	folder := url.URL{Scheme: "https", Host: r.Host, Path: path.Dir(r.URL.Path) + "/"}
+	if s.Plain && r.TLS == nil {
+		folder.Scheme = "http"
+	}
+	folders := []string{folder.String()}
 	for _, n := range referral.Near {
-		if n.Public && n.RoomOnTCP && len(folders) < maxOthers {
-			folders = append(folders, (&url.URL{Host: n.Address, Path: path.Dir(r.URL.Path) + "/"}).String())
+		if n.Public && n.RoomOnTCP && len(folders) <= maxOthers {
+			folder.Host = n.Address
+			folders = append(folders, folder.String())
 		}
+	}
+	if len(folders) == 1 {
+		return ""
 	}
 	return strings.Join(folders, " ")
 }
@@ -48,11 +58,11 @@ type pathway struct {
 
 // pathways returns this relay's first.
 func (l links) pathways() []pathway {
-	if l.others == "" {
+	if l.folders == "" {
 		return []pathway{{links: l}}
 	}
-	all := []pathway{{"0", l}}
-	for l.folder = range strings.FieldsSeq(l.others) {
+	var all []pathway
+	for l.folder = range strings.FieldsSeq(l.folders) {
 		all = append(all, pathway{strconv.Itoa(len(all)), l})
 	}
 	return all
