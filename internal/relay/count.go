@@ -72,6 +72,12 @@ func (e *engine) Sourced(channel string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return len(c.Routes.Routes(channel)) > 0 })
 }
 
+// InView implements hls.Mesh.
+func (e *engine) InView(channel string) bool {
+	sources := e.Entry(channel).Sources
+	return len(sources) > 0 && !e.shardOf(channel).core.Hides(sources, false)
+}
+
 // Preceded implements port.Partners.
 func (e *engine) Preceded(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })

@@ -36,7 +36,7 @@ var (
 // openOrDecline is open for a cache that is trying. A relay that sees the whole mesh starts no
 // move: no other could do better, and a change of relay has its own risks.
 func (h *Handler) openOrDecline(ctx context.Context, n name, l links) (file, error) {
-	cutOff := h.table.edge.CutOff()
+	cutOff := h.cutOff(n.channel)
 	if h.table.sendsAway(n, cutOff) {
 		return file{}, errElsewhere
 	}
@@ -50,6 +50,11 @@ func (h *Handler) openOrDecline(ctx context.Context, n name, l links) (file, err
 		return file{}, errNotYet
 	}
 	return f, err
+}
+
+// cutOff reports whether the relay has lost sight of another that may have a source of the channel.
+func (h *Handler) cutOff(channel string) bool {
+	return h.table.edge.CutOff() && !h.table.edge.InView(channel)
 }
 
 // sendsAway reports whether the channel brings nothing here, and may do so elsewhere. A cache

@@ -37,16 +37,18 @@ func (h *Handler) open(ctx context.Context, n name, l links, a attempt) (file, e
 		return file{}, err
 	}
 	var c *catalog.Catalog
+	over := false
 	e.read(ctx, func() bool { return e.catalog != nil || e.stopped() }, func() {
 		if c = e.catalog; c == nil {
 			err = e.why()
-		} else if (n.kind == indexFile || n.kind == listSuffix) && h.table.edge.CutOff() && e.endedLongAgo(time.Now()) {
-			err = errMayBeBack
 		}
+		over = e.endedLongAgo(time.Now())
 	})
 	switch {
 	case err != nil:
 		return file{}, err
+	case over && (n.kind == indexFile || n.kind == listSuffix) && h.cutOff(n.channel):
+		return file{}, errMayBeBack
 	case len(c.Video.Renditions)+len(c.Audio.Renditions) > media.MaxTracks:
 		return file{}, refusal{http.StatusNotImplemented, fmt.Sprintf("the catalog has over %d tracks", media.MaxTracks)}
 	case n.kind == indexFile:

@@ -79,6 +79,7 @@ type relay struct {
 	full    bool
 	gone    bool // the mesh has no source
 	cutOff  bool
+	inView  bool     // the relays that it misses are none of the channel's
 	stated  fmp4.Run // by the groups that send delivers
 	source  string   // of those
 	entry   lineup.Entry
@@ -99,6 +100,8 @@ func newRelay() *relay {
 func (r *relay) Live(channel string) bool { return channel == "news/one" && !r.gone }
 
 func (r *relay) Sourced(channel string) bool { return r.Live(channel) }
+
+func (r *relay) InView(string) bool { return r.inView }
 
 func (r *relay) Entry(string) lineup.Entry { return r.entry }
 

@@ -22,7 +22,11 @@ func TestARelayThatIsCutOffDoesNotRepeatAnOldEnd(t *testing.T) {
 		}
 		expect(t, r.get("video.102.m4s"), http.StatusOK)
 
-		r.cutOff = false
+		r.inView = true
+		equal(t, r.outline(t), "100 101 102 end")
+		expect(t, r.try("video.list.m3u8"), http.StatusOK)
+
+		r.cutOff, r.inView = false, false
 		equal(t, r.outline(t), "100 101 102 end")
 	})
 }

@@ -30,6 +30,8 @@ type Mesh interface {
 	Entry(channel string) lineup.Entry
 	// Sourced reports whether any source is in reach just now.
 	Sourced(channel string) bool
+	// InView reports whether the line-up says where the channel's sources may enter, and all those relays are in reach.
+	InView(channel string) bool
 }
 
 // TapHub takes tracks from a hub, which shares them with its other viewers.
