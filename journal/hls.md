@@ -169,3 +169,34 @@ have hurt those who already play. A request that says it comes through a cache i
 
 With 32 clients reloading a playlist on a one-core relay, the index got 503 once the core was two thirds busy, after 6 s, and 200 again a second after they stopped.
 Every playlist was served meanwhile. A crowd that arrives faster than the relay measures its cores, within about 4 s, still gets in.
+
+## Content steering
+
+A player that talked straight to a relay stopped for good when that died. The index now lists two public neighbours as pathways, and the manifest is a `data:` URI, so nothing is needed from the dead relay.
+
+| The player's relay is | hls.js 1.7.5 | Shaka 5.3.8 |
+|---|---|---|
+| Killed, or drained | No interruption | No interruption |
+| Paused, with default settings | A freeze of 3.7 s, in an earlier trial | A freeze, and a skip |
+| Paused, with 1.5 s to the first byte | No interruption | No interruption |
+
+Each ran once or twice, with a neighbour that had never carried the channel. `test/interop/hls-steering.test.ts` keeps the hls.js runs.
+
+Links that began with `//` would have spared the relay from knowing its scheme. hls.js took them, but Shaka bans a pathway by its host name, finds none in such a link, and so bans all.
+Pathway clones would have left the index short. But a clone replaces only the host name in Shaka, and relays may differ by port.
+Only a request whose `Host` is the relay's public address is steered. Going by `Via` alone would lead a CDN's viewers around it if it sent none.
+
+`cookie-origins` and `proxy-protocol` are lists, since reflecting any origin or believing any header would be unsafe. The PROXY header is optional, so that a balancer's host can also run a probe or a peer.
+
+## Beside nginx
+
+CPU for each request on TLS, in µs, with one core each and 32 connections, three runs in turn on a busy machine (`bench/hls/run.sh`):
+
+| | ae1f77f5 | Now | nginx |
+|---|---|---|---|
+| A playlist | 81-96, 661 bytes | 72-81, 254 bytes | 38-40 |
+| With one token | 96-112, 2,628 bytes | 79-98, 531 bytes | |
+| A segment of 750 kB | 625-716 | 609-816 | 771-775 |
+
+A playlist is now written and compressed once for each change. With a token for each player it still is for each request, which this did not measure.
+The handler is 18% of a playlist's profile, and the rest is `net/http` and the kernel. A player of 3 Mbit/s costs four times as much in segments as in playlists, so I left that gap.

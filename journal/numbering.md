@@ -41,5 +41,5 @@ My first version took Unix time only if the relay could see the whole mesh. A re
 ## What is left
 
 - ffmpeg turns a step back into frames whose times stand still, garbles B-frames' offsets, and treats sound otherwise. That is not undone.
-- Only an ingress remembers a channel that has no source. A feed with times of its own that goes back while its publisher also changes relay is a new count.
+- A relay remembers only what it has seen. A feed with times of its own that goes back is a new count if its publisher comes to a relay that has started since. At first only an ingress remembered, and a publisher that came back at another relay ended every HLS playlist.
 - If only one of two encoders restarts, it goes on by the clock, and may be out of step with the other by part of a group.

@@ -57,7 +57,7 @@ Keep %[3]s and %[4]s here. No relay needs them.
 Give each relay %[1]s and its own %[5]s, then start it:
     hitless relay --config %[1]s --name %[6]s
 Sources and viewers need %[7]s and a token:
-    hitless token --config %[1]s --publish news/one --watch news/one
+    hitless token --config %[1]s --publish news/one
     hitless token --config %[1]s --watch news
 `, *path, strings.Join(mesh.Names(), " "), dir.Path(auth.CAKeyFile), dir.Path(auth.SigningKeyFile),
 			dir.RelayDir("NAME"), mesh.Relays[0].Name, dir.Path(auth.CAFile))

@@ -41,6 +41,7 @@ type Router struct {
 	losses   map[string]int      // by channel, since its last update
 	refused  []localSource       // that the table had no room for
 	namer    namer
+	past     past
 }
 
 type localSource struct {
@@ -51,9 +52,10 @@ type localSource struct {
 func newRouter(c *common) *Router {
 	r := &Router{common: c, watched: map[string]bool{}, told: map[string][]string{}, polled: map[string]bool{}, losses: map[string]int{}}
 	r.namer = namer{channels: map[string]*named{}, unrouted: map[string]absence{}}
+	r.past.records = map[string]pastRecord{}
 	r.Routes = route.New(route.Config{
 		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
-		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) }, OnHealth: r.noteHealth,
+		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) }, OnHealth: r.noteHealth, OnHealthEnd: r.past.note,
 		Listed: func(channel string) bool { return len(c.LatestEntry(channel).Sources) > 0 },
 	})
 	r.publishMesh()
@@ -64,6 +66,7 @@ func newRouter(c *common) *Router {
 func (r *Router) Tick(now time.Time) {
 	r.Routes.Tick(now)
 	r.forgetNames(now)
+	r.past.forget(now)
 	for len(r.refused) > 0 {
 		if s := r.refused[0]; r.Routes.Publish(now, s.channel, s.name, s.cost) != nil {
 			break

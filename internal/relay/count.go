@@ -35,14 +35,11 @@ func (e *engine) Furthest(channel string) (media.Seq, bool) {
 
 // Numbering implements port.Marks, from the sources' health records.
 func (e *engine) Numbering(channel, source string) (n port.Numbering) {
-	var own media.Timeline
-	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route { return c.RoutesOf(channel) }) {
+	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route {
+		n.Timeline = c.Timeline(time.Now(), channel, source)
+		return c.RoutesOf(channel)
+	}) {
 		record, ok := health.Decode(route.Record)
-		if t, live := timelineOf(record, time.Since(route.Recorded)); live && route.Source == source {
-			own = t
-		} else if live && t.Reached > n.Timeline.Reached {
-			n.Timeline = t
-		}
 		var video health.Track
 		if i := slices.IndexFunc(record.Tracks, func(t health.Track) bool { return t.Video }); i >= 0 {
 			video = record.Tracks[i]
@@ -55,14 +52,6 @@ func (e *engine) Numbering(channel, source string) (n port.Numbering) {
 		case n.Highest == none || video.Count.Period > 0 && video.Mark.Lead(n.Highest, video.Count.Period) > 0:
 			n.Highest = video.Mark
 		}
-	}
-	if own.Reached > n.Timeline.Reached {
-		e.timelines.remember(channel, own)
-	} else if n.Timeline.Live {
-		e.timelines.remember(channel, n.Timeline)
-	}
-	if !n.Timeline.Live {
-		n.Timeline = e.timelines.recall(channel)
 	}
 	return n
 }

@@ -22,7 +22,6 @@ type engine struct {
 	router        *router
 	dispatchers   sync.Map // each linked peer's *core.Dispatcher
 	sortedBatches sync.Pool
-	timelines     timelines
 }
 
 // frameShare is the part of the process's memory that sources' unfinished frames may take: a tenth.

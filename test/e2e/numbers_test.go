@@ -55,7 +55,8 @@ func TestNumbersGoOnWhenAnEncoderAndItsPublisherStartAgain(t *testing.T) {
 	video()
 	last := video()
 	first.Kill()
-	_, again := s.source("main", 0, args+"-output_ts_offset 100 "+toMP4)
+	s.Relay("main").Kill() // so it comes back at a relay that it has never published at
+	_, again := s.source("mid2", 0, args+"-output_ts_offset 100 "+toMP4)
 	awaitOutput(t, again, `shift=`)
 	for range 3 {
 		next := video()

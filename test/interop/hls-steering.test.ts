@@ -14,8 +14,8 @@ void describe("hls.js moves to a neighbour when its own relay is", { concurrency
     void test(fault, async (t) => {
       const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
       const ingress = await startRelay(t, "ingress", []);
-      const neighbour = await startRelay(t, "neighbour", [ingress.listen], { publicHost: "localhost" });
-      const own = await startRelay(t, "own", [ingress.listen, neighbour.listen], { publicHost: "127.0.0.1" });
+      const neighbour = await startRelay(t, "neighbour", [ingress.listen], ["--public-address", "localhost:{port}"]);
+      const own = await startRelay(t, "own", [ingress.listen, neighbour.listen], ["--public-address", "127.0.0.1:{port}"]);
       const encoding = () => ["-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(2 * frameRate), "-sc_threshold", "0", "-c:a", "aac"];
       startSources(t, { name: "a", relay: ingress, frameRate, rate: 48_000, offset: 1000, encoding });
       await untilRoutes(own, channel, 1);

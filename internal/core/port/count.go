@@ -19,7 +19,7 @@ type Numbering struct {
 	Highest  media.Mark // of those in reach
 	Unmarked bool       // one of them may be making video, and has no mark
 	Starting bool       // the source itself has yet to make any
-	// Timeline is that of the other source which is furthest on, or else the last that the channel had here.
+	// Timeline is that of the other source which is furthest on, or else the last that the channel had.
 	Timeline media.Timeline
 }
 

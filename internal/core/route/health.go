@@ -95,6 +95,7 @@ func (s *healthSet) growth(e healthEntry) int {
 }
 
 func (t *Table) applyHealth(s *healthSet, e healthEntry) {
+	t.endHealth(s, e.sourceKey)
 	s.size += s.growth(e)
 	if s.base != 0 {
 		s.dirty = append(s.dirty, e.sourceKey)
@@ -112,7 +113,18 @@ func (t *Table) applyHealth(s *healthSet, e healthEntry) {
 	}
 }
 
-func (s *healthSet) drop() { s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil }
+func (t *Table) endHealth(s *healthSet, key sourceKey) {
+	if h, held := s.all[key]; held && t.cfg.OnHealthEnd != nil {
+		t.cfg.OnHealthEnd(t.now, key.channel, h)
+	}
+}
+
+func (t *Table) dropHealth(s *healthSet) {
+	for key := range s.all {
+		t.endHealth(s, key)
+	}
+	s.seq, s.all, s.size, s.base, s.dirty = 0, nil, 0, 0, nil
+}
 
 func (s *healthSet) unfollow(p *peer) {
 	s.followers = slices.DeleteFunc(s.followers, func(f follower) bool { return f.peer == p })
@@ -130,7 +142,7 @@ func (s *healthSet) forget(p *peer) {
 func (t *Table) followHealth(n *node, p *peer) {
 	s := &n.health
 	if p == nil {
-		s.drop()
+		t.dropHealth(s)
 	}
 	if s.parent == p {
 		return
@@ -173,14 +185,14 @@ func (t *Table) receiveHealth(p *peer, part healthItem) error {
 		return nil
 	}
 	if it.base == 0 {
-		s.drop()
+		t.dropHealth(s)
 	}
 	s.seq = it.seq
 	for _, e := range it.entries {
 		t.applyHealth(s, e)
 	}
 	if s.size > maxIngressHealth {
-		s.drop()
+		t.dropHealth(s)
 		return fmt.Errorf("relay %q has more than %d bytes of health records", n.name, maxIngressHealth)
 	}
 	t.enqueue(n)

@@ -227,7 +227,7 @@ func (d diagnosis) compare(a, b source) {
 		names = append(names, t.Name)
 	}
 	slices.Sort(names)
-	apart := 0.0
+	apart, shifted := 0.0, false
 	for _, name := range slices.Compact(names) {
 		ta, inA := a.track(name)
 		tb, inB := b.track(name)
@@ -243,11 +243,17 @@ func (d diagnosis) compare(a, b source) {
 			d.found(report.Mismatched, "The track %s is in %q from %s, but in %q from %s", name, ta.Label(), a.name, tb.Label(), b.name)
 		}
 		apart = max(apart, d.misalignment(ta.Count, tb.Count, a.route.Recorded, b.route.Recorded))
+		shifted = shifted || min(ta.Count.Period, tb.Count.Period) > 0 && ta.Mark.Seq > 0 && tb.Mark.Seq > 0 && (ta.Mark.Shift-tb.Mark.Shift).Abs() > countsAgree
 	}
 	if apart > 0 {
 		d.found(report.Misaligned, "The group numbers of %s and %s are %.0f s apart", a.name, b.name, apart)
+	} else if shifted && min(d.now.Sub(a.route.Recorded), d.now.Sub(b.route.Recorded)) > shiftsMeet {
+		d.found(report.Misaligned, "The feeds of %s and %s have different times, so their groups are in step only by the clock", a.name, b.name)
 	}
 }
+
+// shiftsMeet is how long two receivers of one feed take to agree on what they add to its times.
+const shiftsMeet = 10 * time.Second
 
 // misalignment returns the seconds between two counts, or 0 unless they surely disagree.
 func (d diagnosis) misalignment(a, b health.Count, madeA, madeB time.Time) float64 {

@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/link"
 )
 
@@ -81,6 +82,8 @@ func TestHealthRecordsRaiseTheAlarmsOfAChannelThatNobodyWatches(t *testing.T) {
 		"one names its language":         {[]status.Route{has(in("eng")), has(audio)}, "", ""},
 		"a missing track":                {[]status.Route{has(video), well}, "mismatched", "s0 lacks the track audio"},
 		"a false declaration":            {[]status.Route{well, has(audio, untrue)}, "contradicted", "s1, track video: its groups last 1s."},
+		"one feed that has restarted":    {[]status.Route{shifted(0, time.Minute), shifted(time.Hour, time.Minute)}, "misaligned", "only by the clock"},
+		"both, a moment apart":           {[]status.Route{shifted(0, time.Second), shifted(time.Hour, time.Second)}, "", ""},
 		"counts of two ages":             {[]status.Route{counts(1000, time.Hour), counts(2800.3, 0)}, "", ""},
 		"a month's drift":                {[]status.Route{counts(0, month), counts(month.Seconds()/2+100, 0)}, "", ""},
 		"a wrap of MPEG-TS apart":        {[]status.Route{counts(1000, 0), counts(48722, 0)}, "misaligned", "95444 s apart"},
@@ -274,4 +277,10 @@ func TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir(t *testing.T) {
 	if got := getStatus(t, fakeRelay{routes: routes}, "").Channels[0]; !strings.Contains(fmt.Sprint(got.Risks), "off_air") {
 		t.Errorf("the channel is not off the air: %v", got.Risks)
 	}
+}
+
+// shifted is a source that adds something to its feed's times, by a record of some age.
+func shifted(by, age time.Duration) status.Route {
+	video := health.Track{Name: "video", Count: health.Count{At: 1000, Period: 2 * time.Second}, Mark: media.Mark{Seq: 999, Shift: by}}
+	return status.Route{Record: health.Record{Tracks: []health.Track{video}}.Encode(), Recorded: time.Now().Add(-age)}
 }

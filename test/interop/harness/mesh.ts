@@ -48,9 +48,10 @@ export async function startMesh(t: TestContext, settings: string[] = []): Promis
   return Object.fromEntries(relays) as Mesh;
 }
 
+/** In a setting, {port} stands for the one that it listens on. */
 export async function startRelay(t: TestContext, name: string, peers: string[], settings: string[] = []): Promise<Relay> {
   const [listen, admin] = [await freeAddress(), await freeAddress()];
-  const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin, ...settings];
+  const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin, ...settings.map((s) => s.replace("{port}", listen.split(":")[1] ?? ""))];
   const launch = (log: string): Process => start(t, log, hitless, [...args, ...peers.flatMap((p) => ["--peer", p])]);
   const relay: Relay = {
     listen,

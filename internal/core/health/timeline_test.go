@@ -1,0 +1,22 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func TestOnlyATrackWithACountAndAMarkHasATimeline(t *testing.T) {
+	count, mark := Count{At: 101.5, Period: 2 * time.Second}, media.Mark{Seq: 100, Timestamp: 200300 * time.Millisecond, Shift: time.Minute}
+	for track, want := range map[Track]media.Timeline{
+		{Name: `},"mark":`, Count: count}: {},
+		{Stalled: true, Mark: mark}:       {},
+		{Count: count, Mark: mark}:        {Reached: 213300 * time.Millisecond, Shift: time.Minute},
+	} {
+		record := Record{Tracks: []Track{track}}.Encode()
+		if got := TimelineOf(record, 10*time.Second); got != want || HasTimeline(record) != (want.Reached > 0) {
+			t.Errorf("%s gives %+v, and HasTimeline %v", record, got, HasTimeline(record))
+		}
+	}
+}
