@@ -63,7 +63,7 @@ since a relay that missed an event cannot know of it. All of that is gone. [The 
 | A leap in the numbers, or a relay with few groups | Gaps before the first group, so there are always six segments | Ending the playlist |
 | Numbers in milliseconds | Divided by a power of two below the stride | Dividing by the stride, which is an estimate: 1,999 for 2,000 moves every number. |
 | Dates | The origin that the publisher states, which a pair agrees on | Each relay's clock, with which no cue could be the same everywhere |
-| A break that began before a relay came | Each group states the cue that began it | Repeating the cue on its track, which other viewers would get twice |
+| Cues from before a relay came | Each group restates the recent ones, and the start of a break that is on | Repeating them on their track, which other viewers would get twice. Restating only the start left the break open at a relay that came just after its end. |
 
 The cost is that players of a stock source must load the index again after it restarts from 0, where they played on at a relay that had seen it.
 

@@ -3,6 +3,7 @@ package grouping
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -21,14 +22,34 @@ type runClock struct {
 	next     uint64        // the number after the latest that a track has begun
 	earliest time.Time     // the origin by the promptest sample since the last group began, if any
 	latest   time.Duration // timestamp
-	out      cue           // that began the advert break which is on, if one is
+	cues     []statedCue
+}
+
+// statedCue is one that groups restate, until some timestamp.
+type statedCue struct {
+	at, until time.Duration
+	section   []byte
+	open      bool // it began a break that is still on
 }
 
 // note takes a cue that has been published.
 func (c *runClock) note(sent cue) {
-	if sent.Kind == scte35.Out || sent.Kind == scte35.In {
-		c.out = sent
+	const most = 8
+	at := media.TimeOf(sent.at, wrapRate)
+	until := at + 7*max(c.run.Period, time.Second) // an HLS playlist lasts six groups
+	for i := range c.cues {
+		if earlier := &c.cues[i]; earlier.open && (sent.Kind == scte35.Out || sent.Kind == scte35.In) {
+			earlier.open, earlier.until = false, until
+		}
 	}
+	if sent.Kind == scte35.Out {
+		until = at + sent.Longest()
+	}
+	if len(c.cues) == most {
+		oldest := slices.IndexFunc(c.cues, func(s statedCue) bool { return !s.open })
+		c.cues = slices.Delete(c.cues, oldest, oldest+1)
+	}
+	c.cues = append(c.cues, statedCue{at, until, sent.section, sent.Kind == scte35.Out})
 }
 
 // observe takes a sample's timestamp as it comes from the encoder.
@@ -49,9 +70,10 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	if fresh {
 		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
-	c.run.Shift, c.run.Break, c.run.BreakAt = c.times.shift(), "", 0
-	if at := media.TimeOf(c.out.at, wrapRate); c.out.Kind == scte35.Out && c.latest < at+c.out.Longest() {
-		c.run.Break, c.run.BreakAt = string(c.out.section), at
+	c.run.Shift, c.run.Cues = c.times.shift(), ""
+	c.cues = slices.DeleteFunc(c.cues, func(s statedCue) bool { return s.until <= c.latest })
+	for _, s := range c.cues {
+		c.run.Cues = c.run.Cues.With(s.at, s.section)
 	}
 	if partner, _ := c.times.mesh.Timeline(); partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
 		c.run.Origin = partner.Origin

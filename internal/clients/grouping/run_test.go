@@ -1,7 +1,7 @@
 package grouping
 
 import (
-	"cmp"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,7 +57,7 @@ func TestARunStandsStillWhileItsTimestampsKeepTime(t *testing.T) {
 	}
 }
 
-func TestEachGroupOfABreakStatesTheCueThatBeganIt(t *testing.T) {
+func TestGroupsRestateRecentCuesAndTheStartOfABreak(t *testing.T) {
 	const period = 2 * time.Second
 	c := runClock{run: fmp4.Run{Period: period}, times: newTimeline(&word{}, period, quiet)}
 	sent := map[uint64]cue{
@@ -66,16 +66,21 @@ func TestEachGroupOfABreakStatesTheCueThatBeganIt(t *testing.T) {
 		5:  {scte35.Cue{Kind: scte35.In}, 10 * wrapRate, []byte("y")},
 		10: {scte35.Cue{Kind: scte35.Out, Duration: period}, 20 * wrapRate, []byte("b")}, // no In follows
 	}
-	stated := ""
+	var stated []string
 	for seq := range uint64(18) {
-		c.note(sent[seq])
-		c.observe(time.Now(), time.Duration(seq)*period)
-		run := fmp4.RunOf(fmp4.WithRun(nil, c.begin(seq)))
-		if stated += cmp.Or(run.Break, "."); run.Break == "b" && run.BreakAt != 20*time.Second {
-			t.Errorf("group %d has the break at %v", seq, run.BreakAt)
+		if cue, ok := sent[seq]; ok {
+			c.note(cue)
 		}
+		c.observe(time.Now(), time.Duration(seq)*period)
+		names := ""
+		for at, section := range fmp4.RunOf(fmp4.WithRun(nil, c.begin(seq))).Cues.All {
+			if names += string(section); string(sent[uint64(at/period)].section) != string(section) {
+				t.Errorf("group %d has %s at %v", seq, section, at)
+			}
+		}
+		stated = append(stated, names)
 	}
-	if want := "..aaa.....bbbbbb.."; stated != want {
-		t.Errorf("the groups state %s, want %s", stated, want)
+	if got, want := strings.Join(stated, ","), ",,a,ax,ax,axy,axy,axy,axy,axy,ayb,ayb,b,b,b,b,,"; got != want {
+		t.Errorf("the groups state %s, want %s", got, want)
 	}
 }

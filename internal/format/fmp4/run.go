@@ -14,10 +14,30 @@ type Run struct {
 	Period time.Duration // a group's number is its timestamp divided by this
 	Shift  time.Duration // what the publisher has added to its feed's times, so that they never go back
 
-	// Break is the SCTE-35 section that began an advert break which is still on, and BreakAt the time of its splice.
-	// A relay that begins to serve the channel then can have that cue from nowhere else.
-	Break   string
-	BreakAt time.Duration
+	// Cues restates the SCTE-35 cues of the last few groups, and the start of a break that is still on.
+	// A relay that begins to serve the channel then can have them from nowhere else.
+	Cues Cues
+}
+
+// Cues is a list of sections, each with the time of its splice. It is a string so that a Run can be compared.
+type Cues string
+
+// With returns the list with one more. A section has at most 4 KiB.
+func (c Cues) With(at time.Duration, section []byte) Cues {
+	b := binary.BigEndian.AppendUint64([]byte(c), uint64(at))
+	return Cues(append(binary.BigEndian.AppendUint16(b, uint16(len(section))), section...))
+}
+
+// All yields the cues that are whole.
+func (c Cues) All(yield func(at time.Duration, section []byte) bool) {
+	const head = 8 + 2
+	for rest := []byte(c); len(rest) >= head; {
+		end := head + int(binary.BigEndian.Uint16(rest[8:]))
+		if end > len(rest) || !yield(time.Duration(binary.BigEndian.Uint64(rest)), rest[head:end]) {
+			return
+		}
+		rest = rest[end:]
+	}
 }
 
 const (
@@ -31,9 +51,7 @@ func WithRun(fragment []byte, r Run) []byte {
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Origin.UnixMilli()))
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Period))
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Shift))
-	if r.Break != "" {
-		body = append(binary.BigEndian.AppendUint64(body, uint64(r.BreakAt)), r.Break...)
-	}
+	body = append(body, r.Cues...)
 	return append(fragment, makeBox("skip", body)...)
 }
 
@@ -49,10 +67,7 @@ func RunOf(frame []byte) Run {
 		Period: time.Duration(binary.BigEndian.Uint64(body[12:])),
 	}
 	if len(body) >= runSize+8 {
-		r.Shift = time.Duration(binary.BigEndian.Uint64(body[runSize:]))
-	}
-	if len(body) > runSize+16 {
-		r.BreakAt, r.Break = time.Duration(binary.BigEndian.Uint64(body[runSize+8:])), string(body[runSize+16:])
+		r.Shift, r.Cues = time.Duration(binary.BigEndian.Uint64(body[runSize:])), Cues(body[runSize+8:])
 	}
 	if r.ID == 0 || r.Period <= 0 {
 		return Run{}

@@ -116,8 +116,8 @@ func (c *channel) deliver(t *track, g *media.Group) {
 			return
 		}
 		t.invalid = t.add(s, time.Now())
-		if s.run.Break != "" {
-			c.cues.add(s.run.BreakAt, []byte(s.run.Break))
+		for at, section := range s.run.Cues.All {
+			c.cues.add(at, section)
 		}
 		for c.account(); c.memory.held.Load() > c.memory.limit && t.evict(); {
 			c.account()

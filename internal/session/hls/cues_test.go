@@ -37,7 +37,7 @@ func (r *relay) dateRanges(track string) string {
 	return strings.Join(dateRanges.FindAllString(r.get(track+listSuffix).Body.String(), -1), "")
 }
 
-func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInIt(t *testing.T) {
+func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInItOrJustAfter(t *testing.T) {
 	const outAt, inAt = 103*period + period/2, 120 * period
 	out, in := spliceInsert(34*time.Second), spliceInsert(0)
 	const first = `#EXT-X-DATERANGE:ID="scte35-7-207000",START-DATE="2000-01-01T00:00:07.000Z",`
@@ -45,7 +45,7 @@ func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		relays := []*relay{carrying("main", runFrom(1, 100))}
 		for seq := media.Seq(100); seq < 130; seq++ {
-			if seq == 112 {
+			if seq == 112 || seq == 122 {
 				relays = append(relays, carrying("backup", relays[0].stated))
 			}
 			want := ""
@@ -62,10 +62,10 @@ func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInIt(t *testing.T) {
 					r.cue(outAt, out)
 					r.cue(outAt, []byte("junk"))
 				case 104:
-					r.stated.Break, r.stated.BreakAt = string(out), outAt
+					r.stated.Cues = r.stated.Cues.With(outAt, out)
 					r.cue(outAt+time.Millisecond, out) // the standby's, after a failover
 				case 120:
-					r.stated.Break = ""
+					r.stated.Cues = r.stated.Cues.With(inAt, in)
 					r.cue(inAt, in)
 				}
 			}
