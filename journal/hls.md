@@ -59,7 +59,7 @@ since a relay that missed an event cannot know of it. All of that is gone. [The 
 | Case | Now | What lost |
 |---|---|---|
 | Numbers fall, the codec or the period changes, or the channel returns after `EXT-X-ENDLIST` | The playlists end. For 40 s the index names new ones by `?from=`, and their segments have URLs of their own. | A new path: an older relay would answer 404 for it, and the cache recipe already keys on `from`. |
-| Another sample rate | No discontinuity. The index puts the sound's timescale in the playlist's URL, and any relay converts to it on request. | Converting to the first timescale that a relay saw, which is history. Not converting starves ffmpeg's picture. |
+| Another sample rate | No discontinuity. For ffmpeg alone, the index puts the sound's timescale in the playlist's URL, and any relay converts to it. | Converting to the first timescale that a relay saw, which is history. Not converting starves ffmpeg's picture. Converting for every player gave one number two URLs, by which source a relay had, and hls.js stopped in one run of four. |
 | A leap in the numbers, or a relay with few groups | Gaps before the first group, so there are always six segments | Ending the playlist |
 | Numbers in milliseconds | Divided by a power of two below the stride | Dividing by the stride, which is an estimate: 1,999 for 2,000 moves every number. |
 | Dates | The origin that the publisher states, which a pair agrees on | Each relay's clock, with which no cue could be the same everywhere |

@@ -5,7 +5,13 @@ set -eum
 port=${PORT:-28100} dir=$(mktemp -d)
 go build -o "$dir/ask" ./bench/hls
 programs=$(realpath "$@")
-trap 'exec 2>/dev/null; for job in $(jobs -p); do kill -9 -- -$job; done; wait; rm -rf "$dir"' EXIT
+finish() {
+  exec 2>/dev/null
+  for job in $(jobs -p); do kill -9 -- "-$job" || true; done
+  wait
+  rm -rf "$dir"
+}
+trap finish EXIT
 cd "$dir"
 ${programs%%$'\n'*} init "lon=127.0.0.1:$port" >/dev/null 2>&1
 token=$(${programs%%$'\n'*} token --watch tv --publish tv --publish open 2>/dev/null)

@@ -151,7 +151,9 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 		return file{}, failure
 	}
 	l.variant = e.present()
-	return playlistFile(indexPlaylist(video, audio, l), time.Second), nil
+	f = playlistFile(indexPlaylist(video, audio, l), time.Second)
+	f.substitute = l.ffmpeg
+	return f, nil
 }
 
 // offered returns the catalog's pictures, and the sound of the line-up in its order and then of the catalog.

@@ -251,9 +251,9 @@ var (
 )
 
 // join reads the index as a new player does, and returns the URL of a track's playlist.
-func (r *relay) join(t *testing.T, track string) string {
+func (r *relay) join(t *testing.T, track string, headers ...string) string {
 	t.Helper()
-	w := r.get(indexFile)
+	w := r.get(indexFile, headers...)
 	for _, link := range listLinks.FindAllString(w.Body.String(), -1) {
 		if strings.HasPrefix(link, track+listSuffix) {
 			return link

@@ -65,7 +65,7 @@ type file struct {
 	gzipped     func() []byte // of a playlist
 	etag        string
 	lifetime    time.Duration // in caches
-	substitute  bool          // it is not what its URL names, so no cache may keep it
+	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
 
 // Drain returns once balancers have stopped sending requests, or have had time enough to, or ctx is done.
@@ -126,6 +126,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
+	p.ffmpeg = n.kind == indexFile && isFFmpeg(r)
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
 	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached {
 		if !h.admit() {
@@ -154,6 +155,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	send(w, r, f)
 	return nil
+}
+
+func isFFmpeg(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "Lavf/") || strings.Contains(r.UserAgent(), "mpv")
 }
 
 // send ignores Range: a download resumed at another relay could join the

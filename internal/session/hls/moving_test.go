@@ -78,6 +78,14 @@ func TestARelayThatMissedAnEventListsWhatOneThatSawItDoes(t *testing.T) {
 	}
 }
 
+// hls.js stops if a number that it has had names another URL.
+func TestASegmentHasOneURLWhicheverSourceARelayHadItFrom(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		other, list := r.twin(t, soundAt(44100)), r.join(t, "audio")
+		equal(t, other.outlineAt(t, list), r.outlineAt(t, list))
+	})
+}
+
 // A source that states no period may count its groups, and leave no number for the second half of a long one.
 func TestAPlayerMovesToARelayThatMissedALongGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

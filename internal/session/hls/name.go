@@ -25,7 +25,8 @@ const (
 type variant struct {
 	// after names the edition that followed one which ended before this number.
 	after media.Seq
-	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so it must not change.
+	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so for it that must not change.
+	// Other players are given none: a segment's URL then depends on its source, and hls.js stops if a number's URL changes.
 	timescale uint32
 }
 
@@ -125,6 +126,7 @@ type links struct {
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
+	ffmpeg          bool // the index is for that player
 }
 
 func (l links) to(track, suffix string) string {
@@ -137,7 +139,10 @@ func (l links) to(track, suffix string) string {
 }
 
 func (l links) list(r rendition) string {
-	switch link, from := l.to(r.track, listSuffix), (variant{l.after, r.timescale}).String(); {
+	if l.ffmpeg {
+		l.timescale = r.timescale
+	}
+	switch link, from := l.to(r.track, listSuffix), l.String(); {
 	case from == "":
 		return link
 	case l.token == "":

@@ -28,7 +28,7 @@ type Steering struct {
 func (s Steering) folders(r *http.Request) string {
 	direct := strings.EqualFold(r.Host, s.Address) || strings.EqualFold(r.Host+":443", s.Address)
 	// ffmpeg would open every pathway as a programme of its own, and move to none.
-	if s.Refer == nil || !direct || strings.HasPrefix(r.UserAgent(), "Lavf/") {
+	if s.Refer == nil || !direct || isFFmpeg(r) {
 		return ""
 	}
 	referral, _ := s.Refer(false)

@@ -179,13 +179,15 @@ func TestAPlaylistIsNeverShort(t *testing.T) {
 	})
 }
 
-func TestSoundKeepsTheTimescaleThatAPlayerJoinedWith(t *testing.T) {
+func TestSoundKeepsTheTimescaleThatFFmpegJoinedWith(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
-		list := r.join(t, "audio")
+		ffmpeg := []string{"User-Agent", "Lavf/59.27.100"}
+		expect(t, r.get(indexFile, ffmpeg...), http.StatusOK, "Cache-Control", "no-store")
+		list := r.join(t, "audio", ffmpeg...)
 		r.recatalog(soundAt(44100))
 		r.run(103, 104, "audio", "video")
 		equal(t, r.outlineAt(t, list), "100 101 102 103_t48000 104_t48000")
-		equal(t, r.outlineAt(t, r.join(t, "audio")), "100_t44100 101_t44100 102_t44100 103 104")
+		equal(t, r.outlineAt(t, r.join(t, "audio", ffmpeg...)), "100_t44100 101_t44100 102_t44100 103 104")
 		maps := initLinks.FindAllStringSubmatch(r.get(list).Body.String(), -1)
 		equal(t, len(maps), 2)
 		for i, want := range []int{48000, 44100} {
