@@ -23,11 +23,19 @@ type speaker struct {
 	catalogs media.Seq
 }
 
-// speak connects a source whose tracks are "audio", "audio1" and so on.
+// soundTrack names the i-th "audio", "audio1" and so on, unless it is given as NAME=LABEL.
+func soundTrack(i int, given string) (track, label string) {
+	if track, label, named := strings.Cut(given, "="); named {
+		return track, label
+	}
+	return strings.TrimSuffix(fmt.Sprint("audio", i), "0"), given
+}
+
+// speak connects a source with a track for each label.
 func (m *mesh) speak(relay, name string, cost uint32, labels ...string) *speaker {
 	s := &speaker{encoder: m.encode(relay, "news", name, cost, nil), labels: map[string]string{}}
-	for i := range labels {
-		track := strings.TrimSuffix(fmt.Sprint("audio", i), "0")
+	for i, label := range labels {
+		track, _ := soundTrack(i, label)
 		s.air(track, programme{declared: byLibrary, payload: func(int) []byte { return []byte(s.labels[track]) }})
 	}
 	m.run(50 * time.Millisecond) // until it has been asked for its catalog
@@ -38,7 +46,7 @@ func (m *mesh) speak(relay, name string, cost uint32, labels ...string) *speaker
 func (s *speaker) relabel(labels ...string) {
 	c := catalog.Catalog{Audio: catalog.Section{Renditions: map[string]catalog.Rendition{}}}
 	for i, label := range labels {
-		track := strings.TrimSuffix(fmt.Sprint("audio", i), "0")
+		track, label := soundTrack(i, label)
 		language, role, _ := strings.Cut(label, " ")
 		s.labels[track], c.Audio.Renditions[track] = label, catalog.Rendition{Codec: "opus", Language: language, Role: role}
 	}
@@ -277,4 +285,30 @@ func TestARelayThatStartsAfterTheFirstSourceHasLeftLearnsTheNames(t *testing.T) 
 			t.Errorf("both sources have both languages, and the alarms are %q", alarms)
 		}
 	}
+}
+
+func TestEachLanguageIsListedOnceWhateverTheSourcesCallIt(t *testing.T) {
+	m := pair(t)
+	main := m.speak("in1", "main", 0, "eng", "audio-deu=deu")
+	m.run(time.Second)
+	m.speak("in2", "backup", 100, "deu", "audio-eng=eng")
+	listing := m.view(catalog.Track, 0)
+	m.run(5 * time.Second)
+	listing.wantListed(t, map[string]string{"audio": "eng", "audio-deu": "deu"})
+	main.leave(false)
+	m.run(5 * time.Second)
+	listing.wantListed(t, map[string]string{"audio": "eng", "audio-deu": "deu"})
+}
+
+// The second English track may be a description that its encoder does not mark.
+func TestATrackThatItsLabelDoesNotIdentifyHasNoStandIn(t *testing.T) {
+	m := pair(t)
+	main := m.speak("in1", "main", 0, "eng", "en")
+	m.run(time.Second)
+	m.speak("in2", "backup", 100, "eng", "deu")
+	s := m.view("audio1", media.DefaultBudget)
+	m.run(10 * time.Second)
+	main.leave(false)
+	m.run(10 * time.Second)
+	s.wantHeard(t, "en")
 }

@@ -35,64 +35,6 @@ type Source struct {
 	Made time.Time // when its ingress made the record
 }
 
-// Names maps a channel's names for its tracks to each source's. It is never changed, and nil maps each name to itself.
-type Names struct {
-	bound map[string]binding
-	// own has, for each source, the names that mean something else to it. "" is for a track that it lacks.
-	own    map[route.SourceID]map[string]string
-	turned map[sourceTrack]time.Time // when a source last gave one of its own names to another label
-}
-
-type sourceTrack struct {
-	source route.SourceID
-	name   string
-}
-
-// Label returns the label that a name belongs to, if it is bound.
-func (n *Names) Label(track string) (l catalog.Label, bound bool) {
-	if n == nil {
-		return l, false
-	}
-	b, bound := n.bound[track]
-	return b.Label, bound
-}
-
-// Record returns the names for an ingress to put in its records, or nil while every source has them as its own.
-func (n *Names) Record(now time.Time) (names []health.Name) {
-	if n == nil || len(n.own) == 0 {
-		return nil
-	}
-	for _, track := range slices.Sorted(maps.Keys(n.bound)) {
-		if b := n.bound[track]; !b.since.IsZero() {
-			names = append(names, health.Name{Track: track, Language: b.Language, Role: b.Role, Ambiguous: b.ambiguous, Age: now.Sub(b.since).Round(time.Millisecond)})
-		}
-	}
-	return names
-}
-
-// Own returns a source's names for the tracks that it doesn't name as the channel does. The caller must not change it.
-func (n *Names) Own(source route.SourceID) map[string]string {
-	if n == nil {
-		return nil
-	}
-	return n.own[source]
-}
-
-// At returns the track to ask a source for. If the source uses the name for another label and lacks
-// this one, that is a name which it doesn't have, so it counts as any source that lacks a track.
-func (n *Names) At(source route.SourceID, track string) string {
-	switch own, differs := n.Own(source)[track]; {
-	case !differs:
-		return track
-	case own == "":
-		return lacking
-	default:
-		return own
-	}
-}
-
-const lacking = "(no such language)"
-
 // binding ties a name to a label.
 type binding struct {
 	catalog.Label
@@ -165,7 +107,7 @@ func (ch *Channel) Update(sources []Source, watched bool) {
 	for _, s := range sources {
 		ch.nameTheRest(ch.sources[s.SourceID], s.Made)
 	}
-	ch.publish()
+	ch.publish(entry)
 }
 
 // prevails reports whether b should have a name rather than another: it says more, or else it is older.
@@ -242,15 +184,38 @@ func (ch *Channel) differences(own sounds) map[string]string {
 	return names
 }
 
-func (ch *Channel) publish() {
-	next := &Names{bound: maps.Clone(ch.bound), own: map[route.SourceID]map[string]string{}, turned: maps.Clone(ch.turned)}
+// twins returns the names whose label alone identifies them, and that another has before them: the line-up's, or else the oldest.
+func (ch *Channel) twins(entry lineup.Entry) (twins []string) {
+	rank := func(name string) time.Time {
+		if _, listed := entry.Track(name); listed {
+			return time.Time{}
+		}
+		return ch.bound[name].since
+	}
+	names := slices.Sorted(maps.Keys(ch.bound))
+	slices.SortStableFunc(names, func(a, b string) int { return rank(a).Compare(rank(b)) })
+	seen := map[catalog.Label]bool{}
+	for _, name := range names {
+		if b := ch.bound[name]; !b.ambiguous && b.Language != "" {
+			if seen[b.Label] && !rank(name).IsZero() {
+				twins = append(twins, name)
+			}
+			seen[b.Label] = true
+		}
+	}
+	return twins
+}
+
+func (ch *Channel) publish(entry lineup.Entry) {
+	next := &Names{bound: maps.Clone(ch.bound), own: map[route.SourceID]map[string]string{}, twins: ch.twins(entry), turned: maps.Clone(ch.turned)}
 	same := func(a, b binding) bool { return a.Label == b.Label && a.since.Sub(b.since).Abs() < time.Second }
 	for id, own := range ch.sources {
 		if names := ch.differences(own); len(names) > 0 {
 			next.own[id] = names
 		}
 	}
-	if old := ch.names; old == nil || !maps.EqualFunc(old.bound, next.bound, same) || !maps.EqualFunc(old.own, next.own, maps.Equal) || !maps.Equal(old.turned, next.turned) {
+	if old := ch.names; old == nil || !maps.EqualFunc(old.bound, next.bound, same) || !maps.EqualFunc(old.own, next.own, maps.Equal) ||
+		!slices.Equal(old.twins, next.twins) || !maps.Equal(old.turned, next.turned) {
 		ch.names = next
 	}
 }

@@ -103,13 +103,13 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 	}
 	cost, plain := catalog.MergeCost(frames), frames[0]
 	for i, source := range sources {
-		cost += catalog.RenameCost(frames[i], names.Own(source))
+		cost += catalog.RenameCost(frames[i], names.Listed(source))
 	}
 	if !afford(cost) {
 		return base // until a later step
 	}
 	for i, source := range sources {
-		frames[i] = catalog.RenameSound(frames[i], names.Own(source))
+		frames[i] = catalog.RenameSound(frames[i], names.Listed(source))
 	}
 	t.merger = merger{inputs, supply.changes, names, base, newest}
 	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
