@@ -12,6 +12,7 @@
 The promise of freshness now asks for the allowance only then. The rules for a relay's first 20 s, and for a source that comes back late, are gone.
 
 A lone source with no timestamps and no period keeps the allowance, because its dates are guessed from arrivals. Without it, `stall-between-early-batches.yaml` is served a group 4.26 s old.
+One with a period and no timestamps keeps 150 ms. The allowance had hidden that its dates can be 50 ms late when it slows: one mixed seed in 20,000 showed it, and 1,009 of 1,500 near it. None does now (`lone-source-without-timestamps-slows.yaml`).
 
 **Tests.** `TestGroupsSayHowMuchEarlierTheyMayHaveBegun` has each way to name a partner, for a source that is on time, falls behind, or comes back late. Its three cases that asked for doubt with no partner named were replaced by those.
 `TestALoneSourceThatFallsBehindWithinTheBudgetLosesNoGroups` has lost its mark.

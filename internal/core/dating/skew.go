@@ -119,6 +119,8 @@ func (e *Edge) notePartners() {
 func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
 	doubt := e.slipped(seq, born)
 	switch {
+	case !e.inDoubt && !e.paired && e.active != nil && e.active.Report.Unstamped:
+		return LateAllowance // its period gives its dates, but only arrivals say where that begins
 	case !e.inDoubt:
 		return doubt
 	case !e.paired, late > maxSkew+LagStep && !e.track.Playing():
