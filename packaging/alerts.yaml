@@ -3,55 +3,55 @@
 groups:
   - name: hitless-channels
     rules:
+      # A risk fires once for each channel, however many relays see it.
       - alert: HitlessChannelOffAir
-        expr: hitless_channels_off_air > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="off_air"})
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} channels are off the air, or have no picture, at {{ $labels.instance }}"
-      # Every relay holds the same health records, so an alert that rests on them alone fires once for the mesh.
+          summary: "{{ $labels.channel }} is off the air, or has no picture (relays that see it: {{ $value }})"
       - alert: HitlessTrackSilent
-        expr: max without (instance) (hitless_channels_silent_track) > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="silent_track"})
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} channels have a track that no source supplies"
+          summary: "{{ $labels.channel }} has a track that no source supplies (relays that see it: {{ $value }})"
       - alert: HitlessStandbyMismatched
-        expr: max without (instance) (hitless_channels_mismatched) > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="mismatched"})
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The sources of {{ $value }} channels differ in their tracks or formats"
+          summary: "{{ $labels.channel }} has sources that differ in their tracks or formats (relays that see it: {{ $value }})"
       - alert: HitlessDeclarationContradicted
-        expr: max without (instance) (hitless_channels_contradicted) > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="contradicted"})
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A source of {{ $value }} channels doesn't keep to the timing that it declares"
+          summary: "{{ $labels.channel }} has a source that doesn't keep to the timing that it declares (relays that see it: {{ $value }})"
       - alert: HitlessNoStandby
-        expr: hitless_channels_no_standby > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="no_standby"})
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} channels have no working standby at {{ $labels.instance }}"
+          summary: "{{ $labels.channel }} has no working standby (relays that see it: {{ $value }})"
       - alert: HitlessSourceMissing
-        expr: max without (instance) (hitless_channels_missing_source) > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="missing_source"})
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} channels lack a source that the line-up lists"
+          summary: "{{ $labels.channel }} lacks a source that the line-up lists (relays that see it: {{ $value }})"
       - alert: HitlessSharedPath
-        expr: hitless_channels_shared_path > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="shared_path"})
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "One relay or link carries both sources of {{ $value }} channels to {{ $labels.instance }}"
+          summary: "{{ $labels.channel }} has one relay or link that carries both its sources (relays that see it: {{ $value }})"
       - alert: HitlessSourcesMisaligned
-        expr: hitless_channels_misaligned > 0
+        expr: count without (instance, risk) (hitless_channel_risk{risk="misaligned"})
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The sources of {{ $value }} channels disagree on group numbers at {{ $labels.instance }}"
+          summary: "{{ $labels.channel }} has sources that disagree on group numbers (relays that see it: {{ $value }})"
       - alert: HitlessGroupsSkipped
         expr: increase(hitless_groups_skipped_total[5m]) > 0
         labels: {severity: warning}

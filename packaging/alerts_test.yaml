@@ -5,9 +5,9 @@ tests:
   - name: a failover that mends itself, and a restart, alert nobody
     interval: 15s
     input_series:
-      - {series: 'hitless_channels_no_standby{instance="a"}', values: 0 1 1 0x200}
-      - {series: 'hitless_channels_missing_source{instance="a"}', values: 0 1 1 0x200}
-      - {series: 'hitless_channels_shared_path{instance="a"}', values: 0 1x8 0x200}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="no_standby"}', values: _ 1 1 stale}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="missing_source"}', values: _ 1 1 stale}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="shared_path"}', values: _ 1x8 stale}
       - {series: 'hitless_switches_total{instance="a",cause="silent"}', values: 0 40x200}
       - {series: 'hitless_switch_hit_seconds_count{instance="a"}', values: 0 40x200}
       - {series: 'hitless_switch_hit_seconds_bucket{instance="a",le="0.9"}', values: 0 40x200}
@@ -22,16 +22,16 @@ tests:
   - name: each lasting trouble fires its alert
     interval: 1m
     input_series:
-      - {series: 'hitless_channels_off_air{instance="a"}', values: 1x40}
-      - {series: 'hitless_channels_no_standby{instance="a"}', values: 2x40}
-      - {series: 'hitless_channels_missing_source{instance="a"}', values: 2x40}
-      - {series: 'hitless_channels_missing_source{instance="b"}', values: 2x40}
-      - {series: 'hitless_channels_silent_track{instance="a"}', values: 1x40}
-      - {series: 'hitless_channels_mismatched{instance="a"}', values: 3x40}
-      - {series: 'hitless_channels_mismatched{instance="b"}', values: 3x40}
-      - {series: 'hitless_channels_contradicted{instance="a"}', values: 1x40}
-      - {series: 'hitless_channels_shared_path{instance="a"}', values: 1x40}
-      - {series: 'hitless_channels_misaligned{instance="a"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="off_air"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="no_standby"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="missing_source"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="b",channel="news",risk="missing_source"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="silent_track"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="mismatched"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="b",channel="news",risk="mismatched"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="contradicted"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="shared_path"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="misaligned"}', values: 1x40}
       - {series: 'hitless_groups_skipped_total{instance="a"}', values: 0+1x40}
       - {series: 'hitless_groups_shed_total{instance="a"}', values: 0+1x40}
       - {series: 'hitless_switches_total{instance="a",cause="late"}', values: 0+1x40}
@@ -52,18 +52,18 @@ tests:
       - alertname: HitlessNoStandby
         eval_time: 1m
         exp_alerts:
-          - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: 2 channels have no working standby at a}
+          - exp_labels: {severity: critical, channel: news}
+            exp_annotations: {summary: "news has no working standby (relays that see it: 1)"}
       - alertname: HitlessSourceMissing
         eval_time: 1m
         exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations: {summary: 2 channels lack a source that the line-up lists}
+          - exp_labels: {severity: warning, channel: news}
+            exp_annotations: {summary: "news lacks a source that the line-up lists (relays that see it: 2)"}
       - alertname: HitlessStandbyMismatched
         eval_time: 1m
         exp_alerts:
-          - exp_labels: {severity: critical}
-            exp_annotations: {summary: The sources of 3 channels differ in their tracks or formats}
+          - exp_labels: {severity: critical, channel: news}
+            exp_annotations: {summary: "news has sources that differ in their tracks or formats (relays that see it: 2)"}
   - name: little room warns before viewers are refused
     interval: 1m
     input_series:

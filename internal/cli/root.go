@@ -24,6 +24,7 @@ func commands() []*cobra.Command {
 		newCheck(),
 		newDemo(),
 		newDrill(),
+		newEvents(),
 		newIngest(),
 		newInit(),
 		newMend(),

@@ -77,7 +77,8 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 		return fmt.Errorf("--admin: %w", err)
 	}
 	defer adminPort.Close()
-	switches := admin.NewSwitches(d.log)
+	history := admin.NewHistory(d.log)
+	switches := admin.NewSwitches(d.log, history)
 	defer switches.Flush()
 	d.relay, err = relay.Start(relay.Config{
 		Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
@@ -110,6 +111,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	go d.follow(running, hangup)
+	go history.Follow(running, d.relay, d.describe)
 	<-ctx.Done()
 	d.drain(time.Duration(d.drainTimeout.Load()))
 	return nil

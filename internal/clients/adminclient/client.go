@@ -55,6 +55,11 @@ func (c Client) Status(ctx context.Context, match string, limit int) (report.Rep
 	return getJSON[report.Report](ctx, c, fmt.Sprintf("/status?match=%s&limit=%d", url.QueryEscape(match), limit))
 }
 
+// Events returns what has happened lately to a channel and to the relays, or to every channel for "".
+func (c Client) Events(ctx context.Context, channel string, since time.Duration) ([]report.Event, error) {
+	return getJSON[[]report.Event](ctx, c, "/events?"+url.Values{"channel": {channel}, "since": {since.String()}}.Encode())
+}
+
 func getJSON[T any](ctx context.Context, c Client, path string) (v T, err error) {
 	body, err := c.Get(ctx, path)
 	if err != nil {

@@ -56,7 +56,7 @@ func (f fakeRelay) Routes(channel string) []status.Route {
 // get fetches a page, with headers given as name, value.
 func get(t *testing.T, relay Relay, path string, headers ...string) (int, string) {
 	process := Process{Name: "a", Sites: map[string]string{"a": "x", "b": "y"}, MeshExpiry: time.Now()}
-	server := httptest.NewServer(Handler(relay, func() Process { return process }, NewSwitches(slog.Default())))
+	server := httptest.NewServer(Handler(relay, func() Process { return process }, NewSwitches(slog.Default(), NewHistory(slog.Default()))))
 	defer server.Close()
 	req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+path, nil)
 	for pair := range slices.Chunk(headers, 2) {
@@ -115,18 +115,16 @@ func TestChannelsAtRiskComeFirst(t *testing.T) {
 	}
 }
 
-func TestMetricsCountRisksAndNameNoChannel(t *testing.T) {
+func TestMetricsCountRisksAndNameTheirChannels(t *testing.T) {
 	_, body := get(t, troubled(), "/metrics")
 	for _, want := range []string{
 		"channels_no_standby 2", "channels_shared_path 1", "channels_off_air 1", "channels_misaligned 1",
 		`relays{state="unreachable"} 1`, `link_up{peer="b"} 1`, `switches_total{cause="silent"} 0`,
+		`channel_risk{channel="dark",risk="off_air"} 1`, `channel_risk{channel="stalled",risk="misaligned"} 1`,
 	} {
 		if !strings.Contains(body, "\nhitless_"+want+"\n") {
 			t.Errorf("no %s", want)
 		}
-	}
-	if strings.Contains(body, "dark") {
-		t.Error("a channel's name is in the metrics")
 	}
 }
 
@@ -193,8 +191,8 @@ func TestCommandsReachLoopbackUnderAnyName(t *testing.T) {
 func TestAStormOfSwitchesIsSummarised(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var out bytes.Buffer
-		s := NewSwitches(slog.New(slog.NewTextHandler(&out, nil)))
-		for i := range switchBurst + 1000 {
+		s := NewSwitches(slog.New(slog.NewTextHandler(&out, nil)), NewHistory(slog.Default()))
+		for i := range lineBurst + 1000 {
 			s.Record(status.Switch{Channel: fmt.Sprint("c", i/2), Cause: "silent", Viewers: 3, Hit: time.Duration(i%500) * time.Millisecond})
 		}
 		time.Sleep(time.Minute)
@@ -203,14 +201,14 @@ func TestAStormOfSwitchesIsSummarised(t *testing.T) {
 
 		lines := strings.Split(strings.TrimSpace(out.String()), "\n")
 		const summary = `switches=1000 channels=500 viewers=1500 cause.silent=1000 worst_hit_ms=499 worst_channel=c249`
-		if len(lines) != switchBurst+2 || !strings.HasSuffix(lines[switchBurst], summary) || !strings.Contains(lines[switchBurst+1], "cause=failback") {
+		if len(lines) != lineBurst+2 || !strings.HasSuffix(lines[lineBurst], summary) || !strings.Contains(lines[lineBurst+1], "cause=failback") {
 			t.Fatal(out.String())
 		}
 	})
 }
 
 func TestTheAdminPortTakesNoChange(t *testing.T) {
-	handler := Handler(fakeRelay{}, func() Process { return Process{} }, NewSwitches(slog.Default()))
+	handler := Handler(fakeRelay{}, func() Process { return Process{} }, NewSwitches(slog.Default(), NewHistory(slog.Default())))
 	for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 		for _, path := range []string{"/", "/readyz", "/routes", "/status", "/metrics", "/debug/pprof/profile"} {
 			w := httptest.NewRecorder()

@@ -12,38 +12,67 @@ import (
 	"github.com/hitless/hitless/internal/daemon/report"
 )
 
-// channels describes every channel, in no order, and totals them. A channel's risks are those
-// in its sources' health records, and those that its viewers here meet on any track.
-func (s *server) channels() ([]report.Channel, report.Totals) {
-	routes, tracks := map[string][]status.Route{}, map[string][]status.Track{}
-	lost, own := s.relay.LostChannels(), s.process().Lineup
-	for _, name := range slices.Concat(lost, own.Awaited()) {
-		routes[name] = nil
+// facts is what a relay knows of one channel.
+type facts struct {
+	known  bool // it has a source or viewers here, was lately lost, or is awaited
+	lost   bool
+	routes []status.Route
+	tracks []status.Track
+}
+
+func (s *server) gather(own *lineup.Lineup) map[string]facts {
+	all := map[string]facts{}
+	note := func(name string, change func(*facts)) {
+		f := all[name]
+		change(&f)
+		f.known = true
+		all[name] = f
+	}
+	for _, name := range own.Awaited() {
+		all[name] = facts{known: true}
+	}
+	for _, name := range s.relay.LostChannels() {
+		all[name] = facts{known: true, lost: true}
 	}
 	for _, t := range s.relay.Tracks() {
-		routes[t.Channel], tracks[t.Channel] = nil, append(tracks[t.Channel], t)
+		note(t.Channel, func(f *facts) { f.tracks = append(f.tracks, t) })
 	}
 	for _, r := range s.relay.Routes("") {
-		routes[r.Channel] = append(routes[r.Channel], r)
+		note(r.Channel, func(f *facts) { f.routes = append(f.routes, r) })
 	}
+	return all
+}
 
-	list, now := make([]report.Channel, 0, len(routes)), time.Now()
-	totals := report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
-	for name, all := range routes {
-		c := report.Channel{Name: name, Sources: len(all), Routes: all}
-		entry := entryOf(all, own.Find(name))
-		if len(all) > 0 {
-			diagnose(&c, all, entry, now)
-		} else if _, isLost := slices.BinarySearch(lost, name); isLost {
-			c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
-		}
-		checkSources(&c, all, entry)
-		addWatched(&c, tracks[name], entry)
-		c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
+// channels describes every channel, in no order, and totals them.
+func (s *server) channels() (list []report.Channel, totals report.Totals) {
+	own, now := s.process().Lineup, time.Now()
+	list, totals = []report.Channel{}, report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
+	for name, f := range s.gather(own) {
+		c := describeChannel(name, f, own, now)
 		list = append(list, c)
-		count(&totals, c, all)
+		count(&totals, c, f.routes)
 	}
 	return list, totals
+}
+
+// describeChannel finds the risks in a channel's sources' health records, and those that its viewers here meet on any track.
+func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) report.Channel {
+	c, entry := report.Channel{Name: name, Sources: len(f.routes), Routes: f.routes, Up: map[string]bool{}}, entryOf(f.routes, own.Find(name))
+	if len(f.routes) > 0 {
+		diagnose(&c, f.routes, entry, now)
+	} else if f.lost {
+		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
+	}
+	checkSources(&c, f.routes, entry)
+	for _, listed := range entry.Sources {
+		c.Up[listed.Name] = false
+	}
+	for _, r := range f.routes {
+		c.Up[r.Source] = c.Up[r.Source] || r.Health != "stalled" && (r.Record != "" || r.State != "unstable")
+	}
+	addWatched(&c, f.tracks, entry)
+	c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
+	return c
 }
 
 // addWatched adds what the splicers here know, and takes the routes of the track most at risk.

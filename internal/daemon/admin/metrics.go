@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,8 +14,10 @@ import (
 	"github.com/hitless/hitless/internal/session/link"
 )
 
-// metrics serves /metrics. Every label has a fixed set of values, or one for
-// each peer: nothing that a source or viewer chooses becomes a label.
+// maxSeries bounds each metric whose labels name channels and sources, since sources choose those.
+const maxSeries = 4000
+
+// metrics serves /metrics.
 func (s *server) metrics(switches *Switches) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
@@ -60,7 +64,8 @@ func (c collector) collectProcess(out samples, p Process) {
 }
 
 func (c collector) collectChannels(out samples) {
-	_, t := c.channels()
+	list, t := c.channels()
+	collectEachChannel(out, list)
 	out.gauge("channels", "Channels that have a source or viewers here, lately lost their last source, or are named in the line-up.", float64(t.Channels))
 	out.gauge("channels_watched", "Channels that have viewers here.", float64(t.Watched))
 	for risk, help := range map[report.Risk]string{
@@ -87,6 +92,28 @@ func (c collector) collectChannels(out samples) {
 	out.counter("hedges_total", "Times that a second route was asked to carry.", n.Hedges)
 	out.counter("source_subscriptions_total", "Subscriptions made to sources.", n.Pulls)
 	out.add(prometheus.CounterValue, "engine_seconds_total", "Time spent forwarding and splicing, by the busiest of the engine's shards.", n.Engine.Seconds(), nil)
+}
+
+// collectEachChannel names the most urgent channels. A risk that only others have is given with no channel.
+func collectEachChannel(out samples, list []report.Channel) {
+	slices.SortFunc(list, byUrgency)
+	risks, sources, unnamed := 0, 0, map[report.Risk]bool{}
+	const help = "1 for each risk that a channel has."
+	for _, c := range list {
+		for _, risk := range c.Risks {
+			if risks++; risks <= maxSeries {
+				out.gauge("channel_risk", help, 1, "channel", c.Name, "risk", string(risk))
+			} else if !unnamed[risk] {
+				unnamed[risk] = true
+				out.gauge("channel_risk", help, 1, "channel", "", "risk", string(risk))
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(c.Up))[:min(len(c.Up), maxCompared)] {
+			if sources++; sources <= maxSeries {
+				out.gauge("source_up", "Whether a source is connected, and has not stalled.", flag(c.Up[name]), "channel", c.Name, "source", name)
+			}
+		}
+	}
 }
 
 func (c collector) collectViewers(out samples) {
@@ -168,7 +195,9 @@ func (out samples) add(kind prometheus.ValueType, name, help string, value float
 	for i := 0; i < len(labels); i += 2 {
 		fixed[labels[i]] = labels[i+1]
 	}
-	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("hitless_"+name, help, nil, fixed), kind, value)
+	if metric, err := prometheus.NewConstMetric(prometheus.NewDesc("hitless_"+name, help, nil, fixed), kind, value); err == nil {
+		out <- metric // a name that is not UTF-8 costs only its own series
+	}
 }
 
 func flag(b bool) float64 {

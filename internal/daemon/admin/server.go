@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"embed"
 	"encoding/json"
 	"fmt"
@@ -82,6 +83,7 @@ func Handler(relay Relay, process func() Process, switches *Switches) http.Handl
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET /routes", s.serveRoutes)
 	mux.HandleFunc("GET /status", s.serveStatus)
+	mux.HandleFunc("GET /events", switches.history.serve)
 	mux.Handle("GET /metrics", s.metrics(switches))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -164,6 +166,15 @@ func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	writeJSON(w, s.report(query{match: strings.TrimSpace(r.FormValue("match")), limit: limit, channel: media.CleanPath(r.FormValue("channel"))}))
+}
+
+func (h *History) serve(w http.ResponseWriter, r *http.Request) {
+	since, err := time.ParseDuration(cmp.Or(r.FormValue("since"), "1h"))
+	if err != nil {
+		http.Error(w, "since must be a duration, such as 10m", http.StatusBadRequest)
+		return
+	}
+	writeJSON(w, h.since(time.Now().Add(-since), media.CleanPath(r.FormValue("channel"))))
 }
 
 func writeJSON(w http.ResponseWriter, v any) {

@@ -17,8 +17,8 @@ import (
 // A relay's death can switch thousands of tracks at once. The first few get a
 // line each, and the rest one line a second between them.
 const (
-	switchBurst   = 20
-	switchesASec  = 2
+	lineBurst     = 20
+	linesASecond  = 2
 	stormInterval = time.Second
 )
 
@@ -27,9 +27,10 @@ var causes = []string{
 	"source_lost", "source_ended", "path_broken", "silent", "late", "incomplete", "misaligned", "failback", "reroute",
 }
 
-// Switches logs and counts a relay's switches.
+// Switches logs, counts and remembers a relay's switches.
 type Switches struct {
 	log     *slog.Logger
+	history *History
 	byCause *prometheus.CounterVec
 	hit     prometheus.Histogram
 
@@ -46,10 +47,11 @@ type storm struct {
 }
 
 // NewSwitches returns a Switches that has seen none.
-func NewSwitches(log *slog.Logger) *Switches {
+func NewSwitches(log *slog.Logger, history *History) *Switches {
 	s := &Switches{
-		log:   log,
-		lines: rate.NewLimiter(switchesASec, switchBurst),
+		log:     log,
+		history: history,
+		lines:   rate.NewLimiter(linesASecond, lineBurst),
 		byCause: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "hitless_switches_total", Help: "Changes of the route that supplies a track.",
 		}, []string{"cause"}),
@@ -68,6 +70,7 @@ func NewSwitches(log *slog.Logger) *Switches {
 func (s *Switches) Record(sw status.Switch) {
 	s.byCause.WithLabelValues(sw.Cause).Inc()
 	s.hit.Observe(sw.Hit.Seconds())
+	s.history.add(describeSwitch(sw))
 	if s.gather(sw) {
 		return
 	}

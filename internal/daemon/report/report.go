@@ -75,6 +75,8 @@ type Channel struct {
 	// Routes are the pinned ones if the channel is watched here. A second path
 	// to the active source has the state "spare_path".
 	Routes []status.Route `json:"routes"`
+	// Up has each source that is connected or that the line-up lists. It is false for one that is absent or has stalled.
+	Up map[string]bool `json:"-"`
 }
 
 // Totals count every channel, matching or not.

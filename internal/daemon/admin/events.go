@@ -1,0 +1,196 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/daemon/report"
+)
+
+// The relay is looked at this often, or less if that would take over a hundredth of a core.
+const lookEvery, lookShare = 500 * time.Millisecond, 100
+
+// Follow notes what changes at a relay, from when it is ready until ctx ends.
+func (h *History) Follow(ctx context.Context, relay Relay, process func() Process) {
+	o := &observer{server: server{relay: relay, process: process}, history: h}
+	for wait := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		now := time.Now()
+		if relay.Ready() || o.channels != nil {
+			o.look(now)
+		}
+		wait = min(max(lookEvery, lookShare*time.Since(now)), 10*time.Second) // a pause is no cost
+	}
+}
+
+// An observer turns the differences between one look and the next into events.
+type observer struct {
+	server
+	history  *History
+	channels map[string]*seenChannel // nil before the first look
+	relays   map[string]string       // their states
+	lineup   *lineup.Lineup
+}
+
+type seenChannel struct {
+	facts    facts
+	sources  map[string]bool       // as "NAME at INGRESS"
+	troubles map[trouble]time.Time // since when
+}
+
+// A trouble is something that lasts, and so has an event at each end.
+type trouble struct {
+	kind    report.EventKind
+	subject string
+}
+
+func (o *observer) look(now time.Time) {
+	defer o.history.flush()
+	first, p := o.channels == nil, o.process()
+	if first {
+		o.channels, o.relays = map[string]*seenChannel{}, map[string]string{}
+		o.history.add(report.Event{At: now, Kind: report.RelayChanged, Text: "This relay is ready, and knows of nothing earlier."})
+	}
+	for _, r := range relays(o.relay.Topology(), o.relay.Links(), p) {
+		if was := o.relays[r.Name]; was != r.State && (!first || r.State != "up") {
+			o.history.add(report.Event{At: now, Kind: report.RelayChanged, Text: fmt.Sprintf("Relay %s is %s.", r.Name, r.State)})
+		}
+		o.relays[r.Name] = r.State
+	}
+	all := o.gather(p.Lineup)
+	for name := range o.channels {
+		if !all[name].known { // one that has gone is looked at once more
+			all[name] = facts{}
+		}
+	}
+	for name, f := range all {
+		seen := o.channels[name]
+		if seen != nil && seen.facts.same(f) && o.lineup == p.Lineup {
+			continue
+		}
+		if seen == nil {
+			seen = &seenChannel{troubles: map[trouble]time.Time{}}
+			o.channels[name] = seen
+		}
+		seen.update(name, f, p.Lineup, now, func(kind report.EventKind, text string) {
+			if !first || kind != report.SourceCame {
+				o.history.add(report.Event{At: now, Channel: name, Kind: kind, Text: text})
+			}
+		})
+		if !f.known {
+			delete(o.channels, name)
+		}
+	}
+	o.lineup = p.Lineup
+}
+
+// same reports whether a diagnosis, which is far costlier, would find the same troubles.
+func (f facts) same(other facts) bool {
+	return f.known == other.known && f.lost == other.lost &&
+		slices.EqualFunc(f.routes, other.routes, func(a, b status.Route) bool {
+			return a.Source == b.Source && a.Ingress() == b.Ingress() && a.Record == b.Record && a.RecordDue == b.RecordDue
+		}) &&
+		slices.EqualFunc(f.tracks, other.tracks, func(a, b status.Track) bool { return a.Track == b.Track && a.Condition == b.Condition })
+}
+
+func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.Time, tell func(report.EventKind, string)) {
+	sources, troubles := map[string]bool{}, map[trouble]string{}
+	for i, r := range f.routes[:min(len(f.routes), maxCompared)] {
+		source := r.Source + " at " + r.Ingress()
+		sources[source] = true
+		var stalled []string
+		for _, t := range newSource(&f.routes[i]).tracks {
+			if t.Stalled {
+				stalled = append(stalled, t.Name)
+			}
+		}
+		if stalled != nil {
+			troubles[trouble{report.SourceStalled, source}] = fmt.Sprintf("Source %s has stalled on %s.", source, strings.Join(stalled, ", "))
+		}
+	}
+	described := describeChannel(name, facts{routes: f.routes, lost: f.lost}, own, now)
+	if f.known && slices.Contains(described.Risks, report.OffAir) {
+		troubles[trouble{kind: report.WentOffAir}] = strings.TrimSpace("The channel is off the air. " + strings.Join(described.Reasons[:min(1, len(described.Reasons))], ""))
+	}
+	for _, t := range f.tracks {
+		if t.Viewers > 0 && slices.Contains(trackRisks(t), report.OffAir) && !withdrawn(t, f.routes, entryOf(f.routes, own.Find(name))) {
+			troubles[trouble{report.TrackStopped, t.Track}] = fmt.Sprintf("Viewers here get nothing of %s: %s.", t.Track, strings.ReplaceAll(t.Condition, "_", " "))
+		}
+	}
+
+	for _, source := range slices.Sorted(maps.Keys(c.sources)) {
+		if !sources[source] {
+			delete(c.troubles, trouble{report.SourceStalled, source})
+			tell(report.SourceWent, "Source "+source+" has gone.")
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(sources)) {
+		if !c.sources[source] {
+			tell(report.SourceCame, "Source "+source+" has connected.")
+		}
+	}
+	c.facts, c.sources = f, sources
+	for _, t := range slices.SortedFunc(maps.Keys(troubles), trouble.compare) {
+		if _, known := c.troubles[t]; !known {
+			c.troubles[t] = now
+			tell(t.kind, troubles[t])
+		}
+	}
+	for _, t := range slices.SortedFunc(maps.Keys(c.troubles), trouble.compare) {
+		if troubles[t] == "" {
+			if kind, text := t.over(f); text != "" {
+				tell(kind, fmt.Sprintf("%s, after %v.", text, now.Sub(c.troubles[t]).Round(time.Second)))
+			}
+			delete(c.troubles, t)
+		}
+	}
+}
+
+var causeBeforeEffect = []report.EventKind{report.SourceStalled, report.WentOffAir, report.TrackStopped}
+
+func (t trouble) compare(other trouble) int {
+	return cmp.Or(slices.Index(causeBeforeEffect, t.kind)-slices.Index(causeBeforeEffect, other.kind), cmp.Compare(t.subject, other.subject))
+}
+
+// over describes a trouble's recovery, or returns no text if it has only ceased to matter.
+func (t trouble) over(f facts) (report.EventKind, string) {
+	switch {
+	case t.kind == report.SourceStalled:
+		return report.SourceResumed, "Source " + t.subject + " is sending again"
+	case t.kind == report.WentOffAir && len(f.routes) > 0:
+		return report.CameOnAir, "The channel is back on the air"
+	case t.kind == report.TrackStopped && slices.ContainsFunc(f.tracks, func(k status.Track) bool { return k.Track == t.subject && k.Condition == "flowing" }):
+		return report.TrackResumed, "Viewers here get " + t.subject + " again"
+	}
+	return "", ""
+}
+
+var causeTexts = map[string]string{
+	"source_lost": "the source was lost", "source_ended": "the source finished", "path_broken": "the path broke",
+	"silent": "nothing came", "late": "groups came late", "incomplete": "a group was not whole",
+	"misaligned": "the group numbers disagreed", "failback": "the preferred route was back", "reroute": "a better path was found",
+}
+
+func describeSwitch(sw status.Switch) report.Event {
+	change := fmt.Sprintf("changed from source %s to %s", sw.From.Source, sw.To.Source)
+	if sw.From.Source == sw.To.Source {
+		change = fmt.Sprintf("took another path to source %s, through %s", sw.To.Source, strings.Join(sw.To.Hops, ", "))
+	}
+	why := cmp.Or(causeTexts[sw.Cause], sw.Cause)
+	if sw.Failed != "" {
+		why += " (" + sw.Failed + " failed)"
+	}
+	text := fmt.Sprintf("Here %s %s, as %s. Group %d was %v late.", sw.Track, change, why, sw.Group, sw.Hit.Round(time.Millisecond))
+	return report.Event{At: sw.At, Channel: sw.Channel, Kind: report.Switched, Text: text}
+}
