@@ -18,8 +18,9 @@ import (
 // studio is a Source that reaches no relay, with groups of a second.
 type studio struct {
 	*Source
-	t   *testing.T
-	now time.Duration // by the input's times
+	t     *testing.T
+	now   time.Duration // by the input's times
+	leapt time.Duration // which its keyframes have leapt with
 }
 
 func inStudio(t *testing.T, test func(*studio)) {
@@ -37,7 +38,7 @@ func inStudio(t *testing.T, test func(*studio)) {
 			t.Fatal(err)
 		}
 		defer s.Close()
-		test(&studio{s, t, 1000 * time.Second})
+		test(&studio{Source: s, t: t, now: 1000 * time.Second})
 	})
 }
 
@@ -69,7 +70,7 @@ func (s *studio) play(length time.Duration, data string, tracks ...*fmp4.Track) 
 	for end := s.now + length; s.now < end; s.now += 40 * time.Millisecond {
 		for _, track := range tracks {
 			err := s.Write([]fmp4.Sample{{Track: track, DTS: s.now.Milliseconds() * int64(track.Timescale) / 1000, Duration: track.Timescale / 25,
-				Key: s.now%time.Second == 0 || !track.Codec.IsVideo(), Data: []byte(data)}})
+				Key: (s.now-s.leapt)%time.Second == 0 || !track.Codec.IsVideo(), Data: []byte(data)}})
 			if err != nil {
 				s.t.Fatal(err)
 			}
@@ -138,4 +139,25 @@ func TestAPauseCountsThoughAPictureWasHeldThroughIt(t *testing.T) {
 			t.Errorf("the channel's times are %v off the clock", off)
 		}
 	})
+}
+
+// A picture lasts until the next, so the one before a gap is stretched over it.
+func TestAGapIsALeapOnlyIfItTakesNoTime(t *testing.T) {
+	for _, gap := range []time.Duration{720 * time.Millisecond, 5320 * time.Millisecond, time.Hour} {
+		for name, c := range map[string]struct{ stall, takes, shift time.Duration }{
+			"a splice": {shift: -gap}, "a still picture": {takes: gap}, "one in a backlog": {stall: gap + 400*time.Millisecond},
+		} {
+			inStudio(t, func(s *studio) {
+				video := s.addPicture()
+				s.play(4960*time.Millisecond, plain, video)
+				time.Sleep(c.stall + c.takes)
+				err := s.Write([]fmp4.Sample{{Track: video, DTS: toTicks(s.now), Duration: uint32(toTicks(gap + 40*time.Millisecond)), Data: []byte(plain)}})
+				s.now, s.leapt = s.now+40*time.Millisecond+gap, -c.shift
+				s.play(3*time.Second, plain, video)
+				if groups := s.Counts.Groups.Load(); err != nil || s.times.shift() != c.shift || c.shift != 0 && groups != 8 {
+					t.Errorf("%s of %v gave %d groups, a shift of %v, and %v", name, gap, groups, s.times.shift(), err)
+				}
+			})
+		}
+	}
 }

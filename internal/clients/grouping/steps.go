@@ -13,6 +13,8 @@ const (
 	pauseStep = 500 * time.Millisecond
 	// settleTime is how long after one track's times step back the others' may.
 	settleTime = 3 * time.Second
+	// leastLeap is the least that is told from the jitter of arrivals.
+	leastLeap = 300 * time.Millisecond
 )
 
 // steps takes the steps out of a feed's times, as at an advert splice or a sender's restart. Where the feed flows on,
@@ -34,7 +36,8 @@ type stepping struct {
 	end   time.Duration
 	came  time.Time
 	// When that sample was due, by the one before it. A picture is held until the next shows its length, and so through a pause.
-	due time.Time
+	due  time.Time
+	pace pace
 }
 
 func (p *steps) shift() time.Duration {
@@ -52,6 +55,11 @@ func (p *steps) settling(now time.Time) bool { return now.Sub(p.stepped) < settl
 // mend shifts the samples of a fragment that has just come.
 func (p *steps) mend(samples []fmp4.Sample, now time.Time) {
 	if !p.settling(now) && p.lead != nil && p.lead.came.After(p.stepped) {
+		if p.after != p.lead.shift {
+			for _, t := range p.tracks {
+				t.pace = pace{} // so that a track which leapt alone now has its hole
+			}
+		}
 		p.before, p.after = p.lead.shift, p.lead.shift // a step that the lead track did not take was another's fault
 	}
 	for i, s := range samples {
@@ -59,12 +67,17 @@ func (p *steps) mend(samples []fmp4.Sample, now time.Time) {
 		switch dts := s.Track.Time(s.DTS); {
 		case !known:
 			t.shift = p.after
-		case p.before != p.after || p.breaks(t, dts, now):
+		case p.before != p.after || p.breaks(t, dts+p.after, now):
 			p.choose(t, dts, pause(t, samples[i:], now), now)
 		default:
 			t.shift = p.after
 		}
+		// The sample before a leap has been stretched up to the next.
+		if usual := t.end - t.dts; known && s.Length() > usual+leastLeap && p.leaps(t, s.Track.Time(s.DTS)+t.shift+s.Length(), s.Length()-usual, now) {
+			s.Duration = uint32((usual*time.Duration(s.Track.Timescale) + time.Second/2) / time.Second)
+		}
 		samples[i] = later(s, t.shift)
+		t.pace.take(s.Track.Time(samples[i].DTS)+s.Length(), s.Length(), now)
 		if t.due = t.came.Add(s.Length()); !known || now.Before(t.due) {
 			t.due = now
 		}
@@ -87,14 +100,19 @@ func (p *steps) track(s fmp4.Sample) (t *stepping, known bool) {
 	return t, false
 }
 
-// breaks reports whether a sample, with the latest shift, would go back or leap far ahead of the clock.
+// breaks reports whether a sample, with some shift, would go back or leap ahead of the clock.
 // An encoder that takes over starts decoding a little before its first frame, which is no step.
 func (p *steps) breaks(t *stepping, dts time.Duration, now time.Time) bool {
-	if dts += p.after; dts < t.dts-maxReorder {
+	return dts < t.dts-maxReorder || p.leaps(t, dts, dts-t.end, now)
+}
+
+// leaps reports whether a gap that ends at some time is a leap of the feed's times. A pause or a loss takes as long as its gap.
+func (p *steps) leaps(t *stepping, end, gap time.Duration, now time.Time) bool {
+	if gap >= leastLeap && t.pace.gain(end, now) > gap/2 {
 		return true
 	}
 	for _, other := range p.tracks {
-		if dts < other.end+now.Sub(other.came)+sameFeed {
+		if end < other.end+now.Sub(other.came)+sameFeed {
 			return false
 		}
 	}
@@ -104,7 +122,7 @@ func (p *steps) breaks(t *stepping, dts time.Duration, now time.Time) bool {
 // choose gives a track the shift with which a sample follows on best. If neither will do, that is a new step.
 func (p *steps) choose(t *stepping, dts, pause time.Duration, now time.Time) {
 	needed := t.end + pause - dts
-	if p.breaks(t, dts, now) {
+	if p.breaks(t, dts+p.after, now) && p.breaks(t, dts+p.before, now) {
 		p.before, p.after, p.stepped = p.after, needed.Round(time.Microsecond), now
 		if pause > 0 {
 			p.after = roundUp(needed)

@@ -232,7 +232,7 @@ func (r *tuner) take(t *testing.T, s fmp4.Sample) {
 
 func TestAStepInAFeedThatFlowsOnCostsNothing(t *testing.T) {
 	const ms = time.Millisecond
-	for _, back := range []time.Duration{400 * ms, 1240 * ms, 20 * time.Second, 990 * time.Second, -time.Hour} {
+	for _, back := range []time.Duration{400 * ms, 1240 * ms, 20 * time.Second, 990 * time.Second, -700 * ms, -5300 * ms, -20 * time.Second, -time.Hour} {
 		for _, glitch := range []bool{false, true} {
 			for at := 10 * time.Second; at < 12*time.Second; at += 480 * ms {
 				f := steppingFeed{at: at, back: back, glitch: glitch}
