@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -132,6 +133,27 @@ func TestAPeriodSaysThatEveryGroupWhichLeavesAHoleIsNotWhole(t *testing.T) {
 	}
 }
 
+// Its timestamps are true, but nothing says so.
+func TestAPeriodSaysThatAGroupIsNotWholeThoughTheCountOfFramesVaries(t *testing.T) {
+	m := listed(t, everyTwoSeconds)
+	m.airVideo("in1", "main", 0, programme{frames: func(n int) int { return min(50-n%2, cutting(22, 33)(n)) }})
+	s := m.view("video", media.DefaultBudget)
+	m.run(32 * time.Second)
+	if s.wantUnbroken(t, 1); s.skipped() != 1 {
+		t.Error("the short group was delivered")
+	}
+}
+
+func TestLiveBatchesAreNotTakenForTheRestOfABacklog(t *testing.T) {
+	const batch = 120 * time.Millisecond
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{captured: true, sent: func(at time.Duration) time.Duration { return max(at.Truncate(batch)+batch, 33*time.Second) }})
+	s := m.view("video", media.DefaultBudget)
+	if m.run(12 * time.Second); len(s.groups) == 0 {
+		t.Error("no group has come in the second after the backlog")
+	}
+}
+
 func TestAProgrammesLastGroupIsWholeThoughItsTrackHasAPeriod(t *testing.T) {
 	m := listed(t, everyTwoSeconds)
 	e := m.airVideo("in1", "main", 0, programme{captured: true, frames: cutting(22, 15)})
@@ -243,6 +265,40 @@ func TestTheLineupCanSayThatASourcesTimestampsAreNotTheMedias(t *testing.T) {
 	s := m.view("video", media.DefaultBudget)
 	m.run(40 * time.Second)
 	s.wantWithinBudget(t, p)
+}
+
+// Those that some real frames could have are believed, so the source seems slow, or its groups too long.
+func TestTimestampsThatAreWronglyCalledTheMediasServeNoOldGroup(t *testing.T) {
+	scaled := func(by float64) func(time.Duration) time.Duration {
+		return func(at time.Duration) time.Duration { return time.Duration(float64(at) * by) }
+	}
+	for name, c := range map[string]struct {
+		stamp func(time.Duration) time.Duration
+		plays bool
+	}{
+		"in ms": {scaled(0.001), true}, "all alike": {scaled(0), true}, "starting over": {stepAt(33500*time.Millisecond, -30*time.Second), true},
+		"at 90 kHz": {scaled(0.09), false}, "slow": {scaled(5.0 / 6), false}, "fast": {scaled(2), false}, "in 100 ns": {scaled(10), false},
+	} {
+		for _, overruled := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/overruled=", overruled), func(t *testing.T) {
+				m, p := listed(t), cutBy(func(int) int { return 50 })
+				if video := everyTwoSeconds; overruled {
+					video.Untimed = true
+					m = listed(t, video)
+				}
+				p.captured, p.stamp, p.sent = true, c.stamp, heldUp(60*time.Second, 70*time.Second)
+				m.airVideo("in1", "main", 0, p)
+				s := m.view("video", media.DefaultBudget)
+				if m.run(59*time.Second - m.clock()); c.plays || overruled {
+					s.wantUnbroken(t, 0)
+				} else if s.now == port.Flowing {
+					t.Errorf("there is no signal, and %d groups came", len(s.groups))
+				}
+				m.run(20 * time.Second)
+				s.wantNoOlderThan(t, p, media.DefaultBudget)
+			})
+		}
+	}
 }
 
 func TestABacklogThatIsTheFirstThatASourceSendsIsOld(t *testing.T) {

@@ -20,3 +20,4 @@ On real processes, 18 kinds of payload now play without a finding, of which six 
 the dark screen needed no fault and the stock publisher, where this needs a source that misuses its container and also falls behind.
 
 **Since each track has [one clock](../one-clock.md).** The trial of the payloads is gone, since it left the first groups and all sound without a clock. The catalog is believed at once. Timestamps that no frames could have are still set aside, but ones that run evenly slow or fast are believed: no player could show them either. `timestamps=none` in the URL, or `timestamps: none` in the line-up, overrules the catalog: `TestTheLineupCanSayThatASourcesTimestampsAreNotTheMedias`. Without that the marked test stays.
+`TestTimestampsThatAreWronglyCalledTheMediasServeNoOldGroup` has each kind of wrong payload, with and without that.

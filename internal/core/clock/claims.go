@@ -65,7 +65,7 @@ func (t *Track) Check(now time.Time, g *Group, stride media.Stride) {
 	c, last := &t.claims, t.checked
 	if g.Frames > 1 {
 		// The next group may be a long time coming.
-		if length := g.Reach - t.stall(g.Step); c.Period > 0 && length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 && !t.firm() {
+		if length := g.Reach - t.stall(g.Step); c.Period > 0 && length > c.Period && !timetable.Keeps(length, c.Period, g.Step) && c.period == 0 && !t.firm() && !t.word.Untimed {
 			c.period.note(false)
 		}
 		return
@@ -106,7 +106,7 @@ func (t *Track) stall(step time.Duration) time.Duration {
 // checkTurn takes two groups in a row.
 func (t *Track) checkTurn(now time.Time, last, g *Group) {
 	c, turn := &t.claims, g.First-last.First
-	arrivals := t.info.Unstamped || !t.stamped() && !tellsTime(last, g)
+	arrivals := t.info.Unstamped || t.word.Untimed || !t.stamped() && !tellsTime(last, g)
 	if arrivals {
 		turn = g.Begun.Sub(last.Begun)
 	}

@@ -27,6 +27,7 @@ const (
 type Word struct {
 	media.Declaration
 	MediaTime    bool // its timestamps are the media's own
+	Untimed      bool // they are said not to be
 	Events       bool // its groups come when there is something to say
 	Rests        bool // it may pause, also within a group
 	Video, Sound bool // it is known to be that
@@ -67,6 +68,7 @@ func (t *Track) Describe(info media.Info, w Word) {
 		t.claims, t.checked = newClaims(w.Declaration), nil
 	}
 	w.MediaTime = (w.MediaTime || w.Whole) && !info.Unstamped
+	w.Untimed = w.Untimed && !w.MediaTime
 	t.info, t.word = info, w
 }
 
@@ -132,6 +134,9 @@ func (t *Track) Begin(now time.Time, g *Group) time.Time {
 		rise = t.beginByNumbers(now, last, g)
 	}
 	if last == nil || t.resumes || g.Seq > last.Seq {
+		if last != nil && g.Seq > last.Seq && g.Place-last.Place > farthestStep {
+			t.recount.leeway = 0
+		}
 		t.last, t.resumes = g, false
 		t.recount.begin(now, t.due(g), recounts)
 	}
@@ -192,7 +197,11 @@ func (t *Track) Finish(now time.Time, g *Group, lag time.Duration) Verdict {
 	if timed && (g.kind == Births || t.due(g).Before(v.Born)) {
 		v.Born = t.due(g)
 	}
-	t.rhythm.note(g)
+	if g.kind == Births {
+		t.rhythm = rhythm{frames: g.Frames} // there is nothing to measure
+	} else {
+		t.rhythm.note(g)
+	}
 	v.Short = v.Short || t.short(g) // it may be this group that has shown the track to be steady
 	v.Drop = g.dropped || g.tail && t.claims.believed()
 	if v.Earliest, t.recount.lag = v.Born, lag; g.kind != Births {

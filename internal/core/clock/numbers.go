@@ -32,8 +32,12 @@ func (t *Track) beginByNumbers(now time.Time, last, g *Group) time.Duration {
 		}
 		t.tick += passed
 	}
+	expected := t.numbers.Born(g.Seq)
 	if t.numbers.Begin(now, g.Seq, t.tick); !g.Stated.IsZero() {
 		t.numbers.Set(g.Seq, g.Stated)
+	}
+	if last != nil && t.numbers.Born(g.Seq).Sub(expected) > lateAt {
+		t.recount.leeway = 0 // it has been called live again
 	}
 	t.numbers.Frame(now, g.Seq, 0)
 	return t.frameByNumbers()

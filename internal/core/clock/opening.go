@@ -29,10 +29,10 @@ type opening struct {
 	resumed time.Time // the end of its latest silence
 	due     time.Time // the frame that should follow, if the burst ended with a whole group
 
-	settles time.Time     // the end of the latest burst's first moment
-	until   time.Time     // of the burst, as far as it has gone on,
-	latest  time.Time     // and the latest that it is waited for
-	gained  time.Duration // by how much the burst has outrun real time
+	settles       time.Time     // the end of the latest burst's first moment
+	until         time.Time     // of the burst, as far as it has gone on,
+	latest        time.Time     // and the latest that it is waited for
+	ahead, gained time.Duration // by how much the burst has outrun real time, and the most that it had
 
 	stalled bool // straight after its first burst
 	awaited bool // the source had no group when it was asked, so the burst is as new as it seems
@@ -55,9 +55,11 @@ func (o *opening) frame(now time.Time, g *Group, rise time.Duration) {
 	case o.silent() && (!o.due.IsZero() && !now.Before(o.due) || g.Frames > 1 && waited > minSilence):
 		o.stalled = true
 		o.open(now)
-	case rise-waited > leastGain && now.Before(o.until) && now.Before(o.latest):
-		o.gained += rise - waited
-		o.until = now.Add(min(max(o.gained/40, burstGap), longestHiccup))
+	case now.Before(o.until) && now.Before(o.latest):
+		// The frames of a live batch gain only what the wait for it lost.
+		if o.ahead += rise - waited; o.ahead > o.gained+leastGain {
+			o.gained, o.until = o.ahead, now.Add(min(max(o.ahead/40, burstGap), longestHiccup))
+		}
 	}
 	if o.heard = now; g.Frames == 1 {
 		g.opening = now.Before(o.settles)
@@ -74,7 +76,7 @@ func (o *opening) open(now time.Time) {
 // await makes groups wait for the end of the backlog that is coming.
 func (o *opening) await(now time.Time) {
 	if !now.Before(o.until) {
-		o.until, o.latest, o.gained = now.Add(burstGap), now.Add(longestBacklog), 0
+		o.until, o.latest, o.ahead, o.gained = now.Add(burstGap), now.Add(longestBacklog), 0, 0
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"github.com/hitless/hitless/internal/core/timetable"
 )
 
+// Numbers that leap further than farthestStep are of another count, which an earlier leeway says nothing of.
+const farthestStep = 1000
+
 // recount bounds how late a source can be when it counts afresh. The new count began no earlier than
 // the old one stopped, and nothing else tells it from a late copy of another source's count.
 type recount struct {

@@ -65,6 +65,17 @@ func (r *rhythm) measure() {
 // fixed reports whether every recent group had the same number of frames.
 func (r *rhythm) fixed() bool { return r.alike == len(r.recent) }
 
+// fill reports whether the frames of most recent groups lasted for a whole period.
+func (r *rhythm) fill(period time.Duration) bool {
+	filled := 0
+	for _, g := range r.recent {
+		if (g.length() - period).Abs() <= period/10 {
+			filled++
+		}
+	}
+	return filled*2 > len(r.recent)
+}
+
 // mostlyAlike reports whether most of them had.
 func (r *rhythm) mostlyAlike() bool { return r.alike > max(len(r.recent)/2, 1) }
 

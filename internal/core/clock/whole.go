@@ -74,6 +74,9 @@ func (t *Track) mayBeCut(now time.Time, g *Group) bool {
 	if g.opening || g.Frames+1 >= r.frames || !stated && t.habit.note(now) {
 		return false
 	}
+	if stated && len(r.recent) >= alikeGroups && r.frames > fewFrames && r.fill(t.claims.Period) {
+		return true // however many frames they had
+	}
 	return r.fixed() && (len(r.recent) >= alikeGroups && r.frames > fewFrames && (r.steady || stated) || r.frames >= manyFrames && len(r.recent) < alikeGroups)
 }
 

@@ -55,7 +55,10 @@ func (k *track) word(entry lineup.Entry) (w clock.Word, c port.Content) {
 	case (c.Catalogued || k.listed.Catalogued && !k.listed.Listed) && k.besideMedia(entry):
 		c.Kind = lineup.Events
 	}
-	w = clock.Word{Declaration: s.declared[track], MediaTime: c.MediaTime && !listed.Untimed, Events: c.Kind == lineup.Events, Rests: c.Rests || listed.Rests, Video: c.Kind == lineup.Video, Sound: c.Kind == lineup.Audio}
+	w = clock.Word{
+		Declaration: s.declared[track], MediaTime: c.MediaTime && !listed.Untimed, Untimed: c.Untimed || listed.Untimed,
+		Events: c.Kind == lineup.Events, Rests: c.Rests || listed.Rests, Video: c.Kind == lineup.Video, Sound: c.Kind == lineup.Audio,
+	}
 	stated := entry.Declaration(track)
 	if w.Period == 0 && !w.Events && !w.Rests {
 		w.Period = stated.Period

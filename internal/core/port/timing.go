@@ -6,6 +6,7 @@ import "github.com/hitless/hitless/internal/core/lineup"
 type Content struct {
 	Kind      lineup.Kind // 0 if it doesn't say
 	MediaTime bool        // the timestamps are the media's own
+	Untimed   bool        // they are said not to be
 	Rests     bool        // it may pause, also within a group
 	Library   bool        // the source is ours, which warns of numbers that browsers cannot hold
 	// Catalogued says that its catalog lists some pictures or sound, and Listed that this track is among them.

@@ -99,7 +99,7 @@ func legacyStamp(payload []byte) (int64, bool) {
 func (l *life) Content(track string) port.Content {
 	listed, catalogued := l.listings.of(track)
 	said := l.session.Declared.of(track)
-	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests, Library: l.session.library.Load()}
+	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests, Untimed: said.timestamps == noTime, Library: l.session.library.Load()}
 	if said.events {
 		c.Kind = lineup.Events
 	}
