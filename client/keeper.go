@@ -61,9 +61,7 @@ func (k *keeper) update(change func(now time.Time)) {
 	for _, a := range actions {
 		k.obey(a)
 	}
-	if k.p.serve(k.uplinks[k.policy.Current()]); k.policy.Accepted() && !isClosed(k.p.taken) {
-		close(k.p.taken)
-	}
+	k.p.serve(k.uplinks[k.policy.Current()])
 	if k.changed.signal(); !again.IsZero() {
 		k.timer.Reset(again.Sub(now))
 	}

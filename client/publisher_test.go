@@ -177,6 +177,25 @@ func TestARefusedPublisherStops(t *testing.T) {
 	})
 }
 
+func TestAPublisherIsAcceptedOnlyWhenItsAnnouncementIs(t *testing.T) {
+	for _, unlisted := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			w.relays[0].unlisted = unlisted
+			p, _ := w.publisher()
+			w.until(time.Second)
+			accepted := false
+			select {
+			case <-p.Accepted():
+				accepted = true
+			default:
+			}
+			if accepted == unlisted {
+				t.Errorf("unlisted is %v, accepted %v, and the error %v", unlisted, accepted, p.Err())
+			}
+		})
+	}
+}
+
 func TestMisuseOfATrackIsAnError(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p, track := w.publisher()

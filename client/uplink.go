@@ -132,7 +132,12 @@ func (u *uplink) notice(n lite.Notice) {
 	case lite.NoticePreceded:
 		u.tell(func(time.Time) { u.conn.Preceded(n.Frames > 0) })
 	case lite.NoticeWatched:
-		u.tell(func(time.Time) { u.conn.Watched(n.Frames > 0) })
+		u.tell(func(time.Time) {
+			// Only a source is told this. An answer to a probe may overtake the refusal of an announcement.
+			if u.conn.Watched(n.Frames > 0); !isClosed(u.p.taken) {
+				close(u.p.taken)
+			}
+		})
 	case lite.NoticeBehind:
 		u.tell(u.conn.Shedding)
 	case lite.NoticeMove:

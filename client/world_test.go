@@ -17,6 +17,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -153,6 +154,7 @@ type relay struct {
 	server *session.Server
 
 	distance time.Duration // added to each dial
+	unlisted bool          // it refuses every announcement, and slowly
 
 	mu      sync.Mutex
 	down    bool
@@ -376,6 +378,10 @@ type life struct {
 }
 
 func (r *relay) Attach(_, name string, _ uint32, p port.Puller) (port.Ingest, error) {
+	if r.unlisted {
+		time.Sleep(150 * time.Millisecond) // while it answers probes
+		return nil, lineup.ErrWrongName
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, old := range r.lives {

@@ -351,14 +351,24 @@ func TestPublishTakesEachNetworkInputAndOutlivesItsSender(t *testing.T) {
 func TestAListenerForOneChannelRefusesAnotherStreamID(t *testing.T) {
 	t.Parallel()
 	m, addr := meshtest.Start(t, "a"), freeAddress(t)
-	m.Hitless("publish", "publish", "--relay", m.Relay("a").URL(), "--input", "srt://"+addr+"?mode=listener&streamid=tv", "tv")
+	publisher := m.Hitless("publish", "publish", "--relay", m.Relay("a").URL(), "--input", "srt://"+addr+"?mode=listener&streamid=tv", "tv")
 	m.WaitRoutes("a", "tv", 1)
 	if _, err := call(t, addr, "radio", ""); err == nil || !strings.Contains(err.Error(), "1401") {
 		t.Errorf("another stream id got %v", err)
 	}
-	if _, err := call(t, addr, "tv", ""); err != nil {
-		t.Error(err)
+	for range 3 { // senders that bring nothing are harmless
+		conn, err := call(t, addr, "tv", "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
 	}
+	meshtest.Eventually(t, func() error {
+		if strings.Count(publisher.Log(), "waiting for the next sender") == 0 {
+			return errors.New("the publisher is not waiting")
+		}
+		return nil
+	})
 }
 
 func TestAReceiverThatStartsAfterTheWrapJoinsItsPartner(t *testing.T) {

@@ -120,9 +120,6 @@ func New(now time.Time, relays []string, seed uint32) *Policy {
 // Current returns the connection in use, or nil.
 func (p *Policy) Current() *Conn { return p.current }
 
-// Accepted reports whether a relay has ever taken the source.
-func (p *Policy) Accepted() bool { return p.connected }
-
 // Flushed reports whether a relay has told the mesh that the source finished.
 func (p *Policy) Flushed() bool { return p.flushed }
 

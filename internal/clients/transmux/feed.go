@@ -102,7 +102,7 @@ func (f *Feed) take(size int, parse func() error) error {
 
 func (f *Feed) publish() error {
 	if !f.open && !f.opens() {
-		if time.Since(f.began) > startLimit {
+		if !f.began.IsZero() && time.Since(f.began) > startLimit {
 			return fmt.Errorf("nothing could be published in %v: %w", startLimit, f.hindrance())
 		}
 		return nil
