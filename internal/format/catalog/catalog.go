@@ -29,6 +29,7 @@ const (
 const (
 	CMAF   = "cmaf"   // frames are MP4 fragments
 	Legacy = "legacy" // each frame begins with its timestamp, a QUIC varint of µs
+	LOC    = "loc"    // moq's low-overhead container
 	Bare   = "bare"   // each frame is the payload alone
 )
 

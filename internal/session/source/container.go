@@ -2,6 +2,7 @@ package source
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/quic-go/quic-go/quicvarint"
@@ -49,7 +50,7 @@ func (c *listings) take(frame media.Frame, version lite.Version) {
 	latest := map[string]listing{}
 	for kind, section := range map[lineup.Kind]catalog.Section{lineup.Video: parsed.Video, lineup.Audio: parsed.Audio} {
 		for name, r := range section.Renditions {
-			l := listing{kind: kind, timed: r.Container.Kind == catalog.Legacy || r.Container.Kind == catalog.CMAF}
+			l := listing{kind: kind, timed: slices.Contains([]string{catalog.Legacy, catalog.CMAF, catalog.LOC}, r.Container.Kind)}
 			if version < lite.V05 {
 				l.read = readerOf(r)
 			}

@@ -5,9 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/quic-go/quic-go/quicvarint"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -51,6 +54,7 @@ func TestPayloadsAreReadOnlyIfSomethingVouchesForThem(t *testing.T) {
 		{"", inContainer("legacy"), true},
 		{"", inContainer("unknown"), false},
 		{"", inContainer("cmaf"), false}, // with no initialization segment
+		{"", inContainer("loc"), false},
 		{"timestamps=media", "", true},
 		{"timestamps=media&events=video", "", false},
 		{"timestamps=media", `{"audio":{"renditions":{"audio":{}}}}`, false},
@@ -60,6 +64,34 @@ func TestPayloadsAreReadOnlyIfSomethingVouchesForThem(t *testing.T) {
 		if p.list(c.catalog); (p.chooseStamps(&infos{}) != nil) != c.read {
 			t.Errorf("%+v: that is not so", c)
 		}
+	}
+}
+
+func TestEveryKnownContainerVouchesForTimestampsOnLite05(t *testing.T) {
+	for kind, known := range map[string]bool{"legacy": true, "cmaf": true, "loc": true, "other": false, "": false} {
+		p := legacyPull(t, "")
+		if p.list(inContainer(kind)); p.life.Content("video").MediaTime != known {
+			t.Errorf("%q vouches: %v", kind, !known)
+		}
+	}
+}
+
+func TestAFragmentsTimestampIsItsFirstSamples(t *testing.T) {
+	track := &fmp4.Track{ID: 1, Timescale: 48000, Codec: &codecs.Opus{ChannelCount: 2}}
+	segment, err := fmp4.Init(track)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fragment, err := fmp4.Fragment(1, fmp4.Sample{Track: track, DTS: 72000, Duration: 960, Key: true, Data: []byte("sound")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	read := readerOf(catalog.Rendition{Container: catalog.Container{Kind: catalog.CMAF, Init: segment}})
+	if micros, ok := read(fragment); micros != 1_500_000 || !ok {
+		t.Errorf("its timestamp is %d µs", micros)
+	}
+	if _, ok := read(fragment[:20]); ok {
+		t.Error("a fragment that is cut short has a timestamp")
 	}
 }
 
