@@ -166,6 +166,10 @@ var sequences = []struct {
 		w.at(10).narrow("e1-i1", 0.33)
 		w.at(20)
 	}},
+	{"edges-link-slows", layout{"e1-i1 e2-i1", "i1", "", ladder.edges}, cast{channels: heavyChannel, viewers: []viewer{{name: "lib"}, {name: "lib-whole", whole: true}, {name: "lib-far", far: true}}}, func(w *world) {
+		w.at(10).narrow("e1-i1", 0.66)
+		w.at(20)
+	}},
 	{"hands-over-to-a-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{knownBug: skipsBeyondACut}, handOverBeyondACut},
 	{"hands-over-to-a-listed-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{listed: true}, handOverBeyondACut},
 }

@@ -16,13 +16,10 @@ const (
 // crossing is how long a whole group takes from the relay's notice to the viewer.
 type crossing struct {
 	first, last Time // a connection's first has to start slowly
-	// tight: the last, even if it went ahead, took long enough to show that the line has no room for a second copy.
-	tight bool
 }
 
 // crossed takes a group that has just come on l. One that went ahead says nothing of a whole one's time.
 func (c *crossing) crossed(l *leg) {
-	c.tight = l.written != Never && l.sub.p.now-l.written > l.conn.roundTrip/2+promiseMargin
 	if l.written == Never || l.began < l.written-promiseMargin {
 		return
 	}

@@ -266,27 +266,22 @@ func (l *leg) step() Time {
 // until a move would just be in time. A slow source makes every relay late alike, and a
 // slow line would get slower, so each of those puts the limit off.
 func (l *leg) judgeDelay() Time {
-	s, p, limit, fed := l.sub, l.sub.p, Never, l.conn.fed
+	s, p, limit := l.sub, l.sub.p, Never
 	switch {
 	case l.promise == Never:
 	case l.owes && l.bytes > 0:
 		limit = l.vouched + lineGap // the notice may overtake the last bytes, after a long hold
 	case l.proven && s.period != 0 && !s.sparse:
 		limit = s.usualArrival() + max(p.timeToLeave()-s.period, leastOverdue)
-		switch {
-		case l.upstream > limit && p.now < s.distrusted+distrustFor && l.conn.crowd < leastCrowd:
-			fed = longAgo // the relay lacks the group, so bytes that trickle are not the line's doing
-		case l.conn.tardy < s.usualArrival():
-			limit = max(limit, l.excused, l.upstream)
-		default:
-			limit = max(limit, l.excused)
+		if limit = max(limit, l.excused); l.conn.tardy < s.usualArrival() {
+			limit = max(limit, l.upstream)
 		}
 		// In a crowd lateness alone starts no handshake, until a move would only just be in time.
 		if l.conn.crowd >= leastCrowd && !slices.ContainsFunc(p.conns, func(c *conn) bool { return c != l.conn && c.answers > 0 }) {
 			limit = max(limit, l.conn.leaveBy())
 		}
 	}
-	limit = max(limit, fed+lineGap, p.awake)
+	limit = max(limit, l.conn.fed+lineGap, p.awake)
 	if l.overdue = p.now >= limit; l.overdue {
 		s.waitedInVain = true
 		return Never

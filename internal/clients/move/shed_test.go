@@ -27,12 +27,6 @@ func (w *world) expectEveryGroupFrom(from, to move.Time) {
 	}
 }
 
-func TestAViewerLeavesARelayThatKeepsLosingGroups(t *testing.T) {
-	w := shedding(t, "a", 0)
-	w.expectEveryGroupFrom(17_000, 41_000)
-	w.share("relay-keeps-losing-groups")
-}
-
 func TestASourceThatKeepsLosingGroupsCostsFewDials(t *testing.T) {
 	w := shedding(t, "abc", 0)
 	if w.until(305_000); len(w.dials) > 16 || len(w.story) < 75 {

@@ -16,9 +16,6 @@ const (
 	renumberedBeyond Time = 30_000
 	// Two relays' dates for one group differ by less than misdated.
 	misdated Time = 4000
-	// After two skips within skipMemory, a relay's word that the source is late is doubted for distrustFor.
-	// The source may be at fault after all, so that happens only once in distrustEvery.
-	skipMemory, distrustFor, distrustEvery Time = 15_000, 6000, 60_000
 )
 
 // subscription is one track, as one unbroken sequence across relays.
@@ -33,8 +30,6 @@ type subscription struct {
 	next         uint64 // the lowest number that may be delivered
 	lastBorn     Time   // of the last group delivered
 	lastRelay    string // that brought a group
-	skipped      Time   // when a group last came after a hole
-	distrusted   Time   // and when that was last the second in a short time
 	period       Time
 	periodTold   bool
 	ages         []Time // at which the last few groups arrived
@@ -56,7 +51,7 @@ type subscription struct {
 func newSubscription(p *Policy, e Event) *subscription {
 	return &subscription{
 		p: p, id: e.Sub, channel: e.Channel, budget: e.Budget, early: e.Early, sparse: e.Sparse, next: e.Seq,
-		spread: 500 + p.random.below(1000), lastBorn: longAgo, skipped: longAgo, distrusted: longAgo,
+		spread: 500 + p.random.below(1000), lastBorn: longAgo,
 		deadline: p.now + unavailableAfter, due: longAgo, search: noSearch(),
 	}
 }
@@ -104,9 +99,6 @@ func (s *subscription) arrived(l *leg, e Event) {
 		if !s.periodTold && s.lastBorn != longAgo && e.Seq == s.next && s.signalled == "" {
 			s.period = max(born-s.lastBorn, 0)
 		}
-		if e.Seq > s.next && s.lastBorn != longAgo && s.signalled == "" && born-s.lastBorn > s.period*3/2 && !s.crossing.tight {
-			s.noteSkip()
-		}
 		// After a group that was waited for in vain the older ages are forgotten, so that
 		// a mesh that is late everywhere costs a viewer one try, not one for each group.
 		if s.waitedInVain {
@@ -123,16 +115,6 @@ func (s *subscription) arrived(l *leg, e Event) {
 		return // a source that merely lags will soon reach the next group
 	}
 	s.flowing(l, born)
-}
-
-// noteSkip counts a hole in the track. A relay behind a slow link has those, and takes the source for late.
-// It is not for a tight line, where asking a second relay in vain costs more groups than the holes.
-func (s *subscription) noteSkip() {
-	now := s.p.now
-	if now < s.skipped+skipMemory && now >= s.distrusted+distrustEvery {
-		s.distrusted = now
-	}
-	s.skipped = now
 }
 
 // worthWaiting returns how far behind the numbers of a group born then may be, and still be waited for.

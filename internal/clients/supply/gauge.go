@@ -30,6 +30,7 @@ type gauge struct {
 
 	minRTT time.Duration // of a probe, so with the relay's own delay; 0 until one is answered
 	queued time.Duration // what the last probe waited beyond that
+	filled bool          // a probe has met a queue
 	rate   float64       // bytes a second that the connection gets without a queue; 0 until measured
 
 	// Throughput while bytes are waiting: the start of the present sample, and the last two.
@@ -86,6 +87,7 @@ func (g *gauge) answered(now time.Time, probe uint64, backlog bool) {
 		g.minRTT = rtt
 	}
 	g.queued, g.received = rtt-g.minRTT, later(g.received, m.covers)
+	g.filled = g.filled || g.queued > spareQueue/2
 	if delivered := float64(m.sent - m.acked); m.sent > g.acked {
 		// A shaper's burst would overstate the rate, so the window at most quadruples in a round trip.
 		sample := delivered / max(now.Sub(m.ackedAt), (g.minRTT+spareQueue)/4).Seconds()
@@ -111,6 +113,9 @@ func (g *gauge) answered(now time.Time, probe uint64, backlog bool) {
 func (g *gauge) window(now time.Time, queue time.Duration) int {
 	if g.rate == 0 {
 		return firstWindow
+	}
+	if !g.filled { // it doubles in each round trip, as in slow start
+		queue = max(queue, g.minRTT)
 	}
 	if g.allowance.TokensAt(now) < 2 {
 		queue += 2 * markSpacing

@@ -13,12 +13,9 @@ export class Crossing {
   /** A connection's first has to start slowly. */
   first: Time = 0;
   last: Time = 0;
-  /** The last, even if it went ahead, took long enough to show that the line has no room for a second copy. */
-  tight = false;
 
   /** Takes a group that has just come on a leg. One that went ahead says nothing of a whole one's time. */
-  crossed({ request: { written, began }, sub, conn, proven }: Leg): void {
-    this.tight = written !== never && sub.p.now - written > conn.roundTrip / 2 + promiseMargin;
+  crossed({ request: { written, began }, sub, proven }: Leg): void {
     if (written === never || began < written - promiseMargin) return;
     this.last = sub.p.now - written;
     if (!proven) this.first = this.last;

@@ -6,7 +6,7 @@ import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
 import { mayBeCutOff } from "./search.ts";
-import { distrustFor, type Subscription } from "./subscription.ts";
+import type { Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
 const relayGivesUp = 6000;
@@ -237,17 +237,16 @@ export class Leg {
   /** Decides whether the relay is sitting on a group, and returns when to look again. */
   #judgeDelay(): Time {
     const [{ sub, request }, { p }] = [this, this.sub];
-    let [limit, fed] = [never, this.conn.fed];
+    let limit = never;
     if (request.promise !== never && request.owes && request.bytes > 0) {
       limit = request.vouched + lineGap;
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
-      if (this.#upstream > limit && p.now < sub.distrusted + distrustFor && this.conn.crowd < leastCrowd) fed = longAgo;
-      else limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
+      limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
       // In a crowd lateness alone starts no handshake, until a move would only just be in time.
       if (this.conn.crowd >= leastCrowd && !p.conns.some((conn) => conn !== this.conn && conn.answers > 0)) limit = Math.max(limit, leaveBy(this.conn));
     }
-    limit = Math.max(limit, fed + lineGap, p.awake);
+    limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
     this.overdue = p.now >= limit;
     sub.search.waitedInVain ||= this.overdue;
     return this.overdue ? never : limit;

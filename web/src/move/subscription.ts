@@ -15,8 +15,6 @@ const secondOpinion = 2000;
 const moveLead = 900;
 const renumberedBeyond = 30_000;
 const misdated = 4000;
-export const distrustFor = 6000;
-const [skipMemory, distrustEvery] = [15_000, 60_000];
 
 /** One track, as one unbroken sequence across relays. */
 export class Subscription {
@@ -33,8 +31,6 @@ export class Subscription {
   lastBorn: Time = longAgo;
   /** The last that brought a group. */
   lastRelay = "";
-  /** When a second hole in the track last came soon after another. */
-  distrusted: Time = longAgo;
   readonly crossing = new Crossing();
   period: Time = 0;
   periodTold = false;
@@ -58,7 +54,6 @@ export class Subscription {
   readonly #spread: number;
   #ages: Time[] = [];
   #over = false;
-  #skipped: Time = longAgo;
   /** The listed relays that have had their turn since one last brought a group. */
   readonly #heardOut = new Set<string>();
 
@@ -110,7 +105,6 @@ export class Subscription {
       return;
     } else if (seq >= this.next) {
       if (!this.periodTold && this.lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.lastBorn, 0);
-      if (seq > this.next && this.lastBorn !== longAgo && !this.signalled && born - this.lastBorn > share(this.period, 3, 2) && !this.crossing.tight) this.#noteSkip();
       [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
     } else if (this.signalled) {
@@ -192,13 +186,6 @@ export class Subscription {
     const takers = this.legs.filter(({ answered }) => answered !== never);
     if (takers.some(({ conn }) => !conn.silent || !this.#outvoted())) return never;
     return Math.max(this.search.takerHeard, ...takers.map(({ conn }) => conn.lastHeard)) + unavailableAfter;
-  }
-
-  /** Counts a hole in the track. A relay behind a slow link has those, and takes the source for late. It is not for a tight line, where asking in vain costs groups. */
-  #noteSkip(): void {
-    const { now } = this.p;
-    if (now < this.#skipped + skipMemory && now >= this.distrusted + distrustEvery) this.distrusted = now;
-    this.#skipped = now;
   }
 
   #hearOut(relay: string): void {
