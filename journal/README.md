@@ -473,7 +473,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut (partly open)](bugs/ended-while-an-unknown-source-is-live-beyond-a-cut.md)
 - [Viewers get `unavailable` for `ended` when the ingress fails during `Close`](bugs/end-is-lost-with-the-ingress-during-close.md)
 - [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
-- [Viewers stay at an edge whose link has slowed, and lose every other group (partly open)](bugs/viewers-stay-behind-a-slow-link.md)
+- [Viewers stay at an edge whose link has slowed, and lose every other group](bugs/viewers-stay-behind-a-slow-link.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)

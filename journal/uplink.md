@@ -37,6 +37,23 @@ In virtual time (`TestNoSingleFaultOnANarrowUplinkBreaksAPromise`), with a round
 | | pause | **3.78 s**, 9 | 2.86 s, 4 |
 | | cut | **4.94 s**, 14 | **4.30 s**, 12 |
 
+On real processes (`TestNarrowUplinks` in `test/promises`), ten lone sources of 3 Mbit/s each have a line with a round trip of 20 ms and a buffer of 0.5 s, on every transport. Each cell has the channels on which a promise broke,
+and the groups that the ten library viewers skipped. The builds ran alternately on a busy machine, before the last step below.
+
+| Source and line | Fault | Before | Now |
+|---|---|---|---|
+| Frames, 1.5 times the bitrate | drain | 0/0, 0/0, 0/0 | 0/0, 0/0, 0/0 |
+| | crash | **3**/3, **4**/2, **2**/1 | 0/2, 0/1, 0/0 |
+| | pause | **5**/2, **5**/3, **6**/5 | 0/2, 0/2, 0/3 |
+| | cut | **10**/8, **10**/11, **10**/11 | **3**/5, **5**/6, **4**/6 |
+| Whole groups, twice the bitrate | drain | 0/0, 0/0, 0/0 | 0/0, 0/0, 0/0 |
+| | crash | **1**/5, **2**/5, **1**/5 | 0/3, 0/3, 0/2 |
+| | pause | **3**/8, **6**/8, **7**/10 | 0/4, 0/4, 0/4 |
+| | cut | **10**/16, **9**/13, **8**/14 | **7**/10, **5**/9, **7**/10 |
+
+In the first of those runs, the latest group of a drain was 1,258 ms late before, and 199 ms now. On a line of twelve times the bitrate and 60 ms, in one run of each, the latest after a drain, a crash, a pause and a cut
+were 88, 1,315, 1,466 and 1,530 ms before, and 95, 1,180, 1,350 and 1,732 ms now. The cut's 0.2 s is within the phase of the probes; a spare's window has since been let double in each round trip.
+
 ## Each step by itself
 
 | Step | Gain, in the same model |

@@ -17,3 +17,6 @@ The ingress sees the same queue whether its own link is slow or the edge's whole
 Keeping quiet while the ingress has viewers of its own was not tried: it leaves the bug wherever there is one, and still moves sources for one edge's slow line.
 
 **To avoid it,** give the ingress a second link, or run a standby at another relay.
+
+**Mostly fixed since.** An edge that has no way round tells the ingress, which tells the source. That offers [a spare copy](../uplink.md) at its next relay, so healthy viewers lose nothing. In two runs of the marked test every viewer with 4 s or more got every group, one of them 1.2 to 1.4 s late.
+**Still open:** the viewer with 3 s skips that group, which is all that the mark now allows. A source whose uplink has no room for two copies drops the spare and stays (`TestThatCopyCostsANarrowLineNothing` in `clients/supply`).

@@ -1,4 +1,4 @@
-# Viewers stay at an edge whose link has slowed, and lose every other group (partly open)
+# Viewers stay at an edge whose link has slowed, and lose every other group
 
 **Found by** a tester of the core, with real processes.
 
@@ -23,3 +23,7 @@ Viewers whose own line is tight stay. So do those of a relay that has 500 or mor
 
 **Not reached.** Only the edge can tell a slow link from a late source in time, from its source's reports and the link's backlog. It could say `cut off` when every route sheds.
 But a viewer that hears that waits at every relay of its list. Where the narrow link is the ingress's, all of those would then fetch the channel through it, so this needs a gentler notice.
+
+**Fixed since.** The edge sends that gentler notice, `behind`. A viewer then makes a planned move to one other relay, within a period or its crowd's size in milliseconds, and stays if that relay is behind too. It waits 8 s before the next, doubling to 10 minutes.
+The counting of holes is gone, so a viewer of a relay that has not been upgraded stays. On real processes (`TestSequences/edges-link-slows`), with the link at two thirds of the bitrate, six viewers in two runs skipped nothing, and had one group up to 1.4 s late.
+Both marked tests pass, with a model relay that sends the notice. A crowd of 25,000 still takes up to 25 s to leave, which was not run.

@@ -185,8 +185,8 @@ func handOverBeyondACut(w *world) {
 // skipsBeyondACut matches a run in which viewers lose groups as they move to the standby's side, and no other promise breaks.
 const skipsBeyondACut = `(?s)P2 at 2[89]\..*findings map\[P2:\d+\]`
 
-// staysBehindASlowLink matches a run in which viewers get nothing, though the source lists a relay with an idle link.
-const staysBehindASlowLink = `P[24] at .*heavy/video`
+// staysBehindASlowLink matches a run whose only breach is that the viewer with 3 s skips the group that was on the slow link.
+const staysBehindASlowLink = `lib-3s on \w+ heavy/video .*: skipped from slot 3 to 5\n(?s:.*)findings map\[P2:1( (target|void):\d+)*\]`
 
 func (w *world) all(do func(string), relays ...string) {
 	for _, relay := range relays {
