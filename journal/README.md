@@ -367,7 +367,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
-- [HLS playlists bend three rules of the specification](bugs/hls-playlists-bend-three-rules.md)
+- [HLS playlists bend four rules of the specification](bugs/hls-playlists-bend-four-rules.md)
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
 - [HLS viewers behind a cache stay dark while its relay is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md)
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)

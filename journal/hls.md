@@ -60,8 +60,8 @@ since a relay that missed an event cannot know of it. All of that is gone. [The 
 |---|---|---|
 | Numbers fall, the codec or the period changes, or the channel returns after `EXT-X-ENDLIST` | The playlists end. For 40 s the index names new ones by `?from=`, and their segments have URLs of their own. | A new path: an older relay would answer 404 for it, and the cache recipe already keys on `from`. |
 | Another sample rate | No discontinuity. For ffmpeg alone, the index puts the sound's timescale in the playlist's URL, and any relay converts to it. | Converting to the first timescale that a relay saw, which is history. Not converting starves ffmpeg's picture. Converting for every player gave one number two URLs, by which source a relay had, and hls.js stopped in one run of four. |
-| A leap in the numbers, or a relay with few groups | Gaps before the first group, so there are always six segments | Ending the playlist |
-| Numbers in milliseconds | Divided by a power of two below the stride | Dividing by the stride, which is an estimate: 1,999 for 2,000 moves every number. |
+| A leap in the numbers | Gaps before the new group, so the playlist keeps its length. For a player that joins then, the index has `EXT-X-START`. | Ending the playlist. And gaps before a cold relay's first group too: hls.js never started on groups of 3 s or more, since it began in a gap. |
+| Numbers in milliseconds | Divided by a power of two below the stride | Dividing by the stride, which is an estimate: 1,999 for 2,000 moves every number. The price is a gap of 1 ms for each group, which hls.js and ffmpeg played through with no interruption. |
 | Dates | The origin that the publisher states, which a pair agrees on | Each relay's clock, with which no cue could be the same everywhere |
 | Cues from before a relay came | Each group restates the recent ones, and the start of a break that is on | Repeating them on their track, which other viewers would get twice. Restating only the start left the break open at a relay that came just after its end. |
 

@@ -119,6 +119,24 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
     }
   }
 
+  void test("in hls.js, as the first player of groups of 4 s", async (t) => {
+    const [relay, open] = [await startRelay(t, "relay", []), await startBrowser(t, ["test/interop/pages/hls.ts"])];
+    startSources(t, { ...source(relay, "a", { offset: 1000, options: ["-g", String(4 * frameRate)] }), publishing: ["--group", "4s"] });
+    const page = await open("hls.js", `test/interop/pages/hls.html?url=http://${relay.listen}/hls/${channel}/index.m3u8`);
+    await until("hls.js to start", () => isPlaying(page));
+  });
+
+  void test("in hls.js, if it joins just after an outage", async (t) => {
+    const { relay, main, players: { page }, clock } = await onAir(t, {});
+    main.kill("SIGKILL");
+    await sleep(8000);
+    startSources(t, source(relay, "b", { offset: clock() }));
+    const list = `http://${relay.listen}/hls/${channel}/video.list.m3u8`;
+    await until("a segment after the gaps", async () => !/GAP\n.*\n.*\n$/.test(await (await fetch(list)).text()));
+    await page.reload();
+    await until("hls.js to start", () => isPlaying(page));
+  });
+
   void test("through 14 s without sound", async (t) => {
     const { players } = await onAir(t, { options: ["-af", "aselect='not(between(t,10.5,24.5))'"] });
     await playOn(players, "a", 24);

@@ -45,7 +45,7 @@ func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInItOrJustAfter(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		relays := []*relay{carrying("main", runFrom(1, 100))}
 		for seq := media.Seq(100); seq < 130; seq++ {
-			if seq == 112 || seq == 122 {
+			if seq == 112 || seq == 120 {
 				relays = append(relays, carrying("backup", relays[0].stated))
 			}
 			want := ""
@@ -66,7 +66,9 @@ func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInItOrJustAfter(t *testing.T
 					r.cue(outAt+time.Millisecond, out) // the standby's, after a failover
 				case 120:
 					r.stated.Cues = r.stated.Cues.With(inAt, in)
-					r.cue(inAt, in)
+					if r != relays[2] { // which came too late for that
+						r.cue(inAt, in)
+					}
 				}
 			}
 			broadcast(seq, seq, relays...)

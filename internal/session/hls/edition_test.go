@@ -65,7 +65,7 @@ func TestAPlaylistThatCannotGoOnEndsForGoodAndTheIndexNamesAnother(t *testing.T)
 				}
 				// One number may now stand for two segments, whose URLs differ.
 				equal(t, r.get("video.101.m4s").Body.String(), bytes)
-				link := segmentLinks.FindAllString(r.get(fresh[0]).Body.String(), -1)[3]
+				link := segmentLinks.FindAllString(r.get(fresh[0]).Body.String(), -1)[0]
 				equal(t, must(fmp4.ParseFragments(r.get(link).Body.Bytes(), testTrack))[0].PTS(), c.start)
 
 				// Once the old players have gone, every relay's index is the same again.
@@ -86,7 +86,7 @@ func TestASourceThatResumesFarBehindTheGapsGetsANewPlaylist(t *testing.T) {
 		equal(t, r.outline(t), "gap gap gap gap gap gap")
 		r.run(103, 105, "video")
 		equal(t, r.outline(t), "gap gap gap gap gap gap end")
-		equal(t, r.outlineAt(t, "video.list.m3u8?from=e103"), "gap gap gap 103_e103 104_e103 105_e103")
+		equal(t, r.outlineAt(t, "video.list.m3u8?from=e103"), "103_e103 104_e103 105_e103")
 	})
 }
 

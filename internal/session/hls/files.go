@@ -151,9 +151,23 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 		return file{}, failure
 	}
 	l.variant = e.present()
-	f = playlistFile(indexPlaylist(video, audio, l), time.Second)
+	f = playlistFile(appendStart(indexPlaylist(video, audio, l), tracks), time.Second)
 	f.substitute = l.ffmpeg
 	return f, nil
+}
+
+// appendStart has a new player start after a recent gap. hls.js never gets out of one that it starts in.
+func appendStart(index []byte, tracks []*track) []byte {
+	var back time.Duration
+	for _, t := range tracks {
+		if lasts, found := t.sinceGap(); found && lasts > 0 && (back == 0 || lasts < back) {
+			back = lasts
+		}
+	}
+	if back == 0 {
+		return index
+	}
+	return fmt.Appendf(index, "#EXT-X-START:TIME-OFFSET=%.3f\n", -0.95*back.Seconds())
 }
 
 // offered returns the catalog's pictures, and the sound of the line-up in its order and then of the catalog.

@@ -6,10 +6,8 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,7 +81,6 @@ type relay struct {
 	stated  fmp4.Run // by the groups that send delivers
 	source  string   // of those
 	entry   lineup.Entry
-	began   atomic.Uint64 // one more than the first number that a tap had
 
 	mu      sync.Mutex
 	history []*media.Group
@@ -115,11 +112,6 @@ func (r *relay) Tap(channel, track string, budget time.Duration, deliver func(*m
 		deliver(&media.Group{Frames: []media.Frame{media.AppendFrame(nil, 0, must(r.catalog.Frame()))}})
 	case catalog.CueTrack:
 	default:
-		pass := deliver
-		deliver = func(g *media.Group) {
-			r.began.CompareAndSwap(0, uint64(sequenceOf(g))+1)
-			pass(g)
-		}
 		for _, g := range r.history {
 			if time.Since(g.Born) <= budget {
 				deliver(g)
@@ -199,7 +191,7 @@ func (r *relay) outlineOf(t *testing.T, track string) string {
 	return r.outlineAt(t, track+listSuffix)
 }
 
-// outlineAt is a playlist in short, such as "7 gap 9 end". It leaves out the gaps before the relay's first group.
+// outlineAt is a playlist in short, such as "7 gap 9 end".
 func (r *relay) outlineAt(t *testing.T, list string) string {
 	t.Helper()
 	w := r.get(list)
@@ -216,10 +208,7 @@ func (r *relay) outlineAt(t *testing.T, list string) string {
 			words = append(words, "end")
 		case line[0] == '#':
 		case gap:
-			if number, _, _ := strings.Cut(strings.Split(line, ".")[1], "_"); must(strconv.ParseUint(number, 10, 64))+1 >= r.began.Load() {
-				words = append(words, "gap")
-			}
-			gap = false
+			words, gap = append(words, "gap"), false
 		default:
 			words = append(words, strings.Split(line, ".")[1])
 		}

@@ -43,13 +43,9 @@ video.list.m3u8
 		expect(t, list, http.StatusOK, "Cache-Control", "public, max-age=1")
 		init := links{}.init("video", must(newHeader(r.catalog.Video.Renditions["video"])))
 		equal(t, list.Body.String(), preamble+`#EXT-X-TARGETDURATION:2
-#EXT-X-MEDIA-SEQUENCE:99
+#EXT-X-MEDIA-SEQUENCE:100
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-MAP:URI="`+init+`"
-#EXT-X-PROGRAM-DATE-TIME:1999-12-31T23:59:58.000Z
-#EXT-X-GAP
-#EXTINF:2.00000,
-video.99.m4s
 #EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:00.000Z
 #EXTINF:2.00000,
 video.100.m4s
@@ -305,7 +301,7 @@ func TestTokens(t *testing.T) {
 			expect(t, r.get(file+"?jwt="+good), http.StatusOK)
 		}
 		equal(t, strings.Count(r.get("index.m3u8?jwt="+good).Body.String(), "?jwt="+good), 2)
-		equal(t, strings.Count(r.get("video.list.m3u8?jwt="+good).Body.String(), "?jwt="+good), 7)
+		equal(t, strings.Count(r.get("video.list.m3u8?jwt="+good).Body.String(), "?jwt="+good), 4)
 		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusOK, "Cache-Control", "public, max-age=5")
 		expect(t, r.get("video.101.m4s", "Authorization", "Bearer "+good), http.StatusOK, "Cache-Control", "private, max-age=5")
 		for _, file := range []string{"index.m3u8", "video.list.m3u8"} {

@@ -167,9 +167,25 @@ func keepsMoving(t *testing.T, gone bool) {
 	})
 }
 
-func TestAPlaylistIsNeverShort(t *testing.T) {
+func TestAChannelsFirstPlayerGetsSixSegments(t *testing.T) {
+	knownbug.Always(t, "100 101 102")
+	onAir(t, func(t *testing.T, r *relay) { equal(t, r.outline(t), "97 98 99 100 101 102") })
+}
+
+func TestANewPlayerStartsAfterARecentGap(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		time.Sleep(4 * period)
+		for i, want := range []string{"-1.900\n", "-3.800\n", "-5.700\n", ""} {
+			r.run(107+media.Seq(i), 107+media.Seq(i), "video", "audio")
+			_, offset, _ := strings.Cut(r.get(indexFile).Body.String(), "#EXT-X-START:TIME-OFFSET=")
+			equal(t, offset, want)
+		}
+	})
+}
+
+func TestALeapLeavesAPlaylistItsLength(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
-		for _, seq := range []media.Seq{103, 1904, 1<<62 - 10} {
+		for _, seq := range []media.Seq{1904, 1<<62 - 10} {
 			time.Sleep(period)
 			r.send(seq, time.Duration(min(seq, 5000))*period, period, "video")
 			list := r.get("video.list.m3u8").Body.String()

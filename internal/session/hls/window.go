@@ -41,13 +41,12 @@ func (w *window) listed() []*segment {
 	return w.segments[len(w.segments)-1-int(w.newest().number-w.first):]
 }
 
-// append lists a segment. If it follows no other, gaps stand for what came before it, so that the playlist is never short.
+// append lists a segment. After a leap in the numbers, gaps stand for the last of those left out, so that the playlist doesn't shrink.
 func (w *window) append(s *segment) {
-	if w.empty() || s.number != w.newest().number+1 {
-		w.first = s.number - min(s.number, w.length()-1)
-		if !w.empty() {
-			w.first = max(w.first, w.newest().number+1)
-		}
+	if w.empty() {
+		w.first = s.number
+	} else if s.number != w.newest().number+1 {
+		w.first = max(s.number-min(s.number, w.length()-1), w.newest().number+1)
 		for number := w.first; number < s.number; number++ {
 			before := time.Duration(s.number-number) * w.period
 			w.segments = append(w.segments, s.gapAt(number, s.start-before, w.period))
@@ -91,6 +90,17 @@ func (w *window) find(match func(*segment) bool) *segment {
 // playable reports whether any listed segment is no gap.
 func (w *window) playable() bool {
 	return !w.empty() && slices.ContainsFunc(w.listed(), func(s *segment) bool { return !s.gap() })
+}
+
+// sinceGap returns how much has been listed since a gap that a new player might start in, and false if there is none.
+func (w *window) sinceGap() (lasts time.Duration, found bool) {
+	for i := len(w.segments) - 1; i >= 0 && lasts < (runUp+1)*w.target; i-- {
+		if s := w.segments[i]; s.gap() {
+			return lasts, true
+		}
+		lasts += w.segments[i].duration
+	}
+	return 0, false
 }
 
 // live reports whether the newest segment is the newest that exists. It is false
