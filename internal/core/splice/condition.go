@@ -277,7 +277,7 @@ func (s *Splicer) bringsGroup(now time.Time, c *candidate, by time.Time) bool {
 	if r := &c.Report; r.Whole && r.Head >= s.output.Next && c.Hold.Copy(r.Head) == nil && s.fresh(now, s.edge.Born(c.Clock, r.Head, r.Born)) {
 		seq = r.Head // it was finished before the request got there
 	}
-	return s.edge.Steady && c.Want.Carry && s.dueBy(c, s.reported(c, seq)).Before(by) // its frames follow its report
+	return (s.edge.Steady || !c.answered) && c.Want.Carry && s.dueBy(c, s.reported(c, seq)).Before(by) // its frames follow its report
 }
 
 // routeIsComing reports whether a way to a source is opening, and is two round trips at most from supplying the track.
