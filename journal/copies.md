@@ -19,3 +19,5 @@ Where two publishers' shifts differ, the times must now also agree with when the
 Asking whether that copy had more frames as soon as it carried, and not after the skew, served 11 cut groups in the tests.
 
 **Cost.** About 5 bytes in each report, and 12 more from `hitless publish`.
+
+**Stepping.** A third of a splicer's step went on dating, most of it on how far each source trails. That is now worked out once a step: 5.3 to 6.3 s of CPU for the simulator's seeds, against 7.1 to 8.0, in three alternate runs.

@@ -1,4 +1,4 @@
-# A backlog on a narrow link costs a fresh group (open for short budgets)
+# A backlog on a narrow link costs a fresh group
 
 **Found by** the check of the promises from outside, once. A developer brought it back with a scenario for `test/promises`.
 
@@ -43,7 +43,9 @@ In the four runs that logged it, the limit never applied to the lane that carrie
 
 **What is left.** Finding that the backlog's first group is hopeless takes 0.4 s, and 0.3 s more of it is on its way by then. The next group is fetched for viewers with the default budget, so the one after that can come 0.5 to 0.7 s after its end.
 A viewer of a lone source with a budget of 3 s allows 0.47 s, and skips it, though it resumes in time. That was so at 2 of 8 phases.
-Leaving out the group before would save it, at the cost of a group for everybody else. The scenario's mark matches only a run with this one breach.
+Leaving out the group before would save it, at the cost of a group for everybody else. 
+
+**Closed since.** A lone source [no longer carries the allowance for skew](late-group-of-a-source-whose-partner-no-relay-knew.md), so that viewer allows 0.97 s. The scenario held with each of 15 seeds, and has lost its mark.
 
 **Considered, and not built.**
 

@@ -11,3 +11,6 @@
 **Test.** The simulator's `earlier-source-returns-late-before-its-partner`. With `-near`, 85 of 600 seeds failed, and none does now.
 
 **Cost.** Groups carry up to 0.5 s of doubt meanwhile, as they already do beside a late source that is steady.
+
+**Still open.** A source that returns within the allowed skew of its partner looks as if it had always been there, to an edge that did not watch it before. The judge sets that aside up to 500 ms, and the edge allows 50 ms more for its dates.
+One crowded seed in 20,000 fell in between, and ae1f77f5 fails it too. `TestAnEarlierSourceThatReturnsJustBehindItsPartnerKeepsItsLead` is marked as expected to fail. A cure would keep each source's lead in the mesh while nobody watches.

@@ -32,3 +32,5 @@ A track that the new relay cannot serve, and says nothing of, asks the next up t
 Leaving out only the bytes of tracks whose notice had come still skipped 26 to 34.
 
 **Once a lone source's groups had their whole budget,** one drill of each skipped 0 on `several-tracks.yaml`, 5 on `narrow-move.yaml` and 0 on `lossy-move.yaml`, on a busy machine. The mark stays.
+
+**Without the doubt,** which a lone source no longer carries, `narrow-move.yaml` skipped 15 and 22 groups, against 17 and 22 for ae1f77f5 beside it on a busy machine. So the doubt was not the limit. `several-tracks.yaml` skipped none in one drill.

@@ -30,3 +30,5 @@ With no fault, 50 viewers on lossy lines raised no more false alarms in 100 s th
 
 **Tried.** With only the later question, six tracks resumed 13 ms late in one drill of nine. Without the spare, six tracks skipped 4 to 8 groups in a third of the drills, after a lost handshake where that was traced.
 Dropping the doubt for a lone source would serve stale groups where [its partner is unknown](late-group-of-a-source-whose-partner-no-relay-knew.md).
+
+**Since then** a lone source carries no doubt unless a partner is named. One drill of `lossy-move` skipped nothing, which is too few to show a rate of one move in 100, so the mark stays.

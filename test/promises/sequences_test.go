@@ -19,9 +19,6 @@ var (
 	short    = (*source).short
 )
 
-// shortBudgetSkips matches a run whose only breach is that the viewer with 3 s skips the first group that it is owed after the backlog.
-const shortBudgetSkips = `lib-3s on \w+ heavy/video .*: skipped from slot [34] to (9|10)\n(?s:.*)findings map\[P2:1( (target|void):\d+)*\]`
-
 // sequences have faults that overlap, sources that move, narrow links and changes of catalog.
 // Each has all the channels unless its cast lists some, and ends 12 s after its last step.
 var sequences = []struct {
@@ -146,7 +143,7 @@ var sequences = []struct {
 		w.cut("i1-i2", true, true)
 		w.at(28)
 	}},
-	{"backlog-on-a-narrow-link", chain, cast{channels: heavyChannel, knownBug: shortBudgetSkips}, func(w *world) {
+	{"backlog-on-a-narrow-link", chain, cast{channels: heavyChannel}, func(w *world) {
 		w.at(6).narrow("e1-t1", 1.33)
 		w.at(12).strike(stall, "main")
 		w.at(17).ease(backlog, "main")
