@@ -41,8 +41,10 @@ type Config struct {
 	Group time.Duration
 	// FrameRate is what is known of the encoder's.
 	FrameRate FrameRate
-	Counts    *Counts // optional
-	Log       *slog.Logger
+	// Afresh says that the input's times count from its connection, as RTMP's do.
+	Afresh bool
+	Counts *Counts // optional
+	Log    *slog.Logger
 }
 
 // Counts are a Source's running totals, over all its tracks. Any goroutine may read them.
@@ -87,6 +89,7 @@ func NewSource(ctx context.Context, cfg Config) (s *Source, err error) {
 		}
 	}
 	s = &Source{Config: cfg, ctx: ctx, times: newTimeline(cfg.Publisher, cfg.Group, cfg.Log)}
+	s.times.afresh = cfg.Afresh
 	s.runs = runClock{run: fmp4.Run{Period: cfg.Group}, times: s.times}
 	s.restartCutter()
 	return s, nil

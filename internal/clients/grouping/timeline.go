@@ -43,6 +43,8 @@ type timeline struct {
 	group time.Duration
 	log   *slog.Logger
 	began time.Time
+	// afresh says that the input counts from its connection, so a partner's times differ unless the two began together.
+	afresh bool
 
 	steps  steps
 	base   time.Duration // the part of the shift that is not for this receiver's own steps
@@ -126,6 +128,11 @@ func (l *timeline) match(channel client.Timeline) (wraps int64, ahead time.Durat
 // follow takes up the shift and the wraps of a partner that has the same feed, at its start or where they are higher.
 func (l *timeline) follow(partner client.Timeline) {
 	wraps, ahead := l.match(partner)
+	// Such a source cannot be aligned. By the clock it is within half a group, so a failover goes on at once, and the unlike shifts raise the alarm.
+	if !l.placed && l.countsFromStart() && (ahead.Abs() >= sameFeed || l.afresh && (ahead.Abs() > estimateError || wraps != 0)) {
+		l.base = (partner.Reached - l.steps.reached()).Round(l.group)
+		return
+	}
 	if ahead.Abs() >= sameFeed || l.steps.settling(time.Now()) {
 		return
 	}
@@ -150,12 +157,14 @@ func (l *timeline) goOn(channel client.Timeline) {
 	}
 }
 
+func (l *timeline) countsFromStart() bool { return *l.first > -time.Second && *l.first < ownStart }
+
 func sinceEpoch() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // startAlone puts an input that counts from its own start on Unix time, so that its next start comes later even
 // if every relay has forgotten this one. Two that start together need no word while they keep their own times.
 func (l *timeline) startAlone() {
-	if !l.mesh.Partner().Present && *l.first > -time.Second && *l.first < ownStart {
+	if !l.mesh.Partner().Present && l.countsFromStart() {
 		l.base = (sinceEpoch() - l.steps.reached()).Round(l.group).Round(time.Microsecond)
 	}
 }

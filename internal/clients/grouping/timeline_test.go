@@ -68,6 +68,7 @@ func TestASourceStartsOnItsChannelsTimes(t *testing.T) {
 		own     time.Duration
 		channel client.Timeline
 		partner client.Partner
+		afresh  bool
 		want    time.Duration
 	}{
 		"no wrap":                           {own: own, channel: live(own-s, 0), want: own},
@@ -90,10 +91,15 @@ func TestASourceStartsOnItsChannelsTimes(t *testing.T) {
 		"Unix time":                         {own: unix, channel: stopped(own+day, day), want: unix},
 		"a new channel":                     {own: own, partner: noPartner, want: own},
 		"one that counts from 0":            {own: 2 * s, partner: noPartner, want: unix},
+		"beside one that began long ago":    {own: 2 * s, channel: live(unix+day+s/2, unix), want: unix + day},
+		"or that may have the same feed":    {own: 2 * s, channel: live(unix+12*s, unix), want: unix + 2*s},
+		"RTMP, 10 s after its partner":      {own: 2 * s, afresh: true, channel: live(unix+12*s, unix), want: unix + 12*s},
+		"RTMP, with its partner":            {own: 2 * s, afresh: true, channel: live(unix+3*s+s/5, unix), want: unix + 2*s},
 		"beside a partner":                  {own: 2 * s, partner: client.Partner{Current: true, Present: true}, want: 2 * s},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newTimeline(&word{saying(c.channel), c.partner}, 2*s, quiet)
+			l.afresh = c.afresh
 			if ready, _ := l.add(groupAt(c.own)); len(ready) != 1 || (endOf(ready)-c.want).Abs() > time.Millisecond {
 				t.Errorf("%s: got %+v, want a time of %v", name, ready, c.want)
 			}

@@ -60,6 +60,7 @@ func (f *feed) stop(cause error) {
 func (f *feed) run(ctx context.Context, cfg transmux.Config, timeout time.Duration) error {
 	done := make(chan struct{})
 	defer close(done)
+	_, cfg.Afresh = f.sender.(*rtmpSender)
 	go f.watch(done, cfg, timeout)
 	cfg.Counts = &f.counts
 	err := transmux.Publish(ctx, cfg, func(out *transmux.Feed) error { return f.pump(out, &f.line) })
@@ -71,7 +72,7 @@ func (f *feed) watch(done <-chan struct{}, cfg transmux.Config, timeout time.Dur
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	var last, credit int64 // in bytes
-	_, unpairable := f.sender.(*rtmpSender)
+	unpairable := cfg.Afresh
 	for heard := time.Now(); ; {
 		select {
 		case <-done:

@@ -23,6 +23,8 @@ type Config struct {
 	// Group is about how long a group lasts.
 	Group     time.Duration
 	FrameRate grouping.FrameRate
+	// Afresh says that the feed's times count from its connection, as RTMP's do.
+	Afresh bool
 	// Program is the number of MPEG-TS's programme. If it is 0, the feed must have just one.
 	Program int
 	Counts  *Counts
@@ -47,7 +49,8 @@ func Publish(ctx context.Context, cfg Config, read func(*Feed) error) (err error
 		cfg.Counts = new(Counts)
 	}
 	source, err := grouping.NewSource(ctx, grouping.Config{
-		Publisher: cfg.Publisher, Catalog: cfg.Catalog, Group: cfg.Group, FrameRate: cfg.FrameRate, Counts: &cfg.Counts.Counts, Log: cfg.Log,
+		Publisher: cfg.Publisher, Catalog: cfg.Catalog, Group: cfg.Group, FrameRate: cfg.FrameRate,
+		Afresh: cfg.Afresh, Counts: &cfg.Counts.Counts, Log: cfg.Log,
 	})
 	if err != nil {
 		return err
