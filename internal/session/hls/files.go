@@ -160,7 +160,7 @@ func (h *Handler) index(ctx context.Context, e *entry, c *catalog.Catalog, l lin
 func appendStart(index []byte, tracks []*track) []byte {
 	var back time.Duration
 	for _, t := range tracks {
-		if lasts, found := t.sinceGap(); found && lasts > 0 && (back == 0 || lasts < back) {
+		if lasts := t.clearStart(); lasts > 0 && (back == 0 || lasts < back) {
 			back = lasts
 		}
 	}

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,8 @@ func TestAPlayerOfGroupsThatAreNumberedInMillisecondsChangesRelay(t *testing.T) 
 		second := carrying("main", fmp4.Run{})
 		inMilliseconds(104, 111, first, second)
 		alike(t, lists, first, second)
+		equal(t, strings.Contains(first.get(indexFile).Body.String(), "#EXT-X-START"), false)
+		equal(t, strings.Count(first.get(lists[0]).Body.String(), "#EXT-X-GAP\n#EXTINF:0.00100,"), 4)
 		for _, track := range []string{"video", "audio"} {
 			equal(t, first.outlineOf(t, track), "207 208 gap 210 gap 212 gap 214 gap 216")
 		}

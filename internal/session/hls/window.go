@@ -92,15 +92,23 @@ func (w *window) playable() bool {
 	return !w.empty() && slices.ContainsFunc(w.listed(), func(s *segment) bool { return !s.gap() })
 }
 
-// sinceGap returns how much has been listed since a gap that a new player might start in, and false if there is none.
-func (w *window) sinceGap() (lasts time.Duration, found bool) {
-	for i := len(w.segments) - 1; i >= 0 && lasts < (runUp+1)*w.target; i-- {
-		if s := w.segments[i]; s.gap() {
-			return lasts, true
+// clearStart returns how much has been listed since the latest gap, if a new player might start in one, and otherwise 0.
+// It starts three target durations from the end, where a segment may be added before it asks.
+func (w *window) clearStart() time.Duration {
+	var back, sinceGap time.Duration
+	for i, found := len(w.segments)-1, false; i >= 0 && back < (runUp+1)*w.target; i-- {
+		s := w.segments[i]
+		if s.gap() && s.duration > w.period/2 { // a number that was left out takes no time
+			if !found {
+				sinceGap, found = back, true
+			}
+			if back+s.duration > (runUp-1)*w.target {
+				return sinceGap
+			}
 		}
-		lasts += w.segments[i].duration
+		back += s.duration
 	}
-	return 0, false
+	return 0
 }
 
 // live reports whether the newest segment is the newest that exists. It is false
