@@ -110,6 +110,8 @@ func (f *Feed) marked(now time.Time, m wire.Mark) {
 			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link
 		}
 		f.backlog.mark, f.backlog.arrived, f.backlog.blind, f.backlog.markLeads = m, now, false, true
+	} else if f.asked.Timed {
+		f.backlog.mark = m
 	}
 }
 

@@ -144,6 +144,8 @@ func (f *Feed) request(now time.Time) {
 	}
 	if was, is := measured(f.asked), measured(want); was && !is {
 		f.stopMeasuring()
+	} else if !was && is && f.asked.Timed && f.backlog.mark.Due.After(f.carried) { // its frames were marked while it was spare
+		f.timed, f.backlog.arrived = true, now
 	} else if f.asked.Carry && !was && is {
 		f.backlog.blind = true
 		f.publish()

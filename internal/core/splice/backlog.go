@@ -88,6 +88,21 @@ func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
 	return c != p && (p != nil && p.Usable() && p.queuesWith(c) && now.Sub(p.heard) <= p.tolerated() || s.sharesOverfullLink(now, c))
 }
 
+// isNoWider reports whether only a link holds the active route up, and c's would do no better: it is the same link, or c was left for a
+// backlog and has shown no room since. Each sheds a group now and then, and viewers would change source for every one.
+func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
+	a := s.active
+	if s.sharesOverfullLink(now, c) {
+		return true
+	}
+	if c.Source == a.Source || !a.Usable() || !a.queues() || a.queuesWith(c) || s.edge.Trails(a.Feed) > inStep {
+		return false
+	}
+	past := s.failback.failures[c.key()]
+	keepsUp := c.Want.Carry && now.Sub(c.CouldSend) >= answerWithin && !c.queues() && (s.speed(c) > 1 || c.heard.Sub(s.reached(c)) < slipsAfter && c.Hold.Copy(s.output.Next) != nil)
+	return past.queued && now.Sub(past.at) < recentChange && !keepsUp
+}
+
 // sharesOverfullLink reports whether c's source is no further on than the active one, behind a link that has lately shed groups.
 // The link would shed its groups too, and viewers would change source for every one.
 func (s *Splicer) sharesOverfullLink(now time.Time, c *candidate) bool {

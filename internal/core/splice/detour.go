@@ -106,7 +106,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	tried := map[dating.SourceID]bool{}
 	for _, c := range s.candidates {
 		reachable := c.Usable() || c.Report.State == wire.Broken || c.returned && c.Aligned()
-		if c.role != planned || tried[c.Source] || !reachable || len(s.candidates) >= maxCandidates {
+		if c.role != planned || tried[c.Source] || !reachable || len(s.candidates) >= maxCandidates && s.idleDetour(c.Source) == nil {
 			continue
 		}
 		tried[c.Source] = true
@@ -115,6 +115,10 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 		}
 		r, found := s.channel.Detour(c.route, s.shunned(now, c.Source))
 		if found && s.mayOpen(now, r) {
+			if len(s.candidates) >= maxCandidates {
+				old := s.idleDetour(c.Source)
+				old.role, old.needed = retired, time.Time{} // it goes at the end of this step
+			}
 			s.addDetour(now, r)
 			added = true
 		}
@@ -123,6 +127,22 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 		search.rounds++
 	}
 	return added
+}
+
+// idleDetour returns one that may make way for a detour to a source, or nil. Those to the only source may have taken every place before another came.
+func (s *Splicer) idleDetour(source dating.SourceID) *candidate {
+	own, others := 0, []*candidate(nil)
+	for _, c := range s.candidates {
+		if c.Source == source {
+			own++
+		} else if c.role == detour && s.duty(c) == watching && c != s.failover.witness {
+			others = append(others, c)
+		}
+	}
+	if len(others) <= own {
+		return nil
+	}
+	return others[0]
 }
 
 // mayOpen reports whether the rations allow a detour, and books it. A track that has lost its route needs none.

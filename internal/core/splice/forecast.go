@@ -91,6 +91,8 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 		return false
 	case p.Clock == nil || !s.mayBring(p):
 		return c.answered
+	case p.queues() && !p.queuesWith(c):
+		return false // it takes little of any link that they share, and its own must go on shedding
 	case !s.passed(now, s.contest.since.Add(-1)):
 		return false
 	}

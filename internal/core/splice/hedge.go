@@ -52,6 +52,10 @@ func (s *Splicer) hedge(now time.Time) choice {
 	if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return s.crossesAnyway(now, c) }); i >= 0 && s.switchFrom == nil {
 		return choice{route: s.candidates[i], cause: causeLate}
 	}
+	// A hedge that has become primary and fills a link leaves the active route no room. One of protocol 4 would go on sending both.
+	if p := s.contest.primary; cause != "" && p != nil && s.duty(p) == hedging && s.switchFrom == nil && p.healthy() && p.queuesWith(s.active) {
+		return choice{route: p, cause: cause}
+	}
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
 	}
@@ -79,7 +83,7 @@ func (s *Splicer) hedge(now time.Time) choice {
 	// A route that is gone, or long silent while the standby flows, won't win the
 	// race. Giving it up now lets streaming viewers start again sooner.
 	if standby != nil && (!s.active.Usable() || cause == causeSilent && s.output.Started && standby.answered &&
-		s.active.longSilent(now) && (standby.Source == s.active.Source || s.hopeless(now))) && !s.sharesOverfullLink(now, standby) {
+		s.active.longSilent(now) && (standby.Source == s.active.Source || s.hopeless(now))) && !s.isNoWider(now, standby) {
 		return choice{route: standby, cause: cause}
 	}
 	return choice{}

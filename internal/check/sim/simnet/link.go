@@ -25,6 +25,8 @@ type Link struct {
 	Jitter time.Duration
 	// Loss is the share of packets that are lost. Each holds up its connection until it has been sent again.
 	Loss float64
+	// Version, if set, is that of the protocol on the link.
+	Version uint64
 	// Socket, if set, is how many bytes the sockets of a slow link hold. They leave in order, and nothing overtakes them.
 	Socket int
 
@@ -218,6 +220,11 @@ func (e *end) listen() {
 }
 
 func (e *end) send(m wire.Message, expires time.Time) bool {
+	if v := e.link.Version; v > 0 {
+		if m = wire.ForVersion(m, v); m == nil {
+			return true
+		}
+	}
 	if mark, ok := m.(wire.Mark); ok {
 		mark.Due = mark.Due.Add(e.link.Delay)
 		m = mark
