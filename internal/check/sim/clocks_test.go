@@ -2,8 +2,54 @@ package sim
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
+
+// A clock must do all that the guess has learnt to.
+func TestSavedScenariosPassWhenTheirGuessedSourcesHaveAClock(t *testing.T) {
+	files, _ := filepath.Glob("testdata/*.yaml")
+	if testing.Short() {
+		files = files[:10]
+	}
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(string(text), "guessed: true") {
+			continue
+		}
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			t.Parallel()
+			draft, err := scenario.Draft(string(text))
+			if err != nil {
+				t.Fatal(err)
+			}
+			expectNothing(draft)
+			pass(t, Listed(draft, 0).String())
+			draft, _ = scenario.Draft(string(text))
+			pass(t, eachSource(draft, func(s *scenario.Source) { s.Stamped, s.Unstamped = s.Guessed, s.Unstamped && !s.Guessed }).String())
+		})
+	}
+}
+
+func TestSeedsWithMediaTime(t *testing.T) {
+	seeds := uint64(100)
+	if testing.Short() {
+		seeds = 5
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			pass(t, Stamped(Crowded(seed)).String())
+		})
+	}
+}
 
 // With no clock, this arrives just as a still picture with a mute does.
 func TestSoundWithAClockThatIsCutAndFallsBehindWithItsVideoIsOld(t *testing.T) {

@@ -205,7 +205,7 @@ func (t *Track) Finish(now time.Time, g *Group, lag time.Duration) Verdict {
 	v.Short = v.Short || t.short(g) // it may be this group that has shown the track to be steady
 	v.Drop = g.dropped || g.tail && t.claims.believed()
 	if v.Earliest, t.recount.lag = v.Born, lag; g.kind != Births {
-		v.Earliest = t.earliest(g, v.Born).Add(-t.opening.hidden(now))
+		v.Earliest = t.earliest(g, v.Born).Add(-t.opening.hidden(now, g.Grew.Sub(v.Born)-g.played()))
 	}
 	return v
 }
@@ -224,7 +224,7 @@ func (t *Track) Report() Report {
 	o, r := &t.opening, &t.rhythm
 	report := Report{Leeway: t.recount.leeway, Awaited: o.awaited, Settles: o.began.Add(burstGap)}
 	report.Unheard = o.unheard() && t.last != nil && t.last.kind != Births
-	report.Basis = media.Stamped
+	report.Basis, report.Undated = media.Stamped, len(r.recent) > 0 && o.undated(r.recent[len(r.recent)-1])
 	switch g := t.last; {
 	case g == nil || t.resumes || t.keepsNoPeriod():
 	case g.Ended.IsZero() && g.Frames > r.frames*3/2 && g.length() > max(r.period, 2*time.Second)+time.Second:

@@ -3,6 +3,7 @@ package clock
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -101,12 +102,18 @@ func (t *Track) Paused(now time.Time, asleep time.Duration) {
 	}
 }
 
-// hidden returns how much older than their dates this relay's pause may have made the groups that end now.
-func (o *opening) hidden(now time.Time) time.Duration {
-	if now.Sub(o.woke) < wakeWindow {
-		return o.waited
+// hidden returns how much older than its date this relay's pause may have made a group that has ended so late.
+// A backlog that waited through the pause ends at the live edge only if its source keeps pace.
+func (o *opening) hidden(now time.Time, late time.Duration) time.Duration {
+	if since := now.Sub(o.woke); since >= wakeWindow && (since >= timetable.LateForGood || late < lateAt) {
+		o.woke, o.waited = time.Time{}, 0
 	}
-	return 0
+	return o.waited
+}
+
+// undated reports whether g was whole before it was asked for, and has too few frames to show how long before.
+func (o *opening) undated(g *Group) bool {
+	return g.opening && !o.counted && g.Frames > 1 && g.Frames <= fewFrames && (g.kind == Numbers || g.Grew.Before(o.settles))
 }
 
 // doubt takes a group that has ended. One that was whole in the opening burst is dropped unless a frame follows when it is due.

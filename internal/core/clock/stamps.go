@@ -88,10 +88,10 @@ func (t *Track) resumeAt(now time.Time, last, g *Group) (at time.Duration, ok bo
 	if t.claims.believed() {
 		steps = int64(g.Seq - last.Seq)
 	}
-	if t.recount.away(now) || period == 0 || max(steps, -steps) > int64(longestResume/period) {
+	if t.recount.away(now) || period == 0 || timetable.Young(min(g.Seq, last.Seq), period) || max(steps, -steps) > int64(longestResume/period) {
 		return 0, false
 	}
-	if i := slices.IndexFunc(t.rhythm.recent, func(o *Group) bool { return o.Seq == g.Seq && o.kind == Stamps && o.line == t.line }); i >= 0 && !timetable.Young(g.Seq, period) {
+	if i := slices.IndexFunc(t.rhythm.recent, func(o *Group) bool { return o.Seq == g.Seq && o.kind == Stamps && o.line == t.line }); i >= 0 {
 		return t.rhythm.recent[i].at, true // it is sending that again
 	}
 	counted, ran := time.Duration(steps)*period, g.First-last.First
@@ -100,5 +100,5 @@ func (t *Track) resumeAt(now time.Time, last, g *Group) (at time.Duration, ok bo
 		return last.at + max(ran, counted), true
 	}
 	steady := t.claims.believed() || t.rhythm.steady && !t.sparse
-	return last.at + counted, (steps == 0 || steady && (steps > 0 || t.rhythm.fixed())) && !timetable.Young(min(g.Seq, last.Seq), period)
+	return last.at + counted, steps == 0 || steady && (steps > 0 || t.rhythm.fixed())
 }
