@@ -23,11 +23,12 @@ func published(t *fmp4.Track) *fmp4.Track {
 // also has its run and the initialization segment. It begins no group once ctx is done.
 type cmafOutput struct {
 	*client.Track
-	ctx    context.Context
-	name   string
-	clock  *fmp4.Track // has the timescale of the frames' timestamps, which cannot change
-	runs   *runClock   // which all the tracks share
-	counts *Counts     // likewise
+	ctx       context.Context
+	name      string
+	clock     *fmp4.Track // has the timescale of the frames' timestamps, which cannot change
+	runs      *runClock   // which all the tracks share
+	counts    *Counts     // likewise
+	subtitles *subtitles  // nil but for the first picture
 
 	run      fmp4.Run    // of the open group
 	input    *fmp4.Track // that the latest sample came from, and that the next two are made of
@@ -69,6 +70,9 @@ func (o *cmafOutput) Write(s fmp4.Sample) (err error) {
 	}
 	if o.frames++; o.frames == 1 {
 		frame = fmp4.WithInit(fmp4.WithRun(frame, o.run), o.segment)
+	}
+	if o.subtitles != nil {
+		frame = o.subtitles.add(frame, s, o.frames == 1)
 	}
 	if cap(frame) <= keptBuffer {
 		o.buffer = frame // the Track copies it

@@ -58,10 +58,11 @@ type Counts struct {
 // Source publishes one encoder's samples, with their catalog and their cues. It belongs to one goroutine.
 type Source struct {
 	Config
-	ctx    context.Context
-	tracks []*sourceTrack
-	stale  bool // the catalog is
-	cues   *cues
+	ctx       context.Context
+	tracks    []*sourceTrack
+	stale     bool // the catalog is
+	cues      *cues
+	subtitles subtitles
 
 	began    time.Time
 	arrivals []time.Time // of the fragments that times holds
@@ -89,7 +90,7 @@ func NewSource(ctx context.Context, cfg Config) (s *Source, err error) {
 		}
 	}
 	s = &Source{Config: cfg, ctx: ctx, times: newTimeline(cfg.Publisher, cfg.Group, cfg.Log)}
-	s.times.afresh = cfg.Afresh
+	s.times.afresh, s.subtitles.times = cfg.Afresh, s.times
 	s.runs = runClock{run: fmp4.Run{Period: cfg.Group}, times: s.times}
 	s.restartCutter()
 	return s, nil
@@ -113,7 +114,7 @@ func (s *Source) track(id uint32) *sourceTrack {
 // The first catalog waits for the first group, so that it lists every track that has begun by then.
 func (s *Source) Describe(name string, in *fmp4.Track) error {
 	var alone catalog.Catalog
-	if err := alone.Put(name, published(in), 0, nil); err != nil {
+	if err := alone.Put(name, published(in), 0, nil, nil); err != nil {
 		return err
 	}
 	t := s.track(in.ID)
@@ -143,6 +144,9 @@ func (s *Source) add(name string, in *fmp4.Track) (*sourceTrack, error) {
 		return nil, err
 	}
 	t := &sourceTrack{input: in, out: &cmafOutput{Track: track, ctx: s.ctx, name: name, clock: mp4, runs: &s.runs, counts: s.Counts}}
+	if in.Codec.IsVideo() && !slices.ContainsFunc(s.tracks, func(o *sourceTrack) bool { return o.out.subtitles != nil }) {
+		t.out.subtitles = &s.subtitles
+	}
 	// Silence is no reason to exit: the other streams may still be on the air, and this one may return.
 	t.silence = time.AfterFunc(s.silenceLimit(), func() {
 		s.Log.Warn("the input has stopped bringing this track", "track", name, "for", s.silenceLimit())
@@ -174,7 +178,7 @@ func (s *Source) list() error {
 		if t.withdrawn {
 			continue
 		}
-		if err := list.Put(t.out.name, published(t.input), s.Group+margin, t.captions.Names()); err != nil {
+		if err := list.Put(t.out.name, published(t.input), s.Group+margin, t.captions.Names(), t.out.subtitles.listed()); err != nil {
 			return err
 		}
 		if !t.input.PlaysInBrowsers() {

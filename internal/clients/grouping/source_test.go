@@ -161,3 +161,23 @@ func TestAGapIsALeapOnlyIfItTakesNoTime(t *testing.T) {
 		}
 	}
 }
+
+func TestEachGroupHasItsOwnSubtitlesAndTheOneThatIsShowing(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		const ms, shift = time.Millisecond, time.Hour
+		s.times.base = shift
+		for _, change := range []fmp4.Subtitle{{At: 500 * ms, Text: "a part"}, {At: 500 * ms, Text: "one"}, {At: 1200 * ms}, {At: 3000 * ms, Text: "left on"}} {
+			s.Subtitle(change)
+		}
+		var got []string
+		for at := time.Duration(0); at < 21*time.Second; at += 40 * ms {
+			picture := fmp4.Sample{Track: pictureTrack, DTS: toTicks(shift + at), Duration: 3600}
+			for _, change := range fmp4.SubtitlesOf(s.subtitles.add(nil, picture, at%time.Second == 0)) {
+				got = append(got, fmt.Sprint(at, " ", change.At-shift, " ", change.Text))
+			}
+		}
+		if want := "[480ms 500ms one 1s 500ms one 1.2s 1.2s  3s 3s left on 4s 3s left on]"; fmt.Sprint(got[:5]) != want || got[len(got)-1] != "18s 3s left on" {
+			t.Errorf("got %q", got)
+		}
+	})
+}

@@ -35,6 +35,8 @@ type output interface {
 	Withdraw(id uint32)
 	ExpectCues() error
 	Cue(at int64, cue scte35.Cue, section []byte)
+	ListSubtitles(names []string)
+	Subtitle(fmp4.Subtitle)
 	Write([]fmp4.Sample) error
 	End(finished bool) error
 }

@@ -12,7 +12,7 @@ import (
 // checkSamples fails the test unless whatever a feed has brought can be published.
 func checkSamples(t *testing.T, r *recording) {
 	for name, track := range r.tracks {
-		if err := new(catalog.Catalog).Put(name, track.mp4, 0, nil); err != nil {
+		if err := new(catalog.Catalog).Put(name, track.mp4, 0, nil, nil); err != nil {
 			t.Errorf("%s cannot be listed: %v", name, err)
 		}
 		for _, group := range track.groups {

@@ -111,7 +111,7 @@ func TestSoundDoesNotWaitForAnIdlePicture(t *testing.T) {
 }
 
 func TestWhatIsLeftOutIsLoggedOnce(t *testing.T) {
-	units, list := unpack(t, encode(t, usual)), usualMap+entry(6, 30, "\x56\x05eng\x10\x88")+entry(6, 31, "\x05\x04BSSD")+entry(0x99, 32, "")
+	units, list := unpack(t, encode(t, usual)), usualMap+entry(6, 30, "\x56\x05eng\x09\x00")+entry(6, 31, "\x05\x04BSSD")+entry(0x99, 32, "")
 	r := receive(t, pack(tables(list), units[:50], tables(list+entry(6, 33, "\x59\x08fra\x10\x00\x01\x00\x01")), units[50:]))
 	for _, want := range []string{"PID 30 teletext eng", "PID 31 SMPTE 302M audio", "PID 32 type 0x99", "PID 33 DVB subtitles fra"} {
 		if strings.Count(r.log.String(), want) != 1 || r.counts.LeftOut.Load() != 4 {
@@ -243,5 +243,19 @@ func TestAFeedThatKeepsChangingIsRefused(t *testing.T) {
 		if _, err := record(0, fromBytes(feed)); !errors.Is(err, errUnsettled) {
 			t.Errorf("got %v", err)
 		}
+	}
+}
+
+func TestTeletextSubtitlesGetTheTimesOfTheirPictures(t *testing.T) {
+	// Page 888 is erased, and row 22 has a word in a box.
+	page := "\x10\x03\x2c\xe8\xe4\xa8\xa8\x0b\x0b\xa8\x0b\xa8\x0b\x7a\xa8" + strings.Repeat("\x04", 32)
+	word := "\x03\x2c\xe8\xe4\xa8\xd9\xd0\xd0\x13\x97" + strings.Repeat("\x04", 36)
+	units := unpack(t, encode(t, picture+x264+"-bf 0"+asTS))
+	list := tables(usualMap + entry(6, 30, "\x56\x0feng\x28\x88ger\x11\x50gre\x11\x51"))
+	r := receive(t, pack(list, units[:10], []unit{{pid: 30, Stamp: at(103 * second), data: []byte(page + word)}},
+		units[10:51], []unit{{pid: 30, Stamp: at(0), data: []byte(page)}}, units[51:]))
+	want := []fmp4.Subtitle{{Name: "eng-hearing-impaired", At: 103 * time.Second, Text: "Hi"}, {Name: "eng-hearing-impaired", At: 104 * time.Second}}
+	if !slices.Equal(r.subtitles, want) || !slices.Equal(r.pages, []string{"eng-hearing-impaired", "deu"}) || !strings.Contains(r.log.String(), "language=ell") {
+		t.Errorf("pages %v had %+v, and the log:\n%s", r.pages, r.subtitles, &r.log)
 	}
 }

@@ -55,6 +55,8 @@ type recording struct {
 	tracks    map[string]*recorded
 	withdrawn []uint32
 	cues      []int64
+	pages     []string
+	subtitles []fmp4.Subtitle
 	log       bytes.Buffer
 	counts    Counts
 }
@@ -82,6 +84,8 @@ func (r *recording) Describe(name string, t *fmp4.Track) error {
 }
 
 func (r *recording) Withdraw(id uint32)                   { r.withdrawn = append(r.withdrawn, id) }
+func (r *recording) ListSubtitles(names []string)         { r.pages = names }
+func (r *recording) Subtitle(s fmp4.Subtitle)             { r.subtitles = append(r.subtitles, s) }
 func (r *recording) ExpectCues() error                    { return nil }
 func (r *recording) Cue(at int64, _ scte35.Cue, _ []byte) { r.cues = append(r.cues, at) }
 func (r *recording) Write(samples []fmp4.Sample) error    { return r.cutter.Write(samples) }

@@ -15,10 +15,11 @@ import (
 
 // transportStream gives the streams of an MPEG-TS programme their tracks.
 type transportStream struct {
-	feed    *Feed
-	demuxer *mpegts.Demuxer
-	inputs  map[int]*input // by PID
-	omitted []mpegts.Stream
+	feed     *Feed
+	demuxer  *mpegts.Demuxer
+	inputs   map[int]*input // by PID
+	teletext []*pages
+	omitted  []mpegts.Stream
 
 	clock      int64 // the latest decode time of any stream, counting on across wraps
 	clocked    bool
@@ -84,6 +85,7 @@ func (ts *transportStream) Streams(streams []mpegts.Stream) (map[int]mpegts.Sink
 			inputs[s.PID], in.track.listed = in, true
 		}
 	}
+	ts.readPages(streams, sinks)
 	var omitted []mpegts.Stream
 	for _, s := range streams {
 		if s.Codec != 0 && inputs[s.PID] == nil {
@@ -94,6 +96,7 @@ func (ts *transportStream) Streams(streams []mpegts.Stream) (map[int]mpegts.Sink
 		switch in := inputs[s.PID]; {
 		case in != nil:
 			sinks[s.PID] = in
+		case len(s.Pages()) > 0: // readPages has said what it leaves out
 		case s.Kind == mpegts.Cues:
 			if err := f.out.ExpectCues(); err != nil {
 				return nil, err
@@ -160,7 +163,7 @@ func (ts *transportStream) omit(streams []mpegts.Stream) {
 	}
 }
 
-const whatIsCarried = "only H.264, H.265, AAC, Opus, AC-3, E-AC-3, MP2, MP3 and SCTE-35 are carried"
+const whatIsCarried = "only H.264, H.265, AAC, Opus, AC-3, E-AC-3, MP2, MP3, SCTE-35 and teletext subtitles are carried"
 
 func notCarried(codec string) error {
 	return fmt.Errorf("the feed has %s, which is not carried; set the encoder to H.264 or H.265 with AAC, or transcode with ffmpeg", codec)

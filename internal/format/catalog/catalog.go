@@ -53,9 +53,10 @@ type Rendition struct {
 	Width       int       `json:"codedWidth,omitempty"`
 	Height      int       `json:"codedHeight,omitempty"`
 	Framerate   float64   `json:"framerate,omitempty"`
-	Language    string    `json:"language,omitempty"` // as in ISO 639-2, such as "deu"
-	Role        string    `json:"role,omitempty"`     // of sound, such as Description
-	Captions    []string  `json:"captions,omitempty"` // the CEA-608 channels within the pictures, such as "CC1"
+	Language    string    `json:"language,omitempty"`  // as in ISO 639-2, such as "deu"
+	Role        string    `json:"role,omitempty"`      // of sound, such as Description
+	Captions    []string  `json:"captions,omitempty"`  // the CEA-608 channels within the pictures, such as "CC1"
+	Subtitles   []string  `json:"subtitles,omitempty"` // the streams of fmp4.Subtitle within them, by language and any role
 	SampleRate  int       `json:"sampleRate,omitempty"`
 	Channels    int       `json:"numberOfChannels,omitempty"`
 	Bitrate     int64     `json:"bitrate,omitempty"` // that the encoder declares

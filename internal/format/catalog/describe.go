@@ -28,7 +28,7 @@ const maxFramerate = 240
 // "video1" and so on, or the same with "audio". Players will buffer for jitter.
 func (c *Catalog) Add(t *fmp4.Track, jitter time.Duration) (string, error) {
 	name := Numbered(t.Codec.IsVideo(), len(c.section(t).Renditions))
-	return name, c.Put(name, t, jitter, nil)
+	return name, c.Put(name, t, jitter, nil, nil)
 }
 
 // Numbered returns the name of the track that has n of its kind before it.
@@ -43,8 +43,8 @@ func Numbered(video bool, n int) string {
 	return name
 }
 
-// Put is Add for a track that has a name, and may have captions.
-func (c *Catalog) Put(name string, t *fmp4.Track, jitter time.Duration, captions []string) error {
+// Put is Add for a track that has a name, and may have captions and subtitles.
+func (c *Catalog) Put(name string, t *fmp4.Track, jitter time.Duration, captions, subtitles []string) error {
 	segment, err := fmp4.Init(t)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (c *Catalog) Put(name string, t *fmp4.Track, jitter time.Duration, captions
 	if err != nil {
 		return err
 	}
-	r.Jitter, r.Bitrate, r.Captions = jitter.Milliseconds(), t.Bitrate, captions
+	r.Jitter, r.Bitrate, r.Captions, r.Subtitles = jitter.Milliseconds(), t.Bitrate, captions, subtitles
 	section := c.section(t)
 	if section.Renditions == nil {
 		section.Renditions = map[string]Rendition{}

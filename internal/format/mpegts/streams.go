@@ -1,6 +1,7 @@
 package mpegts
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,10 +34,34 @@ type Stream struct {
 	Language string           // as in ISO 639-2/T, or ""
 	Role     string           // as in fmp4.Track
 	Config   string           // for elementary.Audio's Configure, if it needs that
+	pages    string           // the body of a teletext descriptor
 }
 
 func (s Stream) String() string {
 	return strings.Join(strings.Fields(fmt.Sprintf("PID %d %s %s %s", s.PID, s.Name, s.Language, s.Role)), " ")
+}
+
+// Page is a page of subtitles in a stream of teletext.
+type Page struct {
+	Number         int // as it is written, read as hexadecimal
+	Language, Role string
+}
+
+// Pages returns those that the stream lists.
+func (s Stream) Pages() (pages []Page) {
+	const subtitles, forHardOfHearing, magazines = 2, 5, 8
+	for d := s.pages; len(d) >= 5; d = d[5:] {
+		p := Page{Number: cmp.Or(int(d[3]&7), magazines)<<8 | int(d[4]), Language: Language(d[:3])}
+		switch d[3] >> 3 {
+		case subtitles:
+		case forHardOfHearing:
+			p.Role = fmp4.HearingImpaired
+		default:
+			continue
+		}
+		pages = append(pages, p)
+	}
+	return pages
 }
 
 // The tags of descriptors (ITU-T H.222.0, 2.6; ETSI EN 300 468, 6.1; ATSC A/52, annex A).
@@ -107,6 +132,9 @@ func parseStream(pid int, kind byte, list []byte) Stream {
 		if d := descriptor(list, tag); len(d) >= 3 && s.Kind != Video {
 			s.Language = Language(string(d[:3]))
 		}
+	}
+	if s.Kind == Subtitles {
+		s.pages = string(descriptor(list, teletextTag))
 	}
 	if s.Kind == Audio {
 		s.readRole(list)

@@ -58,7 +58,7 @@ func (h *Handler) open(ctx context.Context, n name, l links, a attempt) (file, e
 	if err != nil {
 		return file{}, err
 	}
-	if l.variant = n.variant; t.video {
+	if l.variant, l.subtitles = n.variant, n.subtitles; t.video {
 		l.timescale = 0 // pictures are too large to convert
 	}
 	switch n.kind {
@@ -189,6 +189,7 @@ func (t *track) rendition() rendition {
 	r := rendition{Rendition: h.Rendition, track: t.name}
 	listed, _ := t.channel.lineup.Track(t.name)
 	r.Language, r.Role, r.Captions = cmp.Or(listed.Language, r.Language), cmp.Or(listed.Role, r.Role), t.header.Captions
+	r.Subtitles = t.header.Subtitles
 	if r.Role == "main" {
 		r.Role = ""
 	}
@@ -229,6 +230,9 @@ func (t *track) playlist(l links) (file, error) {
 		return file{}, t.why()
 	}
 	t.served, c.closed = true, c.over()
+	if l.subtitles != "" { // it would push the picture's own out of the cache
+		return playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2), nil
+	}
 	// Every player that has no token in its URL gets the same bytes, so they are written and compressed once.
 	if state := (playlistState{l, t.newest(), t.first, c.version, c.closed}); state != t.written {
 		t.written, t.file = state, playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2)
@@ -311,6 +315,9 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	})
 	switch { // hashing and converting are done outside the lock
 	case found == nil:
+	case n.subtitles != "":
+		text := found.webVTT(n.subtitles)
+		f.contentType, f.parts, f.etag = "text/vtt; charset=utf-8", [][]byte{text}, etag(text)
 	case n.timescale == 0 || t.video:
 		f.etag = found.etag()
 	default:

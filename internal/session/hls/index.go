@@ -151,7 +151,8 @@ func (p pathway) appendRenditions(b []byte, video, audio []rendition, more strin
 	if len(groups) == 0 {
 		groups = []soundGroup{{}}
 	}
-	if p.id != "" {
+	b, subtitles := p.appendSubtitles(b, video)
+	if more += subtitles; p.id != "" {
 		more += `,PATHWAY-ID="` + p.id + `"`
 	}
 	anyHDR := slices.ContainsFunc(video, func(v rendition) bool { return v.videoRange == "PQ" || v.videoRange == "HLG" })

@@ -64,11 +64,12 @@ func parseTimescale(digits string) uint32 {
 
 // name is what a URL asks for.
 type name struct {
-	channel string
-	kind    string // a file, or a suffix
-	track   string
-	header  string // the id of an initialization segment
-	number  media.Seq
+	channel   string
+	kind      string // a file, or a suffix
+	track     string
+	header    string // the id of an initialization segment
+	number    media.Seq
+	subtitles string // those within the track are wanted, and not its own media
 	variant
 }
 
@@ -97,6 +98,7 @@ func parseName(path string) (name, bool) {
 		n.kind = file
 		return n, true
 	}
+	file, n.subtitles = cutSubtitles(file)
 	for _, n.kind = range []string{listSuffix, initSuffix, segmentSuffix} {
 		if n.track, ok = strings.CutSuffix(file, n.kind); ok {
 			break
@@ -122,7 +124,8 @@ func parseName(path string) (name, bool) {
 // links writes the relative URLs of a playlist. Players don't copy a playlist's
 // query to what it lists, so each carries the token.
 type links struct {
-	token string
+	token     string
+	subtitles string // as in a name
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
@@ -142,7 +145,7 @@ func (l links) list(r rendition) string {
 	if l.ffmpeg {
 		l.timescale = r.timescale
 	}
-	switch link, from := l.to(r.track, listSuffix), l.String(); {
+	switch link, from := l.to(r.track, l.suffix(listSuffix)), l.String(); {
 	case from == "":
 		return link
 	case l.token == "":
@@ -165,5 +168,5 @@ func (l links) segment(track string, s *segment) string {
 	if l.variant != (variant{}) {
 		label += "_" + l.String()
 	}
-	return l.to(track, label+segmentSuffix)
+	return l.to(track, label+l.suffix(segmentSuffix))
 }
