@@ -2,6 +2,7 @@ package grouping
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
@@ -128,9 +129,8 @@ func (l *timeline) match(channel client.Timeline) (wraps int64, ahead time.Durat
 // follow takes up the shift and the wraps of a partner that has the same feed, at its start or where they are higher.
 func (l *timeline) follow(partner client.Timeline) {
 	wraps, ahead := l.match(partner)
-	// Such a source cannot be aligned. By the clock it is within half a group, so a failover goes on at once, and the unlike shifts raise the alarm.
 	if !l.placed && l.countsFromStart() && (ahead.Abs() >= sameFeed || l.afresh && (ahead.Abs() > estimateError || wraps != 0)) {
-		l.base = (partner.Reached - l.steps.reached()).Round(l.group)
+		l.fallIn(partner)
 		return
 	}
 	if ahead.Abs() >= sameFeed || l.steps.settling(time.Now()) {
@@ -141,6 +141,17 @@ func (l *timeline) follow(partner client.Timeline) {
 	if more := partner.Shift - l.shift(); more > rounding && ahead < max(estimateError, more/2) || more < 0 && !l.placed {
 		l.base += more
 	}
+}
+
+// fallIn puts an input that shares no times with its partner on that one's boundaries, as near to the clock as it can.
+// A failover then goes on at once, within half a group, and their unlike shifts raise the alarm.
+func (l *timeline) fallIn(partner client.Timeline) {
+	var phase time.Duration
+	boundary, held := l.mesh.Partner().Timestamp, slices.Concat(l.held...)
+	if i := slices.IndexFunc(held, func(s fmp4.Sample) bool { return s.Key && s.Track.Codec.IsVideo() }); i >= 0 && boundary != 0 {
+		phase = boundary - held[i].Track.Time(held[i].DTS)
+	}
+	l.base = (phase + (partner.Reached - l.steps.reached() - phase).Round(l.group)).Round(time.Microsecond)
 }
 
 // goOn takes up the count of a channel that has no source on the air. Times that lie far ahead

@@ -50,7 +50,7 @@ func saying(channel client.Timeline) func() client.Timeline {
 
 // groupAt is a fragment of one picture that lasts a group, and ends at a time.
 func groupAt(end time.Duration) []fmp4.Sample {
-	return []fmp4.Sample{{Track: pictureTrack, DTS: (end - 2*time.Second).Milliseconds() * 90, Duration: 180_000}}
+	return []fmp4.Sample{{Track: pictureTrack, DTS: (end - 2*time.Second).Milliseconds() * 90, Duration: 180_000, Key: true}}
 }
 
 func endOf(ready [][]fmp4.Sample) time.Duration { return ready[len(ready)-1][0].PTS() + 2*time.Second }
@@ -92,6 +92,7 @@ func TestASourceStartsOnItsChannelsTimes(t *testing.T) {
 		"a new channel":                     {own: own, partner: noPartner, want: own},
 		"one that counts from 0":            {own: 2 * s, partner: noPartner, want: unix},
 		"beside one that began long ago":    {own: 2 * s, channel: live(unix+day+s/2, unix), want: unix + day},
+		"whose boundaries lie elsewhere":    {own: 2 * s, channel: live(own+s/2, 0), partner: client.Partner{Timestamp: 100*s + s/4}, want: own + s/4},
 		"or that may have the same feed":    {own: 2 * s, channel: live(unix+12*s, unix), want: unix + 2*s},
 		"RTMP, 10 s after its partner":      {own: 2 * s, afresh: true, channel: live(unix+12*s, unix), want: unix + 12*s},
 		"RTMP, with its partner":            {own: 2 * s, afresh: true, channel: live(unix+3*s+s/5, unix), want: unix + 2*s},
