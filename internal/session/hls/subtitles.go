@@ -45,7 +45,7 @@ func (l links) suffix(picture string) string {
 // appendSubtitles writes an index's tags for those of the first picture that has any, and returns the attribute for its variants.
 func (p pathway) appendSubtitles(b []byte, video []rendition) (_ []byte, attribute string) {
 	i := slices.IndexFunc(video, func(v rendition) bool { return len(v.Subtitles) > 0 })
-	if i < 0 || p.links.ffmpeg { // which reads none
+	if i < 0 || p.ffmpeg { // which reads none
 		return b, ""
 	}
 	l, group := p.links, strings.TrimSuffix("subtitles-"+p.id, "-")
