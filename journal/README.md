@@ -28,6 +28,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [where-to-splice](where-to-splice.md) | Only the edge splices, and on what evidence |
 | [standby](standby.md) | A standby is watched, not carried |
 | [switching](switching.md) | When to change source, and what a second copy may cost |
+| [second-copies](second-copies.md) | Sending a second copy only in the room that the first leaves, and the rules that this replaced |
 | [mass-failover](mass-failover.md) | What hundreds of failovers at once put on the links |
 | [age](age.md) | How old a group is, without a wall clock |
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |

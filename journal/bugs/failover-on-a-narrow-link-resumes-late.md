@@ -38,3 +38,5 @@ delays that players can wait out, on every link, since nothing shows that a link
 Three more changes each broke as many seeds of 3,000 as they mended, or more: having a link shed by the budget less the edge's margin for doubt, starting a joiner with a backlog again at the newest whole group,
 and leaving other tracks' bytes out of a first group's rate.
 Giving a joiner's first group a margin of 550 ms in place of 300 ms mended no seed of 6,000, and broke some whose source sends whole groups.
+
+**Since [second copies are spare](../second-copies.md)** fewer seeds fail, and that entry has the counts. What is left is the arithmetic above, a joiner's old first groups, sparse frames, and overlaps of faults. The marked test still fails.

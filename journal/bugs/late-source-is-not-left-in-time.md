@@ -1,4 +1,4 @@
-# A late source or a slow path is not left in time (partly open)
+# A late source or a slow path is not left in time
 
 **Found by** sweeps of fresh seeds in the simulator. None has been run on real processes. In each, playback resumed after P2's 3 s. The tests are in `internal/check/sim`.
 
@@ -19,3 +19,5 @@ That was not delivered, by the code because a joiner doesn't start on an undecla
 The next came 0.14 s after the limit. Of 300 scenarios near this one, 187 failed before and 186 after, so the change was not kept.
 
 **With a [line-up](../line-up.md).** Fixed where it states the period (`joiner-of-two-listed-frames-finds-a-third-path`). Of 300 scenarios near that one, 155 failed without it and none with it.
+
+**Fixed since.** A joiner's hedge that reports a whole group and sends no frame in 350 ms is no longer counted on (`hedgeOverdue`), so the detour round the slow link is asked at once. Both cases of the test pass, and it has no mark.

@@ -1,4 +1,4 @@
-# A link of nine tenths carries too few groups of small frames (open)
+# A link of nine tenths carries too few groups of small frames
 
 **Found by** sweeps of plain seeds in the simulator: 1002048380, 1002081942, and 1240020381, which now passes. It has not been run on real processes.
 
@@ -13,3 +13,5 @@ The rest is the relay's: the edge asks for a second copy at the first late frame
 **Tests.** In `internal/check/sim`, `TestALinkOfNineTenthsCarriesWhatIsOwed` passes, and `TestALinkOfNineTenthsCarriesWhatIsOwedOfSmallFrames` is marked as expected to fail.
 
 **Not tried.** Having the judge count headers, which would pass these seeds and owe less of every such link.
+
+**Fixed since.** [A second copy is spare](../second-copies.md), and costs no group. The marked test passes with the judge unchanged, and has lost its mark.

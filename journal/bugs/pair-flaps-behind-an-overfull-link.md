@@ -1,4 +1,4 @@
-# A pair flaps behind an overfull link (partly open)
+# A pair flaps behind an overfull link
 
 **Found by** sweeps of crowded seeds in the simulator: 960001182 and 972001526. It has not been run on real processes.
 
@@ -17,3 +17,5 @@ That ends if the source in use is lost or out of step, or falls more than a grou
 and is in 27 since [changes to the links](stall-of-few-frames-costs-a-group-on-a-narrow-link.md) that were not aimed at it. Those have not been traced. `TestTwoEdgesBehindAnOverfullLinkSettleAtEveryPhase` is one, and is marked as expected to fail.
 
 **Tried.** Applying the rule as soon as frames wait for 1 s, always or only after a change of source. The two edges then stayed on different sources for longer, and 233 and 210 of the 300 failed.
+
+**Fixed since.** [A second copy is spare](../second-copies.md), so it can't win a group by holding up the first. `TestTwoEdgesBehindAnOverfullLinkSettleAtEveryPhase` passes, and has lost its mark. `sharesOverfullLink` is still needed, and is in `splice/backlog.go`.

@@ -1,4 +1,4 @@
-# A path that recovers unseen waits out its backoff (open)
+# A path that recovers unseen waits out its backoff
 
 **Found by** a sweep of the simulator, seed 2102032715 with `-crowded`.
 
@@ -11,3 +11,5 @@ A path that carries no frames passes reports as promptly when it is slow as when
 at the expense of the channels that still play over it, which is what the backoff prevents. That harm was not measured, since the seeds have one channel.
 
 **Test.** `TestAPathThatRecoveredUnseenIsTriedAgainInTime` in `internal/check/sim`, marked as expected to fail.
+
+**Fixed since.** [A second copy is spare](../second-copies.md), so trying a path harms no channel that plays over it, and the back-off is gone. The test has lost its mark.

@@ -1,4 +1,4 @@
-# A stall in a track of few frames costs a group on a narrow link (partly open)
+# A stall in a track of few frames costs a group on a narrow link
 
 **Found by** a tester of the fixes for narrow links, on real processes. The long hiccup was found by a second one, in the simulator.
 
@@ -27,3 +27,5 @@ After the hiccup the two copies share the link. The active route's last frame ca
 | With that, leave out a new request's first group if it can't cross in time | That mended five of the six, but seven stalls with two frames a group lost up to four. The request was withdrawn and made again, for no known reason, and the group after the hole was sent twice. |
 
 The edge must first recover from a needless second copy without loss. Asking at the last moment would then be safe.
+
+**Fixed since.** [A second copy is spare](../second-copies.md), so it is asked for as soon as the frame is overdue, and a hiccup costs nothing. A request made anew no longer fetches the group after a stale one twice. The marked test passes, and has lost its mark.
