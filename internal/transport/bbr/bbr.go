@@ -30,6 +30,9 @@ const (
 	minRTTLife = 10 * time.Second
 	// minRate, in bytes a second, keeps acknowledgements coming after an outage.
 	minRate = 8 * packet
+	// A peer is silent if it acknowledges nothing for leastSilence and four round trips. Each packet is kept until it is
+	// acknowledged, and a fast path's window is megabytes, so a silent peer is sent no more beyond the initial window.
+	leastSilence = 250 * time.Millisecond
 )
 
 // cycle is the pace of successive rounds, as multiples of the path's rate: one looks
@@ -53,6 +56,7 @@ type Sender struct {
 	phase    int     // in cycle
 	gain     float64
 	window   int64
+	silent   bool
 }
 
 // round is one round trip. It ends when a packet that was sent during it is acknowledged.
@@ -76,15 +80,17 @@ func (s *Sender) Window() int64 { return s.window }
 // CanSend reports whether the window has room.
 func (s *Sender) CanSend(inFlight int64) bool {
 	s.inFlight = inFlight
-	if inFlight >= s.window {
+	if inFlight >= s.window || s.silent && inFlight >= initialWindow {
 		s.held()
+		return false
 	}
-	return inFlight < s.window
+	return true
 }
 
 // HasBudget reports whether the pace allows a packet. Ask it whenever CanSend is true.
 func (s *Sender) HasBudget(now time.Duration) bool {
-	if !s.allows(now) {
+	s.silent = s.inFlight >= initialWindow && now-s.progress.ackedAt > leastSilence+4*s.minRTT
+	if s.silent || !s.allows(now) {
 		s.held()
 		return false
 	}
@@ -105,6 +111,7 @@ func (s *Sender) OnSent(now time.Duration, number, size int64) {
 // OnAcked records an acknowledgement of one packet.
 func (s *Sender) OnAcked(now time.Duration, number, size int64) {
 	s.round.acked++
+	s.silent = false
 	f, rate := s.acked(now, number, size)
 	if f == nil {
 		return

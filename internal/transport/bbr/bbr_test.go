@@ -146,3 +146,22 @@ func TestGroupsKeepTheirPaceWhenTheRoundTripRises(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentPeerIsSentNoMoreUntilItAnswers(t *testing.T) {
+	const batch = 80 // packets
+	p := &path{rate: 1e9 / 8, rtt: 10 * ms, buffer: 100 * ms}
+	p.send(20<<20, 2*time.Second)
+	for range 10 { // a third of a second apart, and none is acknowledged
+		for left, end := batch, p.now+333*ms; p.now < end; p.now += ms / 4 {
+			for ; left > 0 && p.sender.CanSend(int64(len(p.flying)*packet)) && p.sender.HasBudget(p.now); left-- {
+				p.transmit()
+			}
+		}
+	}
+	if len(p.flying) != batch {
+		t.Errorf("%d packets are held for it, in a window of %d", len(p.flying), p.sender.Window()/packet)
+	}
+	if took := p.send(750_000, 0); took > 100*ms {
+		t.Errorf("once it answered, a group took %v", took)
+	}
+}
