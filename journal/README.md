@@ -42,6 +42,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [transport](transport.md) | One session interface over four transports |
 | [notices](notices.md) | What our libraries need beyond moq-lite travels on one reserved track |
 | [sending-ahead](sending-ahead.md) | A group's bytes go while it is made, and its end waits for a slot. It replaced [whole-or-stream](whole-or-stream.md). |
+| [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |
 | [room](room.md) | One measure admits and paces. It replaced [send-slots](send-slots.md), [poor-lines](poor-lines.md) and much of [overload](overload.md). |
 | [slow-viewers](slow-viewers.md) | A group's end waits until the viewer has the rest |
 | [lossy-lines](lossy-lines.md) | BBR for viewers and sources, on QUIC too |
@@ -214,6 +215,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
+- [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
 - [A relay gives no warning that a changed `address` waits for a restart](bugs/changed-address-waits-for-a-restart-unannounced.md)

@@ -63,7 +63,7 @@ func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *
 		origin: origin, hub: hub, auth: authorizer, log: log,
 		complaints: rate.NewLimiter(5, 50), spareRoom: MaxSessions * 3 / 4, sessions: make(map[*session]struct{}),
 	}
-	srv.handshakes = &transport.HandshakeQueue{Busy: srv.busy, Pause: hub.HandshakePause, OnRefusal: hub.CountRefusal}
+	srv.handshakes = &transport.HandshakeQueue{Busy: srv.busy, Pause: hub.BookHandshake, OnRefusal: hub.CountRefusal}
 	return srv
 }
 
@@ -111,6 +111,15 @@ func (srv *Server) TurnAway(p transport.Purpose) bool {
 		srv.hub.CountEarlyRefusal()
 	}
 	return busy
+}
+
+// Retry books the refusal of a handshake, and returns how long that client should stay away. It is 0 for
+// a spare, whose viewer may need this relay at any moment, and for a client that may be a source.
+func (srv *Server) Retry(p transport.Purpose) time.Duration {
+	if p != transport.Move && p != transport.Join && p != transport.Alone {
+		return 0
+	}
+	return srv.hub.Retry(p == transport.Move)
 }
 
 // WantsSpares reports whether the relay would keep another spare, open files aside.

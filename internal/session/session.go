@@ -126,20 +126,21 @@ func (s *session) authorize(target string) bool {
 		return false
 	}
 	spare := req.purpose == transport.Spare.String()
+	mover := spare || req.purpose == transport.Move.String()
 	switch excess := srv.count() > srv.spareRoom; {
 	case spare && (excess || !srv.hub.WantsSpares()): // a browser, which cannot say so in its hello
 		s.conn.Close(transport.Code(lite.CodeOverloaded), admit.NoSpareRoom)
 		return false
 	case !grant.Publishes() && transport.HasASourcesFile(s.conn):
 		srv.hub.CountRefusal()
-		s.conn.Close(transport.Code(lite.CodeOverloaded), "this relay keeps its last open files for sources and peers")
+		s.conn.Close(transport.Code(lite.CodeOverloaded), srv.hub.Refusal("this relay keeps its last open files for sources and peers", mover))
 		return false
 	case excess:
 		srv.hub.EvictSpares(false)
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
-		Mover: spare || req.purpose == transport.Move.String(), Rejoins: req.purpose == "rejoin", Waited: req.waited,
+		Mover: mover, Rejoins: req.purpose == "rejoin", Waited: req.waited,
 		Spare: spare, Standby: req.standby, Near: req.near, Others: req.others, Stranded: req.stranded,
 	})
 	if grant.Publishes() {

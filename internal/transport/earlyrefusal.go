@@ -26,6 +26,7 @@ const (
 // doorman decides once for each client that begins a connection, by the ID that it has picked.
 type doorman struct {
 	turnAway func(Purpose) bool // Config.TurnAway
+	reason   func(Purpose) string
 	opens    *rate.Limiter
 	// When each was refused, or the zero time. One that waits for its turn repeats its first packet, and must keep its place.
 	recent, older map[string]time.Time
@@ -62,8 +63,10 @@ func (d *doorman) meet(in *initial) (refused bool, answer []byte) {
 	if at = (time.Time{}); !d.opens.Allow() {
 		return false, nil
 	}
-	if pieces := in.helloPieces(); pieces != nil && d.turnAway(purposeIn(pieces)) {
-		at, answer = time.Now(), in.refusal()
+	if pieces := in.helloPieces(); pieces != nil {
+		if p := purposeIn(pieces); d.turnAway(p) {
+			at, answer = time.Now(), in.refusal(d.reason(p))
+		}
 	}
 	if d.recent == nil || len(d.recent) == remembered {
 		d.recent, d.older = map[string]time.Time{}, d.recent

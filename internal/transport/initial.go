@@ -132,9 +132,9 @@ func (in *initial) helloPieces() (pieces [][]byte) {
 	return pieces
 }
 
-// refusal returns the packet that answers it with CONNECTION_REFUSED.
-func (in *initial) refusal() []byte {
-	k, frames := in.keys("server in"), []byte{closeFrame, byte(quic.ConnectionRefused), 0, 0}
+// refusal returns the packet that answers it with CONNECTION_REFUSED. The reason must be short, for lengths of one byte.
+func (in *initial) refusal(reason string) []byte {
+	k, frames := in.keys("server in"), append([]byte{closeFrame, byte(quic.ConnectionRefused), 0, byte(len(reason))}, reason...)
 	header := slices.Concat(binary.BigEndian.AppendUint32([]byte{initialPacket}, uint32(quic.Version1)),
 		[]byte{byte(len(in.source))}, in.source, []byte{byte(len(in.destination))}, in.destination,
 		[]byte{0, byte(1 + len(frames) + k.aead.Overhead()), 0}) // no token, the length, and packet number 0

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/qmux"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -61,6 +62,9 @@ type Config struct {
 	OnRefusal func()
 	// TurnAway, if set, reports whether a client on QUIC is to be refused at its first packet. It must be quick.
 	TurnAway func(Purpose) bool
+	// Retry, if set, is called for each client that is refused at its first packet or on TCP. It returns how long that client
+	// is told to stay away, or 0.
+	Retry func(Purpose) time.Duration
 	// Log receives the reasons for refused handshakes, and a warning if BBR is missing. Nil discards them.
 	Log *slog.Logger
 }
@@ -183,6 +187,16 @@ func (l *Listener) screen(hello *tls.ClientHelloInfo, short bool) (err error) {
 		_, err = ask(hello)
 	}
 	return err
+}
+
+// refusalText returns what a refusal says, which may be nothing.
+func (l *Listener) refusalText(p Purpose) string {
+	if l.cfg.Retry != nil {
+		if wait := l.cfg.Retry(p); wait > 0 {
+			return lite.WithRetry("busy", wait)
+		}
+	}
+	return ""
 }
 
 const closingReason = "the relay is stopping"

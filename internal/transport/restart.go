@@ -46,7 +46,7 @@ type resetter struct {
 
 // newResetters keys resets by the sockets' address too: a process that is started beside
 // another with the same secret must not hand out the tokens of the other's connections.
-func newResetters(conns []*net.UDPConn, secret []byte, turnAway func(Purpose) bool) (all []*resetter) {
+func newResetters(conns []*net.UDPConn, secret []byte, door doorman) (all []*resetter) {
 	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate)}
 	_, _ = rand.Read(shared.mark[:])
 	if secret == nil {
@@ -59,7 +59,8 @@ func newResetters(conns []*net.UDPConn, secret []byte, turnAway func(Purpose) bo
 		r := shared
 		r.index, r.sockets = byte(i), byte(len(conns))
 		r.UDP, r.tokens = socket.NewUDP(conn), hmac.New(sha256.New, r.key[:])
-		r.doorman = doorman{turnAway: turnAway, opens: rate.NewLimiter(openRate, openRate/10)}
+		r.doorman = door
+		r.doorman.opens = rate.NewLimiter(openRate, openRate/10)
 		all = append(all, &r)
 	}
 	return all

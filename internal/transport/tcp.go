@@ -71,12 +71,17 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
 		// Here the files and the HandshakeQueue bound it, and both can say why they refuse.
-		policy := &policies[purposeOf(hello.SupportedProtos)]
+		purpose := purposeOf(hello.SupportedProtos)
+		policy := &policies[purpose]
 		crowded := t.waiting.Add(1) > t.cfg.Ledger.Fit(1.0/8, tcpCost, maxHandshakes)*policy.maxWaiting/maxHandshakes
 		defer t.waiting.Add(-1)
 		defer c.account.Idle()
 		var err error
 		c.account.Aside(func() { err = t.screen(hello, crowded || shortOfFiles(hello.Conn, policy.files)) })
+		if err != nil && !hungUp(err) {
+			_, _ = hello.Conn.Write(append(slices.Clip(busyRecord), t.refusalText(purpose)...))
+			_ = hello.Conn.Close() // or crypto/tls would send its own alert after the text
+		}
 		return t.tls, err
 	}
 	if !t.peers.makeRoom() {

@@ -102,7 +102,7 @@ func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
 	defer close(u.listening)
 	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
 	_, _ = rand.Read(tokenKey[:])
-	for _, resets := range newResetters(conns, l.cfg.RestartSecret, l.cfg.TurnAway) {
+	for _, resets := range newResetters(conns, l.cfg.RestartSecret, doorman{turnAway: l.cfg.TurnAway, reason: l.refusalText}) {
 		u.transports = append(u.transports, &quic.Transport{
 			Conn: resets, StatelessResetKey: &resets.key, TokenGeneratorKey: &tokenKey,
 			ConnectionIDGenerator: resets.connectionIDs,

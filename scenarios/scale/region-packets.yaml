@@ -1,7 +1,7 @@
 about: >
   An edge's crash in a region whose ports are short of packets, for ten cores.
   Run it as bench/packet-drill 5600 6 FILE OUT --egress 42Mbit.
-duration: 50s
+duration: 76s
 sample: 15s
 mesh:
   regions: {count: 1, relays: 6, inside: {}}
@@ -25,7 +25,8 @@ viewers:
     stock: 2%
     quic: 36%
     fallback: [r0]
-    join: 3s..23s
+    join: 2s..20s
     change: 1m..10m
 faults:
-  - {name: edge crashes, do: kill, relays: [r0-5], at: 30s, position: 95%, for: 7s}
+  - {name: edge crashes, do: kill, relays: [r0-5], at: 24s, position: 95%, for: 7s}
+  - {name: half the edges pause, do: pause, relays: [r0-3, r0-4, r0-5], at: 44s, position: 50%, for: 10s}

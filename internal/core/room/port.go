@@ -165,6 +165,9 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > probeLife })
 	p.fit(r.mean.bits, now)
 	r.checkBacklog(now)
+	if p.rate > 0 && r.Stormed(now.Add(-probeLife)) {
+		p.rate = max(p.rate, r.calm.port)
+	}
 }
 
 // Answered takes a probe as soon as it is known to be Late or Timely. Observe follows.

@@ -25,6 +25,8 @@ const (
 	// A rate that was found has been tested once the viewers have needed testedShare of it for a
 	// while. Until then movers may take untestedGain times as much.
 	testedShare, untestedGain = 0.55, 4
+	// kept times the newcomers' work is always open to movers.
+	kept = 1.125
 )
 
 // limits apply to the port and to the cores.
@@ -131,6 +133,9 @@ type Room struct {
 	ramp                  ramp
 	collapse              collapse
 	exodus                exodus
+	errands               errands
+	storm                 storm
+	calm                  calm
 }
 
 // New returns the Room of a relay that starts at now.
@@ -194,7 +199,6 @@ func (r *Room) used(mover bool) float64 {
 	l, sibling := limitsFor(mover), r.cores.forwarded
 	// The room that was kept for movers is not taken back because the readings have drifted since, for a mover
 	// who is refused skips. Full cores have a little to give: batches that wait go together, which is cheaper.
-	const kept = 1.125
 	if mover && r.mean.work <= kept*r.filled {
 		l.mean, l.cores, l.coresBurst = 0.97, 1.08, 1200*time.Millisecond
 	}
@@ -231,6 +235,9 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	if _, lasting := r.waits.read(now); used > lightLoad {
 		used = max(used, lasting.Seconds()/l.wait.Seconds())
 	}
+	if had := max(r.calm.work, kept*r.filled); mover && had > 0 && r.Stormed(now.Add(-2*recentInterval)) {
+		used = min(used, r.mean.work/had) // it had room for so many before the storm
+	}
 	return 1 - used
 }
 
@@ -258,7 +265,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 		r.count(p, -1)
 		return Seat{}, false
 	}
-	if !mover {
+	if !mover && (r.mean.work > r.filled || !r.Stormed(now)) {
 		r.filled = r.mean.work
 	}
 	c.viewers++

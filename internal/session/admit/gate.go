@@ -35,6 +35,8 @@ type Config struct {
 type Sends interface {
 	// Lag is how long the most urgent turn has been owed.
 	Lag() time.Duration
+	// Backlog is how long there has always been a turn waiting.
+	Backlog() time.Duration
 	// Runnable counts the goroutines that wait for a core.
 	Runnable() int
 	// Subscriptions counts those that are open.
@@ -154,9 +156,4 @@ func (g *Gate) CountEarlyRefusal() {
 func (g *Gate) countRefusal(kind transport.Kind) {
 	g.Meter.arrived(kind, refusalCost, quicRefusalCost)
 	g.CountEarlyRefusal()
-}
-
-// HandshakePause is how long each core should rest between handshakes.
-func (g *Gate) HandshakePause(newcomer bool) time.Duration {
-	return room.HandshakeRest(g.sends.Lag(), g.sends.Runnable()/g.cores, newcomer)
 }

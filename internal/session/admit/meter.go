@@ -54,8 +54,9 @@ func extraHeaders(size int) int {
 
 // Meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type Meter struct {
-	arrivals atomic.Int64 // the CPU time that they are taken to have cost
-	begun    atomic.Int64 // bytes of writes
+	arrivals    atomic.Int64 // the CPU time that they are taken to have cost
+	begun       atomic.Int64 // bytes of writes
+	signSpacing atomic.Int64
 
 	mu   sync.Mutex
 	room *room.Room
@@ -120,8 +121,10 @@ func (m *Meter) Send(session transport.Session, size, prepaid int, opens, first 
 	var wanted bool
 	m.Locked(func(r *room.Room, now time.Time) {
 		w.Began = now
-		r.Book(w.Bits-8*float64(prepaid), now)
-		probe, wanted = r.Send(w, size >= leastProbe)
+		r.Book(r.Padded(w.Bits)-8*float64(prepaid), now)
+		if probe, wanted = r.Send(w, size >= leastProbe); opens {
+			m.signSpacing.Store(int64(r.SignSpacing()))
+		}
 	})
 	if wanted {
 		probe.First = first

@@ -179,6 +179,7 @@ type heldEnd struct {
 	group    *media.Group
 	deadline time.Time
 	nextDue  time.Time
+	booked   bool // on the port
 }
 
 // announceHold tells the viewer that g is whole, and when it will end.
@@ -193,18 +194,32 @@ func (s *Subscription) holdEnd(g *media.Group, at, nextDue time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stream, h.group, h.deadline, h.nextDue = s.cursor.stream, g, s.deadline(g.Born), nextDue
-	s.heldUntil = at
+	s.heldUntil, h.booked = at, false
 	s.mu.Lock()
 	s.heldGroup = h.stream
 	s.mu.Unlock()
 	if h.timer == nil {
-		h.timer = time.AfterFunc(time.Until(at), func() {
-			if s.releaseEnd(); h.awaited.Swap(false) {
-				s.wake()
-			}
-		})
+		h.timer = time.AfterFunc(time.Until(at), s.endHold)
 	} else {
 		h.timer.Reset(time.Until(at))
+	}
+}
+
+// endHold releases the end once the port has time for its packet. The holds of many viewers are over at the same moment.
+func (s *Subscription) endHold() {
+	h, wait := &s.held, time.Duration(0)
+	h.mu.Lock()
+	if h.stream != nil && !h.booked {
+		if h.booked, wait = true, s.peer.sender.Gate.Meter.Packet(); wait > 0 {
+			h.timer.Reset(wait)
+		}
+	}
+	h.mu.Unlock()
+	if wait > 0 {
+		return
+	}
+	if s.releaseEnd(); h.awaited.Swap(false) {
+		s.wake()
 	}
 }
 

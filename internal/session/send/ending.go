@@ -95,11 +95,11 @@ func (s *Subscription) untilSignal() time.Duration {
 	return signalLimit - margin - time.Since(s.served)
 }
 
-// longestWait returns how long the viewer may get nothing from a track that flows. On a relay that is starved, or was paused, that says
+// longestWait returns how long the viewer may get nothing from a track that flows. Where the relay is to blame, that says
 // nothing of the viewer's line, and asking again would only cost both more time, so it waits as long as it may.
 func (s *Subscription) longestWait() time.Duration {
 	const leftForSignal = 1500 * time.Millisecond // which has to wait for a turn
-	if s.relayStarved() || s.peer.sender.pauses.since(s.served) {
+	if s.relayToBlame() {
 		return signalLimit - leftForSignal
 	}
 	return starvation

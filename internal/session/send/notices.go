@@ -19,7 +19,6 @@ const (
 	longestSilence  = 3 * time.Second
 	// A crowded relay speaks less often. When every channel is late at once, its
 	// signs of life could otherwise fill the network that the groups need.
-	signsPerSecond     = 10_000
 	maxOverdueInterval = 1500 * time.Millisecond
 )
 
@@ -41,7 +40,7 @@ func (s *Subscription) notify(n *lite.Notice, born, due time.Time) bool {
 func (s *Subscription) speakBy(due time.Time) time.Time {
 	sender := s.peer.sender
 	wait := time.Until(due) + dueGrace + min(time.Duration(sender.scheduler.longest.Load()), maxBurstGrace)
-	rationed := min(time.Duration(sender.subscriptions.Load())*time.Second/signsPerSecond, maxOverdueInterval)
+	rationed := min(time.Duration(sender.subscriptions.Load())*sender.Gate.Meter.SignSpacing(), maxOverdueInterval)
 	switch {
 	case wait < -time.Second && !due.IsZero():
 		wait = max(2*overdueInterval, rationed)
@@ -70,6 +69,7 @@ func (s *Subscription) setPulse(wait time.Duration) {
 func (s *Subscription) speakInstead() {
 	s.peer.sender.beat()
 	s.overdue.Store(true)
+	s.peer.sender.Gate.Meter.Sign()
 	if !s.adviseStarved() {
 		s.signOfLife()
 	}

@@ -144,6 +144,16 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	return lag
 }
 
+// backlog is how long there has always been a turn waiting.
+func (s *scheduler) backlog(now time.Time) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting() == 0 {
+		return 0
+	}
+	return now.Sub(s.busySince)
+}
+
 // take returns the next subscription to send, if any, and hands on the runner's place.
 func (s *scheduler) take() (sub *Subscription) {
 	s.mu.Lock()

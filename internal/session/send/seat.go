@@ -42,7 +42,7 @@ func (s *Subscription) refuse() {
 		return
 	}
 	s.peer.CountRefusal()
-	s.fail(lite.CodeOverloaded, "this relay is full")
+	s.fail(lite.CodeOverloaded, s.peer.sender.Gate.Refusal("this relay is full", s.isMover()))
 }
 
 // isMover reports whether the viewer was watching already, here or on another relay.
@@ -81,7 +81,7 @@ func (s *Subscription) noteUnread(v *fanout.View) {
 	}
 	s.seat.CountUnread(v.Rate)
 	switch {
-	case s.cursor.failures < 2 || s.relayStarved():
+	case s.cursor.failures < 2 || s.relayToBlame():
 	case !s.served.After(s.seat.TakenAt()) && time.Since(s.seat.TakenAt()) > room.ResumeWithin && s.peer.sender.Gate.Scant():
 		s.seat.Leave(!s.joining)
 		s.roomBy = time.Now()
@@ -106,7 +106,7 @@ func (s *Subscription) sitsOut(v *fanout.View) bool {
 func (s *Subscription) turnedOut(v *fanout.View, why error) bool {
 	// A joiner's first group is often too old for a good line.
 	byChance := s.cursor.failures < 2 && !errors.Is(why, errTooSlow) && !errors.Is(why, errLeftOut)
-	if !s.seat.Taken() || byChance || s.relayStarved() || !s.seat.GaveUp(v) {
+	if !s.seat.Taken() || byChance || s.relayToBlame() || !s.seat.GaveUp(v) {
 		return false
 	}
 	s.roomBy = time.Now()

@@ -92,7 +92,17 @@ func (s *Subscription) doubtAbout(g *media.Group, period time.Duration, now time
 	if now.Sub(g.Born) < period+onTime {
 		return slip
 	}
-	return max(slip, media.Margin(g.Doubt, s.terms.MaxLatency, period))
+	return max(slip, media.Margin(g.Doubt, s.terms.MaxLatency, period)) + s.lostEndAllowance(now)
+}
+
+// lostEndAllowance is the time to send a group's FIN again, where a storm may well lose it. On TCP a FIN can't
+// be taken back, and a stock viewer has no check of its own, so it would be given a group that is past its budget.
+func (s *Subscription) lostEndAllowance(now time.Time) time.Duration {
+	const retransmission = 250 * time.Millisecond // Linux's least timeout, and a round trip
+	if s.owedSignal() && !s.overQUIC() && s.peer.sender.Gate.Meter.Stormed(now) {
+		return retransmission
+	}
+	return 0
 }
 
 // doubtToTell is what a group's notice adds to its age. A library's check of age is the last one, and an

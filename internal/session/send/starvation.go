@@ -58,6 +58,13 @@ func (p *pauses) since(t time.Time) bool {
 
 func (s *Subscription) relayStarved() bool { return s.peer.sender.pauses.starved.Load() }
 
+// relayToBlame reports whether the relay may itself be why the viewer has had no group since its last: it is
+// starved, was paused, or has been through a storm of requests.
+func (s *Subscription) relayToBlame() bool {
+	sender := s.peer.sender
+	return s.relayStarved() || sender.pauses.since(s.served) || sender.Gate.Meter.Stormed(s.served)
+}
+
 // lineIsBlameless reports whether delays are the relay's own: it is starved, and the line was quick until then.
 // Timing the line would measure the relay's pauses, and cost it more of them.
 func (s *Subscription) lineIsBlameless() bool {

@@ -63,3 +63,21 @@ func TestAStockViewersShortWaitIsAddedToGroupsLongerThanTheDefault(t *testing.T)
 		}
 	})
 }
+
+func TestInAStormAStockViewerIsSentNoGroupThatALostPacketWouldMakeTooOld(t *testing.T) {
+	for storm, want := range map[bool]string{false: "0:fin@2s 1:fin@5.8s", true: "0:fin@2s"} {
+		hubtest.Run(t, viewer.Options{Egress: 1e9}, func(r *hubtest.Rig) {
+			sink, c := r.Sink("video"), r.Connect(0, false)
+			c.Watch("video", lite.Terms{})
+			hubtest.Play(sink, 0, 0)
+			g := hubtest.Open(sink, 1, hubtest.Frames)
+			hubtest.Sleep(1800 * ms)
+			for i := 0; storm && i < 5000; i++ {
+				r.Hub.Retry(true)
+			}
+			sink.Deliver(g)
+			hubtest.Sleep(time.Second)
+			c.Expect(want)
+		})
+	}
+}

@@ -53,6 +53,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	v.follow(s, func(terms lite.Terms) {
 		v.peer.NoteStanding(lite.Standing(terms.Priority))
+		v.hub.Meter.Sign()
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()

@@ -1,0 +1,158 @@
+package room
+
+import (
+	"math"
+	"time"
+)
+
+// Those who are watching come first. All else that a relay does for clients is an errand: a handshake, a refusal, a sign
+// of life, the answer to a question. An errand has few bits but several packets, and a port's rate vouches only for as many
+// packets as carry that rate when they are full. So errands are rationed as if each of their packets were full. Groups do not
+// wait for them on that figure: most ports carry more packets, and a relay that is late sets off more errands (journal/errands.md).
+
+const (
+	// packetBits is a full packet's.
+	packetBits = 8 * 1500
+	// leastPackets is how many a second any port carries, however few its bits.
+	leastPackets = 2000
+	// handshakeBits are those of a handshake, for which groups wait.
+	handshakeBits = 8 * 4000
+)
+
+// An errand is what one costs.
+type errand struct {
+	packets float64 // that the relay sends
+	cpu     time.Duration
+}
+
+var (
+	handshakeErrand = errand{12, 1500 * time.Microsecond} // with the requests that follow it
+	refusalErrand   = errand{4, 150 * time.Microsecond}
+	packetErrand    = errand{1, 30 * time.Microsecond}
+)
+
+// shares are the parts of a relay's time that errands for one kind of client may take.
+type shares struct {
+	// Handshakes have idle of the port, or contended while sends are waiting for it. When the
+	// sends are late, that falls as far as least, and holds for the cores too if they are short.
+	idle, contended, least float64
+	// Those who are refused are told to come back at a pace that takes refusals of the port or the cores, but
+	// no sooner than soonest.
+	refusals float64
+	soonest  time.Duration
+}
+
+var (
+	// A dead neighbour's viewers come with a burst, and stretch it by a third at most.
+	moverShares = shares{idle: 3.0 / 4, contended: 1.0 / 4, least: 1.0 / 16, refusals: 0.1, soonest: 500 * time.Millisecond}
+	// A newcomer has no picture to lose.
+	newcomerShares = shares{idle: 1.0 / 2, contended: 1.0 / 8, least: 1.0 / 48, refusals: 0.04, soonest: time.Second}
+)
+
+const (
+	// longestRetry bounds the wait that a refusal asks for.
+	longestRetry = 30 * time.Second
+	// contendedLag is how long sends must have waited for handshakes to give way.
+	contendedLag = 20 * time.Millisecond
+	// lateLag is how late the sends must be for handshakes to have less than all the cores. Their share falls with the square of that.
+	lateLag = 100 * time.Millisecond
+	// signShare of the port is for signs of life, and they are never more than mostSigns a second.
+	signShare, mostSigns = 1.0 / 6, 10_000
+	// longestPacketWait bounds the wait of a packet that has no turn. Its viewer was told when to expect it.
+	longestPacketWait = 100 * time.Millisecond
+)
+
+// errands has a token bucket for each kind, as the time until which it is empty.
+type errands struct {
+	handshakes, retries struct{ movers, newcomers time.Time }
+	packets             time.Time
+}
+
+// portTime is how long the port needs for so many packets, or 0 if it has no known limit.
+func (r *Room) portTime(packets float64) time.Duration {
+	if rate := r.usualPace(); rate > 0 {
+		return time.Duration(packets / max(rate/packetBits, leastPackets) * float64(time.Second))
+	}
+	return 0
+}
+
+// timeFor is how long an errand takes of the port or of all the cores, whichever is longer.
+func (r *Room) timeFor(e errand) time.Duration {
+	return max(r.portTime(e.packets), e.cpu/time.Duration(r.cfg.Cores))
+}
+
+func over(d time.Duration, share float64) time.Duration { return time.Duration(float64(d) / share) }
+
+// Strain is how the sends stand at one moment.
+type Strain struct {
+	Lag     time.Duration // that the most urgent whole group has waited
+	Backlog time.Duration // for which there has always been a send waiting
+	Queued  bool          // goroutines are waiting for the cores
+}
+
+// Handshake books one, and returns how long it must wait. A mover's gives way to whole groups, above all once they have
+// waited for longer than they usually do. A newcomer's gives way to batches too, or they would all be left for the burst.
+func (r *Room) Handshake(mover bool, strain Strain, now time.Time) (wait time.Duration) {
+	clocks, behind := &r.errands.handshakes, max(strain.Lag, strain.Backlog)
+	next, s, waited, late := &clocks.newcomers, newcomerShares, behind, behind
+	if mover {
+		next, s, waited, late = &clocks.movers, moverShares, strain.Lag, max(strain.Lag-r.calm.window, 0)
+	}
+	share, lateShare := s.idle, max(math.Pow(lateLag.Seconds()/late.Seconds(), 2), s.least)
+	if waited > contendedLag {
+		share = s.contended
+	}
+	step := over(r.portTime(handshakeErrand.packets), min(share, lateShare))
+	if strain.Queued {
+		step = max(step, over(r.timeFor(handshakeErrand), lateShare))
+	}
+	start := later(later(clocks.movers, *next), now)
+	*next = start.Add(step)
+	r.note(handshakeErrand, now)
+	r.Book(handshakeBits, now)
+	return start.Sub(now)
+}
+
+// Retry books a refusal, and returns how long that client should stay away. Unless the relay is full,
+// only handshakes were short, and clients may come back as fast as an idle port takes those.
+func (r *Room) Retry(mover, full bool, now time.Time) time.Duration {
+	next, s := &r.errands.retries.newcomers, newcomerShares
+	if mover {
+		next, s = &r.errands.retries.movers, moverShares
+	}
+	r.note(refusalErrand, now)
+	step := over(r.timeFor(refusalErrand), s.refusals)
+	if !full {
+		step = min(step, over(r.timeFor(handshakeErrand), s.idle))
+	}
+	wait := min(max(next.Sub(now)+step, s.soonest), longestRetry)
+	*next = now.Add(wait)
+	return wait
+}
+
+// Packet books a lone one that has no turn, and returns how long it should wait. Thousands can fall due at one moment.
+func (r *Room) Packet(now time.Time) (wait time.Duration) {
+	wait = min(max(r.errands.packets.Sub(now), 0), longestPacketWait)
+	r.errands.packets = now.Add(wait + r.portTime(1))
+	if wait < timerGrain {
+		return 0
+	}
+	return wait
+}
+
+// Sign counts a sign of life or the answer to a question. Neither can wait.
+func (r *Room) Sign(now time.Time) { r.note(packetErrand, now) }
+
+// SignSpacing is the least mean time between two signs of life.
+func (r *Room) SignSpacing() time.Duration {
+	return max(over(r.portTime(1), signShare), time.Second/mostSigns)
+}
+
+// Padded returns the bits for which a write of so many holds the port: a packet's at least, as far as the viewers leave it the time.
+func (r *Room) Padded(bits float64) float64 {
+	if bits >= packetBits {
+		return bits
+	}
+	pace := r.usualPace()
+	return max(bits, min(pace*r.portTime(1).Seconds(), bits*pace/max(r.leastPort(moverLimits, 0), 1)))
+}

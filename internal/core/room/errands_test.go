@@ -1,0 +1,159 @@
+package room_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+)
+
+// tenThousandPackets is a relay whose port carries so many full ones a second.
+var tenThousandPackets = room.Config{Cores: 8, Egress: 10_000 * 8 * 1500 / 0.95}
+
+func TestHandshakesTakeABoundedShareOfThePort(t *testing.T) {
+	const packets = 12 // of each
+	for _, c := range []struct {
+		mover        bool
+		lag, backlog time.Duration
+		share        float64
+	}{
+		{true, 0, 0, 0.75}, {true, 0, time.Second, 0.75}, {true, 100 * ms, time.Second, 0.25}, {true, time.Second, time.Second, 1.0 / 16},
+		{false, 0, 0, 0.5}, {false, 0, 100 * ms, 0.125}, {false, 0, time.Second, 1.0 / 48},
+	} {
+		start := time.Unix(0, 0)
+		r, n := room.New(tenThousandPackets, start), 0
+		for now := start; now.Sub(start) < 10*time.Second && n < 100_000; n++ {
+			now = now.Add(r.Handshake(c.mover, room.Strain{Lag: c.lag, Backlog: c.backlog}, now))
+		}
+		if share := float64(n*packets) / 100_000; math.Abs(share-c.share) > 0.01 {
+			t.Errorf("%+v: handshakes took %.2f", c, share)
+		}
+	}
+}
+
+func TestNewcomersHandshakesWaitForMovers(t *testing.T) {
+	now := time.Unix(0, 0)
+	r := room.New(tenThousandPackets, now)
+	for range 8 {
+		r.Handshake(false, room.Strain{}, now)
+	}
+	first := r.Handshake(true, room.Strain{}, now)
+	for range 100 {
+		r.Handshake(true, room.Strain{}, now)
+	}
+	if newcomer := r.Handshake(false, room.Strain{}, now); first != 0 || newcomer < 150*ms {
+		t.Errorf("a mover waited %v for newcomers, and a newcomer %v for movers", first, newcomer)
+	}
+}
+
+func TestThoseWhoAreRefusedAreToldToComeBackAtAPaceThatTheRelayCanAfford(t *testing.T) {
+	now := time.Unix(0, 0)
+	r := room.New(tenThousandPackets, now)
+	if mover, newcomer := r.Retry(true, true, now), r.Retry(false, true, now); mover != 500*ms || newcomer != time.Second {
+		t.Errorf("the first were told %v and %v", mover, newcomer)
+	}
+	var last time.Duration
+	for range 5000 {
+		last = r.Retry(true, true, now)
+	}
+	// Four packets each, in a tenth of the port.
+	if newcomer := r.Retry(false, true, now); (last-20500*ms).Abs() > 10*ms || newcomer > 1100*ms {
+		t.Errorf("the last of 5,000 movers was told %v, and then a newcomer %v", last, newcomer)
+	}
+	if later := r.Retry(true, true, now.Add(21*time.Second)); later != 500*ms {
+		t.Errorf("once they had all been due, one was told %v", later)
+	}
+	r = room.New(tenThousandPackets, now)
+	for range 1000 {
+		last = r.Retry(false, false, now)
+	}
+	// Twelve packets each, in half of the port.
+	if (last - 3400*ms).Abs() > 10*ms {
+		t.Errorf("the last of 1,000 newcomers for whom there is room was told %v", last)
+	}
+}
+
+func TestSmallWritesArePacedAsPacketsOnlyWhileThePortHasTheTime(t *testing.T) {
+	const small = 1000
+	now := time.Unix(0, 0)
+	r := room.New(tenThousandPackets, now)
+	if got := r.Padded(small); math.Abs(got-8*1500) > 1 {
+		t.Errorf("on an idle port it counts for %v bits", got)
+	}
+	fill(r, now, 0, 500*ms, time.Second, 1500*ms)
+	if got := r.Padded(small); got < small || got > 1.25*small {
+		t.Errorf("on a full one it counts for %v", got)
+	}
+}
+
+// stormFor has the relay refuse thousands a second, while what it sends meets a port that is a tenth as fast, and waits for seconds.
+func stormFor(r *room.Room, now time.Time, length time.Duration, refusals int) time.Time {
+	for end := now.Add(length); now.Before(end); {
+		for range room.ReadEvery / (100 * ms) {
+			for range refusals {
+				r.Retry(true, true, now)
+			}
+			began := now
+			burst(r, now, 50*ms, 1, 8*20_000, func(since time.Duration, _ int) bool { return since > 5*ms })
+			now = began.Add(100 * ms)
+			r.Waited(3500*ms, now, now)
+		}
+		r.Read(room.Reading{CPU: 8 * room.ReadEvery}, now)
+	}
+	return now
+}
+
+func TestAStormIsNotTakenForFullness(t *testing.T) {
+	for _, c := range []struct {
+		refusals int
+		length   time.Duration
+		wantRoom bool
+	}{{500, 20 * time.Second, true}, {0, 20 * time.Second, false}, {500, 80 * time.Second, false}} {
+		now := time.Unix(0, 0)
+		r := room.New(room.Config{Cores: 8, Egress: hundredViewers.Egress}, now)
+		seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms)
+		now = now.Add(room.ReadEvery)
+		r.Read(room.Reading{}, now)
+		before := r.Figures(now).Port
+		for i := range len(seats) / 2 {
+			r.Leave(&seats[i])
+		}
+		now = stormFor(r, now, c.length, c.refusals)
+		rate, left := r.Figures(now).Port, r.Left(true, now)
+		if c.wantRoom != (left > 0.4) || c.wantRoom != (rate > 0.95*before) || !r.Full(false, now) {
+			t.Errorf("%+v: with half its viewers it has %.2f left for movers, and a port of %.3g that was %.3g", c, left, rate, before)
+		}
+	}
+}
+
+func TestLinksThatCatchUpInAStormLeaveViewersThePort(t *testing.T) {
+	now := time.Unix(0, 0)
+	r := room.New(hundredViewers, now)
+	read := func(forwarded float64) {
+		now = now.Add(room.ReadEvery)
+		r.Read(room.Reading{Forwarded: forwarded * room.ReadEvery.Seconds()}, now)
+	}
+	fill(r, now, 0)
+	read(5 * bitrate)
+	read(5 * bitrate)
+	for range 3 {
+		for range 10_000 {
+			r.Retry(true, true, now)
+		}
+		read(100 * bitrate)
+	}
+	if got := r.Figures(now).Port / bitrate; math.Abs(got-90) > 1 {
+		t.Errorf("the port has room for %.0f viewers", got)
+	}
+}
+
+func TestHandshakesLeaveTheCoresToLateSendsOnlyIfTheCoresAreShort(t *testing.T) {
+	for queued, want := range map[bool]time.Duration{false: 0, true: 16 * 1500 * time.Microsecond / 8} {
+		now, strain := time.Unix(0, 0), room.Strain{Lag: time.Second, Queued: queued}
+		r := room.New(room.Config{Cores: 8}, now)
+		if r.Handshake(true, strain, now); r.Handshake(true, strain, now) != want {
+			t.Errorf("%+v: handshakes are not %v apart", strain, want)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+// HandshakePause is how long each core should rest between handshakes.
+func (g *Gate) HandshakePause(newcomer bool) time.Duration {
+	return room.HandshakeRest(g.sends.Lag(), g.sends.Runnable()/g.cores, newcomer)
+}
+
+// BookHandshake books one on the port, and returns how long it must wait for that and for the cores.
+func (g *Gate) BookHandshake(newcomer bool) time.Duration {
+	strain := room.Strain{Lag: g.sends.Lag(), Backlog: g.sends.Backlog(), Queued: g.sends.Runnable() > g.cores/2}
+	wait := g.HandshakePause(newcomer)
+	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = max(wait, r.Handshake(!newcomer, strain, now)) })
+	return wait
+}
+
+// Retry books a refusal, and returns how long that client should stay away.
+func (g *Gate) Retry(mover bool) (wait time.Duration) {
+	full := mover && g.Busy(true) || !mover && g.ClosedToNewcomers()
+	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = r.Retry(mover, full, now) })
+	return wait
+}
+
+// Refusal books one, and returns its reason, which says when to come back.
+func (g *Gate) Refusal(reason string, mover bool) string {
+	return lite.WithRetry(reason, g.Retry(mover))
+}
+
+// Packet books a lone one that has no turn, and returns how long it should wait for the port.
+func (m *Meter) Packet() (wait time.Duration) {
+	m.Locked(func(r *room.Room, now time.Time) { wait = r.Packet(now) })
+	return wait
+}
+
+// Sign books a sign of life, or the answer to a question.
+func (m *Meter) Sign() { m.Locked((*room.Room).Sign) }
+
+// SignSpacing is room.Room.SignSpacing, as of the last group. It takes no lock.
+func (m *Meter) SignSpacing() time.Duration { return time.Duration(m.signSpacing.Load()) }
+
+// Stormed is room.Room.Stormed.
+func (m *Meter) Stormed(since time.Time) (stormed bool) {
+	m.Locked(func(r *room.Room, _ time.Time) { stormed = r.Stormed(since) })
+	return stormed
+}

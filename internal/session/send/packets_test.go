@@ -1,0 +1,41 @@
+package send_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+// A full relay's holds all stop at the same limit.
+func TestHeldEndsThatFallDueTogetherArePacedAsPackets(t *testing.T) {
+	const viewers, rate = 1500, 20_000
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(1.4 * viewers * rate)}, func(r *hubtest.Rig) {
+		sink := r.SinkWith("video", hubtest.Period)
+		play := func(seq media.Seq) { sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), rate, hubtest.Frames)) }
+		play(0)
+		var all []*hubtest.Client
+		for range viewers {
+			all = append(all, r.WatchAhead(0, lite.Terms{}))
+		}
+		for seq := range media.Seq(6) {
+			play(seq + 1)
+		}
+		hubtest.Sleep(hubtest.Period)
+		together, most := map[time.Duration]int{}, 0
+		for _, c := range all {
+			for _, g := range c.Records(1) {
+				if at := g.At.Truncate(10 * ms); g.Seq == 6 && g.End == "fin" {
+					together[at]++
+					most = max(most, together[at])
+				}
+			}
+		}
+		if most == 0 || most > 150 {
+			r.Errorf("%d groups ended within 10 ms", most)
+		}
+	})
+}
