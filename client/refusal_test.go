@@ -2,12 +2,16 @@ package client_test
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/session"
 )
 
 const unknownKey = "the token is signed by an unknown key"
@@ -32,6 +36,30 @@ func TestAKeyThatStaysUnknownIsAnError(t *testing.T) {
 		v := w.watch()
 		if w.until(20 * time.Second); !errors.Is(v.failure(), client.ErrRefused) {
 			t.Errorf("got %v", v.failure())
+		}
+	})
+}
+
+// barring is a relay at which the line-up does not let the source enter.
+type barring struct{ *relay }
+
+func (barring) Attach(string, string, uint32, port.Puller) (port.Ingest, error) {
+	return nil, lineup.ErrWrongRelay
+}
+
+func TestARelayAtWhichASourceMayNotEnterDoesNotKeepARefusedOneRunning(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		own, other := w.relays[0], w.relays[1]
+		other.server = session.NewServer(barring{other}, other.hub, other, slog.New(slog.DiscardHandler))
+		p, _ := w.publisher()
+		w.until(time.Second)
+		own.crash()
+		if w.until(20 * time.Second); p.Err() != nil {
+			t.Fatalf("while its own relay is down, the publisher says %v", p.Err())
+		}
+		own.with(func() { own.rejects, own.down = true, false })
+		if w.until(25 * time.Second); !errors.Is(p.Err(), client.ErrRefused) {
+			t.Errorf("the publisher says %v", p.Err())
 		}
 	})
 }

@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/clients/supply"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -64,6 +66,7 @@ func (u *uplink) fail(err error) {
 	u.tell(func(now time.Time) {
 		u.conn.Down(now, supply.Failure{
 			Err: err, Replaced: codeOf(err) == lite.CodeReplaced, Rejected: rejected(err), Retry: transport.RetryIn(err),
+			Barred: codeOf(err) == lite.CodeLimit && strings.Contains(err.Error(), lineup.ErrWrongRelay.Error()),
 			// A source's hello is refused only for the moment, in a crowd's rush, and its viewers are waiting.
 			TurnedAway: turnedAway(err) && !errors.Is(err, transport.ErrBusy),
 		})

@@ -80,6 +80,7 @@ type Failure struct {
 	Err        error
 	Replaced   bool          // another connection took the source's name
 	Rejected   bool          // asking again will not help
+	Barred     bool          // the line-up lets the source enter only at other relays
 	TurnedAway bool          // the relay works, but does not want this source for a while
 	Retry      time.Duration // the wait that the relay asked for
 }
@@ -108,6 +109,7 @@ type Policy struct {
 	closed    time.Time // when Close was called
 	excused   time.Time // until then a late probe is put down to the publisher's own backlog
 	rejecters []string
+	barred    []string          // relays that have no say in that
 	needless  map[string]string // the side of a partition that each relay was on when it was found to add nothing
 	bypass    bypass
 }
@@ -275,7 +277,7 @@ func (p *Policy) stopDials(which func(*Conn) bool, now time.Time) {
 }
 
 func (p *Policy) down(c *Conn, f Failure, now time.Time) {
-	if f.Rejected && now.Sub(c.confirmed) < judgedWithin {
+	if (f.Rejected || f.Barred) && now.Sub(c.confirmed) < judgedWithin {
 		c.confirmed = time.Time{} // the relay never really took the source
 	}
 	p.remove(c, now)
@@ -289,6 +291,9 @@ func (p *Policy) down(c *Conn, f Failure, now time.Time) {
 	if p.roster.Failed(c.Relay, p.millis(c.dialled), p.millis(now), f.TurnedAway); f.Retry > 0 {
 		p.roster.Rest(c.Relay, p.millis(now.Add(f.Retry)))
 	}
+	if p.barred = without(p.barred, c.Relay); f.Barred {
+		p.barred = append(p.barred, c.Relay)
+	}
 	if p.nextDial = now; !f.Rejected || slices.ContainsFunc(p.conns, (*Conn).works) { // one that is cut off still takes the token
 		return
 	}
@@ -298,7 +303,7 @@ func (p *Policy) down(c *Conn, f Failure, now time.Time) {
 	if !again {
 		p.rejecters = append(p.rejecters, c.Relay)
 	}
-	if again && !p.connected || len(p.rejecters) >= move.Quorum(p.roster.Len()) {
+	if again && !p.connected || len(p.rejecters) >= move.Quorum(p.roster.Len()-len(p.barred)) {
 		p.act(Action{Kind: Stop, Reason: Refused, Conn: c, Err: f.Err})
 	}
 }
