@@ -9,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestAConnectionOpensThoughItsRoundTripIsLong(t *testing.T) {
@@ -54,4 +55,22 @@ func TestARefusedDialIsRepeatedWhenTheRelaySays(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARefusedNewcomerPlaysSoonAfterASeatIsFree(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		r := w.relays[0]
+		r.serve(viewer.Options{Capacity: 200_000}) // one newcomer fits
+		first := w.watch()
+		w.until(5 * time.Second)
+		second := w.watch()
+		second.expect(2*time.Minute, "unavailable")
+		first.Close()
+		w.until(2*time.Minute + 5*time.Second)
+		second.mu.Lock()
+		defer second.mu.Unlock()
+		if len(second.story) < 2 {
+			t.Errorf("5 s after there was room: %v", second.story)
+		}
+	})
 }

@@ -18,3 +18,5 @@ A viewer that lists five relays would still take 50 s to ask each.
 
 No fixed wait serves every crowd: n viewers who each ask within 10 s cost n/10 refusals a second, and a refused viewer cannot tell whether n is 1 or 100,000.
 A fix needs the relay to say so, in each of its refusals: the TLS alert, QUIC's `CONNECTION_REFUSED`, the end of a session and the end of a subscription. That has not been built.
+
+**Fixed since.** All four [say when to come back](../retry-gate.md), and both libraries obey. A relay asks a lone newcomer for 1 s, and a crowd for as long as it takes to refuse them all, up to 30 s. The marked test's model relay now names a wait, and `TestARefusedNewcomerPlaysSoonAfterASeatIsFree` in `client` has a real relay's sessions.
