@@ -58,7 +58,7 @@ since a relay that missed an event cannot know of it. All of that is gone. [The 
 
 | Case | Now | What lost |
 |---|---|---|
-| Numbers fall, the codec or the period changes, or the channel returns after `EXT-X-ENDLIST` | The playlists end. For 40 s the index names new ones by `?from=`, and their segments have URLs of their own. | A new path: an older relay would answer 404 for it, and the cache recipe already keys on `from`. |
+| Numbers fall, the codec or the period changes, or the channel returns after `EXT-X-ENDLIST` | The playlists end. For 40 s the index names new ones by `?from=`, and their segments have URLs of their own. Every index also names the publisher's run. | Without the run, a new player from a relay that had missed the end was told of it by one that had not. A new path: an older relay would answer 404 for it, and the cache recipe already keys on `from`. |
 | Another sample rate | No discontinuity. For ffmpeg alone, the index puts the sound's timescale in the playlist's URL, and any relay converts to it. | Converting to the first timescale that a relay saw, which is history. Not converting starves ffmpeg's picture. Converting for every player gave one number two URLs, by which source a relay had, and hls.js stopped in one run of four. |
 | A leap in the numbers | Gaps before the new group, so the playlist keeps its length. For a player that joins then, the index has `EXT-X-START`. | Ending the playlist. And gaps before a cold relay's first group too: hls.js never started on groups of 3 s or more, since it began in a gap. |
 | Numbers in milliseconds | Divided by a power of two below the stride | Dividing by the stride, which is an estimate: 1,999 for 2,000 moves every number. The price is a gap of 1 ms for each group, which hls.js and ffmpeg played through with no interruption. |

@@ -25,6 +25,7 @@ type channel struct {
 	lineup  lineup.Entry
 	tracks  []*track
 	cues    cues
+	runs    []uint32  // of publishers whose groups the present edition has, the latest last
 	origin  time.Time // the date of timestamp 0 by this relay's clock, for a source that states none
 	closed  bool      // a playlist has said that the programme is over
 	ended   *edition  // the playlists before these, if any,

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -14,12 +15,14 @@ import (
 type edition struct {
 	windows map[string]*window // by track
 	cues    cues
+	runs    []uint32
+	closed  bool // the programme was over
 	until   time.Time
 }
 
 // startEdition empties the playlists. If players have had them, they are kept for a while, ended.
 func (c *channel) startEdition(now time.Time) {
-	ended := &edition{windows: map[string]*window{}, cues: c.cues, until: now.Add(idleAfter)}
+	ended := &edition{windows: map[string]*window{}, cues: c.cues, runs: c.runs, closed: c.closed, until: now.Add(idleAfter)}
 	served, next := false, media.Seq(0)
 	for _, t := range c.tracks {
 		served = served || t.served
@@ -34,7 +37,7 @@ func (c *channel) startEdition(now time.Time) {
 		}
 		c.ended, c.after = ended, next
 	}
-	c.cues, c.closed, c.origin = nil, false, time.Time{}
+	c.cues, c.runs, c.closed, c.origin = nil, nil, false, time.Time{}
 }
 
 // nameSlack is how far two relays' names for an edition can be apart, if one has had a group more.
@@ -50,15 +53,31 @@ func (c *channel) endedFor(v variant) *edition {
 	if c.forgetEnded(); c.ended == nil || c.names(v.after) {
 		return nil
 	}
+	// A player from an unknown run may be old or new. If the programme has only returned, either can go on.
+	if v.run != 0 && !slices.Contains(c.ended.runs, v.run) && (c.ended.closed || slices.Contains(c.runs, v.run)) {
+		return nil
+	}
 	return c.ended
 }
 
-// present returns what names the present edition.
-func (c *channel) present() variant {
-	if c.forgetEnded(); c.ended == nil {
-		return variant{}
+// noteRun takes the run of a group, or 0.
+func (c *channel) noteRun(id uint32) {
+	const most = 16
+	if len(c.runs) == 0 || c.runs[len(c.runs)-1] != id {
+		c.runs = slices.DeleteFunc(c.runs, func(other uint32) bool { return other == id })
+		c.runs = append(c.runs[max(0, len(c.runs)+1-most):], id)
 	}
-	return variant{after: c.after}
+}
+
+// present returns what names the present edition.
+func (c *channel) present() (v variant) {
+	if len(c.runs) > 0 {
+		v.run = c.runs[len(c.runs)-1]
+	}
+	if c.forgetEnded(); c.ended != nil {
+		v.after = c.after
+	}
+	return v
 }
 
 func (c *channel) forgetEnded() {

@@ -73,11 +73,29 @@ func TestAPlaylistThatCannotGoOnEndsForGoodAndTheIndexNamesAnother(t *testing.T)
 					send(1)
 					equal(t, r.get(fresh[0]).Code+r.get(fresh[1]).Code, 2*http.StatusOK)
 				}
-				equal(t, r.join(t, "video"), old[0])
+				equal(t, strings.Contains(r.join(t, "video"), "e104"), false)
 				equal(t, strings.ReplaceAll(r.outlineAt(t, fresh[0]), "_e104", ""), r.outlineAt(t, old[0]))
 			})
 		})
 	}
+}
+
+func TestANewPlayerFromARelayThatMissedTheEndIsNotToldOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		witness := carrying("main", runFrom(1, 100))
+		broadcast(100, 103, witness)
+		old := witness.join(t, "video")
+		witness.signal(port.Ended)
+		equal(t, witness.outlineAt(t, old), "100 101 102 103 end")
+		time.Sleep(2 * period)
+		witness.signal(port.Flowing)
+		witness.stated = runFrom(2, 106)
+		cold := carrying("backup", runFrom(3, 106))
+		broadcast(106, 108, witness, cold)
+		alike(t, cold.lists(t), witness, cold)
+		alike(t, witness.lists(t), witness, cold)
+		equal(t, witness.outlineAt(t, old), "100 101 102 103 end")
+	})
 }
 
 func TestASourceThatResumesFarBehindTheGapsGetsANewPlaylist(t *testing.T) {

@@ -229,7 +229,7 @@ func (t *track) playlist(l links) (file, error) {
 	if t.empty() {
 		return file{}, t.why()
 	}
-	t.served, c.closed = true, c.over()
+	t.served, c.closed, l.run = true, c.over(), 0
 	if l.subtitles != "" { // it would push the picture's own out of the cache
 		return playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2), nil
 	}

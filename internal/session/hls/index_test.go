@@ -123,6 +123,6 @@ func TestTheFirstPlayerOfLongGroupsIsNotRefused(t *testing.T) {
 func TestTheCacheRecipePassesOnAPlaylistsVariant(t *testing.T) {
 	recipe := must(os.ReadFile("../../../packaging/nginx-hls.conf"))
 	passed := regexp.MustCompile(string(regexp.MustCompile(`map \$arg_from .*{ ~(\S+) `).FindSubmatch(recipe)[1]))
-	equal(t, passed.MatchString(variant{after: 900_000_000, timescale: 48000}.String()), true)
+	equal(t, passed.MatchString(variant{after: 900_000_000, run: 7, timescale: 48000}.String()), true)
 	equal(t, passed.MatchString("1_0&jwt=x"), false)
 }

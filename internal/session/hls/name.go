@@ -25,6 +25,8 @@ const (
 type variant struct {
 	// after names the edition that followed one which ended before this number.
 	after media.Seq
+	// run is the publisher's when the player joined, by which a relay that has missed an end names the edition. Segments lack it.
+	run uint32
 	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so for it that must not change.
 	// Other players are given none: a segment's URL then depends on its source, and hls.js stops if a number's URL changes.
 	timescale uint32
@@ -34,6 +36,9 @@ func (v variant) String() string {
 	var parts []string
 	if v.after > 0 {
 		parts = append(parts, "e"+strconv.FormatUint(uint64(v.after), 10))
+	}
+	if v.run > 0 {
+		parts = append(parts, "r"+strconv.FormatUint(uint64(v.run), 10))
 	}
 	if v.timescale > 0 {
 		parts = append(parts, "t"+strconv.FormatUint(uint64(v.timescale), 10))
@@ -47,6 +52,9 @@ func parseVariant(text string) (v variant, ok bool) {
 		if digits, is := strings.CutPrefix(part, "e"); is {
 			after, _ := strconv.ParseUint(digits, 10, 63)
 			v.after = media.Seq(after)
+		} else if digits, is := strings.CutPrefix(part, "r"); is {
+			run, _ := strconv.ParseUint(digits, 10, 32)
+			v.run = uint32(run)
 		} else if digits, is := strings.CutPrefix(part, "t"); is {
 			v.timescale = parseTimescale(digits)
 		}
@@ -162,7 +170,7 @@ func (l links) init(track string, h *header) string {
 
 func (l links) segment(track string, s *segment) string {
 	label := "." + strconv.FormatUint(uint64(s.number), 10)
-	if l.timescale == s.header.mp4.Timescale {
+	if l.run = 0; l.timescale == s.header.mp4.Timescale {
 		l.timescale = 0
 	}
 	if l.variant != (variant{}) {

@@ -90,6 +90,7 @@ func (t *track) add(s *segment, now time.Time) error {
 		s.header = held.header // whose bytes the URL already names
 	}
 	s.came, s.origin = now, c.originOf(s)
+	c.noteRun(s.run.ID)
 	t.pace(s)
 	t.meter.add(s, t.period)
 	t.last, t.reached, t.came, c.sourceless = s, s.number, now, false
