@@ -118,7 +118,7 @@ func (s *session) probe(n uint64) error {
 	return send(s.notices, lite.Terms{Priority: uint8(s.standing.Load()), Start: lite.At(media.Seq(n))}.Append(nil), false)
 }
 
-func (s *session) close() { s.Close(cancelled, "") }
+func (s *session) close() { s.Close(transport.Code(lite.CodeCancel.Closing()), "") }
 
 func send(stream transport.SendStream, message []byte, fin bool) error {
 	if err := stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {

@@ -46,7 +46,7 @@ var (
 
 // parseRights reads a token's claims or a key's scope. A field that is not known
 // is an error: it may have been meant to narrow the rights, as a misspelt root is.
-func parseRights(data []byte, alsoKnown []string) (rights, error) {
+func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error) {
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(data, &fields); err != nil {
 		return rights{}, err
@@ -75,12 +75,8 @@ func parseRights(data []byte, alsoKnown []string) (rights, error) {
 		return rights{}, errors.New(`the claim "aud" names nobody`)
 	}
 	r := wire.rights()
-	for _, p := range wire.PublishPatterns {
-		r.publish = append(r.publish, p.Under(wire.Root))
-	}
-	for _, p := range wire.WatchPatterns {
-		r.watch = append(r.watch, p.Under(wire.Root))
-	}
+	r.publish = append(r.publish, wire.PublishPatterns.under(wire.Root, prefixes)...)
+	r.watch = append(r.watch, wire.WatchPatterns.under(wire.Root, prefixes)...)
 	return r, nil
 }
 

@@ -1,11 +1,14 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/elliptic"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"math/big"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -225,5 +228,27 @@ func TestATokenIsRevokedAndHiddenHoweverItsIssuerSpacesItsJSON(t *testing.T) {
 	}
 	if text := "homework-for-everybody.example.com/news.one"; Redact(text) != text || HoldsToken(text) || HoldsBrokenToken(text) {
 		t.Errorf("%s is taken for a token", text)
+	}
+}
+
+func TestOnlyAKeyThatSaysSoMakesPrefixesOfPlainPaths(t *testing.T) {
+	m := newMesh(t, "a")
+	o := options(m, "a")
+	keys := filepath.Join(o.Dir, TokenKeysFile)
+	plain := must(os.ReadFile(keys))
+	check(t, os.WriteFile(keys, bytes.Replace(plain, []byte(`"kid"`), []byte(`"prefixes": true, "kid"`), 1), 0o600))
+	s := must(Load(o))
+	news := signAny(m, `{"subscribe": ["news", "sport/*"], "publish": ["news/one"]}`)
+	g := must(s.Authorize("/", news))
+	if !g.CanWatch("news/one/hd") || g.CanWatch("newsroom") || !g.CanWatch("sport/one") || g.CanWatch("sport/one/hd") || !g.CanPublish("news/one/hd") || g.CanPublish("news/two") {
+		t.Errorf("the grant is %+v", g)
+	}
+	if !must(s.Authorize("/", signAny(m, `{"subscribe": [""]}`))).CanWatch("sport/one") {
+		t.Error("an empty prefix is not everything")
+	}
+	check(t, os.WriteFile(keys, plain, 0o600))
+	check(t, s.Reload(o))
+	if must(s.Authorize("/", news)).CanWatch("news/one") || g.Revoked() == nil {
+		t.Error("a token or its session stayed wide when its key no longer said so")
 	}
 }

@@ -16,6 +16,17 @@ func subtrees(root string, prefixes []string) (all patterns) {
 	return all
 }
 
+// under returns the patterns relative to root. With prefixes, a plain path stands for all that is under it too.
+func (ps patterns) under(root string, prefixes bool) (all patterns) {
+	for _, p := range ps {
+		if path, exact := p.Stem(); prefixes && exact {
+			p = pattern.Subtree(path)
+		}
+		all = append(all, p.Under(root))
+	}
+	return all
+}
+
 func (ps patterns) match(path string) bool {
 	return slices.ContainsFunc(ps, func(p pattern.Pattern) bool { return p.Matches(path) })
 }

@@ -54,7 +54,10 @@ func Redact(text string) string {
 type tokenKey struct {
 	jose.JSONWebKey
 	scope *rights // if set, the most that its tokens may allow
-	// material is the same for two entries that verify the same signatures.
+	// prefixes says that its issuer means each path in "publish" and "subscribe" to cover all that is under it.
+	// Earlier issuers mean that path alone, so only a key can say it: any other way would widen their tokens.
+	prefixes bool
+	// material is the same for two entries that verify the same signatures, and read their claims alike.
 	material string
 }
 
@@ -72,12 +75,18 @@ func (k *tokenKey) UnmarshalJSON(data []byte) error {
 	if err != nil {
 		return err
 	}
-	k.material = string(material)
-	var extra struct{ Scope *json.RawMessage }
-	if err := json.Unmarshal(data, &extra); err != nil || extra.Scope == nil {
-		return err
+	var extra struct {
+		Scope    *json.RawMessage
+		Prefixes bool
 	}
-	scope, err := parseRights(*extra.Scope, nil)
+	if err := json.Unmarshal(data, &extra); err != nil {
+		return fmt.Errorf("key %q: %w", k.KeyID, err)
+	}
+	k.prefixes, k.material = extra.Prefixes, fmt.Sprint(string(material), extra.Prefixes)
+	if extra.Scope == nil {
+		return nil
+	}
+	scope, err := parseRights(*extra.Scope, nil, k.prefixes)
 	if err != nil {
 		return fmt.Errorf("the scope of key %q: %w", k.KeyID, err)
 	}
@@ -167,7 +176,7 @@ func (c *credentials) verify(token string) (*verified, error) {
 		return nil, jwt.ErrTokenMalformed
 	}
 	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material}
-	if v.rights, err = parseRights(claims.raw, registeredFields); err != nil {
+	if v.rights, err = parseRights(claims.raw, registeredFields, key.prefixes); err != nil {
 		return nil, fmt.Errorf("in the token, %w", err)
 	}
 	if !key.allows(v.rights) {

@@ -8,13 +8,13 @@ type Code uint32
 
 // The codes that a relay sends. docs/moq-lite.md says what a client should do about each.
 const (
-	CodeCancel       Code = 0  // no longer wanted
-	CodeStale        Code = 2  // a group that can no longer arrive within the budget
-	CodeTimeout      Code = 3  // the peer did not complete a request in time
-	CodeUnauthorized Code = 6  // the token does not allow it, or has expired
-	CodeNotFound     Code = 13 // a publisher has no such track
-	CodeProtocol     Code = 15 // a malformed or oversized message
-	CodeUnsupported  Code = 17 // a kind of stream that is not served
+	CodeCancel       Code = 1    // no longer wanted
+	CodeStale        Code = 2    // a group that can no longer arrive within the budget
+	CodeTimeout      Code = 0x31 // the peer did not complete a request in time
+	CodeUnauthorized Code = 6    // the token does not allow it, or has expired. Released libraries need this number, and not moq-lite's 0x3B.
+	CodeNotFound     Code = 0x33 // a publisher has no such track
+	CodeProtocol     Code = 15   // a malformed or oversized message
+	CodeUnsupported  Code = 0x30 // a kind of stream that is not served
 
 	CodeUnavailable Code = 64 // no usable source
 	CodeRenumbered  Code = 65 // the only sources left count differently
@@ -32,7 +32,7 @@ const (
 )
 
 // closingCodes are the numbers that moq-lite registers for closing a session.
-var closingCodes = map[Code]uint32{CodeUnauthorized: 0x2, CodeProtocol: 0x3, CodeTimeout: 0x11, CodeUnsupported: 0x15}
+var closingCodes = map[Code]uint32{CodeCancel: 0, CodeUnauthorized: 0x2, CodeProtocol: 0x3, CodeTimeout: 0x11, CodeUnsupported: 0x15}
 
 // Closing returns the number with which a session is closed for this reason.
 func (c Code) Closing() uint32 {
