@@ -20,6 +20,8 @@ const (
 	// On a slowLine, which takes this long for a group, one batch is a tenth of a player's margin. It is
 	// clearly under the 500 ms of a line of four times the bitrate, which must not change sides by chance.
 	slowLine = 450 * time.Millisecond
+	// stallNoticed is how long after a group was due its source may yet turn out to have stalled.
+	stallNoticed = 300 * time.Millisecond
 	// leastHold is the shortest hold that is worth a write of its own.
 	leastHold = 10 * time.Millisecond
 	// endMargin is the least of the budget that a hold leaves. The end may wait behind a batch.
@@ -124,7 +126,7 @@ func (s *Subscription) lineTakes(b *fanout.Batch, v *fanout.View) bool {
 	case now.Before(s.heldUntil) && through.After(s.heldUntil):
 		s.held.awaited.Store(true)
 		return false
-	case now.Before(v.Due) && through.After(v.Due):
+	case now.Before(v.Due.Add(stallNoticed)) && through.After(v.Due):
 		return false
 	case !now.Before(s.heldUntil):
 		s.releaseEnd() // its timer may be just behind
