@@ -39,14 +39,17 @@ All runs were valid, had the libraries' one gate for retries, and breached P2 to
 | E | 144,000 | None | 578 and 3,440 | 45,676 and 103,195 | 85,605 and 156,023 | 143,324 | 85,528 | 135,016 |
 | F | 144,000 | Yes | 330 and 848 | 8,902 and 30,136 | 24,666 and 57,856 | 137,355 | 126,797 | 141,509 |
 
-No run collapsed at a crash or a pause of one relay, with rationing or without, so the libraries' gate is what ended that. Rationing cut the skips at those faults to between an eighth and three quarters. No run met the target of 99% within 10 s,
+Run A collapsed while its viewers joined, and climbed back over 40 s. No other collapsed at the crash or pause of one relay, with rationing or without. That is probably the libraries' gate, but ae1f77f5 was not run on this site.
+Rationing cut the skips at those faults to between an eighth and three quarters. None of B to F met the target of 99% within 10 s,
 and run C recovered far more slowly than B. Its gateways and one woken relay stayed at their machines' limit on packets with half their viewers, while the others were full. Why is not known.
 The faster return to a relay that has room, and the allowance for a lost FIN below, came after these runs.
 
 ## What these runs showed, and is still to do
 
-- **Spares and shedding are a storm of their own.** In runs D to F there were 2,500 to 8,000 dials a second between the faults. Moves came in waves of 4,000 to 16,000 in 2 s, in each run first just after the last viewers had joined.
-  Each wave came with late groups and, a moment before, no fault. That is the pattern of the 23,885 moves seen at ae1f77f5.
+- **Waves of moves with no fault,** like the 23,885 at ae1f77f5, came in each of D to F just after the last viewers had joined: 4,000 to 8,000 in 2 s. In E and F each was one relay, whose transmit queue
+  dropped 34,000 to 57,000 packets a second. Its links lost packets too, so its hedges rose, and it lost a fifth to two fifths of its viewers. What begins that is not known. Every relay's send window
+  went between 0.25 and 0.8 s every few bursts, which may be its collections, and a late burst is sent beside a sign of life for each viewer.
+- **Spares and shedding are a storm of their own.** In D to F there were 2,500 to 8,000 dials a second between the faults.
 - **A late gateway makes a whole region late,** and gateways have as many viewers as the other relays. In run D the drops at the restart were on the two gateways, and every relay's hedges rose at once.
 - **Signs of life are spaced for each viewer, but the first ones all leave together** when a source seems late. They could wait for the port as held ends do, but a library takes one that is 150 ms late for a bad sign.
 - **Thin groups take twice the packets with `egress` set,** since they are then cut into batches and held: 3 packets a second for each viewer, against 1.6.
