@@ -152,7 +152,8 @@ func measure(ctx context.Context, relay string, receivers []*localmesh.Process, 
 		drops += strings.Count(p.Log(), "dropping a group")
 	}
 	if slices.Sort(all.delays); len(all.delays) == 0 {
-		return fmt.Errorf("no frame came:\n%.2000s", receivers[0].Log())
+		text := receivers[0].Log()
+		return fmt.Errorf("no frame came, %d groups were dropped, and the log ends:\n%s", drops, text[max(0, len(text)-1500):])
 	}
 	share := func(f float64) time.Duration {
 		return all.delays[int(f*float64(len(all.delays)-1))].Round(time.Millisecond)

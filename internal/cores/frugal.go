@@ -11,7 +11,7 @@ import (
 // Frugal suits the runtime to a process that receives live feeds, unless GOMAXPROCS or GOGC say otherwise. See journal/native-ingest.md.
 //
 // Each datagram passes through several goroutines, and with cores to spare each hand-over wakes a thread, which costs more than
-// the work. So the process keeps to one core until it has used a fifth of that. Its heap is mostly frames, which the collector
+// the work. So the process keeps to one core while it uses under a fifth of that. Its heap is mostly frames, which the collector
 // need not scan, so collecting twice as often costs little and saves a quarter of the memory.
 var Frugal = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
@@ -22,11 +22,18 @@ var Frugal = sync.OnceFunc(func() {
 	}
 	runtime.GOMAXPROCS(1)
 	go func() {
-		const look = 250 * time.Millisecond
-		for before := Spent(); ; before = Spent() {
-			if time.Sleep(look); Spent()-before > look/5 {
-				runtime.SetDefaultGOMAXPROCS()
-				return
+		const look, calm = 250 * time.Millisecond, 5 * time.Second
+		for busy, one := time.Now(), true; ; {
+			before := Spent()
+			switch time.Sleep(look); {
+			case Spent()-before > look/5:
+				if busy = time.Now(); one {
+					runtime.SetDefaultGOMAXPROCS()
+				}
+				one = false
+			case !one && time.Since(busy) > calm:
+				runtime.GOMAXPROCS(1)
+				one = true
 			}
 		}
 	}()

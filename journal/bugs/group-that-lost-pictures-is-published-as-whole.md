@@ -42,3 +42,6 @@ Of 40 such losses of one H.265 picture, none had been caught, and now 22 are (`T
 
 **Still open** if no other counter jumps, which is the marked half of that test, or if the other PID's next packet comes after the group's end. The first leaves no trace in the transport.
 The second would need every pause to be held for up to 0.5 s, until the next table, which was not built.
+
+**Since MPEG-TS is read natively** ([native-ingest](../native-ingest.md)), SRT's and RTP's numbers abort the group first-hand, whatever the count of packets and the frame rate.
+`TestALossCostsTheGroupsThatItTouchesAndNoOthers` in `transmux` loses each run of 1, 3, 7 and 16 packets in turn. What is above stays open for bare UDP, RTMP and ffmpeg.
