@@ -91,7 +91,7 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 		return false
 	case p.Clock == nil || !s.mayBring(p):
 		return c.answered
-	case p.queues() && !p.queuesWith(c):
+	case p.queues() && !p.queuesWith(c) && (p.Report.Backlog.Shed || now.Sub(s.failover.bottleneck.shedAt) < narrowFor):
 		return false // it takes little of any link that they share, and its own must go on shedding
 	case !s.passed(now, s.contest.since.Add(-1)):
 		return false
