@@ -25,14 +25,19 @@ type Scope struct {
 // Claims are the contents of a token that Sign issues.
 type Claims struct {
 	Scope
+	// Seats, unless 0, is how many subscriptions its holders may have at one relay.
+	Seats int `json:"seats,omitempty"`
 	jwt.RegisteredClaims
 }
 
 // rights are the channels that a token or a key allows, by their full paths.
-type rights struct{ publish, watch patterns }
+type rights struct {
+	publish, watch patterns
+	seats          int
+}
 
 func (s Scope) rights() rights {
-	return rights{subtrees(s.Root, s.Publish), subtrees(s.Root, s.Watch)}
+	return rights{publish: subtrees(s.Root, s.Publish), watch: subtrees(s.Root, s.Watch)}
 }
 
 func (r rights) contain(other rights) bool {
@@ -41,7 +46,7 @@ func (r rights) contain(other rights) bool {
 
 var (
 	scopeFields      = []string{"root", "put", "get", "publish", "subscribe"}
-	registeredFields = []string{"exp", "nbf", "iat", "aud", "iss", "sub", "jti"}
+	registeredFields = []string{"exp", "nbf", "iat", "aud", "iss", "sub", "jti", "seats"}
 )
 
 // parseRights reads a token's claims or a key's scope. A field that is not known
@@ -57,7 +62,7 @@ func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error)
 		}
 	}
 	// Each of these narrows a token, and null would pass for its absence. JavaScript writes NaN as null.
-	for _, name := range []string{"root", "exp", "nbf", "aud"} {
+	for _, name := range []string{"root", "exp", "nbf", "aud", "seats"} {
 		if string(fields[name]) == "null" {
 			return rights{}, fmt.Errorf("the claim %q is null", name)
 		}
@@ -67,6 +72,7 @@ func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error)
 		Audience        jwt.ClaimStrings `json:"aud"`
 		PublishPatterns patterns         `json:"publish"`
 		WatchPatterns   patterns         `json:"subscribe"`
+		Seats           *int             `json:"seats"`
 	}
 	if err := json.Unmarshal(data, &wire); err != nil {
 		return rights{}, err
@@ -75,6 +81,11 @@ func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error)
 		return rights{}, errors.New(`the claim "aud" names nobody`)
 	}
 	r := wire.rights()
+	if wire.Seats != nil {
+		if r.seats = *wire.Seats; r.seats < 1 {
+			return rights{}, errors.New(`the claim "seats" must be 1 or more`)
+		}
+	}
 	r.publish = append(r.publish, wire.PublishPatterns.under(wire.Root, prefixes)...)
 	r.watch = append(r.watch, wire.WatchPatterns.under(wire.Root, prefixes)...)
 	return r, nil

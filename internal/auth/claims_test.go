@@ -56,6 +56,9 @@ func TestWhatClaimsAllow(t *testing.T) {
 		{`{"exp": null, "get": ""}`, "/", "is null"},
 		{`{"nbf": null, "get": ""}`, "/", "is null"},
 		{`{"aud": null, "get": ""}`, "/", "is null"},
+		{`{"seats": 2, "get": "sport"}`, "/", "sport/one"},
+		{`{"seats": 0, "get": ""}`, "/", "1 or more"},
+		{`{"seats": null, "get": ""}`, "/", "is null"},
 		{`{"aud": [], "get": ""}`, "/", "names nobody"},
 	} {
 		g, err := s.Authorize(c.path, signAny(m, c.claims))

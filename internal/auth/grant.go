@@ -58,6 +58,14 @@ func (g Grant) Identity() []any {
 	}
 }
 
+// Seats returns the token's id, and how many subscriptions its holders may have at this relay. 0 means any number.
+func (g Grant) Seats() (id string, most int) {
+	if g.token == nil {
+		return "", 0
+	}
+	return g.token.id, g.token.seats
+}
+
 // Revoked returns an error if a Reload has taken away the token or its key.
 func (g Grant) Revoked() error {
 	if g.token == nil {

@@ -40,6 +40,7 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 	flags.StringArrayVar((*[]string)(&claims.Watch), "watch", nil, "allow watching under `PREFIX`; repeatable")
 	flags.StringVar(&claims.Root, "root", "", "the `PATH` that the prefixes are relative to")
 	flags.StringVar(&claims.Subject, "subject", "", "the `NAME` of the holder, which relays log beside the token's id")
+	flags.IntVar(&claims.Seats, "seats", 0, "allow all its holders `N` subscriptions at each relay, catalogs aside (default: any number)")
 	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h for 30 days, or 0 for no end (default 24h, or 8760h with --publish)")
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")
 	keys := flags.String("stream-key", "", "print a short key in place of the token, and add both to this `FILE`, for 'hitless ingest --keys'")
@@ -58,6 +59,8 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 			}
 		}
 		switch {
+		case claims.Seats < 0:
+			return usagef("--seats %d is negative", claims.Seats)
 		case *keys != "" && (len(claims.Publish) != 1 || claims.Publish[0] == ""):
 			return usagef("--stream-key needs one --publish, with the channel's whole path")
 		case *keys == "" && *source != "":

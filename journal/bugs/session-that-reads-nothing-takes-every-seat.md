@@ -19,4 +19,6 @@ In drills, newcomers and movers whose lines were stalled for 6 to 16 s before th
 No rule on reading can stop it. Until its first group is due, such a session looks the same as a mover on a slow line, whose seat P2 forbids giving away. It takes a limit on one address or one token, and an audience may share both.
 A bound on all unread seats together would let the same sessions keep everybody out more cheaply, since a newcomer has read nothing either. Taking seats from the oldest only makes them dial again. One that has read, and then leaves even its notices unread, can keep its seats until it is closed for that after 60 s.
 
+**Narrowed.** A token may now have a `seats` claim, which bounds its holders at each relay (`TestATokensHoldersShareItsSeats`). It has no default, since a whole audience may share one token. Public channels, and tokens without it, stay open to this.
+
 **Not built.** Two subscriptions to a track for each session: 256 different tracks would do the same harm, and a wall of screens may show one thrice.

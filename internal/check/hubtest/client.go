@@ -65,7 +65,10 @@ func (r *Rig) ConnectAs(line float64, cfg viewer.Config) *Client {
 	if err != nil {
 		r.Fatal(err)
 	}
-	cfg.Session, cfg.Version, cfg.Grant, cfg.Fail = c, lite.V05, grant, func(err error) { r.Error(err) }
+	if !cfg.Grant.Watches() {
+		cfg.Grant = grant
+	}
+	cfg.Session, cfg.Version, cfg.Fail = c, lite.V05, func(err error) { r.Error(err) }
 	c.Viewer = r.Hub.NewViewer(cfg)
 	r.clients = append(r.clients, c)
 	return c

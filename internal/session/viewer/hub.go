@@ -81,12 +81,13 @@ type Hub struct {
 	*notice.Sides
 	Tracks *fanout.Hub
 
-	sender    *send.Sender
-	directory *Directory
-	refer     func(newcomer bool) (lite.Referral, bool)
-	stop      context.CancelFunc
-	hop       uint64
-	started   time.Time // zero of the clock in notices
+	sender     *send.Sender
+	directory  *Directory
+	tokenSeats tokenSeats
+	refer      func(newcomer bool) (lite.Referral, bool)
+	stop       context.CancelFunc
+	hop        uint64
+	started    time.Time // zero of the clock in notices
 }
 
 // NewHub returns a Hub that takes tracks from edge, and announces what directory lists.

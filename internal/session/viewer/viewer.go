@@ -229,13 +229,21 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 		return
 	}
 	held, code, err := v.acquire(m.Path, m.Track, m.MaxLatency)
+	var leave func()
+	if err == nil {
+		if leave, err = v.hub.tokenSeats.take(v.Grant, held.Track); err != nil {
+			code = lite.CodeLimit
+			held.Release()
+		}
+	}
 	if err != nil {
 		v.notices.Tell(&lite.Notice{Kind: lite.NoticeSignal, Path: m.Path, Track: m.Track, Code: code, Text: err.Error()})
 		v.end(s, code)
 		return
 	}
-	sub := v.peer.NewSubscription(&request{v, s, m.ID}, m.ID, m.Path, held, m.Terms)
+	sub := v.peer.NewSubscription(&request{v, s, m.ID, leave}, m.ID, m.Path, held, m.Terms)
 	if !v.add(m.ID, sub) {
+		leave()
 		held.Release()
 		v.end(s, lite.CodeProtocol)
 		return
