@@ -11,7 +11,7 @@ function peer(t: TestContext, name: string, script: string, ...args: string[]): 
   return start(t, name, process.execPath, [join(import.meta.dirname, "peers", script), ...args]);
 }
 
-async function playThrough(t: TestContext, victim: "source" | "ingress" | "transit", position: number): Promise<void> {
+async function playThrough(t: TestContext, victim: "source" | "ingress" | "transit", position: number, maxLatency = 0): Promise<void> {
   const mesh = await startMesh(t);
   const source = peer(t, "a", "source.ts", `ws://${mesh.ingressA.listen}/?source=a`);
   peer(t, "b", "source.ts", `ws://${mesh.ingressB.listen}/?source=b&cost=10`);
@@ -21,7 +21,7 @@ async function playThrough(t: TestContext, victim: "source" | "ingress" | "trans
     [["edge", "transitA", "ingressA"], ["edge", "transitB", "ingressB"]],
   );
 
-  const seen = jsonLines<Seen>(peer(t, "viewer", "viewer.ts", `ws://${mesh.edge.listen}/`));
+  const seen = jsonLines<Seen>(peer(t, "viewer", "viewer.ts", `ws://${mesh.edge.listen}/`, String(maxLatency)));
   const groups = () => seen.filter((line) => "group" in line);
   const sourceOf = (group?: { frames: string[] }) => group?.frames[0]?.split("/")[0] ?? "";
   await until("groups from the active source", () => groups().length >= 2 && sourceOf(groups().at(-1)) === "a");
@@ -51,6 +51,7 @@ describe("@moq/net loses no group", { concurrency: 3 }, () => {
       test(`when the ${victim} is killed ${position * 100}% into a group`, (t) => playThrough(t, victim, position));
     }
   }
+  test("when it asks for less latency than a group lasts", (t) => playThrough(t, "source", 0.95, 100));
 });
 
 test("@moq/net takes no cut group for a whole one when it is held as the channel ends", async (t) => {

@@ -1,4 +1,4 @@
-// A viewer written on unmodified @moq/net, with its defaults. Usage: viewer.ts URL.
+// A viewer written on unmodified @moq/net, with its defaults. Usage: viewer.ts URL [MAX LATENCY].
 // It prints everything that the library shows it, and hides no duplicate and no broken group.
 import * as Moq from "@moq/net";
 import { channel, type Seen, type Stamp, track } from "./numbered.ts";
@@ -24,7 +24,7 @@ async function readAnnouncements(announced: Moq.Announce.Consumer): Promise<void
 
 const connection = await Moq.Connection.connect(new URL(process.argv[2] ?? ""));
 void readAnnouncements(connection.announced());
-const subscription = connection.consume(Moq.Path.from(channel)).subscribe(track);
+const subscription = connection.consume(Moq.Path.from(channel)).subscribe(track, { latencyMax: Number(process.argv[3] ?? 0) });
 try {
   for (let group; (group = await subscription.recvGroup()); ) void readGroup(group);
   print({ over: "finished" });
