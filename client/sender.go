@@ -72,6 +72,9 @@ func (u *uplink) announce(stream transport.Stream, r *lite.Reader) error {
 		defer u.mu.Unlock()
 		u.announced = now
 	})
+	if u.announcedAt().IsZero() { // it has been given up, and the policy would not know that it took the name
+		return u.ctx.Err()
+	}
 	if err := send(stream, reply, false); err != nil {
 		return err
 	}

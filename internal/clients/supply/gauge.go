@@ -13,7 +13,7 @@ const (
 	// Relays answer 20 probes a second in the long run, of which five are for liveness.
 	markSpacing, markBurst = time.Second / 12, 400
 	// leastSample is the shortest time over which a rate is measured.
-	leastSample = 60 * time.Millisecond
+	leastSample = 40 * time.Millisecond
 	// stalledAfter is how long past the round trip a relay may say nothing, before its connection counts as using no line.
 	stalledAfter = 300 * time.Millisecond
 )

@@ -119,7 +119,7 @@ func (t *Transfer) Next(now time.Time, g Group, following []Group) Grant {
 		return Grant{Abandon: true}
 	case !primary:
 		window = c.gauge.window(now, spareQueue)
-	case !deadline.IsZero(): // little is queued, so that it can still be given up; but a busy relay's late answers must not starve it
+	case !deadline.IsZero(), c.behind && g.Finished && g.Written.Before(c.announced): // little is queued, so that it can still be given up; but a busy relay's late answers must not starve it
 		window = max(c.gauge.window(now, spareQueue+c.gauge.minRTT), g.Size/10)
 	case p.roster.Len() > 1 && c.gauge.stalled(now): // the next relay may be about to need the line
 		return Grant{}
