@@ -18,7 +18,7 @@ The missing facts were the line's queue and rate, and what the mesh already had.
 
 - Each group is primary on one connection. Spare bytes go while no primary byte waits, and keep the queue to 60 ms. A stalled connection's bytes don't count as waiting.
 - The last 1.5 s are still offered, but as spares: viewers who leave the same relay may lack a group that it had. On a narrow line they are dropped within 0.6 s.
-- A backlog is measured as it goes, and given up if it would arrive over 3.7 s old, or 3.92 s once it has been found in time. Throughput counts only once it has stopped rising, so slow start is not taken for a narrow line.
+- A backlog is measured as it goes, and given up if it would arrive over 3.7 s old, or 3.92 s once half of it has been sent. Throughput counts only once it has stopped rising, so slow start is not taken for a narrow line.
 - A lasting copy is given up if it has fallen behind the first for a second.
 - A relay that has said nothing at all for 0.5 s and a round trip is silent. That took 0.8 to 1 s.
 
@@ -30,15 +30,15 @@ In virtual time (`TestNoSingleFaultOnANarrowUplinkBreaksAPromise`), with a round
 |---|---|---|---|
 | Frames, 1.5 times the bitrate | drain | 2.62 s, 0 | 1.92 s, 0 |
 | | crash | 2.92 s, 0 | 1.90 s, 0 |
-| | pause | **4.78 s**, 3 | 2.48 s, 2 |
-| | cut | **5.78 s**, 9 | **3.12 s**, 6 |
+| | pause | **4.78 s**, 3 | 2.50 s, 3 |
+| | cut | **5.78 s**, 9 | **3.10 s**, 6 |
 | Whole groups, twice the bitrate | drain | 2.94 s, 0 | 2.90 s, 0 |
 | | crash | 2.86 s, 4 | 2.86 s, 3 |
 | | pause | **3.78 s**, 9 | 2.86 s, 4 |
 | | cut | **4.94 s**, 14 | **4.30 s**, 12 |
 
 On real processes (`TestNarrowUplinks` in `test/promises`), ten lone sources of 3 Mbit/s each have a line with a round trip of 20 ms and a buffer of 0.5 s, on every transport. Each cell has the channels on which a promise broke,
-and the groups that the ten library viewers skipped. The builds ran alternately on a busy machine, before the last two steps below.
+and the groups that the ten library viewers skipped. The builds ran alternately on a busy machine, before the last three steps below.
 
 | Source and line | Fault | Before | Now |
 |---|---|---|---|
@@ -61,12 +61,13 @@ were 88, 1,315, 1,466 and 1,530 ms before, and 95, 1,180, 1,350 and 1,732 ms now
 | Spare copies, and giving up a stale backlog | Frames: the drain's oldest group went from 3.04 s to 2.14, the pause from 4.78 s to 2.66, and the cut from 5.78 s to 3.12. Whole groups still took 3.78 s after a pause. |
 | The shorter silence, with a whole group written in thirds and nothing written to a stalled relay | That pause came within 3 s. A whole group had gone into the queue towards the paused relay, and the next handshake waited a second behind it. |
 | Giving up at 3.8 s in place of 3.7, with a window of at least a tenth of the group | Skips after a crash, a pause and a cut went from 1, 4 and 6 to 0, 2 and 5. But a group near that limit could be given up when nearly sent, which broke P2 after one real pause. |
-| A strict limit until the rate is known, and a lenient one after it has passed | 0, 2 and 6. Three more real runs of frames broke no promise after a crash or a pause, and broke P2 on 6, 5 and 6 channels after a cut. Changing limits at a third of the group still failed one pause of three. |
+| Samples of 40 ms in place of 60 | After a real cut, P2 broke on 2, 3 and 1 channels, for 6, 5 and 6. |
+| 3.7 s until half is sent, and 3.92 s after | 0, 3 and 6. Three real runs with all ten channels near the worst position broke no promise after a crash or a pause. Turning lenient after a third, or after one good estimate, each broke P2 in about one pause of four: the group was sent whole, and reached the edge stale. |
 
 ## What stays
 
 A cut is known after 1 s. A probe brings the news within 0.2 s, the next relay takes 0.15 s, and the group needs 1.37 s, which leaves 0.2 s for everything else. Finding out that the group before it
-can't be saved takes 0.2 to 0.3 s. Knowing the rate beforehand would mend that; keyframes could show it, but that was not built. A source of whole groups has 0.9 s to spare, which is less than the cut takes to show.
+can't be saved takes about 0.2 s. Knowing the rate beforehand would mend that; keyframes could show it, but that was not built. A source of whole groups has 0.9 s to spare, which is less than the cut takes to show.
 
 A source that is told of a shedding link keeps a copy at its next relay for 2 minutes after the last such word, and twice as long each time that the link is still slow. No relay says whether
 edges use that copy. On a line with no room it is dropped after a second, and tried once a minute.

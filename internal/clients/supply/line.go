@@ -21,8 +21,8 @@ const (
 
 	// passedOn is how long a relay takes to pass on what it has received.
 	passedOn = 300 * time.Millisecond
-	// A group should have toViewer of the budget left when it is whole at the relay. Once it has been found
-	// to be in time, or is half sent, lastMargin will do: to give it up then would make the next one late too.
+	// A group should have toViewer of the budget left when it is whole at the relay. Once half of it
+	// has been sent, lastMargin will do: to give it up then would make the next one late too.
 	toViewer, lastMargin = 300 * time.Millisecond, 80 * time.Millisecond
 	// spentAfter is the age from which a group is not worth beginning to send.
 	spentAfter = Budget - 700*time.Millisecond
@@ -65,11 +65,10 @@ type Group struct {
 
 // Transfer is one group on one connection.
 type Transfer struct {
-	c      *Conn
-	group  Group
-	sent   int
-	timely bool // at the measured rate, it was once going to meet its deadline
-	burst  bool // the group was whole while much of it was still to be written
+	c     *Conn
+	group Group
+	sent  int
+	burst bool // the group was whole while much of it was still to be written
 }
 
 // Grant is what a Transfer is to do next. If all is zero, it waits for a change, or for Recheck.
@@ -158,7 +157,7 @@ func (t *Transfer) Wrote(now time.Time, bytes int) (probe uint64) {
 func (t *Transfer) deadline(primary bool, following []Group) (deadline time.Time) {
 	g := &t.group
 	if len(following) > 0 && g.Written.Sub(g.Born) < spentAfter { // a longer one's viewers have a longer budget
-		if deadline = g.Born.Add(Budget - toViewer); t.timely || t.sent > g.Size/2 {
+		if deadline = g.Born.Add(Budget - toViewer); t.sent > g.Size/2 {
 			deadline = g.Born.Add(Budget - lastMargin)
 		}
 	}
@@ -173,12 +172,10 @@ func (t *Transfer) deadline(primary bool, following []Group) (deadline time.Time
 func (t *Transfer) misses(now, deadline time.Time, primary bool, next Group) bool {
 	c, nextEnds := t.c, next.Born.Add(next.Born.Sub(t.group.Born))
 	size, unsent := c.backlog()
-	takes := c.gauge.takes(unsent)
-	if !now.Add(takes).After(deadline) {
-		t.timely = t.timely || takes > 0
+	if primary && now.Before(deadline) && now.Add(c.gauge.takes(size)).Before(nextEnds) {
 		return false
 	}
-	return !primary || !now.Before(deadline) || !now.Add(c.gauge.takes(size)).Before(nextEnds)
+	return now.Add(c.gauge.takes(unsent)).After(deadline)
 }
 
 // lead returns the connection whose copy comes first, or nil.
