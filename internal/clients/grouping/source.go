@@ -23,6 +23,8 @@ const (
 	maxLead, maxLeadAtEnd = time.Minute, 10 * time.Second
 	// silentGroups is how many groups' time a stream may be absent before the log says so.
 	silentGroups = 3
+	// gathering is how long the first catalog waits for tracks to begin. It is then still ahead of the first group, for the ingress to judge.
+	gathering = time.Second
 
 	videoPriority, audioPriority, cuePriority, catalogPriority = 60, 80, 90, 100
 )
@@ -111,7 +113,7 @@ func (s *Source) track(id uint32) *sourceTrack {
 }
 
 // Describe adds a track under a name, or changes the one that has its ID. It precedes the samples that it describes.
-// The first catalog waits for the first group, so that it lists every track that has begun by then.
+// The first catalog waits a moment, so that it lists the tracks that begin together.
 func (s *Source) Describe(name string, in *fmp4.Track) error {
 	var alone catalog.Catalog
 	if err := alone.Put(name, published(in), 0, nil, nil); err != nil {
@@ -203,6 +205,11 @@ func (s *Source) Write(samples []fmp4.Sample) error {
 		t.silence.Reset(s.silenceLimit())
 		if more := elementary.CaptionsOf(sample) &^ t.captions; more != 0 {
 			t.captions, s.stale = t.captions|more, true
+		}
+	}
+	if now.Sub(s.began) >= gathering {
+		if err := s.list(); err != nil {
+			return err
 		}
 	}
 	fragments, moved := s.times.add(samples)

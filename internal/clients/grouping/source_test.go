@@ -101,8 +101,11 @@ func TestTheCatalogFollowsWhatTheInputBrings(t *testing.T) {
 		video := s.addPicture()
 		s.play(400*time.Millisecond, plain, video)
 		sound := s.addSound()
-		s.play(3*time.Second, plain, video, sound)
+		if s.play(640*time.Millisecond, plain, video, sound); s.cutter.Started() {
+			t.Error("a group has begun")
+		}
 		s.wantCatalog(1, "[video] [] [audio] [] 1")
+		s.play(2360*time.Millisecond, plain, video, sound)
 
 		s.Withdraw(sound.ID)
 		if err := s.ExpectCues(); err != nil {

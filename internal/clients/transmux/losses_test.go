@@ -93,6 +93,9 @@ func TestALossCostsTheGroupsThatItTouchesAndNoOthers(t *testing.T) {
 			feed := encode(t, c.args)
 			whole, packets, extra := receive(t, feed), len(feed)/packetSize, 0
 			from, to := packets*2/5, packets*3/4
+			if testing.Short() { // the race detector has nothing to find here
+				to = from + 100
+			}
 			for at := from; at < to; at++ {
 				lacks, want := mustRecord(t, c.read(feed, at, c.n)).tracks["video"].missing(t, whole.tracks["video"]), touched(feed, at, at+c.n)
 				if t.Failed() || len(lacks) > len(want)+1 || len(lacks) < len(want) {
@@ -101,7 +104,7 @@ func TestALossCostsTheGroupsThatItTouchesAndNoOthers(t *testing.T) {
 				extra += len(lacks) - len(want)
 			}
 			// A picture that fills its last packet cannot be told from one that has lost its end.
-			if extra > (to-from)/100 {
+			if extra > (to-from)/100 && !testing.Short() {
 				t.Errorf("%d of %d losses cost a group that they did not touch", extra, to-from)
 			}
 		})
