@@ -102,6 +102,26 @@ func TestASourceWhoseCatalogVouchesForItLosesNoGroupToTheWaitForThat(t *testing.
 	}
 }
 
+// hitless publish holds its catalog back with its first group, and sends both at once.
+func TestNoGroupOfASourceInTheWrongFormatReachesViewers(t *testing.T) {
+	for codec, want := range map[string]int{"vp8": 0, "avc1.64001f": 2, "": 2} {
+		video := everyTwoSeconds
+		video.Codec = "h264"
+		m := listed(t, video)
+		s := m.view("video", media.DefaultBudget)
+		e := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+		if m.run(26*time.Second - m.clock()); codec != "" {
+			e.Info(catalog.Track, media.Info{Timescale: 1000})
+			e.Begin(m.now, catalog.Track, 1)
+			e.Frame(m.now, catalog.Track, 1, media.AppendFrame(nil, 0, fmt.Appendf(nil, `{"video":{"renditions":{"video":{"codec":%q}}}}`, codec)))
+			e.End(m.now, catalog.Track, 1)
+		}
+		if m.run(2100 * time.Millisecond); len(s.groups) != want {
+			t.Errorf("with %q in the catalog, %d groups came", codec, len(s.groups))
+		}
+	}
+}
+
 func TestAPeriodSaysThatAShortGroupBeforeACrashIsNotWhole(t *testing.T) {
 	for name, p := range map[string]programme{"timestamps": {}, "none": {unstamped: true}, "media time": {captured: true}} {
 		t.Run(name, func(t *testing.T) {

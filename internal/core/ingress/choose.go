@@ -163,7 +163,7 @@ func (k *track) admits(now time.Time, seq media.Seq) bool {
 		k.source.refuse(fmt.Errorf("track %q has group numbers from 2^53, which browsers cannot hold: subtract a constant from them", k.name))
 		return false
 	}
-	return k.dater != nil
+	return k.dater != nil && !k.source.refused
 }
 
 // Timing says whether a local source's track goes by guesses, and what its frames contradict, if anything.

@@ -203,16 +203,17 @@ func (t *Table) Woke(now time.Time, asleep time.Duration) {
 // Source is one life of one source. Calls after it has left are ignored, so its
 // frames can never finish a successor's group.
 type Source struct {
-	table     *Table
-	key       sourceKey
-	cost      uint32
-	unnamed   bool // its name is this relay's choice
-	puller    port.Puller
-	came      time.Time // zero once it has taken a lost source's place
-	connected time.Time
-	changed   time.Time // when one of its state tracks last did
-	gone      bool
-	declared  map[string]media.Declaration // by track
+	table            *Table
+	key              sourceKey
+	cost             uint32
+	unnamed          bool // its name is this relay's choice
+	puller           port.Puller
+	came             time.Time // zero once it has taken a lost source's place
+	connected        time.Time
+	changed          time.Time // when one of its state tracks last did
+	checked, refused bool      // by the line-up, or for its timing
+	gone             bool
+	declared         map[string]media.Declaration // by track
 	silence
 }
 
@@ -337,6 +338,9 @@ func (s *Source) detach(now time.Time, clean bool) {
 	p, ok := s.puller.(port.Recounter)
 	countOver := ok && p.CountOver()
 	for _, k := range t.tracksOf(s.key) {
+		for s.refused && len(k.open) > 0 {
+			k.abort(now, k.open[0])
+		}
 		k.source, k.endedAlone = nil, k.endedAlone && !clean
 		if k.over(now, clean || k.report.State == wire.Ended); countOver {
 			k.guess.CountOver()

@@ -281,7 +281,7 @@ func (k *track) end(now time.Time, g *group) {
 // finishWaiting finishes the groups that their daters are ready to judge, and reports whether any still wait.
 func (k *track) finishWaiting(now time.Time) (waiting bool) {
 	for i := 0; i < len(k.open); {
-		if g := k.open[i]; g.ended() && g.dater.ready(now, g) {
+		if g := k.open[i]; g.ended() && !k.awaitsCheck(now, g) && g.dater.ready(now, g) {
 			k.finish(now, g)
 		} else {
 			waiting = waiting || g.ended()
@@ -293,7 +293,7 @@ func (k *track) finishWaiting(now time.Time) (waiting bool) {
 
 // finishReady finishes a group that has ended, unless it must wait for something else.
 func (k *track) finishReady(now time.Time, g *group) {
-	if g.guess != nil || g.dater.ready(now, g) {
+	if !k.awaitsCheck(now, g) && (g.guess != nil || g.dater.ready(now, g)) {
 		k.finish(now, g)
 	}
 }
@@ -303,7 +303,7 @@ func (k *track) finish(now time.Time, g *group) {
 		k.paused(now, now.Sub(ticked)) // the sockets are read before the timers fire
 	}
 	v := clock.Verdict{Drop: true}
-	if !k.clock.Lacks(&g.Group) {
+	if refused := k.source != nil && k.source.refused; !refused && !k.clock.Lacks(&g.Group) {
 		v = g.dater.finish(now, g)
 	}
 	if v.Drop {

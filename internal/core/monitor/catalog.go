@@ -47,7 +47,9 @@ func (t *Table) read(now time.Time, s *source) bool {
 			}
 		}
 	}
-	s.latest = nil
+	if s.latest = nil; t.cfg.Checked != nil {
+		t.cfg.Checked(s.channel, s.name)
+	}
 	return true
 }
 
