@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// shedMemory is how long a relay's word that a link sheds the channel holds. It repeats that each second.
+	// shedMemory is how long a relay's word that a link sheds the channel holds. It repeats that more often.
 	shedMemory = 5 * time.Second
 	// bypassFor is how long the spare copy outlasts that word. Edges that have taken it stop complaining, so
 	// only its end can show that the link has recovered. It doubles each time that the link had not.

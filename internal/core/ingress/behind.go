@@ -2,7 +2,7 @@ package ingress
 
 import "github.com/hitless/hitless/internal/core/port"
 
-// warnSources tells each source whose viewers are behind a link that is too slow. It is called once a second.
+// warnSources tells each source whose viewers are behind a link that is too slow.
 func (t *Table) warnSources() {
 	for key, s := range t.sources {
 		link := ""

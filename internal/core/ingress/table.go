@@ -176,11 +176,11 @@ func (t *Table) Close(f *feed.Feed) {
 func (t *Table) Tick(now time.Time) {
 	if now.Unix() != t.ticked.Unix() {
 		t.forgetVacancies(now)
-		t.warnSources()
 	}
 	if now.Sub(t.listened) >= listenEvery {
 		t.listened = now
 		t.listen(now)
+		t.warnSources()
 	}
 	t.ticked = now
 	t.timed = slices.DeleteFunc(t.timed, func(k *track) bool {
