@@ -106,6 +106,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
+- [The first viewer of a source with no period starts badly (open)](bugs/first-viewer-of-a-source-with-no-period.md)
 - [The backlog of a source that had become the live edge was replayed](bugs/backlog-of-a-forgiven-source-is-replayed.md)
 - [A backlog of sound passed for live if the video's came first (partly open)](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
 - [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)

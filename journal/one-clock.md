@@ -27,6 +27,23 @@ Judging a late source's pace at each group's end never forgave one that sends se
 
 Of 2,000 drawn sources with true timestamps (`TestTrueTimestampsGiveTrueAges`), one had a group misdated, after a reconnect that sent groups again, newest first, with timestamps from 0.
 
+## Sweeps
+
+The simulator's sources can now say that their timestamps are the media's (`-sources stamped`), and every saved scenario with a guessed source is run again with a clock.
+The first sweeps and those scenarios found these.
+
+| What failed | The rule that mended it |
+|---|---|
+| Live batches kept an opening burst going for 10 s. | A burst goes on only while it gains in all. |
+| Timestamps from 0 passed for the last connection's, and the source was 4 s late. | The numbers are the least time that has passed. A young count carries nothing over. |
+| A slow source contradicted its period, and the guess that took over knew nothing of its lateness. | Delays and slowness contradict no period that has held. |
+| A slow source's backlog, which had waited through its relay's pause, passed for live. | The pause is charged for as long as the source is late. |
+
+Then 8,000 fresh seeds each of nine sweeps had no breach: plain and crowded with media time; plain and crowded with the library, with and without a line-up;
+mixed with and without one; and mixed, crowded and with one. [Three cases](bugs/first-viewer-of-a-source-with-no-period.md) stay open, which the guess has too.
+
+Without the guess beside it, a library's frame takes the ingress and its feed 0.57 to 0.82 µs, against 0.75 to 0.79. With a group for each frame that is 5.8 to 6.1 µs, against 7.0 to 7.7. Those are three runs each, on a busy machine.
+
 ## Options that lost
 
 | Option | Why not |

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // A clock must do all that the guess has learnt to.
@@ -100,4 +101,34 @@ faults:
   - {do: isolate, relays: [r2], at: 11.357s, for: 8.063s}
   - {do: slow, sources: {name: main}, at: 11.357s, for: 12.765s, then: jump}
 `)
+}
+
+func TestTheFirstViewerOfASourceWithNoPeriodStartsWell(t *testing.T) {
+	for name, c := range map[string]struct {
+		draft  *scenario.Scenario
+		breach string
+	}{
+		"of two frames a group":    {Crowded(83005679), `P3 at .*at the age of 4\.\d+s`},
+		"behind a slow link":       {Near(saved(t, "first-viewer-while-a-slow-link-returns"), 0), `P2 at .*was skipped`},
+		"as a slow route comes up": {Near(saved(t, "slow-route-opens-at-the-last-chance"), 0), `P4 at .*unavailable was signalled`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Always(t, c.breach)
+			if r, err := Run("scenario", Stamped(c.draft).String(), nil); err != nil || r.Breach != nil {
+				t.Error(err, r.Breach)
+			}
+		})
+	}
+}
+
+func saved(t *testing.T, name string) *scenario.Scenario {
+	text, err := os.ReadFile("testdata/" + name + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft, err := scenario.Draft(string(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return draft
 }
