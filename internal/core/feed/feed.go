@@ -215,7 +215,9 @@ func (f *Feed) resume(now time.Time, want wire.Want) wire.Want {
 	}
 	// If all before a cached group is stale, it goes on from that one.
 	for _, c := range f.Since(want.From + 1) {
-		if want.From > 0 && !c.Dead && f.upstream.Steady && f.stale(now, c.Born.Add(-f.upstream.Period), f.keep) && !f.stale(now, c.Born, f.keep) {
+		r := &f.upstream
+		current := r.Steady && c.Life == r.Life && c.Seq <= r.Stride.Next(r.Head) // not of another count
+		if want.From > 0 && current && !c.Dead && f.stale(now, c.Born.Add(-r.Period), f.keep) && !f.stale(now, c.Born, f.keep) {
 			want.From = c.Seq
 		}
 	}
