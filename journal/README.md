@@ -217,6 +217,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
+- [In a dense site, one relay's failure freezes its neighbours' viewers too (open)](bugs/dense-site-freezes-when-a-relay-fails.md)
 - [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)

@@ -21,6 +21,29 @@ cut from 32 to 20 Mbit/s, and no headroom at 450 viewers.
 | Refusals take a fifth of the port for movers, and newcomers' handshakes give way only to whole groups | Run A below. |
 | Refusals always come back at the slow pace, and up to a minute later | 1,570 of 7,200 newcomers were still out 2 s after the last had come, and 650 after 22 s, though there was room. Now a relay that is not full asks them back at the pace of its handshakes. |
 
+## Each part by itself
+
+`region-packets.yaml` with 7,200 viewers, on a machine whose other cores were busy. The parts were switched off in one build. One run a line, and v marks a void one, which is every run that collapsed.
+
+| Parts | Playing 2 s after the last had joined | Untouched viewers who froze at the crash | Skips from the pause of half | Playing 10 s after they woke | 18 s after |
+|---|---|---|---|---|---|
+| None | 7,200 v | 31 | 100,662 | 0 | 0 |
+| None | 463 v | It had collapsed | 97,947 | 0 | 1,357 |
+| None | 7,200 v | 30 | 83,755 | 1,025 | 3,808 |
+| Only when to come back | 6,709 v | 82 | 80,158 | 0 | 5,061 |
+| Only handshakes' shares | 5,763 v | 0 | 72,029 | 8 | 5,027 |
+| Only pacing in packets, and signs' share | 7,200 v | 2 | 83,703 | 0 | 6,413 |
+| Only the storm | 7,198 v | 93 | 99,663 | 0 | 0 |
+| All | 5,739 | 0 | 47,305 | 5,546 | 6,232 |
+| All | 5,669 v | 0 | 59,088 | 4,985 | 5,627 |
+| All | 5,954 | 0 | 39,954 | 5,821 | 6,661 |
+
+No part is enough alone, and the storm alone gains nothing. With all of them fewer viewers were in at the crash, which flatters the second and third columns of figures.
+
+**The cost is in joins.** A fifth of these newcomers were kept waiting, for over 20 s in some cases. Spares take half of the newcomers' share. And a newcomer who is refused asks every other relay at once, so when the queue
+overflows there are 350 refusals a second at each, which cost more packets than the handshakes that were saved. In one of two later runs that itself set off a collapse. Giving way to batches only when the cores are short changed nothing.
+Spares should wait for newcomers, and a newcomer should rather wait at one relay. With no limit on packets, one run each of `fanout/join-storm.yaml` and `dead-neighbour.yaml` held with and without: joins' p99 rose from 440 to 540 ms, and from 490 to 685 ms.
+
 ## The question for real machines
 
 On ten cores the load collapses with the relays, so many runs are void. A small relay also misleads: the libraries space their dials by the size of the crowd, and a gateway's links take a fifth of its packets.
