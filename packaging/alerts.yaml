@@ -1,4 +1,4 @@
-# Prometheus alert rules for hitless. docs/deployment.md says what to do about each.
+# Prometheus alert rules for hitless. docs/runbook.md says what to do about each.
 # HitlessRelayDown expects the scrape job to be named hitless.
 groups:
   - name: hitless-channels

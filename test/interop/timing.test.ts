@@ -20,7 +20,7 @@ async function publish(t: TestContext, settings: string[], query: string, sequen
   const broadcast = new Moq.Broadcast.Producer();
   const video = broadcast.createTrack("video");
   const connection = await Moq.Connection.connect(new URL(`${url}?source=a${query}`));
-  connection.closed.then((how) => told.push(JSON.stringify(how) ?? ""), (error: unknown) => told.push(String(error)));
+  connection.closed.then((how) => told.push(JSON.stringify([how])), (error: unknown) => told.push(String(error)));
   connection.publish(Moq.Path.from(channel), broadcast);
   const began = performance.now();
   const timer = setInterval(() => {

@@ -137,7 +137,7 @@ func TestAlertsAndManualAgreeWithMetrics(t *testing.T) {
 		}
 		return string(data)
 	}
-	alerts, manual := read("packaging/alerts.yaml"), read("docs/deployment.md")
+	alerts, manual := read("packaging/alerts.yaml"), read("docs/deployment.md")+read("docs/runbook.md")
 	for _, c := range []struct{ pattern, in, also, problem string }{
 		{`(hitless_\w+)`, alerts, metrics, "an alert uses %s, which is no metric"},
 		{`alert: (\w+)`, alerts, manual, "the manual lacks the alert %s"},
