@@ -106,14 +106,12 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
-- [The first viewer of a source with no period starts badly (open)](bugs/first-viewer-of-a-source-with-no-period.md)
-- [The backlog of a source that had become the live edge was replayed](bugs/backlog-of-a-forgiven-source-is-replayed.md)
-- [A backlog of sound passed for live if the video's came first (partly open)](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
+- [A backlog of sound passed for live if the video's came first](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
 - [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)
 - [A backlog of whole groups without timestamps was dated a group too young](bugs/backlog-of-whole-groups-is-dated-a-group-too-young.md)
-- [A backlog on a narrow link costs a fresh group (open for short budgets)](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
-- [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
-- [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
+- [A backlog on a narrow link costs a fresh group](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
+- [A backlog teaches a young track its pace, and the live source then looks slow](bugs/backlog-teaches-a-young-track-its-pace.md)
+- [A backlog that outlasts the opening 40 ms is dated before its end](bugs/opening-backlog-is-dated-before-its-end.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's screen is dark after a still picture](bugs/browser-screen-is-dark-after-a-still.md)
 - [A browser's track that has not started is called ended](bugs/track-that-has-not-started-is-called-ended.md)
@@ -123,7 +121,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
 - [A channel is withdrawn just before a standby's group comes](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
 - [A channel that ends while a transit relay is silent is `unavailable`](bugs/end-beside-a-silent-transit-relay-is-unavailable.md)
-- [A clean handover to a standby that started beyond a cut skips groups of an undeclared source (open)](bugs/handover-beyond-a-cut-skips-a-group.md)
+- [A clean handover to a standby that started beyond a cut skips groups of an undeclared source](bugs/handover-beyond-a-cut-skips-a-group.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)
@@ -135,7 +133,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
 - [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
 - [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
-- [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
+- [A failover on a narrow link can resume late](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
 - [A feed that is away for 10 s ends the publisher](bugs/feed-outage-ends-the-publisher.md)
@@ -171,42 +169,43 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
 - [A lag outlasts a source that has caught up, and the channel is dark for 17 s](bugs/lag-outlasts-a-source-that-has-caught-up.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
-- [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source (open in part)](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
 - [A late heir moves the live edge](bugs/late-heir-moves-the-live-edge.md)
 - [A late or slow source without timestamps is served over the budget](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
 - [A late source of batches is dated ahead of a punctual one](bugs/late-source-of-batches-is-dated-ahead.md)
 - [A late source of single frames passes for one that has rested](bugs/late-single-frames-pass-for-a-rest.md)
-- [A late source of whole groups without timestamps passed for punctual (partly open)](bugs/whole-groups-without-timestamps-teach-no-pace.md)
-- [A late source or a slow path is not left in time (partly open)](bugs/late-source-is-not-left-in-time.md)
+- [A late source of whole groups without timestamps passed for punctual](bugs/whole-groups-without-timestamps-teach-no-pace.md)
+- [A late source or a slow path is not left in time](bugs/late-source-is-not-left-in-time.md)
 - [A late source that raises its frame rate looks younger](bugs/late-source-that-raises-its-frame-rate-looks-younger.md)
 - [A late source whose groups get shorter looks younger than it is](bugs/late-source-whose-groups-get-shorter-looks-younger.md)
 - [A late standby costs viewers every group that a scene cut shortens](bugs/late-standby-costs-groups-that-a-scene-cut-shortens.md)
 - [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
-- [A link of nine tenths carries too few groups of small frames (open)](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
+- [A link of nine tenths carries too few groups of small frames](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
 - [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
-- [A live group is dated too old after a stall and a reconnect (partly open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
+- [A live group is dated too old after a stall and a reconnect](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source stays on an ingress whose link has slowed](bugs/source-stays-behind-a-slow-link.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A loss in a still picture passes for a repeat](bugs/loss-in-a-still-picture-passes-for-a-repeat.md)
+- [A mover loses a group that the standby has](bugs/mover-loses-a-group-that-the-standby-has.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
 - [A new count behind a long link changes source twice too often](bugs/new-count-behind-a-long-link-changes-source-twice.md)
 - [A new count that answers first after an outage renumbers the track](bugs/new-count-that-answers-first-renumbers-the-track.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
 - [A new token key voids every token that has no `kid`](bugs/new-token-key-voids-tokens-without-a-key-id.md)
 - [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
-- [A pair flaps behind an overfull link (partly open)](bugs/pair-flaps-behind-an-overfull-link.md)
+- [A pair flaps behind an overfull link](bugs/pair-flaps-behind-an-overfull-link.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
-- [A path that recovers unseen waits out its backoff (open)](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
+- [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
@@ -217,8 +216,6 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
-- [In a dense site, one relay's failure freezes its neighbours' viewers too (open)](bugs/dense-site-freezes-when-a-relay-fails.md)
-- [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
 - [A relay gives no warning that a changed `address` waits for a restart](bugs/changed-address-waits-for-a-restart-unannounced.md)
@@ -259,14 +256,14 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A source takes a relay that wakes for another side of a cut](bugs/source-takes-a-relay-that-wakes-for-another-side.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
-- [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
+- [A source that is stalled when it is first heard opens with an old group, which passes for fresh](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
 - [A source that lists several relays finds the far side of a cut after more than 3 s](bugs/long-list-finds-the-far-side-late.md)
 - [A source that makes up a gap, or catches up, went dark](bugs/source-that-makes-up-a-gap-goes-dark.md)
-- [A source that skips groups passes for one whose numbers rise by more than one (open for small steps of single frames)](bugs/source-that-skips-groups-passes-for-a-stride.md)
+- [A source that skips groups passes for one whose numbers rise by more than one](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
-- [A source whose numbers rise by more than one loses most groups (open for HLS players that change relay, and small steps of single frames)](bugs/numbers-that-rise-by-more-than-one.md)
+- [A source whose numbers rise by more than one loses most groups](bugs/numbers-that-rise-by-more-than-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
@@ -274,9 +271,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A sparse frame's time on a narrow link starts a second copy](bugs/sparse-frame-on-a-narrow-link-starts-a-second-copy.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
-- [A splice that sets the times back a little costs a group of each track (partly open)](bugs/splice-a-little-backwards-costs-a-group.md)
-- [A stall in a track of few frames costs a group on a narrow link (partly open)](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
-- [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
+- [A splice that sets the times back a little costs a group of each track](bugs/splice-a-little-backwards-costs-a-group.md)
+- [A stall in a track of few frames costs a group on a narrow link](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
+- [A standby that is numbered a few groups ahead takes a healthy channel off the air](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby that joins costs viewers a group that a scene cut shortened](bugs/joining-standby-holds-up-a-scene-cut.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
@@ -289,8 +286,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
-- [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
+- [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)
 - [A stock viewer with a long budget has no signal for 20 s when its line collapses](bugs/long-budget-puts-off-the-signal.md)
 - [A switch blames the wrong relay or link, or forgets which it was](bugs/switch-blames-the-wrong-part.md)
 - [A token with `"exp": null` never expires](bugs/token-with-null-expiry-never-expires.md)
@@ -298,7 +295,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
-- [A viewer finds the one good relay of a long list late (partly open)](bugs/long-list-of-silent-relays-is-searched-late.md)
+- [A viewer finds the one good relay of a long list late](bugs/long-list-of-silent-relays-is-searched-late.md)
 - [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
@@ -310,15 +307,16 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
 - [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
 - [A viewer stops for good on a token that a relay would take](bugs/refusal-that-would-pass-ends-a-watch.md)
-- [A viewer that has had a signal throws away up to 30 s of a new count (partly open)](bugs/viewer-throws-away-a-new-count.md)
+- [A viewer that has had a signal throws away up to 30 s of a new count](bugs/viewer-throws-away-a-new-count.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
+- [A viewer who joins amid two faults starts late](bugs/joiner-amid-two-faults-starts-late.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
 - [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
 - [A viewer whose relay dies as the channel ends is never told `ended`](bugs/mover-is-never-told-that-the-channel-ended.md)
 - [A viewer with a budget of 3 s lost a group 8 s after a backlog](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md)
-- [A viewer with a short budget stays dark on a source that the others can use (open)](bugs/short-budget-among-longer-ones-stays-dark.md)
+- [A viewer with a short budget stays dark on a source that the others can use](bugs/short-budget-among-longer-ones-stays-dark.md)
 - [A viewer with a short budget stays dark on a source that trails, and no risk is shown](bugs/short-budget-stays-on-a-source-that-trails.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
 - [A whole group is reset as `cut`, and sent again, for a fault in the next](bugs/whole-group-is-cut-for-a-fault-in-the-next.md)
@@ -337,7 +335,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
 - [An edge that is cut off goes on saying `ended` after the source has returned](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
-- [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
+- [An edge's first viewer starts behind if the backlog takes over 1 s](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
 - [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)
@@ -346,29 +344,29 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An opening group of long frames is dated by a later partner](bugs/opening-group-of-long-frames-is-dated-by-a-later-partner.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
-- [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
+- [An outage that was seen once on an overloaded machine](bugs/track-stops-on-an-overloaded-machine.md)
 - [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
 - [An undeclared source is misdated in three ways](bugs/undeclared-source-is-misdated-in-three-ways.md)
-- [An undeclared source that falls to one frame a group loses a group (open)](bugs/fall-to-one-frame-a-group-loses-a-group.md)
+- [An undeclared source that falls to one frame a group loses a group](bugs/fall-to-one-frame-a-group-loses-a-group.md)
 - [An undeclared source that sent whole groups at once lost its first](bugs/source-of-whole-groups-loses-its-first.md)
-- [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
+- [An undeclared source's short group passes for whole if no standby has more](bugs/undeclared-short-group-passes-for-whole.md)
 - [An upgrade step does not say that it takes a channel off the air](bugs/upgrade-step-hides-its-outage.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Behind the nginx recipe, a short pause of the last relay ends players](bugs/nginx-answers-502-after-a-short-pause.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
-- [Captions are lost for 10 s and more after a source reconnects (open)](bugs/captions-are-lost-after-a-reconnect.md)
+- [Captions are lost for 10 s and more after a source reconnects](bugs/captions-are-lost-after-a-reconnect.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
-- [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)
+- [Captions that have come evenly are dated an interval too old](bugs/even-captions-are-dated-an-interval-too-old.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Draining an ingress freezes viewers, or costs them a group](bugs/draining-an-ingress-is-a-crash-to-the-edge.md)
 - [Draining an ingress skips groups when a source's uplink is narrow](bugs/drain-on-a-narrow-uplink-skips-groups.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
 - [Every MPEG-TS receiver dies after 26.5 hours, and a pair dies together](bugs/receivers-die-together-after-26-hours.md)
-- [Frame rates that fall or differ are misdated behind relays of version 3 (open)](bugs/frame-rates-are-misdated-behind-older-relays.md)
-- [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
+- [Frame rates that fall or differ are misdated behind relays of version 3](bugs/frame-rates-are-misdated-behind-older-relays.md)
+- [Groups after an undeclared source's rest are lost](bugs/groups-after-a-rest-are-lost.md)
 - [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
 - [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
-- [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
+- [Groups that an undeclared source means to be short are lost](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
@@ -380,7 +378,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
 - [If its input stalls in the first group, `hitless publish` replays the backlog as fresh](bugs/stall-in-the-first-group-replays-a-backlog.md)
+- [In a dense site, one relay's failure freezes its neighbours' viewers too](bugs/dense-site-freezes-when-a-relay-fails.md)
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
+- [Lost packets cut a group, with no fault](bugs/lost-packets-cut-a-group.md)
 - [Many viewers leaving at once darken a site](bugs/many-viewers-leaving-darken-a-site.md)
 - [Muting a publisher's page tells viewers `ended`](bugs/muted-page-ends-the-channel.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
@@ -410,20 +410,21 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [One viewer's loop of subscribing and leaving runs a relay out of memory](bugs/subscribe-loop-exhausts-memory.md)
 - [One viewer's short budget moves every viewer to a flapping or dearer source](bugs/one-short-budget-moves-every-viewer.md)
 - [Pings and tiny frames run a relay out of memory](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md)
+- [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
 - [Relays that play different sources of a pair answer 404 for each other's initialization segment](bugs/hls-relays-refuse-each-others-initialization-segment.md)
 - [SIGTERM does nothing while a read of the mesh file hangs](bugs/sigterm-does-nothing-while-a-read-hangs.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
-- [Segments of several groups without timestamps never play (partly open)](bugs/segments-without-timestamps-never-play.md)
+- [Segments of several groups without timestamps never play](bugs/segments-without-timestamps-never-play.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
-- [Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)](bugs/single-frames-are-dark-after-a-reconnect.md)
-- [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
+- [Single frames without timestamps are dark for up to 20 s after their source reconnects](bugs/single-frames-are-dark-after-a-reconnect.md)
+- [Single frames without timestamps that lower their rate go dark](bugs/single-frames-that-lower-their-rate-go-dark.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some feeds of a full link get a third of their share](bugs/some-feeds-of-a-full-link-get-a-third-of-their-share.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
 - [Sound stops for 20 s after its source restarts its count](bugs/restarted-count-of-short-groups-is-taken-for-late.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
-- [Sound that is cut short and then late passes for a mute (open)](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md)
+- [Sound that is cut short and then late passes for a mute](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md)
 - [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
 - [Sources behind one link that is too narrow take turns](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
@@ -432,18 +433,20 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The RTMP recipe rounds pictures' times, and groups are delivered short](bugs/encoding-again-rounds-times-and-shortens-groups.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
 - [The alert for low headroom is too late for a site of two or three relays](bugs/headroom-alert-is-too-late-for-a-small-site.md)
+- [The backlog of a source that had become the live edge was replayed](bugs/backlog-of-a-forgiven-source-is-replayed.md)
 - [The browser library drops groups with negative timestamps, or numbers from 2^53](bugs/browsers-cannot-read-negative-timestamps.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
 - [The browser library loses a channel's last group, and says `ended`](bugs/browser-loses-the-last-group-at-the-end.md)
 - [The browser library never says `unauthorized` if its token expires during a pause](bugs/browser-is-not-told-of-a-refused-token.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
-- [The captions of a source that returns late pass for fresh (open)](bugs/captions-of-a-late-source-pass-for-fresh.md)
+- [The captions of a source that returns late pass for fresh](bugs/captions-of-a-late-source-pass-for-fresh.md)
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
 - [The demo begins on the backup, and its first fault misses the viewers](bugs/demo-begins-on-the-backup.md)
 - [The documented copy leaves a mesh file that the service cannot read](bugs/deployment-steps-fail-with-a-strict-umask.md)
 - [The example player never starts at time 0, and dies of a long pause](bugs/example-player-never-starts-or-dies-of-a-pause.md)
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
+- [The first viewer of a source with no period starts badly](bugs/first-viewer-of-a-source-with-no-period.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)
 - [The last group of a standby that has left gets the wrong timescale](bugs/departed-standby-has-the-wrong-timescale.md)
 - [The last groups before `Close` are lost, and it returns nil](bugs/last-groups-before-close-are-lost.md)
@@ -462,21 +465,21 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
-- [Two overlaps of faults resume just after 3 s (open)](bugs/two-overlaps-resume-just-late.md)
+- [Two overlaps of faults resume just after 3 s](bugs/two-overlaps-resume-just-late.md)
 - [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
-- [Uneven frames of sound without timestamps hide that a standby trails (open)](bugs/uneven-sound-hides-that-a-standby-trails.md)
+- [Uneven frames of sound without timestamps hide that a standby trails](bugs/uneven-sound-hides-that-a-standby-trails.md)
 - [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
-- [Uneven groups without timestamps hide that their source is late (open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
+- [Uneven groups without timestamps hide that their source is late](bugs/uneven-groups-without-timestamps-hide-lateness.md)
 - [Upgrading an ingress breaks a channel that is numbered in milliseconds](bugs/strides-break-in-a-half-upgraded-mesh.md)
 - [Video on lite-04 was dark if its payloads did not keep time as its catalog said](bugs/payloads-that-keep-no-time-darken-video.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
-- [Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut (partly open)](bugs/ended-while-an-unknown-source-is-live-beyond-a-cut.md)
+- [Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut](bugs/ended-while-an-unknown-source-is-live-beyond-a-cut.md)
 - [Viewers get `unavailable` for `ended` when the ingress fails during `Close`](bugs/end-is-lost-with-the-ingress-during-close.md)
 - [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
 - [Viewers stay at an edge whose link has slowed, and lose every other group](bugs/viewers-stay-behind-a-slow-link.md)

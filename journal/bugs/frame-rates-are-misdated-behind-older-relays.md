@@ -1,4 +1,4 @@
-# Frame rates that fall or differ are misdated behind relays of version 3 (open)
+# Frame rates that fall or differ are misdated behind relays of version 3
 
 **Found by** the developer who fixed [frame rates](change-of-frame-rate-misdates-groups.md).
 

@@ -1,4 +1,4 @@
-# A source whose numbers rise by more than one loses most groups (open for HLS players that change relay, and small steps of single frames)
+# A source whose numbers rise by more than one loses most groups
 
 **Found by** a tester of the core.
 
