@@ -64,12 +64,13 @@ Timestamps alone cannot tell a leap from a still picture, and the time since the
 | One core in place of 22; two gave 6.5% | 1 | 7.4% | 4.9% |
 | Going back to one core after a burst, as at the start | 1 | 5.9-6.3% | 5.1% |
 | `GOGC=50`, measured together with the second row | 50 | 2.5%, 10.0 MB | 2.3%, 7.4 MB |
-| Sixteen sockets on SRT's port | 200 | no frame came | 1.5%, 7.3 MB, and 341 groups dropped; in another run no frame came |
+| Sixteen sockets on SRT's port, with `GOGC=50`; three alternating runs on 32 idle cores | 200 | 2.1-2.3%, 8.5-9.3 MB; 924, 226 and 0 groups dropped | 2.9%, 7.1-7.2 MB; none dropped |
 
 From datagrams to cut groups takes 0.1% of a core (`BenchmarkFeed`, 715 MB/s). The rest is nearly all gosrt, which hands each packet through three goroutines and has timers of 10 ms,
 and the kernel. Only an SRT receiver of our own would change that. A lone feed's memory is mostly the program's; each further one holds 4 to 6 s of frames for a relay that may fail.
 
-The runs with 200 feeds had load averages of 50 to 175, and the senders and the relay were as starved as the ingest. They show neither that it works nor that it doesn't.
+One socket overflowed in each of its three runs, and sixteen in none. That costs a third more CPU, which I did not trace. On the busy machine 200 feeds failed either way: one socket brought no frame,
+and sixteen dropped 341 groups in one run and brought no frame in another. The senders and the relay were as starved as the ingest.
 
 ## Tried as a user
 
