@@ -504,5 +504,6 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [ffmpeg loses its sound at a relay that missed a restart](bugs/ffmpeg-loses-its-sound-at-a-relay-that-missed-a-restart.md)
 - [hls.js stops at a failover from AAC to Opus](bugs/hls-js-stops-at-a-new-sound-codec.md)
 - [hls.js stops at a relay that has only seen a standby without sound](bugs/hls-player-loses-a-track-that-the-standby-lacks.md)
+- [A standby's own name for a language is listed for a moment](bugs/standbys-name-for-a-language-is-listed-for-a-moment.md)
 - [hls.js stops at a relay that missed a restart, if the source had run for hours](bugs/hls-js-stops-at-a-leap-after-hours-on-air.md)
 - [hls.js stops when it moves to a relay that once played the standby](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md)

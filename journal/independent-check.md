@@ -386,6 +386,68 @@ Of 80 records kept from aa7bdc4, one breaks the first: the far viewer on a starv
 The released `hitless watch` and `publish` were run against this relay, and this tree's against the released relay, on WebSocket, through a pause and a crash of the viewer's relay.
 This relay lost them nothing. A released relay that nobody had watched cost a mover one group, with either client, which P2 allows.
 
+## The redesigns after ae1f77f5
+
+Somebody who had written none of them checked the line-up, clocks, languages, numbering, spare copies, retries, ingest and HLS as they landed.
+The machine's 32 cores were shared, at load averages of 20 to 190.
+
+**Recorded runs.** Each ran once with a fresh seed, on the newest commit, from bbda4295 to e93e2f3e. A seed was repeated only to compare with ae1f77f5 or to check a fix.
+
+| Recorder | Held | Broke | Void |
+|---|---|---|---|
+| `test/promises`, with crowds and upgrades | 40 | 3 | 0 |
+| A second recorder, whose sources and viewers are processes too, among them @moq/net and the browser library | 43 | 3 | 1 |
+| Drills | 4 | 0 | 1 |
+
+| Run, seed and commit | What happened | On ae1f77f5 | Since |
+|---|---|---|---|
+| Two short copies of one group, 27093, bbda4295 | P1: under a stated period and a varying count, the longer passed for whole. | The same | Fixed |
+| `sources-ingress-link-slows`, 31406, 0591ce54 | P2: 11 viewers resumed after 3.2 s. | A known bug: dark | Fixed |
+| `spares-relay-goes-silent-first`, 24704, 29351255 | P2 for 173 viewers at a load of 105, and for 78 and 366 beside the release. | 480, and void | Held at a load of 31 |
+| `edge-hardly-runs`, 28251, 7755829f | P4: 19 stock viewers were closed with `timeout` by a relay that had not run for 7.6 s. | Held, beside a run of this tree that held too | That rule is unchanged |
+| A revoked token on a secured mesh, 31920, 4b3d77b3 | The judge owed groups of a source with no clock, which is now refused. | Held | Held with `timing: guess` |
+| An only link of 97% of the bitrate, 31149, ca51b8ed | The judge allows no skip, which that link cannot meet. | The same 12 findings | |
+| `faults/tight-links.yaml`, ff3431d5 | Void, with 6 skips. The simulator showed the same 6. | 532 viewers skip in its simulator | Fixed; the drill held at e12a5d54 |
+| Faults of sources, 11539, 7755829f | Void: one relay exited with 1 as it started, and its log was not kept. | | Unexplained |
+
+**As a user would.** Secured meshes of three to five relays carried a broadcast-like MPEG-TS feed by SRT, RTMP, UDP and pipe. Each picture had its time as a bar code, and each language its own tone.
+The output of `hitless watch` and every HLS segment were decoded, and two relays' playlists were compared each second. No picture came twice.
+Nothing was lost in steps back, wraps, 29.97 pairs, a lossy receiver, or a rolling upgrade under old publishers, old viewers and HLS readers.
+
+| Found | A regression? | Now |
+|---|---|---|
+| A restarted edge bound `audio` to German, while its neighbour had English. | No | Fixed |
+| A source that the line-up refused got one group out at each attempt, which ended HLS playlists. | New code | Fixed |
+| A step ahead in a feed's times lost the group before it on both sources, and one of an hour gave `renumbered`. | New code | Fixed |
+| A sender that restarted at another ingress gave `renumbered`, and ended HLS playlists. | For HLS | Fixed |
+| RTMP senders that connected at different times ended HLS playlists at a failover, or were dark for 22 s. | For HLS | Fixed |
+| After a channel's return, one relay's index led to an ended playlist at another. | New code | Fixed |
+| Cues counted as millions of skipped groups, and as hits of up to 12 s. | New code | Fixed |
+| A refused source never stopped if it also listed a relay that bars it. | New code | Fixed |
+| A standby's own name for a language is listed for a moment. | New code | [Open](bugs/standbys-name-for-a-language-is-listed-for-a-moment.md) |
+| A relay that starts lists gaps for recent groups that only the other source has. It also serves an ended playlist's URL as live once the channel is back. | Not compared | Left: the first is in the manual, and a player has stopped before the second |
+
+Not checked: real players, fan-out drills, real bitrates under a crowd, and wrong wall clocks.
+
+**Changed tests.** Every change to an existing test, scenario or judge from ae1f77f5 to 7f7d94e2 was read.
+
+| Change | As strict as before? |
+|---|---|
+| The drill orders groups on QUIC by the packet that finished them, and not within 25 ms | Stricter: only groups that one packet finished may swap. |
+| `session/viewer`'s tests moved to four packages | Compared by name and body: the same, but for the next row. |
+| A library with a 30 s budget gets its FIN at 30 s, not 7 s | The limit moved. The notice tells it of the end, and the cap served libraries before ae1f77f5. |
+| Tests of protocols 1 to 3, older libraries, HLS bookmarks and counts, and asking for a channel's time | Gone with their subjects. Their successors compare two relays' playlists byte for byte. |
+| HLS after a stock source's restart, or a change of codec | **Looser:** the playlist ends, where it counted on. The changelog says so. |
+| HLS for numbers in milliseconds | **Looser:** gaps of 1 ms now lie between segments. |
+| `TestPayloadsThatDoNotKeepTimeAreNotBelieved` | **Looser** for P2: four of its seven kinds no longer play. A successor holds all seven to P3. The changelog says so. |
+| Receivers at 29.97 agree "soon", not from the start | **Looser** for the publisher. Edges and libraries now drop a repeat by its timestamps, which has its own tests. |
+| `TestAViewerLeavesARelayThatKeepsLosingGroups` | **Gone.** Libraries leave on the relay's word, which relays of ae1f77f5 don't give. |
+| A lone source's doubt is 0 unless something names a partner | Changed with P3's wording, and tested in more cases. |
+| Marks came off where the fake relay now says when to retry, or that it is behind | The same limits. Real relays now say both. |
+| `/metrics` may name channels | Changed with the interface. |
+| The simulator's links send spare feeds last | It follows the real link. The judge is unchanged. |
+| The rest | Renames, additions, or marks taken off. |
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
