@@ -14,3 +14,6 @@ so until 16.324 s it has seen the same as with no cut. A request at that instant
 or a relay in the middle that changes a feed's path by itself, could be in time. The first would double the load of a link that has just slowed, and the second is another design.
 
 **The second was not reached.** No fix has been tried. The source that returns is 1.4 s ahead of the live edge, and its count is doubted at first, which also guards against a standby that is numbered ahead.
+
+**A third,** from seed 83007534 with `-crowded`: an edge is starved, and its links to both sources fall to 1 kbit/s within 0.6 s. The standby's group could have crossed in between.
+120 of 200 scenarios near it fail, as at ae1f77f5. It was not traced. `TestAStarvedEdgeFetchesAGroupBeforeItsLastLinkSlows` is marked as expected to fail.
