@@ -43,6 +43,7 @@ No part is enough alone, and the storm alone gains nothing. With all of them few
 **The cost is in joins.** A fifth of these newcomers were kept waiting, for over 20 s in some cases. Spares take half of the newcomers' share. And a newcomer who is refused asks every other relay at once, so when the queue
 overflows there are 350 refusals a second at each, which cost more packets than the handshakes that were saved. In one of two later runs that itself set off a collapse. Giving way to batches only when the cores are short changed nothing.
 Spares should wait for newcomers, and a newcomer should rather wait at one relay. With no limit on packets, one run each of `fanout/join-storm.yaml` and `dead-neighbour.yaml` held with and without: joins' p99 rose from 440 to 540 ms, and from 490 to 685 ms.
+`fanout/port-crowd.yaml` had 11,500 refusals in place of 1,900, since a small crowd is asked back each second. One viewer froze in two of its three runs, and none in one run without rationing.
 
 ## The question for real machines
 
