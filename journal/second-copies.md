@@ -53,8 +53,8 @@ In the simulator `tight-links.yaml` now skips nothing. On real processes the two
 | The same: a stall of the source in use | 1081 ms | 1070 ms |
 | `link-video.yaml`, once | Targets met | One needless change of source, and 1.5% more bytes |
 
-**The starved gateway may have got worse.** The promises held in all six runs, and the bad one was not traced. Its moves went on for 8 s, spread as those are that follow word of a slow link.
-A starved gateway looks like a slow link to every edge behind it, and moving between those gains nothing. The simulator's edges send no such word in that scenario.
+**The starved gateway may have got worse.** The promises held in every run, and the bad one was not traced. Its moves went on for 8 s, spread as those are that follow word of a slow link.
+A starved gateway looks like a slow link to every edge behind it, and moving between those gains nothing. But the simulator's edges send no such word in that scenario, and nor did the relays in three more runs, which met every target with gaps of 2379 to 2459 ms.
 
 ## The rules that went, and those that stayed
 
