@@ -133,6 +133,9 @@ func (t *Track) checkTurn(now time.Time, last, g *Group) {
 // which may be times of sending. again says that the turn before was as long, and arrivals that they are times of arrival.
 func (t *Track) heldUp(now time.Time, g *Group, turn time.Duration, again, arrivals bool) bool {
 	c, born := &t.claims, t.numbers.Born(g.Seq)
+	if arrivals && (turn-c.Period).Abs() <= g.slept {
+		return true // the delay may be this relay's own
+	}
 	if turn > c.Period {
 		stall := max(g.Step, turn-g.Reach)
 		// The usual frames in more time are a source falling behind. Timestamps that may be true can say otherwise, once a late source would have been forgiven.

@@ -25,6 +25,7 @@ type Group struct {
 	at        time.Duration // where it begins on that line,
 	shift     time.Duration // and how much of Reach was a break in that
 	turn      time.Duration // to the next group's start, once that is known
+	slept     time.Duration // this relay's longest pause in that time
 	opening   bool          // it began in a subscription's opening burst
 	undated   bool          // and its first frames were stamped all at once
 	heldUntil time.Time     // it waits until then to see what follows

@@ -97,6 +97,9 @@ func (t *Track) Await() { t.opening.awaited = true }
 
 // Paused takes a time for which this relay was not running. A subscription that had shown nothing before has no measure of how long its data waited.
 func (t *Track) Paused(now time.Time, asleep time.Duration) {
+	if g := t.checked; g != nil {
+		g.slept = max(g.slept, asleep)
+	}
 	if o := &t.opening; o.began.IsZero() || now.Sub(o.began) <= asleep {
 		o.woke, o.waited = now, asleep
 	}
