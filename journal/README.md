@@ -507,3 +507,6 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A standby's own name for a language is listed for a moment](bugs/standbys-name-for-a-language-is-listed-for-a-moment.md)
 - [hls.js stops at a relay that missed a restart, if the source had run for hours](bugs/hls-js-stops-at-a-leap-after-hours-on-air.md)
 - [hls.js stops when it moves to a relay that once played the standby](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md)
+- [A starved relay's own pauses contradicted a declared period](bugs/relays-own-pauses-contradict-a-period.md)
+- [The simulator's slow link holds up a catalog's end](bugs/simulated-link-holds-up-a-catalogs-end.md)
+- [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)

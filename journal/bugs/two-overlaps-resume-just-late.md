@@ -17,3 +17,7 @@ or a relay in the middle that changes a feed's path by itself, could be in time.
 
 **A third,** from seed 83007534 with `-crowded`: an edge is starved, and its links to both sources fall to 1 kbit/s within 0.6 s. The standby's group could have crossed in between.
 120 of 200 scenarios near it fail, as at ae1f77f5. It was not traced. `TestAStarvedEdgeFetchesAGroupBeforeItsLastLinkSlows` is marked as expected to fail.
+
+**A fourth,** from seed 2802007718 with `-crowded`: the main source trails by 0.5 s and reconnects, and both links of its path slow down, by 285 and 229 ms. The edge asks for the standby's group
+about 0.25 s after hearing that it is whole, and the request and the copy each cross a slow link. Playback resumes 3 ms after the limit. 54 of 150 scenarios near it fail, and 55 at ae1f77f5.
+`TestATrailingSourceBehindTwoSlowedLinksIsLeftInTime` is marked as expected to fail.

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// The main source trails by 0.5 s, and both links of its path slow down.
+func TestATrailingSourceBehindTwoSlowedLinksIsLeftInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `no group that ended after the fault`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 12ms, jitter: 10ms}
+    - {between: [r2, r0], rtt: 14ms, jitter: 10ms}
+    - {between: [r3, r2], rtt: 14ms}
+    - {between: [r4, r2]}
+    - {between: [r5, r3], rtt: 2ms}
+    - {between: [r0, r4], rtt: 6ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4], skew: 495ms}
+      - {name: spare, at: [r5]}
+viewers:
+  - {at: [r1], join: 177ms}
+faults:
+  - {do: slow, links: [[r4, r0]], at: 11.751s, for: 9.044s, by: 285ms}
+  - {do: drop, sources: {name: main}, at: 11.92s, for: 50ms}
+  - {do: slow, links: [[r0, r1]], at: 12.92s, for: 2.406s, by: 229ms}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// A viewer starts on a count that is astray. Its source then returns to the standby's count, in the middle of a group.
+func TestARenumberedViewerStartsOnTheStandbysWholeGroup(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `P4 at .*playback did not return after a signal`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 12ms}
+    - {between: [r2, r1], rtt: 24ms}
+    - {between: [r3, r0], rtt: 18ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], url: true}
+      - {name: spare, at: [r3], skew: 160ms, guessed: true}
+viewers:
+  - {at: [r2], join: 21.97s, budget: 10s}
+faults:
+  - {do: renumber, sources: {name: main}, at: 13.135s, for: 9.905s, offset: 5000000}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+// The link carries 5% of the channel. The model of it sends old reports of spare feeds ahead of the catalog's end.
+func TestAJoinerBehindAChokedLinkGetsTheCatalog(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `P4 at .*catalog: neither a group nor a signal`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r2, r1], rtt: 10ms}
+    - {between: [r3, r2], rtt: 6ms}
+    - {between: [r5, r1], rtt: 4ms}
+    - {between: [r6, r5], rtt: 6ms}
+    - {between: [r0, r2], rtt: 6ms}
+    - {between: [r3, r5], rtt: 4ms}
+    - {between: [r5, r2], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+      - {name: spare, at: [r2]}
+viewers:
+  - {at: [r6], join: 27.97s}
+faults:
+  - {do: slow, links: [[r6, r5]], at: 26.434s, rate: 1.024kbit}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
