@@ -21,3 +21,7 @@ or a relay in the middle that changes a feed's path by itself, could be in time.
 **A fourth,** from seed 2802007718 with `-crowded`: the main source trails by 0.5 s and reconnects, and both links of its path slow down, by 285 and 229 ms. The edge asks for the standby's group
 about 0.25 s after hearing that it is whole, and the request and the copy each cross a slow link. Playback resumes 3 ms after the limit. 54 of 150 scenarios near it fail, and 55 at ae1f77f5.
 `TestATrailingSourceBehindTwoSlowedLinksIsLeftInTime` is marked as expected to fail.
+
+**A fifth,** from seed 2804047059: the main source sends whole groups at once, and loses one. The standby has reported that group whole, and its relay is killed 160 ms after the main source's was due.
+The edge has not asked for it by then, so it is skipped, and playback resumes after 3.14 s. 82 of 150 scenarios near it fail, as at ae1f77f5.
+`TestAMissingBatchIsFetchedBeforeTheStandbyDies` is marked as expected to fail.

@@ -99,3 +99,31 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The main source sends whole groups at once, and loses one. The standby, which has it, dies 160 ms after it was due.
+func TestAMissingBatchIsFetchedBeforeTheStandbyDies(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `no group that ended after the fault`)
+	if r, err := Run("scenario", `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 38ms}
+    - {between: [r2, r0], rtt: 32ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 469ms, batch: 20}
+      - {name: spare, at: [r1]}
+viewers:
+  - {at: [r2], join: 10.968s}
+faults:
+  - {do: truncate, sources: {name: main}, at: 11.225s, finish: true}
+  - {do: kill, relays: [r1], at: 12.526s, for: 7.096s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
