@@ -510,3 +510,4 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A starved relay's own pauses contradicted a declared period](bugs/relays-own-pauses-contradict-a-period.md)
 - [The simulator's slow link holds up a catalog's end](bugs/simulated-link-holds-up-a-catalogs-end.md)
 - [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)
+- [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)

@@ -1,6 +1,6 @@
 # The simulator's slow link holds up a catalog's end (open)
 
-**Found by** seeds 2802039680 (`-crowded`), 2805010563 and 2805025786 (`-crowded -lineup`), and 2803022216 (`-sources mixed`). ae1f77f5 passes the three that were shrunk.
+**Found by** seeds 2802039680 (`-crowded`), 2805010563, 2805025786 and 2805048984 (`-crowded -lineup`), and 2803022216 (`-sources mixed`). ae1f77f5 passes the three that were shrunk.
 
 **How it shows.** A viewer joins behind a link that carries 5% of the channel. The catalog's frame comes, but its end is over 10 s later. So there is neither a group nor a signal, which breaks P4.
 
@@ -11,7 +11,7 @@ A real link's `clearOldSpares` moves them to the primary queue, where they take 
 |---|---|
 | Go straight into the socket | 136 |
 | Are left waiting | 0 |
-| Take turns as primary, as on a real link | 0, and the four seeds pass |
+| Take turns as primary, as on a real link | 0, and the five seeds pass |
 
 The last is [a rough patch](../old-reports-take-turns.patch), not applied. It changes the network that every slow-link scenario runs on, so it needs a second reader, and the `-narrow` and `-floor` sweeps.
 

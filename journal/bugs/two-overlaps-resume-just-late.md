@@ -24,4 +24,4 @@ about 0.25 s after hearing that it is whole, and the request and the copy each c
 
 **A fifth,** from seed 2804047059: the main source sends whole groups at once, and loses one. The standby has reported that group whole, and its relay is killed 160 ms after the main source's was due.
 The edge has not asked for it by then, so it is skipped, and playback resumes after 3.14 s. 82 of 150 scenarios near it fail, as at ae1f77f5.
-`TestAMissingBatchIsFetchedBeforeTheStandbyDies` is marked as expected to fail.
+Seed 2801069372 looks the same, with a stall. `TestAMissingBatchIsFetchedBeforeTheStandbyDies` is marked as expected to fail.
