@@ -448,6 +448,39 @@ Not checked: real players, fan-out drills, real bitrates under a crowd, and wron
 | The simulator's links send spare feeds last | It follows the real link. The judge is unchanged. |
 | The rest | Renames, additions, or marks taken off. |
 
+### The repeat, after the last fixes
+
+Somebody else who had written none of it ran each scenario once, from bdb2ce0f to c6ef9bb0, at load averages of 24 to 46. All but the drills' fixed files had a fresh seed.
+The product differs between those commits only by b790f0a6, seven lines on a relay's own pauses.
+
+| Runs | Held | Broke | Void | Held at c6ef9bb0 |
+|---|---|---|---|---|
+| `test/promises`: nine of `TestPromises`, two upgrades and three crowds | 14 | 0 | 0 | 9 |
+| The second recorder | 6 | 0 | 4 | 4 |
+| Drills: `source`, `edge`, `ingress`, `site`, `random`, `port`, `dead-neighbour`, `one-machine` | 7 | 0 | 1 | 1 |
+
+The 18 scripts that decode pictures and sound were run again, six at c6ef9bb0. No picture came twice, no language changed, and no fixed find came back.
+
+- **`one-machine.yaml` is unproven.** The load ran late from 0.1 s, 99% of the viewers' time was set aside, and the load average reached 699. In the rest the judge reported P2, P4 and P5.
+  The relays used 13 of the 32 cores, and memory had not been warmed. The cause was not found, and ae1f77f5 was not run.
+- **`dead-neighbour.yaml`** missed the join to an unwatched channel: 3,024 ms, and 3,114 with relays of ae1f77f5. Both had hits of 0, and sent 97 MB between relays.
+  But 1,161 viewers moved against 758, and the longest gap was 2,918 ms against 2,279. That is one run each, under unlike loads. The other six drills met every target.
+- The second recorder's four void runs were started together on the same ports. Each held with its seed on ports of its own.
+- If a source finishes behind a paused relay and its partner finishes later, viewers get `unavailable`, not `ended`. So they do with ae1f77f5.
+
+| Changed test | As strict as before? |
+|---|---|
+| `TestAStandbyThatSlowsIsNoHeir`, `TestALateStandbyOfSinglePicturesIsNoHeir` | Yes. Only their new runs with media time have other timestamps. |
+| `TestAJoinerOfTwoFramesFindsAThirdPathInTime` | Stricter: no mark, and a second join time. |
+| `TestAShortBudgetAmongLongerOnesIsServedAsSoonAsMainIsBack` | Yes. It tells the core of the short budget, as an edge now does, and keeps its limit and mark. |
+| `TestGroupsSayHowMuchEarlierTheyMayHaveBegun` | **Looser** for a source of which nothing names a partner, as P3 now is: its doubt is 0. Elsewhere stricter, with exact values. |
+| The HLS auditor | **Looser** twice. It accepts an end at any time if a successor exists, though today only restarts cause one. `TestNonsenseFromASource` no longer bounds a segment's length, but now holds the target duration fixed. |
+| `moq-rust.test.ts` | The same assertions. The viewer is stricter, with default flags. The publisher needs `--timing declared`. It was read, not run: it skips without `moq`. |
+
+**New marks.** 23 tests that ae1f77f5 lacks are marked as expected to fail, and no test that it had unmarked. Those of the simulator, and five others, were tried on it.
+**It passes three:** `TestAJoinerBehindAChokedLinkGetsTheCatalog`, `TestAJoinerFarBehindAChokedLinkIsToldOfTheCatalogInTime` and `TestALinkThatIsJustTooSlowBringsItsShareOfGroups`.
+It fails the others that were tried. `TestLostPacketsCutNoGroup` needs a model that it lacks, and fails at 2d4f4320, which added that.
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
