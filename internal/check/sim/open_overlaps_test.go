@@ -67,10 +67,9 @@ faults:
 	}
 }
 
-// The link carries 5% of the channel. The model of it sends old reports of spare feeds ahead of the catalog's end.
+// The link carries 5% of the channel. Old reports of spare feeds take turns with the catalog, and don't hold up its end.
 func TestAJoinerBehindAChokedLinkGetsTheCatalog(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P4 at .*catalog: neither a group nor a signal`)
 	if r, err := Run("scenario", `
 mesh:
   links:

@@ -42,6 +42,7 @@ type piece struct {
 type backlog struct {
 	id      wire.FeedID
 	waiting []waiting
+	old     bool // these are a spare feed's reports that have waited too long, and go as primary
 	refused bool // its next Abort takes the group's frames with it
 }
 
@@ -70,16 +71,12 @@ func describe(m wire.Message) (id wire.FeedID, size int, refusable bool) {
 func (t *throttle) push(m wire.Message, expires time.Time) bool {
 	now := t.from.link.net.elapsed
 	id, _, refusable := describe(m)
-	i := slices.IndexFunc(t.feeds, func(b *backlog) bool { return b.id == id })
-	if i < 0 {
-		i, t.feeds = len(t.feeds), append(t.feeds, &backlog{id: id})
-	}
-	b := t.feeds[i]
+	b := t.backlogOf(id, false)
 	// What is too old of a spare feed makes way, and its reports go as primary.
 	for t.spare[id] && len(b.waiting) > 0 && now-b.waiting[0].since > maxWait {
 		if w := b.waiting[0]; !isA[wire.Frame](w.Message) && !isA[wire.Mark](w.Message) {
-			_, size, _ := describe(w.Message)
-			t.socket, t.held = append(t.socket, piece{w.Message, size}), t.held+size
+			old := t.backlogOf(id, true)
+			old.waiting = append(old.waiting, w)
 		} else if isA[wire.Frame](w.Message) && !w.expired(t.from.link.net.Now()) {
 			break
 		}
@@ -103,6 +100,24 @@ func (t *throttle) push(m wire.Message, expires time.Time) bool {
 	return true
 }
 
+// backlogOf returns one of a feed's two backlogs. The caller leaves something in it.
+func (t *throttle) backlogOf(id wire.FeedID, old bool) *backlog {
+	i := slices.IndexFunc(t.feeds, func(b *backlog) bool { return b.id == id && b.old == old })
+	if i < 0 {
+		i, t.feeds = len(t.feeds), append(t.feeds, &backlog{id: id, old: old})
+	}
+	return t.feeds[i]
+}
+
+// rejoin puts a feed's old reports back in front of the rest, so that its order holds once it is primary.
+func (t *throttle) rejoin(id wire.FeedID) {
+	if i := slices.IndexFunc(t.feeds, func(b *backlog) bool { return b.id == id && b.old }); i >= 0 {
+		b := t.backlogOf(id, false)
+		b.waiting = append(t.feeds[i].waiting, b.waiting...)
+		t.feeds = slices.Delete(t.feeds, i, i+1)
+	}
+}
+
 // heed takes a request for a feed.
 func (t *throttle) heed(id wire.FeedID, want wire.Want) {
 	if useless := want.Sieve(); useless != nil {
@@ -113,6 +128,8 @@ func (t *throttle) heed(id wire.FeedID, want wire.Want) {
 	}
 	if delete(t.spare, id); want.Spare {
 		t.spare[id] = true
+	} else {
+		t.rejoin(id)
 	}
 }
 
@@ -171,7 +188,7 @@ func (t *throttle) sendNext() {
 // fill moves messages to the socket: primary ones until that holds so many bytes, and then spare ones.
 func (t *throttle) fill(bytes int) {
 	for len(t.feeds) > 0 {
-		i, most := slices.IndexFunc(t.feeds, func(b *backlog) bool { return !t.spare[b.id] }), math.MaxInt
+		i, most := slices.IndexFunc(t.feeds, func(b *backlog) bool { return b.old || !t.spare[b.id] }), math.MaxInt
 		if rate := t.from.link.rate; i < 0 && rate > 0 {
 			most = max(int(float64(rate)*sparePiece.Seconds()), 1)
 			bytes = most
