@@ -126,3 +126,82 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+func TestPlaybackResumesInTimeWhenBothSourcesFail(t *testing.T) {
+	t.Parallel()
+	for name, text := range map[string]string{
+		"the standby stalls and jumps as the main source's relay dies": `
+mesh:
+  links:
+    - {between: [r3, r2], rtt: 8ms}
+    - {between: [r5, r3], rtt: 6ms}
+    - {between: [r6, r2], rtt: 10ms}
+    - {between: [r6, r1], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2]}
+      - {name: spare, at: [r3], skew: 476ms}
+viewers:
+  - {at: [r5], join: 1.918s}
+faults:
+  - {do: kill, relays: [r2], at: 12.523s}
+  - {do: kill, relays: [r6], at: 11.872s}
+  - {do: stall, sources: {name: spare, track: video}, at: 12.246s, for: 931ms, then: jump}
+`,
+		"a late standby stalls, and the main source drops": `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r1], rtt: 6ms}
+    - {between: [r4, r0], rtt: 10ms}
+    - {between: [r2, r3], rtt: 6ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], skew: 419ms}
+      - {name: spare, at: [r0], guessed: true}
+viewers:
+  - {at: [r4], join: 1.617s}
+faults:
+  - {do: lag, sources: {name: spare}, at: 12.037s, by: 498ms}
+  - {do: stall, sources: {name: spare}, at: 16.314s, for: 4.935s}
+  - {do: drop, sources: {name: main}, at: 16.991s, for: 8.86s}
+`,
+		"both sources count afresh": `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 30ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0], url: true}
+      - {name: spare, at: [r0], jitter: 35ms}
+viewers:
+  - {at: [r0], join: 321ms}
+faults:
+  - {do: slow, sources: {name: spare}, at: 11.818s, for: 15.418s}
+  - {do: renumber, sources: {name: main}, at: 11.885s}
+  - {do: renumber, sources: {name: spare}, at: 16.487s, for: 20.28s, offset: 15000000}
+`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Always(t, `P2 at .*within 3s`)
+			if r, err := Run("scenario", text, nil); err != nil || r.Breach != nil {
+				t.Error(err, r.Breach)
+			}
+		})
+	}
+}
