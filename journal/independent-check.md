@@ -743,3 +743,10 @@ On 32 cores shared with other work, at load averages of 60 to 140. No run was vo
 | The same | bed91dc | **7 fail:** 35679 (P1, a short group); 25236, 43817 and 78138 (P2); 43619 and 55803 (P3); 39038 (P4). |
 | `faults/source.yaml`, alternately with `baseline` | daaefee | Groups skipped: 0, 0, 0 against 26, 22, 24. |
 | `faults/transit.yaml`, the same | b82b0b5 | Needless switches: 0, 0, 0 against 210, 204, 207. The gray hit is worse: 192 to 203 ms against 2 to 10. |
+
+### The large mesh on an idle machine
+
+The void run of `one-machine.yaml` had shared the machine with sweeps on 18 cores. On the idle machine, at 3663a5d4, it was valid: P1-P5 held, nobody skipped, and 2 froze, against 8 at 9e75063b.
+Two hits were worse than at that commit, in one run of each on different days: 195 ms against 117 at p99 for a host with 400 sources, and 181 against 144 for a relay's crash. They were not traced.
+
+The void run is still evidence of something. Starved from its first second, the mesh stayed collapsed, with under 1% of the groups delivered. ae1f77f5 was not run that way.
