@@ -68,6 +68,10 @@ type tally struct {
 	hit     time.Duration
 }
 
+func (t tally) plus(other tally) tally {
+	return tally{t.skipped + other.skipped, max(t.hit, other.hit)}
+}
+
 // line is what the viewers got of one group.
 type line struct {
 	viewers int
@@ -209,11 +213,11 @@ func (a *audience) await(ctx context.Context, n int) error {
 	}
 }
 
-// watches reports whether every viewer's latest group came from a source.
-func (a *audience) watches(source string) bool {
+// sources names the sources of the viewers' latest group, with + between them.
+func (a *audience) sources() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.from == source
+	return a.from
 }
 
 // takeTally returns the tally since the last call.

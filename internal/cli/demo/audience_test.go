@@ -21,7 +21,7 @@ func TestTheDemoBeginsOnceEveryViewerHasTheMainSource(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if a.watches("main") != (onBackup == 0) {
+		if (a.sources() == "main") != (onBackup == 0) {
 			t.Errorf("with %d viewers on the backup, they are said to watch %q", onBackup, a.from)
 		}
 	}

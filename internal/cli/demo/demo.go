@@ -31,6 +31,8 @@ const (
 	groupsAFault = 2
 	// playerMargin is how late a group may be for a usual player.
 	playerMargin = time.Second
+	// failbackWithin is time enough for a failback to a source that has failed twice.
+	failbackWithin = 20 * time.Second
 	// patience ends a demo that has gone wrong.
 	patience = 45 * time.Second
 )
@@ -181,6 +183,18 @@ type result struct {
 	tallies []tally // of each audience
 }
 
+// note adds to a fault's result, so that a demo which loops has one line for each.
+func (d *demo) note(fault string, tallies []tally) {
+	i := slices.IndexFunc(d.results, func(r result) bool { return r.fault == fault })
+	if i < 0 {
+		d.results = append(d.results, result{fault, tallies})
+		return
+	}
+	for j, t := range tallies {
+		d.results[i].tallies[j] = d.results[i].tallies[j].plus(t)
+	}
+}
+
 func (d *demo) summarise(completed bool) error {
 	if len(d.results) == 0 {
 		return nil
@@ -195,7 +209,7 @@ func (d *demo) summarise(completed bool) error {
 		fmt.Fprintf(d.Out, "\n%-28s", r.fault)
 		for _, t := range r.tallies {
 			fmt.Fprintf(d.Out, columns, t.skipped, millis(t.hit))
-			all = tally{all.skipped + t.skipped, max(all.hit, t.hit)}
+			all = all.plus(t)
 		}
 	}
 	fmt.Fprintln(d.Out, "\n\nThe hit is how much later than usual a group reached a viewer.")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/status"
@@ -45,6 +46,7 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	if _, err := d.awaitHealth(ctx); err != nil {
 		return err
 	}
+	awaitOneSource(ctx, d.audiences)
 	// Somewhere inside a group, since a fault at its boundary would be too easy.
 	if err := sleep(ctx, 200*time.Millisecond+rand.N(1200*time.Millisecond)); err != nil {
 		return err
@@ -56,11 +58,11 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	action, undo := f.do(active)
 	fmt.Fprintf(d.Out, "\n%s: %s\n", f.name, action)
 	defer func() {
-		r := result{fault: f.name}
+		var tallies []tally
 		for _, a := range d.audiences {
-			r.tallies = append(r.tallies, a.takeTally())
+			tallies = append(tallies, a.takeTally())
 		}
-		d.results = append(d.results, r)
+		d.note(f.name, tallies)
 	}()
 	if err := d.eachAudience(func(a *audience) error { return a.await(ctx, groupsAFault) }); err != nil {
 		return err
@@ -75,8 +77,7 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	return d.eachAudience(func(a *audience) error { return a.await(ctx, 1) })
 }
 
-// awaitHealth returns the synthetic channel's active route once every relay is ready,
-// both sources work, and the same one is active on every channel and for every viewer.
+// awaitHealth returns the synthetic channel's active route once every relay is ready and both sources work.
 func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -85,17 +86,25 @@ func (d *demo) awaitHealth(ctx context.Context) (status.Route, error) {
 			return status.Route{}, err
 		}
 	}
+	if d.FFmpeg != "" {
+		if _, err := d.awaitStandby(ctx, videoChannel); err != nil {
+			return status.Route{}, err
+		}
+	}
+	return d.awaitStandby(ctx, channel)
+}
+
+// awaitOneSource gives failbacks some time to bring all viewers to one source, so that the next fault hits them all. They
+// may not: an edge holds back for minutes from a source that has failed it often, and one that has restarted does not.
+func awaitOneSource(ctx context.Context, audiences []*audience) {
+	ctx, cancel := context.WithTimeout(ctx, failbackWithin)
+	defer cancel()
 	for {
-		active, err := d.awaitStandby(ctx, channel)
-		video := active
-		if err == nil && d.FFmpeg != "" {
-			video, err = d.awaitStandby(ctx, videoChannel)
+		from := audiences[0].sources()
+		agreed := !strings.Contains(from, "+") && !slices.ContainsFunc(audiences, func(a *audience) bool { return a.sources() != from })
+		if agreed || sleep(ctx, 100*time.Millisecond) != nil {
+			return
 		}
-		elsewhere := slices.ContainsFunc(d.audiences, func(a *audience) bool { return !a.watches(active.Source) })
-		if err != nil || video.Source == active.Source && !elsewhere {
-			return active, err
-		}
-		time.Sleep(100 * time.Millisecond) // for a failback, or the fault would miss some viewers
 	}
 }
 
