@@ -28,6 +28,8 @@ type Mesh struct {
 	TLS *tls.Config
 	// Dial, if set, opens the TCP connections.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// ListenPacket, if set, opens the UDP socket of each QUIC or WebTransport connection.
+	ListenPacket func() (net.PacketConn, error)
 	// Sockets, if set, carries the QUIC and WebTransport connections, with its own
 	// TLS settings. Otherwise each of them has a UDP socket to itself.
 	// It saves open files, so set it in a process that holds thousands of viewers. It is

@@ -55,7 +55,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	}
 	u.RawQuery = query.Encode()
 
-	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(how)}
+	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(how), ListenPacket: m.ListenPacket}
 	if m.Sockets != nil && overUDP(u.Scheme) {
 		dialer = &m.Sockets.dialer
 	}

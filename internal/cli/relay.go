@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/daemon"
 	"github.com/hitless/hitless/internal/daemon/config"
+	"github.com/hitless/hitless/internal/relay"
 )
 
 func newRelay() *cobra.Command {
@@ -26,7 +27,7 @@ they change, and on SIGHUP. On SIGTERM it moves its traffic away, and then exits
 	input := config.NewInput(cmd.Flags(), os.Getenv)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		survivePipes()
-		return daemon.Run(cmd.Context(), input, buildVersion(), cmd.ErrOrStderr())
+		return daemon.Run(cmd.Context(), relay.ThisMachine(), input, buildVersion(), cmd.ErrOrStderr())
 	}
 	return cmd
 }

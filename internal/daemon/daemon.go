@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -49,8 +48,8 @@ type daemon struct {
 	process admin.Process
 }
 
-// Run runs a relay until ctx ends, and then drains it.
-func Run(ctx context.Context, input config.Input, version string, logs io.Writer) error {
+// Run runs a relay on a machine until ctx ends, and then drains it.
+func Run(ctx context.Context, machine *relay.Machine, input config.Input, version string, logs io.Writer) error {
 	hangup := make(chan os.Signal, 1)
 	signal.Notify(hangup, syscall.SIGHUP)
 	defer signal.Stop(hangup)
@@ -72,7 +71,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	d.adopt(s, mesh)
 	d.watch(s)
 
-	adminPort, err := net.Listen("tcp", s.Admin)
+	adminPort, err := machine.Listen("tcp", s.Admin)
 	if err != nil {
 		return fmt.Errorf("--admin: %w", err)
 	}
@@ -81,7 +80,7 @@ func Run(ctx context.Context, input config.Input, version string, logs io.Writer
 	switches := admin.NewSwitches(d.log, history)
 	defer switches.Flush()
 	d.relay, err = relay.Start(relay.Config{
-		Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
+		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
 		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
 		Log: d.log, OnSwitch: switches.Record,

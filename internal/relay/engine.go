@@ -9,7 +9,6 @@ import (
 
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/quota"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/session/link"
 )
 
@@ -28,7 +27,7 @@ type engine struct {
 const frameShare = 10
 
 // init makes the core's parts, which send by links. cfg.Send is set here.
-func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
+func (e *engine) init(cfg core.Config, shards int, memory int64, links *link.Manager) {
 	e.router = newRouter(links)
 	cfg.Send = e.router.outbox.Send
 	outputs := make([]core.Output, shards)
@@ -38,7 +37,7 @@ func (e *engine) init(cfg core.Config, shards int, links *link.Manager) {
 	}
 	router, parts := core.Split(cfg, outputs)
 	e.router.core, e.router.shards = router, e.shards
-	e.Quotas = quota.New(cores.Memory()/frameShare, router.MeshUse)
+	e.Quotas = quota.New(memory/frameShare, router.MeshUse)
 	for i, s := range e.shards {
 		s.core = parts[i]
 	}

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/session/hls"
 	"github.com/hitless/hitless/internal/session/link"
@@ -30,8 +28,9 @@ import (
 
 // Config describes a relay.
 type Config struct {
-	Name   string
-	Listen string // TCP and UDP, for sources, viewers and peers
+	Machine *Machine // nil means this one
+	Name    string
+	Listen  string // TCP and UDP, for sources, viewers and peers
 	// Address is the HOST:PORT by which viewers list this relay, if that is known. With
 	// PublicAddress, its neighbours' viewers may come though they don't list it.
 	Address       string
@@ -80,19 +79,23 @@ const maxShards = 16
 
 // Start binds the relay's port and begins dialling its peers.
 func Start(cfg Config) (*Relay, error) {
-	r := &Relay{engine: &engine{}, switches: newSwitchLog(), ledger: ledger.New(cores.Memory())}
+	m := cfg.Machine
+	if m == nil {
+		m = ThisMachine()
+	}
+	r := &Relay{engine: &engine{}, switches: newSwitchLog(), ledger: ledger.New(m.Memory, m.Cores)}
 	directory := viewer.NewDirectory()
 	near := r.newSite(cfg.Name)
-	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Site: near, Log: cfg.Log})
-	memory := feed.NewMemory(cores.Memory() / cacheShare)
+	r.links = link.New(link.Config{Name: cfg.Name, ClientTLS: cfg.Auth.PeerClientTLS, Handler: r.engine, Site: near, Log: cfg.Log, Dial: m.Dial})
+	memory := feed.NewMemory(m.Memory / cacheShare)
 	cfg.Viewers.Horizon = memory.Horizon
-	cfg.Viewers.Memory, cfg.Viewers.Held, cfg.Viewers.Collect = cores.Memory(), cores.Held, runtime.GC
+	cfg.Viewers.Memory, cfg.Viewers.Held, cfg.Viewers.Collect = m.Memory, m.Held, m.Collect
 	r.engine.init(core.Config{
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Lineup: cfg.Lineup,
 		Memory: memory, Directory: directory, OnSwitch: r.switches.add,
-	}, cmp.Or(cfg.shards, min(runtime.GOMAXPROCS(0), maxShards)), r.links)
-	cores.SteadyHeap()
-	cfg.Viewers.CPU, cfg.Viewers.Lull = cores.Spent, new(cores.Collector).Lull
+	}, cmp.Or(cfg.shards, min(m.Cores, maxShards)), m.Memory, r.links)
+	cfg.Viewers.Cores, cfg.Viewers.Files = m.Cores, m.Files
+	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull = m.CPU, m.Runnable, m.Lull
 	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
@@ -105,6 +108,7 @@ func Start(cfg Config) (*Relay, error) {
 	}
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{
+		Bind: m.Bind, Files: m.Files,
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
 		Handler: r.withReadiness(r.hls), Balancers: cfg.Balancers,
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,

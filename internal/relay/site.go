@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
@@ -37,7 +36,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		stats, open := r.hub.Stats(), r.Ready()
 		moverFiles, spareFiles := r.sessions.FileUse()
 		self := site.Member{
-			Address: cfg.Address, Public: cfg.PublicAddress, Cores: runtime.GOMAXPROCS(0),
+			Address: cfg.Address, Public: cfg.PublicAddress, Cores: r.hub.Cores,
 			Viewers: stats.Viewers, Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1,
 			Newcomers: open && !r.hub.ClosedToNewcomers(), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func newRig(t *testing.T, authorizer session.Authorizer, setUp ...func(*session.
 	for _, f := range setUp {
 		f(r.server)
 	}
-	listener := must(transport.Listen("127.0.0.1:0", transport.Config{Dev: true, OnSession: r.server.Serve, Ledger: ledger.New(1 << 30)}))
+	listener := must(transport.Listen("127.0.0.1:0", transport.Config{Dev: true, OnSession: r.server.Serve, Ledger: ledger.New(1<<30, runtime.GOMAXPROCS(0))}))
 	r.addr = listener.Addr().String()
 	t.Cleanup(func() {
 		_ = listener.Close()

@@ -63,7 +63,7 @@ func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *
 		origin: origin, hub: hub, auth: authorizer, log: log,
 		complaints: rate.NewLimiter(5, 50), spareRoom: MaxSessions * 3 / 4, sessions: make(map[*session]struct{}),
 	}
-	srv.handshakes = &transport.HandshakeQueue{Busy: srv.busy, Pause: hub.BookHandshake, OnRefusal: hub.CountRefusal}
+	srv.handshakes = &transport.HandshakeQueue{Cores: hub.Cores, Busy: srv.busy, Pause: hub.BookHandshake, OnRefusal: hub.CountRefusal}
 	return srv
 }
 
@@ -130,7 +130,7 @@ func (srv *Server) FileUse() (movers, spares float64) {
 	srv.mu.Lock()
 	conns := srv.onTCP
 	srv.mu.Unlock()
-	return transport.FileUse(conns, transport.Move), transport.FileUse(conns, transport.Spare)
+	return transport.FileUse(conns, srv.hub.Files, transport.Move), transport.FileUse(conns, srv.hub.Files, transport.Spare)
 }
 
 // Shed gives each referral to a viewer that may follow it, as far as it finds any.

@@ -66,6 +66,8 @@ type Dialer struct {
 	StockWindows bool
 	// NetDial makes the connections for tls, ws and wss. Nil uses net.Dialer.
 	NetDial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// ListenPacket, if set, opens the sockets for QUIC and WebTransport.
+	ListenPacket func() (net.PacketConn, error)
 
 	mu     sync.Mutex
 	shared []*quic.Transport
@@ -160,7 +162,7 @@ func (d *Dialer) dialTCP(ctx context.Context, t *target) (Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket.WithFile(conn, delayAcks)
+	socket.WithFile(conn, socket.DelayAcks)
 	socket.WithFile(conn, socket.PreferBBR)
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	cfg, err := t.handshake(ctx, socket.New(conn))
@@ -289,7 +291,7 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 
 func (d *Dialer) dialAddr(ctx context.Context, addr net.Addr, secure *tls.Config, conf *quic.Config) (*quic.Conn, error) {
 	if d.SharedSockets <= 0 {
-		return dialAlone(ctx, addr, secure, conf)
+		return d.dialAlone(ctx, addr, secure, conf)
 	}
 	shared, err := d.sharedSocket()
 	if err != nil {
@@ -299,8 +301,8 @@ func (d *Dialer) dialAddr(ctx context.Context, addr net.Addr, secure *tls.Config
 }
 
 // dialAlone gives a connection a socket of its own, which ends with it.
-func dialAlone(ctx context.Context, addr net.Addr, secure *tls.Config, conf *quic.Config) (*quic.Conn, error) {
-	sock, err := clientSocket(nil)
+func (d *Dialer) dialAlone(ctx context.Context, addr net.Addr, secure *tls.Config, conf *quic.Config) (*quic.Conn, error) {
+	sock, err := d.openSocket()
 	if err != nil {
 		return nil, err
 	}
@@ -313,8 +315,11 @@ func dialAlone(ctx context.Context, addr net.Addr, secure *tls.Config, conf *qui
 	return conn, nil
 }
 
-func clientSocket(local net.IP) (*socket.UDP, error) {
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: local})
+func (d *Dialer) openSocket() (net.PacketConn, error) {
+	if d.ListenPacket != nil {
+		return d.ListenPacket()
+	}
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: d.SharedAddr})
 	if err != nil {
 		return nil, err
 	}
@@ -327,7 +332,7 @@ func (d *Dialer) sharedSocket() (*quic.Transport, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.shared) < d.SharedSockets {
-		conn, err := clientSocket(d.SharedAddr)
+		conn, err := d.openSocket()
 		if err != nil {
 			return nil, err
 		}

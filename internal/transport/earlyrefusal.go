@@ -2,11 +2,9 @@ package transport
 
 import (
 	"bytes"
-	"net"
 	"slices"
 	"time"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/time/rate"
 )
 
@@ -75,16 +73,12 @@ func (d *doorman) meet(in *initial) (refused bool, answer []byte) {
 	return answer != nil, answer
 }
 
-// refuseEarly reports whether packet p of m is of a client that has been refused.
-func (r *resetter) refuseEarly(p []byte, m *ipv4.Message) bool {
+// refuseEarly reports whether a packet is of a client that has been refused, and returns any answer to it.
+func (s *sentry) refuseEarly(p []byte) (refused bool, answer []byte) {
 	in, ok := parseInitial(p)
 	// One that has an ID of ours has been let in.
-	if !ok || r.doorman.turnAway == nil || len(in.destination) == idSize && bytes.HasPrefix(in.destination, r.mark[:]) {
-		return false
+	if !ok || s.doorman.turnAway == nil || len(in.destination) == idSize && bytes.HasPrefix(in.destination, s.mark[:]) {
+		return false, nil
 	}
-	refused, answer := r.doorman.meet(&in)
-	if answer != nil {
-		_, _, _ = r.WriteMsgUDP(answer, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
-	}
-	return refused
+	return s.doorman.meet(&in)
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -79,7 +80,7 @@ func TestAPlayerWithOneOfTheLastFilesGivesWayEvenWhileItIsAnswered(t *testing.T)
 	}
 	answering := make(chan context.Context)
 	l, err := transport.Listen("127.0.0.1:0", transport.Config{
-		TLS: auth.Dev("dev").ServerTLS(), Ledger: ledger.New(1 << 30), OnSession: func(transport.Session) {},
+		TLS: auth.Dev("dev").ServerTLS(), Ledger: ledger.New(1<<30, runtime.GOMAXPROCS(0)), OnSession: func(transport.Session) {},
 		Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			transport.Allow(r)
 			answering <- r.Context()

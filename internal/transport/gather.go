@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"syscall"
+	"net"
 	"time"
 
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -12,7 +12,8 @@ import (
 const gatherFor = 2 * time.Millisecond
 
 // gather lets what is written to sock in the next moment share packets.
-func gather(sock syscall.Conn) {
-	socket.WithFile(sock, func(fd uintptr) { cork(fd, 1) })
-	time.AfterFunc(gatherFor, func() { socket.WithFile(sock, func(fd uintptr) { cork(fd, 0) }) })
+func gather(conn net.Conn) {
+	stack := socket.StackOf(conn)
+	stack.Gather(true)
+	time.AfterFunc(gatherFor, func() { stack.Gather(false) })
 }

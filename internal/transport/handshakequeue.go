@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -41,6 +42,8 @@ func refusedAsBusy(err error) bool {
 // yields, or a preempted holder of a lock, waits for them all. So handshakes wait
 // here instead, in a queue for each Purpose, where no crowd of another can hold them up.
 type HandshakeQueue struct {
+	// Cores is how many the relay has. 0 means this process's.
+	Cores int
 	// Busy reports whether the relay would turn a viewer away. It is asked only
 	// for a viewer's purposes, so it can never lock out a source.
 	Busy func(Purpose) bool
@@ -56,7 +59,7 @@ type HandshakeQueue struct {
 // Guard returns conf with its handshakes passing through h. Call it once.
 func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
 	for i := range h.queues {
-		h.queues[i].turns = make(chan struct{}, runtime.GOMAXPROCS(0))
+		h.queues[i].turns = make(chan struct{}, cmp.Or(h.Cores, runtime.GOMAXPROCS(0)))
 	}
 	conf = conf.Clone()
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"net"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -63,7 +62,7 @@ func (d *Dialer) awaitAnswer(addr string) error {
 	if err != nil {
 		return err
 	}
-	sock, err := net.ListenUDP("udp", &net.UDPAddr{IP: d.SharedAddr})
+	sock, err := d.openSocket()
 	if err != nil {
 		return err
 	}

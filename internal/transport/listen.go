@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,6 +33,9 @@ var relayLimits = qmux.Limits{Session: 8 << 20, Stream: 4 << 20, Streams: 4096, 
 
 // Config says what a Listener serves.
 type Config struct {
+	// Bind opens the port, and Files is how many files may be open. Both default to this machine's.
+	Bind  BindFunc
+	Files int
 	// TLS supplies the certificate for sources, viewers and HTTP. With Dev it may
 	// be nil, and the listener then makes a short-lived self-signed certificate.
 	// Its GetConfigForClient may delay or refuse any handshake but a peer's, and
@@ -52,7 +56,7 @@ type Config struct {
 	// MeshTLS replaces TLS for a client that offers an ALPN token beginning with
 	// MeshALPN. It must list its own NextProtos. OnMesh then owns the connection,
 	// whose handshake is complete, and is called on a new goroutine. The
-	// connection's NetConn is a syscall.Conn.
+	// connection's NetConn is a *socket.Conn.
 	MeshTLS *tls.Config
 	OnMesh  func(*tls.Conn)
 	// Ledger, if set, bounds what connections hold together. OnSession must then call
@@ -100,7 +104,11 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	tcp, udp, err := bind(addr)
+	if cfg.Bind == nil {
+		cfg.Bind = Bind
+	}
+	cfg.Files = cmp.Or(cfg.Files, socket.FileLimit())
+	tcp, udp, err := cfg.Bind(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -117,8 +125,11 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	return l, nil
 }
 
-// bind opens the same port on TCP and UDP.
-func bind(addr string) (net.Listener, []*net.UDPConn, error) {
+// BindFunc opens the same port on TCP and UDP. Several UDP sockets must be steered as by socket.ListenSteered.
+type BindFunc func(addr string) (net.Listener, []net.PacketConn, error)
+
+// Bind is this machine's BindFunc.
+func Bind(addr string) (net.Listener, []net.PacketConn, error) {
 	_, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, nil, err
@@ -131,11 +142,15 @@ func bind(addr string) (net.Listener, []*net.UDPConn, error) {
 			return nil, nil, err
 		}
 		// The connections that it accepts inherit these.
-		socket.WithFile(tcp, delayAcks)
+		socket.WithFile(tcp, socket.DelayAcks)
 		socket.WithFile(tcp, socket.PreferBBR)
 		udp, err := socket.ListenSteered(tcp.Addr().String(), udpSockets(), markSize)
 		if err == nil {
-			return tcp, udp, nil
+			conns := make([]net.PacketConn, len(udp))
+			for i, conn := range udp {
+				conns[i] = conn
+			}
+			return tcp, conns, nil
 		}
 		_ = tcp.Close()
 		// The kernel picks a free TCP port without regard to UDP.

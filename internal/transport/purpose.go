@@ -45,9 +45,9 @@ const (
 	invitingMargin = 0.03
 )
 
-// FileUse returns the share that so many connections on TCP take of the open files for a purpose. At 1, a relay should invite no more.
-func FileUse(conns int, p Purpose) float64 {
-	return float64(conns) / ((policies[p].files - invitingMargin) * fileLimit())
+// FileUse returns the share that so many connections on TCP take of a purpose's part of so many files. At 1, a relay should invite no more.
+func FileUse(conns, files int, p Purpose) float64 {
+	return float64(conns) / ((policies[p].files - invitingMargin) * float64(files))
 }
 
 // ShortOfSpareFiles reports whether conn came when the open files that spares may use were all taken.

@@ -29,13 +29,12 @@ const (
 	resetRate = 25_000
 )
 
-// resetter is a socket that tells the clients of a listener's earlier life that their
+// sentry sees a socket's packets before quic-go does, and tells the clients of a listener's earlier life that their
 // connections are gone. A crash sends nothing on UDP, so they would wait for a timeout.
 //
 // quic-go answers only packets of over 42 bytes, and a viewer that hears nothing sends only
 // keep-alives, which are smaller. So packets for another life are answered here.
-type resetter struct {
-	*socket.UDP
+type sentry struct {
 	connectionIDs
 	key    quic.StatelessResetKey
 	tokens hash.Hash // as quic-go derives those that it gives to clients
@@ -44,10 +43,10 @@ type resetter struct {
 	doorman doorman
 }
 
-// newResetters keys resets by the sockets' address too: a process that is started beside
+// newSentries keys resets by the sockets' address too: a process that is started beside
 // another with the same secret must not hand out the tokens of the other's connections.
-func newResetters(conns []*net.UDPConn, secret []byte, door doorman) (all []*resetter) {
-	shared := resetter{limit: rate.NewLimiter(resetRate, resetRate)}
+func newSentries(conns []net.PacketConn, secret []byte, door doorman) (all []*sentry) {
+	shared := sentry{limit: rate.NewLimiter(resetRate, resetRate)}
 	_, _ = rand.Read(shared.mark[:])
 	if secret == nil {
 		secret = []byte(rand.Text())
@@ -55,10 +54,10 @@ func newResetters(conns []*net.UDPConn, secret []byte, door doorman) (all []*res
 	derive := hmac.New(sha256.New, secret)
 	derive.Write([]byte(conns[0].LocalAddr().String()))
 	shared.key = quic.StatelessResetKey(derive.Sum(nil))
-	for i, conn := range conns {
+	for i := range conns {
 		r := shared
 		r.index, r.sockets = byte(i), byte(len(conns))
-		r.UDP, r.tokens = socket.NewUDP(conn), hmac.New(sha256.New, r.key[:])
+		r.tokens = hmac.New(sha256.New, r.key[:])
 		r.doorman = door
 		r.doorman.opens = rate.NewLimiter(openRate, openRate/10)
 		all = append(all, &r)
@@ -81,37 +80,85 @@ func (c connectionIDs) GenerateConnectionID() (quic.ConnectionID, error) {
 	return quic.ConnectionIDFromBytes(id[:]), nil
 }
 
-// ReadBatch is how quic-go reads. It gets a packet for another life or socket, or one that has been refused, as an empty one.
-func (r *resetter) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
-	n, err := r.UDP.ReadBatch(batch, flags)
+// screen reports whether quic-go may see a packet, and returns any answer to it.
+func (s *sentry) screen(p []byte) (pass bool, answer []byte) {
+	if refused, answer := s.refuseEarly(p); refused {
+		return false, answer
+	}
+	switch {
+	case len(p) <= leastReset || p[0]&headerForm != shortHeader:
+		return true, nil
+	case !bytes.HasPrefix(p[1:], s.mark[:]):
+		return false, s.reset(p)
+	}
+	// If a network card has joined it to another socket's packets, quic-go would reset a live connection.
+	return p[1+markSize]%s.sockets == s.index, nil
+}
+
+// reset answers p with a shorter packet, so it neither amplifies nor loops.
+func (s *sentry) reset(p []byte) []byte {
+	if !s.limit.Allow() {
+		return nil
+	}
+	reset := make([]byte, min(len(p)-1, mostReset))
+	_, _ = rand.Read(reset)
+	reset[0] = reset[0]&^headerForm | shortHeader
+	s.tokens.Reset()
+	s.tokens.Write(p[1:][:idSize])
+	copy(reset[len(reset)-tokenSize:], s.tokens.Sum(nil))
+	return reset
+}
+
+// guard returns conn with s before it.
+func (s *sentry) guard(conn net.PacketConn) net.PacketConn {
+	if udp, ok := conn.(*net.UDPConn); ok {
+		return &guardedSocket{socket.NewUDP(udp), s}
+	}
+	return &guardedConn{conn, s}
+}
+
+// guardedSocket is one of the kernel's, which quic-go reads in batches.
+type guardedSocket struct {
+	*socket.UDP
+	*sentry
+}
+
+// ReadBatch gives a packet that may not pass as an empty one.
+func (g *guardedSocket) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
+	n, err := g.UDP.ReadBatch(batch, flags)
 	for i := range max(n, 0) {
 		m := &batch[i]
-		switch p := m.Buffers[0][:m.N]; {
-		case r.refuseEarly(p, m):
+		pass, answer := g.screen(m.Buffers[0][:m.N])
+		if !pass {
 			m.N = 0
-		case len(p) <= leastReset || p[0]&headerForm != shortHeader:
-		case !bytes.HasPrefix(p[1:], r.mark[:]):
-			m.N = 0
-			r.reset(p, m)
-		case p[1+markSize]%r.sockets != r.index:
-			m.N = 0 // a network card joined it to another's, and quic-go would reset a live connection
+		}
+		if answer != nil {
+			_, _, _ = g.WriteMsgUDP(answer, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
 		}
 	}
 	return n, err
 }
 
-// reset answers packet p of m with a shorter one, so it neither amplifies nor loops.
-func (r *resetter) reset(p []byte, m *ipv4.Message) {
-	if !r.limit.Allow() {
-		return
+// guardedConn is any other net.PacketConn.
+type guardedConn struct {
+	net.PacketConn
+	*sentry
+}
+
+func (g *guardedConn) ReadFrom(p []byte) (int, net.Addr, error) {
+	for {
+		n, from, err := g.PacketConn.ReadFrom(p)
+		if err != nil {
+			return 0, nil, err
+		}
+		pass, answer := g.screen(p[:n])
+		if pass {
+			return n, from, nil
+		}
+		if answer != nil {
+			_, _ = g.WriteTo(answer, from)
+		}
 	}
-	reset := make([]byte, min(len(p)-1, mostReset))
-	_, _ = rand.Read(reset)
-	reset[0] = reset[0]&^headerForm | shortHeader
-	r.tokens.Reset()
-	r.tokens.Write(p[1:][:idSize])
-	copy(reset[len(reset)-tokenSize:], r.tokens.Sum(nil))
-	_, _, _ = r.WriteMsgUDP(reset, replySource(m.OOB[:m.NN]), m.Addr.(*net.UDPAddr))
 }
 
 // replySource makes a reply leave from the address that a packet came to, which on a

@@ -49,7 +49,7 @@ func TestAKeepAliveLearnsOfARestart(t *testing.T) {
 var _ interface {
 	quic.OOBCapablePacketConn
 	SetWriteBuffer(size int) error
-} = (*resetter)(nil)
+} = (*guardedSocket)(nil)
 
 func TestResets(t *testing.T) {
 	// ask sends packets of these sizes for another life, and returns the first answer.
@@ -63,7 +63,7 @@ func TestResets(t *testing.T) {
 		defer conn.Close()
 		p := make([]byte, 1200)
 		p[0] = 0x40
-		if l.udp.transports[0].Conn.(*resetter).mark == [markSize]byte{} {
+		if l.udp.transports[0].Conn.(*guardedSocket).mark == [markSize]byte{} {
 			p[1] = 1
 		}
 		for _, size := range sizes {

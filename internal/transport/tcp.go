@@ -131,7 +131,7 @@ func (t *tcpServer) acceptLoop() {
 }
 
 func (t *tcpServer) freeFile(dire bool) {
-	t.cfg.Ledger.FreeFile(int(min(fileLimit()/4, maxHandshakes)), dire)
+	t.cfg.Ledger.FreeFile(min(t.cfg.Files/4, maxHandshakes), dire)
 }
 
 func (t *tcpServer) serve(sock *socket.Conn, c *caller) {

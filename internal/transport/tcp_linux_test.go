@@ -40,7 +40,7 @@ func (c *lateConn) Read(p []byte) (int, error) {
 }
 
 func TestSilentConnectionsNeitherHoldUpNorPushOutAPeer(t *testing.T) {
-	if fileLimit() < 3*maxHandshakes {
+	if socket.FileLimit() < 3*maxHandshakes {
 		t.Skip("too few open files are allowed")
 	}
 	mesh := auth.Dev("dev").ServerTLS()

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"io"
+	"runtime"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 func TestOnQUICOnlyASourceGetsRoomToSendMedia(t *testing.T) {
 	for _, scheme := range []string{"moql", "https"} {
 		t.Run(scheme, func(t *testing.T) {
-			l, sessions := listen(t, transport.Config{Dev: true, Ledger: ledger.New(1 << 30)})
+			l, sessions := listen(t, transport.Config{Dev: true, Ledger: ledger.New(1<<30, runtime.GOMAXPROCS(0))})
 			client := must((&transport.Dialer{TLS: insecure}).Dial(t.Context(), scheme+"://"+l.Addr().String()))
 			defer client.Close(0, "")
 			relay := await(t, sessions)
@@ -47,7 +48,7 @@ func TestOnQUICOnlyASourceGetsRoomToSendMedia(t *testing.T) {
 func TestStreamsCountUntilTheyEnd(t *testing.T) {
 	for scheme := range kinds {
 		t.Run(scheme, func(t *testing.T) {
-			l, sessions := listen(t, transport.Config{Dev: true, Ledger: ledger.New(16 << 20)})
+			l, sessions := listen(t, transport.Config{Dev: true, Ledger: ledger.New(16<<20, runtime.GOMAXPROCS(0))})
 			client := must((&transport.Dialer{TLS: insecure}).Dial(t.Context(), scheme+"://"+l.Addr().String()))
 			defer client.Close(0, "")
 			relay := await(t, sessions)

@@ -97,15 +97,15 @@ func arrivalOf(ctx context.Context) *arrival { return ctx.Value(arrivalKey{}).(*
 func udpSockets() int { return min(1<<bits.Len(uint(runtime.GOMAXPROCS(0)-1)/4), 16) }
 
 // serveUDP returns a server to close even if it fails.
-func serveUDP(l *Listener, conns []*net.UDPConn) (*udpServer, error) {
+func serveUDP(l *Listener, conns []net.PacketConn) (*udpServer, error) {
 	u := &udpServer{Listener: l, maxUnheard: l.cfg.Ledger.Fit(1.0/4, quicCost, udpFactor*maxHandshakes), listening: make(chan struct{})}
 	defer close(u.listening)
 	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
 	_, _ = rand.Read(tokenKey[:])
-	for _, resets := range newResetters(conns, l.cfg.RestartSecret, doorman{turnAway: l.cfg.TurnAway, reason: l.refusalText}) {
+	for i, s := range newSentries(conns, l.cfg.RestartSecret, doorman{turnAway: l.cfg.TurnAway, reason: l.refusalText}) {
 		u.transports = append(u.transports, &quic.Transport{
-			Conn: resets, StatelessResetKey: &resets.key, TokenGeneratorKey: &tokenKey,
-			ConnectionIDGenerator: resets.connectionIDs,
+			Conn: s.guard(conns[i]), StatelessResetKey: &s.key, TokenGeneratorKey: &tokenKey,
+			ConnectionIDGenerator: s.connectionIDs,
 			ConnContext:           u.arrive,
 			// Under load a client proves its address first, so that forged packets
 			// cannot use up the handshakes.

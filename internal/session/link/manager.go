@@ -58,7 +58,7 @@ type Config struct {
 	// Lanes is the number of media connections in a link that this end dials.
 	// 0 means the default.
 	Lanes int
-	// Dial replaces TCP, for tests.
+	// Dial opens the connections. Nil uses net.Dialer.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 

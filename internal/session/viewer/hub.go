@@ -3,6 +3,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/session/send"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // MaxSubscriptions limits the subscriptions, track requests and announce streams of one session.
@@ -23,6 +25,8 @@ const MaxSubscriptions = 256
 
 // Options size a Hub. With the zero value it finds out for itself.
 type Options struct {
+	// Cores and Files are how many of each the relay may use. 0 means this process's.
+	Cores, Files int
 	// Capacity is the most that viewers may be sent, in bit/s over TLS, room for a
 	// dead neighbour's viewers included. Costlier transports count for more.
 	// 0 leaves it to what the cores are measured to do.
@@ -79,7 +83,8 @@ type Stats struct {
 type Hub struct {
 	*admit.Gate
 	*notice.Sides
-	Tracks *fanout.Hub
+	Tracks       *fanout.Hub
+	Cores, Files int // as in Options
 
 	sender     *send.Sender
 	directory  *Directory
@@ -95,17 +100,18 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	if opts.Runnable == nil {
 		opts.Runnable = cores.Waiting
 	}
+	opts.Cores, opts.Files = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0)), cmp.Or(opts.Files, socket.FileLimit())
 	ctx, stop := context.WithCancel(context.Background())
 	sender := send.NewSender(ctx, send.Config{
 		Gate: admit.Config{
-			Config: room.Config{Cores: runtime.GOMAXPROCS(0), Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)},
+			Config: room.Config{Cores: opts.Cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)},
 			CPU:    opts.CPU, Forwarded: opts.Forwarded, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
 		},
 		Tracks: fanout.Config{Edge: edge, Horizon: opts.Horizon, Live: directory.has, Outages: &directory.outages},
 		Lull:   opts.Lull, Runnable: opts.Runnable,
 	})
 	return &Hub{
-		Gate: sender.Gate, Sides: notice.NewSides(), Tracks: sender.Tracks,
+		Gate: sender.Gate, Sides: notice.NewSides(), Tracks: sender.Tracks, Cores: opts.Cores, Files: opts.Files,
 		sender: sender, directory: directory, refer: opts.Refer, stop: stop, hop: 1 + rand.Uint64N(1<<52), started: time.Now(),
 	}
 }

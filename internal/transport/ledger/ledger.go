@@ -65,9 +65,9 @@ type idler struct {
 	since time.Time
 }
 
-// New returns the ledger of a process that may use so many bytes.
-func New(memory int64) *Ledger {
-	l := &Ledger{memory: memory, strangers: perCore(sharedPerCore), viewers: perCore(sharedPerCore), requests: perCore(requestsPerCore)}
+// New returns the ledger of a process that may use so many bytes and cores.
+func New(memory int64, cores int) *Ledger {
+	l := &Ledger{memory: memory, strangers: perSecond(cores * sharedPerCore), viewers: perSecond(cores * sharedPerCore), requests: perSecond(cores * requestsPerCore)}
 	for class, divisor := range divisors {
 		l.pools[class].limit = memory / divisor
 	}

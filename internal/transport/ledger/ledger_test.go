@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -36,7 +37,7 @@ func open(l *ledger.Ledger, n int) (all []*conn) {
 
 func TestAmongEqualsTheOldestGiveWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		for i, c := range open(l, 1000) {
 			if closed := c.closed.Load(); i < 900 && !closed || i >= 1000-87 && closed {
 				t.Fatalf("connection %d: closed is %v", i, closed)
@@ -47,7 +48,7 @@ func TestAmongEqualsTheOldestGiveWay(t *testing.T) {
 
 func TestWhoeverKeepsMuchGivesWayBeforeOneWhoHasMoreForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		small, hog := open(l, 1)[0], open(l, 1)[0]
 		hog.Add(cost)
 		open(l, 85)
@@ -69,7 +70,7 @@ func TestWhoeverKeepsMuchGivesWayBeforeOneWhoHasMoreForAMoment(t *testing.T) {
 
 func TestNoClassPushesOutAnotherNorWhatIsInUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		kept := open(l, 3)
 		kept[0].Move(ledger.Source)
 		kept[1].Move(ledger.Peer)
@@ -92,7 +93,7 @@ func TestNoClassPushesOutAnotherNorWhatIsInUse(t *testing.T) {
 
 func TestWhatIsGivenBackOrWaitsForTheRelayDoesNotCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		turn := make(chan struct{})
 		for range 1000 {
 			both := open(l, 2)
@@ -116,7 +117,7 @@ func TestWhatIsGivenBackOrWaitsForTheRelayDoesNotCount(t *testing.T) {
 
 func TestOnlyAnIdleConnectionGivesUpItsFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		all := open(l, 5)
 		for _, c := range all {
 			c.Idle()
@@ -143,7 +144,7 @@ func TestOnlyAnIdleConnectionGivesUpItsFile(t *testing.T) {
 
 func TestASessionThatWaitsForAChannelKeepsItsFileUntilTheNeedIsDire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		all := open(l, 2)
 		all[0].Idle()
 		all[0].Move(ledger.Viewer)
@@ -162,7 +163,7 @@ func TestASessionThatWaitsForAChannelKeepsItsFileUntilTheNeedIsDire(t *testing.T
 
 func TestThoseWhoWereServedFirstKeepHalfAShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		all := open(l, 2)
 		imitator, cache := all[0], all[1]
 		for _, c := range []*conn{cache, imitator} {
@@ -181,7 +182,7 @@ func TestThoseWhoWereServedFirstKeepHalfAShare(t *testing.T) {
 
 func TestThoseWhoAreKeptWaitingComeAfterThoseWhoWereServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		first := open(l, 1)[0]
 		first.KeptWaiting()
 		first.Add(30 * cost)
@@ -202,7 +203,7 @@ func TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame(t *testing.T) {
 	knownbug.Always(t, "the cache was closed")
 	var closed bool
 	synctest.Test(t, func(*testing.T) {
-		l := ledger.New(memory)
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		all := open(l, 2)
 		for _, c := range all {
 			c.KeptWaiting()

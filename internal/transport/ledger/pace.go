@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,10 +35,7 @@ const (
 	pressedFor, pacedFrom, requestsPerCore = 2 * time.Second, 256 << 10, 250
 )
 
-func perCore(n int) *rate.Limiter {
-	perSecond := n * runtime.GOMAXPROCS(0)
-	return rate.NewLimiter(rate.Limit(perSecond), perSecond)
-}
+func perSecond(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), n) }
 
 // pace follows a change of class. A source's connection is never paced again, whatever else comes on it.
 func (a *Account) pace(from *pool, to Class) {

@@ -20,7 +20,7 @@ func exhaust(c *conn) (taken int) {
 
 func TestStrangersShareOneAllowanceAndEachHasASmallOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := open(ledger.New(memory), 12)
+		all := open(ledger.New(memory, runtime.GOMAXPROCS(0)), 12)
 		hogs, prober, newcomer := all[2:], all[0], all[1]
 		taken := 0
 		for range 100 {
@@ -43,7 +43,7 @@ func TestStrangersShareOneAllowanceAndEachHasASmallOne(t *testing.T) {
 
 func TestSourcesAndClosedConnectionsNeverWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := open(ledger.New(memory), 2)
+		all := open(ledger.New(memory, runtime.GOMAXPROCS(0)), 2)
 		exhaust(all[0])
 		exhaust(all[1])
 		all[0].Move(ledger.Source)
@@ -59,7 +59,7 @@ func TestSourcesAndClosedConnectionsNeverWait(t *testing.T) {
 
 func TestViewersArePacedBeyondWhatTheyEarn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := open(ledger.New(memory), 4)
+		all := open(ledger.New(memory, runtime.GOMAXPROCS(0)), 4)
 		stranger, hog, watcher, newcomer := all[0], all[1], all[2], all[3]
 		hog.Move(ledger.Viewer)
 		watcher.Move(ledger.Viewer)
@@ -91,7 +91,7 @@ func TestViewersArePacedBeyondWhatTheyEarn(t *testing.T) {
 func TestLargeConnectionsRequestsArePacedOnlyWhileTheirClassGivesWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const share = 8 << 20
-		all := open(ledger.New(4*share), 3)
+		all := open(ledger.New(4*share, runtime.GOMAXPROCS(0)), 3)
 		for _, c := range all {
 			c.Move(ledger.Viewer)
 		}

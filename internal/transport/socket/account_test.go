@@ -22,7 +22,7 @@ func piped(t *testing.T, l *ledger.Ledger) (*socket.Conn, net.Conn) {
 
 func TestRepliesThatAreNotTakenAreCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := ledger.New(8 * 200 << 10)
+		l := ledger.New(8*200<<10, runtime.GOMAXPROCS(0))
 		c, _ := piped(t, l)
 		c.Cork()
 		_, _ = c.Write(make([]byte, 100))
@@ -42,7 +42,7 @@ func TestRepliesThatAreNotTakenAreCounted(t *testing.T) {
 func TestStrangersAndViewersAreReadAtAPace(t *testing.T) {
 	for class, paced := range map[ledger.Class]bool{ledger.Stranger: true, ledger.Viewer: true, ledger.Source: false} {
 		synctest.Test(t, func(t *testing.T) {
-			c, far := piped(t, ledger.New(1<<30))
+			c, far := piped(t, ledger.New(1<<30, runtime.GOMAXPROCS(0)))
 			if class != ledger.Stranger {
 				c.Account.Move(class)
 			}

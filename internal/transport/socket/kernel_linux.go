@@ -17,42 +17,46 @@ import (
 // bypass the scheduler, which would otherwise hand the thread's work to another
 // during each large write. The callbacks are made once, to save allocating them.
 type kernel struct {
-	raw syscall.RawConn // nil if the connection is not a socket
+	raw syscall.RawConn
 
 	read    func(fd uintptr) bool // its result is owned by the reader
 	readErr error
 
-	write, measure func(fd uintptr) // their results are guarded by Conn.mu
+	write, measure func(fd uintptr) // what they use is guarded by Conn.mu
+	writing        []byte
 	written        int
 	unsent         int32
 }
 
-func (k *kernel) init(c *Conn) {
-	k.raw, _ = c.SyscallConn()
-	k.read = func(fd uintptr) bool {
-		c.in = buffers.Get().(*[largeBuffer]byte)
-		n, errno := transfer(unix.SYS_RECVFROM, fd, c.in[:], 0)
-		if n > 0 {
-			c.unread, k.readErr = c.in[:n], nil
-			return true
-		}
-		c.releaseIn()
-		switch errno {
-		case unix.EAGAIN:
-			return false
-		case 0:
-			k.readErr = io.EOF
-		default:
-			k.readErr = os.NewSyscallError("read", errno)
-		}
-		return true
-	}
+func newKernel(raw syscall.RawConn) *kernel {
+	k := &kernel{raw: raw}
 	k.write = func(fd uintptr) {
-		k.written, _ = transfer(unix.SYS_SENDTO, fd, c.queued, unix.MSG_NOSIGNAL)
+		k.written, _ = transfer(unix.SYS_SENDTO, fd, k.writing, unix.MSG_NOSIGNAL)
 	}
 	k.measure = func(fd uintptr) {
 		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&k.unsent))) // the kernel fills one int32
 	}
+	return k
+}
+
+// receive reads what has come into c, and reports false if nothing has.
+func (k *kernel) receive(fd uintptr, c *Conn) bool {
+	c.in = buffers.Get().(*[largeBuffer]byte)
+	n, errno := transfer(unix.SYS_RECVFROM, fd, c.in[:], 0)
+	if n > 0 {
+		c.unread, k.readErr = c.in[:n], nil
+		return true
+	}
+	c.releaseIn()
+	switch errno {
+	case unix.EAGAIN:
+		return false
+	case 0:
+		k.readErr = io.EOF
+	default:
+		k.readErr = os.NewSyscallError("read", errno)
+	}
+	return true
 }
 
 func transfer(trap, fd uintptr, b []byte, flags uintptr) (int, syscall.Errno) {
@@ -67,55 +71,56 @@ func transfer(trap, fd uintptr, b []byte, flags uintptr) (int, syscall.Errno) {
 	}
 }
 
-// control runs f on the socket, unless there is none or it is closed.
-func (k *kernel) control(f func(fd uintptr)) {
-	if k.raw != nil {
-		_ = k.raw.Control(f)
-	}
-}
-
 func (c *Conn) fill() error {
-	if c.kernel.raw == nil {
+	k, ok := c.stack.(*kernel)
+	if !ok {
 		return c.fillBlocking()
 	}
-	if err := c.kernel.raw.Read(c.kernel.read); err != nil {
+	if k.read == nil {
+		k.read = func(fd uintptr) bool { return k.receive(fd, c) }
+	}
+	if err := k.raw.Read(k.read); err != nil {
 		return err
 	}
-	return c.kernel.readErr
+	return k.readErr
 }
 
-func (c *Conn) writeNow() int {
-	c.kernel.written = 0
-	c.kernel.control(c.kernel.write)
-	return c.kernel.written
+func (k *kernel) WriteNow(p []byte) int {
+	k.writing, k.written = p, 0
+	k.control(k.write)
+	k.writing = nil
+	return k.written
 }
 
-// Unsent is the number of bytes that the kernel has accepted and not yet sent.
-func (c *Conn) Unsent() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.kernel.unsent = 0
-	c.kernel.control(c.kernel.measure)
-	return int(c.kernel.unsent)
+func (k *kernel) Unsent() int {
+	k.unsent = 0
+	k.control(k.measure)
+	return int(k.unsent)
 }
 
-func (c *Conn) limitUnsent(n int) {
-	c.kernel.control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, n)
-	})
+func (k *kernel) set(option, value int) {
+	k.control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
 }
 
-// waitUnsent relies on a socket polling as writable only when less than half of
-// its limit is unsent.
-func (c *Conn) waitUnsent(n int) error {
-	if c.kernel.raw == nil {
-		return nil
+func (k *kernel) LimitUnsent(n int) { k.set(unix.TCP_NOTSENT_LOWAT, n) }
+
+func (k *kernel) Gather(on bool) {
+	value := 0
+	if on {
+		value = 1
 	}
-	if 2*n < MaxUnsent {
-		c.limitUnsent(2 * n)
-		defer c.limitUnsent(MaxUnsent)
-	}
-	return c.kernel.raw.Write(func(fd uintptr) bool {
+	k.set(unix.TCP_CORK, value)
+}
+
+// DelayAcks lets a new connection's acknowledgements ride on its answers. Linux
+// otherwise gives each of the first sixteen packets one of its own.
+func DelayAcks(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+}
+
+// AwaitRoom relies on a socket polling as writable only when less than half of its limit is unsent.
+func (k *kernel) AwaitRoom() error {
+	return k.raw.Write(func(fd uintptr) bool {
 		// Polling also asks the kernel for the wake-up that Write then waits for.
 		for {
 			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
@@ -127,11 +132,11 @@ func (c *Conn) waitUnsent(n int) error {
 }
 
 // RTT is the kernel's smoothed round-trip time, or 0.
-func (c *Conn) RTT() time.Duration { return time.Duration(c.info().Rtt) * time.Microsecond }
+func (c *Conn) RTT() time.Duration { return time.Duration(c.stack.Info().Rtt) * time.Microsecond }
 
 // Progress reads the kernel's counters.
 func (c *Conn) Progress() mux.Progress {
-	info := c.info()
+	info := c.stack.Info()
 	return mux.Progress{
 		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked,
 		Lost:   uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)), // a slow reader draws needless resends
@@ -155,11 +160,13 @@ var infoReadings = sync.Pool{New: func() any {
 	return r
 }}
 
-// info is all zero if the socket cannot say.
-func (c *Conn) info() unix.TCPInfo {
+// Info is what TCP says of a connection.
+type Info = unix.TCPInfo
+
+func (k *kernel) Info() Info {
 	r := infoReadings.Get().(*infoReading)
 	defer infoReadings.Put(r)
 	r.TCPInfo, r.size = unix.TCPInfo{}, unix.SizeofTCPInfo
-	c.kernel.control(r.read)
+	k.control(r.read)
 	return r.TCPInfo
 }

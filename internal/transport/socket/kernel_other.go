@@ -4,6 +4,7 @@ package socket
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -13,16 +14,17 @@ import (
 
 // Elsewhere than on Linux every write goes through Drain, and the kernel's own
 // send buffer is the only limit on unsent data.
-type kernel struct{}
+type kernel struct {
+	opaque
+	raw syscall.RawConn
+}
 
-func (*kernel) init(*Conn)         {}
-func (c *Conn) fill() error        { return c.fillBlocking() }
-func (*Conn) limitUnsent(int)      {}
-func (*Conn) writeNow() int        { return 0 }
-func (*Conn) waitUnsent(int) error { return nil }
+// Info is what TCP says of a connection.
+type Info struct{}
 
-// Unsent is the number of bytes that the kernel has accepted and not yet sent.
-func (*Conn) Unsent() int { return 0 }
+func newKernel(raw syscall.RawConn) *kernel { return &kernel{raw: raw} }
+
+func (c *Conn) fill() error { return c.fillBlocking() }
 
 // RTT is the kernel's smoothed round-trip time, or 0.
 func (*Conn) RTT() time.Duration { return 0 }
@@ -61,3 +63,6 @@ func ListenSteered(addr string, _, _ int) ([]*net.UDPConn, error) {
 	}
 	return []*net.UDPConn{conn.(*net.UDPConn)}, nil
 }
+
+// DelayAcks does nothing.
+func DelayAcks(uintptr) {}

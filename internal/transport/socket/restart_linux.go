@@ -5,10 +5,10 @@ import "golang.org/x/sys/unix"
 // RestartBelow makes BBR search for the line's rate afresh if it is pacing at less than
 // rate bytes a second, and reports whether it did.
 func (c *Conn) RestartBelow(rate float64) (restarted bool) {
-	if float64(c.info().Pacing_rate) >= rate {
+	if float64(c.stack.Info().Pacing_rate) >= rate {
 		return false
 	}
-	c.kernel.control(func(fd uintptr) { restarted = RestartBBR(fd) })
+	WithFile(c, func(fd uintptr) { restarted = RestartBBR(fd) })
 	return restarted
 }
 

@@ -23,11 +23,11 @@ func TestOnlyASlowBBRIsRestartedAndItStaysBBR(t *testing.T) {
 	}
 	defer raw.Close()
 	c := New(raw)
-	c.kernel.control(PreferBBR)
+	WithFile(c, PreferBBR)
 	if c.RestartBelow(1) || !c.RestartBelow(math.MaxFloat64) {
 		t.Error("want a restart only below the rate")
 	}
-	c.kernel.control(func(fd uintptr) {
+	WithFile(c, func(fd uintptr) {
 		if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
 			t.Errorf("the socket was left with %q", name)
 		}

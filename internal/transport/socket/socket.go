@@ -37,7 +37,7 @@ var buffers = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
 // Conn is a net.Conn whose writes pass straight through until Cork is called.
 type Conn struct {
 	net.Conn
-	kernel kernel
+	stack Stack
 	// Account, if set before the first read, counts what is read, and ends with the connection.
 	Account *ledger.Account
 
@@ -45,6 +45,7 @@ type Conn struct {
 
 	// Owned by the one reader.
 	in     *[largeBuffer]byte // nil unless unread has bytes
+	held   *[smallBuffer]byte // fillBlocking's
 	unread []byte
 
 	mu       sync.Mutex
@@ -56,16 +57,12 @@ type Conn struct {
 }
 
 // New wraps c.
-func New(c net.Conn) *Conn {
-	s := &Conn{Conn: c}
-	s.kernel.init(s)
-	return s
-}
+func New(c net.Conn) *Conn { return &Conn{Conn: c, stack: StackOf(c)} }
 
-// Adopt wraps c if it is a socket. Any other connection would gain nothing.
+// Adopt wraps c if it has a Stack. Any other connection would gain nothing.
 func Adopt(c net.Conn) net.Conn {
-	if _, ok := c.(*net.TCPConn); ok {
-		return New(c)
+	if s := New(c); s.stack != (opaque{}) {
+		return s
 	}
 	return c
 }
@@ -119,9 +116,11 @@ func (c *Conn) Read(p []byte) (int, error) {
 // fillBlocking holds a buffer while it waits, so it is for connections that
 // cannot be polled.
 func (c *Conn) fillBlocking() error {
-	b := make([]byte, smallBuffer)
-	n, err := c.Conn.Read(b)
-	if c.unread = b[:n]; n > 0 {
+	if c.held == nil {
+		c.held = new([smallBuffer]byte)
+	}
+	n, err := c.Conn.Read(c.held[:])
+	if c.unread = c.held[:n]; n > 0 {
 		return nil
 	}
 	return err
@@ -139,7 +138,7 @@ func (c *Conn) Cork() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.corked = true
-	c.limitUnsent(MaxUnsent)
+	c.stack.LimitUnsent(MaxUnsent)
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
@@ -186,7 +185,7 @@ func (c *Conn) flush() bool {
 	if len(c.queued) == 0 {
 		return true
 	}
-	rest := c.queued[c.writeNow():]
+	rest := c.queued[c.stack.WriteNow(c.queued):]
 	// The rest may wait for as long as the peer likes, so it gets a buffer of its
 	// own size.
 	c.queued = append([]byte(nil), rest...)
@@ -216,7 +215,18 @@ func (c *Conn) Drain(unsent int) error {
 			return err
 		}
 	}
-	return c.waitUnsent(unsent)
+	if 2*unsent < MaxUnsent {
+		c.stack.LimitUnsent(2 * unsent)
+		defer c.stack.LimitUnsent(MaxUnsent)
+	}
+	return c.stack.AwaitRoom()
+}
+
+// Unsent is the number of bytes that the kernel has accepted and not yet sent.
+func (c *Conn) Unsent() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stack.Unsent()
 }
 
 // Send writes p to secure, which writes to c, and returns when the kernel has it all. It is
@@ -251,7 +261,7 @@ func (c *Conn) uncork() (rest []byte) {
 
 // CloseWrite tells the peer that nothing more will be written.
 func (c *Conn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return c.Close()
@@ -259,7 +269,7 @@ func (c *Conn) CloseWrite() error {
 
 // Abort closes the connection and drops what the kernel has not sent.
 func (c *Conn) Abort() {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ SetLinger(seconds int) error }); ok {
 		_ = tcp.SetLinger(0)
 	}
 	_ = c.Close()

@@ -46,7 +46,7 @@ func TestSendWaitsForRoomAndKeepsTheOrder(t *testing.T) {
 	} {
 		near, far := pair(t)
 		c := New(near)
-		c.limitUnsent(16 << 10)
+		c.stack.LimitUnsent(16 << 10)
 		sent := make(chan error)
 		go func() {
 			last := len(want) - 100

@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/socket"
+)
+
+// Machine is what a relay runs on. A relay asks the system for nothing else but the time,
+// so one process can run a whole mesh on simulated machines.
+type Machine struct {
+	Cores  int
+	Memory int64 // bytes
+	Files  int   // that may be open at once
+
+	// These are as in viewer.Options.
+	CPU      func() time.Duration
+	Runnable func() int
+	Held     func() (bytes, collection uint64)
+	Collect  func()
+	Lull     func()
+
+	Bind   transport.BindFunc                               // for the relay's port
+	Listen func(network, addr string) (net.Listener, error) // for the admin port
+	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// ThisMachine returns the machine that the process runs on, and suits its garbage collector to a relay.
+func ThisMachine() *Machine {
+	cores.SteadyHeap()
+	return &Machine{
+		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit(),
+		CPU: cores.Spent, Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: new(cores.Collector).Lull,
+		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext,
+	}
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package transport
-
-func cork(uintptr, int) {}
-
-func delayAcks(uintptr) {}

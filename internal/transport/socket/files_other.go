@@ -1,0 +1,8 @@
+//go:build !unix
+
+package socket
+
+import "math"
+
+// FileLimit returns how many files the process may have open.
+func FileLimit() int { return math.MaxInt32 }
