@@ -20,6 +20,8 @@ type Scope struct {
 	Root    string           `json:"root,omitempty"`
 	Publish jwt.ClaimStrings `json:"put,omitempty"`
 	Watch   jwt.ClaimStrings `json:"get,omitempty"`
+	// Operate is ours alone. It allows takes and previews, and watching.
+	Operate jwt.ClaimStrings `json:"operate,omitempty"`
 }
 
 // Claims are the contents of a token that Sign issues.
@@ -32,22 +34,27 @@ type Claims struct {
 
 // rights are the channels that a token or a key allows, by their full paths.
 type rights struct {
-	publish, watch patterns
-	seats          int
+	publish, watch, operate patterns
+	seats                   int
 }
 
 func (s Scope) rights() rights {
-	return rights{publish: subtrees(s.Root, s.Publish), watch: subtrees(s.Root, s.Watch)}
+	return rights{publish: subtrees(s.Root, s.Publish), watch: subtrees(s.Root, slices.Concat(s.Watch, s.Operate)), operate: subtrees(s.Root, s.Operate)}
 }
 
 func (r rights) contain(other rights) bool {
-	return r.publish.contain(other.publish) && r.watch.contain(other.watch)
+	return r.publish.contain(other.publish) && r.watch.contain(other.watch) && r.operate.contain(other.operate)
 }
 
 var (
-	scopeFields      = []string{"root", "put", "get", "publish", "subscribe"}
+	scopeFields      = []string{"root", "put", "get", "publish", "subscribe", "operate"}
 	registeredFields = []string{"exp", "nbf", "iat", "aud", "iss", "sub", "jti", "seats"}
 )
+
+// ReadsClaim reports whether relays act on a claim, which can therefore not be ignored. Go's JSON reader takes a name in any case.
+func ReadsClaim(name string) bool {
+	return slices.ContainsFunc(slices.Concat(scopeFields, registeredFields), func(known string) bool { return strings.EqualFold(known, name) })
+}
 
 // parseRights reads a token's claims or a key's scope. A field that is not known
 // is an error: it may have been meant to narrow the rights, as a misspelt root is.
@@ -58,7 +65,7 @@ func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error)
 	}
 	for name := range fields {
 		if !slices.Contains(scopeFields, name) && !slices.Contains(alsoKnown, name) {
-			return rights{}, fmt.Errorf("the claim %.40q is not known", name)
+			return rights{}, fmt.Errorf("the claim %.40q is not known, or listed under ignored-claims", name)
 		}
 	}
 	// Each of these narrows a token, and null would pass for its absence. JavaScript writes NaN as null.

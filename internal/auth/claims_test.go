@@ -255,3 +255,34 @@ func TestOnlyAKeyThatSaysSoMakesPrefixesOfPlainPaths(t *testing.T) {
 		t.Error("a token or its session stayed wide when its key no longer said so")
 	}
 }
+
+func TestOnlyNamedClaimsAreIgnored(t *testing.T) {
+	m := newMesh(t, "a")
+	o := options(m, "a")
+	o.IgnoredClaims = []string{"plan", "https://tv.example.com/device"}
+	s := must(Load(o))
+	g, err := s.Authorize("/", signAny(m, `{"get": "news", "plan": {"tier": 2}, "https://tv.example.com/device": null}`))
+	if err != nil || !g.CanWatch("news/one") || g.CanWatch("sport") {
+		t.Errorf("with named claims: %+v, %v", g, err)
+	}
+	if _, err := s.Authorize("/", signAny(m, `{"get": "news", "plan": 1, "country": "de"}`)); err == nil || !strings.Contains(err.Error(), "ignored-claims") {
+		t.Errorf("with one that is not named: %v", err)
+	}
+	if !ReadsClaim("Root") || !ReadsClaim("exp") || ReadsClaim("plan") {
+		t.Error("the claims that relays read are not told from others")
+	}
+}
+
+func TestAnOperatorOperatesAndWatchesUnderItsPrefixAlone(t *testing.T) {
+	m := newMesh(t, "a")
+	o := options(m, "a")
+	o.Public = []string{"free"}
+	s := must(Load(o))
+	g := must(s.Authorize("/", token(m, Scope{Operate: []string{"news"}})))
+	if !g.CanOperate("news/one") || !g.CanWatch("news/one") || g.Publishes() || g.CanOperate("newsroom") || g.CanOperate("free") {
+		t.Errorf("an operator has %+v", g)
+	}
+	if g = must(s.Authorize("/", token(m, Scope{Publish: []string{""}, Watch: []string{""}}))); g.CanOperate("news/one") {
+		t.Error("a publisher may operate")
+	}
+}

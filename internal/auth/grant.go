@@ -40,6 +40,9 @@ func (g Grant) CanPublish(channel string) bool { return g.holds(channel) && g.pu
 // CanWatch reports whether the connection may see and subscribe to a channel.
 func (g Grant) CanWatch(channel string) bool { return g.holds(channel) && g.watch.match(channel) }
 
+// CanOperate reports whether the connection may take and preview a channel's sources.
+func (g Grant) CanOperate(channel string) bool { return g.holds(channel) && g.operate.match(channel) }
+
 func (g Grant) holds(channel string) bool {
 	_, ok := media.CutPath(channel, g.Root)
 	return ok
@@ -102,7 +105,8 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 	}
 	g := Grant{Root: media.CleanPath(path), store: s}
 	if s.dev {
-		g.publish, g.watch = subtrees("", []string{""}), subtrees("", []string{""})
+		all := subtrees("", []string{""})
+		g.publish, g.watch, g.operate = all, all, all
 		return g, nil
 	}
 	c := s.current.Load()
@@ -117,7 +121,7 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 	if g.token, err = verify(c, token); err != nil {
 		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
-	g.publish = g.token.publish.reaching(g.Root)
+	g.publish, g.operate = g.token.publish.reaching(g.Root), g.token.operate
 	g.watch = append(g.watch, g.token.watch.reaching(g.Root)...)
 	if expiry := g.token.claims.ExpiresAt; expiry != nil {
 		g.Expires = expiry.Time

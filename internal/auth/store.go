@@ -39,6 +39,8 @@ type Options struct {
 	Public []string
 	// Audience is what a token's aud must name, if it has one.
 	Audience string
+	// IgnoredClaims may be in a token, and mean nothing. Any other that is not known refuses it.
+	IgnoredClaims []string
 	// Revoked lists tokens that are refused, whole or by their ids.
 	Revoked []string
 	// Relays, if not empty, are the only names accepted as peers. Dropping a
@@ -72,6 +74,7 @@ type credentials struct {
 	keys         []tokenKey
 	open         patterns // watched without a token
 	audience     string
+	otherClaims  []string        // that a token may have beside its scope
 	revoked      map[string]bool // by id
 	relays       []string
 	seen         seenTokens
@@ -116,7 +119,7 @@ func (s *Store) Reload(o Options) error {
 	if err := verifyRelay(mesh.Leaf, roots); err != nil {
 		return fmt.Errorf("%s: %w", certPath, err)
 	}
-	c := &credentials{mesh: mesh, public: mesh, roots: roots, relays: o.Relays}
+	c := &credentials{mesh: mesh, public: mesh, roots: roots, relays: o.Relays, otherClaims: slices.Concat(registeredFields, o.IgnoredClaims)}
 	c.open, c.audience, c.revoked = subtrees("", o.Public), o.Audience, RevokedIDs(o.Revoked)
 	if o.PublicCert != "" {
 		if c.public, err = loadPair(o.PublicCert, o.PublicKey); err != nil {

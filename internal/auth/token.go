@@ -176,7 +176,7 @@ func (c *credentials) verify(token string) (*verified, error) {
 		return nil, jwt.ErrTokenMalformed
 	}
 	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material}
-	if v.rights, err = parseRights(claims.raw, registeredFields, key.prefixes); err != nil {
+	if v.rights, err = parseRights(claims.raw, c.otherClaims, key.prefixes); err != nil {
 		return nil, fmt.Errorf("in the token, %w", err)
 	}
 	if !key.allows(v.rights) {

@@ -50,7 +50,7 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 		{"check --strict", 1, "mesh.yaml:21: links[0]: warning: losing the link between a and b"},
 		{"certs c", 2, `no relay "c"`},
 		{"certs b", 0, "kept   relays/a\nissued relays/b"},
-		{"token", 2, "[publish watch]"},
+		{"token", 2, "[publish watch operate]"},
 		{"token --publish=", 2, "can't be empty"},
 		{"token --watch news --expires soon", 2, "--expires"},
 		{"token --watch news", 0, "\neyJ"},

@@ -22,15 +22,17 @@ const longToken = 420
 
 func newToken() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "token (--publish PREFIX | --watch PREFIX)...",
-		Short: "Issue a token for a source or a viewer",
-		Long: `Print a token that allows publishing or watching the channels under each prefix.
+		Use:   "token (--publish PREFIX | --watch PREFIX | --operate PREFIX)...",
+		Short: "Issue a token for a source, a viewer or an operator",
+		Long: `Print a token that allows publishing, watching or operating the channels under each prefix.
+An operator may take a source, preview one, and watch.
 
 A prefix matches whole segments: news covers news/one, and not newsroom. The
 prefix / covers everything. A relay closes a connection when its token expires,
 or when its id is listed under revoked-tokens in the mesh file.`,
 		Example: `  hitless token --publish news/one --expires 8760h
-  hitless token --watch news --watch sport`,
+  hitless token --watch news --watch sport
+  hitless token --operate / --subject alice`,
 		Args: cobra.NoArgs,
 	}
 	path := meshFileFlag(cmd)
@@ -38,6 +40,7 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 	flags := cmd.Flags()
 	flags.StringArrayVar((*[]string)(&claims.Publish), "publish", nil, "allow publishing under `PREFIX`; repeatable")
 	flags.StringArrayVar((*[]string)(&claims.Watch), "watch", nil, "allow watching under `PREFIX`; repeatable")
+	flags.StringArrayVar((*[]string)(&claims.Operate), "operate", nil, "allow takes and previews under `PREFIX`; repeatable")
 	flags.StringVar(&claims.Root, "root", "", "the `PATH` that the prefixes are relative to")
 	flags.StringVar(&claims.Subject, "subject", "", "the `NAME` of the holder, which relays log beside the token's id")
 	flags.IntVar(&claims.Seats, "seats", 0, "allow all its holders `N` subscriptions at each relay, catalogs aside (default: any number)")
@@ -45,11 +48,11 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")
 	keys := flags.String("stream-key", "", "print a short key in place of the token, and add both to this `FILE`, for 'hitless ingest --keys'")
 	source := flags.String("source", "", "with --stream-key: the `NAME` of the source that the key stands for")
-	cmd.MarkFlagsOneRequired("publish", "watch")
+	cmd.MarkFlagsOneRequired("publish", "watch", "operate")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		for _, prefixes := range [][]string{claims.Publish, claims.Watch} {
+		for _, prefixes := range [][]string{claims.Publish, claims.Watch, claims.Operate} {
 			if slices.ContainsFunc(prefixes, func(p string) bool { return p == "" || strings.Contains(p, "*") }) {
-				return usagef("a prefix of --publish or --watch can't be empty or hold *; / covers every channel")
+				return usagef("a prefix can't be empty or hold *; / covers every channel")
 			}
 			for i, prefix := range prefixes {
 				if doubt := config.Doubt(prefix); doubt != "" {

@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -74,7 +75,7 @@ func (s *Shard) channel(path string) *channel {
 	ch := s.channels[path]
 	if ch == nil {
 		ch = &channel{shard: s, path: path}
-		ch.shared.Routing = ch
+		ch.shared.Routing, ch.shared.Preview = ch, media.ChannelOf(path) != path
 		ch.useOwnEntry()
 		s.channels[path] = ch
 	}
@@ -119,6 +120,9 @@ func (s *Shard) review(now time.Time) {
 // announce tells the directory whether the channel can be watched, and reports
 // whether that will stand until something else happens.
 func (s *Shard) announce(now time.Time, ch *channel) (final bool) {
+	if ch.isPreview() {
+		return ch.listing.Routed
+	}
 	var stopped []string
 	playing := false
 	for _, w := range ch.watches {

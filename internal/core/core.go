@@ -21,6 +21,7 @@ import (
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -85,10 +86,10 @@ func (c *common) IsState(track string) bool { return slices.Contains(c.cfg.State
 // MeshUse returns the share of the mesh's limit on sources that is in use. Any goroutine may call it.
 func (c *common) MeshUse() float64 { return float64(c.meshSources.Load()) / route.MaxMeshSources }
 
-// ShardOf returns which of so many shards has a channel.
+// ShardOf returns which of so many shards has a channel, and its previews.
 func ShardOf(channel string, shards int) int {
 	h := fnv.New64a()
-	_, _ = h.Write([]byte(channel))
+	_, _ = h.Write([]byte(media.ChannelOf(channel)))
 	// FNV's low bits depend only on the low bits of each byte, so the high ones are folded in.
 	return int((h.Sum64() ^ h.Sum64()>>32) % uint64(shards))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // An ingress admits sources by its own line-up, and puts the entry in their health records. An edge goes by
@@ -83,10 +84,12 @@ func (s *Shard) SetLineup(l *lineup.Lineup) {
 }
 
 // LatestEntry is ownEntry for those who hold no shard's lock. Any goroutine may call it.
-func (c *common) LatestEntry(channel string) lineup.Entry { return c.latest.Load().Find(channel) }
+func (c *common) LatestEntry(channel string) lineup.Entry {
+	return c.latest.Load().Find(media.ChannelOf(channel))
+}
 
 // ownEntry returns what this relay's line-up says of a channel, which rules for the sources that enter here.
-func (s *Shard) ownEntry(channel string) lineup.Entry { return s.lineup.Find(channel) }
+func (s *Shard) ownEntry(channel string) lineup.Entry { return s.lineup.Find(media.ChannelOf(channel)) }
 
 // Entry returns the entry by which a channel's viewers are served.
 func (s *Shard) Entry(channel string) lineup.Entry {

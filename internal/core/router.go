@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/naming"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -40,6 +41,7 @@ type Router struct {
 	owed     []string            // the channels that are owed an update, whether or not they have changed
 	losses   map[string]int      // by channel, since its last update
 	refused  []localSource       // that the table had no room for
+	previews []string            // the watched paths that are such
 	namer    namer
 	past     past
 }
@@ -88,15 +90,17 @@ func (r *Router) Updates() []Update {
 	r.owed = r.owed[count:]
 	slices.Sort(channels)
 	channels = slices.Compact(channels)
+	channels = append(channels, r.previewsOf(channels)...)
 	updates := make([]Update, len(channels))
 	for i, path := range channels {
-		u := Update{Channel: path, listing: r.Routes.Listing(path, r.watched[path]), planned: r.watched[path], losses: r.losses[path], polled: r.polled[path]}
+		u := Update{Channel: path, listing: r.listing(path), planned: r.watched[path], losses: r.losses[path], polled: r.polled[path]}
 		if u.polled {
 			u.flowing = r.flowing(u.listing.Plan)
 		}
-		r.rename(path)
-		if u.names = r.names(path); u.planned {
-			u.entries = r.entries(path)
+		channel := media.ChannelOf(path)
+		r.rename(channel)
+		if u.names = r.names(channel); u.planned {
+			u.entries = r.entries(channel)
 			r.told[path] = u.entries
 		}
 		updates[i] = u
@@ -112,7 +116,9 @@ func (r *Router) publishMesh() {
 	if snapshot != r.snapshot.Load() || catchingUp || r.catchingUp.Load() {
 		inView := r.Routes.InView()
 		r.inView.Store(&inView)
-		r.snapshot.Store(snapshot)
+		if r.snapshot.Swap(snapshot) != snapshot {
+			r.owed = append(r.owed, r.previews...)
+		}
 	}
 	r.catchingUp.Store(catchingUp)
 	r.whole.Store(r.Routes.Whole() && !catchingUp)
@@ -122,6 +128,9 @@ func (r *Router) publishMesh() {
 // watch starts or stops making plans for a channel.
 func (r *Router) watch(channel string, on bool) {
 	delete(r.told, channel)
+	if media.ChannelOf(channel) != channel {
+		r.watchPreview(channel, on)
+	}
 	if delete(r.watched, channel); on {
 		r.watched[channel], r.owed = true, append(r.owed, channel)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/core/monitor"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 // pauseAfter is a gap between ticks that means this shard was not running.
@@ -25,6 +26,7 @@ type Shard struct {
 	lineup   *lineup.Lineup
 	monitor  *monitor.Table
 	host     splice.Host
+	previews splice.Host // so that they take nothing from the viewers' rations, and count for nothing
 	finder   route.Finder
 	channels map[string]*channel
 	watches  []*Watch          // every track being spliced
@@ -57,6 +59,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 	s.host = splice.Host{
 		Feeds: s.Feeds, Wake: s.wake, OnSwitch: cfg.OnSwitch, Rations: &c.rations,
 	}
+	s.previews = splice.Host{Feeds: s.Feeds, Wake: s.wake, OnSwitch: func(status.Switch) {}, Rations: new(splice.Rations)}
 	return s
 }
 

@@ -13,8 +13,10 @@ func (s *Shard) Counters() status.Counters {
 	return c
 }
 
-// onAir leaves out state tracks, and names that no source has ever supplied.
-func (w *Watch) onAir() bool { return w.splicer.Exists() && !w.shard.IsState(w.track) }
+// onAir leaves out previews, state tracks, and names that no source has ever supplied.
+func (w *Watch) onAir() bool {
+	return w.splicer.Exists() && !w.shard.IsState(w.track) && !w.channel.isPreview()
+}
 
 // Watches returns the tracks being spliced. Their owner may describe a few at a time, between other events.
 func (s *Shard) Watches() []*Watch { return slices.Clone(s.watches) }

@@ -51,7 +51,11 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 	case s.spliced.Load() >= MaxWatches && !dropLingering(s.watches):
 		return nil, fmt.Errorf("%w: a relay serves %d", ErrTooMany, MaxWatches)
 	default:
-		w = &Watch{shard: s, channel: ch, track: track, splicer: splice.New(now, &s.host, &ch.shared, path, track, s.IsState(track))}
+		host := &s.host
+		if ch.isPreview() {
+			host = &s.previews
+		}
+		w = &Watch{shard: s, channel: ch, track: track, splicer: splice.New(now, host, &ch.shared, media.ChannelOf(path), track, s.IsState(track))}
 		if len(ch.watches) == 0 {
 			s.ask(func(r *Router, _ time.Time) { r.watch(path, true) })
 		} else if ch.planned {

@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -58,7 +59,10 @@ func (e *engine) Numbering(channel, source string) (n port.Numbering) {
 
 // Sourced implements hls.Mesh.
 func (e *engine) Sourced(channel string) bool {
-	return readRouter(e.router, func(c *core.Router) bool { return len(c.Routes.Routes(channel)) > 0 })
+	channel, only := media.CutPreview(channel)
+	return readRouter(e.router, func(c *core.Router) bool {
+		return slices.ContainsFunc(c.Routes.Routes(channel), func(r route.Route) bool { return only == "" || r.Source == only })
+	})
 }
 
 // InView implements hls.Mesh.

@@ -56,14 +56,30 @@ func (t *Table) Listing(channel string, withPlan bool) Listing {
 		l.departed = &departures{lost: slices.Clone(d.lost), finished: slices.Clone(d.finished), at: d.at}
 	}
 	if withPlan && l.Routed {
-		l.Plan = t.Plan(channel)
-		for _, r := range t.channels[channel].records {
-			s := listedSource{*r, r.ingress.id}
-			s.ingress = nil
-			l.sources = append(l.sources, s)
-		}
+		l.Plan, l.sources = t.Plan(channel), t.channels[channel].listed()
 	}
 	return l
+}
+
+// ListingOf is Listing, with a plan, as if a channel had only ever had one source. Changed does not report a change of that plan.
+func (t *Table) ListingOf(name, source string) (l Listing) {
+	var alone channel
+	if c := t.channels[name]; c != nil {
+		alone.records = slices.DeleteFunc(slices.Clone(c.records), func(r *record) bool { return r.source != source })
+	}
+	d := t.departed[name]
+	l.Lost = d != nil && slices.Contains(d.lost, source) || slices.ContainsFunc(alone.records, func(r *record) bool { return r.unstable })
+	l.Routed, l.Plan, l.sources = len(alone.records) > 0, routes(t.plan(&alone)), alone.listed()
+	return l
+}
+
+func (c *channel) listed() (sources []listedSource) {
+	for _, r := range c.records {
+		s := listedSource{*r, r.ingress.id}
+		s.ingress = nil
+		sources = append(sources, s)
+	}
+	return sources
 }
 
 // Absent names the channel's lost sources, and those that finished if any source has left after since.

@@ -203,6 +203,9 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 	if !s.isState {
 		want = s.mediaWant(now, c)
 	}
+	if s.channel.Preview {
+		want = wire.Want{Carry: want.Carry, Keep: want.Keep, Need: want.Need, From: want.From, Spare: want.Carry}
+	}
 	if want.Carry && !c.Want.Carry {
 		if c.CouldSend, c.heard, c.answered = now, now, false; !refetch {
 			c.trying = now

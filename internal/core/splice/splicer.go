@@ -83,6 +83,8 @@ type Routing interface {
 type Channel struct {
 	Routing
 	Entry lineup.Entry // the channel's, which its owner may change between steps
+	// Preview: its feeds give way to viewers' on links, and tell an ingress nothing, since one source has none to be compared with.
+	Preview bool
 
 	state     state.Channel
 	lateness  dating.Lateness

@@ -148,7 +148,7 @@ func (s Settings) checkPublicPair() error {
 // Auth says where the relay's credentials are, and whom it admits.
 func (s Settings) Auth() auth.Options {
 	o := auth.Options{Name: s.Name, Dir: s.Credentials, PublicCert: s.PublicCert, PublicKey: s.PublicKey, Public: s.Public}
-	o.Audience, o.Revoked = s.TokenAudience, s.RevokedTokens
+	o.Audience, o.Revoked, o.IgnoredClaims = s.TokenAudience, s.RevokedTokens, s.IgnoredClaims
 	for name := range s.Sites {
 		o.Relays = append(o.Relays, name)
 	}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
@@ -43,6 +44,7 @@ type Settings struct {
 	CookieOrigins         []string
 	Balancers             []netip.Prefix
 	TokenAudience         string
+	IgnoredClaims         []string
 	RevokedTokens         []string
 	StateTracks           []string
 	Capacity, Egress      uint64 // bit/s; 0 leaves the choice to the relay
@@ -119,6 +121,10 @@ var settings = []setting{
 	// another service's tokens are refused. It has no gain to measure. See journal/access.md.
 	{key: "token-audience", usage: "the `NAME` that a token's aud claim must hold, if it has one (default: such tokens are refused)",
 		set: func(s *Settings, v string) error { s.TokenAudience = v; return nil }},
+	// It lets in an entitlement service's tokens as they are; set it to that service's own claims. None is ignored by
+	// default, since a claim may be meant to narrow a token. It has no gain to measure. See journal/master-control.md.
+	{key: "ignored-claims", usage: "take tokens that have this `CLAIM`, and ignore it; repeatable (default: an unknown claim refuses a token)",
+		setList: setIgnoredClaims},
 	// This list adds to the one that it overrides, so that a relay's own cannot bring a token back.
 	{key: revokedKey, usage: "refuse the token with this `ID`, and close its sessions; repeatable",
 		setList: func(s *Settings, v []string) error {
@@ -198,6 +204,14 @@ func setPublic(s *Settings, prefixes []string) error {
 		}
 	}
 	s.Public = prefixes
+	return nil
+}
+
+func setIgnoredClaims(s *Settings, names []string) error {
+	if i := slices.IndexFunc(names, auth.ReadsClaim); i >= 0 {
+		return fmt.Errorf("relays read the claim %q, so it can't be ignored", names[i])
+	}
+	s.IgnoredClaims = names
 	return nil
 }
 

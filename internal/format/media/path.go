@@ -29,3 +29,24 @@ func CutPath(path, prefix string) (suffix string, ok bool) {
 	}
 	return strings.CutPrefix(rest, "/")
 }
+
+// Preview returns the path under which a relay serves one source of a channel alone, or the
+// channel's for no source. A clean path has no empty segment, so no client can name it.
+func Preview(channel, source string) string {
+	if source == "" {
+		return channel
+	}
+	return channel + "//" + source
+}
+
+// CutPreview undoes Preview.
+func CutPreview(path string) (channel, source string) {
+	channel, source, _ = strings.Cut(path, "//")
+	return channel, source
+}
+
+// ChannelOf returns the channel of a path, which may be a preview's.
+func ChannelOf(path string) string {
+	channel, _ := CutPreview(path)
+	return channel
+}

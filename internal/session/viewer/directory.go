@@ -133,7 +133,7 @@ func (l *listener) renew(channel string, unflushed []*listener) []*listener {
 func (d *Directory) has(channel string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, ok := d.active[channel]
+	_, ok := d.active[media.ChannelOf(channel)]
 	return ok
 }
 

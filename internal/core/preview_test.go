@@ -1,0 +1,57 @@
+package core_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// sources names those of a screen's groups, in order and without repeats. A skip counts as one.
+func (s *screen) sources() string {
+	var names []string
+	for i, g := range s.groups {
+		if i > 0 && g.Seq != s.groups[i-1].Seq+1 {
+			names = append(names, "skip")
+		}
+		names = append(names, g.Source)
+	}
+	return strings.Join(slices.Compact(names), " ")
+}
+
+func (m *mesh) encodeNews(relay, source string, cost uint32) *encoder {
+	return m.encode(relay, "news", source, cost, map[string]*encoded{"video": {declared: true}})
+}
+
+func TestAPreviewShowsOneSourceAndLeavesViewersAlone(t *testing.T) {
+	m := pair(t)
+	m.encodeNews("in1", "main", 0)
+	backup, edge, path := m.encodeNews("in2", "backup", 5), m.at("edge"), media.Preview("news", "backup")
+	m.run(5 * time.Second)
+	viewer, preview := m.watch("edge", "news", "video"), m.watch("edge", path, "video")
+	m.run(10 * time.Second)
+	if tracks := edge.Tracks(); preview.sources() != "backup" || len(tracks) != 1 || len(edge.announced) != 1 {
+		t.Errorf("the preview shows %q; the relay lists %+v and announces %v", preview.sources(), tracks, edge.announced)
+	}
+
+	backup.leave(false)
+	if m.run(10 * time.Second); preview.now != port.Unavailable {
+		t.Errorf("without its source, the preview had %v", preview.signals)
+	}
+	backup = m.encodeNews("in2", "backup", 5)
+	m.run(10 * time.Second)
+	backup.leave(true)
+	if m.run(3 * time.Second); preview.sources() != "backup skip backup" || preview.now != port.Ended {
+		t.Errorf("the preview showed %q, with %v", preview.sources(), preview.signals)
+	}
+	if viewer.sources() != "main" || len(viewer.signals) > 0 || len(edge.switches) > 0 || edge.Counters().Delivered != uint64(len(viewer.groups)) {
+		t.Errorf("the viewer saw %q, with %v; the relay counts %v and %+v", viewer.sources(), viewer.signals, edge.switches, edge.Counters())
+	}
+	if core.ShardOf(path, 1000) != core.ShardOf("news", 1000) {
+		t.Error("a preview is not in the shard that has its feeds")
+	}
+}
