@@ -37,6 +37,7 @@ type Clock struct {
 	behind     time.Duration // see Edge.behind
 	behindAt   uint64
 	leeway     time.Duration // see wire.Report
+	slip       time.Duration // likewise
 	Shift      time.Duration // see longFrame
 	covered    bool          // its ingress has given its cover
 	progress   time.Time     // when seq last rose, or was finished
@@ -94,7 +95,7 @@ func (e *Edge) Hear(now time.Time, c *Feed) {
 		k.heir = heir{}
 	}
 	if r.Head >= k.Seq { // a slower path to the same source brings older news
-		k.Mark, k.whole, k.leeway, k.feed = Mark{r.Head, r.Born}, r.Whole, r.Leeway, r.Feed
+		k.Mark, k.whole, k.leeway, k.slip, k.feed = Mark{r.Head, r.Born}, r.Whole, r.Leeway, r.Slip, r.Feed
 		k.Shift, k.covered, k.vouched = shift, r.Cover > 0, r.Basis == media.Stamped
 		k.withdrawn = r.Period == 0 && (k.withdrawn || k.own.Period > 0)
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}

@@ -63,7 +63,7 @@ func (e *Edge) outvote(now time.Time, own *Clock) {
 		}
 		// Another edge may have seen it late. Its dates stay too early for a while after its period is right.
 		k.hurried = (k.quicker(own) && (k.wasLate || c.Stray()) || k.hurried && k.leads(own) > outvoteLead) && !k.outruns(own)
-		if own.wasLate || k.witnessed || k.leads(own) <= outvoteLead {
+		if own.wasLate || k.witnessed || k.leads(own)-own.slip <= outvoteLead {
 			continue
 		}
 		k.outvoted = k.outvoted || own.witnessed && k.Appeared.After(own.Appeared) || c.Report.Stray

@@ -66,7 +66,7 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 		return ""
 	case g != nil && (g.Dead || s.edge.Short(c.Feed, g)), s.leavesJoinerOut(now, c), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
 		return causeIncomplete
-	case s.silent(read, c):
+	case s.silent(read, c), s.missesFirstBatch(read, c):
 		return causeSilent
 	case s.passed(read, c.CouldSend.Add(answerWithin)) && (s.slow(read, c) || s.late(read, c) || s.overdue(read, c, g)):
 		return causeLate
@@ -132,6 +132,13 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 	return s.unaffordable(now, c, c.heard.Add(tolerated))
 }
 
+// missesFirstBatch reports whether the active route has sent nothing of a group that should have ended, and can't be judged by its
+// latest frame: that came from a cache, or the source's gaps are not yet known.
+func (s *Splicer) missesFirstBatch(now time.Time, c *candidate) bool {
+	return c == s.active && s.output.Started && s.edge.Steady && s.edge.Period >= longGroup && c.Live() && s.awaited(c) == nil &&
+		(c.Report.Gap == 0 || c.DoneAt.Before(c.CouldSend)) && s.passed(now, s.lastFrame(c).Add(gapAllowance)) && s.passed(now, c.heard.Add(gapAllowance))
+}
+
 // slow reports whether a route's frames have fallen behind their timestamps. A standby
 // starts behind, so it is slow only if it has lost ground since it was asked.
 func (s *Splicer) slow(now time.Time, c *candidate) bool {
@@ -151,8 +158,13 @@ func (s *Splicer) slow(now time.Time, c *candidate) bool {
 func (s *Splicer) wasBehind(c *candidate) bool { return c.heard.Sub(s.reached(c)) > slowAllowance }
 
 // unaffordable reports whether a deadline for c's next frame has passed. It is
-// put off while the group's end is far away.
+// put off while the group's end is far away, unless another source has the group to give already.
 func (s *Splicer) unaffordable(now time.Time, c *candidate, deadline time.Time) bool {
+	if c == s.active && s.output.Started && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other.Source != c.Source && other.healthy() && other.Finished(s.output.Next)
+	}) {
+		return s.passed(now, deadline)
+	}
 	return s.passed(now, deadline.Add(min(max(s.lastFrame(c).Sub(deadline), 0), patience)))
 }
 

@@ -92,7 +92,7 @@ func (s *Splicer) hedge(now time.Time) choice {
 // endHedges withdraws those that can bring nothing, or whose time is up.
 func (s *Splicer) endHedges(now time.Time, cause string) {
 	for _, c := range s.candidates {
-		if c.hedged() && (c.Report.State == wire.Broken || s.getsNoRoom(now, c) || s.hedgeIsOver(now, c, cause)) {
+		if c.hedged() && (c.Report.State == wire.Broken && s.offered(now, c, true) == nil || s.getsNoRoom(now, c) || s.hedgeIsOver(now, c, cause)) {
 			c.askedAt = time.Time{}
 		}
 	}

@@ -52,8 +52,7 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		return c.Report.Leeway > 0 && s.edge.Stride.Span(0, c.Report.Head, c.Report.Period) < countLasts
 	}
 	keepsUp := func(c *candidate) bool {
-		inTime := c.Report.Whole || c.Clock != nil && c.Report.Head > c.Clock.First.Seq || c.Report.Born.Sub(s.condition.since) < unknownSkew // its next group will be
-		return inTime && c.Progressing(now) && c.ownDelay(now)+c.Report.Lag < workingSlack && !s.failsJoiner(now, c)
+		return (c.Report.Whole || s.endsInTime(now, c)) && c.Progressing(now) && c.ownDelay(now)+c.Report.Lag < workingSlack && !s.failsJoiner(now, c)
 	}
 	trusted := s.candidates
 	for _, astray := range []func(*candidate) bool{(*candidate).Stray, restarted, func(c *candidate) bool { return !keepsUp(c) }} {
@@ -62,6 +61,13 @@ func (s *Splicer) leastAstray(now time.Time) []*candidate {
 		}
 	}
 	return trusted
+}
+
+// endsInTime reports whether c's open group can still be whole within a period, and the sources' skew, of when viewers began to wait.
+func (s *Splicer) endsInTime(now time.Time, c *candidate) bool {
+	period := cmp.Or(c.Report.Period, guessedPeriod)
+	limit := s.condition.since.Add(max(period, guessedPeriod) + unknownSkew)
+	return c.Report.Born.Add(period).Before(limit) && !s.passed(now, limit)
 }
 
 // noteTooOld finds the routes whose latest group was too old for a joiner's budget as soon as it was finished.
