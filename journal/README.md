@@ -465,7 +465,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
-- [Two overlaps of faults resume just after 3 s](bugs/two-overlaps-resume-just-late.md)
+- [Overlaps of faults resume just after 3 s](bugs/two-overlaps-resume-just-late.md)
 - [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)

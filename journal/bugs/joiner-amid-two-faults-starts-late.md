@@ -1,12 +1,14 @@
-# A viewer who joins amid two faults starts late (open)
+# A viewer who joins amid two faults starts late
 
 **Found by** sweeps of the simulator, in two of 120,000 seeds. ae1f77f5 fails both too.
 
-| Faults | What happens |
-|---|---|
-| A source of whole groups slows just after the viewer joins, and the link slows as the edge asks the other | The first group after the fault comes about 0.25 s too late. |
-| The standby has started its count afresh, and the main source stalls and drops a group | The edge starts on the standby's count, and leaves it when the main source is back. The first group comes after 3.7 s. |
+| Faults | Cause | Fix | Fail of 150 nearby, before and after |
+|---|---|---|---|
+| A new source of whole groups slows just after the viewer joins, and the link slows as the edge asks the other | The source's gaps were not yet known, so its silence was no evidence. | A route that has sent nothing of a group that should have ended is silent (`missesFirstBatch`). | 62, 3 |
+| The standby has started its count afresh, and the main source stalls and drops a group | Any source that had got past its first group counted as in time, though its next began too late for the joiner. | [`endsInTime`](both-sources-fail-and-playback-resumes-late.md) | 103, 0 |
 
-**Cause.** Not traced further.
+The three that remain were not traced.
 
-**Test.** `TestAViewerWhoJoinsAmidTwoFaultsStartsInTime` in `internal/check/sim` is marked as expected to fail.
+**Cost.** Behind a long path, a source of whole groups can be hedged once for nothing, just after a relay's first viewer joins.
+
+**Test.** `TestAViewerWhoJoinsAmidTwoFaultsStartsInTime` in `internal/check/sim`.

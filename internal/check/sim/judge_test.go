@@ -113,6 +113,15 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 			v.relay.Announce(v.spec.Path, true)
 		})},
 		{"P4", "main had not finished", diamond{}.with("do: exit, at: 17s, " + spare), signal(port.Ended)},
+		// No relay in reach has heard of the standby, but the line-up lists it.
+		{"P4", "spare had not finished", `
+mesh: {links: [{between: [a, edge, b]}]}
+channels: [{name: news, listed: true, sources: [{name: main, at: [a]}, {name: spare, at: [b]}]}]
+viewers: [{at: [edge]}]
+faults: [{do: isolate, relays: [b], at: 1ms}, {do: exit, sources: {name: main}, at: 18.5s}]`, once(func(v *viewer, g *media.Group) {
+			play(v, g)
+			v.After(2*time.Second, func() { v.Signal(port.Ended, "") })
+		})},
 		{"P4", "neither a group nor a signal", diamond{}.with("do: kill, sources: {role: both}, at: 17s"), func(v *viewer, g *media.Group) {
 			play(v, g)
 			v.After(12*time.Second, func() { v.Signal(port.Flowing, "") })

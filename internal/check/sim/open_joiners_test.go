@@ -80,7 +80,6 @@ faults:
 `,
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Always(t, `P2 at .*within 3s`)
 			if r, err := Run("scenario", text, nil); err != nil || r.Breach != nil {
 				t.Error(err, r.Breach)
 			}

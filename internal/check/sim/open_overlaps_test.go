@@ -2,14 +2,11 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // The main source trails by 0.5 s, and both links of its path slow down.
 func TestATrailingSourceBehindTwoSlowedLinksIsLeftInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `no group that ended after the fault`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -40,9 +37,8 @@ faults:
 }
 
 // A viewer starts on a count that is astray. Its source then returns to the standby's count, in the middle of a group.
-func TestARenumberedViewerStartsOnTheStandbysWholeGroup(t *testing.T) {
+func TestARenumberedViewerStartsAgainInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P4 at .*playback did not return after a signal`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -102,7 +98,6 @@ faults:
 // The main source sends whole groups at once, and loses one. The standby, which has it, dies 160 ms after it was due.
 func TestAMissingBatchIsFetchedBeforeTheStandbyDies(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `no group that ended after the fault`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -198,7 +193,6 @@ faults:
 `,
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Always(t, `P2 at .*within 3s`)
 			if r, err := Run("scenario", text, nil); err != nil || r.Breach != nil {
 				t.Error(err, r.Breach)
 			}

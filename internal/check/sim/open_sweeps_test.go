@@ -359,7 +359,6 @@ faults:
 
 // The cheaper source has been 1.4 s late for long enough to be the live edge, when the other returns on time.
 func TestALateSourceThatBecameTheLiveEdgeIsLeftInTime(t *testing.T) {
-	knownbug.Always(t, `no new group came within 3s`)
 	if r, err := Run("scenario", `
 mesh:
   links:

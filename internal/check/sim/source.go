@@ -40,7 +40,7 @@ func (w *world) addChannels() {
 		c := w.channels[spec.Channel.Index]
 		s := &source{
 			channel: c, Source: spec, host: w.relays[spec.Relays[0]], begins: spec.Nominal(0, 0), tracks: make([]sourceTrack, len(c.names)),
-			sent: &record.Sent{Down: make([]record.Periods, len(c.names)), Ambiguous: make([]record.Periods, len(c.names))},
+			sent: &record.Sent{Down: make([]record.Periods, len(c.names)), Ambiguous: make([]record.Periods, len(c.names)), Ends: map[record.TrackGroup]time.Duration{}},
 		}
 		c.sources, w.sources = append(c.sources, s), append(w.sources, s)
 		w.result.Simulation.Sources = append(w.result.Simulation.Sources, s.sent)
@@ -274,6 +274,9 @@ func (s *source) pump(t int) {
 			dated := measured && s.Elapsed()-k.onTimeAt < lateForGood ||
 				k.publisher.datable[k.next/s.frames]
 			s.endings[stamp{s.Index, s.life, t, k.next}] = record.Note{Undated: !dated}
+			if id := (record.TrackGroup{Track: t, Group: k.next / s.frames}); s.sent.Ends[id] == 0 {
+				s.sent.Ends[id] = s.Elapsed()
+			}
 			s.closeGroup(t, (*ingress.Source).End)
 		}
 	}

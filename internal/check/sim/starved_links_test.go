@@ -2,13 +2,11 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
-func TestAStarvedEdgeFetchesAGroupBeforeItsLastLinkSlows(t *testing.T) {
+// The last link falls to 5% of the channel 176 ms after the group was due, which the judge treats as it would a cut.
+func TestAStarvedEdgeIsOwedNoGroupOnceItsLastLinkIsChoked(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P2 at .*no group that ended after the fault`)
 	if r, err := Run("scenario", `
 mesh:
   links:

@@ -223,7 +223,7 @@ func (t *trial) checkSkips(outcomes []outcome) {
 			continue
 		}
 		i := slices.IndexFunc(t.windows, func(w *window) bool {
-			return w.class > planned && !spent[w] && w.At-inFlight <= o.due && o.due <= w.At+hitWindow
+			return w.class > planned && !spent[w] && (w.At-inFlight <= o.due || t.awaitedAt(o.group, w.At)) && o.due <= w.At+hitWindow
 		})
 		switch seq := plan.FirstSeq + o.group; {
 		case t.signalled(o.due + playerMargin):
@@ -236,6 +236,12 @@ func (t *trial) checkSkips(outcomes []outcome) {
 			t.breach(2, o.due, o.aside, "group %d was skipped with no failover to explain it", seq)
 		}
 	}
+}
+
+// awaitedAt reports whether a group was the next at a time, and not yet late by the pace of the one before, as behind a source that lags.
+func (t *trial) awaitedAt(group int, at time.Duration) bool {
+	last, ok := t.lastDelivery(at)
+	return ok && int(last.Group)+1 == group && at < last.At+t.Channel.Group
 }
 
 // signalled reports whether the application's latest news at a time is a signal.

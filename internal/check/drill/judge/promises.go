@@ -73,11 +73,23 @@ func (t *trial) yieldsToDeath(w *window) bool {
 // ended returns when the source of a delivered group finished it.
 func (t *trial) ended(e record.Event) time.Duration {
 	s := t.Channel.Sources[e.Source]
-	at, whole := s.Emit(t.track, int(e.Group), t.Channel.Frames-1)
+	at, whole := t.finish(s, int(e.Group))
 	if !whole && t.exact != nil { // a simulated source that batches may not have begun the group that the script has it abandon
 		return end(s, int(e.Group))
 	}
 	return at
+}
+
+// finish returns when a source finished a group, if it did. A simulated source's faults take effect only
+// between frames, so it may be up to a frame ahead of its script.
+func (t *trial) finish(s *plan.Source, group int) (at time.Duration, whole bool) {
+	at, whole = s.Emit(t.track, group, t.Channel.Frames-1)
+	if t.exact != nil {
+		if sent, ok := t.world.sent(s).Ends[record.TrackGroup{Track: t.Track, Group: group}]; ok && (sent < at || !whole) {
+			return sent, true
+		}
+	}
+	return at, whole
 }
 
 // couldResume reports whether a perfect mesh would meet P2's clock after a fault.
@@ -85,7 +97,7 @@ func (t *trial) couldResume(fault time.Duration) bool {
 	group, _ := t.Channel.GroupAt(fault)
 	for group--; t.possible(group) < fault+resumeTime; group++ {
 		endedBefore := slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
-			at, whole := s.Emit(t.track, group, t.Channel.Frames-1)
+			at, whole := t.finish(s, group)
 			return whole && at <= fault
 		})
 		// Nothing can resume if the last path fails before a standby could be asked.
@@ -98,7 +110,7 @@ func (t *trial) couldResume(fault time.Duration) bool {
 
 // connected reports whether some source's ingress has a path to the viewer, however poor, throughout a time.
 func (t *trial) connected(from, to time.Duration) bool {
-	return t.world.alive.always(from, to, func(e *epoch) bool {
+	return t.world.passable.always(from, to, func(e *epoch) bool {
 		return slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			return slices.ContainsFunc(t.relays, func(r int) bool { return e.joins(t.world.ingress(s, from), r) })
 		})

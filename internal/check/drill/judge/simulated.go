@@ -108,6 +108,11 @@ func during(changes []time.Duration, holds func(time.Duration) bool) (periods re
 
 // usable reports whether a source's groups can follow the viewer's, throughout a time.
 func (t *trial) usable(s *plan.Source, from, to time.Duration) bool {
+	for _, e := range t.Events[t.eventsBefore(from):t.eventsBefore(max(from, to))] {
+		if e.Kind == record.Renumbered && !t.continues(s, e.At) {
+			return false
+		}
+	}
 	return t.continues(s, from) && t.continues(s, to) && !t.world.sent(s).Ambiguous[t.Track].Touch(from, to)
 }
 

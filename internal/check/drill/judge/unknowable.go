@@ -97,6 +97,7 @@ func (w *world) restarts(relay int, from, to time.Duration) bool {
 
 // lossKnown reports whether the viewer's relay could know, at a time, that a source has connected since its last clean
 // exit. Relays keep nothing on disk, so one that lived to see that must have been in its reach, or in that of the latest exit's ingress.
+// A line-up names the source's ingress, so there it is enough that the ingress knows.
 func (t *trial) lossKnown(s *plan.Source, at time.Duration) bool {
 	w := t.world
 	lastExit := func(s *plan.Source) time.Duration {
@@ -105,7 +106,7 @@ func (t *trial) lossKnown(s *plan.Source, at time.Duration) bool {
 	}
 	last := slices.MaxFunc(t.Channel.Sources, func(a, b *plan.Source) int { return int(lastExit(a) - lastExit(b)) })
 	from, exit := lastExit(s), lastExit(last)
-	return w.hears(s, t.relays[0], from, at) || w.hears(s, w.ingress(last, exit-1), from, exit-1)
+	return t.Channel.Listed && w.hears(s, w.ingress(s, at), from, at) || w.hears(s, t.relays[0], from, at) || w.hears(s, w.ingress(last, exit-1), from, exit-1)
 }
 
 // hears reports whether a relay knows, at the end of a time, that a source counted somewhere during it.

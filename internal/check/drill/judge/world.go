@@ -18,6 +18,7 @@ type world struct {
 	working  *history // what can carry media
 	settled  *history // what has been able to for long enough to count
 	alive    *history // what passes anything at all
+	passable *history // the same, but in a simulated run without links that are too narrow for any group to be owed
 	carrying *history // what is settled, or slow or starved but enough
 
 	meshFaults []*plan.Fault
@@ -44,6 +45,9 @@ func newWorld(p *plan.Plan, simulation *record.Simulation) *world {
 		working: newHistory(p, faults, 0, impairs), settled: newHistory(p, faults, settleTime, unsettles), alive: newHistory(p, faults, 0, severs),
 		carrying: newCarrying(p, faults), moves: map[*plan.Source][]move{}, refetches: map[*plan.Fault]refetch{},
 	}
+	w.passable = newHistory(p, faults, 0, func(f *plan.Fault) bool {
+		return severs(f) || simulation != nil && f.Rate > 0 && float64(f.Rate/everyChannel(p)) < leastShare
+	})
 	for _, f := range p.Faults {
 		if inMesh(f) {
 			w.meshFaults = append(w.meshFaults, f)

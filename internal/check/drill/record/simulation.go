@@ -26,7 +26,12 @@ type Sent struct {
 	Counts []Count
 	// Connects and Exits are the times at which it made a connection, and finished one cleanly.
 	Connects, Exits []time.Duration
+	// Ends is when it first sent each group's last frame.
+	Ends map[TrackGroup]time.Duration
 }
+
+// TrackGroup is the index of a track, and that of one of its groups.
+type TrackGroup struct{ Track, Group int }
 
 // Count is a way of numbering groups, from a time on.
 type Count struct {
