@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -24,7 +25,6 @@ type conn struct {
 	w      *Watcher
 	id     int
 	relay  string
-	spare  bool               // it was dialled as one
 	cancel context.CancelFunc // of the dial
 
 	dialled  time.Time
@@ -41,12 +41,12 @@ var purposes = map[move.Purpose]transport.Purpose{
 
 func (w *Watcher) dial(a move.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &conn{w: w, id: a.Conn, relay: a.Relay, spare: a.Purpose == move.ToSpare, cancel: cancel, dialled: time.Now()}
+	c := &conn{w: w, id: a.Conn, relay: a.Relay, cancel: cancel, dialled: time.Now()}
 	w.conns = append(w.conns, c)
-	if purposes[a.Purpose] == transport.Join {
-		w.noteUnanswered()
+	params := url.Values{"near": {"1"}, "others": {""}} // without others=, a released relay would keep room for handshakes
+	if !w.cfg.NoSpare {
+		params.Set("park", "1")
 	}
-	params := url.Values{"near": {"1"}, "others": {w.others(a.Relay).String()}}
 	if a.Name != "" {
 		params.Set("standby", a.Name)
 	}
@@ -65,21 +65,17 @@ func (w *Watcher) dial(a move.Action) {
 	if waited := w.longestWait(); waited > 0 {
 		params.Set("waited", strconv.FormatInt(waited.Milliseconds(), 10))
 	}
-	// A relay that is out of room to move refuses newcomers at the hello, and then at their first request, which may overtake their standing.
-	purpose, listed := purposes[a.Purpose], w.listedBesides(a.Relay)
-	stranded := w.allFailed(listed)
-	if stranded {
-		params.Set("stranded", "1")
-	}
-	if purpose == transport.Join && (stranded || len(listed) == 0) {
-		purpose = transport.Alone
+	relay := a.Relay
+	if a.Borrow {
+		_, rest, _ := strings.Cut(relay, ":")
+		relay = "moql:" + rest
 	}
 	go func() {
 		defer cancel()
 		if w.cfg.Trace != nil {
 			ctx = transport.RankFinishes(ctx)
 		}
-		sess, err := w.cfg.connect(ctx, a.Relay, dialling{purpose, a.Hurry, duration(a.Repeat)}, params)
+		sess, err := w.cfg.connect(ctx, relay, dialling{purposes[a.Purpose], a.Hurry, duration(a.Repeat)}, params)
 		w.update(func(time.Time) {
 			switch {
 			case err != nil:
@@ -111,13 +107,11 @@ func (c *conn) tell(e move.Event) {
 
 func (c *conn) start(sess *session) {
 	c.sess, c.clock.asked = sess, sess.asked
-	c.noteFailed(false)
 	c.trace(Trace{Kind: TraceConnected})
 	c.tell(move.Event{Kind: move.Up})
 	if !sess.asked.After(c.w.woke) {
 		c.ask() // the first answer may date from before the sleep
 	}
-	c.w.tellStandings()
 	sess.Accept(c.acceptUni, c.acceptBidi)
 	context.AfterFunc(sess.Context(), func() { c.broke(context.Cause(sess.Context())) })
 }
@@ -154,9 +148,6 @@ func (c *conn) close(a move.Action) {
 	case a.Cause == move.Full && !a.Optional:
 		c.trace(Trace{Kind: TraceRefused})
 	}
-	if a.Cause != move.Unused {
-		c.noteFailed(a.Cause == move.Gone || a.Cause == move.Lost || a.Cause == move.Silent)
-	}
 	if a.News {
 		c.w.cfg.Logger.Warn("lost a relay, or cannot reach it", "relay", withoutQuery(c.relay), "error", c.err)
 	}
@@ -165,8 +156,16 @@ func (c *conn) close(a move.Action) {
 		c.sess.close()
 	}
 	c.w.conns = without(c.w.conns, c)
-	c.w.tellStandings()
 	c.trace(Trace{Kind: TraceDisconnected, Err: c.err})
+}
+
+// tellParked sets the standing that each probe repeats.
+func (c *conn) tellParked(parked bool) {
+	standing := lite.Unready
+	if parked {
+		standing = lite.Ready
+	}
+	c.sess.standing.Store(uint32(standing))
 }
 
 // ask sends a clock probe.

@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/core/site"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -35,10 +37,14 @@ func TestAViewerWithOneAddressMovesWhereItWasReferred(t *testing.T) {
 func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.referToLast(client.WatcherConfig{})
+		w.until(5 * time.Second)
+		order := w.referral(false)
+		order.Park = true
+		w.relays[0].hub.Park(slices.Values([]lite.Referral{order}))
 		w.until(15 * time.Second)
 		w.relays[0].freeze(time.Hour)
 		w.until(15300 * time.Millisecond)
-		w.relays[1].hub.Expect("a", nil)
+		w.relays[1].hub.Expect(site.Member{Name: "a"})
 		w.expectDials(20*time.Second, 2)
 		v.expectLateness(3 * oneWay)
 		if viewers := w.relays[1].hub.Stats().Viewers; viewers != 1 {

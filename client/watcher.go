@@ -36,15 +36,14 @@ const (
 type WatcherConfig struct {
 	Mesh
 	Delivery Delivery
-	// A Watcher whose relay advises it keeps an idle connection to a second, if that has
-	// room, so that a move needs no handshake. With Spare it always does, and with NoSpare never.
+	// A Watcher parks an idle connection at a neighbour that its relay names, so that a move needs no handshake.
+	// If it can use none, it parks at the next listed relay once its own is crowded, or always with Spare.
+	// With NoSpare it never parks.
 	//
-	// When a relay of 3,000 viewers crashed, the hit's p99 was 270 ms with spares, and 345-370
-	// without on a larger machine. Spare is off because it doubles every relay's connections,
-	// and at 25,000 viewers a relay a site collapsed under them. Turn it on for a few viewers
-	// whose handshakes are slow. NoSpare saves that connection, and is off because a crowd's
-	// moves are then late. Turn it on where connections are scarce; that gain was not measured.
-	// See journal/spares.md and journal/site.md.
+	// Spare saves a handshake's round trips in a move. It is off because a few hundred viewers move in time
+	// without, and a far relay raises no alarm. Turn it on for viewers whose handshakes are slow. NoSpare saves
+	// a connection, and is off because a crowd's moves are then late. Turn it on where connections are scarce.
+	// See journal/successors.md.
 	Spare, NoSpare bool
 	// ListedOnly keeps it to Relays. By default it also goes to relays near those, if
 	// their operator has given them a public address.
@@ -96,7 +95,6 @@ type Watcher struct {
 	policy  *move.Policy
 	subs    []*Subscription
 	conns   []*conn
-	failed  []string // the relays, by HOST:PORT, that failed and have not answered since
 	lastSub int
 	closed  bool
 
@@ -241,6 +239,7 @@ func (w *Watcher) tell(e move.Event) {
 		case move.Close:
 			c.close(a)
 		case move.Ask:
+			c.tellParked(a.Parked)
 			c.ask()
 		case move.Subscribe:
 			s.subscribe(c, a.Seq)

@@ -9,11 +9,11 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// A drain asks for one move in each moveInterval, so that the other relays'
-// handshakes cost them about a core in all, and asks everyone within maxSpread.
+// A drain asks for one move in each moveInterval, so that the other relays' handshakes cost them about a core in all.
+// A move that needs none takes switchInterval. Everyone is asked within maxSpread.
 const (
-	moveInterval = 500 * time.Microsecond
-	maxSpread    = 10 * time.Second
+	moveInterval, switchInterval = 500 * time.Microsecond, 120 * time.Microsecond
+	maxSpread                    = 10 * time.Second
 )
 
 // Drain refuses new sessions, and asks those that it has to move: sources at
@@ -30,17 +30,11 @@ func (srv *Server) Drain(ctx context.Context) {
 	emptied := srv.emptied
 	srv.mu.Unlock()
 
-	sessions := srv.list()
 	spread := maxSpread
 	if deadline, ok := ctx.Deadline(); ok {
 		spread = min(spread, time.Until(deadline)/2)
 	}
-	interval := min(moveInterval, spread/time.Duration(len(sessions)+1))
-	for i, s := range sessions {
-		wait := time.Duration(i) * interval
-		if s.publishes() {
-			wait = 0
-		}
+	for s, wait := range drainTimes(srv.list(), spread) {
 		defer time.AfterFunc(wait, s.askToMove).Stop()
 	}
 	select {
@@ -54,6 +48,36 @@ func (srv *Server) Drain(ctx context.Context) {
 	}
 	closing.Wait()
 }
+
+// drainTimes returns when to ask each session to move. Other relays' viewers who are only parked here come last.
+func drainTimes(sessions []*session, spread time.Duration) map[*session]time.Duration {
+	times, end := make(map[*session]time.Duration, len(sessions)), time.Duration(0)
+	var parked []*session
+	for _, s := range sessions {
+		switch {
+		case s.publishes():
+			times[s] = 0
+		case s.isParked():
+			parked = append(parked, s)
+		case s.isReady() && s.viewer.HasSuccessor():
+			times[s], end = end, end+switchInterval
+		default:
+			times[s], end = end, end+moveInterval
+		}
+	}
+	for _, s := range parked {
+		times[s], end = end, end+switchInterval
+	}
+	if end > spread {
+		for s, at := range times {
+			times[s] = time.Duration(float64(at) * float64(spread) / float64(end))
+		}
+	}
+	return times
+}
+
+// isParked reports whether the session is another relay's viewer's, and idle.
+func (s *session) isParked() bool { return s.isReady() && s.viewer.Spare && !s.viewer.LeavesSilence() }
 
 func (s *session) askToMove() {
 	if !s.awaitReady() {

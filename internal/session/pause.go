@@ -46,7 +46,11 @@ func (srv *Server) woke(since time.Time, pause time.Duration) {
 		if !s.conn.Kind().OverQUIC() || s.began.After(since) || s.publishes() {
 			continue
 		}
-		if pause >= transport.QUICIdle || s.isReady() && s.viewer.LeavesSilence() {
+		idle := transport.QUICIdle
+		if s.isParked() && s.viewer.Parks && s.conn.Kind() == transport.QUIC {
+			idle = transport.ParkedIdle
+		}
+		if pause >= idle || s.isReady() && s.viewer.LeavesSilence() {
 			go s.dismiss(lite.CodeTimeout, "this relay was paused for too long")
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/source"
 )
@@ -29,8 +28,7 @@ type request struct {
 	waited   time.Duration
 	standby  string
 	near     bool
-	others   *lite.Others
-	stranded bool
+	parks    bool
 	declared source.Declarations
 }
 
@@ -70,19 +68,12 @@ func parseRequest(target string) (request, error) {
 	}
 	// These are off unless the client asks, as our libraries do, since a stock client can use none.
 	// With ahead=1 nobody froze at 70% of a port, against 31 of 233 without; it is only for a client
-	// that keeps a group to itself until it ends (journal/sending-ahead.md). near=1 and standby= are
+	// that keeps a group to itself until it ends (journal/sending-ahead.md). near=1, park=1 and standby= are
 	// for one that reads notices and can move: it is told of neighbours, and warned of its relay's
 	// silence about 350 ms after a pause (journal/site.md).
-	r.ahead, r.near = query.Get("ahead") == "1", query.Get("near") == "1"
+	r.ahead, r.near, r.parks = query.Get("ahead") == "1", query.Get("near") == "1", query.Get("park") == "1"
 	if r.standby = strings.Clone(query.Get("standby")); len(r.standby) > media.MaxName {
 		return request{}, fmt.Errorf("standby= must be a relay's name, of at most %d bytes", media.MaxName)
-	}
-	if query.Has("others") {
-		others, err := lite.ParseOthers(query.Get("others"))
-		if err != nil {
-			return request{}, err
-		}
-		r.others, r.stranded = &others, query.Get("stranded") == "1"
 	}
 	// delivery=stream sends frames as they come. It is off because a failover can then withdraw them,
 	// and a stock player with its default buffer gained nothing: 3.2 s to the screen either way. It is

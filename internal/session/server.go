@@ -96,12 +96,8 @@ func (srv *Server) busy(p transport.Purpose) bool {
 		return !srv.WantsSpares()
 	case srv.count() >= MaxSessions:
 		return true
-	case p == transport.Move:
-		return srv.hub.Busy(true)
-	case p == transport.Alone:
-		return srv.hub.ClosedToLoneNewcomers()
 	}
-	return srv.hub.ClosedToNewcomers()
+	return srv.hub.Busy(p == transport.Move)
 }
 
 // TurnAway reports whether a client is to be refused at its first packet, and counts it if so.
@@ -116,7 +112,7 @@ func (srv *Server) TurnAway(p transport.Purpose) bool {
 // Retry books the refusal of a handshake, and returns how long that client should stay away. It is 0 for
 // a spare, whose viewer may need this relay at any moment, and for a client that may be a source.
 func (srv *Server) Retry(p transport.Purpose) time.Duration {
-	if p != transport.Move && p != transport.Join && p != transport.Alone {
+	if p != transport.Move && p != transport.Join {
 		return 0
 	}
 	return srv.hub.Retry(p == transport.Move)
@@ -125,12 +121,16 @@ func (srv *Server) Retry(p transport.Purpose) time.Duration {
 // WantsSpares reports whether the relay would keep another spare, open files aside.
 func (srv *Server) WantsSpares() bool { return srv.count() < srv.spareRoom && srv.hub.WantsSpares() }
 
-// FileUse returns the share that is in use of the open files for movers, and of those for spares.
-func (srv *Server) FileUse() (movers, spares float64) {
+// FileUse returns the share that is in use of the open files for movers, and of those for spares. With few,
+// spares hold as many as they should take from viewers yet to come, unless they can park no other way.
+func (srv *Server) FileUse() (movers, spares float64, few bool) {
+	const parkedShare = 0.05
 	srv.mu.Lock()
 	conns := srv.onTCP
 	srv.mu.Unlock()
-	return transport.FileUse(conns, srv.hub.Files, transport.Move), transport.FileUse(conns, srv.hub.Files, transport.Spare)
+	files, parked := srv.hub.Files, srv.hub.SparesOnTCP()
+	spares = transport.FileUse(conns, files, transport.Spare)
+	return transport.FileUse(conns-parked, files, transport.Move), spares, spares >= 1 || float64(parked) >= parkedShare*float64(files)
 }
 
 // Shed gives each referral to a viewer that may follow it, as far as it finds any.

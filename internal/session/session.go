@@ -135,13 +135,13 @@ func (s *session) authorize(target string) bool {
 		srv.hub.CountRefusal()
 		s.conn.Close(transport.Code(lite.CodeOverloaded), srv.hub.Refusal("this relay keeps its last open files for sources and peers", mover))
 		return false
-	case excess:
+	case excess || srv.hub.NeedsSparesMemory():
 		srv.hub.EvictSpares(false)
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
 		Mover: mover, Rejoins: req.purpose == "rejoin", Waited: req.waited,
-		Spare: spare, Standby: req.standby, Near: req.near, Others: req.others, Stranded: req.stranded,
+		Spare: spare, Standby: req.standby, Near: req.near, Parks: req.parks,
 	})
 	if grant.Publishes() {
 		s.source = source.New(source.Config{

@@ -83,7 +83,7 @@ func TestEveryPurposeIsReadFromTheFirstPacket(t *testing.T) {
 	long.CurvePreferences, long.ServerName = []tls.CurveID{tls.X25519MLKEM768}, "relay.example"
 	for _, conf := range []*tls.Config{insecure, long} {
 		for _, scheme := range []string{"moql://", "https://"} {
-			for _, p := range []transport.Purpose{transport.Join, transport.Unstated, transport.Move, transport.Publish, transport.Spare, transport.Alone} {
+			for _, p := range []transport.Purpose{transport.Join, transport.Unstated, transport.Move, transport.Publish, transport.Spare} {
 				_, err := (&transport.Dialer{TLS: conf}).DialFor(t.Context(), scheme+l.Addr().String(), p)
 				if got := transport.Purpose(read.Load()); got != p || !errors.Is(err, transport.ErrBusy) {
 					t.Errorf("%s, %v: %q was read as %q, and got %v", scheme, conf.CurvePreferences, p, got, err)

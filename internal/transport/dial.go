@@ -260,6 +260,9 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	// ours would only start the idle timeout afresh.
 	conf.KeepAlivePeriod = 0
 	conf.DisablePathMTUDiscovery = t.purpose.watches() // a viewer sends nothing large
+	if t.purpose == Spare {
+		conf.MaxIdleTimeout = ParkedIdle
+	}
 	if t.purpose == Unstated {
 		// Only this timeout tells such a client that its relay has died. It is never
 		// under three probe timeouts, so the client also credits each stream at once:

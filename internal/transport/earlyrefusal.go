@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"net"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 type doorman struct {
 	turnAway func(Purpose) bool // Config.TurnAway
 	reason   func(Purpose) string
+	parkers  *parkers
 	opens    *rate.Limiter
 	// When each was refused, or the zero time. One that waits for its turn repeats its first packet, and must keep its place.
 	recent, older map[string]time.Time
@@ -50,7 +52,7 @@ func listsToken(piece []byte, token string) bool {
 }
 
 // meet reports whether a packet is a refused client's, and returns any answer to it.
-func (d *doorman) meet(in *initial) (refused bool, answer []byte) {
+func (d *doorman) meet(in *initial, from net.Addr) (refused bool, answer []byte) {
 	at, known := d.recent[string(in.destination)]
 	if !known {
 		at, known = d.older[string(in.destination)]
@@ -64,6 +66,8 @@ func (d *doorman) meet(in *initial) (refused bool, answer []byte) {
 	if pieces := in.helloPieces(); pieces != nil {
 		if p := purposeIn(pieces); d.turnAway(p) {
 			at, answer = time.Now(), in.refusal(d.reason(p))
+		} else if p == Spare {
+			d.parkers.add(from)
 		}
 	}
 	if d.recent == nil || len(d.recent) == remembered {
@@ -74,11 +78,11 @@ func (d *doorman) meet(in *initial) (refused bool, answer []byte) {
 }
 
 // refuseEarly reports whether a packet is of a client that has been refused, and returns any answer to it.
-func (s *sentry) refuseEarly(p []byte) (refused bool, answer []byte) {
+func (s *sentry) refuseEarly(p []byte, from net.Addr) (refused bool, answer []byte) {
 	in, ok := parseInitial(p)
 	// One that has an ID of ours has been let in.
 	if !ok || s.doorman.turnAway == nil || len(in.destination) == idSize && bytes.HasPrefix(in.destination, s.mark[:]) {
 		return false, nil
 	}
-	return s.doorman.meet(&in)
+	return s.doorman.meet(&in, from)
 }

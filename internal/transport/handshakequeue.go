@@ -73,17 +73,9 @@ func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
 	return conf
 }
 
-// queue gives all newcomers one, so that together they take no more of the cores.
-func (h *HandshakeQueue) queue(p Purpose) *turnQueue {
-	if p == Alone {
-		p = Join
-	}
-	return &h.queues[p]
-}
-
 // WouldRefuse reports whether a hello that came now would be refused at once.
 func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
-	q, t := h.queue(p), &policies[p]
+	q, t := &h.queues[p], &policies[p]
 	q.mu.Lock()
 	tooLong := q.outlasts(t.patience)
 	q.mu.Unlock()
@@ -92,7 +84,7 @@ func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
 
 func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 	full := func() bool { return p.watches() && h.Busy(p) }
-	q, t := h.queue(p), &policies[p]
+	q, t := &h.queues[p], &policies[p]
 	defer h.waiting.Add(-1)
 	if h.waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience, t.smoothing) {
 		return ErrBusy
@@ -106,7 +98,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(h.Pause(p == Join || p == Alone || p == Spare))
+	time.Sleep(h.Pause(p == Join || p == Spare))
 	runtime.Gosched()
 	return nil
 }

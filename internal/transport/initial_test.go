@@ -43,7 +43,7 @@ func FuzzInitial(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, p := range [][]byte{b, slices.Concat(b, make([]byte, leastInitial)), sealInitial(b)} {
 			before := slices.Clone(p)
-			if in, ok := parseInitial(p); ok && (purposeIn(in.helloPieces()) > Alone || len(in.refusal(lite.WithRetry("busy", lite.MaxRetry))) > len(p)/10 || !bytes.Equal(p, before)) {
+			if in, ok := parseInitial(p); ok && (purposeIn(in.helloPieces()) > Spare || len(in.refusal(lite.WithRetry("busy", lite.MaxRetry))) > len(p)/10 || !bytes.Equal(p, before)) {
 				t.Errorf("%x was changed, or drew a large answer", before)
 			}
 		}

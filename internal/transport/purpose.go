@@ -17,8 +17,7 @@ const (
 	Join                    // a viewer that has no relay yet
 	Move                    // a viewer that is leaving another relay
 	Publish                 // a source
-	Spare                   // a viewer that may have to leave another relay later
-	Alone                   // a Join that has no other relay in its list, or has found them all dead
+	Spare                   // a viewer of another relay, who parks a connection here
 )
 
 // policies are how a relay treats each purpose. Waiting clients and files are counted over
@@ -30,9 +29,8 @@ var policies = [...]struct {
 	maxWaiting int64         // how many may be waiting there
 	files      float64       // the share of the open files that may be in use
 }{
-	Spare:    {"spare", time.Second, 64, 512, spareShare},
+	Spare:    {"spare", 3 * time.Second, 512, 1536, spareShare},
 	Join:     {"join", 2 * time.Second, 512, 2048, 0.95},
-	Alone:    {"alone", 2 * time.Second, 512, 2048, 0.95}, // it waits in Join's queue
 	Move:     {"move", 2 * time.Second, 64, 3072, 0.975},
 	Unstated: {"", 4 * time.Second, 64, 3328, 0.98}, // stock QUIC clients give up after 5 s
 	Publish:  {"publish", 4 * time.Second, 64, 3584, 0.985},
@@ -82,7 +80,7 @@ func purposeOf(offered []string) Purpose {
 }
 
 func findPurpose(offers func(token string) bool) Purpose {
-	for p := Alone; p > Unstated; p-- {
+	for p := Spare; p > Unstated; p-- {
 		if offers(p.token()) {
 			return p
 		}

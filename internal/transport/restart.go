@@ -81,8 +81,8 @@ func (c connectionIDs) GenerateConnectionID() (quic.ConnectionID, error) {
 }
 
 // screen reports whether quic-go may see a packet, and returns any answer to it.
-func (s *sentry) screen(p []byte) (pass bool, answer []byte) {
-	if refused, answer := s.refuseEarly(p); refused {
+func (s *sentry) screen(p []byte, from net.Addr) (pass bool, answer []byte) {
+	if refused, answer := s.refuseEarly(p, from); refused {
 		return false, answer
 	}
 	switch {
@@ -128,7 +128,7 @@ func (g *guardedSocket) ReadBatch(batch []ipv4.Message, flags int) (int, error) 
 	n, err := g.UDP.ReadBatch(batch, flags)
 	for i := range max(n, 0) {
 		m := &batch[i]
-		pass, answer := g.screen(m.Buffers[0][:m.N])
+		pass, answer := g.screen(m.Buffers[0][:m.N], m.Addr)
 		if !pass {
 			m.N = 0
 		}
@@ -151,7 +151,7 @@ func (g *guardedConn) ReadFrom(p []byte) (int, net.Addr, error) {
 		if err != nil {
 			return 0, nil, err
 		}
-		pass, answer := g.screen(p[:n])
+		pass, answer := g.screen(p[:n], from)
 		if pass {
 			return n, from, nil
 		}

@@ -102,7 +102,8 @@ func serveUDP(l *Listener, conns []net.PacketConn) (*udpServer, error) {
 	defer close(u.listening)
 	var tokenKey quic.TokenGeneratorKey // shared, since a returning client may meet any socket
 	_, _ = rand.Read(tokenKey[:])
-	for i, s := range newSentries(conns, l.cfg.RestartSecret, doorman{turnAway: l.cfg.TurnAway, reason: l.refusalText}) {
+	parked := new(parkers)
+	for i, s := range newSentries(conns, l.cfg.RestartSecret, doorman{turnAway: l.cfg.TurnAway, reason: l.refusalText, parkers: parked}) {
 		u.transports = append(u.transports, &quic.Transport{
 			Conn: s.guard(conns[i]), StatelessResetKey: &s.key, TokenGeneratorKey: &tokenKey,
 			ConnectionIDGenerator: s.connectionIDs,
@@ -130,6 +131,7 @@ func serveUDP(l *Listener, conns []net.PacketConn) (*udpServer, error) {
 	if l.cfg.Ledger != nil {
 		limits.InitialConnectionReceiveWindow, limits.MaxConnectionReceiveWindow, limits.MaxIncomingUniStreams = narrowWindow, narrowWindow, narrowStreams
 	}
+	parked.configure(limits)
 	for _, t := range u.transports {
 		// Early, so that HTTP/3's settings, which a WebTransport client waits for, go with
 		// the handshake. No 0-RTT is allowed, so nothing is read before it is complete.

@@ -4,7 +4,7 @@ import type { OnRefusal } from "./dial.ts";
 import { type Action, type Event, never } from "./move/event.ts";
 import { Policy } from "./move/policy.ts";
 import { retryIn } from "./notice.ts";
-import { others, referral, Standing, stranded } from "./referral.ts";
+import { referral } from "./referral.ts";
 import { Request, type Whole } from "./request.ts";
 import { Session } from "./session.ts";
 import { after } from "./timer.ts";
@@ -29,12 +29,6 @@ export class Driver {
   readonly #settings: Settings;
   readonly #tracks = new Map<number, Track>();
   readonly #sessions = new Map<number, Session>();
-  /** The relay of each session. */
-  readonly #relays = new Map<number, string>();
-  /** The relays that failed and have not answered since. No other should keep room for a move to them. */
-  readonly #failed = new Set<string>();
-  /** The sessions that were dialled as spares. */
-  readonly #spares = new Set<number>();
   /** There is none while nothing is watched. */
   #policy: Policy | undefined;
   #lastTrack = 0;
@@ -120,24 +114,7 @@ export class Driver {
     }
   }
 
-  #noteFailed(conn: number, failed: boolean): void {
-    const relay = this.#relays.get(conn) ?? "";
-    if (failed && this.#settings.relays.includes(relay)) this.#failed.add(relay);
-    else this.#failed.delete(relay);
-  }
-
-  /** Follows the start or end of a connection, which can change what a move from each of the others would take. */
-  #tellStandings(): void {
-    for (const [conn, session] of this.#sessions) {
-      if (!session.greeted || (this.#spares.has(conn) && session.idle)) continue;
-      if ([...this.#spares].some((spare) => spare !== conn && this.#sessions.get(spare)?.greeted)) session.stand(Standing.ready);
-      else session.stand(stranded(this.#relays.get(conn) ?? "", this.#settings.relays, this.#failed) ? Standing.stranded : Standing.unready);
-    }
-  }
-
   #handle(event: Event, group?: Whole): void {
-    if (event.kind === "up") this.#noteFailed(event.conn ?? 0, false);
-    if (event.kind === "clock") this.#tellStandings();
     for (const action of this.#policy?.handle(Math.floor(this.#settings.now()), event) ?? []) {
       if (action.kind === "deliver" && group) {
         this.#tracks.get(action.sub)?.deliver({ ...group, sequence: action.seq }, this.#sessions.get(event.conn ?? 0)?.host ?? "");
@@ -155,12 +132,9 @@ export class Driver {
     } else if (action.kind === "close") {
       session?.close();
       this.#sessions.delete(action.conn);
-      if (action.cause !== "unused") this.#noteFailed(action.conn, ["gone", "lost", "silent"].includes(action.cause));
-      this.#relays.delete(action.conn);
-      this.#spares.delete(action.conn);
-      this.#tellStandings();
-    } else if (action.kind === "ask") {
-      session?.ask();
+    } else if (action.kind === "ask" && session) {
+      session.parked = action.parked;
+      session.ask();
     } else if (action.kind === "subscribe" && session && track) {
       const { sub, conn, seq } = action;
       const request = new Request(track, seq, session, (event, group) => this.tell({ ...event, sub, conn }, group));
@@ -175,13 +149,13 @@ export class Driver {
   }
 
   #dial({ conn, relay, purpose, name }: Action & { kind: "dial" }): void {
-    const { dial, now, offline, relays, inOrder, listedOnly } = this.#settings;
+    const { dial, now, offline, relays, listedOnly } = this.#settings;
     const url = new URL(relay);
     url.searchParams.set("ahead", "1");
     url.searchParams.set("near", "1");
-    url.searchParams.set("others", others(relay, relays, inOrder, listedOnly, this.#failed));
-    // A newcomer's first request may overtake its standing, and be refused for want of room to move.
-    if (purpose !== "move" && stranded(relay, relays, this.#failed)) url.searchParams.set("stranded", "1");
+    url.searchParams.set("park", "1");
+    // Without it, a released relay would keep room for handshakes.
+    url.searchParams.set("others", "");
     // After a change of channel there is no start group to show that this is no newcomer.
     if (purpose !== "join") url.searchParams.set("purpose", purpose);
     // A track that has had no group has no number to start from.
@@ -201,7 +175,5 @@ export class Driver {
       },
     });
     this.#sessions.set(conn, session);
-    this.#relays.set(conn, relay);
-    if (purpose === "spare") this.#spares.add(conn);
   }
 }

@@ -15,40 +15,5 @@ export function referral(text: string, from: string, listed: string[], listedOnl
     const [room, spare] = relay.startsWith("ws") ? ["t", "T"] : ["u", "U"];
     return [{ relay, public: letters.includes("p") && !listedOnly, room: letters.includes(room), spare: letters.includes(spare) }];
   });
-  return { kind: "referral", name, near, shed: advice.includes("s") };
-}
-
-/** How many addresses `others=` may list. */
-const maxOthers = 16;
-
-/**
- * Says where the viewer could go from a relay, which admits no more viewers than those could take in time.
- * Those that have failed are left out. If all have, they stay for the sake of their return, and the standing says so.
- */
-export function others(relay: string, listed: string[], inOrder: boolean, listedOnly: boolean, failed: ReadonlySet<string> = new Set()): string {
-  const working = besides(relay, listed, failed);
-  const addresses = working.length > 0 ? working : besides(relay, listed);
-  // No referral changes which is next in an application's own order.
-  return [...(listedOnly ? [] : ["*"]), ...addresses.slice(0, inOrder ? 1 : maxOthers)].join(",");
-}
-
-/** A viewer's later word on its others, as docs/moq-lite.md defines it. */
-export const Standing = { unready: 0, ready: 1, stranded: 2 } as const;
-
-/** Whether the list has other relays, and all have failed. */
-export function stranded(relay: string, listed: string[], failed: ReadonlySet<string>): boolean {
-  return besides(relay, listed, failed).length === 0 && besides(relay, listed).length > 0;
-}
-
-/** The addresses of the list's other relays, from the one after relay on. */
-function besides(relay: string, listed: string[], failed?: ReadonlySet<string>): string[] {
-  const next = listed.indexOf(relay) + 1;
-  const addresses = new Set([...listed.slice(next), ...listed.slice(0, next)].filter((other) => !failed?.has(other)).map(addressOf));
-  addresses.delete(addressOf(relay));
-  return [...addresses];
-}
-
-function addressOf(relay: string): string {
-  const { protocol, hostname, port } = new URL(relay);
-  return `${hostname}:${port || (protocol === "ws:" ? "80" : "443")}`;
+  return { kind: "referral", name, near, shed: advice.includes("s"), park: advice.includes("k") };
 }

@@ -20,6 +20,8 @@ export class Session {
   readonly host: string;
   readonly now: Clock;
   readonly clock = new RelayClock();
+  /** A successor stands ready. Each question tells the relay so. */
+  parked = false;
 
   readonly #listener: Listener;
   readonly #abort = new AbortController();
@@ -29,7 +31,6 @@ export class Session {
   #notices: Moq.Track.Subscriber | undefined;
   /** A request has been given up here. */
   #reused = false;
-  #standing = 0;
   #question = { id: 0, at: 0 };
   /** When the last question that has been answered was sent. */
   #answered = -Infinity;
@@ -48,23 +49,7 @@ export class Session {
   /** Asks for the relay's clock. */
   ask(): void {
     this.#question = { id: this.#question.id + 1, at: this.now() };
-    this.#notices?.update({ startGroup: this.#question.id, priority: this.#standing });
-  }
-
-  /** Tells the relay the viewer's standing, if that has changed. Each question repeats it. */
-  stand(standing: number): void {
-    if (standing === this.#standing) return;
-    this.#standing = standing;
-    this.ask();
-  }
-
-  /** The relay has spoken, so it has not refused the session. */
-  get greeted(): boolean {
-    return this.#connection !== undefined;
-  }
-
-  get idle(): boolean {
-    return this.#requests.every(({ closed }) => closed);
+    this.#notices?.update({ startGroup: this.#question.id, priority: Number(this.parked) });
   }
 
   /** Whether the relay's clock is known since ours last jumped. If not, it is asked for. */

@@ -7,13 +7,13 @@ import type { Clock } from "../src/clock.ts";
 import { Driver } from "../src/driver.ts";
 import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
-import { others, referral, Standing } from "../src/referral.ts";
+import { referral } from "../src/referral.ts";
 import type { WatchOptions } from "../src/watch.ts";
 import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 
 /** A viewer of news/video that lists some relays, and has been greeted by the first. */
 async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, reads = true) {
-  const state = { now: 10_000, offline: false, dialled: [] as string[], others: [] as string[], events: [] as Event[] };
+  const state = { now: 10_000, offline: false, dialled: [] as string[], events: [] as Event[] };
   const relays = new Map<string, FakeRelay>();
   let stepped = 0;
   const now: Clock = () => state.now + stepped;
@@ -28,8 +28,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
     dial: (url) => {
       if (state.offline) return Promise.reject(new Error("no network"));
       const relay = fakeRelay(() => state.now);
-      state.dialled.push(url.host + url.search.replace(/&ahead=1&near=1&others=[^&]+/, ""));
-      state.others.push(url.searchParams.get("others") ?? "");
+      state.dialled.push(url.host + url.search.replace("&ahead=1&near=1&park=1&others=", ""));
       relays.set(url.host, relay);
       return Promise.resolve(relay.connection);
     },
@@ -64,7 +63,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
 }
 
 test("a group that a dead connection cut short is not delivered, and the next relay is asked as a mover", async (t) => {
-  const { state, story, send, welcome, relay, video, notices, say, begin } = await scene(t);
+  const { state, story, send, welcome, video, notices, say, begin } = await scene(t);
   await send("x", 7);
   begin(8, 2);
   await say({ kind: Kind.group, sequence: 8, frames: 3 });
@@ -74,8 +73,6 @@ test("a group that a dead connection cut short is not delivered, and the next re
   await send("y", 8);
   assert.equal(story(), "7@x 8@y");
   assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&purpose=move"]);
-  assert.deepEqual(state.others, ["*,y:80", "*,x:80"]);
-  assert.equal(relay("y").standing(), Standing.stranded, "a relay that has failed is nowhere to go");
 });
 
 test("a viewer with a tight budget loses nothing when its relay and the next are both paused", async (t) => {
@@ -104,18 +101,7 @@ test("a viewer that has had no group tells the next relay how long it has waited
   video.close();
   notices.close();
   await welcome("y");
-  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&stranded=1&waited=400"]);
-});
-
-test("a relay is told where the viewer could go from it", () => {
-  const listed = ["wss://a/", "https://b:4443/?jwt=t", "wss://b:4443/", "ws://c/"];
-  assert.equal(others("wss://b:4443/", listed, false, false), "*,c:80,a:443");
-  assert.equal(others("wss://a/", listed, true, true), "b:4443");
-  assert.equal(others("wss://unlisted/", listed, true, false), "*,a:443");
-  assert.equal(others("wss://a/", ["wss://a/"], false, true), "");
-  assert.equal(others("wss://a/", listed, false, true, new Set(["ws://c/"])), "b:4443");
-  const many = Array.from({ length: 60 }, (_, i) => `wss://r${i}/`);
-  assert.equal(others("wss://r0/", many, false, true).split(",").length, 16);
+  assert.deepEqual(state.dialled, ["x?jwt=t", "y?jwt=t&waited=400"]);
 });
 
 test("groups come in order, once vouched for, and a reset one is passed over", async (t) => {
@@ -282,16 +268,10 @@ test("a state track is never stale, and only a change is news", async (t) => {
   assert.equal(story(), "5@x 6@y");
 });
 
-test("a crowded relay's viewer keeps a spare where it is told, and moves at that relay's alarm", async (t) => {
+test("a viewer parks where it is told, and moves at that relay's alarm", async (t) => {
   const { state, story, send, wait, welcome, relay, say } = await scene(t, "x");
-  const refer = () => say({ kind: Kind.near, path: "", text: "first \nv:80 pt\nz:4443 ptT" });
-  await refer();
-  for (let sequence = 1; sequence <= 200; sequence++) {
-    await send("x", sequence, { code: sequence > 80 ? Code.spare : 0 });
-    await wait(100);
-  }
-  await say({ kind: Kind.clock, path: "", sequence: 3 });
-  await refer();
+  await send("x", 200);
+  await say({ kind: Kind.near, path: "", text: "first k\nv:80 pt\nz:4443 ptT" });
   assert.deepEqual(state.dialled, ["x?jwt=t", "z:4443?jwt=t&purpose=spare&standby=first"]);
   await welcome("z:4443", Code.spare);
   await relay("z:4443").say({ kind: Kind.silent, path: "" });
@@ -302,16 +282,17 @@ test("a crowded relay's viewer keeps a spare where it is told, and moves at that
 });
 
 test("a relay is told when its viewer has a spare, and when that has gone", async (t) => {
-  const { send, wait, welcome, relay, standing } = await scene(t);
-  await send("x", 1, { code: Code.spare });
-  await wait(300);
-  assert.equal(standing(), Standing.unready);
+  const { send, wait, welcome, relay, say, standing, question } = await scene(t);
+  await send("x", 1);
+  await say({ kind: Kind.near, path: "", text: "first k\ny:80 ptT" });
+  assert.equal(standing(), 0);
   await welcome("y", Code.spare);
-  assert.equal(standing(), Standing.ready);
+  assert.equal(standing(), 1);
+  await say({ kind: Kind.clock, path: "", sequence: question() ?? 0 });
   relay("y").notices.close();
   await wait(20);
   await settle();
-  assert.equal(standing(), Standing.stranded);
+  assert.equal(standing(), 0);
 });
 
 test("dials that fail while the device is offline do not slow the first one after", async (t) => {

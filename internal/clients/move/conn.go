@@ -47,6 +47,9 @@ type conn struct {
 	dialled Time
 	legs    []*leg
 
+	borrowed   bool // it is on QUIC, which is not the viewer's own transport
+	toldParked bool // the relay believes that a successor stands ready
+
 	up, closed bool
 	heard      Time // when a notice last came
 	fed        Time // and bytes of a group
@@ -60,7 +63,8 @@ type conn struct {
 	expired   bool // it has been silent for so long that a new dial may replace it
 	absent    bool // its dial found no relay, which is not a refusal
 	free      bool // the gate did not count its dial
-	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it speaks
+	suspected Time // when a neighbour said that it had stopped hearing the relay; Never once it answers
+	alarmed   Time // when it last said that of another
 	slack     Time // see spoke
 	restored  Time // when the last outage ended
 	tardy     Time // see leg.excuse
@@ -69,19 +73,19 @@ type conn struct {
 
 	crowd   Time // how many viewers the relay has
 	crowded bool // its last group came with the advice to keep a spare
-	retry   Time // the wait that its refusal asked for
 	name    string
 	near    []Neighbour
 }
 
-func (p *Policy) dial(relay string, purpose Purpose, standby string) *conn {
+func (p *Policy) dial(a Action) *conn {
 	p.lastConn++
 	c := &conn{
-		p: p, id: p.lastConn, relay: relay, dialled: p.now, heard: p.now, fed: p.now,
-		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, restored: longAgo, tardy: longAgo,
+		p: p, id: p.lastConn, relay: a.Relay, borrowed: a.Borrow, dialled: p.now, heard: p.now, fed: p.now,
+		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, alarmed: longAgo, restored: longAgo, tardy: longAgo,
 	}
 	p.conns = append(p.conns, c)
-	p.act(Action{Kind: Dial, Conn: c.id, Relay: relay, Purpose: purpose, Hurry: purpose == ToMove && p.gate.dials == 1, Repeat: p.gate.repeat(p.now), Name: standby})
+	a.Kind, a.Conn, a.Hurry, a.Repeat = Dial, c.id, a.Purpose == ToMove && p.gate.dials == 1, p.gate.repeat(p.now)
+	p.act(a)
 	return c
 }
 
@@ -93,10 +97,9 @@ func (c *conn) handle(e Event) {
 	case Up:
 		c.up, c.asked = true, p.now
 	case Down:
-		c.retry = e.Retry
-		c.fail(e.Cause)
+		c.fail(e.Cause, e.Retry)
 	case Heard:
-		c.heard, c.suspected = p.now, Never
+		c.heard = p.now
 	case Clock:
 		c.clock(e)
 	case Draining:
@@ -104,8 +107,8 @@ func (c *conn) handle(e Event) {
 	case Referral:
 		p.referred(c, e)
 	case Alarm:
-		if home := p.home; home != nil && c == p.spares.conn && home == p.spares.guards {
-			home.suspected = min(home.suspected, p.now)
+		if home := p.home; home != nil && c == p.spares.conn && home.guarded() {
+			home.suspected, c.alarmed = min(home.suspected, p.now), p.now
 			home.ask()
 		}
 	}
@@ -126,28 +129,31 @@ func (c *conn) clock(e Event) {
 		p.handshake = min(p.handshake, max(p.now-c.dialled, 1))
 	}
 	c.roundTrip, c.asked, c.answered = min(c.roundTrip, p.now-c.asked), Never, p.now
-	c.refresh = p.now + clockRefresh
+	if c.refresh = p.now + clockRefresh; c == p.spares.conn {
+		c.refresh = p.now + spareKeepAlive
+	}
 	if e.Loose && c.answers < looseTries {
 		c.refresh = p.now + doubled(looseWait, c.answers, Never) - looseWait
 	}
-	c.answers, c.whole = c.answers+1, e.Whole
+	c.answers, c.whole, c.suspected = c.answers+1, e.Whole, Never
 }
 
 // ask asks for the relay's clock, unless a question is open. The answer also proves life.
 func (c *conn) ask() {
 	if c.up && c.asked == Never {
-		c.asked = c.p.now
-		c.p.act(Action{Kind: Ask, Conn: c.id})
+		c.asked, c.toldParked = c.p.now, c.guarded()
+		c.p.act(Action{Kind: Ask, Conn: c.id, Parked: c.toldParked})
 	}
 }
 
-func (c *conn) fail(cause Cause) {
+// fail takes the wait that a refusal asked for, or 0.
+func (c *conn) fail(cause Cause, retry Time) {
 	p, closing := c.p, Action{Cause: cause}
 	c.absent = !c.up && (cause == Gone || cause == Silent || cause == Lost) // a browser is told no more than that
 	// No room for a spare or a planned move says nothing of room for a forced one.
 	if closing.Optional = len(c.legs) == 0 && (c == p.spares.conn || c == p.plans.to); !closing.Optional {
 		closing.News = p.roster.News(c.relay, c.dialled, p.now)
-		p.gate.failed(c.relay, cause, c.retry, c.dialled, p.now)
+		p.gate.failed(c.relay, cause, retry, c.dialled, p.now)
 		gone := cause == Gone && !c.up
 		if gone && !c.free {
 			p.gate.refund(p.now)
@@ -224,7 +230,7 @@ func (c *conn) check() Time {
 		c.silent, c.expired = true, true
 		return Never
 	}
-	c.fail(Silent)
+	c.fail(Silent, 0)
 	return Never
 }
 
@@ -284,8 +290,12 @@ func (c *conn) silentAt() Time {
 	}
 	// It may have died just after it was last heard, and a move has to end in time.
 	due = min(due+silenceGrace+slack, max(heard+p.timeToLeave(), due+silenceGrace/2))
-	if c.fed < c.suspected { // two witnesses need no grace
-		due = min(due, max(c.suspected, min(promise, c.suspected+c.roundTrip+suspectGrace)))
+	if c.suspected != Never { // two witnesses need no grace
+		answerBy := max(c.suspected, heard) + c.roundTrip + suspectGrace
+		if heard < c.suspected {
+			answerBy = min(answerBy, max(c.suspected, promise))
+		}
+		due = min(due, answerBy)
 	}
 	return max(due, p.awake)
 }

@@ -52,7 +52,7 @@ const (
 	Clock EventKind = "clock"
 	// Draining says that the relay is shutting down: Conn.
 	Draining EventKind = "draining"
-	// Referral is the relay's word on its neighbours: Conn, Name, Near, Shed.
+	// Referral is the relay's word on its neighbours: Conn, Name, Near, Shed, Park.
 	Referral EventKind = "referral"
 	// Alarm says, on a spare, that its relay has stopped hearing the viewer's own: Conn.
 	Alarm EventKind = "alarm"
@@ -102,6 +102,7 @@ type Event struct {
 	Name    string      `json:"name,omitempty"`  // the relay's, in the mesh
 	Near    []Neighbour `json:"near,omitempty"`  // best first
 	Shed    bool        `json:"shed,omitempty"`  // the viewer should move to the first, to even the load
+	Park    bool        `json:"park,omitempty"`  // or park a spare there
 	Held    bool        `json:"held,omitempty"`
 	Early   bool        `json:"early,omitempty"`
 	Sparse  bool        `json:"sparse,omitempty"` // long silences are normal
@@ -118,6 +119,8 @@ type Neighbour struct {
 	Public bool   `json:"public,omitempty"` // viewers may go there though they don't list it
 	Room   bool   `json:"room,omitempty"`   // for a mover
 	Spare  bool   `json:"spare,omitempty"`  // and for a spare
+	// Borrow says that it is short of open files, and that a spare should be on QUIC in place of the viewer's own transport.
+	Borrow bool `json:"borrow,omitempty"`
 }
 
 // Cause is why something ended, or is in doubt.
@@ -167,11 +170,11 @@ type ActionKind string
 // The kinds of Action, and the fields that each sets.
 const (
 	// Dial opens a connection: Conn, Relay, Purpose, Hurry (a lost first packet is worth sending again early),
-	// Repeat (how often to send it afresh after that), and for a spare Name (of the relay that it stands by for).
+	// Repeat (how often to send it afresh after that), and for a spare Name (of the relay that it stands by for) and Borrow.
 	Dial ActionKind = "dial"
 	// Close ends one, after its requests: Conn, Cause, News (it is worth a line in a log), Optional (no group depended on it).
 	Close ActionKind = "close"
-	// Ask asks the relay for its clock: Conn.
+	// Ask asks the relay for its clock: Conn, Parked (and tells it that a successor stands ready).
 	Ask ActionKind = "ask"
 	// Subscribe makes a request: Sub, Conn, Seq (the first group, or 0 for the newest).
 	Subscribe ActionKind = "subscribe"
@@ -198,6 +201,8 @@ type Action struct {
 	Cause    Cause      `json:"cause,omitempty"`
 	Repeat   Time       `json:"repeat,omitempty"`
 	Hurry    bool       `json:"hurry,omitempty"`
+	Borrow   bool       `json:"borrow,omitempty"`
+	Parked   bool       `json:"parked,omitempty"`
 	News     bool       `json:"news,omitempty"`
 	Optional bool       `json:"optional,omitempty"`
 }

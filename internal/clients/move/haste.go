@@ -39,7 +39,7 @@ func (s *subscription) moveNeeds() Time {
 // slowToMove reports whether a move that began when a group was missed would be too late for a death just after the last.
 func (l *leg) slowToMove() bool {
 	s, c := l.sub, l.conn
-	if c.crowd >= leastCrowd && (c.roundTrip < longTrip || s.p.spares.guards == c) { // a spare's relay raises the alarm
+	if c.crowd >= leastCrowd && (c.roundTrip < longTrip || c.guarded() && len(c.near) > 0) { // a spare's relay raises the alarm
 		return false
 	}
 	return l.playing() && s.period+promiseMargin+silenceGrace+s.moveNeeds() > resumeWithin
@@ -61,8 +61,11 @@ func (c *conn) leaveBy() Time {
 	by := Never
 	for _, l := range c.legs {
 		if s := l.sub; l.playing() {
-			by = min(by, min(c.lastHeard()+resumeWithin, s.lastBorn+s.period+s.budget)-s.moveNeeds())
+			by = min(by, c.lastHeard()+resumeWithin-s.moveNeeds(), s.lastChance())
 		}
 	}
 	return by
 }
+
+// lastChance returns the last moment at which a dial would bring the next group within its budget.
+func (s *subscription) lastChance() Time { return s.lastBorn + s.period + s.budget - s.moveNeeds() }

@@ -276,8 +276,8 @@ func (l *leg) judgeDelay() Time {
 		if limit = max(limit, l.excused); l.conn.tardy < s.usualArrival() {
 			limit = max(limit, l.upstream)
 		}
-		// In a crowd lateness alone starts no handshake, until a move would only just be in time.
-		if l.conn.crowd >= leastCrowd && !slices.ContainsFunc(p.conns, func(c *conn) bool { return c != l.conn && c.answers > 0 }) {
+		// A crowd that left for lateness alone would make its successors late too. So it stays until a move would only just be in time.
+		if l.conn.crowd >= leastCrowd {
 			limit = max(limit, l.conn.leaveBy())
 		}
 	}

@@ -8,10 +8,10 @@ func (p *Policy) referred(c *conn, e Event) {
 	near := slices.DeleteFunc(slices.Clone(e.Near), func(n Neighbour) bool {
 		return !n.Public && (p.cfg.InOrder || !p.roster.lists(n.Relay))
 	})
-	if len(near) == 0 {
+	if c.name, c.toldParked = e.Name, c.toldParked && !e.Park; len(near) == 0 {
 		return // a relay that has lost its links is just when the last word matters
 	}
-	c.name, c.near = e.Name, near
+	c.near = near
 	if c == p.home || p.home == nil {
 		p.near = slices.Clone(near)
 	}
@@ -21,7 +21,9 @@ func (p *Policy) referred(c *conn, e Event) {
 	if e.Shed && near[0].Relay == e.Near[0].Relay {
 		p.plan(near[0].Relay, ToJoin)
 	}
-	p.offeredSpares()
+	if e.Park {
+		p.toldToPark()
+	}
 }
 
 func (p *Policy) isNear(relay string) bool {

@@ -10,6 +10,8 @@ const (
 	returnWait, longestReturn Time = 45_000, 600_000
 	// A viewer behind a shedding link that has tried another relay waits detourWait before the next, doubling to longestReturn.
 	detourWait Time = 8000
+	// A viewer stays on a borrowed transport for giveBackWait, and up to as long again, or a millisecond for each of its crowd.
+	giveBackWait Time = 8000
 )
 
 // plans are the moves that no fault forces. The old relay goes on serving until the
@@ -23,6 +25,9 @@ type plans struct {
 	origin   string // the relay to go back to
 	returnAt Time
 	returns  int // tries so far
+
+	giveBackAt Time // when to leave a borrowed transport; 0 if that is not planned
+	giveBacks  int  // tries so far
 
 	detourAt   Time // when to try another relay, since home is behind a shedding link; 0 if that is not planned
 	nextDetour Time
@@ -73,8 +78,28 @@ func (p *Policy) plan(relay string, purpose Purpose) {
 		if p.now < p.gate.dialAt(relay) {
 			return
 		}
-		to = p.dial(relay, purpose, "")
+		to = p.dial(Action{Relay: relay, Purpose: purpose})
 	}
+	p.handOver(to)
+}
+
+// giveBack leaves a borrowed transport for the viewer's own, at the same relay. QUIC costs that several times as much.
+func (p *Policy) giveBack() {
+	if p.plans.giveBackAt = 0; p.home == nil || !p.home.borrowed {
+		return
+	}
+	if p.home.usable() && p.settled() {
+		p.handOver(p.dial(Action{Relay: p.home.relay, Purpose: ToMove}))
+	}
+	p.planToGiveBack(p.plans.giveBacks + 1)
+}
+
+func (p *Policy) planToGiveBack(tries int) {
+	wait := doubled(max(giveBackWait, p.gate.crowd), tries, longestReturn)
+	p.plans.giveBacks, p.plans.giveBackAt = tries, p.now+giveBackWait+p.random.below(wait)
+}
+
+func (p *Policy) handOver(to *conn) {
 	p.plans.from, p.plans.to, p.plans.until, p.plans.asked = p.home, to, p.now+planLimit, false
 }
 
@@ -84,8 +109,11 @@ func (p *Policy) settle(c *conn) {
 	if p.home = c; c == left {
 		return
 	}
-	if plans.playedAt, p.spares.waiting = c, false; len(c.near) > 0 {
+	if plans.playedAt = c; len(c.near) > 0 {
 		p.near = slices.Clone(c.near)
+	}
+	if c.borrowed {
+		p.planToGiveBack(0)
 	}
 	switch {
 	case c == plans.to || c.relay == plans.origin:
@@ -119,6 +147,12 @@ func (p *Policy) followPlans() Time {
 	}
 	if plans.detourAt != 0 {
 		again = min(again, plans.detourAt)
+	}
+	if plans.giveBackAt != 0 && p.now >= plans.giveBackAt {
+		p.giveBack()
+	}
+	if plans.giveBackAt != 0 {
+		again = min(again, plans.giveBackAt)
 	}
 	from, to := plans.from, plans.to
 	if to == nil {

@@ -66,7 +66,7 @@ func (p *Policy) Handle(now Time, e Event) []Action {
 		}
 	case e.Kind == Connect:
 		relay, _ := p.roster.Take(now, func(string) bool { return false })
-		p.home = p.dial(relay, ToJoin, "")
+		p.home = p.dial(Action{Relay: relay, Purpose: ToJoin})
 	case e.Kind == Watch:
 		p.subs = append(p.subs, newSubscription(p, e))
 	case e.Kind == Quit:

@@ -280,40 +280,14 @@ func TestASpareIsDialledOnlyWhereThereIsRoom(t *testing.T) {
 	w := newWorld(t, "abc", "a", inOrder)
 	w.site("abc")
 	a := w.relay("a")
-	a.crowded, a.near[0].Spare, a.near[1].Spare = true, false, false
+	a.parks, a.near[0].Spare, a.near[1].Spare = true, false, false
 	w.watch()
 	w.until(20_000)
 	w.expect("dials", w.dials, "a")
 	a.near[1].Spare = true
 	w.until(45_000)
 	w.expect("dials", w.dials, "a c:spare")
-	a.crowded = false
-	if w.until(48_000); len(w.conns) != 1 {
-		t.Error("the spare outlived the advice")
-	}
 	w.share("spare-offered")
-}
-
-func TestANewcomerMakesItsSpareAtOnceAndAMoverLater(t *testing.T) {
-	for _, named := range []bool{false, true} {
-		w := newWorld(t, "abc", "abc", inOrder)
-		if named {
-			w.site("abc")
-		}
-		w.each("abc", func(r *relay) { r.crowded = true })
-		w.watch()
-		w.until(400)
-		w.expect("dials", w.dials, "a b:spare")
-		w.relay("a").refuses = move.Gone
-		w.until(2400)
-		w.expect("dials", w.dials, "a b:spare")
-		w.until(15_000)
-		w.expectPlaying("b", 100)
-		if len(w.dials) == 2 {
-			t.Error("the mover sought no spare")
-		}
-		w.share(map[bool]string{false: "spare-at-once", true: "spare-at-once-named"}[named])
-	}
 }
 
 func TestAFalseAlarmDoesNotMoveTheSpareDownTheList(t *testing.T) {
@@ -331,7 +305,7 @@ func TestAFalseAlarmDoesNotMoveTheSpareDownTheList(t *testing.T) {
 func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 	w := newWorld(t, "ab", "a", inOrder)
 	w.site("ab")
-	w.relay("a").crowded = true
+	w.relay("a").parks = true
 	w.watch()
 	w.until(15_800)
 	w.worst = 0
@@ -345,7 +319,7 @@ func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 func TestAFalseAlarmFromASpareCostsOneQuestion(t *testing.T) {
 	w := newWorld(t, "ab", "a", inOrder)
 	w.site("ab")
-	w.relay("a").crowded = true
+	w.relay("a").parks = true
 	w.watch()
 	w.until(15_000)
 	w.tell(move.Event{Kind: move.Alarm, Conn: w.conns[1].id})
@@ -463,7 +437,7 @@ func TestATokenIsGivenUpOnlyWhenEveryRelayRejectsIt(t *testing.T) {
 func (w *world) faults(random *rand.Rand, names string, until move.Time) {
 	for w.now < joinsAt+until {
 		r := w.relay(names[random.IntN(len(names)):])
-		switch *r = (relay{name: r.name, near: r.near, crowded: r.crowded, viewers: r.viewers}); random.IntN(12) {
+		switch *r = (relay{name: r.name, near: r.near, crowded: r.crowded, parks: r.parks, viewers: r.viewers}); random.IntN(12) {
 		case 0, 1:
 			r.thaw = w.now + move.Time(random.IntN(6000))
 		case 2:
@@ -488,7 +462,7 @@ func TestRandomFaultsCostNoGroup(t *testing.T) {
 		w := newWorld(t, "abcd", "abcd", move.Config{Seed: seed + 1, Spare: []string{"", move.SpareAlways, ""}[seed%3]})
 		if w.ahead, w.size = seed%2 == 0, 4000<<(seed%8); seed%5 < 3 {
 			w.site("abc")
-			w.each("abc", func(r *relay) { r.crowded = true })
+			w.each("abc", func(r *relay) { r.crowded, r.parks = true, true })
 		}
 		w.tell(move.Event{Kind: move.Connect})
 		w.watch()

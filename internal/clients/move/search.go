@@ -203,7 +203,7 @@ func (s *subscription) patience(l *leg, pending int) Time {
 	case !l.spoken:
 		from = l.answered // a browser hears nothing of a track that its relay cannot reach
 	}
-	return max(from+wait, p.awake)
+	return max(from+wait, p.awake, s.successorPatience(l))
 }
 
 // pace returns the least time from one try to the next. While a relay is in touch,
@@ -299,7 +299,7 @@ func (s *subscription) pick() (*conn, Time) {
 func (s *subscription) dial(relay string) *conn {
 	p, purpose := s.p, ToJoin
 	if old := p.connTo(relay); old != nil {
-		old.fail(Silent)
+		old.fail(Silent, 0)
 	}
 	p.tried(relay)
 	counted := p.gate.dial(relay, p.now, s.lastHeard()+p.timeToLeave())
@@ -308,7 +308,7 @@ func (s *subscription) dial(relay string) *conn {
 	} else if slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.state }) {
 		purpose = ToRejoin
 	}
-	c := p.dial(relay, purpose, "")
+	c := p.dial(Action{Relay: relay, Purpose: purpose})
 	c.free = !counted
 	return c
 }
@@ -364,6 +364,9 @@ func (s *subscription) makeRoom() {
 func (s *subscription) try(c *conn) {
 	s.makeRoom()
 	l := &leg{sub: s, conn: c, opened: s.p.now, answered: Never, cutOff: Never, excused: longAgo, upstream: longAgo, retry: longAgo, request: noRequest()}
+	if s.p.now-c.alarmed < answerGrace {
+		l.answered = s.p.now // which saves a crowd a question each
+	}
 	s.legs, c.legs = append(s.legs, l), append(c.legs, l)
 	s.tries, s.lastTry = s.tries+1, s.p.now
 	s.triedAt = slices.DeleteFunc(s.triedAt, func(id int) bool { return id == c.id || s.p.conn(id) == nil })

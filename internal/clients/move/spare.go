@@ -3,124 +3,148 @@ package move
 import "slices"
 
 const (
-	// spareSpread spreads the handshakes for new spares after a mass move. It doubles
-	// with each spare that is refused or lost.
+	// spareKeepAlive is how often a spare asks for the clock. Most NATs remember a silent UDP flow for 30 s.
+	spareKeepAlive Time = 25_000
+	// A viewer that picks its own successor waits up to spareSpread, or a millisecond for each of its crowd.
 	spareSpread Time = 10_000
-	// joinSpread replaces it for a viewer that has just come. Arrivals are spread already,
-	// and a relay that is short of room to move admits the next only once this one has its spare.
-	joinSpread Time = 200
-	// joinWithin covers the longest that a relay lets a newcomer wait for a seat.
-	joinWithin Time = 7000
 
-	// maxSpareFailures makes the longest wait about six minutes.
+	// That doubles with each spare that is refused or lost, up to maxSpareFailures times.
 	maxSpareFailures = 5
-	// absentFailures replaces it after a dial that found nobody. That burdened no relay, and
-	// home may fill meanwhile with more viewers than could move without spares once the other is back.
+	// absentFailures replaces that after a dial that found nobody, which burdened no relay.
 	absentFailures = 1
 )
 
-// spares keeps an idle connection to a second relay. When a crowded relay dies, its
-// viewers' handshakes would take longer than a player's margin, so they make them
-// beforehand. That relay also says at once when it stops hearing the first.
+// spares parks an idle connection at a second relay, the successor, so that a move needs no handshake. The successor
+// also says at once when the site stops hearing the viewer's relay.
+//
+// A relay with neighbours says when and where to park. A viewer that can use none of those picks from its own list.
 type spares struct {
-	conn      *conn
-	guards    *conn // the connection that it raises the alarm for
-	at        Time  // when to seek one
-	notBefore Time  // by the last refusal
-	waiting   bool  // for home to name a neighbour with room for it
-	failures  int
-	tried     int  // relays that have been, since one last served
-	newUntil  Time // when the viewer was last seen never to have played
+	conn     *conn
+	guards   string // the name of the relay that it raises the alarm for
+	at       Time   // when to pick one
+	failures int
+	tried    int  // relays that have been, since one last served
+	noUDP    bool // the last spare on a borrowed transport got no answer
 }
 
-func (p *Policy) wantsSpare() bool {
-	return p.home != nil && p.known() > 1 && (p.cfg.Spare == SpareAlways || p.home.needsSpare() && p.cfg.Spare != SpareNever)
-}
-
-// settled reports whether no subscription is moving, and so needs the relays' handshakes for that.
+// settled reports whether no subscription is moving.
 func (p *Policy) settled() bool {
 	return p.plans.to == nil && !slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.searching })
 }
 
-// justCame reports whether the viewer is a newcomer, whose relay has advised a spare from the start.
-func (p *Policy) justCame() bool {
-	home := p.home
-	return p.spares.failures == 0 && home.crowded && home.dialled <= p.spares.newUntil && p.now-home.dialled < joinWithin
+// guarded reports whether a successor stands ready for c.
+func (c *conn) guarded() bool {
+	sp := &c.p.spares
+	return sp.conn != nil && sp.conn != c && sp.conn.answers > 0 && !sp.conn.closed && sp.guards == c.name
 }
 
-// keepSpare seeks a spare if one is wanted, and returns when to look again.
-func (p *Policy) keepSpare() Time {
-	sp := &p.spares
-	if p.gate.newcomer() {
-		sp.newUntil = p.now
+// toldToPark replaces the spare with one where home says. Home may know that the old one's relay is dead.
+func (p *Policy) toldToPark() {
+	if p.cfg.Spare == SpareNever || !p.settled() || !slices.ContainsFunc(p.home.near, Neighbour.takesSpare) {
+		return
 	}
+	if c := p.spares.conn; c != nil {
+		if len(c.legs) > 0 {
+			return
+		}
+		if !c.closed {
+			c.absent = !c.up
+			c.close(Action{Cause: Unused})
+		}
+		p.forgetSpare()
+	}
+	p.parkNear()
+}
+
+func (n Neighbour) takesSpare() bool { return n.Spare || n.Borrow }
+
+// parkNear dials the first of home's neighbours that has room.
+func (p *Policy) parkNear() {
+	for _, n := range p.home.near {
+		if n.takesSpare() && !p.connected(n.Relay) {
+			p.park(n.Relay, n.Borrow && (!n.Spare || !p.spares.noUDP))
+			return
+		}
+	}
+}
+
+func (p *Policy) park(relay string, borrow bool) {
+	sp := &p.spares
+	sp.conn, sp.guards = p.dial(Action{Relay: relay, Purpose: ToSpare, Name: p.home.name, Borrow: borrow}), p.home.name
+}
+
+// forgetSpare learns from a spare that has been closed.
+func (p *Policy) forgetSpare() {
+	sp, c := &p.spares, p.spares.conn
+	sp.conn, sp.tried, sp.failures = nil, sp.tried+1, min(sp.failures+1, maxSpareFailures)
+	if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
+		sp.failures = 0
+	} else if c.absent {
+		sp.failures = absentFailures
+	}
+	if c.borrowed {
+		sp.noUDP = c.absent
+	}
+}
+
+// keepSpare picks a successor if none has been named, tells home whether there is one, and returns when to look again.
+func (p *Policy) keepSpare() Time {
+	sp, home := &p.spares, p.home
 	switch c := sp.conn; {
 	case c == nil:
-	case c == p.home, sp.guards != nil && p.home != nil && p.home != sp.guards && p.settled():
-		*sp = spares{at: Never}
+	case c == home:
+		*sp = spares{at: Never, noUDP: sp.noUDP}
 	case c.closed:
-		*sp = spares{at: Never, failures: min(sp.failures+1, maxSpareFailures), tried: sp.tried + 1, notBefore: p.now + c.retry}
-		if c.answers > 0 && p.now-c.dialled > doubled(spareSpread, sp.failures, Never) {
-			sp.failures = 0
-		} else if c.absent {
-			sp.failures = absentFailures
-		}
-	case c.answers > 0 && p.cfg.Spare != SpareAlways && len(c.legs) == 0 && p.home != nil && !p.home.needsSpare() && p.settled():
-		c.close(Action{Cause: Unused})
-		return p.now
+		p.forgetSpare()
 	}
-	if sp.conn != nil || !p.wantsSpare() {
-		sp.at, sp.waiting = Never, false
-		return Never
+	if home != nil && home.toldParked != home.guarded() && p.settled() {
+		home.ask()
 	}
-	if p.now >= sp.at {
+	wanted := home != nil && p.known() > 1 && (p.cfg.Spare == SpareAlways || home.needsSpare() && p.cfg.Spare != SpareNever)
+	if sp.conn == nil && wanted && p.now >= sp.at {
 		sp.at = Never
-		p.seekSpare()
+		p.pickSuccessor()
 	}
-	if sp.at == Never && sp.conn == nil && !sp.waiting {
-		spread := doubled(spareSpread, sp.failures, Never)
-		if p.justCame() {
-			spread = joinSpread
-		}
-		sp.at = max(p.now, sp.notBefore) + spread/5 + p.random.below(spread)
+	if sp.conn != nil || !wanted {
+		sp.at = Never
+	} else if sp.at == Never {
+		spread := doubled(max(spareSpread, home.crowd), sp.failures, Never)
+		sp.at = p.now + spread/5 + p.random.below(spread)
 	}
 	return sp.at
 }
 
-// seekSpare asks home where there is room now, so that no dial is made in vain. If
-// home names no neighbours, it tries the listed relays in order.
-func (p *Policy) seekSpare() {
-	switch {
-	case !p.settled():
-	case len(p.home.near) > 0:
-		if p.spares.waiting = true; p.justCame() {
-			p.offeredSpares() // the referral is fresh, and home would not repeat it so soon
+// pickSuccessor tries the listed relays in order, unless it is for home to name one.
+func (p *Policy) pickSuccessor() {
+	if !p.settled() {
+		return
+	}
+	if len(p.home.near) > 0 {
+		if p.cfg.Spare == SpareAlways {
+			p.parkNear()
 		}
-		if p.spares.waiting {
-			p.home.ask()
-		}
-	default:
-		// Not the roster's turn, which a false alarm would have moved past the application's second choice.
-		others := slices.DeleteFunc(slices.Clone(p.cfg.Relays), p.connected)
-		if lost := p.plans.origin; slices.Contains(others, lost) {
-			others = append(without(others, lost), lost) // it is the least likely to answer
-		}
-		from := p.spares.tried % max(len(others), 1)
-		if relay, _ := p.roster.takeFrom(slices.Concat(others[from:], others[:from]), p.now, p.gate.askAt); relay != "" {
-			p.spares.conn = p.dial(relay, ToSpare, "")
-		}
+		return
+	}
+	// Not the roster's turn, which a false alarm would have moved past the application's second choice.
+	others := slices.DeleteFunc(slices.Clone(p.cfg.Relays), p.connected)
+	if lost := p.plans.origin; slices.Contains(others, lost) {
+		others = append(without(others, lost), lost) // it is the least likely to answer
+	}
+	from := p.spares.tried % max(len(others), 1)
+	if relay, _ := p.roster.takeFrom(slices.Concat(others[from:], others[:from]), p.now, p.gate.askAt); relay != "" {
+		p.park(relay, false)
 	}
 }
 
-// offeredSpares takes up an offer in home's latest referral, if the viewer is waiting for one.
-func (p *Policy) offeredSpares() {
-	if !p.spares.waiting || !p.settled() {
-		return
-	}
-	for _, n := range p.home.near {
-		if n.Spare && !p.connected(n.Relay) {
-			p.spares.conn, p.spares.guards, p.spares.waiting = p.dial(n.Relay, ToSpare, p.home.name), p.home, false
-			return
-		}
+// successorPatience returns until when a crowd waits for its successor before it dials, since the handshakes would take longer.
+// One that is heard has until the group is about to be lost. A silent one may have failed with the whole site.
+func (s *subscription) successorPatience(l *leg) Time {
+	switch p := s.p; {
+	case l.conn != p.spares.conn || !p.gate.inCrowd() || s.cut:
+		return longAgo
+	case l.answered != Never:
+		return s.lastChance()
+	default:
+		return min(l.opened+p.gate.crowd/firstSpacing, s.lastHeard()+p.timeToLeave())
 	}
 }

@@ -31,6 +31,7 @@ type world struct {
 	line    int  // bytes a step, shared by all connections
 	browser bool // it hears nothing of a track that it asks a cut-off relay for
 	ahead   bool // groups are sent while they are made
+	noUDP   bool // a dial on a borrowed transport is never answered
 	serial  bool // a connection carries one group at a time, and the other tracks' notices wait behind it
 
 	trip move.Time // is added to each dial twice, and to each question and request once
@@ -64,6 +65,7 @@ type relay struct {
 	retry    move.Time // what its refusals say
 	near     []move.Neighbour
 	shed     bool
+	parks    bool // it tells a viewer that has no spare to park one, every 6 s
 
 	mediaOnly  bool // its verdict spares state tracks
 	onlyMovers bool // it is too full for anybody else
@@ -75,6 +77,9 @@ type conn struct {
 	standby  string
 	spare    bool
 	mover    bool
+	borrowed bool
+	parked   bool      // by the viewer's last question
+	parkAt   move.Time // when it may next be told to
 	up       bool
 	answer   move.Time // when the dial or the question is answered
 	requests []*request
@@ -190,6 +195,10 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		if len(r.near) > 0 {
 			w.notice(c, move.Event{Kind: move.Referral, Name: r.name, Near: r.near, Shed: r.shed})
 		}
+	}
+	if r.parks && len(c.requests) > 0 && !c.parked && w.now >= max(c.parkAt, c.requests[0].since+200) {
+		c.parkAt = w.now + 6000
+		w.notice(c, move.Event{Kind: move.Referral, Name: r.name, Near: r.near, Park: true})
 	}
 	if c.up && !c.told && r.draining {
 		c.told = true
@@ -324,6 +333,12 @@ func (w *world) obey(a move.Action, cause move.Event) {
 	case move.Dial:
 		c = &conn{id: id, relay: w.relay(a.Relay), standby: a.Name, spare: a.Purpose == move.ToSpare, mover: a.Purpose == move.ToMove, answer: w.now + handshake + 2*w.trip}
 		w.conns, w.dials = append(w.conns, c), append(w.dials, a.Relay+map[bool]string{true: ":spare"}[c.spare])
+		if c.borrowed = a.Borrow; c.borrowed {
+			w.dials[len(w.dials)-1] += ":quic"
+			if w.noUDP {
+				c.answer = move.Never
+			}
+		}
 	case move.Close:
 		if len(c.requests) > 0 {
 			w.t.Errorf("connection %d was closed with a request open", id)
@@ -331,7 +346,7 @@ func (w *world) obey(a move.Action, cause move.Event) {
 		w.conns = slices.DeleteFunc(w.conns, func(other *conn) bool { return other == c })
 	case move.Ask:
 		w.questions++
-		c.answer = w.now + 2*step + w.trip
+		c.answer, c.parked = w.now+2*step+w.trip, a.Parked
 	case move.Subscribe:
 		w.requests++
 		c.requests = append(c.requests, &request{sub: a.Sub, since: w.now, next: a.Seq})

@@ -132,7 +132,6 @@ type Room struct {
 	bursts                bursts
 	ramp                  ramp
 	collapse              collapse
-	exodus                exodus
 	errands               errands
 	storm                 storm
 	calm                  calm
@@ -142,7 +141,6 @@ type Room struct {
 func New(cfg Config, now time.Time) *Room {
 	return &Room{
 		cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, port: port{began: now},
-		exodus: exodus{leavers: map[*Leaver]struct{}{}, destinations: map[string]*destination{}},
 	}
 }
 

@@ -2,12 +2,11 @@ package site
 
 import (
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -33,36 +32,60 @@ func (s *Site) Refer(newcomer bool) (lite.Referral, bool) {
 	if newcomer {
 		target = slices.IndexFunc(near, v.sheds)
 	}
-	return v.referral(near, target), len(near) > 0
-}
-
-// Neighbours returns the near relays that viewers can find, and then those that have fallen silent and not returned.
-func (s *Site) Neighbours() (near []room.Neighbour) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	alive := s.heard.Load().members
-	for i, m := range slices.Concat(alive, s.lost) {
-		if m.Address != "" {
-			near = append(near, room.Neighbour{Address: strings.ToLower(m.Address), Public: m.Public, Cores: max(m.Cores, 0), Lost: i >= len(alive)})
-		}
-	}
-	return near
+	referral := v.referral(near, target)
+	referral.Shed = target >= 0
+	return referral, len(near) > 0
 }
 
 // Shed returns a referral for each viewer that should leave in this tick, to even the load.
 func (s *Site) Shed() (referrals []lite.Referral) {
 	v := s.heard.Load()
-	for i := range v.members {
-		if m := &v.members[i]; v.sheds(m) {
-			// Every other member is taken to send as many.
-			rate := min(float64(v.self.Viewers-m.Viewers)/evening.Seconds(), maxIntake) / float64(len(v.members))
-			for range int(rate*TickEvery.Seconds() + rand.Float64()) {
-				near := v.shuffled()
-				referrals = append(referrals, v.referral(near, slices.Index(near, m)))
+	for referral := range v.paced(func(m *Member) float64 {
+		if !v.sheds(m) {
+			return 0
+		}
+		return min(float64(v.self.Viewers-m.Viewers)/evening.Seconds(), float64(cmp.Or(m.Intake, maxIntake)), maxIntake)
+	}) {
+		referral.Shed = true
+		referrals = append(referrals, referral)
+	}
+	return referrals
+}
+
+// Successors yields a referral for each viewer that may be told where to park in this tick.
+func (s *Site) Successors(yield func(lite.Referral) bool) {
+	for referral := range s.heard.Load().paced(func(m *Member) float64 {
+		if !m.Spares || m.Address == "" {
+			return 0
+		}
+		return float64(m.Parking)
+	}) {
+		if referral.Park = true; !yield(referral) {
+			return
+		}
+	}
+}
+
+// paced yields one tick's referrals, each of which asks for a handshake at the first relay that it names. rate is how
+// many a second a relay takes from the whole site. Every other member is taken to send it as many as this one.
+func (v *view) paced(rate func(*Member) float64) iter.Seq[lite.Referral] {
+	return func(yield func(lite.Referral) bool) {
+		left := make(map[*Member]int, len(v.members))
+		for i := range v.members {
+			m := &v.members[i]
+			left[m] = int(rate(m)*TickEvery.Seconds()/float64(len(v.members)) + rand.Float64())
+		}
+		for {
+			near := v.shuffled()
+			target := slices.IndexFunc(near, func(m *Member) bool { return left[m] > 0 })
+			if target < 0 {
+				return
+			}
+			if left[near[target]]--; !yield(v.referral(near, target)) {
+				return
 			}
 		}
 	}
-	return referrals
 }
 
 // shuffled returns the members that viewers can find: those with room first, in an order that spreads viewers by that room.
@@ -82,15 +105,15 @@ func (v *view) shuffled() []*Member {
 	return near
 }
 
-// referral names near, and tells the viewer to move to near[target] unless that is negative.
+// referral names near, with near[target] first unless that is negative.
 func (v *view) referral(near []*Member, target int) lite.Referral {
-	referral := lite.Referral{From: v.self.Name, Shed: target >= 0}
-	if referral.Shed {
+	referral := lite.Referral{From: v.self.Name}
+	if target >= 0 {
 		near[0], near[target] = near[target], near[0]
 	}
 	for _, m := range near[:min(len(near), maxNamed)] {
 		referral.Near = append(referral.Near, lite.Neighbour{
-			Address: m.Address, Public: m.Public,
+			Address: m.Address, Public: m.Public, FewFiles: m.FewFiles,
 			RoomOnUDP: m.Movers, RoomOnTCP: m.Movers && m.MoverFiles, SpareOnUDP: m.Spares, SpareOnTCP: m.Spares && m.SpareFiles,
 		})
 	}

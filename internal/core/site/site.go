@@ -22,6 +22,8 @@ const (
 	TickEvery = 250 * time.Millisecond
 	// NearRTT is the longest round trip to a peer that counts as near: a city, not a continent.
 	NearRTT = 15 * time.Millisecond
+	// reportLag is how many ticks a count of viewers can take to reach a neighbour through a gateway.
+	reportLag = 4
 	// maxMembers bounds the peers that one relay reports on and to.
 	maxMembers = 64
 	// mourning is how long a peer whose link is down is still reported, as silent.
@@ -35,7 +37,6 @@ type Member struct {
 	Name    string `json:"name"`
 	Address string `json:"address,omitempty"` // HOST:PORT for viewers
 	Public  bool   `json:"public,omitempty"`  // viewers may go there though they don't list it
-	Cores   int    `json:"cores,omitempty"`
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
 
@@ -43,7 +44,12 @@ type Member struct {
 	Movers     bool `json:"movers,omitempty"`     // for a dead relay's viewers,
 	Spares     bool `json:"spares,omitempty"`     // and for spare connections;
 	MoverFiles bool `json:"moverFiles,omitempty"` // and open files for the first two on TCP,
-	SpareFiles bool `json:"spareFiles,omitempty"` // and for the last
+	SpareFiles bool `json:"spareFiles,omitempty"` // and for the last,
+	FewFiles   bool `json:"fewFiles,omitempty"`   // though only for those who have no choice
+
+	// Intake is how many handshakes a second the whole site may send it to even the load, and Parking how many to park spares.
+	Intake  int `json:"intake,omitempty"`
+	Parking int `json:"parking,omitempty"`
 
 	Silent bool `json:"silent,omitempty"` // the reporter has stopped hearing it
 	// Tracks are the most watched. A relay sends its own now and then, and a witness passes them on when it falls silent.
@@ -63,7 +69,7 @@ type Config struct {
 	Send func(peer string, report []byte)
 	// OnSilence is called when every witness has stopped hearing a relay, with those of its
 	// tracks that are likely to be asked for here.
-	OnSilence func(relay string, tracks []Track)
+	OnSilence func(Member)
 }
 
 // Site is safe for concurrent use. It keeps no time of its own.
@@ -75,8 +81,8 @@ type Site struct {
 	self     Member // as last reported
 	tracksAt time.Time
 	peers    map[string]*peer
-	changed  bool     // since the last report
-	lost     []Member // as they were before they fell silent, the latest last
+	counts   [reportLag]int // of its viewers at the last ticks, the latest first
+	changed  bool           // since the last report
 }
 
 // view is the site at one moment. It is never changed.
@@ -172,6 +178,8 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 			s.changed = s.changed || p.near && !p.greeted
 		}
 	}
+	copy(s.counts[1:], s.counts[:])
+	s.counts[0] = self.Viewers
 	if self.Name = s.cfg.Name; differs(s.self, self) {
 		s.self, s.changed = self, true
 	}
@@ -184,7 +192,8 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 // differs reports whether a change is worth telling. Counts wobble, and a steady site should be quiet.
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y)/50 }
-	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Cores != b.Cores || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
+	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
+		far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 
@@ -250,13 +259,14 @@ func (s *Site) review() {
 		}
 	}
 	members := slices.SortedFunc(maps.Values(heard), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	s.lost = slices.DeleteFunc(s.lost, func(m Member) bool { return heard[m.Name].Name != "" })
-	for _, before := range s.heard.Swap(&view{s.self, members}).members {
+	self := s.self
+	self.Viewers = slices.Min(s.counts[:]) // or relays that fill together would each seem the fullest
+	for _, before := range s.heard.Swap(&view{self, members}).members {
 		_, still := heard[before.Name]
 		if m, gone := silent[before.Name]; gone && !still {
-			s.lost = append(s.lost[max(len(s.lost)-maxMembers, 0):], before)
 			// Its viewers spread over the whole site, and a track that brings none here would be fetched in vain.
-			s.cfg.OnSilence(m.Name, slices.DeleteFunc(slices.Clone(m.Tracks), func(t Track) bool { return t.Viewers <= len(members) }))
+			m.Tracks = slices.DeleteFunc(slices.Clone(m.Tracks), func(t Track) bool { return t.Viewers <= len(members) })
+			s.cfg.OnSilence(m)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/core/site"
 	"github.com/hitless/hitless/internal/format/lite"
 )
@@ -41,8 +40,8 @@ func newMesh(t *testing.T, edges string) *mesh {
 					}
 				})
 			},
-			OnSilence: func(relay string, tracks []site.Track) {
-				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", relay, tracks))
+			OnSilence: func(gone site.Member) {
+				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", gone.Name, gone.Tracks))
 			},
 		})
 	}
@@ -233,26 +232,4 @@ func TestRelayWhoseLinksReturnIsNamedAgain(t *testing.T) {
 	m.run(time.Second)
 	m.expectNear("g", "abh")
 	m.expectNear("a", "bgh")
-}
-
-func TestANeighbourIsLostFromItsSilenceUntilItIsHeardAgain(t *testing.T) {
-	m := newMesh(t, "ab")
-	m.states["b"].Cores = 8
-	m.run(time.Second)
-	expect := func(lost bool) {
-		t.Helper()
-		near := slices.DeleteFunc(m.sites["a"].Neighbours(), func(n room.Neighbour) bool { return n.Address != "b:1" })
-		if want := (room.Neighbour{Address: "b:1", Cores: 8, Lost: lost}); len(near) != 1 || near[0] != want {
-			t.Errorf("%+v, not %+v", near, want)
-		}
-	}
-	m.paused = "b"
-	m.quiet("g", "b")
-	expect(false)
-	m.quiet("h", "b")
-	m.run(time.Minute)
-	expect(true)
-	m.sites["g"].Quiet("b", false)
-	m.deliver()
-	expect(false)
 }

@@ -125,7 +125,6 @@ func (c collector) collectViewers(out samples) {
 	out.gauge("send_window_seconds", "The longest that a whole group has lately waited to be sent.", v.Window.Seconds())
 	out.gauge("core_use_ratio", "Share of the cores that was lately busy, handshakes aside.", v.CoreUse)
 	out.gauge("memory_use_ratio", "Share of the process's memory that is held.", v.MemoryUse)
-	out.gauge("move_use_ratio", "Share of its time for handshakes that the busiest other relay would need if this one failed. Newcomers are refused at 1.", v.MoveUse)
 	out.gauge("move_destinations", "The other relays that the libraries' viewers would spread over if this one failed, each in proportion to the one that would get most.", v.Destinations)
 	out.gauge("send_pace_bits_per_second", "The rate that sends are held to, as set or as learnt from the network; 0 if none.", v.Pace)
 	out.gauge("network_jam_seconds", "The longest that the network has lately delayed every viewer.", v.Jam.Seconds())

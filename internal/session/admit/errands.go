@@ -22,7 +22,7 @@ func (g *Gate) BookHandshake(newcomer bool) time.Duration {
 
 // Retry books a refusal, and returns how long that client should stay away.
 func (g *Gate) Retry(mover bool) (wait time.Duration) {
-	full := mover && g.Busy(true) || !mover && g.ClosedToNewcomers()
+	full := g.Busy(mover)
 	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = r.Retry(mover, full, now) })
 	return wait
 }

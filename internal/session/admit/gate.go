@@ -76,21 +76,16 @@ func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
 // Figures describes a Gate.
 type Figures struct {
 	room.Figures
-	Spares       int     // idle sessions that other relays' viewers keep
-	Headroom     float64 // share of the room that is free, that for movers included
-	MemoryUse    float64 // share of Config.Memory that is held
-	MoveUse      float64 // see room.Room.MoveUse
-	Destinations float64 // see room.Room.Destinations
-	Refused      uint64  // subscriptions and handshakes refused as overload
+	Spares    int     // idle sessions that other relays' viewers keep
+	Headroom  float64 // share of the room that is free, that for movers included
+	MemoryUse float64 // share of Config.Memory that is held
+	Refused   uint64  // subscriptions and handshakes refused as overload
 }
 
 // Figures returns the Gate's present figures.
 func (g *Gate) Figures() Figures {
-	// Newcomers are refused at about four fifths of the room by the other measures, and so by this one.
-	const newcomersShare = 0.8
-	f := Figures{Spares: g.spares.count(), MemoryUse: g.memory.used(), MoveUse: g.moveUse(), Refused: g.refused.Load()}
-	g.Meter.Locked(func(r *room.Room, now time.Time) { f.Figures, f.Destinations = r.Figures(now), r.Destinations() })
-	f.Headroom = min(g.left(true), max(1-newcomersShare*f.MoveUse, 0))
+	f := Figures{Spares: g.spares.count(), MemoryUse: g.memory.used(), Headroom: g.left(true), Refused: g.refused.Load()}
+	g.Meter.Locked(func(r *room.Room, now time.Time) { f.Figures = r.Figures(now) })
 	return f
 }
 

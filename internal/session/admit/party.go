@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -18,11 +17,7 @@ type Arrival struct {
 	Mover   bool   // it was watching at another relay
 	Spare   bool   // and it keeps this session in case that one fails
 	Standby string // the name of that relay, if it wants to be told when it falls silent
-	Near    bool   // it wants to be told of the relays near this one
-	// Others is where it could move to, if it has said.
-	Others *lite.Others
-	// Stranded says that it had found all of those dead when it dialled.
-	Stranded bool
+	Parks   bool   // its library parks spares with a long keep-alive
 }
 
 // Party is one session, as admission sees it.
@@ -41,8 +36,7 @@ type Party struct {
 	paidUntil atomic.Pointer[time.Time] // see Seat.Leave
 	keptSeats sync.Map                  // of *keptSeat, by fanout.Key
 
-	leaver    room.Leaver // this and the next are guarded by Meter.mu
-	loser     room.Loser
+	loser     room.Loser    // guarded by Meter.mu
 	idleAt    *list.Element // this and the next by spares.mu
 	idleSince time.Time
 }
@@ -51,11 +45,12 @@ type Party struct {
 func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arrival) *Party {
 	g.Meter.arrived(session.Kind(), joinCost, quicJoinCost)
 	p := &Party{Arrival: a, Session: session, Notices: notices, Began: time.Now(), gate: g}
-	p.leaver = p.asLeaver()
 	g.memory.count(session)
 	if p.Spare {
 		g.spares.note(p, true)
 		context.AfterFunc(session.Context(), func() { g.spares.note(p, false) })
+	} else {
+		g.spares.passedBy.Add(1)
 	}
 	return p
 }

@@ -69,9 +69,6 @@ func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.D
 	first := !p.Admitted()
 	strained := g.lagging(mover) || first && g.memory.left(mover) < 0
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
-		if first && !mover && !r.CouldMove(&p.leaver) {
-			return
-		}
 		if paced {
 			patience = r.Patience(now)
 		}
@@ -84,9 +81,7 @@ func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.D
 		s.prices.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
 		price := s.Price(v)
 		price.Untimed = !resumes && !first
-		if s.place, s.taken = r.Admit(classes[s.tariff], price, mover, now); s.taken && first {
-			p.countLeaver(r)
-		}
+		s.place, s.taken = r.Admit(classes[s.tariff], price, mover, now)
 	})
 	return patience
 }

@@ -3,6 +3,7 @@ package admit
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
@@ -16,12 +17,10 @@ const (
 	// defaultCrowded is the default of Config.Crowded. So many handshakes take one small
 	// neighbour a quarter of a second, which is what a silent death leaves of the margin.
 	defaultCrowded = 500
-	// sparesPerCore bounds the weight of the spares. On QUIC their keep-alives then take a
-	// twentieth of the cores. Without it they could take all that admission leaves to viewers.
+	// sparesPerCore bounds the spares by their keep-alives, which then take a twentieth of the cores at most.
 	sparesPerCore = 7500
-	// Past densePerCore viewers a core it advises only the spares that its room to move needs. Its neighbours are likely as full, and near
-	// their limit spares' handshakes, packets and memory harm more viewers than a move without them does.
-	densePerCore = 1000
+	// Spares are taken while less than spareMemory of the process's memory is held, and closed from evictionMemory, which is short of a newcomer's limit.
+	spareMemory, evictionMemory = 0.45, 0.5
 	// betweenChannels is how long a session must have been idle to be closed, since its viewer
 	// may have moved here and be changing channel.
 	betweenChannels = 2 * time.Second
@@ -30,6 +29,8 @@ const (
 // spares are the sessions that other relays' viewers keep for a move, while they watch
 // nothing here. They have only room that nobody else wants.
 type spares struct {
+	passedBy atomic.Uint64 // the other sessions so far, whose handshakes come first
+
 	mu           sync.Mutex
 	onTCP, onUDP list.List // of *Party, longest idle first
 	weight       float64   // of those
@@ -45,7 +46,7 @@ func (s *spares) note(p *Party, idle bool) {
 	s.remove(p)
 	if idle && p.Session.Context().Err() == nil {
 		p.idleAt, p.idleSince = s.listOf(p).PushBack(p), time.Now()
-		s.weight += weight(p.Session.Kind())
+		s.weight += p.idleWeight()
 	}
 }
 
@@ -53,16 +54,48 @@ func (s *spares) remove(p *Party) {
 	if p.idleAt != nil {
 		s.listOf(p).Remove(p.idleAt)
 		p.idleAt = nil
-		s.weight -= weight(p.Session.Kind())
+		s.weight -= p.idleWeight()
 	}
 }
 
-// WantsSpares reports whether the relay has the CPU to keep another spare.
+// idleWeight is more on QUIC with the usual keep-alive, which only the Go library's hello can lengthen.
+func (p *Party) idleWeight() float64 {
+	const usualKeepAlive = 5
+	if kind := p.Session.Kind(); kind == transport.WebTransport || kind == transport.QUIC && !p.Parks {
+		return usualKeepAlive
+	}
+	return 1
+}
+
+// WantsSpares reports whether the relay could keep another spare, and seat its viewer.
 func (g *Gate) WantsSpares() bool {
 	g.spares.mu.Lock()
 	full := g.spares.weight >= float64(sparesPerCore*g.cores)
 	g.spares.mu.Unlock()
-	return !full && !g.Busy(false)
+	return !full && g.memory.used() < spareMemory && !g.Busy(true)
+}
+
+// Intake is how many handshakes a second the relay invites, if its port has that rate or 0 for no limit.
+// They take about a third of the cores, or of the packets that the port's rate vouches for.
+func (g *Gate) Intake(port float64) float64 {
+	const perCore, bitsEach, least = 150, 3 * 12 * 8 * 1500, 50
+	if port == 0 {
+		return float64(perCore * g.cores)
+	}
+	return min(float64(perCore*g.cores), max(port/bitsEach, least))
+}
+
+// Arrivals counts the sessions so far that were no spares.
+func (g *Gate) Arrivals() uint64 { return g.spares.passedBy.Load() }
+
+// NeedsSparesMemory reports whether spares should be closed for the sake of newcomers.
+func (g *Gate) NeedsSparesMemory() bool { return g.memory.used() > evictionMemory }
+
+// SparesOnTCP counts those that hold an open file.
+func (g *Gate) SparesOnTCP() int {
+	g.spares.mu.Lock()
+	defer g.spares.mu.Unlock()
+	return g.spares.onTCP.Len()
 }
 
 func (s *spares) count() int {
@@ -121,10 +154,9 @@ func (s *spares) take(forFiles bool) *Party {
 	return p
 }
 
-// SpareAdvice is the code in a group's notice: a crowded relay asks its viewers to keep a spare.
+// SpareAdvice is the code in a group's notice. A crowded relay's viewers should park even if it can name them no successor.
 func (p *Party) SpareAdvice() lite.Code {
-	g := p.gate
-	if viewers := g.viewers.Load(); p.needsSpare() || viewers >= g.crowded && viewers < int64(densePerCore*g.cores) {
+	if p.gate.Crowded() {
 		return lite.CodeSpare
 	}
 	return 0

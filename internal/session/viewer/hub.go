@@ -66,8 +66,7 @@ type Stats struct {
 	Window        time.Duration // the longest that a whole group has lately waited for its turn
 	CoreUse       float64       // share of the cores that was lately busy, handshakes aside
 	MemoryUse     float64       // share of Options.Memory that is held
-	MoveUse       float64       // see room.Room.MoveUse
-	Destinations  float64       // see room.Room.Destinations
+	Destinations  float64       // how many relays its viewers would spread over if it failed
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
@@ -89,6 +88,7 @@ type Hub struct {
 	sender     *send.Sender
 	directory  *Directory
 	tokenSeats tokenSeats
+	successors successors
 	refer      func(newcomer bool) (lite.Referral, bool)
 	stop       context.CancelFunc
 	hop        uint64
@@ -133,7 +133,7 @@ func (h *Hub) Stats() Stats {
 	f, sent := h.Figures(), h.sender.Counts()
 	return Stats{
 		Viewers: int(h.Viewers()), Subscriptions: int(h.sender.Subscriptions()), Tracks: h.Tracks.Len(), Spares: f.Spares,
-		Headroom: f.Headroom, MoveUse: f.MoveUse, Destinations: f.Destinations,
+		Headroom: f.Headroom, Destinations: h.successors.spread(),
 		MemoryUse: f.MemoryUse, Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
 		Groups: sent.Groups, Bytes: sent.Bytes, Stale: sent.Stale, Cut: sent.Cut, Skipped: h.Tracks.Skipped(), Refused: f.Refused,
 	}

@@ -52,7 +52,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		v.Move()
 	}
 	v.follow(s, func(terms lite.Terms) {
-		v.peer.NoteStanding(lite.Standing(terms.Priority))
+		v.setParked(lite.Standing(terms.Priority) == lite.Ready)
 		v.hub.Meter.Sign()
 		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// referEvery spaces a session's referrals. A library that seeks a spare asks no sooner.
+	// referEvery spaces a session's referrals.
 	referEvery = time.Second
 	// shedEvery spaces the requests to move that one viewer gets, since it may ignore them.
 	shedEvery = 30 * time.Second
@@ -41,14 +42,19 @@ func (v *Viewer) tell(referral lite.Referral) {
 	v.notices.Tell(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()})
 }
 
+// tellWithinTick spreads the handshakes that one tick asks for. It never blocks.
+func (v *Viewer) tellWithinTick(referral lite.Referral) {
+	time.AfterFunc(rand.N(site.TickEvery), func() { v.tell(referral) })
+}
+
 // Shed asks the viewer to move as referral says, and reports false if it is not one to ask. It never blocks.
 func (v *Viewer) Shed(referral lite.Referral) bool {
 	now := time.Since(v.hub.started)
-	if !v.Near || !v.peer.Admitted() || v.draining.Load() || now < v.sheddable {
+	if !v.Near || !v.peer.Admitted() || !v.LeavesSilence() || v.draining.Load() || now < v.sheddable {
 		return false
 	}
 	v.sheddable = now + shedEvery
-	go v.tell(referral)
+	v.tellWithinTick(referral)
 	return true
 }
 
@@ -70,12 +76,13 @@ func (h *Hub) Popular() []site.Track {
 
 // Expect prepares for the viewers of a neighbour that has fallen silent: it warns those
 // that keep a spare here, and starts fetching their tracks.
-func (h *Hub) Expect(neighbour string, tracks []site.Track) {
-	h.WarnSpares(neighbour)
+func (h *Hub) Expect(neighbour site.Member) {
+	h.WarnSpares(neighbour.Name)
+	h.successors.lose(neighbour)
 	if h.Busy(true) {
 		return
 	}
-	for _, t := range tracks {
+	for _, t := range neighbour.Tracks {
 		if held, err := h.Tracks.Acquire(nil, t.Channel, t.Name, media.DefaultBudget); err == nil {
 			held.ResumeAt(0) // they may need any group that is fresh
 			time.AfterFunc(warmFor, held.Release)

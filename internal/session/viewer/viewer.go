@@ -44,12 +44,9 @@ type Config struct {
 	Rejoins bool   // it is no mover, but has had a state track's group at another relay
 	Standby string // the name of that relay, if it wants to be told when it falls silent
 	Near    bool   // it wants to be told of the relays near this one
+	Parks   bool   // it parks a spare connection where this relay tells it to
 	// Waited is how long it had wanted a track, without a group of it, when it dialled.
 	Waited time.Duration
-	// Others is where it could move to, if it has said.
-	Others *lite.Others
-	// Stranded says that it had found all of those dead when it dialled.
-	Stranded bool
 	// Fail closes the session for something that the peer sent.
 	Fail func(error)
 }
@@ -70,6 +67,7 @@ type Viewer struct {
 	updatePace *rate.Limiter // of their updates, which ask for the clock too, and so must not wait behind requests
 
 	listeners []*listener   // guarded by Directory.mu
+	parking   parking       // guarded by successors.mu
 	referred  time.Time     // only the notice subscription uses it
 	sheddable time.Duration // and this only Shed, which has one caller
 
@@ -81,7 +79,7 @@ type Viewer struct {
 func (h *Hub) NewViewer(cfg Config) *Viewer {
 	notices := notice.NewStream(cfg.Version, h.started)
 	party := h.NewParty(cfg.Session, notices, admit.Arrival{
-		Mover: cfg.Mover, Spare: cfg.Spare, Standby: cfg.Standby, Near: cfg.Near, Others: cfg.Others, Stranded: cfg.Stranded,
+		Mover: cfg.Mover, Spare: cfg.Spare, Standby: cfg.Standby, Parks: cfg.Parks,
 	})
 	return &Viewer{
 		Config: cfg, Publisher: notice.NewPublisher(notices, h.Sides, cfg.Grant.Publishes()), hub: h, notices: notices,
@@ -261,6 +259,7 @@ func (v *Viewer) add(id uint64, sub *send.Subscription) bool {
 	if len(v.subs) == 0 {
 		v.subs = make(map[uint64]*send.Subscription, 1)
 		v.peer.SetWatching(true)
+		v.setWatching(true)
 	}
 	v.subs[id] = sub
 	return true
@@ -271,6 +270,7 @@ func (v *Viewer) remove(id uint64) {
 	defer v.mu.Unlock()
 	if delete(v.subs, id); len(v.subs) == 0 {
 		v.peer.SetWatching(false)
+		v.setWatching(false)
 	}
 }
 

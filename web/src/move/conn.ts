@@ -6,6 +6,7 @@ import { referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
+import { guarded, spareKeepAlive } from "./spare.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -15,7 +16,8 @@ const outage = 1000;
 export const resumeWithin = 3000;
 export const moveTime = 250;
 const queuedPerMilli = 160;
-const [answerGrace, suspectGrace] = [500, 50];
+export const answerGrace = 500;
+const suspectGrace = 50;
 const maxRoundTrip = 300;
 const [clockRefresh, idleRefresh] = [30_000, 1000];
 const [looseTries, looseWait] = [3, 500];
@@ -25,7 +27,13 @@ export class Conn {
   readonly id: number;
   readonly relay: string;
   readonly dialled: Time;
+  /** It is not on the viewer's own transport. */
+  readonly borrowed: boolean;
   legs: Leg[] = [];
+  /** The relay believes that a successor stands ready. */
+  toldParked = false;
+  /** When it last said that the site had stopped hearing another. */
+  alarmed: Time = longAgo;
 
   up = false;
   closed = false;
@@ -52,8 +60,6 @@ export class Conn {
   crowd = 0;
   /** Its last group came with the advice to keep a spare. */
   crowded = false;
-  /** The wait that its refusal asked for. */
-  retry: Time = 0;
   name = "";
   near: Neighbour[] = [];
 
@@ -66,8 +72,8 @@ export class Conn {
   #slack: Time = 0;
   #restored: Time = longAgo;
 
-  constructor(p: Policy, id: number, relay: string) {
-    [this.#p, this.id, this.relay] = [p, id, relay];
+  constructor(p: Policy, id: number, relay: string, borrowed: boolean) {
+    [this.#p, this.id, this.relay, this.borrowed] = [p, id, relay, borrowed];
     this.dialled = this.#heard = this.fed = p.now;
   }
 
@@ -82,14 +88,13 @@ export class Conn {
   handle(event: Event): void {
     const p = this.#p;
     if (event.kind === "up") [this.up, this.asked] = [true, p.now];
-    if (event.kind === "down") this.retry = event.retry ?? 0;
-    if (event.kind === "down") this.fail(event.cause ?? "lost");
-    if (event.kind === "heard") [this.#heard, this.#suspected] = [p.now, never];
+    if (event.kind === "down") this.fail(event.cause ?? "lost", event.retry);
+    if (event.kind === "heard") this.#heard = p.now;
     if (event.kind === "clock") this.#clock(event);
     if (event.kind === "draining") this.draining = true;
     if (event.kind === "referral") referred(p, this, event);
-    if (event.kind === "alarm" && p.home && this === p.spares.conn && p.home === p.spares.guards) {
-      p.home.#suspected = Math.min(p.home.#suspected, p.now);
+    if (event.kind === "alarm" && p.home && this === p.spares.conn && guarded(p, p.home)) {
+      [p.home.#suspected, this.alarmed] = [Math.min(p.home.#suspected, p.now), p.now];
       p.home.ask();
     }
   }
@@ -97,8 +102,8 @@ export class Conn {
   /** Asks for the relay's clock, unless a question is open. The answer also proves life. */
   ask(): void {
     if (!this.up || this.asked !== never) return;
-    this.asked = this.#p.now;
-    this.#p.act({ kind: "ask", conn: this.id });
+    [this.asked, this.toldParked] = [this.#p.now, guarded(this.#p, this)];
+    this.#p.act({ kind: "ask", conn: this.id, parked: this.toldParked });
   }
 
   close(cause: Verdict | Failure, news = false, optional = false): void {
@@ -150,16 +155,17 @@ export class Conn {
     if (this.answers === 0) p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
     this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);
     [this.asked, this.#answered] = [never, p.now];
-    this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : clockRefresh);
-    [this.answers, this.whole] = [this.answers + 1, whole];
+    const usual = this === p.spares.conn ? spareKeepAlive : clockRefresh;
+    this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : usual);
+    [this.answers, this.whole, this.#suspected] = [this.answers + 1, whole, never];
   }
 
-  fail(cause: Verdict | Failure): void {
+  fail(cause: Verdict | Failure, retry: Time = 0): void {
     const p = this.#p;
     this.absent = !this.up && (cause === "gone" || cause === "silent" || cause === "lost");
     const optional = this.legs.length === 0 && (this === p.spares.conn || this === p.plans.to);
     const news = !optional && p.roster.news(this.relay, this.dialled, p.now);
-    if (!optional) p.gate.failed(this.relay, cause, this.retry, this.dialled, p.now);
+    if (!optional) p.gate.failed(this.relay, cause, retry, this.dialled, p.now);
     const gone = cause === "gone" && !this.up;
     if (!optional && gone && !this.free) p.gate.refund(p.now);
     if (!optional && (gone || (cause === "lost" && this.expired && !this.free))) p.gate.restarted.add(this.relay);
@@ -186,8 +192,8 @@ export class Conn {
     if (this.crowd < leastCrowd && heard < due) slack = Math.min(slack, Math.max(leaveBy(this) - due - silenceGrace, 0));
     if (this.crowd >= leastCrowd && !this.legs.some(slowToMove)) slack = Math.max(slack, Math.min(share(this.crowd, 1, firstSpacing), maxSlack));
     due = Math.min(due + silenceGrace + slack, Math.max(heard + timeToLeave(p), due + silenceGrace / 2));
-    if (this.fed < this.#suspected) {
-      due = Math.min(due, Math.max(this.#suspected, Math.min(promise, this.#suspected + this.roundTrip + suspectGrace)));
+    if (this.#suspected !== never) {
+      due = Math.min(due, Math.max(this.#suspected, heard) + this.roundTrip + suspectGrace, heard < this.#suspected ? Math.max(this.#suspected, promise) : never);
     }
     return Math.max(due, p.awake);
   }

@@ -25,6 +25,7 @@ export interface Neighbour {
   public?: boolean;
   room?: boolean;
   spare?: boolean;
+  borrow?: boolean;
 }
 
 export type NoticeKind = "alive" | "opened" | "vouched" | "cut-off" | "stay";
@@ -50,6 +51,7 @@ export interface Event {
   name?: string;
   near?: Neighbour[];
   shed?: boolean;
+  park?: boolean;
   held?: boolean;
   early?: boolean;
   sparse?: boolean;
@@ -61,9 +63,9 @@ export interface Event {
 }
 
 export type Action =
-  | { kind: "dial"; conn: number; relay: string; purpose: Purpose; hurry: boolean; repeat: Time; name: string }
+  | { kind: "dial"; conn: number; relay: string; purpose: Purpose; hurry: boolean; repeat: Time; name: string; borrow: boolean }
   | { kind: "close"; conn: number; cause: Verdict | Failure; news: boolean; optional: boolean }
-  | { kind: "ask"; conn: number }
+  | { kind: "ask"; conn: number; parked: boolean }
   | { kind: "subscribe"; sub: number; conn: number; seq: number }
   | { kind: "unsubscribe" | "settle"; sub: number; conn: number }
   | { kind: "deliver"; sub: number; seq: number }

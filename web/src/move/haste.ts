@@ -3,6 +3,7 @@ import { type Conn, moveTime, resumeWithin, silenceGrace } from "./conn.ts";
 import { never, type Time } from "./event.ts";
 import { leastCrowd } from "./gate.ts";
 import type { Leg } from "./leg.ts";
+import { guarded } from "./spare.ts";
 import type { Subscription } from "./subscription.ts";
 
 const promiseMargin = 100;
@@ -34,7 +35,7 @@ function moveNeeds({ p, crossing }: Subscription): Time {
 /** Whether a move that began when a group was missed would be too late for a death just after the last. */
 export function slowToMove(leg: Leg): boolean {
   const { sub, conn } = leg;
-  if (conn.crowd >= leastCrowd && (conn.roundTrip < longTrip || sub.p.spares.guards === conn)) return false;
+  if (conn.crowd >= leastCrowd && (conn.roundTrip < longTrip || (guarded(sub.p, conn) && conn.near.length > 0))) return false;
   return playing(leg) && sub.period + promiseMargin + silenceGrace + moveNeeds(sub) > resumeWithin;
 }
 
@@ -50,6 +51,11 @@ export function needsSpare({ crowded, roundTrip, legs }: Conn): boolean {
 
 /** The last moment at which a move would bring each track's next group in time. */
 export function leaveBy({ legs, lastHeard }: Conn): Time {
-  const by = ({ sub }: Leg): Time => Math.min(lastHeard + resumeWithin, sub.lastBorn + sub.period + sub.budget) - moveNeeds(sub);
+  const by = ({ sub }: Leg): Time => Math.min(lastHeard + resumeWithin - moveNeeds(sub), lastChance(sub));
   return Math.min(never, ...legs.filter(playing).map(by));
+}
+
+/** The last moment at which a dial would bring the next group within its budget. */
+export function lastChance(sub: Subscription): Time {
+  return sub.lastBorn + sub.period + sub.budget - moveNeeds(sub);
 }

@@ -243,8 +243,7 @@ export class Leg {
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
       limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
-      // In a crowd lateness alone starts no handshake, until a move would only just be in time.
-      if (this.conn.crowd >= leastCrowd && !p.conns.some((conn) => conn !== this.conn && conn.answers > 0)) limit = Math.max(limit, leaveBy(this.conn));
+      if (this.conn.crowd >= leastCrowd) limit = Math.max(limit, leaveBy(this.conn));
     }
     limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
     this.overdue = p.now >= limit;

@@ -3,18 +3,19 @@ import type { Event } from "./event.ts";
 import { plan } from "./plan.ts";
 import type { Policy } from "./policy.ts";
 import { without } from "./roster.ts";
-import { offeredSpares } from "./spare.ts";
+import { toldToPark } from "./spare.ts";
 
 /** Takes in what a relay says of its neighbours. */
-export function referred(p: Policy, conn: Conn, { name = "", near: named = [], shed }: Event): void {
+export function referred(p: Policy, conn: Conn, { name = "", near: named = [], shed, park }: Event): void {
   const near = named.filter((n) => n.public === true || (!p.config.inOrder && p.roster.queue.includes(n.relay)));
   const [first] = near;
+  [conn.name, conn.toldParked] = [name, conn.toldParked && !park];
   if (!first) return;
-  [conn.name, conn.near] = [name, near];
+  conn.near = near;
   if (conn === p.home || !p.home) p.near = near;
   if (conn !== p.home) return;
   if (shed && first.relay === named[0]?.relay) plan(p, first.relay, "join");
-  offeredSpares(p, conn);
+  if (park) toldToPark(p, conn);
 }
 
 export function isNear(p: Policy, relay: string): boolean {

@@ -9,7 +9,7 @@ import { attempt } from "./search.ts";
 
 const planLimit = 10_000;
 const [returnWait, longestReturn] = [45_000, 600_000];
-const detourWait = 8000;
+const [detourWait, giveBackWait] = [8000, 8000];
 
 export class Plans {
   /** Of the move under way. */
@@ -24,6 +24,10 @@ export class Plans {
   origin = "";
   returnAt: Time = 0;
   returns = 0;
+
+  /** When to leave a borrowed transport; 0 if that is not planned. */
+  giveBackAt: Time = 0;
+  giveBacks = 0;
 
   /** When to try another relay, since home is behind a shedding link; 0 if that is not planned. */
   detourAt: Time = 0;
@@ -55,11 +59,28 @@ function detour(p: Policy): void {
 
 /** Begins a move, unless the viewer is moving already. */
 export function plan(p: Policy, relay: string, purpose: Purpose): void {
-  const { home, plans } = p;
+  const { home } = p;
   if (!home?.usable || home.relay === relay || !p.settled) return;
   if (!p.connected(relay) && p.now < p.gate.dialAt(relay)) return;
-  const to = p.connTo(relay) ?? p.dial(relay, purpose);
-  [plans.from, plans.to, plans.until, plans.asked] = [home, to, p.now + planLimit, false];
+  handOver(p, p.connTo(relay) ?? p.dial(relay, purpose));
+}
+
+function handOver({ plans, home, now }: Policy, to: Conn): void {
+  [plans.from, plans.to, plans.until, plans.asked] = [home, to, now + planLimit, false];
+}
+
+/** Leaves a borrowed transport for the viewer's own, at the same relay. */
+function giveBack(p: Policy): void {
+  const { home, plans } = p;
+  plans.giveBackAt = 0;
+  if (!home?.borrowed) return;
+  if (home.usable && p.settled) handOver(p, p.dial(home.relay, "move"));
+  planToGiveBack(p, plans.giveBacks + 1);
+}
+
+function planToGiveBack({ plans, gate, now, random }: Policy, tries: number): void {
+  const wait = doubled(Math.max(giveBackWait, gate.crowd), tries, longestReturn);
+  [plans.giveBacks, plans.giveBackAt] = [tries, now + giveBackWait + random.below(wait)];
 }
 
 /** Makes a connection home, and notes where to go back to if a fault brought the viewer there. */
@@ -67,8 +88,8 @@ export function settle(p: Policy, conn: Conn): void {
   const [{ plans }, left] = [p, p.plans.playedAt];
   p.home = plans.playedAt = conn;
   if (conn === left) return;
-  p.spares.waiting = false;
   if (conn.near.length > 0) p.near = conn.near;
+  if (conn.borrowed) planToGiveBack(p, 0);
   if (conn === plans.to || conn.relay === plans.origin) plans.origin = "";
   else if (left && left.relay !== conn.relay && !plans.origin) returnTo(p, left.relay, 0);
 }
@@ -90,7 +111,8 @@ export function followPlans(p: Policy): Time {
     }
   }
   if (plans.detourAt !== 0 && p.now >= plans.detourAt) detour(p);
-  const [again, { from, to }] = [Math.min(plans.origin ? plans.returnAt : never, plans.detourAt || never), plans];
+  if (plans.giveBackAt !== 0 && p.now >= plans.giveBackAt) giveBack(p);
+  const [again, { from, to }] = [Math.min(plans.origin ? plans.returnAt : never, plans.detourAt || never, plans.giveBackAt || never), plans];
   if (!from || !to) return again;
   if (!plans.asked && to.answers > 0 && !to.closed && !from.closed) {
     plans.asked = true;

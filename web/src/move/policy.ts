@@ -83,10 +83,10 @@ export class Policy {
     this.#actions.push(action);
   }
 
-  dial(relay: string, purpose: Purpose, name = ""): Conn {
-    const conn = new Conn(this, ++this.#lastConn, relay);
+  dial(relay: string, purpose: Purpose, name = "", borrow = false): Conn {
+    const conn = new Conn(this, ++this.#lastConn, relay, borrow);
     this.conns.push(conn);
-    this.act({ kind: "dial", conn: conn.id, relay, purpose, hurry: purpose === "move" && this.gate.dials === 1, repeat: this.gate.repeat(this.now), name });
+    this.act({ kind: "dial", conn: conn.id, relay, purpose, hurry: purpose === "move" && this.gate.dials === 1, repeat: this.gate.repeat(this.now), name, borrow });
     return conn;
   }
 

@@ -1,10 +1,11 @@
 // Finds a relay that works. A search starts when every leg is lost or doubted, and ends when one brings a group.
-import { type Conn, timeToLeave } from "./conn.ts";
+import { answerGrace, type Conn, timeToLeave } from "./conn.ts";
 import { type Doubt, longAgo, never, type Time } from "./event.ts";
 import { Leg } from "./leg.ts";
 import { candidates, isNear, known, tried } from "./near.ts";
 import { settle } from "./plan.ts";
 import { doubled, share, without } from "./roster.ts";
+import { successorPatience } from "./spare.ts";
 import { type Subscription, unavailableAfter } from "./subscription.ts";
 
 export const [urgentPatience, calmPatience] = [200, 700];
@@ -138,7 +139,7 @@ function patience(sub: Subscription, leg: Leg, pending: number): Time {
     else if (legs.every(({ cutOff }) => cutOff === never)) wait = Math.max(wait, calmPatience);
     else if (!request.spoken) from = leg.answered;
   }
-  return Math.max(from + wait, p.awake);
+  return Math.max(from + wait, p.awake, successorPatience(leg));
 }
 
 /** The least time from one try to the next. */
@@ -208,7 +209,7 @@ function dial(sub: Subscription, relay: string): Conn {
 }
 
 /** The earliest that the viewer's relay can have failed. */
-function lastHeard({ p: { gate }, legs }: Subscription): Time {
+export function lastHeard({ p: { gate }, legs }: Subscription): Time {
   return gate.newcomer ? never : Math.max(gate.played, ...legs.filter(({ proven }) => proven).map(({ conn }) => conn.fed));
 }
 
@@ -238,6 +239,7 @@ export function makeRoom(sub: Subscription): void {
 export function attempt(sub: Subscription, conn: Conn): void {
   makeRoom(sub);
   const leg = new Leg(sub, conn);
+  if (sub.p.now - conn.alarmed < answerGrace) leg.answered = sub.p.now;
   [sub.legs, conn.legs] = [[...sub.legs, leg], [...conn.legs, leg]];
   [sub.search.tries, sub.search.lastTry] = [sub.search.tries + 1, sub.p.now];
   if (conn.answers > 0) sub.search.triedAt.add(conn);

@@ -1,93 +1,107 @@
-// Keeps an idle connection to a second relay, which also says at once when it stops hearing the first.
-import type { Conn } from "./conn.ts";
-import { never, type Time } from "./event.ts";
-import { needsSpare } from "./haste.ts";
+// Parks an idle connection at a second relay, the successor, which also says at once when the site stops hearing the first.
+import { type Conn, timeToLeave } from "./conn.ts";
+import { longAgo, type Neighbour, never, type Time } from "./event.ts";
+import { firstSpacing } from "./gate.ts";
+import { lastChance, needsSpare } from "./haste.ts";
+import type { Leg } from "./leg.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
-import { doubled } from "./roster.ts";
+import { doubled, share } from "./roster.ts";
+import { lastHeard } from "./search.ts";
 
+export const spareKeepAlive = 25_000;
 const spareSpread = 10_000;
-/** Replaces that for a viewer that has just come: its relay may admit the next only once this one has its spare. */
-const joinSpread = 200;
-const joinWithin = 7000;
-const maxSpareFailures = 5;
-/** Replaces that after a dial that found nobody, which burdened no relay. */
-const absentFailures = 1;
+const [maxSpareFailures, absentFailures] = [5, 1];
 
 export class Spares {
   conn: Conn | undefined;
-  /** The connection that it raises the alarm for. */
-  guards: Conn | undefined;
-  /** When to seek one. */
+  /** The name of the relay that it raises the alarm for. */
+  guards = "";
+  /** When to pick one. */
   at: Time = never;
-  /** By the last refusal. */
-  notBefore: Time = 0;
-  /** For home to name a neighbour with room for it. */
-  waiting = false;
   failures = 0;
   /** Relays that have been, since one last served. */
   tried = 0;
-  /** When the viewer was last seen never to have played. */
-  newUntil: Time = 0;
+  /** The last spare on a borrowed transport got no answer. */
+  noUDP = false;
 }
 
-/** Whether the viewer is a newcomer, whose relay has advised a spare from the start. */
-function justCame({ spares, now }: Policy, home: Conn): boolean {
-  return spares.failures === 0 && home.crowded && home.dialled <= spares.newUntil && now - home.dialled < joinWithin;
+/** Whether a successor stands ready for a connection. */
+export function guarded({ spares }: Policy, conn: Conn): boolean {
+  return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.guards === conn.name;
 }
 
-/** Seeks a spare if one is wanted, and returns when to look again. */
-export function keepSpare(p: Policy): Time {
-  const [{ home, config }, { conn, guards, failures, tried }] = [p, p.spares];
-  if (p.gate.newcomer) p.spares.newUntil = p.now;
-  if (conn && (conn === home || (guards && home && home !== guards && p.settled))) {
-    p.spares = new Spares();
-  } else if (conn?.closed) {
-    p.spares = new Spares();
-    [p.spares.tried, p.spares.notBefore] = [tried + 1, p.now + conn.retry];
-    const more = conn.absent ? absentFailures : Math.min(failures + 1, maxSpareFailures);
-    p.spares.failures = conn.answers > 0 && p.now - conn.dialled > doubled(spareSpread, more, never) ? 0 : more;
-  } else if (conn && conn.answers > 0 && config.spare !== "always" && conn.legs.length === 0 && home && !needsSpare(home) && p.settled) {
+/** Replaces the spare with one where home says. */
+export function toldToPark(p: Policy, home: Conn): void {
+  const { conn } = p.spares;
+  if (p.config.spare === "never" || !p.settled || !home.near.some(takesSpare) || conn?.legs.length) return;
+  if (conn && !conn.closed) {
+    conn.absent = !conn.up;
     conn.close("unused");
-    return p.now;
   }
+  if (conn) forgetSpare(p, conn);
+  parkNear(p, home);
+}
+
+function takesSpare({ spare = false, borrow = false }: Neighbour): boolean {
+  return spare || borrow;
+}
+
+function parkNear(p: Policy, home: Conn): void {
+  const offer = home.near.find((n) => takesSpare(n) && !p.connected(n.relay));
+  if (offer) park(p, home, offer.relay, !!offer.borrow && (!offer.spare || !p.spares.noUDP));
+}
+
+function park(p: Policy, { name }: Conn, relay: string, borrow: boolean): void {
+  [p.spares.conn, p.spares.guards] = [p.dial(relay, "spare", name, borrow), name];
+}
+
+/** Learns from a spare that has been closed. */
+function forgetSpare({ spares, now }: Policy, conn: Conn): void {
+  [spares.conn, spares.tried, spares.failures] = [undefined, spares.tried + 1, Math.min(spares.failures + 1, maxSpareFailures)];
+  if (conn.answers > 0 && now - conn.dialled > doubled(spareSpread, spares.failures, never)) spares.failures = 0;
+  else if (conn.absent) spares.failures = absentFailures;
+  if (conn.borrowed) spares.noUDP = conn.absent;
+}
+
+/** Picks a successor if none has been named, tells home whether there is one, and returns when to look again. */
+export function keepSpare(p: Policy): Time {
+  const [{ home, config }, { conn, noUDP }] = [p, p.spares];
+  if (conn && conn === home) p.spares = Object.assign(new Spares(), { noUDP });
+  else if (conn?.closed) forgetSpare(p, conn);
+  if (home && home.toldParked !== guarded(p, home) && p.settled) home.ask();
   const { spares } = p;
-  if (spares.conn || !home || known(p) < 2 || !(config.spare === "always" || (needsSpare(home) && config.spare !== "never"))) {
-    [spares.at, spares.waiting] = [never, false];
-    return never;
-  }
-  if (p.now >= spares.at) {
+  const wanted = home && known(p) > 1 && (config.spare === "always" || (needsSpare(home) && config.spare !== "never"));
+  if (!spares.conn && wanted && p.now >= spares.at) {
     spares.at = never;
-    if (seekSpare(p, home)) return never;
+    pickSuccessor(p, home);
   }
-  if (spares.at === never && !spares.waiting) {
-    const spread = justCame(p, home) ? joinSpread : doubled(spareSpread, spares.failures, never);
-    spares.at = Math.max(p.now, spares.notBefore) + spread / 5 + p.random.below(spread);
+  if (spares.conn || !wanted) {
+    spares.at = never;
+  } else if (spares.at === never) {
+    const spread = doubled(Math.max(spareSpread, home.crowd), spares.failures, never);
+    spares.at = p.now + share(spread, 1, 5) + p.random.below(spread);
   }
   return spares.at;
 }
 
-/** Asks home where there is room now, or else dials the listed relays in order. Returns whether it dialled. */
-function seekSpare(p: Policy, home: Conn): boolean {
-  if (!p.settled) return false;
+/** Tries the listed relays in order, unless it is for home to name one. */
+function pickSuccessor(p: Policy, home: Conn): void {
+  if (!p.settled) return;
   if (home.near.length > 0) {
-    p.spares.waiting = true;
-    // The referral is fresh, and home would not repeat it so soon.
-    if (justCame(p, home)) offeredSpares(p, home);
-    if (!p.spares.conn) home.ask();
-    return p.spares.conn !== undefined;
+    if (p.config.spare === "always") parkNear(p, home);
+    return;
   }
   const others = p.config.relays.filter((relay) => !p.connected(relay));
   others.sort((a, b) => Number(a === p.plans.origin) - Number(b === p.plans.origin));
   const from = p.spares.tried % Math.max(others.length, 1);
   const [relay] = p.roster.take([...others.slice(from), ...others.slice(0, from)], p.now, (relay) => p.gate.askAt(relay));
-  if (relay !== undefined) p.spares.conn = p.dial(relay, "spare");
-  return relay !== undefined;
+  if (relay !== undefined) park(p, home, relay, false);
 }
 
-/** Takes up an offer in home's latest referral, if the viewer is waiting for one. */
-export function offeredSpares(p: Policy, home: Conn): void {
-  const offer = home.near.find(({ relay, spare }) => spare && !p.connected(relay));
-  if (!p.spares.waiting || !p.settled || !offer) return;
-  [p.spares.conn, p.spares.guards, p.spares.waiting] = [p.dial(offer.relay, "spare", home.name), home, false];
+/** Until when a crowd waits for its successor before it dials. */
+export function successorPatience({ sub, conn, answered, opened }: Leg): Time {
+  const { p } = sub;
+  if (conn !== p.spares.conn || !p.gate.inCrowd || sub.search.cut) return longAgo;
+  return answered === never ? Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p)) : lastChance(sub);
 }

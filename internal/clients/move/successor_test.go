@@ -1,0 +1,148 @@
+package move_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/hitless/hitless/internal/clients/move"
+)
+
+// parked has a viewer of a, in a site of three that is short of open files, with one relay listed elsewhere.
+func parked(t *testing.T, viewers int) *world {
+	t.Helper()
+	w := newWorld(t, "abcz", "az", inOrder)
+	w.site("abc")
+	w.each("abc", func(r *relay) {
+		r.viewers, r.crowded, r.parks = viewers, viewers >= 500, true
+		for i := range r.near {
+			r.near[i].Borrow = true
+		}
+	})
+	w.watch()
+	return w
+}
+
+// everyPosition runs test for small and large audiences, with a fault at each position in a group.
+func everyPosition(t *testing.T, name string, test func(w *world)) {
+	t.Helper()
+	for _, viewers := range []int{10, 25_000} {
+		for position := move.Time(20); position < period; position += 100 {
+			w := parked(t, viewers)
+			w.until(8000 + position)
+			w.expect("dials", w.dials, "a b:spare:quic")
+			w.dials, w.worst = nil, 0
+			if test(w); t.Failed() {
+				t.Fatalf("%s: with %d viewers, at %d", name, viewers, position)
+			}
+			if position == 1020 {
+				w.share(fmt.Sprint("successor-", name, "-", viewers))
+			}
+		}
+	}
+}
+
+func (w *world) after(d move.Time) { w.until(w.now - joinsAt + d) }
+
+func TestAMoveToTheSuccessorTakesNoHandshake(t *testing.T) {
+	for name, c := range map[string]struct {
+		strike func(*world)
+		hit    move.Time
+	}{
+		"crash": {func(w *world) { w.relay("a").refuses = move.Gone }, 0},
+		"drain": {func(w *world) { w.relay("a").draining = true }, 0},
+		"pause": {func(w *world) {
+			w.pause("a", forever)
+			w.pause("b", 350) // until the site has noticed
+		}, 350},
+	} {
+		everyPosition(t, name, func(w *world) {
+			w.relay("b").parks = false
+			c.strike(w)
+			w.after(6000)
+			w.expect("dials", w.dials, "")
+			w.expectPlaying("b", c.hit)
+		})
+	}
+}
+
+func TestAViewerWhoseOwnPathFailsLeavesInTimeWithNoAlarm(t *testing.T) {
+	everyPosition(t, "own-path", func(w *world) {
+		w.conns[1].standby = ""
+		w.pause("a", forever)
+		if took := w.resumed(); took > 3000 {
+			t.Errorf("took %d ms", took)
+		}
+		w.expect("dials", w.dials, "")
+	})
+}
+
+func TestAViewerWhoseSuccessorFailsTooResumesInTime(t *testing.T) {
+	for name, strike := range map[string]func(*world){
+		"silent-site":  func(w *world) { w.pause("abc", forever) },
+		"cut-off-site": func(w *world) { w.each("abc", func(r *relay) { r.cutOff = true }) },
+		"both-crash":   func(w *world) { w.each("ab", func(r *relay) { r.refuses = move.Gone }) },
+		"full":         func(w *world) { w.pause("a", forever); w.relay("b").verdict = move.Full },
+	} {
+		everyPosition(t, name, func(w *world) {
+			strike(w)
+			if took := w.resumed(); took > 3000 || len(w.story) != int(w.last) {
+				t.Errorf("took %d ms, and got %v", took, w.story)
+			}
+		})
+	}
+}
+
+func TestLatenessAloneStartsNoHandshakeInACrowd(t *testing.T) {
+	for name, strike := range map[string]func(*relay){
+		"holds":    func(r *relay) { r.holds = 1200 },
+		"stutters": func(r *relay) { r.stutter = 600 },
+	} {
+		w := parked(t, 25_000)
+		w.until(9000)
+		w.each("abc", strike)
+		w.relay("b").parks = false
+		w.until(19_500)
+		w.expect("dials", w.dials, "a b:spare:quic")
+		if len(w.story) != 10 || w.worst > 1200 {
+			t.Errorf("%s: got %v, up to %d ms late", name, w.story, w.worst)
+		}
+		w.share("successor-late-" + name)
+	}
+}
+
+func TestAViewerReturnsToItsOwnTransportAndKeepsItsNewSuccessor(t *testing.T) {
+	w := parked(t, 25_000)
+	w.ahead = true
+	w.until(9000)
+	w.relay("a").refuses = move.Gone
+	w.relay("b").near = w.relay("b").near[1:]
+	w.worst = 0
+	w.until(50_000)
+	w.expect("dials", w.dials, "a b:spare:quic c:spare:quic b")
+	w.expectPlaying("b", 0)
+	if slices.ContainsFunc(w.conns, func(c *conn) bool { return c.borrowed && c.relay.name == "b" }) {
+		t.Error("it has kept the borrowed connection")
+	}
+	w.pause("b", forever)
+	w.until(54_500)
+	w.expectPlaying("c", 100)
+	w.share("successor-given-back")
+}
+
+func TestAViewerWithNoUDPParksOnItsOwnTransport(t *testing.T) {
+	w := parked(t, 25_000)
+	w.noUDP = true
+	w.until(60_000)
+	w.expect("dials", w.dials, "a b:spare:quic b:spare")
+	w.share("successor-no-udp")
+}
+
+func TestASpareCostsAQuestionIn25Seconds(t *testing.T) {
+	w := parked(t, 25_000)
+	w.until(5000)
+	w.questions = 0
+	if w.until(305_000); w.questions != 300/25+300/30 {
+		t.Errorf("%d questions to its relay and its successor in five minutes", w.questions)
+	}
+}

@@ -1,0 +1,11 @@
+package lite
+
+// Standing is what a library says of itself, as the priority in each of its questions for the clock.
+type Standing uint8
+
+// The standings. A session begins as Unready, and any other value counts as that.
+const (
+	Unready  Standing = 0 // a move would need a handshake
+	Ready    Standing = 1 // it has parked a spare connection at another relay
+	Spanning Standing = 3 // it is a publisher, and has found relays on two sides of a cut
+)

@@ -1,0 +1,183 @@
+package viewer
+
+import (
+	"cmp"
+	"container/list"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+// A crowd's handshakes take far longer than a player's margin, so they are made before the fault. The relay tells each
+// library viewer to park an idle connection at a neighbour, its successor, at the pace that the neighbours ask for.
+
+const (
+	// After a fault nobody is told to park for settleTime, and then for up to parkSpread for each of the relay's viewers.
+	settleTime, parkSpread = 3 * time.Second, 500 * time.Microsecond
+	// A viewer that has not parked when it was told to is told again after parkRetry, doubling so many times.
+	parkRetry, parkDoublings = 6 * time.Second, 4
+)
+
+// successors follows which viewers have parked, and where.
+type successors struct {
+	mu      sync.Mutex
+	waiting list.List                       // of *Viewer, who are to be told next
+	named   map[string]map[*Viewer]struct{} // those who have been, by the successor's address
+}
+
+// parking is one viewer's part of that.
+type parking struct {
+	watching  bool
+	parked    bool      // by its own word
+	successor string    // the last that it was given, until that falls silent
+	orphaned  bool      // it has, which the viewer may not know
+	told      time.Time // when it was given that
+	tries     int       // since a spare of its last lasted
+
+	timer *time.Timer   // runs until it may wait for its turn
+	place *list.Element // in successors.waiting
+}
+
+func (p *parking) wanted() bool { return p.watching && (!p.parked || p.orphaned) }
+
+// setWatching follows the viewer's first subscription, or the end of its last.
+func (v *Viewer) setWatching(watching bool) {
+	if !v.Parks {
+		return
+	}
+	s := &v.hub.successors
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.parking.watching = watching
+	s.file(v, v.parking.successor)
+	s.review(v)
+}
+
+// setParked takes the viewer's word on whether it has a spare connection.
+func (v *Viewer) setParked(parked bool) {
+	s, p := &v.hub.successors, &v.parking
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.parked && time.Since(p.told) > parkRetry<<min(p.tries, parkDoublings) {
+		p.tries = 0
+	}
+	p.parked = parked
+	s.review(v)
+}
+
+// HasSuccessor reports whether the viewer could move without a handshake.
+func (v *Viewer) HasSuccessor() bool {
+	v.hub.successors.mu.Lock()
+	defer v.hub.successors.mu.Unlock()
+	return v.parking.parked && !v.parking.orphaned
+}
+
+// file notes a viewer's successor. It is listed only while it watches, so nothing outlives its session.
+func (s *successors) file(v *Viewer, successor string) {
+	p := &v.parking
+	if delete(s.named[p.successor], v); len(s.named[p.successor]) == 0 {
+		delete(s.named, p.successor)
+	}
+	if p.successor = successor; successor == "" || !p.watching {
+		return
+	}
+	if s.named == nil {
+		s.named = map[string]map[*Viewer]struct{}{}
+	}
+	if s.named[successor] == nil {
+		s.named[successor] = map[*Viewer]struct{}{}
+	}
+	s.named[successor][v] = struct{}{}
+}
+
+// review starts or ends a viewer's wait to be told where to park.
+func (s *successors) review(v *Viewer) {
+	switch p := &v.parking; {
+	case !p.wanted():
+		s.withdraw(p)
+	case p.timer == nil:
+		var timer *time.Timer
+		timer = time.AfterFunc(v.parkingDelay(), func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if p.timer == timer {
+				p.place = s.waiting.PushBack(v)
+			}
+		})
+		p.timer = timer
+	}
+}
+
+func (s *successors) withdraw(p *parking) {
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	if p.place != nil {
+		s.waiting.Remove(p.place)
+	}
+	p.timer, p.place = nil, nil
+}
+
+// parkingDelay is short only for a newcomer. Arrivals are spread already, but a fault leaves a crowd without spares at once.
+func (v *Viewer) parkingDelay() time.Duration {
+	switch p := &v.parking; {
+	case p.tries > 0:
+		return parkRetry<<min(p.tries-1, parkDoublings) + rand.N(settleTime)
+	case v.Mover || !p.told.IsZero():
+		return settleTime + rand.N(1+parkSpread*time.Duration(v.hub.Viewers()))
+	}
+	return 0
+}
+
+// Park gives each of one tick's referrals to a viewer that has no spare connection, for as long as there is one.
+func (h *Hub) Park(referrals iter.Seq[lite.Referral]) {
+	for referral := range referrals {
+		v := h.successors.next(referral.Near[0].Address)
+		if v == nil {
+			return
+		}
+		v.tellWithinTick(referral)
+	}
+}
+
+// next returns the viewer that has waited longest, and takes it to have been sent to successor.
+func (s *successors) next(successor string) *Viewer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting.Len() == 0 {
+		return nil
+	}
+	v, _ := s.waiting.Front().Value.(*Viewer)
+	p := &v.parking
+	p.parked, p.orphaned, p.told, p.tries = false, false, time.Now(), p.tries+1
+	s.withdraw(p)
+	s.file(v, successor)
+	s.review(v)
+	return v
+}
+
+// lose finds new successors for the viewers of one that has fallen silent. On QUIC they would not notice for a keep-alive's time.
+func (s *successors) lose(gone site.Member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for v := range s.named[gone.Address] {
+		v.parking.orphaned, v.parking.tries = true, 0
+		s.file(v, "")
+		s.review(v)
+	}
+}
+
+// spread counts the successors: the one with most viewers as 1, and the others in proportion.
+func (s *successors) spread() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, most := 0, 0
+	for _, viewers := range s.named {
+		all, most = all+len(viewers), max(most, len(viewers))
+	}
+	return float64(all) / float64(cmp.Or(most, 1))
+}
