@@ -6,3 +6,13 @@
 
 1. With the retry gate and rationing, but before successors: how far does the region get, and what starts the waves of moves that come with no fault? One machine holds neither 25,000 viewers on each
    of 12 relays nor their heap, and collections are the suspect. The first 100 s are enough, with packets sampled ten times a second beside the collector's trace.
+
+## Runs
+
+| Run | Build | What happened |
+|---|---|---|
+| A | 2a768fc0 | Void by a mistake: the sources were started on the wrong machines, so there were none. It did show that 300,000 dark viewers make 70,000 dials a second for good, which fills every relay's port. |
+| B | 2a768fc0, with no `egress`; 100 s | Valid. Half of all dials failed during the joins, and 8,000 viewers froze with no fault. The sources' death froze 10, and their return 1,210. The edge's crash collapsed the region: a third were playing 10 s later. |
+
+**The waves of moves were one relay's host.** In B it withheld 3 to 4.4 of that relay's 8 cores for the first minute, where other hosts withheld up to 1.3. That relay lost 26,160 viewers, and the others 5,400 to 9,700.
+Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0.5 to 0.9 s, every 4 to 14 s.

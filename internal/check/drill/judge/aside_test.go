@@ -172,6 +172,9 @@ func TestTimelineShowsWhenAndWhere(t *testing.T) {
 		if got := report.Timeline[i].Tally; got != want {
 			t.Errorf("step %d is %+v, want %+v", i, got, want)
 		}
+		if harm := report.Timeline[i].Harm; (len(harm.Story) > 0) != (want.Skipped+want.Froze > 0) {
+			t.Errorf("step %d has %+v, and its example is %+v", i, want.Trouble, harm)
+		}
 	}
 	if report.Timeline[10].Faults[0] != "crash" || report.Timeline[21].LatenessP99 < 900 ||
 		report.Spots["edge"].Trouble != (record.Trouble{Skipped: 1, Moves: 1}) || report.Spots["spare"].Trouble != (record.Trouble{Froze: 1}) {

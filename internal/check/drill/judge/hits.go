@@ -66,6 +66,9 @@ func (t *trial) count(o outcome) {
 	}
 	if o.skipped || o.froze {
 		t.trouble(o.due, o.relay, trouble)
+		if step := t.step(o.due); step.Harm.Who == "" {
+			step.Harm = t.harm(o)
+		}
 	}
 	if aside := &t.record.Aside; o.aside {
 		aside.Groups++
@@ -74,11 +77,19 @@ func (t *trial) count(o outcome) {
 		return
 	}
 	if o.froze && !t.froze[t.Viewer.ID] {
-		t.record.AddFreeze(t.example(o.due+o.late, fmt.Sprintf("group %d came %v after it was due", plan.FirstSeq+o.group, o.late.Round(time.Millisecond))))
+		t.record.AddFreeze(t.harm(o))
 	}
 	t.record.Missed += trouble.Skipped
 	t.skipped[t.Viewer.ID] = t.skipped[t.Viewer.ID] || o.skipped
 	t.froze[t.Viewer.ID] = t.froze[t.Viewer.ID] || o.froze
+}
+
+// harm describes a group that was skipped, or that froze the player.
+func (t *trial) harm(o outcome) record.Example {
+	if o.skipped {
+		return t.example(o.due, fmt.Sprintf("group %d was skipped", plan.FirstSeq+o.group))
+	}
+	return t.example(o.due+o.late, fmt.Sprintf("group %d came %v after it was due", plan.FirstSeq+o.group, o.late.Round(time.Millisecond)))
 }
 
 func (t *trial) measureJoin() {

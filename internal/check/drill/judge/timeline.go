@@ -53,13 +53,15 @@ type Step struct {
 	LatenessP99 float64  `json:"lateness_p99_ms"`
 	LoadLag     float64  `json:"load_generator_lag_ms"`
 	Faults      []string `json:"faults"` // those that struck, or were undone
+	// Harm is one of the step's skips or freezes.
+	Harm record.Example `json:"harm,omitzero"`
 }
 
 func (w *world) timeline(r *record.Record) []Step {
 	length := record.StepLength(w.Duration)
 	steps := make([]Step, len(r.Timeline))
 	for i, s := range r.Timeline {
-		steps[i] = Step{From: (time.Duration(i) * length).Seconds(), Tally: s.Tally, LatenessP99: ms(s.Lateness.Quantile(0.99)), LoadLag: ms(s.Lag)}
+		steps[i] = Step{From: (time.Duration(i) * length).Seconds(), Tally: s.Tally, LatenessP99: ms(s.Lateness.Quantile(0.99)), LoadLag: ms(s.Lag), Harm: s.Harm}
 	}
 	for _, e := range w.edges {
 		name := e.Fault.Name + choose(e.Undo, ", undone", "")

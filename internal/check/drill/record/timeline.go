@@ -32,6 +32,8 @@ type Step struct {
 	Lateness Histogram `json:"lateness"`
 	// Lag is the latest that a timer of the load ran.
 	Lag time.Duration `json:"lag_ns"`
+	// Harm is one of the step's skips or freezes.
+	Harm Example `json:"harm,omitzero"`
 }
 
 // Tally holds the counts of a Step.
@@ -74,6 +76,9 @@ func (l *Timeline) Merge(other Timeline) {
 		s.Add(o.Trouble)
 		s.Lateness.Merge(o.Lateness)
 		s.Lag = max(s.Lag, o.Lag)
+		if s.Harm.Who == "" {
+			s.Harm = o.Harm
+		}
 	}
 }
 
