@@ -1,6 +1,9 @@
 package move
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// A relay can take about one handshake a millisecond beside its other work. So if each of its viewers
@@ -12,7 +15,7 @@ const (
 	// largestCrowd bounds the wait, whatever a relay says.
 	largestCrowd Time = 30_000
 	// A viewer that has never reached a relay can't tell a dead site from a swamped one, and assumes a crowd of unknownCrowd.
-	// A newcomer that is refused, and not told when to come back, assumes refusedCrowd for refusalMemory.
+	// For refusalMemory, a newcomer that is refused takes the wait that it is told for the size of the crowd, or else refusedCrowd.
 	unknownCrowd, refusedCrowd, refusalMemory Time = 4000, 20_000, 30_000
 	// A viewer that is playing, and could have dialled for this long, starts again from the shortest wait.
 	renewal Time = 10_000
@@ -38,10 +41,10 @@ type gate struct {
 	restarted []string
 	invited   string
 
-	refusals int // since the last group
-	refused  Time
-	guessing bool     // the last refusal did not say when to come back
-	absent   []string // relays that have failed without refusing
+	refusals   int // since the last group
+	refused    Time
+	turnedAway Time     // the crowd that the last refusal implies
+	absent     []string // relays that have failed without refusing
 }
 
 func newGate(roster *Roster) gate {
@@ -56,8 +59,8 @@ func (g *gate) full(now Time) bool { return now-g.refused < refusalMemory }
 
 // longestWait is the limit of the doubling.
 func (g *gate) longestWait(now Time) Time {
-	if g.newcomer() && g.guessing && g.full(now) {
-		return max(g.crowd, refusedCrowd)
+	if g.newcomer() && g.full(now) {
+		return max(g.crowd, g.turnedAway)
 	}
 	return g.crowd
 }
@@ -111,7 +114,7 @@ func (g *gate) failed(relay string, cause Cause, retry, since, now Time) {
 		g.absent = append(g.absent, relay)
 		return
 	}
-	if g.refused, g.guessing = now, retry == 0; g.guessing {
+	if g.refused, g.turnedAway = now, cmp.Or(retry, refusedCrowd); retry == 0 {
 		// However small the crowd, the viewer's relays together are asked about once a second.
 		retry = g.wait(g.refusals, max(g.longestWait(now), Time(g.roster.Len())*maxBackoff))
 	} else {

@@ -100,3 +100,17 @@ func TestACrowdLeavesARelayThatSitsOnAGroupBeforeItIsLost(t *testing.T) {
 	w.expectPlaying("b", 1900)
 	w.share("crowd-last-chance")
 }
+
+// Each relay's wait holds only for that relay, so a long list would multiply the dials.
+func TestANewcomerWhomAWholeSiteRefusesDialsAsSeldomAsItIsTold(t *testing.T) {
+	const site = "abcdefghijkl"
+	w := newWorld(t, site, site, move.Config{})
+	w.each(site, func(r *relay) { r.refuses, r.retry = move.Full, 30_000 })
+	w.watch()
+	w.until(60_000)
+	w.dials = nil
+	if w.until(360_000); len(w.dials) > 20 {
+		t.Errorf("%d dials in five minutes", len(w.dials))
+	}
+	w.share("told-by-all")
+}

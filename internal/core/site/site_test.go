@@ -233,3 +233,36 @@ func TestRelayWhoseLinksReturnIsNamedAgain(t *testing.T) {
 	m.expectNear("g", "abh")
 	m.expectNear("a", "bgh")
 }
+
+func TestSuccessorsAreNamedAtThePaceThatEachAsksFor(t *testing.T) {
+	m := newMesh(t, "abc")
+	for name, rate := range map[string]int{"g": 400, "h": 0, "b": 1200, "c": 1200} {
+		m.states[name].Spares, m.states[name].Parking = name != "c", rate
+	}
+	m.run(time.Second)
+	named := map[string]int{}
+	for range time.Second / site.TickEvery {
+		for referral := range m.sites["a"].Successors {
+			if referral = lite.ParseReferral(referral.String()); referral.Park && !referral.Shed {
+				named[referral.Near[0].Address]++
+			}
+		}
+	}
+	if len(named) != 2 || named["g:1"] != 100 || named["b:1"] != 300 {
+		t.Errorf("in a second, one relay of four named %v", named)
+	}
+}
+
+// Each hears its neighbours' counts late, when its own has grown.
+func TestRelaysThatFillTogetherSendNobodyOn(t *testing.T) {
+	m := newMesh(t, "abc")
+	for viewers := 0; viewers < 10_000; viewers += 125 {
+		for name := range strings.SplitSeq("ghabc", "") {
+			m.fill(name, viewers)
+		}
+		m.run(site.TickEvery)
+		if referral, _ := m.sites["a"].Refer(true); referral.Shed {
+			t.Fatalf("a newcomer was sent on at %d viewers", viewers)
+		}
+	}
+}

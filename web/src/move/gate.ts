@@ -28,8 +28,8 @@ export class Gate {
   #invited = "";
   #refusals = 0;
   #refused: Time = longAgo;
-  /** The last refusal did not say when to come back. */
-  #guessing = false;
+  /** The crowd that the last refusal implies. */
+  #turnedAway: Time = 0;
 
   constructor(roster: Roster, random: Random) {
     [this.#roster, this.#random] = [roster, random];
@@ -85,8 +85,8 @@ export class Gate {
       this.absent.add(relay);
       return;
     }
-    [this.#refused, this.#guessing] = [now, retry === 0];
-    if (this.#guessing) retry = this.#wait(this.#refusals, Math.max(this.#longestWait(now), this.#roster.queue.length * maxBackoff));
+    [this.#refused, this.#turnedAway] = [now, retry || refusedCrowd];
+    if (retry === 0) retry = this.#wait(this.#refusals, Math.max(this.#longestWait(now), this.#roster.queue.length * maxBackoff));
     else [retry, this.#invited] = [retry + this.#random.below(share(retry, 1, 10) + 1), relay];
     this.#refusals++;
     this.#roster.rest(relay, now + retry);
@@ -107,7 +107,7 @@ export class Gate {
   }
 
   #longestWait(now: Time): Time {
-    return this.newcomer && this.#guessing && this.full(now) ? Math.max(this.crowd, refusedCrowd) : this.crowd;
+    return this.newcomer && this.full(now) ? Math.max(this.crowd, this.#turnedAway) : this.crowd;
   }
 
   #wait(tries: number, longest: Time): Time {
