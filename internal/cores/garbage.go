@@ -21,6 +21,8 @@ const (
 	// maxEarlyCost is the share of the process's CPU time that collections which are not
 	// yet needed may take. It is small enough to be lost in what a busy relay varies by.
 	maxEarlyCost = 1.0 / 30
+	// maxEarlyTime is the most CPU time for one of those. A longer one may outlast the lull.
+	maxEarlyTime = time.Second
 	// minGain is the share of the live heap that such a collection must free. Each one marks
 	// the whole live heap, however little it frees.
 	minGain = 1.0 / 6
@@ -29,6 +31,7 @@ const (
 // heap is a reading of the runtime's figures, in bytes.
 type heap struct {
 	live, inUse, goal, allocated uint64
+	usualGoal                    uint64 // what the goal would be, if collections are put off; otherwise 0
 	free                         uint64 // and not returned to the system
 	cycles                       uint64 // a count of collections
 	// extraPauses is the collector's pauses less two for each finished collection. So it
@@ -69,6 +72,8 @@ func (h heap) fillsUp(before heap) bool {
 // Where sends dwarf a collection, as at the bitrate of video, it also collects early,
 // so that the heap stays near what is live instead of growing to twice that.
 type Collector struct {
+	crowd crowd
+
 	busy sync.Mutex
 	last heap // at the latest lull
 
@@ -80,13 +85,14 @@ type Collector struct {
 
 // Lull says that a burst has just ended. It returns at once.
 func (c *Collector) Lull() {
-	if !c.busy.TryLock() {
+	if goal.putOff(); !c.busy.TryLock() {
 		return
 	}
 	time.AfterFunc(settleTime, func() {
 		defer time.AfterFunc(minInterval, c.busy.Unlock)
-		began := Spent()
-		switch c.choose(readHeap(), began) {
+		began, now := Spent(), readHeap()
+		now.usualGoal = goal.usual()
+		switch c.choose(now, began) {
 		case leave:
 			return
 		case collect:
@@ -97,6 +103,41 @@ func (c *Collector) Lull() {
 		c.cycle, c.spent = readHeap().cycles, Spent()
 		c.cost = c.spent - began
 	})
+}
+
+// Arrived counts a new session. While a crowd is coming, collections are put off: they would free little.
+func (c *Collector) Arrived() {
+	if c.crowd.add() {
+		goal.putOff()
+	}
+}
+
+// crowd notices crowdSize arrivals within a second.
+type crowd struct {
+	mu        sync.Mutex
+	count     int
+	began, at time.Time // the count; the last crowd
+}
+
+const crowdSize = 50
+
+// add reports whether this arrival has made a crowd.
+func (c *crowd) add() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := time.Now(); now.Sub(c.began) > time.Second {
+		c.count, c.began = 0, now
+	}
+	if c.count++; c.count >= crowdSize {
+		c.at = time.Now()
+	}
+	return c.count == crowdSize
+}
+
+func (c *crowd) coming() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.at) < time.Second
 }
 
 type action uint8
@@ -113,16 +154,18 @@ func (c *Collector) choose(now heap, spent time.Duration) action {
 	marking := now.extraPauses > c.last.extraPauses
 	c.last = now
 	enabled := now.goal < math.MaxInt64/4 // GOGC=off sets a goal that no heap reaches
-	cheap := enabled && float64(c.cost) < maxEarlyCost*float64(spent-c.spent)
+	cheap := enabled && c.cost < maxEarlyTime && float64(c.cost) < maxEarlyCost*float64(spent-c.spent)
 	gain := uint64(minGain * float64(now.live))
 	switch {
 	case marking: // another collection would wait for this one, and find nothing
+		return leave
+	case c.crowd.coming() && !due:
 		return leave
 	// The heap has only grown since that collection, so what is still free was not needed.
 	// The runtime would keep it, since it is within the goal.
 	case cheap && now.cycles == c.cycle && now.free > gain:
 		return release
-	case due, cheap && now.inUse > now.live+gain:
+	case due, now.usualGoal > 0 && now.inUse > now.usualGoal, cheap && now.inUse > now.live+gain:
 		return collect
 	}
 	return leave

@@ -1,8 +1,6 @@
 package cores
 
 import (
-	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -26,7 +24,8 @@ var SteadyHeap = sync.OnceFunc(func() {
 	setting := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 	metrics.Read(setting)
 	if percent := int64(setting[0].Value.Uint64()); percent > 0 {
-		(&peak{percent: float64(percent)}).follow()
+		goal.peak.percent = float64(percent)
+		goal.follow()
 	}
 })
 
@@ -35,12 +34,6 @@ type peak struct {
 	percent float64 // GOGC
 	size    float64
 	at      time.Time
-}
-
-// follow runs after each collection.
-func (p *peak) follow() {
-	debug.SetGCPercent(p.observe(float64(max(readHeap().live, 1)), time.Now()))
-	runtime.AddCleanup(new([64]byte), (*peak).follow, p)
 }
 
 // observe returns the GOGC that gives a heap of this size the goal of its peak.

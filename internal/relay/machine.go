@@ -24,6 +24,7 @@ type Machine struct {
 	Held     func() (bytes, collection uint64)
 	Collect  func()
 	Lull     func()
+	Arrived  func()
 
 	Bind   transport.BindFunc                               // for the relay's port
 	Listen func(network, addr string) (net.Listener, error) // for the admin port
@@ -33,9 +34,10 @@ type Machine struct {
 // ThisMachine returns the machine that the process runs on, and suits its garbage collector to a relay.
 func ThisMachine() *Machine {
 	cores.SteadyHeap()
+	collector := new(cores.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit(),
-		CPU: cores.Spent, Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: new(cores.Collector).Lull,
+		CPU: cores.Spent, Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext,
 	}
 }

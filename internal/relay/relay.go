@@ -95,7 +95,7 @@ func Start(cfg Config) (*Relay, error) {
 		Memory: memory, Directory: directory, OnSwitch: r.switches.add,
 	}, cmp.Or(cfg.shards, min(m.Cores, maxShards)), m.Memory, r.links)
 	cfg.Viewers.Cores, cfg.Viewers.Files = m.Cores, m.Files
-	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull = m.CPU, m.Runnable, m.Lull
+	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull, cfg.Viewers.Arrived = m.CPU, m.Runnable, m.Lull, m.Arrived
 	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)

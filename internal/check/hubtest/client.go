@@ -39,6 +39,7 @@ type Client struct {
 
 	Pacing   float64 // the kernel's, in bytes a second; 0 is unlimited
 	Restarts int
+	Marks    int
 
 	Over      transport.Kind
 	RoundTrip time.Duration
@@ -98,6 +99,7 @@ func (c *Client) Close(transport.Code, string) { c.cancel() }
 func (c *Client) Mark() func() bool {
 	c.Mu.Lock()
 	defer c.Mu.Unlock()
+	c.Marks++
 	answered := time.Now().Add(max(time.Until(c.Drained), 0) + c.RoundTrip + c.Sluggish)
 	return func() bool { return c.Over == transport.QUIC || !time.Now().Before(answered) }
 }
@@ -154,6 +156,7 @@ func (c *Client) Watch(track string, terms lite.Terms) *Stream {
 type Record struct {
 	Seq    media.Seq
 	Frames []media.Frame
+	Writes int
 	End    string
 	At     time.Duration
 }
@@ -169,7 +172,7 @@ func (c *Client) Records(subscription uint64) (all []Record) {
 		if err != nil || header.Subscription != subscription {
 			continue
 		}
-		rec := Record{Seq: header.Seq, End: s.End, At: s.EndedAt}
+		rec := Record{Seq: header.Seq, Writes: s.Writes, End: s.End, At: s.EndedAt}
 		for f, err := r.Frame(); err == nil; f, err = r.Frame() {
 			rec.Frames = append(rec.Frames, f)
 		}

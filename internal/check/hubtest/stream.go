@@ -16,6 +16,7 @@ type Stream struct {
 	transport.Stream
 	Client   *Client
 	Data     []byte
+	Writes   int
 	deadline time.Time
 	Leave    func()
 	repaired time.Duration
@@ -39,6 +40,7 @@ func (s *Stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 	if s.End != "" {
 		return transport.ErrFinished
 	}
+	s.Writes++
 	before := len(s.Data)
 	s.Data = append(s.Data, head...)
 	for _, f := range frames {

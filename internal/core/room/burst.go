@@ -9,6 +9,8 @@ const (
 	// cycle is the usual period of groups. Bursts are laid out over it, in phases.
 	cycle  = 2 * time.Second
 	phases = 40
+	// thinGroup is the most bits of a group whose every further write adds much to its packets and its work.
+	thinGroup = 8 * 16 << 10
 )
 
 // bursts holds what cannot be sent before its group is whole, by when in the cycle that is.
@@ -21,25 +23,50 @@ type bursts struct {
 	stale  bool
 }
 
-// Batch returns the most bits of a track's group that should go in one write, or 0 if any number may. A group that is
-// one write can only go once it is whole, so aligned channels of such groups fill under half of a port. More writes
-// cost the cores more, so groups are cut up only where a port is known, and the cores could then fill more of it.
-func (r *Room) Batch(rate float64, period time.Duration) float64 {
+// Cut is how a track's groups are divided among writes, in bits. The zero value sets no limit.
+type Cut struct {
+	Batch float64 // the most in one write
+	Last  float64 // the most that is left for when the group is whole
+}
+
+// Cut returns that for a track. A group that is one write can only go once it is whole, so aligned channels of such groups
+// fill under half of a port. More writes cost the cores more, so groups are cut only where the cores could then fill more of the port.
+func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	const span = 800 * time.Millisecond // of the track; a full port sends that to everybody within the limit for a burst
 	port, size := r.portRate(), rate*period.Seconds()
 	if port == 0 || size == 0 {
-		return 0
+		return Cut{}
 	}
 	l, writes := newcomerLimits, math.Ceil(period.Seconds()/span.Seconds())
 	wholeShare := l.burst.Seconds() / period.Seconds()
 	if wholeShare >= l.mean || wholeShare*port*(size+writes*groupWork)/size > l.cores*slowCore*r.cores.count {
-		return 0
+		return Cut{}
 	}
 	least := 8 * 400.0 // smaller writes would spend on headers most of what they gain
 	if r.cfg.Egress == 0 {
 		least = 8 * 8 << 10 // and the probes of these overrate a port, if they are probes at all
 	}
-	return max(rate*span.Seconds(), least)
+	last := max(rate*span.Seconds(), least)
+	if size <= thinGroup && period <= cycle*21/20 { // two writes will do: the port has the span to send the first
+		return Cut{max(size-last, last), last}
+	}
+	return Cut{last, last}
+}
+
+// Thin reports whether the groups are only a few packets each.
+func (p Price) Thin() bool { return p.Size <= thinGroup }
+
+// InOneWrite reports whether a viewer who could be sent its groups ahead had better get each whole, at price p.
+// That halves the packets of a thin group. It is done until such groups make a burst.
+func (r *Room) InOneWrite(p Price) bool {
+	const most = 100 * time.Millisecond // journal/errands.md
+	if !p.Thin() {
+		return false
+	}
+	before := r.uncut.needs(most).bits
+	r.uncut.add(p, 1)
+	defer r.uncut.add(p, -1)
+	return r.uncut.needs(most).bits <= max(r.portRate(), before)
 }
 
 // add counts n viewers of one price. Groups that are short beside a burst cause none.

@@ -1,9 +1,6 @@
 package room
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Those who are watching come first. All else that a relay does for clients is an errand: a handshake, a refusal, a sign
 // of life, the answer to a question. An errand has few bits but several packets, and a port's rate vouches only for as many
@@ -33,9 +30,8 @@ var (
 
 // shares are the parts of a relay's time that errands for one kind of client may take.
 type shares struct {
-	// Handshakes have idle of the port, or contended while sends are waiting for it. When the
-	// sends are late, that falls as far as least, and holds for the cores too if they are short.
-	idle, contended, least float64
+	// Handshakes have idle of the port, or contended while whole groups are waiting for it.
+	idle, contended float64
 	// Those who are refused are told to come back at a pace that takes refusals of the port or the cores, but
 	// no sooner than soonest.
 	refusals float64
@@ -44,9 +40,9 @@ type shares struct {
 
 var (
 	// A dead neighbour's viewers come with a burst, and stretch it by a third at most.
-	moverShares = shares{idle: 3.0 / 4, contended: 1.0 / 4, least: 1.0 / 16, refusals: 0.1, soonest: 500 * time.Millisecond}
+	moverShares = shares{idle: 3.0 / 4, contended: 1.0 / 4, refusals: 0.1, soonest: 500 * time.Millisecond}
 	// A newcomer has no picture to lose.
-	newcomerShares = shares{idle: 1.0 / 2, contended: 1.0 / 8, least: 1.0 / 48, refusals: 0.04, soonest: time.Second}
+	newcomerShares = shares{idle: 1.0 / 2, contended: 1.0 / 8, refusals: 0.04, soonest: time.Second}
 )
 
 const (
@@ -54,8 +50,6 @@ const (
 	longestRetry = 30 * time.Second
 	// contendedLag is how long sends must have waited for handshakes to give way.
 	contendedLag = 20 * time.Millisecond
-	// lateLag is how late the sends must be for handshakes to have less than all the cores. Their share falls with the square of that.
-	lateLag = 100 * time.Millisecond
 	// signShare of the port is for signs of life, and they are never more than mostSigns a second.
 	signShare, mostSigns = 1.0 / 6, 10_000
 	// longestPacketWait bounds the wait of a packet that has no turn. Its viewer was told when to expect it.
@@ -83,29 +77,18 @@ func (r *Room) timeFor(e errand) time.Duration {
 
 func over(d time.Duration, share float64) time.Duration { return time.Duration(float64(d) / share) }
 
-// Strain is how the sends stand at one moment.
-type Strain struct {
-	Lag     time.Duration // that the most urgent whole group has waited
-	Backlog time.Duration // for which there has always been a send waiting
-	Queued  bool          // goroutines are waiting for the cores
-}
-
-// Handshake books one, and returns how long it must wait. A mover's gives way to whole groups, above all once they have
-// waited for longer than they usually do. A newcomer's gives way to batches too, or they would all be left for the burst.
-func (r *Room) Handshake(mover bool, strain Strain, now time.Time) (wait time.Duration) {
-	clocks, behind := &r.errands.handshakes, max(strain.Lag, strain.Backlog)
-	next, s, waited, late := &clocks.newcomers, newcomerShares, behind, behind
+// Handshake books one, and returns how long it must wait. lag is how long the most urgent whole group has waited.
+func (r *Room) Handshake(mover bool, lag time.Duration, now time.Time) (wait time.Duration) {
+	clocks := &r.errands.handshakes
+	next, s := &clocks.newcomers, newcomerShares
 	if mover {
-		next, s, waited, late = &clocks.movers, moverShares, strain.Lag, max(strain.Lag-r.calm.window, 0)
+		next, s = &clocks.movers, moverShares
 	}
-	share, lateShare := s.idle, max(math.Pow(lateLag.Seconds()/late.Seconds(), 2), s.least)
-	if waited > contendedLag {
+	share := s.idle
+	if lag > contendedLag {
 		share = s.contended
 	}
-	step := over(r.portTime(handshakeErrand.packets), min(share, lateShare))
-	if strain.Queued {
-		step = max(step, over(r.timeFor(handshakeErrand), lateShare))
-	}
+	step := over(r.portTime(handshakeErrand.packets), share)
 	start := later(later(clocks.movers, *next), now)
 	*next = start.Add(step)
 	r.note(handshakeErrand, now)

@@ -14,17 +14,17 @@ var tenThousandPackets = room.Config{Cores: 8, Egress: 10_000 * 8 * 1500 / 0.95}
 func TestHandshakesTakeABoundedShareOfThePort(t *testing.T) {
 	const packets = 12 // of each
 	for _, c := range []struct {
-		mover        bool
-		lag, backlog time.Duration
-		share        float64
+		mover bool
+		lag   time.Duration
+		share float64
 	}{
-		{true, 0, 0, 0.75}, {true, 0, time.Second, 0.75}, {true, 100 * ms, time.Second, 0.25}, {true, time.Second, time.Second, 1.0 / 16},
-		{false, 0, 0, 0.5}, {false, 0, 100 * ms, 0.125}, {false, 0, time.Second, 1.0 / 48},
+		{true, 0, 0.75}, {true, 100 * ms, 0.25}, {true, time.Second, 0.25},
+		{false, 0, 0.5}, {false, 100 * ms, 0.125}, {false, time.Second, 0.125},
 	} {
 		start := time.Unix(0, 0)
 		r, n := room.New(tenThousandPackets, start), 0
 		for now := start; now.Sub(start) < 10*time.Second && n < 100_000; n++ {
-			now = now.Add(r.Handshake(c.mover, room.Strain{Lag: c.lag, Backlog: c.backlog}, now))
+			now = now.Add(r.Handshake(c.mover, c.lag, now))
 		}
 		if share := float64(n*packets) / 100_000; math.Abs(share-c.share) > 0.01 {
 			t.Errorf("%+v: handshakes took %.2f", c, share)
@@ -36,13 +36,13 @@ func TestNewcomersHandshakesWaitForMovers(t *testing.T) {
 	now := time.Unix(0, 0)
 	r := room.New(tenThousandPackets, now)
 	for range 8 {
-		r.Handshake(false, room.Strain{}, now)
+		r.Handshake(false, 0, now)
 	}
-	first := r.Handshake(true, room.Strain{}, now)
+	first := r.Handshake(true, 0, now)
 	for range 100 {
-		r.Handshake(true, room.Strain{}, now)
+		r.Handshake(true, 0, now)
 	}
-	if newcomer := r.Handshake(false, room.Strain{}, now); first != 0 || newcomer < 150*ms {
+	if newcomer := r.Handshake(false, 0, now); first != 0 || newcomer < 150*ms {
 		t.Errorf("a mover waited %v for newcomers, and a newcomer %v for movers", first, newcomer)
 	}
 }
@@ -145,15 +145,5 @@ func TestLinksThatCatchUpInAStormLeaveViewersThePort(t *testing.T) {
 	}
 	if got := r.Figures(now).Port / bitrate; math.Abs(got-90) > 1 {
 		t.Errorf("the port has room for %.0f viewers", got)
-	}
-}
-
-func TestHandshakesLeaveTheCoresToLateSendsOnlyIfTheCoresAreShort(t *testing.T) {
-	for queued, want := range map[bool]time.Duration{false: 0, true: 16 * 1500 * time.Microsecond / 8} {
-		now, strain := time.Unix(0, 0), room.Strain{Lag: time.Second, Queued: queued}
-		r := room.New(room.Config{Cores: 8}, now)
-		if r.Handshake(true, strain, now); r.Handshake(true, strain, now) != want {
-			t.Errorf("%+v: handshakes are not %v apart", strain, want)
-		}
 	}
 }

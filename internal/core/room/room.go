@@ -130,6 +130,7 @@ type Room struct {
 	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
+	uncut                 bursts // the part of those that is groups in one write
 	ramp                  ramp
 	collapse              collapse
 	errands               errands
@@ -149,6 +150,9 @@ func (r *Room) count(p Price, n float64) {
 	if p.Period > 0 {
 		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
 		r.bursts.add(p, n)
+		if p.AtEnd == p.Size {
+			r.uncut.add(p, n)
+		}
 		if p.Resumes {
 			r.resuming += p.Size * n
 		}
@@ -291,7 +295,7 @@ func (r *Room) Leave(s *Seat) {
 	r.count(s.class.price, -1)
 	s.class.viewers--
 	if r.viewers--; r.viewers == 0 { // drop the rounding errors
-		r.mean, r.unordered, r.resuming, r.bursts, r.schedule = demand{}, 0, 0, bursts{}, schedule{}
+		r.mean, r.unordered, r.resuming, r.bursts, r.uncut, r.schedule = demand{}, 0, 0, bursts{}, bursts{}, schedule{}
 	}
 }
 

@@ -104,7 +104,7 @@ func TestARelayWithoutEgressHasRoomForItsTwinsViewersOfGroupsOfAFewPackets(t *te
 	knownbug.Always(t, `movers are refused`)
 	const port, rate = 100e6, 32_000
 	w := filledOnce(port, 0)
-	price := room.Price{Period: period, Size: 2 * rate, AtEnd: min(2*rate, w.room.Batch(rate, period)), Weight: 1}
+	price := room.Price{Period: period, Size: 2 * rate, AtEnd: min(2*rate, w.room.Cut(rate, period).Last), Weight: 1}
 	var class room.Class
 	for _, mover := range []bool{false, true} {
 		for in := 0; in*rate < port*2/5; in++ {

@@ -26,7 +26,6 @@ type calm struct {
 	work      float64 // a second
 	port      float64 // the rate that newcomers would need for that, or the known one if it is lower
 	forwarded float64
-	window    time.Duration // that whole groups waited, burst after burst
 }
 
 // note counts an errand towards a storm.
@@ -50,8 +49,7 @@ func (r *Room) Stormed(since time.Time) bool {
 func (r *Room) readCalm(since, now time.Time) {
 	c := &r.cores
 	if !r.Stormed(since) {
-		_, window := r.waits.read(now)
-		r.calm = calm{r.mean.work, min(r.leastPort(newcomerLimits, 0), r.portRate()), c.forwarded, window}
+		r.calm = calm{r.mean.work, min(r.leastPort(newcomerLimits, 0), r.portRate()), c.forwarded}
 	} else if r.calm.work > 0 {
 		// Links catch up in bursts then. A gateway keeps room for its sibling's feeds, and for no more.
 		c.forwarded = min(c.forwarded, 2*r.calm.forwarded)

@@ -14,9 +14,8 @@ func (g *Gate) HandshakePause(newcomer bool) time.Duration {
 
 // BookHandshake books one on the port, and returns how long it must wait for that and for the cores.
 func (g *Gate) BookHandshake(newcomer bool) time.Duration {
-	strain := room.Strain{Lag: g.sends.Lag(), Backlog: g.sends.Backlog(), Queued: g.sends.Runnable() > g.cores/2}
-	wait := g.HandshakePause(newcomer)
-	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = max(wait, r.Handshake(!newcomer, strain, now)) })
+	wait, lag := g.HandshakePause(newcomer), g.sends.Lag()
+	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = max(wait, r.Handshake(!newcomer, lag, now)) })
 	return wait
 }
 

@@ -21,6 +21,8 @@ type Config struct {
 	CPU func() time.Duration
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
 	Forwarded func() uint64
+	// Arrived, if set, is called for each new session. It must not block.
+	Arrived func()
 	// Memory, if set with Held and Collect, is the bytes that the process may use.
 	Memory int64
 	// Held returns those that it held at the end of its last collection, and the number of that.
@@ -35,8 +37,6 @@ type Config struct {
 type Sends interface {
 	// Lag is how long the most urgent turn has been owed.
 	Lag() time.Duration
-	// Backlog is how long there has always been a turn waiting.
-	Backlog() time.Duration
 	// Runnable counts the goroutines that wait for a core.
 	Runnable() int
 	// Subscriptions counts those that are open.
@@ -64,7 +64,7 @@ func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
 	g := &Gate{
 		Meter:  &Meter{room: room.New(cfg.Config, time.Now())},
 		sends:  sends,
-		memory: memory{limit: float64(cfg.Memory), held: cfg.Held, collect: cfg.Collect},
+		memory: memory{limit: float64(cfg.Memory), held: cfg.Held, collect: cfg.Collect, arrived: cfg.Arrived},
 		cores:  cfg.Cores, crowded: int64(cmp.Or(cfg.Crowded, defaultCrowded)), started: time.Now(),
 	}
 	if cfg.CPU != nil {

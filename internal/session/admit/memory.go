@@ -27,7 +27,7 @@ type memory struct {
 	limit float64
 	held  func() (bytes, collection uint64) // nil if nothing measures
 
-	collect func()
+	collect, arrived func()
 
 	mu         sync.Mutex
 	freshAt    time.Time // when a collection was last seen, or asked for
@@ -38,6 +38,9 @@ type memory struct {
 
 // count counts a session until it ends.
 func (m *memory) count(session transport.Session) {
+	if m.arrived != nil {
+		m.arrived()
+	}
 	if m.held == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -20,7 +21,8 @@ type tariff struct {
 type Prices struct {
 	gate    *Gate
 	track   *fanout.Track
-	classes map[tariff]*room.Class // guarded by Meter.mu
+	classes map[tariff]*room.Class // this and the next are guarded by Meter.mu
+	last    float64                // room.Cut.Last
 }
 
 // NewPrices returns the Prices of a track that is being started.
@@ -35,7 +37,7 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
 	if !by.whole {
-		p.AtEnd = min(size, 8*float64(t.track.BatchSize()))
+		p.AtEnd = min(size, t.last)
 	}
 	if p.AtEnd < size {
 		headers := 8 * float64(extraHeaders(int(p.AtEnd/8)))
@@ -56,9 +58,8 @@ func (t *Prices) Reprice(v *fanout.View) {
 
 // sizeBatches decides how large the track's batches are. The caller holds Meter.mu.
 func (t *Prices) sizeBatches(r *room.Room, v *fanout.View) {
-	size := fanout.MaxBatch
-	if bits := r.Batch(v.Rate, v.Period); bits > 0 {
-		size = min(int(math.Ceil(bits/8)), fanout.MaxBatch)
-	}
-	t.track.SetBatchSize(size)
+	const most = 8 * fanout.MaxBatch
+	cut := cmp.Or(r.Cut(v.Rate, v.Period), room.Cut{Batch: most, Last: most})
+	t.last = min(cut.Last, most)
+	t.track.SetBatchSize(int(math.Ceil(min(cut.Batch, most) / 8)))
 }

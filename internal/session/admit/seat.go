@@ -12,16 +12,18 @@ type Seat struct {
 	party  *Party
 	prices *Prices
 	tariff tariff
+	ahead  bool // the viewer leaves it to the relay how its groups are cut
 
-	taken   bool
-	takenAt time.Time
-	place   room.Seat
-	unread  int64 // its part of Party.unread
+	taken     bool
+	takenAt   time.Time
+	place     room.Seat
+	holdsEnds bool
+	unread    int64 // its part of Party.unread
 }
 
-// NewSeat returns a seat that has not been taken. whole says that the viewer is sent nothing of a group until it is whole.
-func (p *Party) NewSeat(prices *Prices, whole bool) Seat {
-	return Seat{party: p, prices: prices, tariff: tariff{p.Session.Kind(), whole}}
+// NewSeat returns a seat that has not been taken.
+func (p *Party) NewSeat(prices *Prices, d fanout.Delivery) Seat {
+	return Seat{party: p, prices: prices, tariff: tariff{p.Session.Kind(), d == fanout.Whole}, ahead: d == fanout.Ahead}
 }
 
 // Taken reports whether the subscription has been admitted.
@@ -33,8 +35,11 @@ func (s *Seat) TakenAt() time.Time { return s.takenAt }
 // Slot returns its place in the schedule of second copies.
 func (s *Seat) Slot() time.Duration { return s.place.Slot }
 
-// Price returns what it costs.
-func (s *Seat) Price(v *fanout.View) room.Price { return s.prices.price(s.tariff, v) }
+// Whole reports whether each group is to be one write, though the viewer may have allowed more.
+func (s *Seat) Whole() bool { return s.tariff.whole }
+
+// HoldsEnds reports whether groups go ahead, and are large enough for their ends to be worth a write of their own.
+func (s *Seat) HoldsEnds() bool { return s.holdsEnds }
 
 // Ask takes the seat, or returns how long after firstAsked it is worth asking again.
 // resumes says that the subscription names the group to start from.
@@ -75,11 +80,15 @@ func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.D
 		if patience > 0 || strained {
 			return
 		}
+		s.prices.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
+		price, whole := s.prices.price(s.tariff, v), tariff{s.tariff.kind, true}
+		if inOne := s.prices.price(whole, v); s.ahead && price.AtEnd < price.Size && r.InOneWrite(inOne) {
+			s.tariff, price = whole, inOne
+		}
 		if classes[s.tariff] == nil {
 			classes[s.tariff] = new(room.Class)
 		}
-		s.prices.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
-		price := s.Price(v)
+		s.holdsEnds = s.ahead && price.AtEnd < price.Size && !price.Thin()
 		price.Untimed = !resumes && !first
 		s.place, s.taken = r.Admit(classes[s.tariff], price, mover, now)
 	})

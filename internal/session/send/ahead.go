@@ -30,7 +30,7 @@ const (
 
 // sendsAhead reports whether bytes go ahead yet. A newcomer starts with a whole group, at once.
 func (s *Subscription) sendsAhead() bool {
-	return s.delivery == fanout.Ahead && s.cursor.placed && s.peer.Notices.Taken()
+	return s.delivery == fanout.Ahead && !s.unbatched.Load() && s.cursor.placed && s.peer.Notices.Taken()
 }
 
 // timeLine takes the write that has just been confirmed, to learn the line's time for a group.

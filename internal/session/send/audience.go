@@ -71,7 +71,8 @@ func (a *audience) rouse(woken []*Subscription, least fanout.Delivery, v *fanout
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range a.members {
-		if (s.delivery >= least || resuming && s.needsHeadStart(v, now)) && s.rouse() {
+		concerned := least == fanout.Whole || s.delivery >= least && !s.unbatched.Load()
+		if (concerned || resuming && s.needsHeadStart(v, now)) && s.rouse() {
 			woken = append(woken, s)
 		}
 	}

@@ -12,8 +12,14 @@ import (
 
 // A full relay's holds all stop at the same limit.
 func TestHeldEndsThatFallDueTogetherArePacedAsPackets(t *testing.T) {
-	const viewers, rate = 1500, 20_000
-	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(1.4 * viewers * rate)}, func(r *hubtest.Rig) {
+	endsArePaced(t, 20_000)
+	endsArePaced(t, 80_000) // only these are held
+}
+
+func endsArePaced(t *testing.T, rate int) {
+	t.Helper()
+	const viewers = 1500
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(1.4 * viewers * float64(rate))}, func(r *hubtest.Rig) {
 		sink := r.SinkWith("video", hubtest.Period)
 		play := func(seq media.Seq) { sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), rate, hubtest.Frames)) }
 		play(0)
@@ -36,6 +42,34 @@ func TestHeldEndsThatFallDueTogetherArePacedAsPackets(t *testing.T) {
 		}
 		if most == 0 || most > 150 {
 			r.Errorf("%d groups ended within 10 ms", most)
+		}
+	})
+}
+
+func TestAThinGroupIsOneWriteUntilBurstsGrowLongAndThenTwo(t *testing.T) {
+	const rate = 20_000
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(1000 * rate)}, func(r *hubtest.Rig) {
+		sink := r.SinkWith("video", hubtest.Period)
+		play := func(seq media.Seq) { sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), rate, hubtest.Frames)) }
+		play(0)
+		var all []*hubtest.Client
+		for range 750 {
+			all = append(all, r.WatchAhead(0, lite.Terms{}))
+		}
+		for seq := range media.Seq(4) {
+			play(seq + 1)
+		}
+		hubtest.Sleep(hubtest.Period)
+		byWrites := map[int]int{}
+		for _, c := range all {
+			for _, g := range c.Records(1) {
+				if g.Seq == 4 && g.End == "fin" {
+					byWrites[g.Writes]++
+				}
+			}
+		}
+		if byWrites[1] < 45 || byWrites[1]+byWrites[2] != len(all) {
+			r.Errorf("viewers, by the writes of their group: %v", byWrites)
 		}
 	})
 }

@@ -56,10 +56,10 @@ type scheduler struct {
 	tcp, quic queue
 	runners   int
 	resting   []chan bool
-	paused    *time.Timer // of the last runner that had to wait
-	busySince time.Time   // when no turn was last waiting
-	expected  time.Time   // when a runner should next look at the queues
-	resumed   time.Time   // when one last came far too late
+	paused    *time.Timer   // of the last runner that had to wait
+	burst     time.Duration // the longest wait of a whole group since no turn was last waiting
+	expected  time.Time     // when a runner should next look at the queues
+	resumed   time.Time     // when one last came far too late
 }
 
 func (s *scheduler) waiting() int { return len(s.tcp) + len(s.quic) }
@@ -70,7 +70,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting() == 0 {
-		s.expected, s.busySince = now, now
+		s.expected, s.burst = now, 0
 	}
 	for _, sub := range subs {
 		from, offset := sub.urgency(v, now)
@@ -110,7 +110,7 @@ func (s *Subscription) urgency(v *fanout.View, now time.Time) (from time.Time, o
 		return now, 0
 	case latest.Seq >= s.cursor.next:
 		return turn(v.UsuallyWhole)
-	case s.delivery == fanout.Ahead && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && v.FailedAt.IsZero() && v.Open.CutAt.IsZero():
+	case s.holdsEnds && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && v.FailedAt.IsZero() && v.Open.CutAt.IsZero():
 		return v.Due, own.Truncate(batchGrain)
 	case s.delivery == fanout.Ahead && len(v.Open.Batches) > 0:
 		return turn(v.Due)
@@ -144,16 +144,6 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	return lag
 }
 
-// backlog is how long there has always been a turn waiting.
-func (s *scheduler) backlog(now time.Time) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting() == 0 {
-		return 0
-	}
-	return now.Sub(s.busySince)
-}
-
 // take returns the next subscription to send, if any, and hands on the runner's place.
 func (s *scheduler) take() (sub *Subscription) {
 	s.mu.Lock()
@@ -164,7 +154,7 @@ func (s *scheduler) take() (sub *Subscription) {
 	}
 	s.meter.Locked(func(r *room.Room, now time.Time) {
 		if now.Sub(s.expected) > pausedAfter {
-			s.resumed, s.busySince = now, now
+			s.resumed, s.burst = now, 0
 		}
 		wait := r.Wait(now)
 		if wait == 0 {
@@ -179,6 +169,7 @@ func (s *scheduler) take() (sub *Subscription) {
 		r.Book(8*float64(sub.prepaid), now)
 		since := later(sub.owedFrom, s.resumed)
 		if sub.waited = max(now.Sub(since), 0); !sub.joining {
+			s.burst = max(s.burst, sub.waited)
 			r.Waited(sub.waited, since, now)
 			s.longest.Store(int64(r.Figures(now).Window))
 		}
@@ -189,7 +180,7 @@ func (s *scheduler) take() (sub *Subscription) {
 		s.startRunner()
 	default:
 		s.stopRunner()
-		if s.lull != nil && s.expected.Sub(s.busySince) > max(shortestBurst, time.Duration(s.longest.Load())/2) {
+		if s.lull != nil && s.burst > max(shortestBurst, time.Duration(s.longest.Load())/2) {
 			s.lull()
 		}
 	}
@@ -204,7 +195,7 @@ func (s *scheduler) refund(sub *Subscription) {
 	s.meter.Locked(func(r *room.Room, now time.Time) {
 		bits := 8 * float64(sub.prepaid)
 		if r.Book(-bits, now); sub.overQUIC() {
-			r.Unpack(bits * admit.QUICWeight)
+			r.Unpack(packing(sub.prepaid))
 		}
 	})
 	if s.paused != nil && s.paused.Stop() {
@@ -216,7 +207,7 @@ func (s *scheduler) refund(sub *Subscription) {
 func (s *scheduler) pop(r *room.Room, now time.Time) (*Subscription, time.Duration) {
 	q := &s.tcp
 	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
-		wait := r.Pack(8*float64(s.quic[0].sub.nextWrite())*admit.QUICWeight, s.runnable, now)
+		wait := r.Pack(packing(s.quic[0].sub.nextWrite()), s.runnable, now)
 		if wait == 0 {
 			q = &s.quic
 		} else if len(s.tcp) == 0 {
@@ -225,6 +216,14 @@ func (s *scheduler) pop(r *room.Room, now time.Time) (*Subscription, time.Durati
 	}
 	sub, _ := heap.Pop(q).(*Subscription)
 	return sub, 0
+}
+
+// packing is the work that a write of so many bytes leaves to a QUIC connection. For a thin group that is mostly the fixed part.
+func packing(size int) float64 {
+	if size == 0 {
+		return 0
+	}
+	return room.Work(8*float64(size), admit.QUICWeight)
 }
 
 // nextWrite is about how many bytes the subscription's next turn will send.

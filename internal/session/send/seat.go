@@ -59,8 +59,8 @@ func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 		s.firstAsked = time.Now()
 	}
 	if patience = s.seat.Ask(v, s.terms.Start != 0, s.firstAsked); s.seat.Taken() {
-		price := s.seat.Price(v)
-		s.holdsEnds = s.delivery == fanout.Ahead && price.AtEnd < price.Size
+		s.holdsEnds = s.seat.HoldsEnds()
+		s.unbatched.Store(s.seat.Whole())
 		s.offset = room.Turn(s.seat.Slot(), 0, !s.holdsEnds)
 	}
 	return patience

@@ -73,9 +73,6 @@ func (s *Sender) Counts() Counts {
 // Lag implements admit.Sends.
 func (s *Sender) Lag() time.Duration { return s.scheduler.lag(time.Now()) }
 
-// Backlog implements admit.Sends.
-func (s *Sender) Backlog() time.Duration { return s.scheduler.backlog(time.Now()) }
-
 // Runnable implements admit.Sends.
 func (s *Sender) Runnable() int { return s.scheduler.runnable() }
 

@@ -81,3 +81,20 @@ func TestInAStormAStockViewerIsSentNoGroupThatALostPacketWouldMakeTooOld(t *test
 		})
 	}
 }
+
+func TestPingsFollowAStockViewersEndThatHasNoTimeToBeLost(t *testing.T) {
+	for late, want := range map[time.Duration]int{0: 0, 1800 * ms: 4} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			sink, c := r.Sink("video"), r.Connect(0, false)
+			c.RoundTrip = 40 * ms
+			c.Watch("video", lite.Terms{})
+			hubtest.Play(sink, 0, 0)
+			g := hubtest.Open(sink, 1, hubtest.Frames)
+			hubtest.Sleep(late)
+			sink.Deliver(g)
+			if hubtest.Sleep(time.Second); c.Marks != want || len(c.Finished(0)) != 2 {
+				r.Errorf("%d pings followed a group that was %v late", c.Marks, late)
+			}
+		})
+	}
+}

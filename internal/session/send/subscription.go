@@ -40,6 +40,9 @@ type Subscription struct {
 	// toldDoubt is added to the age in a group's notice.
 	toldDoubt atomic.Int64
 
+	// unbatched says that admission has chosen one write for each group.
+	unbatched atomic.Bool
+
 	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
 	overdue, sentAway atomic.Bool
 
@@ -103,7 +106,7 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 		s.delivery = fanout.Ahead
 	}
 	s.turn.Store(busy)
-	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery == fanout.Whole)
+	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery)
 	s.setTerms(terms)
 	return s
 }

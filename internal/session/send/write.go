@@ -92,8 +92,30 @@ func (s *Subscription) write(seq media.Seq, frames []media.Frame, joined func() 
 	}
 	if s.peer.sender.Gate.Meter.Done(w, err); err == nil {
 		s.peer.sender.bytes.Add(uint64(size))
+		if how >= finishAtOnce {
+			s.chaseEnd(deadline)
+		}
 	}
 	return err
+}
+
+// chaseEnd sends pings behind a FIN that has no time to be lost. On TCP a FIN can't be taken back, and a stock viewer
+// has no check of its own. TCP resends a last packet only after 200 ms, but within a round trip if a later one arrives.
+func (s *Subscription) chaseEnd(deadline time.Time) {
+	const twoTimeouts, pings, spacing = 650 * time.Millisecond, 4, 8 * time.Millisecond
+	if !s.owedSignal() || s.overQUIC() || time.Until(deadline) > twoTimeouts || s.track.Period() < twoTimeouts {
+		return
+	}
+	go func() {
+		time.Sleep(spacing)
+		arrived := s.peer.Session.Mark()
+		for range pings - 1 {
+			if time.Sleep(spacing); arrived() {
+				return
+			}
+			s.peer.Session.Mark()
+		}
+	}()
 }
 
 // writeRest sends what has not been sent of a whole group.

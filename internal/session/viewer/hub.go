@@ -36,6 +36,8 @@ type Options struct {
 	Egress uint64
 	// Lull, if set, is called when a period's main burst ends. It must not block.
 	Lull func()
+	// Arrived, if set, is called for each new session. It must not block.
+	Arrived func()
 	// CPU, if set, returns the CPU time that the process has used.
 	CPU func() time.Duration
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
@@ -105,7 +107,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	sender := send.NewSender(ctx, send.Config{
 		Gate: admit.Config{
 			Config: room.Config{Cores: opts.Cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)},
-			CPU:    opts.CPU, Forwarded: opts.Forwarded, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
+			CPU:    opts.CPU, Forwarded: opts.Forwarded, Arrived: opts.Arrived, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
 		},
 		Tracks: fanout.Config{Edge: edge, Horizon: opts.Horizon, Live: directory.has, Outages: &directory.outages},
 		Lull:   opts.Lull, Runnable: opts.Runnable,
