@@ -47,7 +47,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.busy += weight * (max(m.CPU.Seconds(), 0)/span/c.count - c.busy)
 	c.covered += weight * (c.done/span - c.covered)
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
-	r.readCalm(c.readAt, now)
+	r.readCalm(c.readAt)
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
 	if r.port.refuses(now) { // only viewers who come in can show whether the port takes more

@@ -46,7 +46,7 @@ func (r *Room) Stormed(since time.Time) bool {
 }
 
 // readCalm follows a reading that began at since.
-func (r *Room) readCalm(since, now time.Time) {
+func (r *Room) readCalm(since time.Time) {
 	c := &r.cores
 	if !r.Stormed(since) {
 		r.calm = calm{r.mean.work, min(r.leastPort(newcomerLimits, 0), r.portRate()), c.forwarded}

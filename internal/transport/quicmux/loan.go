@@ -32,12 +32,14 @@ func lend(str *quic.SendStream) *loan {
 	return lent
 }
 
-// recall takes back the loan of a stream that is over, if the peer has all of it. Otherwise
-// the library may still have frames that point into it, so it is left to the collector.
-func (lent *loan) recall(str *quic.SendStream) {
+// recall takes back a loan if the peer has all that the stream was given, and reports whether it did. Otherwise
+// the library may still have frames that point into it.
+func (lent *loan) recall(str *quic.SendStream) bool {
 	l, mu := lockStream(str)
 	defer mu.Unlock()
-	if *l.resetErr.in(str) == nil && *l.unsent.in(str) == nil && *l.outstanding.in(str) == 0 && len(*l.lost.in(str)) == 0 {
+	free := *l.resetErr.in(str) == nil && *l.unsent.in(str) == nil && *l.outstanding.in(str) == 0 && len(*l.lost.in(str)) == 0
+	if free {
 		loans.Put(lent)
 	}
+	return free
 }

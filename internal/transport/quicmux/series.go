@@ -74,7 +74,7 @@ func (f *finisher) join(series uint64, str *quic.SendStream, ends ender) *entry 
 	return e
 }
 
-// lend gives e's stream room for a small group, once.
+// lend gives e's stream room for a small group, unless it has that.
 func (f *finisher) lend(e *entry) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -97,14 +97,14 @@ func (f *finisher) update(e *entry) bool {
 	}
 	owed, done := peek(e.str)
 	f.owed, e.owed = f.owed+owed-e.owed, owed
+	if e.loan != nil && owed == 0 && e.loan.recall(e.str) {
+		e.loan = nil
+	}
 	if !done {
 		return false
 	}
-	switch {
-	case e.stage == waiting:
+	if e.stage == waiting {
 		e.ends.sendFin() // the peer stopped it, and the library keeps it until then
-	case e.stage == closed && e.loan != nil:
-		e.loan.recall(e.str)
 	}
 	e.stage, e.loan = over, nil
 	return true
