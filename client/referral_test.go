@@ -78,3 +78,75 @@ func TestAReferralThatIsNoAddressIsIgnored(t *testing.T) {
 		})
 	}
 }
+
+// nameSuccessors has the first relay send its viewers to park at the last of relays that is up, a few at each tick.
+func (w *world) nameSuccessors(perTick int, relays ...*relay) {
+	for ; w.ctx.Err() == nil; time.Sleep(site.TickEvery) {
+		order := lite.Referral{From: "a", Park: true}
+		for _, r := range relays {
+			r.with(func() {
+				if !r.down {
+					order.Near = []lite.Neighbour{{Address: r.name + ":1", Public: true, RoomOnTCP: true, SpareOnTCP: true}}
+				}
+			})
+		}
+		if order.Near != nil {
+			w.relays[0].hub.Park(slices.Values(slices.Repeat([]lite.Referral{order}, perTick)))
+		}
+	}
+}
+
+func (w *world) expectSpares(by time.Duration, r *relay, want int) {
+	w.t.Helper()
+	if w.until(by); r.hub.Stats().Spares != want {
+		w.t.Errorf("by %v, %s has %d spares, not %d", by, r.name, r.hub.Stats().Spares, want)
+	}
+}
+
+func TestViewersParkOnceEachAtTheirRelaysPace(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		for i := range 12 {
+			w.view(client.WatcherConfig{NoSpare: i < 2}, "video", client.SubscribeOptions{})
+		}
+		w.until(time.Second)
+		go w.nameSuccessors(1, w.relays[1])
+		if w.until(2 * time.Second); w.dialled() != 12+4 {
+			t.Errorf("%d dials after four ticks", w.dialled())
+		}
+		w.expectSpares(4*time.Second, w.relays[1], 10)
+		w.expectDials(3*time.Minute, 12+10)
+		if spread := w.relays[0].hub.Stats().Destinations; spread != 1 {
+			t.Errorf("they would spread over %v relays", spread)
+		}
+	})
+}
+
+func TestASuccessorThatFallsSilentIsReplacedBeforeItsViewersNotice(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		v := w.watch()
+		go w.nameSuccessors(1, w.relays[1:]...)
+		w.expectSpares(5*time.Second, w.relays[2], 1)
+		w.relays[2].freeze(time.Hour)
+		w.relays[2].with(func() { w.relays[2].down = true })
+		w.relays[0].hub.Expect(site.Member{Name: "c", Address: "c:1"})
+		w.expectSpares(8*time.Second, w.relays[1], 0) // the site has the dead relay's viewers to take first
+		w.expectSpares(9*time.Second, w.relays[1], 1)
+		w.until(9490 * time.Millisecond)
+		w.relays[0].crash()
+		w.expectDials(20*time.Second, 3)
+		v.expectLateness(6 * oneWay)
+	})
+}
+
+func TestAViewerThatCannotParkIsToldLessAndLessOften(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.relays[1].with(func() { w.relays[1].full = true })
+		w.watch()
+		go w.nameSuccessors(1, w.relays[1])
+		if w.until(10 * time.Minute); w.dialled() > 12 {
+			t.Errorf("%d dials in ten minutes", w.dialled())
+		}
+		w.relays[1].with(func() { w.relays[1].full = false })
+		w.expectSpares(12*time.Minute, w.relays[1], 1)
+	})
+}

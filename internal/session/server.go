@@ -121,16 +121,18 @@ func (srv *Server) Retry(p transport.Purpose) time.Duration {
 // WantsSpares reports whether the relay would keep another spare, open files aside.
 func (srv *Server) WantsSpares() bool { return srv.count() < srv.spareRoom && srv.hub.WantsSpares() }
 
-// FileUse returns the share that is in use of the open files for movers, and of those for spares. With few,
-// spares hold as many as they should take from viewers yet to come, unless they can park no other way.
+// FileUse returns the share that is in use of the open files for movers, and of those for spares.
+//
+// few says that spares should be on QUIC, and leave the files to viewers yet to come. A twin's may have half,
+// since they would all need one. Of ten neighbours' only a tenth would, and so few can be carried on QUIC for a while.
 func (srv *Server) FileUse() (movers, spares float64, few bool) {
-	const parkedShare = 0.05
 	srv.mu.Lock()
 	conns := srv.onTCP
 	srv.mu.Unlock()
-	files, parked := srv.hub.Files, srv.hub.SparesOnTCP()
+	files := srv.hub.Files
+	parked, relays := srv.hub.SparesOnTCP()
 	spares = transport.FileUse(conns, files, transport.Spare)
-	return transport.FileUse(conns-parked, files, transport.Move), spares, spares >= 1 || float64(parked) >= parkedShare*float64(files)
+	return transport.FileUse(conns-parked, files, transport.Move), spares, spares >= 1 || parked*relays >= files/2
 }
 
 // Shed gives each referral to a viewer that may follow it, as far as it finds any.

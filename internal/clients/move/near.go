@@ -13,7 +13,7 @@ func (p *Policy) referred(c *conn, e Event) {
 	}
 	c.near = near
 	if c == p.home || p.home == nil {
-		p.near = slices.Clone(near)
+		p.adoptNeighbours(c)
 	}
 	if c != p.home {
 		return
@@ -24,6 +24,15 @@ func (p *Policy) referred(c *conn, e Event) {
 	if e.Park {
 		p.toldToPark()
 	}
+}
+
+// adoptNeighbours keeps c's own relay too, which does not name itself and may not be listed.
+func (p *Policy) adoptNeighbours(c *conn) {
+	near := slices.Clone(c.near)
+	if i := slices.IndexFunc(p.near, func(n Neighbour) bool { return n.Relay == c.relay }); i >= 0 {
+		near = append(near, p.near[i])
+	}
+	p.near = near
 }
 
 func (p *Policy) isNear(relay string) bool {

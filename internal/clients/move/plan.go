@@ -110,7 +110,7 @@ func (p *Policy) settle(c *conn) {
 		return
 	}
 	if plans.playedAt = c; len(c.near) > 0 {
-		p.near = slices.Clone(c.near)
+		p.adoptNeighbours(c)
 	}
 	if c.borrowed {
 		p.planToGiveBack(0)

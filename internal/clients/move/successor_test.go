@@ -146,3 +146,14 @@ func TestASpareCostsAQuestionIn25Seconds(t *testing.T) {
 		t.Errorf("%d questions to its relay and its successor in five minutes", w.questions)
 	}
 }
+
+func TestAViewerThatIsRefusedOnABorrowedTransportTriesItsOwn(t *testing.T) {
+	w := parked(t, 25_000)
+	w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+	w.until(8500)
+	w.each("acz", func(r *relay) { r.refuses = move.Gone })
+	w.relay("b").noQUIC = true
+	w.until(15_000)
+	w.expectPlaying("b", 100)
+	w.share("successor-refuses-quic")
+}

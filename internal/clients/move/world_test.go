@@ -68,6 +68,7 @@ type relay struct {
 	parks    bool // it tells a viewer that has no spare to park one, every 6 s
 
 	mediaOnly  bool // its verdict spares state tracks
+	noQUIC     bool // it has no room for a viewer on a borrowed transport
 	onlyMovers bool // it is too full for anybody else
 }
 
@@ -232,6 +233,9 @@ func (w *world) speak(c *conn, q *request) bool {
 	case q.sub == catalog && !q.vouched:
 		q.vouched = true
 		w.tell(move.Event{Kind: move.Group, Sub: q.sub, Conn: c.id, State: true, Same: true})
+		return false
+	case c.borrowed && r.noQUIC && q.sub != catalog:
+		w.tell(move.Event{Kind: move.Over, Sub: q.sub, Conn: c.id, Cause: move.Full, Retry: 500})
 		return false
 	case q.sub == catalog && r.mediaOnly:
 		return false

@@ -32,8 +32,9 @@ type spares struct {
 	passedBy atomic.Uint64 // the other sessions so far, whose handshakes come first
 
 	mu           sync.Mutex
-	onTCP, onUDP list.List // of *Party, longest idle first
-	weight       float64   // of those
+	onTCP, onUDP list.List      // of *Party, longest idle first
+	weight       float64        // of those
+	from         map[string]int // their number, by the relay that they stand by for
 }
 
 // note records that p, if it came as a spare, has begun or ceased to be idle.
@@ -47,6 +48,10 @@ func (s *spares) note(p *Party, idle bool) {
 	if idle && p.Session.Context().Err() == nil {
 		p.idleAt, p.idleSince = s.listOf(p).PushBack(p), time.Now()
 		s.weight += p.idleWeight()
+		if s.from == nil {
+			s.from = map[string]int{}
+		}
+		s.from[p.Standby]++
 	}
 }
 
@@ -55,6 +60,9 @@ func (s *spares) remove(p *Party) {
 		s.listOf(p).Remove(p.idleAt)
 		p.idleAt = nil
 		s.weight -= p.idleWeight()
+		if s.from[p.Standby]--; s.from[p.Standby] == 0 {
+			delete(s.from, p.Standby)
+		}
 	}
 }
 
@@ -91,11 +99,11 @@ func (g *Gate) Arrivals() uint64 { return g.spares.passedBy.Load() }
 // NeedsSparesMemory reports whether spares should be closed for the sake of newcomers.
 func (g *Gate) NeedsSparesMemory() bool { return g.memory.used() > evictionMemory }
 
-// SparesOnTCP counts those that hold an open file.
-func (g *Gate) SparesOnTCP() int {
+// SparesOnTCP counts those that hold an open file, and the relays that any spares stand by for.
+func (g *Gate) SparesOnTCP() (spares, relays int) {
 	g.spares.mu.Lock()
 	defer g.spares.mu.Unlock()
-	return g.spares.onTCP.Len()
+	return g.spares.onTCP.Len(), len(g.spares.from)
 }
 
 func (s *spares) count() int {

@@ -23,7 +23,7 @@ export class Crossing {
   }
 }
 
-function playing({ proven, sub }: Leg): boolean {
+export function playing({ proven, sub }: Leg): boolean {
   return proven && sub.period !== 0 && !sub.restful;
 }
 

@@ -1,7 +1,7 @@
 import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
 import { leastCrowd } from "./gate.ts";
-import { leaveBy, needsLead, slowToMove } from "./haste.ts";
+import { leaveBy, needsLead, playing, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
@@ -217,6 +217,10 @@ export class Leg {
 
   #over(cause: Verdict | Failure, retry: Time): void {
     const { sub, request } = this;
+    if (cause === "full" && this.conn.borrowed && !this.conn.legs.some(playing)) {
+      this.conn.fail(cause, retry);
+      return;
+    }
     if (cause !== "unavailable" && cause !== "ended" && cause !== "renumbered" && cause !== "too-long") {
       sub.p.gate.failed(this.conn.relay, cause, retry, request.sent, sub.p.now);
       sub.lost(this, cause);

@@ -12,10 +12,15 @@ export function referred(p: Policy, conn: Conn, { name = "", near: named = [], s
   [conn.name, conn.toldParked] = [name, conn.toldParked && !park];
   if (!first) return;
   conn.near = near;
-  if (conn === p.home || !p.home) p.near = near;
+  if (conn === p.home || !p.home) adoptNeighbours(p, conn);
   if (conn !== p.home) return;
   if (shed && first.relay === named[0]?.relay) plan(p, first.relay, "join");
   if (park) toldToPark(p, conn);
+}
+
+/** Keeps the connection's own relay too, which does not name itself and may not be listed. */
+export function adoptNeighbours(p: Policy, conn: Conn): void {
+  p.near = conn.near.concat(p.near.find(({ relay }) => relay === conn.relay) ?? []);
 }
 
 export function isNear(p: Policy, relay: string): boolean {

@@ -2,7 +2,7 @@
 import type { Conn } from "./conn.ts";
 import { longAgo, never, type Purpose, type Time } from "./event.ts";
 import type { Leg } from "./leg.ts";
-import { candidates, isNear, tried } from "./near.ts";
+import { adoptNeighbours, candidates, isNear, tried } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled } from "./roster.ts";
 import { attempt } from "./search.ts";
@@ -88,7 +88,7 @@ export function settle(p: Policy, conn: Conn): void {
   const [{ plans }, left] = [p, p.plans.playedAt];
   p.home = plans.playedAt = conn;
   if (conn === left) return;
-  if (conn.near.length > 0) p.near = conn.near;
+  if (conn.near.length > 0) adoptNeighbours(p, conn);
   if (conn.borrowed) planToGiveBack(p, 0);
   if (conn === plans.to || conn.relay === plans.origin) plans.origin = "";
   else if (left && left.relay !== conn.relay && !plans.origin) returnTo(p, left.relay, 0);
