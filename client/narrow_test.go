@@ -48,7 +48,8 @@ func (w *world) arrivals(counts func(*relay) bool) <-chan map[int]time.Duration 
 	return result
 }
 
-// The first relay fails at each of ten times in a group. A cut is known a second later, and leaves no viewer on the source's side.
+// The first relay fails at each of ten times in a group. A cut is known a second later, or after 0.4 s if it isolates the relay.
+// It leaves no viewer on the source's side.
 func TestNoSingleFaultOnANarrowUplinkBreaksAPromise(t *testing.T) {
 	faults := map[string]func(*world){
 		"drain": func(w *world) { go w.relays[0].server.Drain(w.ctx) },
@@ -58,6 +59,14 @@ func TestNoSingleFaultOnANarrowUplinkBreaksAPromise(t *testing.T) {
 			time.Sleep(time.Second)
 			w.relays[0].hub.SetSide("1-west", true)
 			w.relays[1].hub.SetSide("2-east", false)
+		},
+		"isolation": func(w *world) {
+			time.Sleep(400 * time.Millisecond)
+			w.relays[0].hub.SetSide("1-west", true)
+			time.Sleep(650 * time.Millisecond)
+			w.relays[1].hub.SetSide("2-east", false)
+			time.Sleep(500 * time.Millisecond)
+			w.relays[1].hub.SetDoubtfulSide("2-east")
 		},
 	}
 	sources := map[string]func(*world){
@@ -71,13 +80,16 @@ func TestNoSingleFaultOnANarrowUplinkBreaksAPromise(t *testing.T) {
 	for source, publish := range sources {
 		for fault, strike := range faults {
 			t.Run(source+", "+fault, func(t *testing.T) {
-				if fault == "cut" {
+				if fault == "cut" && source == "groups at 2" {
 					knownbug.Always(t, "after a fault at")
 				}
 				var slowest, oldest time.Duration
 				skips := 0
 				for at := 11 * time.Second; at < 13*time.Second; at += stride {
 					inWorld(t, 2, func(w *world) {
+						if fault == "isolation" {
+							w.all(func(r *relay) { r.hub.SetSide("3-all", false) })
+						}
 						publish(w)
 						w.relays[1].attend()
 						result := w.arrivals(func(r *relay) bool { return r.name == "b" || fault == "drain" || time.Since(w.start) <= at })

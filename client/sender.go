@@ -180,6 +180,8 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 		}
 	}()
 
+	place := t.newCursor()
+	defer place.close()
 	next, again := t.first(0), t.first(resendRecent)
 	if t.ask(u.announcedAt()) {
 		next = again
@@ -195,7 +197,7 @@ func (u *uplink) supply(stream transport.Stream, r *lite.Reader) error {
 	var end uint64 // above the last group that was finished
 	for started := false; ctx.Err() == nil; {
 		closing := isClosed(u.p.closing) // first, so that no group can follow the look
-		g, changed := t.from(next)
+		g, changed := place.from(next)
 		switch {
 		case g != nil:
 			if !started {

@@ -56,6 +56,7 @@ type Track struct {
 	mu      sync.Mutex
 	groups  []*outgoing // rising; only the last can be open
 	open    *outgoing
+	cursors []*cursor
 	size    int       // of groups
 	next    uint64    // the lowest number that may begin
 	asked   time.Time // when a relay first subscribed
@@ -115,16 +116,29 @@ func (t *Track) Begin(seq uint64) error {
 		}
 		t.abort()
 		now := time.Now()
-		// The latest finished group outlives keepFor, for the sake of state tracks.
-		for len(t.groups) > 1 && (now.Sub(t.groups[0].written) > keepFor || t.size > keepBytes) {
-			t.size -= t.groups[0].size
-			t.groups[0] = nil
-			t.groups = t.groups[1:]
-		}
+		t.expire(now)
 		t.open, t.next = &outgoing{seq: seq, begun: now, written: now}, seq+1
 		t.groups = append(t.groups, t.open)
 		return nil
 	})
+}
+
+// expire drops the groups that are past the limits, and those that every subscription has left behind and no new one would be offered.
+// The latest finished group stays, for the sake of state tracks.
+func (t *Track) expire(now time.Time) {
+	for len(t.groups) > 1 && t.groups[1].finished {
+		g, finished := t.groups[0], t.size
+		if t.open != nil {
+			finished -= t.open.size
+		}
+		wanted := g.summary().Fresh(now) || slices.ContainsFunc(t.cursors, func(c *cursor) bool { return c.seq <= g.seq })
+		if wanted && now.Sub(g.written) <= keepFor && finished <= keepBytes {
+			return
+		}
+		t.size -= g.size
+		t.groups[0] = nil
+		t.groups = t.groups[1:]
+	}
 }
 
 // Write adds a frame to the open group. It copies payload. A frame that takes the
@@ -153,6 +167,7 @@ func (t *Track) Write(timestamp int64, payload []byte) error {
 		g.frames, g.timestamp, g.written = append(g.frames, frame), timestamp, time.Now()
 		g.size += len(frame)
 		t.size += len(frame)
+		t.expire(g.written)
 		t.keepTime(g)
 		t.warnIfUnreadable(g)
 		return nil
@@ -245,11 +260,33 @@ func (t *Track) awaitsRequest(announced time.Time) bool {
 	return t.isNew(announced) && len(t.groups) > 0
 }
 
-// from returns the first group from seq on that is worth sending, or else a
-// channel that is closed at the next change.
-func (t *Track) from(seq uint64) (*outgoing, <-chan struct{}) {
+// A cursor is a subscription's place in a track. It may yet send the groups from seq on.
+type cursor struct {
+	t   *Track
+	seq uint64
+}
+
+func (t *Track) newCursor() *cursor {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	c := &cursor{t: t}
+	t.cursors = append(t.cursors, c)
+	return c
+}
+
+func (c *cursor) close() {
+	c.t.mu.Lock()
+	defer c.t.mu.Unlock()
+	c.t.cursors = without(c.t.cursors, c)
+}
+
+// from returns the first group from seq on that is worth sending, or else a
+// channel that is closed at the next change.
+func (c *cursor) from(seq uint64) (*outgoing, <-chan struct{}) {
+	t := c.t
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c.seq = seq
 	for _, g := range t.groups {
 		// An open group that has stalled waits for its next frame, which dates it truly.
 		limit := keepFor

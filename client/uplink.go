@@ -131,7 +131,11 @@ func (u *uplink) notice(n lite.Notice) {
 		answer := supply.Answer{Probe: uint64(n.Seq), CutOff: n.Code == lite.CodeCutOff, Side: n.Text, SideAge: n.Age, RTT: u.sess.RTT()}
 		u.tell(func(now time.Time) { u.conn.Answered(now, answer) })
 	case lite.NoticeHeard:
-		u.tell(u.conn.Heard)
+		u.tell(func(now time.Time) {
+			if u.conn.Heard(now); n.Code == lite.CodeCutOff {
+				u.conn.CutOff(now, n.Text)
+			}
+		})
 	case lite.NoticePreceded:
 		u.tell(func(time.Time) { u.conn.Preceded(n.Frames > 0) })
 	case lite.NoticeWatched:

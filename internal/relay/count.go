@@ -83,5 +83,10 @@ func (e *engine) Partnered(channel, source string) bool {
 
 // Watched implements port.Audience.
 func (e *engine) Watched(channel, source string) bool {
-	return readShard(e.shardOf(channel), func(s *core.Shard) bool { return s.Watched(channel, source) })
+	return readShard(e.shardOf(channel), func(s *core.Shard) bool {
+		if e.alone.Load() { // its peers' requests stand until their links are given up
+			return s.WatchedHere(channel)
+		}
+		return s.Watched(channel, source)
+	})
 }

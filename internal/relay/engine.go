@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
@@ -21,6 +22,8 @@ type engine struct {
 	router        *router
 	dispatchers   sync.Map // each linked peer's *core.Dispatcher
 	sortedBatches sync.Pool
+
+	alone atomic.Bool // the relay has peers, and hears none
 }
 
 // frameShare is the part of the process's memory that sources' unfinished frames may take: a tenth.

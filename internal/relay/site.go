@@ -2,10 +2,13 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/session/link"
+	"github.com/hitless/hitless/internal/session/notice"
 )
 
 // newSite returns the relay's view of its neighbours. It acts through r.links and r.hub, which need not exist yet.
@@ -22,15 +25,15 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 	r.hub.SetMayHide(r.engine.mayHide)
 	ticker := time.NewTicker(site.TickEvery)
 	defer ticker.Stop()
-	sides := time.NewTicker(sideEvery)
+	sides := time.NewTicker(notice.SideEvery)
 	defer sides.Stop()
 	var arrivals tickRate
-	for alone := false; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-sides.C:
-			r.updateSide(alone)
+			r.updateSide()
 			continue
 		case <-ticker.C:
 		}
@@ -44,8 +47,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
 		}
 		links := map[string]time.Duration{}
-		listed := r.links.Links()
-		for _, l := range listed {
+		for _, l := range r.links.Links() {
 			if l.Up {
 				links[l.Peer] = l.RTT
 			}
@@ -53,7 +55,6 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.hub.Park(s.Successors)
 		r.sessions.Shed(s.Shed())
-		alone = len(listed) > 0 && len(links) == 0
 	}
 }
 
@@ -69,15 +70,20 @@ func (t *tickRate) next(count uint64) float64 {
 	return t.rate
 }
 
-// sideEvery is less than a source takes to ask a second relay for its side, so that two on one side agree by then.
-const sideEvery = 50 * time.Millisecond
-
-func (r *Relay) updateSide(alone bool) {
+// updateSide says which part of the mesh the relay reaches. One that hears no peer does not wait until its links are
+// given up, since a source on a narrow uplink needs that time to send a group again.
+func (r *Relay) updateSide() {
+	links := r.links.Links()
+	alone := len(links) > 0 && !slices.ContainsFunc(links, func(l link.Status) bool { return l.Up && !l.Quiet })
+	r.engine.alone.Store(alone)
 	r.engine.router.post(func(c *core.Router, now time.Time) {
-		if cutOff := c.Routes.CutOff(); cutOff && !alone && c.Routes.DoubtsCut() {
+		switch cutOff := c.Routes.CutOff(); {
+		case alone:
+			r.hub.SetSide(c.Routes.SideAlone(now), true)
+		case cutOff && c.Routes.DoubtsCut():
 			r.hub.SetDoubtfulSide(c.Routes.Side(now))
-		} else {
-			r.hub.SetSide(c.Routes.Side(now), alone || cutOff)
+		default:
+			r.hub.SetSide(c.Routes.Side(now), cutOff)
 		}
 	})
 }

@@ -47,6 +47,7 @@ func (s *session) tellNeed(origin port.Origin) {
 		case <-s.conn.Context().Done():
 			return
 		case <-time.After(newcomerEvery):
+		case <-s.viewer.Publisher.SideChanged():
 		}
 		// Just after a cut, a publisher must soon know whether this side has kept any viewers.
 		if min(time.Since(s.began), s.viewer.Publisher.SideAge()) > countEvery && time.Since(looked) < countEvery {

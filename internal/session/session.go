@@ -161,6 +161,7 @@ func (s *session) authorize(target string) bool {
 		go s.tellCounts(srv.origin)
 		go s.tellNeed(srv.origin)
 		go s.tellPartner(srv.origin)
+		go s.viewer.Publisher.TellCuts(s.conn.Context())
 	}
 	s.closeIfRevoked() // by a reload since it was authorised
 	if grant.Expires.IsZero() {

@@ -87,6 +87,8 @@ func (c *Conn) Up(now time.Time, rtt time.Duration) {
 	c.opened, c.nextTick, c.rtt, c.gauge = now, now.Add(probeInterval), rtt, newGauge(now)
 	if len(c.served) == 0 {
 		c.need()
+	} else {
+		c.ask(now) // only an answer names the side
 	}
 }
 
@@ -125,6 +127,14 @@ func (c *Conn) Answered(now time.Time, a Answer) {
 	c.gauge.answered(now, a.Probe, c.unsent() > 0)
 	if a.Probe > 0 {
 		c.answer = a
+	}
+}
+
+// CutOff says that the relay has been cut off on that side, as the answer to the next probe will.
+func (c *Conn) CutOff(now time.Time, side string) {
+	if !c.over && c.works() {
+		c.answer.CutOff, c.answer.Side = true, side
+		c.p.changed(c, cutOff, side, now)
 	}
 }
 
@@ -235,8 +245,6 @@ func (c *Conn) starting() bool { return strings.HasPrefix(c.answer.Side, "0-") }
 // findSide lets the channel be announced if the relay is on a side that is not served yet.
 func (c *Conn) findSide(now time.Time) {
 	switch side := c.answer.Side; {
-	case c.question == 0:
-		c.ask(now) // only an answer names the side
 	case slices.Contains(c.served, side) || slices.Contains(c.p.sides(), side):
 		c.p.nextDial = now
 		c.p.leaveNeedless(c, side, now)

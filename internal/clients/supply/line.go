@@ -21,7 +21,7 @@ const (
 
 	// passedOn is how long a relay takes to pass on what it has received.
 	passedOn = 300 * time.Millisecond
-	// A group should have toViewer of the budget left when it is whole at the relay. Once half of it
+	// A group should have toViewer of the budget left when it is whole at the relay. Once half of a primary one
 	// has been sent, lastMargin will do: to give it up then would make the next one late too.
 	toViewer, lastMargin = 300 * time.Millisecond, 80 * time.Millisecond
 	// spentAfter is the age from which a group is not worth beginning to send.
@@ -63,6 +63,17 @@ type Group struct {
 	Finished bool
 }
 
+// Fresh reports whether a new connection could still be offered the group.
+func (g Group) Fresh(now time.Time) bool {
+	return now.Sub(g.Written) < Recent || now.Sub(g.Begun) < spentAfter
+}
+
+// pours reports whether the source has only just begun to write the group all at once, after its time.
+// It may not be finished yet, nor have a transfer on every connection.
+func (g Group) pours(now time.Time) bool {
+	return now.Sub(g.Begun) < Recheck && g.Begun.Sub(g.Born) > burstQueue
+}
+
 // Transfer is one group on one connection.
 type Transfer struct {
 	c     *Conn
@@ -82,7 +93,7 @@ type Grant struct {
 // Nothing older than Recent is safe unless the relay is told when each group began.
 func (c *Conn) Offers(now time.Time, g Group, dated bool) bool {
 	return c.moved && now.Sub(c.opened) < Budget &&
-		(now.Sub(g.Written) < Recent || dated && c.troubled.Sub(g.Written) < Recent && now.Sub(g.Begun) < spentAfter)
+		(now.Sub(g.Written) < Recent || dated && c.troubled.Sub(g.Written) < Recent && g.Fresh(now))
 }
 
 // Transfer begins one. It must be followed by End.
@@ -114,17 +125,21 @@ func (t *Transfer) Next(now time.Time, g Group, following []Group) Grant {
 	}
 	var window int
 	switch {
-	case !deadline.IsZero() && t.misses(now, deadline, primary, following[0]):
+	case !deadline.IsZero() && t.misses(now, deadline, primary, following):
 		return Grant{Abandon: true}
+	case !primary && g.pours(now):
+		return Grant{}
 	case !primary:
 		window = c.gauge.window(now, spareQueue)
 	case !deadline.IsZero(), c.behind && g.Finished && g.Written.Before(c.announced): // little is queued, so that it can still be given up; but a busy relay's late answers must not starve it
 		window = max(c.gauge.window(now, spareQueue+c.gauge.minRTT), g.Size/10)
 	case p.roster.Len() > 1 && c.gauge.stalled(now): // the next relay may be about to need the line
 		return Grant{}
-	case p.roster.Len() > 1 && g.Finished && (t.unsent() > max(g.Size/3, largestWrite) || t.burst): // and so a burst goes in thirds, at the least
+	case p.roster.Len() > 1 && (g.Finished && (t.unsent() > max(g.Size/3, largestWrite) || t.burst) || g.pours(now) && t.sent >= largestWrite): // and so a burst goes in thirds, at the least
 		t.burst = true
-		window = max(c.gauge.window(now, burstQueue+c.gauge.minRTT), g.Size/3)
+		if window = max(c.gauge.window(now, burstQueue+c.gauge.minRTT), g.Size/3); p.seeksSide(now) {
+			window = c.gauge.window(now, 0) / 2
+		}
 	default:
 		return Grant{Bytes: min(t.unsent(), largestWrite)}
 	}
@@ -156,8 +171,8 @@ func (t *Transfer) Wrote(now time.Time, bytes int) (probe uint64) {
 // deadline returns when the transfer must have arrived, lest it hold up a later group in vain. It is the zero time if there is none.
 func (t *Transfer) deadline(primary bool, following []Group) (deadline time.Time) {
 	g := &t.group
-	if len(following) > 0 && g.Written.Sub(g.Born) < spentAfter { // a longer one's viewers have a longer budget
-		if deadline = g.Born.Add(Budget - toViewer); t.sent > g.Size/2 {
+	if (len(following) > 0 || !primary && g.Finished) && g.Written.Sub(g.Born) < spentAfter { // a longer one's viewers have a longer budget
+		if deadline = g.Born.Add(Budget - toViewer); primary && t.sent > g.Size/2 {
 			deadline = g.Born.Add(Budget - lastMargin)
 		}
 	}
@@ -169,11 +184,13 @@ func (t *Transfer) deadline(primary bool, following []Group) (deadline time.Time
 
 // misses reports whether to give the group up. The longer it is sent, the better the line is known. So a primary
 // one goes on for as long as the next, if it is of the same size and length, could still be whole as soon as it ends.
-func (t *Transfer) misses(now, deadline time.Time, primary bool, next Group) bool {
-	c, nextEnds := t.c, next.Born.Add(next.Born.Sub(t.group.Born))
+func (t *Transfer) misses(now, deadline time.Time, primary bool, following []Group) bool {
+	c := t.c
 	size, unsent := c.backlog()
-	if primary && now.Before(deadline) && now.Add(c.gauge.takes(size)).Before(nextEnds) {
-		return false
+	if primary && now.Before(deadline) {
+		if next := following[0].Born; now.Add(c.gauge.takes(size)).Before(next.Add(next.Sub(t.group.Born))) {
+			return false
+		}
 	}
 	return now.Add(c.gauge.takes(unsent)).After(deadline)
 }

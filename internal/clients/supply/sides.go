@@ -13,6 +13,9 @@ import (
 // askedWithin is how long a side's viewers take to ask for a source that has just come, and its relay to say so.
 const askedWithin = 3 * time.Second
 
+// seekFor is how long the search for another side may slow a burst to this one.
+const seekFor = 600 * time.Millisecond
+
 // sideState is what is known of a connection's side of a partition.
 type sideState struct {
 	side      string
@@ -62,6 +65,11 @@ func (p *Policy) sides() (sides []string) {
 		}
 	}
 	return sides
+}
+
+// seeksSide reports whether a cut is news, and a connection to another side is being opened. Each of its round trips would wait in the line's queue.
+func (p *Policy) seeksSide(now time.Time) bool {
+	return now.Sub(p.cutAt) < seekFor && slices.ContainsFunc(p.conns, func(c *Conn) bool { return c.state == dialling })
 }
 
 // leaveNeedless gives up a connection that reaches nobody whom another does not.

@@ -167,10 +167,15 @@ func (t *Table) paused(now time.Time) bool { return now.Sub(t.ticked) >= pausedA
 
 // Side names the set of relays in reach, by their number and the sum of their lives. Those on one side of a partition give the same answer.
 // A relay that has just started or woken counts none, since it would pass for a side of its own.
-func (t *Table) Side(now time.Time) string {
+func (t *Table) Side(now time.Time) string { return t.nameSide(now, t.nodes) }
+
+// SideAlone is what Side will be if the relay loses all its links.
+func (t *Table) SideAlone(now time.Time) string { return t.nameSide(now, []*node{t.self}) }
+
+func (t *Table) nameSide(now time.Time, nodes []*node) string {
 	var count, sum uint64
 	joined := !t.paused(now) && now.Sub(t.started) >= joinWithin
-	for _, n := range t.nodes {
+	for _, n := range nodes {
 		if joined && n.reachable {
 			count, sum = count+1, sum+uint64(n.id)
 		}

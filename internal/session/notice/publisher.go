@@ -1,7 +1,7 @@
 package notice
 
 import (
-	"cmp"
+	"context"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +20,9 @@ const (
 	doubtsPerSecond, doubtBurst = 200, 100
 	// And so many, once one of them has found the other side.
 	provenPerSecond, provenBurst = 1000, 200
+
+	// SideEvery is how often a relay must set its side. The relays of one side agree on its name after that long.
+	SideEvery = 50 * time.Millisecond
 )
 
 // side is a relay's part of the mesh.
@@ -27,11 +30,14 @@ type side struct {
 	name     string
 	cutOff   bool
 	doubtful bool
-	since    time.Time // when the name last changed
+	since    time.Time     // when the name last changed
+	over     chan struct{} // closed when another takes its place
 }
 
 // whole reports whether the relay has joined the mesh, and misses none of it.
-func (s *side) whole() bool { return !s.cutOff && !strings.HasPrefix(s.name, "0-") }
+func (s *side) whole() bool { return !s.cutOff && s.joined() }
+
+func (s *side) joined() bool { return !strings.HasPrefix(s.name, "0-") }
 
 // Sides knows which part of the mesh the relay reaches, and paces the telling of a cut.
 type Sides struct {
@@ -42,14 +48,16 @@ type Sides struct {
 
 // NewSides returns the Sides of a relay that has just started.
 func NewSides() *Sides {
-	return &Sides{doubts: rate.NewLimiter(doubtsPerSecond, doubtBurst), proofs: rate.NewLimiter(provenPerSecond, provenBurst)}
+	x := &Sides{doubts: rate.NewLimiter(doubtsPerSecond, doubtBurst), proofs: rate.NewLimiter(provenPerSecond, provenBurst)}
+	x.side.Store(&side{name: "0-0", over: make(chan struct{})})
+	return x
 }
 
 // CutOff reports whether the relay has lost sight of part of the mesh.
 func (x *Sides) CutOff() bool { return x.ownSide().cutOff }
 
 // ownSide returns the relay's side, which counts no relay while it has only just started.
-func (x *Sides) ownSide() *side { return cmp.Or(x.side.Load(), &side{name: "0-0"}) }
+func (x *Sides) ownSide() *side { return x.side.Load() }
 
 // SetSide names the part of the mesh that the relay reaches, and says whether it is cut off from another.
 // Sources are told, so that they publish there too.
@@ -62,12 +70,16 @@ func (x *Sides) SetDoubtfulSide(name string) {
 }
 
 func (x *Sides) set(s *side) {
-	if last := x.ownSide(); last.name == s.name {
-		s.since = last.since
-	} else {
+	switch last := x.ownSide(); {
+	case last.name != s.name:
 		s.since = time.Now()
+	case last.cutOff == s.cutOff && last.doubtful == s.doubtful:
+		return
+	default:
+		s.since = last.since
 	}
-	x.side.Store(s)
+	s.over = make(chan struct{})
+	close(x.side.Swap(s).over)
 }
 
 // Publisher sends the notices that are for a session's publishing side.
@@ -93,6 +105,9 @@ func (p *Publisher) SideAge() time.Duration {
 	return min(time.Since(p.sides.ownSide().since), time.Minute)
 }
 
+// SideChanged is closed when the relay's side next changes.
+func (p *Publisher) SideChanged() <-chan struct{} { return p.sides.ownSide().over }
+
 // Advise adds to the answer to a probe what a client needs to know of the relay's side. A publisher that
 // comes from another side can tell from the age which of its groups this one lacks.
 func (p *Publisher) Advise(answer *lite.Notice, standing lite.Standing) {
@@ -110,12 +125,32 @@ func (p *Publisher) Advise(answer *lite.Notice, standing lite.Standing) {
 	if told && standing == lite.Spanning {
 		p.sides.provenCut.Store(s)
 	}
-	if s.cutOff && (p.Confined == nil || !p.Confined()) && (!s.doubtful || told || p.sides.takeTurn(s)) {
+	if s.cutOff && !p.confined() && (!s.doubtful || told || p.sides.takeTurn(s)) {
 		p.toldOfCut.Store(s)
 		answer.Code = lite.CodeCutOff
 	}
 	answer.Text, answer.Age = s.name, p.SideAge()
 }
+
+// TellCuts tells a source of each cut that is not doubtful, until ctx ends. Its next probe may be waiting behind its media.
+func (p *Publisher) TellCuts(ctx context.Context) {
+	for s := p.sides.ownSide(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.over:
+		}
+		if !strings.HasPrefix(p.sides.ownSide().name, "1-") {
+			time.Sleep(SideEvery) // or the source could take a neighbour for the other side
+		}
+		if s = p.sides.ownSide(); s.cutOff && !s.doubtful && s.joined() && !p.confined() {
+			p.toldOfCut.Store(s)
+			p.notices.Tell(&lite.Notice{Kind: lite.NoticeHeard, Code: lite.CodeCutOff, Text: s.name})
+		}
+	}
+}
+
+func (p *Publisher) confined() bool { return p.Confined != nil && p.Confined() }
 
 // takeTurn reports whether one more source may be told of a doubtful cut.
 func (x *Sides) takeTurn(s *side) bool {
