@@ -38,6 +38,7 @@ var (
 )
 
 const (
+	startUp  = 2 * time.Second
 	warmUp   = 16 * time.Second // for the publishers' buffers to fill
 	pipeline = `ffmpeg -nostdin -v error -f data -i 'srt://ADDR?mode=listener' -map 0 -c copy -f data - | HITLESS mend |
 		ffmpeg -nostdin -v error -analyzeduration 2500000 -probesize 50000000 -fflags +discardcorrupt -max_packet_size 8388608 -copyts -i - \
@@ -82,12 +83,14 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(startUp)
+	_, idle, _ := usage(receivers)
 	senders, err := call(ctx, clip, addrs)
 	if err != nil {
 		return err
 	}
 	time.Sleep(warmUp)
-	return measure(ctx, relay.URL(), receivers, senders)
+	return measure(ctx, relay.URL(), receivers, senders, idle)
 }
 
 func channel(n int) string { return fmt.Sprint("tv/", n) }
@@ -120,7 +123,7 @@ func receive(mesh *localmesh.Mesh, relay string) (addrs []string, receivers []*l
 	return addrs, receivers, nil
 }
 
-func measure(ctx context.Context, relay string, receivers []*localmesh.Process, senders []*sender) error {
+func measure(ctx context.Context, relay string, receivers []*localmesh.Process, senders []*sender, idle memory) error {
 	w, err := client.NewWatcher(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{relay}}, Delivery: client.DeliveryStream})
 	if err != nil {
 		return err
@@ -134,13 +137,14 @@ func measure(ctx context.Context, relay string, receivers []*localmesh.Process, 
 		viewers.Go(func() { views[n] = watch(ctx, w, channel(n), senders[n]) })
 	}
 	before, _, _ := usage(receivers)
-	var after, peak float64
+	var after float64
+	var peak memory
 	var processes int
 	for ctx.Err() == nil {
 		time.Sleep(time.Second)
-		var memory float64
-		after, memory, processes = usage(receivers)
-		peak = max(peak, memory)
+		var held memory
+		after, held, processes = usage(receivers)
+		peak = memory{max(peak.data, held.data), max(peak.code, held.code)}
 	}
 	viewers.Wait()
 	var all view
@@ -159,13 +163,17 @@ func measure(ctx context.Context, relay string, receivers []*localmesh.Process, 
 		return all.delays[int(f*float64(len(all.delays)-1))].Round(time.Millisecond)
 	}
 	n := float64(*feeds)
-	fmt.Printf("%-7s %3d feeds, %3d processes; each feed: %.1f%% of a core, %.1f MB; beyond SRT's latency: p50 %v, p99 %v; groups: %d whole, %d wrong or skipped, %d dropped\n",
-		*way, *feeds, processes, (after-before)/span.Seconds()/n*100, peak/n/1e6, share(0.5), share(0.99), all.whole, all.wrong, drops)
+	fmt.Printf("%-7s %3d feeds, %3d processes; each feed: %.1f%% of a core, %.1f MB of data (%.1f before it came) and %.1f of code; "+
+		"beyond SRT's latency: p50 %v, p99 %v; groups: %d whole, %d wrong or skipped, %d dropped\n",
+		*way, *feeds, processes, (after-before)/span.Seconds()/n*100, peak.data/n/1e6, idle.data/n/1e6, peak.code/n/1e6, share(0.5), share(0.99), all.whole, all.wrong, drops)
 	return nil
 }
 
-// usage returns the CPU seconds of the receivers' process groups, and their memory in bytes, with shared pages shared out.
-func usage(receivers []*localmesh.Process) (cpu, memory float64, processes int) {
+// memory is in bytes, with shared pages shared out. Code is the pages of files, which the kernel can drop.
+type memory struct{ data, code float64 }
+
+// usage returns the CPU seconds of the receivers' process groups, and their memory.
+func usage(receivers []*localmesh.Process) (cpu float64, held memory, processes int) {
 	all, _ := procfs.AllProcs()
 	for _, p := range all {
 		stat, err := p.Stat()
@@ -173,9 +181,10 @@ func usage(receivers []*localmesh.Process) (cpu, memory float64, processes int) 
 			continue
 		}
 		pages, _ := p.ProcSMapsRollup()
-		cpu, memory, processes = cpu+stat.CPUTime(), memory+float64(pages.Pss), processes+1
+		cpu, processes = cpu+stat.CPUTime(), processes+1
+		held = memory{held.data + float64(pages.Anonymous), held.code + float64(pages.Pss) - float64(pages.Anonymous)}
 	}
-	return cpu, memory, processes
+	return cpu, held, processes
 }
 
 // view is what one viewer has seen.

@@ -20,7 +20,7 @@ var Frugal = sync.OnceFunc(func() {
 	if os.Getenv("GOMAXPROCS") != "" || Spent() == 0 {
 		return
 	}
-	runtime.GOMAXPROCS(1)
+	useOneCore()
 	go func() {
 		const look, calm = 250 * time.Millisecond, 5 * time.Second
 		for busy, one := time.Now(), true; ; {
@@ -29,12 +29,22 @@ var Frugal = sync.OnceFunc(func() {
 			case Spent()-before > look/5:
 				if busy = time.Now(); one {
 					runtime.SetDefaultGOMAXPROCS()
+					setTimerSlack(usualSlack)
 				}
 				one = false
 			case !one && time.Since(busy) > calm:
-				runtime.GOMAXPROCS(1)
+				useOneCore()
 				one = true
 			}
 		}
 	}()
 })
+
+// The runtime's monitor thread wakes every 20 µs while any goroutine runs, which was a quarter of a lone feed's cost.
+// With idleSlack it wakes about once for each burst of datagrams. usualSlack is the kernel's default.
+const idleSlack, usualSlack = 2 * time.Millisecond, 50 * time.Microsecond
+
+func useOneCore() {
+	runtime.GOMAXPROCS(1)
+	setTimerSlack(idleSlack)
+}
