@@ -175,7 +175,7 @@ func TestNarrowUplinks(t *testing.T) {
 		} {
 			c := cast{channels: channels, viewers: watchers, spare: "i2"}
 			if fault == "cut" {
-				c.knownBug = `P2 at 17\.0|is stalled, though`
+				c.knownBug = `is stalled, though` // the judge does not know that a source rests on a side with no viewers
 			}
 			play(t, "uplink-"+source+"-"+fault, lone, c, 0, func(w *world) {
 				w.fault(false, "narrow", "main") // a group takes its time on the line, but none may be lost for that

@@ -202,15 +202,32 @@ func (f *Feed) end(stop error) error {
 
 // stream returns what a parser of a track's present stream needs.
 func (f *Feed) stream(t *track, codec elementary.Codec) elementary.Stream {
-	return elementary.Stream{
-		Codec: codec, ID: t.id, Language: t.language, Role: t.role,
-		Warn: func(err error) { f.warn(t, err) },
-		Emit: func(s fmp4.Sample) {
-			if t.video {
-				f.cfg.Counts.Pictures.Add(1)
-			}
-			f.ready, f.size = append(f.ready, s), f.size+len(s.Data)
-		},
+	emit := func(s fmp4.Sample) {
+		if t.video {
+			f.cfg.Counts.Pictures.Add(1)
+		}
+		f.ready, f.size = append(f.ready, s), f.size+len(s.Data)
+	}
+	if !t.video && t.described == nil {
+		emit = withoutStrayStart(emit)
+	}
+	return elementary.Stream{Codec: codec, ID: t.id, Language: t.language, Role: t.role, Warn: func(err error) { f.warn(t, err) }, Emit: emit}
+}
+
+// withoutStrayStart passes on a sound's first block only if the second follows it. ffmpeg 5.1's bitstream filters stamp the
+// first block of a second sound in the wrong unit, and the whole feed would be shifted by hours to follow on from it.
+func withoutStrayStart(emit func(fmp4.Sample)) func(fmp4.Sample) {
+	var first fmp4.Sample
+	blocks := 0
+	return func(s fmp4.Sample) {
+		switch blocks++; {
+		case blocks == 1:
+			first = s
+			return
+		case blocks == 2 && (s.PTS()-first.PTS()).Abs() < skew:
+			emit(first)
+		}
+		emit(s)
 	}
 }
 

@@ -191,6 +191,29 @@ func TestTheRecipeForAACKeepsCuesLanguagesAndLosses(t *testing.T) {
 	}
 }
 
+func TestAStrayFirstBlockOfSoundIsLeftOut(t *testing.T) {
+	for first, want := range map[int64]int{100*48000 - 1024: 3, 100 * 48000 * 48 / 90: 2} {
+		feed, mp4 := newFeed(Config{}, nil), &fmp4.Track{Timescale: 48000}
+		emit := feed.stream(&track{}, 0).Emit
+		for _, dts := range []int64{first, 100 * 48000, 100*48000 + 1024} {
+			emit(fmp4.Sample{Track: mp4, DTS: dts})
+		}
+		if len(feed.ready) != want {
+			t.Errorf("after one at %d, %d blocks of 3 were kept", first, len(feed.ready))
+		}
+	}
+}
+
+func TestTheRecipeForAACKeepsTeletextAtItsTime(t *testing.T) {
+	units := unpack(t, encode(t, picture+tone+x264+"-c:a mp2"+asTS))
+	list := tables(entry(0x1b, videoPID, "") + entry(3, audioPID, "") + entry(6, 30, "\x56\x05eng\x10\x88"))
+	feed := pack(list, between(units, 0, 103), []unit{{pid: 30, Stamp: at(103 * second), data: []byte(erasure + boxedWord), bound: true}}, between(units, 103, 200))
+	out, _ := ffmpegtest.Filter(t, feed, ffmpegtest.Recipe(t, "TS")+ffmpegtest.Recipe(t, "TEXT")+"-i -"+ffmpegtest.Recipe(t, "UNWRAP")+ffmpegtest.Recipe(t, "AAC")+"-")
+	if r := receive(t, out); !slices.Equal(r.subtitles, []fmp4.Subtitle{{Name: "eng", At: 103 * time.Second, Text: "Hi"}}) {
+		t.Errorf("pages %v had %+v", r.pages, r.subtitles)
+	}
+}
+
 func TestMendCopiesOneProgrammeOrRefuses(t *testing.T) {
 	feed, quiet := encode(t, twoProgrammes), slog.New(slog.DiscardHandler)
 	var out bytes.Buffer
@@ -246,14 +269,17 @@ func TestAFeedThatKeepsChangingIsRefused(t *testing.T) {
 	}
 }
 
+// Page 888 is erased, and row 22 has a word in a box.
+var (
+	erasure   = "\x10\x03\x2c\xe8\xe4\xa8\xa8\x0b\x0b\xa8\x0b\xa8\x0b\x7a\xa8" + strings.Repeat("\x04", 32)
+	boxedWord = "\x03\x2c\xe8\xe4\xa8\xd9\xd0\xd0\x13\x97" + strings.Repeat("\x04", 36)
+)
+
 func TestTeletextSubtitlesGetTheTimesOfTheirPictures(t *testing.T) {
-	// Page 888 is erased, and row 22 has a word in a box.
-	page := "\x10\x03\x2c\xe8\xe4\xa8\xa8\x0b\x0b\xa8\x0b\xa8\x0b\x7a\xa8" + strings.Repeat("\x04", 32)
-	word := "\x03\x2c\xe8\xe4\xa8\xd9\xd0\xd0\x13\x97" + strings.Repeat("\x04", 36)
 	units := unpack(t, encode(t, picture+x264+"-bf 0"+asTS))
 	list := tables(usualMap + entry(6, 30, "\x56\x0feng\x28\x88ger\x11\x50gre\x11\x51"))
-	r := receive(t, pack(list, units[:10], []unit{{pid: 30, Stamp: at(103 * second), data: []byte(page + word)}},
-		units[10:51], []unit{{pid: 30, Stamp: at(0), data: []byte(page)}}, units[51:]))
+	r := receive(t, pack(list, units[:10], []unit{{pid: 30, Stamp: at(103 * second), data: []byte(erasure + boxedWord)}},
+		units[10:51], []unit{{pid: 30, Stamp: at(0), data: []byte(erasure)}}, units[51:]))
 	want := []fmp4.Subtitle{{Name: "eng-hearing-impaired", At: 103 * time.Second, Text: "Hi"}, {Name: "eng-hearing-impaired", At: 104 * time.Second}}
 	if !slices.Equal(r.subtitles, want) || !slices.Equal(r.pages, []string{"eng-hearing-impaired", "deu"}) || !strings.Contains(r.log.String(), "language=ell") {
 		t.Errorf("pages %v had %+v, and the log:\n%s", r.pages, r.subtitles, &r.log)

@@ -101,7 +101,7 @@ func (m *mender) follow(p *packet) (bool, error) {
 	return t.chosen != 0 && (pid == tablePID || pid == t.mapPIDs[t.chosen] || slices.ContainsFunc(m.listed, func(s Stream) bool { return s.PID == pid })), nil
 }
 
-const nativeAdvice = "give the feed straight to hitless publish --input"
+const nativeAdvice = "have ffmpeg write MPEG-TS, or give the feed straight to hitless publish --input"
 
 // report logs the streams that ffmpeg's MP4 will lack.
 func (m *mender) report(streams []Stream) {
@@ -111,7 +111,7 @@ func (m *mender) report(streams []Stream) {
 		case s.Kind == Cues:
 			m.log.Warn("an MP4 from ffmpeg will lack the feed's cues", "stream", s, "advice", nativeAdvice)
 		case s.Kind != Video && s.Kind != Audio:
-			m.log.Warn("ffmpeg will leave out a stream that is neither video nor audio", "stream", s)
+			m.log.Warn("an MP4 from ffmpeg will lack a stream that is neither video nor audio", "stream", s)
 		}
 	}
 	m.listed = streams
